@@ -1,0 +1,49 @@
+use std::io;
+
+use super::Staleness;
+use crate::fact::{Key, SignError};
+use crate::store::StoreError;
+use crate::trust::Refusal;
+
+/// Why a device gave no answer. None of these means yes or no.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("this device is stale: {0}")]
+    Stale(Staleness),
+    #[error("the store is damaged ({0}); it answers again once it is mended and has met a peer")]
+    Damaged(String),
+    #[error("the disk is full; free some space and try again")]
+    DiskFull,
+    #[error("the disk failed: {0}")]
+    Disk(#[source] io::Error),
+    #[error("the store belongs to another network or format version; give this device a folder of its own")]
+    ForeignStore,
+    #[error("the folder is not empty; choose one that is")]
+    NotEmpty,
+    #[error("the charter is not a well-signed charter")]
+    BadCharter,
+    #[error("the cursor is not from this store; start again from 0")]
+    UnknownCursor,
+    #[error("no enrollment of {0} is held; meet a device that knows the key, or add its enrollment")]
+    UnknownKey(Key),
+    #[error("this device's key has no enrollment that lets it sign that; ask an admin above it")]
+    NotEntitled,
+    #[error("the fact was refused: {0}")]
+    Refused(#[from] Refusal),
+    #[error(transparent)]
+    Sign(#[from] SignError),
+    #[error("the system gave no randomness: {0}")]
+    Entropy(#[source] io::Error),
+}
+
+impl From<StoreError> for Error {
+    fn from(error: StoreError) -> Self {
+        match error {
+            StoreError::Damaged(what) => Self::Damaged(what),
+            StoreError::Full => Self::DiskFull,
+            StoreError::Io(error) => Self::Disk(error),
+            StoreError::Foreign => Self::ForeignStore,
+            StoreError::NotEmpty => Self::NotEmpty,
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! A device: one key, one store, and the questions that an app may ask of them.
+//!
+//! Every method blocks, takes `&self`, and may be called from any thread. The device starts no threads
+//! that outlive a call: the app runs [`Device::maintain`] in the background and drives each [`Session`].
+
+mod error;
+mod freshness;
+mod provision;
+mod session;
+mod settings;
+mod signing;
+mod status;
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::fact::{Fact, FactId, Key, NetworkId, Scope, Signer};
+use crate::meeting::{FloodWatch, LinkKey};
+use crate::platform::Platform;
+use crate::store::{Position, Store};
+use crate::trust::{Conflict, ConflictCursor, InForce, Intake, Ledger, Trust};
+
+pub use error::Error;
+use freshness::Freshness;
+pub use freshness::Staleness;
+pub use provision::{Provenance, provision};
+pub use session::Session;
+pub use settings::Settings;
+pub use signing::{RevocationPlan, WhenStale};
+pub use status::Status;
+
+/// Who a device is. It is all that needs to survive when the store is wiped.
+#[derive(Clone)]
+pub struct Identity {
+    pub signer: Arc<dyn Signer>,
+    pub charter: Fact,
+    /// The enrollments from a root down to this key. Empty for a root, or before joining.
+    pub chain: Vec<Fact>,
+}
+
+/// An open device. Clones share it.
+#[derive(Clone)]
+pub struct Device(Arc<Inner>);
+
+struct Inner {
+    identity: Identity,
+    platform: Platform,
+    settings: Settings,
+    ledger: Ledger,
+    link_key: LinkKey,
+    floods: FloodWatch,
+    freshness: Mutex<Freshness>,
+}
+
+/// The facts that became durable and in force since a cursor, in the order in which they did.
+#[derive(Clone, Debug)]
+pub struct Arrivals {
+    pub facts: Vec<Fact>,
+    pub next: Position,
+}
+
+/// Part of a long list. Ask again with `next` for the rest.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ConflictPage {
+    pub conflicts: Vec<Conflict>,
+    pub next: Option<ConflictCursor>,
+}
+
+impl Device {
+    /// Opens the store on the platform's disk, or makes an empty one. The device starts stale.
+    ///
+    /// A damaged store opens too: it gives [`Error::Damaged`] until [`Device::maintain`] has mended it.
+    pub fn open(platform: Platform, identity: Identity, settings: Settings) -> Result<Self, Error> {
+        let network = identity.charter.id();
+        let store = Store::open(platform.disk.clone(), network, settings.store())?;
+        let floods = FloodWatch::new(&store);
+        let ledger =
+            Ledger::new(store, identity.charter.clone(), settings.ledger()).ok_or(Error::BadCharter)?;
+        let seed = platform.entropy.seed().map_err(Error::Entropy)?;
+        let link_key = LinkKey::new(&*identity.signer, network, seed)?;
+        let freshness = Mutex::default();
+        let device =
+            Self(Arc::new(Inner { identity, platform, settings, ledger, link_key, floods, freshness }));
+        device.restore_chain();
+        Ok(device)
+    }
+
+    /// As [`Device::open`], for the founder of a new network, who has nothing to catch up on.
+    pub fn found(platform: Platform, identity: Identity, settings: Settings) -> Result<Self, Error> {
+        let device = Self::open(platform, identity, settings)?;
+        device.store().mark_caught_up(device.trust()?.view())?;
+        Ok(device)
+    }
+
+    pub fn key(&self) -> Key {
+        self.0.link_key.owner()
+    }
+
+    pub fn network(&self) -> NetworkId {
+        self.charter().id()
+    }
+
+    pub fn charter(&self) -> &Fact {
+        &self.0.identity.charter
+    }
+
+    /// Is this key trusted? A privileged request.
+    pub fn is_trusted(&self, key: &Key) -> Result<bool, Error> {
+        Ok(self.fresh_trust()?.is_trusted(key)?)
+    }
+
+    /// May this key act for this team? A privileged request.
+    pub fn is_allowed(&self, key: &Key, team: &Scope) -> Result<bool, Error> {
+        let trust = self.fresh_trust()?;
+        if !trust.is_trusted(key)? {
+            return Ok(false);
+        }
+        self.refuse_if_flooded(&trust, team)?;
+        Ok(trust.is_allowed(key, team)?)
+    }
+
+    /// Which roster is in force? A privileged request.
+    pub fn roster(&self, team: &Scope) -> Result<Option<InForce>, Error> {
+        let trust = self.fresh_trust()?;
+        self.refuse_if_flooded(&trust, team)?;
+        Ok(trust.roster(team)?)
+    }
+
+    /// The roster versions in conflict, of one team or of all: by team, then highest version first.
+    /// This is only a look, so it works when stale.
+    pub fn conflicts(
+        &self,
+        team: Option<&Scope>,
+        from: Option<&ConflictCursor>,
+        limit: usize,
+    ) -> Result<ConflictPage, Error> {
+        let mut conflicts = self.trust()?.conflicts(team, from, limit.saturating_add(1))?;
+        let next = conflicts.drain(limit.min(conflicts.len())..).next().map(|conflict| conflict.cursor());
+        Ok(ConflictPage { conflicts, next })
+    }
+
+    /// Takes raw facts, in any order, and says what became of each. Those that it does not refuse are
+    /// durable when it returns. An error means that none is acknowledged.
+    pub fn add_facts<F: AsRef<[u8]>>(&self, facts: &[F]) -> Result<Vec<Intake>, Error> {
+        Ok(self.0.ledger.add(facts)?)
+    }
+
+    /// A valid fact, byte for byte.
+    pub fn fact(&self, id: &FactId) -> Result<Option<Fact>, Error> {
+        Ok(self.trust()?.fact(id)?)
+    }
+
+    /// Up to `limit` valid facts from `after` on, each after all that it names. Zero is the start, and
+    /// [`Status::cursor`] the present. The charter is not among them.
+    pub fn arrivals(&self, after: Position, limit: usize) -> Result<Arrivals, Error> {
+        let (facts, next) = self.trust()?.view().arrivals(after, limit)?.ok_or(Error::UnknownCursor)?;
+        Ok(Arrivals { facts, next })
+    }
+
+    /// Calls `listener` after facts arrive, damage is found, or maintenance changes something. It runs on
+    /// the thread that caused the change, so it should do no more than wake another.
+    pub fn on_change(&self, listener: impl Fn() + Send + Sync + 'static) {
+        self.store().on_change(Box::new(listener));
+    }
+
+    /// Whether a call of [`Device::maintain`] would find work that no other call has taken.
+    pub fn needs_maintenance(&self) -> bool {
+        self.store().needs_maintenance()
+    }
+
+    /// Does one piece of sealing, merging or repair, and says whether there was any. It can take long, and
+    /// calls on several threads take different pieces.
+    pub fn maintain(&self) -> Result<bool, Error> {
+        let was_damaged = self.store().view().is_err();
+        let worked = self.store().maintain()?;
+        if was_damaged {
+            self.restore_chain();
+        }
+        Ok(worked)
+    }
+
+    /// Writes a snapshot to an empty disk, sharing files with it where that is possible.
+    pub fn snapshot(&self, to: &dyn crate::platform::Disk) -> Result<(), Error> {
+        Ok(self.store().snapshot(to, self.charter())?)
+    }
+
+    /// The verdicts as they stand, fresh or not. For looking, never for deciding.
+    pub fn trust(&self) -> Result<Trust<'_>, Error> {
+        Ok(self.0.ledger.trust()?)
+    }
+
+    fn store(&self) -> &Store {
+        self.0.ledger.store()
+    }
+
+    /// A new or mended store may lack the chain that this device shows to strangers.
+    fn restore_chain(&self) {
+        if let Err(error) = self.add_facts(&self.0.identity.chain) {
+            tracing::warn!(%error, "could not store this device's own chain");
+        }
+    }
+}

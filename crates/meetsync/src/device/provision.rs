@@ -1,0 +1,69 @@
+//! Starting a device from a snapshot, since millions of facts take hours by radio.
+
+use std::sync::Arc;
+
+use super::{Error, Settings};
+use crate::fact::Fact;
+use crate::platform::Disk;
+use crate::store::{Snapshot, Store, StoreError};
+use crate::trust::{Intake, Ledger};
+
+const BATCH_FACTS: usize = 16 * 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Provenance {
+    /// Taken by a device on this machine, which verified it. Its files are shared, at no cost.
+    ThisMachine,
+    /// Anything else. Only its facts are read, and each is verified as if a stranger had sent it.
+    Outside,
+}
+
+/// Fills an empty disk from a snapshot, and returns the charter that it holds: the caller must check that
+/// this is the network it means to join. `progress` gets the bytes done and the bytes in all.
+pub fn provision(
+    disk: Arc<dyn Disk>,
+    snapshot: Arc<dyn Disk>,
+    provenance: Provenance,
+    settings: &Settings,
+    progress: &mut dyn FnMut(u64, u64),
+) -> Result<Fact, Error> {
+    if !disk.list().map_err(StoreError::from)?.is_empty() {
+        return Err(Error::NotEmpty);
+    }
+    let snapshot = Snapshot::open(snapshot)?;
+    match provenance {
+        Provenance::ThisMachine => snapshot.share_with(&*disk)?,
+        Provenance::Outside => verify_into(disk, &snapshot, settings, progress)?,
+    }
+    Ok(snapshot.charter().clone())
+}
+
+fn verify_into(
+    disk: Arc<dyn Disk>,
+    snapshot: &Snapshot,
+    settings: &Settings,
+    progress: &mut dyn FnMut(u64, u64),
+) -> Result<(), Error> {
+    let store = Store::open(disk, snapshot.charter().id(), settings.store())?;
+    let ledger =
+        Ledger::new(store, snapshot.charter().clone(), settings.ledger()).ok_or(Error::BadCharter)?;
+    let mut records = snapshot.records()?;
+    loop {
+        let batch =
+            records.by_ref().take(BATCH_FACTS).map(|r| Ok(r?.fact)).collect::<Result<Vec<_>, Error>>()?;
+        if batch.is_empty() {
+            break;
+        }
+        for intake in ledger.add(&batch)? {
+            if let Intake::Refused(refusal) = intake {
+                return Err(refusal.into());
+            }
+        }
+        while ledger.store().maintain()? {}
+        progress(records.position(), snapshot.end());
+    }
+    if snapshot.is_caught_up() {
+        ledger.store().mark_caught_up(&ledger.store().view()?)?;
+    }
+    Ok(())
+}

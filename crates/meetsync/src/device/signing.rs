@@ -1,0 +1,151 @@
+//! Signing with the device's own key. Each fact is stored before it is returned.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Device, Error};
+use crate::fact::{
+    Author, Body, Consent, Cosignature, Enrollment, Fact, FactId, Guardians, Key, Revocation, Role, Roster,
+    Scope,
+};
+use crate::trust::{Grant, Intake, Trust, may_revoke};
+
+/// What a privileged signature does on a stale device.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WhenStale {
+    Refuse,
+    /// A network's founder has nobody to meet yet.
+    SignAnyway,
+}
+
+/// A revocation that is yet to be signed: what its cosigners agree to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RevocationPlan {
+    pub author: Key,
+    pub key: Key,
+    pub enrollment: FactId,
+    pub guardians: Guardians,
+    /// How many guardians besides the author must cosign.
+    pub cosignatures_needed: u8,
+}
+
+impl Device {
+    /// Agrees to be enrolled by `sponsor`.
+    pub fn consent(&self, sponsor: Key, guardians: Guardians) -> Result<Consent, Error> {
+        Ok(Consent::sign(&*self.0.identity.signer, self.network(), sponsor, guardians)?)
+    }
+
+    /// Sponsors the key that gave `consent`. Without a scope, it gets that of this device.
+    pub fn enroll(
+        &self,
+        consent: Consent,
+        role: Role,
+        scope: Option<Scope>,
+        when_stale: WhenStale,
+    ) -> Result<Fact, Error> {
+        let fits = |grant: &Grant| grant.may_enroll(role, scope.as_ref().unwrap_or(&grant.scope));
+        let via = self.own_grant(&self.trust_to_sign(when_stale)?, fits)?;
+        let enrollment = Enrollment::new(consent, role, scope.unwrap_or(via.scope));
+        self.sign(via.id, Body::Enrollment(enrollment))
+    }
+
+    /// Signs a roster. Without a version, it follows the highest live one.
+    pub fn sign_roster(
+        &self,
+        team: Scope,
+        version: Option<u64>,
+        members: Vec<Key>,
+        when_stale: WhenStale,
+    ) -> Result<Fact, Error> {
+        let trust = self.trust_to_sign(when_stale)?;
+        if when_stale == WhenStale::Refuse {
+            self.refuse_if_flooded(&trust, &team)?;
+        }
+        let via = self.own_grant(&trust, |grant| grant.may_sign_roster(&team))?;
+        let version = match version {
+            Some(version) => version,
+            None => trust.highest_version(&team)?.map_or(1, |highest| highest.saturating_add(1)),
+        };
+        self.sign(via.id, Body::Roster(Roster::new(team, version, members)))
+    }
+
+    /// Finds the way for this device to revoke `key` that needs the fewest cosigners.
+    pub fn plan_revocation(&self, key: Key) -> Result<RevocationPlan, Error> {
+        let author = self.key();
+        let targets = self.trust()?.grants(&key)?;
+        if targets.is_empty() {
+            return Err(Error::UnknownKey(key));
+        }
+        let plans = targets.into_iter().filter_map(|target| {
+            let cosignatures_needed = if may_revoke(&target, &author, &[]) {
+                0
+            } else {
+                target
+                    .guardians
+                    .quorum
+                    .checked_sub(target.guardians.keys.contains(&author).into())
+                    .filter(|n| *n > 0)?
+            };
+            Some(RevocationPlan {
+                author,
+                key,
+                enrollment: target.id,
+                guardians: target.guardians,
+                cosignatures_needed,
+            })
+        });
+        plans.min_by_key(|plan| plan.cosignatures_needed).ok_or(Error::NotEntitled)
+    }
+
+    /// Agrees, as a guardian, to another device's plan.
+    pub fn cosign(&self, plan: &RevocationPlan) -> Result<Cosignature, Error> {
+        Ok(Cosignature::sign(
+            &*self.0.identity.signer,
+            self.network(),
+            plan.author,
+            plan.key,
+            plan.enrollment,
+        )?)
+    }
+
+    /// Revokes a key. It works when stale, and when this device is itself cut off or revoked.
+    pub fn revoke(&self, plan: &RevocationPlan, cosignatures: Vec<Cosignature>) -> Result<Fact, Error> {
+        let via = self.trust()?.best_grant(&self.key())?.ok_or(Error::NotEntitled)?;
+        self.sign(via.id, Body::Revocation(Revocation::new(plan.key, plan.enrollment, cosignatures)))
+    }
+
+    /// The enrollments from a root down to `key`, by its best way: what a new device needs besides the charter.
+    pub fn chain(&self, key: &Key) -> Result<Vec<Fact>, Error> {
+        let trust = self.trust()?;
+        let grant = trust.best_grant(key)?.ok_or(Error::UnknownKey(*key))?;
+        Ok(trust.ancestry(&grant.id)?)
+    }
+
+    fn trust_to_sign(&self, when_stale: WhenStale) -> Result<Trust<'_>, Error> {
+        match when_stale {
+            WhenStale::Refuse => self.fresh_trust(),
+            WhenStale::SignAnyway => self.trust(),
+        }
+    }
+
+    /// A live enrollment of this device that `fits`. What it signed under any other would be cut off at once.
+    fn own_grant(&self, trust: &Trust, fits: impl Fn(&Grant) -> bool) -> Result<Grant, Error> {
+        if !trust.is_revoked(&self.key())? {
+            for grant in trust.grants(&self.key())? {
+                if fits(&grant) && trust.is_live(&grant.lane)? {
+                    return Ok(grant);
+                }
+            }
+        }
+        Err(Error::NotEntitled)
+    }
+
+    fn sign(&self, via: FactId, body: Body) -> Result<Fact, Error> {
+        let author = Author { signer: &*self.0.identity.signer, network: self.network(), via };
+        let fact = author.sign(self.0.platform.clock.date(), body)?;
+        match self.add_facts(&[&fact])?.pop() {
+            Some(Intake::Stored | Intake::AlreadyHeld | Intake::Pending) => Ok(fact),
+            Some(Intake::Refused(refusal)) => Err(refusal.into()),
+            None => Err(Error::NotEntitled),
+        }
+    }
+}

@@ -1,0 +1,52 @@
+use serde::{Deserialize, Serialize};
+
+use super::{Device, Error, Staleness};
+use crate::fact::{Key, NetworkId};
+use crate::meeting::FloodWarning;
+use crate::store::Position;
+use crate::trust::Standing;
+
+/// A look at a device. It works when the device is stale.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub network: NetworkId,
+    pub key: Key,
+    /// What this device's own facts say of its key.
+    pub standing: Standing,
+    /// Valid facts, the charter among them.
+    pub facts: u64,
+    pub pending_facts: u64,
+    /// Where [`Device::arrivals`] goes on from now.
+    pub cursor: Position,
+    pub caught_up: bool,
+    /// Why privileged requests are refused, if they are.
+    pub stale: Option<Staleness>,
+    pub fresh_for_seconds: u64,
+    /// Whether the disk is so full that only revocations are taken.
+    pub disk_full: bool,
+    /// The damage that this store was last mended from, since the device started.
+    pub mended: Option<String>,
+    pub floods: Vec<FloodWarning>,
+}
+
+impl Device {
+    pub fn status(&self) -> Result<Status, Error> {
+        let trust = self.trust()?;
+        let view = trust.view();
+        let freshness = self.freshness(view);
+        Ok(Status {
+            network: self.network(),
+            key: self.key(),
+            standing: trust.standing(&self.key())?,
+            facts: view.len() + 1,
+            pending_facts: view.pending_count()? as u64,
+            cursor: view.end(),
+            caught_up: self.store().is_caught_up(),
+            fresh_for_seconds: freshness.as_ref().map_or(0, |left| left.as_secs()),
+            stale: freshness.err(),
+            disk_full: self.store().is_tight(),
+            mended: self.store().mended(),
+            floods: self.0.floods.warnings(&trust, self.0.platform.clock.uptime())?,
+        })
+    }
+}

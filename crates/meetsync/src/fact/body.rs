@@ -1,0 +1,139 @@
+//! What the four kinds of fact say. Lists of keys must be sorted and distinct; the constructors see to it.
+
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use super::{Consent, FactId, Key, Scope, Signature};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    Charter = 0,
+    Enrollment = 1,
+    Revocation = 2,
+    Roster = 3,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Body {
+    Charter(Charter),
+    Enrollment(Enrollment),
+    Revocation(Revocation),
+    Roster(Roster),
+}
+
+impl Body {
+    pub fn kind(&self) -> Kind {
+        match self {
+            Self::Charter(_) => Kind::Charter,
+            Self::Enrollment(_) => Kind::Enrollment,
+            Self::Revocation(_) => Kind::Revocation,
+            Self::Roster(_) => Kind::Roster,
+        }
+    }
+}
+
+/// Founds a network. One of the roots signs it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Charter {
+    pub roots: Vec<Key>,
+    /// How many of the other roots may revoke one. Zero if, and only if, there is a single root.
+    pub quorum: u8,
+}
+
+impl Charter {
+    pub fn new(roots: impl IntoIterator<Item = Key>, quorum: u8) -> Self {
+        Self { roots: sorted_distinct(roots), quorum }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Admin = 0,
+    Device = 1,
+    Subkey = 2,
+}
+
+impl Role {
+    pub fn from_byte(byte: u8) -> Option<Self> {
+        [Self::Admin, Self::Device, Self::Subkey].into_iter().find(|role| *role as u8 == byte)
+    }
+}
+
+/// Keys of which any `quorum` may revoke an enrolled key without its sponsor. The default is none.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Guardians {
+    pub keys: Vec<Key>,
+    pub quorum: u8,
+}
+
+impl Guardians {
+    pub fn new(keys: impl IntoIterator<Item = Key>, quorum: u8) -> Self {
+        Self { keys: sorted_distinct(keys), quorum }
+    }
+}
+
+/// Gives `key` a role in a scope.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Enrollment {
+    pub key: Key,
+    pub role: Role,
+    pub scope: Scope,
+    pub guardians: Guardians,
+    /// By `key`, over the network, the sponsor and the guardians.
+    pub consent: Signature,
+}
+
+impl Enrollment {
+    pub fn new(consent: Consent, role: Role, scope: Scope) -> Self {
+        Self { key: consent.key, role, scope, guardians: consent.guardians, consent: consent.signature }
+    }
+}
+
+/// Finishes `key`, for good.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocation {
+    pub key: Key,
+    /// The enrollment of `key` that gives the signers their right: the network's id for a root.
+    pub enrollment: FactId,
+    pub cosignatures: Vec<Cosignature>,
+}
+
+impl Revocation {
+    pub fn new(key: Key, enrollment: FactId, cosignatures: impl IntoIterator<Item = Cosignature>) -> Self {
+        let cosignatures =
+            cosignatures.into_iter().sorted_by_key(|c| c.signer).dedup_by(|a, b| a.signer == b.signer);
+        Self { key, enrollment, cosignatures: cosignatures.collect() }
+    }
+}
+
+/// A guardian's agreement to a revocation that someone else authors.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cosignature {
+    pub signer: Key,
+    pub signature: Signature,
+}
+
+/// One version of a team's list of members.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roster {
+    pub team: Scope,
+    pub version: u64,
+    pub members: Vec<Key>,
+}
+
+impl Roster {
+    pub fn new(team: Scope, version: u64, members: impl IntoIterator<Item = Key>) -> Self {
+        Self { team, version, members: sorted_distinct(members) }
+    }
+
+    pub fn lists(&self, key: &Key) -> bool {
+        self.members.binary_search(key).is_ok()
+    }
+}
+
+fn sorted_distinct(keys: impl IntoIterator<Item = Key>) -> Vec<Key> {
+    keys.into_iter().sorted().dedup().collect()
+}

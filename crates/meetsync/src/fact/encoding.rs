@@ -1,0 +1,215 @@
+//! The bytes of a fact. `docs/protocol.md` has the layout.
+//!
+//! Every field has a fixed width or a fixed-width count, and every list is strictly ascending, so a value
+//! has one encoding by construction. A general serializer would have to be checked for that after the fact.
+
+use super::limits::{MAX_FACT_BYTES, MAX_GUARDIANS, MAX_MEMBERS, MAX_ROOTS};
+use super::{
+    Body, Charter, Cosignature, Enrollment, FactId, Guardians, Key, Revocation, Role, Roster, Scope,
+    Signature, Statement,
+};
+
+const VERSION: u8 = 1;
+
+/// Why some bytes are not a fact.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum FormatError {
+    #[error("malformed: {0}")]
+    Malformed(&'static str),
+    #[error("oversized: the {0} is over its cap")]
+    Oversized(&'static str),
+    #[error("not canonical: {0}")]
+    NonCanonical(&'static str),
+    #[error("format version {0} is unknown; it may need a newer meetsync")]
+    UnknownVersion(u8),
+}
+
+/// All of a fact but its author's signature.
+pub fn encode(statement: &Statement) -> Result<Vec<u8>, FormatError> {
+    check(statement)?;
+    let mut out = Vec::with_capacity(256);
+    out.extend([VERSION, statement.body.kind() as u8]);
+    out.extend(statement.network_tag);
+    out.extend(statement.author.0);
+    out.extend(statement.via.0);
+    out.extend(statement.date.to_be_bytes());
+    match &statement.body {
+        Body::Charter(charter) => put_quorum(&mut out, &charter.roots, charter.quorum),
+        Body::Enrollment(enrollment) => {
+            out.extend(enrollment.key.0);
+            out.push(enrollment.role as u8);
+            put_scope(&mut out, &enrollment.scope);
+            put_quorum(&mut out, &enrollment.guardians.keys, enrollment.guardians.quorum);
+            out.extend(enrollment.consent.0);
+        }
+        Body::Revocation(revocation) => {
+            out.extend(revocation.key.0);
+            out.extend(revocation.enrollment.0);
+            out.push(revocation.cosignatures.len() as u8);
+            for cosignature in &revocation.cosignatures {
+                out.extend(cosignature.signer.0);
+                out.extend(cosignature.signature.0);
+            }
+        }
+        Body::Roster(roster) => {
+            put_scope(&mut out, &roster.team);
+            out.extend(roster.version.to_be_bytes());
+            out.extend((roster.members.len() as u16).to_be_bytes());
+            roster.members.iter().for_each(|member| out.extend(member.0));
+        }
+    }
+    Ok(out)
+}
+
+pub(super) fn put_quorum(out: &mut Vec<u8>, keys: &[Key], quorum: u8) {
+    out.extend([quorum, keys.len() as u8]);
+    keys.iter().for_each(|key| out.extend(key.0));
+}
+
+fn put_scope(out: &mut Vec<u8>, scope: &Scope) {
+    out.push(scope.as_str().len() as u8);
+    out.extend(scope.as_str().bytes());
+}
+
+/// Parses a whole fact, signature included.
+pub fn decode(bytes: &[u8]) -> Result<Statement, FormatError> {
+    if bytes.len() > MAX_FACT_BYTES {
+        return Err(FormatError::Oversized("fact"));
+    }
+    let mut reader = Reader(bytes);
+    let [version, kind] = reader.array()?;
+    if version != VERSION {
+        return Err(FormatError::UnknownVersion(version));
+    }
+    let statement = Statement {
+        network_tag: reader.array()?,
+        author: reader.key()?,
+        via: FactId(reader.array()?),
+        date: u32::from_be_bytes(reader.array()?),
+        body: reader.body(kind)?,
+    };
+    reader.signature()?;
+    if !reader.0.is_empty() {
+        return Err(FormatError::NonCanonical("bytes follow the signature"));
+    }
+    check(&statement)?;
+    Ok(statement)
+}
+
+/// The rules that the layout alone does not enforce. Both directions apply them.
+fn check(statement: &Statement) -> Result<(), FormatError> {
+    match &statement.body {
+        Body::Charter(Charter { roots, quorum }) => {
+            check_keys(roots.iter(), MAX_ROOTS, "list of roots")?;
+            if statement.via != FactId::NONE || statement.network_tag != FactId::NONE.network_tag() {
+                return Err(FormatError::NonCanonical("a charter names no network and no enrollment"));
+            }
+            if !roots.contains(&statement.author) {
+                return Err(FormatError::Malformed("a charter's author must be one of its roots"));
+            }
+            check_quorum(*quorum, roots.len() - 1)
+        }
+        Body::Enrollment(Enrollment { guardians, .. }) => check_guardians(guardians),
+        Body::Revocation(Revocation { cosignatures, .. }) => {
+            check_keys(cosignatures.iter().map(|c| &c.signer), MAX_GUARDIANS, "list of cosigners")
+        }
+        Body::Roster(roster) => check_keys(roster.members.iter(), MAX_MEMBERS, "list of members"),
+    }
+}
+
+pub(super) fn check_guardians(guardians: &Guardians) -> Result<(), FormatError> {
+    check_keys(guardians.keys.iter(), MAX_GUARDIANS, "list of guardians")?;
+    check_quorum(guardians.quorum, guardians.keys.len())
+}
+
+fn check_quorum(quorum: u8, guardians: usize) -> Result<(), FormatError> {
+    if (guardians.min(1)..=guardians).contains(&usize::from(quorum)) {
+        Ok(())
+    } else {
+        Err(FormatError::Malformed("a quorum is from 1 to the number of guardians"))
+    }
+}
+
+fn check_keys<'a>(
+    keys: impl ExactSizeIterator<Item = &'a Key>,
+    cap: usize,
+    what: &'static str,
+) -> Result<(), FormatError> {
+    if keys.len() > cap {
+        Err(FormatError::Oversized(what))
+    } else if !keys.is_sorted_by(|a, b| a < b) {
+        Err(FormatError::NonCanonical("lists of keys must be sorted and distinct"))
+    } else {
+        Ok(())
+    }
+}
+
+struct Reader<'a>(&'a [u8]);
+
+impl<'a> Reader<'a> {
+    const CUT_SHORT: FormatError = FormatError::Malformed("it is cut short");
+
+    fn body(&mut self, kind: u8) -> Result<Body, FormatError> {
+        Ok(match kind {
+            0 => {
+                let Guardians { keys, quorum } = self.guardians()?;
+                Body::Charter(Charter { roots: keys, quorum })
+            }
+            1 => Body::Enrollment(Enrollment {
+                key: self.key()?,
+                role: Role::from_byte(self.byte()?).ok_or(FormatError::Malformed("unknown role"))?,
+                scope: self.scope()?,
+                guardians: self.guardians()?,
+                consent: self.signature()?,
+            }),
+            2 => Body::Revocation(Revocation {
+                key: self.key()?,
+                enrollment: FactId(self.array()?),
+                cosignatures: (0..self.byte()?)
+                    .map(|_| Ok(Cosignature { signer: self.key()?, signature: self.signature()? }))
+                    .collect::<Result<_, _>>()?,
+            }),
+            3 => {
+                let team = self.scope()?;
+                let version = u64::from_be_bytes(self.array()?);
+                let count = u16::from_be_bytes(self.array()?);
+                Body::Roster(Roster { team, version, members: self.keys(count.into())? })
+            }
+            _ => return Err(FormatError::Malformed("unknown kind of fact")),
+        })
+    }
+
+    fn guardians(&mut self) -> Result<Guardians, FormatError> {
+        let [quorum, count] = self.array()?;
+        Ok(Guardians { keys: self.keys(count.into())?, quorum })
+    }
+
+    fn scope(&mut self) -> Result<Scope, FormatError> {
+        let len = self.byte()?;
+        String::from_utf8_lossy(self.take(len.into())?).parse()
+    }
+
+    fn keys(&mut self, count: usize) -> Result<Vec<Key>, FormatError> {
+        Ok(self.take(count * 32)?.as_chunks().0.iter().copied().map(Key).collect())
+    }
+
+    fn key(&mut self) -> Result<Key, FormatError> {
+        self.array().map(Key)
+    }
+
+    fn signature(&mut self) -> Result<Signature, FormatError> {
+        self.array().map(Signature)
+    }
+
+    fn byte(&mut self) -> Result<u8, FormatError> {
+        self.array().map(|[byte]| byte)
+    }
+
+    fn array<const N: usize>(&mut self) -> Result<[u8; N], FormatError> {
+        self.take(N)?.try_into().map_err(|_| Self::CUT_SHORT)
+    }
+
+    fn take(&mut self, len: usize) -> Result<&'a [u8], FormatError> {
+        self.0.split_off(..len).ok_or(Self::CUT_SHORT)
+    }
+}

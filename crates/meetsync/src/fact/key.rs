@@ -1,0 +1,135 @@
+//! Keys, ids and signatures.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+/// A fixed-size byte string: hex in text, raw in binary formats.
+macro_rules! bytes_type {
+    ($(#[$doc:meta])* $name:ident, $len:literal) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub struct $name(pub [u8; $len]);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.pad(&hex::encode(self.0))
+            }
+        }
+
+        impl fmt::Debug for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(f, "{self:.8}")
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = hex::FromHexError;
+
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                hex::FromHex::from_hex(text).map(Self)
+            }
+        }
+
+        impl Serialize for $name {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                if serializer.is_human_readable() {
+                    serializer.collect_str(self)
+                } else {
+                    serializer.serialize_bytes(&self.0)
+                }
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                if deserializer.is_human_readable() {
+                    hex::deserialize(deserializer).map(Self)
+                } else {
+                    serde_bytes::deserialize(deserializer).map(Self)
+                }
+            }
+        }
+    };
+}
+
+bytes_type!(
+    /// An Ed25519 public key: the name of a device.
+    Key, 32
+);
+bytes_type!(
+    /// The BLAKE3 hash of all of a fact's bytes, signatures included.
+    FactId, 32
+);
+bytes_type!(
+    /// An Ed25519 signature.
+    Signature, 64
+);
+
+/// A network is named by the id of its charter.
+pub type NetworkId = FactId;
+
+impl FactId {
+    /// What a charter gives as its `via` and its network, since it cannot name itself.
+    pub const NONE: Self = Self([0; 32]);
+
+    pub fn of(bytes: &[u8]) -> Self {
+        Self(*blake3::hash(bytes).as_bytes())
+    }
+
+    /// The first eight bytes. Two ids can be ground to share them, so a match is only ever a hint.
+    pub fn short(&self) -> u64 {
+        u64::from_be_bytes(std::array::from_fn(|i| self.0[i]))
+    }
+
+    /// How the facts of the network with this id begin.
+    pub fn network_tag(&self) -> [u8; 4] {
+        std::array::from_fn(|i| self.0[i])
+    }
+}
+
+/// Whatever holds a secret key: a [`SecretKey`], or a platform's key store.
+pub trait Signer: Send + Sync {
+    fn key(&self) -> Key;
+    fn sign(&self, message: &[u8]) -> Result<Signature, SignError>;
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum SignError {
+    #[error("the key store would not sign: {0}")]
+    KeyStore(String),
+    #[error(transparent)]
+    Format(#[from] super::FormatError),
+}
+
+/// An Ed25519 secret key in memory.
+#[derive(Clone)]
+pub struct SecretKey(ed25519_zebra::SigningKey);
+
+impl SecretKey {
+    /// The seed must come from a secure source of randomness.
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(seed.into())
+    }
+
+    pub fn seed(&self) -> [u8; 32] {
+        self.0.to_bytes()
+    }
+}
+
+impl Signer for SecretKey {
+    fn key(&self) -> Key {
+        Key(self.0.verification_key().into())
+    }
+
+    fn sign(&self, message: &[u8]) -> Result<Signature, SignError> {
+        Ok(Signature(self.0.sign(message).to_bytes()))
+    }
+}
+
+impl fmt::Debug for SecretKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "SecretKey(of {:?})", self.key())
+    }
+}

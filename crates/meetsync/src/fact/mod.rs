@@ -1,0 +1,168 @@
+//! Facts: immutable signed byte strings with exactly one valid encoding.
+//!
+//! A [`Fact`] is well-formed, but anyone may have made it. [`verify`] checks its signatures and yields the
+//! [`Verified`] that the store demands. Whether its author had the right to say it is for [`crate::trust`].
+
+mod body;
+mod encoding;
+pub mod file;
+mod key;
+pub mod limits;
+mod scope;
+mod sign;
+pub mod signature;
+mod verify;
+
+use std::fmt;
+use std::sync::Arc;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+pub use body::{Body, Charter, Cosignature, Enrollment, Guardians, Kind, Revocation, Role, Roster};
+pub use encoding::FormatError;
+pub use key::{FactId, Key, NetworkId, SecretKey, SignError, Signature, Signer};
+pub use scope::Scope;
+pub(crate) use sign::Purpose;
+pub use sign::{Author, Consent};
+pub use verify::{Verified, VerifyError, verify, verify_on};
+
+/// Seconds since 1970, as claimed by a fact's author. It is for people: no rule reads it.
+pub type Date = u32;
+
+/// Everything that an author signs.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Statement {
+    /// The first bytes of the network's id, so that a foreign fact can be told from a forged one.
+    pub network_tag: [u8; 4],
+    pub author: Key,
+    /// The enrollment under which the author acts: the network's id for a root, and zero in a charter.
+    pub via: FactId,
+    pub date: Date,
+    pub body: Body,
+}
+
+/// A well-formed fact, whose signatures may or may not be good. Cheap to clone.
+#[derive(Clone)]
+pub struct Fact(Arc<Parsed>);
+
+struct Parsed {
+    id: FactId,
+    bytes: Box<[u8]>,
+    statement: Statement,
+}
+
+impl Fact {
+    /// Parses a fact, refusing every encoding but the canonical one.
+    pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
+        let statement = encoding::decode(bytes)?;
+        Ok(Self::new(bytes.into(), statement))
+    }
+
+    /// Joins a statement to its author's signature.
+    pub fn assemble(statement: Statement, signature: &Signature) -> Result<Self, FormatError> {
+        let mut bytes = encoding::encode(&statement)?;
+        bytes.extend(signature.0);
+        Ok(Self::new(bytes.into(), statement))
+    }
+
+    fn new(bytes: Box<[u8]>, statement: Statement) -> Self {
+        Self(Arc::new(Parsed { id: FactId::of(&bytes), bytes, statement }))
+    }
+
+    pub fn id(&self) -> FactId {
+        self.0.id
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        &self.0.bytes
+    }
+
+    pub fn statement(&self) -> &Statement {
+        &self.0.statement
+    }
+
+    pub fn author(&self) -> Key {
+        self.statement().author
+    }
+
+    pub fn via(&self) -> FactId {
+        self.statement().via
+    }
+
+    pub fn date(&self) -> Date {
+        self.statement().date
+    }
+
+    pub fn body(&self) -> &Body {
+        &self.statement().body
+    }
+
+    pub fn kind(&self) -> Kind {
+        self.body().kind()
+    }
+
+    pub fn as_charter(&self) -> Option<&Charter> {
+        if let Body::Charter(charter) = self.body() { Some(charter) } else { None }
+    }
+
+    pub fn as_enrollment(&self) -> Option<&Enrollment> {
+        if let Body::Enrollment(enrollment) = self.body() { Some(enrollment) } else { None }
+    }
+
+    pub fn as_revocation(&self) -> Option<&Revocation> {
+        if let Body::Revocation(revocation) = self.body() { Some(revocation) } else { None }
+    }
+
+    pub fn as_roster(&self) -> Option<&Roster> {
+        if let Body::Roster(roster) = self.body() { Some(roster) } else { None }
+    }
+
+    /// The facts on which this one's validity depends. The charter is among them where a root is involved.
+    pub fn names(&self) -> impl Iterator<Item = FactId> + use<> {
+        let via = self.as_charter().is_none().then(|| self.via());
+        via.into_iter().chain(self.as_revocation().map(|revocation| revocation.enrollment))
+    }
+
+    /// The author's signature, which covers every other byte.
+    pub fn signature(&self) -> Signature {
+        Signature(*self.split_signature().1)
+    }
+
+    fn split_signature(&self) -> (&[u8], &[u8; 64]) {
+        self.bytes().split_last_chunk().expect("a well-formed fact ends in a signature")
+    }
+}
+
+impl PartialEq for Fact {
+    fn eq(&self, other: &Self) -> bool {
+        self.id() == other.id()
+    }
+}
+
+impl Eq for Fact {}
+
+impl AsRef<[u8]> for Fact {
+    fn as_ref(&self) -> &[u8] {
+        self.bytes()
+    }
+}
+
+impl fmt::Debug for Fact {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?}({:?} by {:?})", self.kind(), self.id(), self.author())
+    }
+}
+
+/// As text, a fact is its bytes in hex.
+impl Serialize for Fact {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        hex::serialize(self.bytes(), serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Fact {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let bytes: Vec<u8> = hex::deserialize(deserializer)?;
+        Self::decode(&bytes).map_err(serde::de::Error::custom)
+    }
+}

@@ -1,0 +1,94 @@
+//! Making facts. Nothing here asks whether the signer has the right: that is for the reader to judge.
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Body, Charter, Cosignature, Date, Fact, FactId, Guardians, Key, NetworkId, SignError, Signature, Signer,
+    Statement, encoding,
+};
+
+/// What a signature is for. It is signed too, so that none can be passed off as another.
+#[derive(Clone, Copy)]
+pub(crate) enum Purpose {
+    Fact = 1,
+    Consent = 2,
+    Cosignature = 3,
+    LinkKey = 4,
+}
+
+impl Purpose {
+    pub(crate) fn message(self, network: NetworkId, payload: &[u8]) -> Vec<u8> {
+        [b"meetsync".as_slice(), &[self as u8], &network.0, payload].concat()
+    }
+}
+
+/// A key that signs facts under one of its enrollments.
+#[derive(Clone, Copy)]
+pub struct Author<'a> {
+    pub signer: &'a dyn Signer,
+    pub network: NetworkId,
+    /// The id of the signer's enrollment, or the network's id if it acts as a root.
+    pub via: FactId,
+}
+
+impl Author<'_> {
+    pub fn sign(&self, date: Date, body: Body) -> Result<Fact, SignError> {
+        let network_tag = self.network.network_tag();
+        let statement = Statement { network_tag, author: self.signer.key(), via: self.via, date, body };
+        let message = Purpose::Fact.message(self.network, &encoding::encode(&statement)?);
+        Ok(Fact::assemble(statement, &self.signer.sign(&message)?)?)
+    }
+}
+
+impl Charter {
+    /// Founds a network, whose id is that of the fact returned.
+    pub fn sign(self, founder: &dyn Signer, date: Date) -> Result<Fact, SignError> {
+        Author { signer: founder, network: FactId::NONE, via: FactId::NONE }.sign(date, Body::Charter(self))
+    }
+}
+
+/// A key's agreement to be enrolled by one sponsor, and to be revocable by these guardians.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Consent {
+    pub key: Key,
+    pub guardians: Guardians,
+    pub signature: Signature,
+}
+
+impl Consent {
+    pub fn sign(
+        signer: &dyn Signer,
+        network: NetworkId,
+        sponsor: Key,
+        guardians: Guardians,
+    ) -> Result<Self, SignError> {
+        encoding::check_guardians(&guardians)?;
+        let key = signer.key();
+        let signature = signer.sign(&consent_message(network, key, sponsor, &guardians))?;
+        Ok(Self { key, guardians, signature })
+    }
+}
+
+impl Cosignature {
+    /// Agrees that `author` revokes `key`. Binding the author keeps others from making more facts of it.
+    pub fn sign(
+        signer: &dyn Signer,
+        network: NetworkId,
+        author: Key,
+        key: Key,
+        enrollment: FactId,
+    ) -> Result<Self, SignError> {
+        let signature = signer.sign(&cosignature_message(network, author, key, enrollment))?;
+        Ok(Self { signer: signer.key(), signature })
+    }
+}
+
+pub(super) fn consent_message(network: NetworkId, key: Key, sponsor: Key, guardians: &Guardians) -> Vec<u8> {
+    let mut payload = [key.0, sponsor.0].concat();
+    encoding::put_quorum(&mut payload, &guardians.keys, guardians.quorum);
+    Purpose::Consent.message(network, &payload)
+}
+
+pub(super) fn cosignature_message(network: NetworkId, author: Key, key: Key, enrollment: FactId) -> Vec<u8> {
+    Purpose::Cosignature.message(network, [author.0, key.0, enrollment.0].as_flattened())
+}

@@ -1,0 +1,103 @@
+//! Checking that facts belong to a network and carry good signatures.
+
+use std::ops::Deref;
+
+use super::sign::{consent_message, cosignature_message};
+use super::signature::{self, Claim};
+use super::{Body, Fact, FactId, NetworkId, Purpose};
+
+/// Larger batches gain little, and one forgery makes its whole batch be checked singly.
+const BATCH_FACTS: usize = 512;
+/// A thread is not worth starting for less.
+const MIN_FACTS_PER_THREAD: usize = 64;
+
+/// A fact of the network whose signatures are all good.
+#[derive(Clone, Debug)]
+pub struct Verified(Fact);
+
+impl Verified {
+    /// For the store alone: it was given nothing but verified facts, and checksums what it reads back.
+    pub(crate) fn read_back(fact: Fact) -> Self {
+        Self(fact)
+    }
+}
+
+impl Deref for Verified {
+    type Target = Fact;
+
+    fn deref(&self) -> &Fact {
+        &self.0
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum VerifyError {
+    #[error("foreign: it belongs to another network")]
+    Foreign,
+    #[error("badly signed: the author's signature is wrong")]
+    Author,
+    #[error("badly signed: the key did not consent to this network, sponsor and guardians")]
+    Consent,
+    #[error("badly signed: a cosignature is wrong")]
+    Cosignature,
+}
+
+/// Checks facts in batches. The result for each is the same as it would be alone.
+pub fn verify(network: NetworkId, facts: &[Fact]) -> Vec<Result<Verified, VerifyError>> {
+    facts.chunks(BATCH_FACTS).flat_map(|batch| verify_batch(network, batch)).collect()
+}
+
+/// As [`verify`], on up to `threads` threads if there is enough to do.
+pub fn verify_on(threads: usize, network: NetworkId, facts: &[Fact]) -> Vec<Result<Verified, VerifyError>> {
+    let threads = threads.min(facts.len() / MIN_FACTS_PER_THREAD);
+    if threads <= 1 {
+        return verify(network, facts);
+    }
+    std::thread::scope(|scope| {
+        let shares = facts.chunks(facts.len().div_ceil(threads));
+        let workers: Vec<_> = shares.map(|share| scope.spawn(move || verify(network, share))).collect();
+        workers.into_iter().flat_map(|w| w.join().unwrap_or_else(|p| std::panic::resume_unwind(p))).collect()
+    })
+}
+
+fn verify_batch(network: NetworkId, facts: &[Fact]) -> Vec<Result<Verified, VerifyError>> {
+    let claims: Vec<_> = facts.iter().map(|fact| claims(network, fact)).collect();
+    let all_good = signature::all_hold(claims.iter().flatten().flatten().map(|(claim, _)| claim));
+    let judge = |(fact, claims): (&Fact, Result<Claims, VerifyError>)| {
+        let failed = claims?.into_iter().find(|(claim, _)| !all_good && !claim.holds());
+        failed.map_or_else(|| Ok(Verified(fact.clone())), |(_, error)| Err(error))
+    };
+    facts.iter().zip(claims).map(judge).collect()
+}
+
+/// Every signature in a fact, with the error to give if it fails.
+type Claims = Vec<(Claim, VerifyError)>;
+
+fn claims(network: NetworkId, fact: &Fact) -> Result<Claims, VerifyError> {
+    let bound_to = match fact.body() {
+        Body::Charter(_) if fact.id() == network => FactId::NONE,
+        Body::Charter(_) => return Err(VerifyError::Foreign),
+        _ if fact.statement().network_tag == network.network_tag() => network,
+        _ => return Err(VerifyError::Foreign),
+    };
+    let message = Purpose::Fact.message(bound_to, fact.split_signature().0);
+    let mut claims =
+        vec![(Claim { key: fact.author(), message, signature: fact.signature() }, VerifyError::Author)];
+    if let Some(enrollment) = fact.as_enrollment() {
+        let message = consent_message(network, enrollment.key, fact.author(), &enrollment.guardians);
+        claims.push((
+            Claim { key: enrollment.key, message, signature: enrollment.consent },
+            VerifyError::Consent,
+        ));
+    }
+    if let Some(revocation) = fact.as_revocation() {
+        claims.extend(revocation.cosignatures.iter().map(|cosignature| {
+            let message = cosignature_message(network, fact.author(), revocation.key, revocation.enrollment);
+            (
+                Claim { key: cosignature.signer, message, signature: cosignature.signature },
+                VerifyError::Cosignature,
+            )
+        }));
+    }
+    Ok(claims)
+}

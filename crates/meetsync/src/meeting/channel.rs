@@ -1,0 +1,235 @@
+//! The encrypted, authenticated stream of messages.
+//!
+//! The handshake is Noise IX: after one message each way both sides know who the other is, so the listener's
+//! first flight can already carry a sketch. The network's id is mixed in from the start, which hides the
+//! dialer's key from outsiders. Noise proves an X25519 **link key**, which the device's key has signed.
+
+use rand_chacha::ChaCha20Rng;
+use rand_core::{Rng, SeedableRng};
+use snow::params::{CipherChoice, DHChoice, HashChoice};
+use snow::resolvers::{CryptoResolver, DefaultResolver};
+use snow::types::{Cipher, Dh, Hash, Random};
+use snow::{Builder, HandshakeState, TransportState};
+use zeroize::Zeroizing;
+
+use super::message::Message;
+use super::{Failure, Result, Side};
+use crate::fact::signature::Claim;
+use crate::fact::{Key, NetworkId, Purpose, SignError, Signature, Signer};
+
+const PATTERN: &str = "Noise_IXpsk0_25519_ChaChaPoly_BLAKE2s";
+const PROLOGUE: &[u8] = b"meetsync meeting 1";
+const TAG_BYTES: usize = 16;
+const MAX_FRAME_BYTES: usize = u16::MAX as usize;
+/// Both handshake messages have this size: two keys, two tags, and a certificate.
+const HANDSHAKE_BYTES: usize = 2 * (32 + TAG_BYTES) + 96;
+const MAX_MESSAGE_BYTES: usize = 1 << 20;
+
+/// A Noise key for as long as the device runs, so that the device's own key signs once, not at every meeting.
+pub struct LinkKey {
+    secret: Zeroizing<[u8; 32]>,
+    owner: Key,
+    signature: Signature,
+}
+
+impl LinkKey {
+    pub fn new(signer: &dyn Signer, network: NetworkId, seed: [u8; 32]) -> Result<Self, SignError> {
+        let mut pair = DefaultResolver.resolve_dh(&DHChoice::Curve25519).expect("snow is built with X25519");
+        pair.set(&seed);
+        let signature = signer.sign(&Purpose::LinkKey.message(network, pair.pubkey()))?;
+        Ok(Self { secret: seed.into(), owner: signer.key(), signature })
+    }
+
+    pub fn owner(&self) -> Key {
+        self.owner
+    }
+}
+
+pub struct Channel {
+    network: NetworkId,
+    certificate: Vec<u8>,
+    state: State,
+    peer: Option<Key>,
+    salt: [u8; 32],
+    is_confirmed: bool,
+    /// Bytes of frames, and of messages, that have not fully arrived.
+    ciphertext: Vec<u8>,
+    plaintext: Vec<u8>,
+    unsent: Vec<u8>,
+}
+
+enum State {
+    Handshake(Box<HandshakeState>),
+    Transport(Box<TransportState>),
+    Broken,
+}
+
+impl Channel {
+    pub fn new(link_key: &LinkKey, network: NetworkId, side: Side, seed: [u8; 32]) -> Self {
+        let start = || {
+            let secret = blake3::derive_key("meetsync 1 network secret", &network.0);
+            let builder = Builder::with_resolver(PATTERN.parse()?, Box::new(Seeded(seed)));
+            let builder =
+                builder.local_private_key(&*link_key.secret)?.prologue(PROLOGUE)?.psk(0, &secret)?;
+            if side == Side::Dialer { builder.build_initiator() } else { builder.build_responder() }
+        };
+        Self {
+            network,
+            certificate: [link_key.owner.0.as_slice(), &link_key.signature.0].concat(),
+            state: start().map_or(State::Broken, |handshake| State::Handshake(Box::new(handshake))),
+            peer: None,
+            salt: [0; 32],
+            is_confirmed: false,
+            ciphertext: Vec::new(),
+            plaintext: Vec::new(),
+            unsent: Vec::new(),
+        }
+    }
+
+    /// The key that the other side has proved. Only its holder can read what is sent from here on.
+    pub fn peer(&self) -> Option<Key> {
+        self.peer
+    }
+
+    /// A value that both sides know, and that nobody knew before this meeting.
+    pub fn salt(&self) -> [u8; 32] {
+        self.salt
+    }
+
+    pub fn is_confirmed(&self) -> bool {
+        self.is_confirmed
+    }
+
+    /// Adds the messages that `bytes` complete.
+    pub fn read(&mut self, bytes: &[u8], messages: &mut Vec<Message>) -> Result<()> {
+        let mut ciphertext = std::mem::take(&mut self.ciphertext);
+        ciphertext.extend(bytes);
+        let mut rest = ciphertext.as_slice();
+        while let Some((len, after)) =
+            rest.split_first_chunk().map(|(len, after)| (u16::from_be_bytes(*len), after))
+        {
+            if self.peer.is_none() && usize::from(len) != HANDSHAKE_BYTES {
+                return Err(Failure::Protocol("it does not speak this version of meetsync"));
+            }
+            let Some((frame, after)) = after.split_at_checked(len.into()) else { break };
+            self.read_frame(frame)?;
+            self.parse_messages(messages)?;
+            rest = after;
+        }
+        self.ciphertext = rest.to_vec();
+        Ok(())
+    }
+
+    /// The bytes to send: whatever the handshake needs, and then `messages`.
+    pub fn write(&mut self, messages: impl Iterator<Item = Message>) -> Result<Vec<u8>> {
+        self.advance_handshake()?;
+        let mut bytes = std::mem::take(&mut self.unsent);
+        let State::Transport(transport) = &mut self.state else { return Ok(bytes) };
+        let mut plaintext = Vec::new();
+        for message in messages {
+            let framed = postcard::to_stdvec(&message)
+                .and_then(|body| postcard::to_stdvec(serde_bytes::Bytes::new(&body)));
+            plaintext.extend(framed.map_err(|_| Failure::GaveUp("a message could not be encoded"))?);
+        }
+        for chunk in plaintext.chunks(MAX_FRAME_BYTES - TAG_BYTES) {
+            transport.write_message(chunk, frame_in(&mut bytes, chunk.len() + TAG_BYTES))?;
+        }
+        Ok(bytes)
+    }
+
+    fn read_frame(&mut self, frame: &[u8]) -> Result<()> {
+        let mut payload = vec![0; frame.len()];
+        match &mut self.state {
+            State::Transport(transport) => {
+                let len = transport.read_message(frame, &mut payload)?;
+                self.plaintext.extend(&payload[..len]);
+                self.is_confirmed = true;
+                Ok(())
+            }
+            State::Handshake(handshake) => {
+                handshake.read_message(frame, &mut payload)?;
+                let link_key = handshake.get_remote_static().unwrap_or_default();
+                let claim = Claim {
+                    key: Key(std::array::from_fn(|i| payload[i])),
+                    signature: Signature(std::array::from_fn(|i| payload[32 + i])),
+                    message: Purpose::LinkKey.message(self.network, link_key),
+                };
+                if !claim.holds() {
+                    self.state = State::Broken;
+                    return Err(Failure::Protocol("its key did not sign its link key"));
+                }
+                self.peer = Some(claim.key);
+                self.advance_handshake()
+            }
+            State::Broken => Err(Failure::GaveUp("the link could not be secured")),
+        }
+    }
+
+    fn advance_handshake(&mut self) -> Result<()> {
+        let State::Handshake(handshake) = &mut self.state else { return Ok(()) };
+        if handshake.is_my_turn() && !handshake.is_handshake_finished() {
+            handshake.write_message(&self.certificate, frame_in(&mut self.unsent, HANDSHAKE_BYTES))?;
+        }
+        if handshake.is_handshake_finished() {
+            self.salt = blake3::derive_key("meetsync 1 meeting salt", handshake.get_handshake_hash());
+            if let State::Handshake(handshake) = std::mem::replace(&mut self.state, State::Broken) {
+                self.state = State::Transport(Box::new(handshake.into_transport_mode()?));
+            }
+        }
+        Ok(())
+    }
+
+    fn parse_messages(&mut self, messages: &mut Vec<Message>) -> Result<()> {
+        // Small messages take far more room decoded than they do on the wire.
+        const MAX_AT_ONCE: usize = 16 * 1024;
+        let mut rest = self.plaintext.as_slice();
+        while let Ok((body, after)) = postcard::take_from_bytes::<&[u8]>(rest) {
+            let message = postcard::from_bytes(body).ok().filter(|_| messages.len() < MAX_AT_ONCE);
+            messages.push(message.ok_or(Failure::Protocol("a message is malformed"))?);
+            rest = after;
+        }
+        if rest.len() > MAX_MESSAGE_BYTES {
+            return Err(Failure::Protocol("a message is too long"));
+        }
+        self.plaintext.drain(..self.plaintext.len() - rest.len());
+        Ok(())
+    }
+}
+
+/// Appends a frame's length, and returns the room for the frame.
+fn frame_in(bytes: &mut Vec<u8>, len: usize) -> &mut [u8] {
+    bytes.extend((len as u16).to_be_bytes());
+    let start = bytes.len();
+    bytes.resize(start + len, 0);
+    &mut bytes[start..]
+}
+
+/// Snow's own ciphers, with the randomness that was handed in.
+struct Seeded([u8; 32]);
+
+struct SeededRandom(ChaCha20Rng);
+
+impl Random for SeededRandom {
+    fn try_fill_bytes(&mut self, bytes: &mut [u8]) -> Result<(), snow::Error> {
+        self.0.fill_bytes(bytes);
+        Ok(())
+    }
+}
+
+impl CryptoResolver for Seeded {
+    fn resolve_rng(&self) -> Option<Box<dyn Random>> {
+        Some(Box::new(SeededRandom(ChaCha20Rng::from_seed(self.0))))
+    }
+
+    fn resolve_dh(&self, choice: &DHChoice) -> Option<Box<dyn Dh>> {
+        DefaultResolver.resolve_dh(choice)
+    }
+
+    fn resolve_hash(&self, choice: &HashChoice) -> Option<Box<dyn Hash>> {
+        DefaultResolver.resolve_hash(choice)
+    }
+
+    fn resolve_cipher(&self, choice: &CipherChoice) -> Option<Box<dyn Cipher>> {
+        DefaultResolver.resolve_cipher(choice)
+    }
+}

@@ -1,0 +1,168 @@
+//! A meeting between two devices that have admitted each other: it hands each message to its part.
+
+use std::collections::VecDeque;
+
+use super::flood::Offers;
+use super::message::Message;
+use super::reconcile::{Conclusion, Follower, Leader};
+use super::transfer::{Inbox, Outbox};
+use super::urgent::Urgent;
+use super::{Failure, Host, Report, Result, Side};
+use crate::fact::Key;
+use crate::store::{Generation, Position};
+
+/// What the parts of an exchange share.
+pub struct Table {
+    pub peer: Key,
+    pub salt: [u8; 32],
+    pub outgoing: Vec<Message>,
+    pub inbox: Inbox,
+    pub outbox: Outbox,
+    pub offers: Offers,
+    pub peer_facts: u64,
+    pub conclusion: Option<Conclusion>,
+    pub is_done: bool,
+}
+
+pub struct Exchange {
+    table: Table,
+    urgent: Urgent,
+    role: Role,
+    /// Positions mean nothing across a repair.
+    generation: Generation,
+    /// The peer was not revoked when the log ended here.
+    peer_checked_at: Position,
+}
+
+enum Role {
+    Leader(Box<Leader>),
+    Follower(Box<Follower>),
+}
+
+impl Exchange {
+    pub fn new(host: &Host, side: Side, peer: Key, salt: [u8; 32]) -> Result<Self> {
+        let view = host.ledger.store().view()?;
+        let mut table = Table {
+            peer,
+            salt,
+            outgoing: Vec::new(),
+            inbox: Inbox::new(host),
+            outbox: Outbox::default(),
+            offers: Offers::default(),
+            peer_facts: 0,
+            conclusion: None,
+            is_done: false,
+        };
+        let mut urgent = Urgent::new(&view);
+        let role = match side {
+            Side::Dialer => Role::Follower(Box::default()),
+            Side::Listener => {
+                urgent.begin(host, &mut table)?;
+                Role::Leader(Box::new(Leader::begin(host, &mut table)?))
+            }
+        };
+        Ok(Self { table, urgent, role, generation: view.generation(), peer_checked_at: Position::MAX })
+    }
+
+    pub fn peer(&self) -> &Key {
+        &self.table.peer
+    }
+
+    /// The peer, if it is revoked by now.
+    pub fn revoked_peer(&mut self, host: &Host) -> Result<Option<Key>> {
+        let trust = host.ledger.trust()?;
+        if trust.view().generation() != self.generation {
+            return Err(Failure::GaveUp("the store was mended meanwhile"));
+        }
+        let is_revoked = self.peer_checked_at != trust.view().end() && trust.is_revoked(self.peer())?;
+        if !is_revoked {
+            self.peer_checked_at = trust.view().end();
+        }
+        Ok(is_revoked.then_some(self.table.peer))
+    }
+
+    /// Takes all the facts among `messages` in one commit, and their acknowledgements. Returns the others.
+    pub fn take_transfers(&mut self, host: &Host, messages: Vec<Message>) -> Result<Vec<Message>> {
+        let (mut parcels, mut others) = (Vec::new(), Vec::new());
+        for message in messages {
+            match message {
+                Message::Facts { groups, retry } => parcels.push((groups.0, retry)),
+                Message::Ack { messages, again, declined } => {
+                    self.table.outbox.acknowledge(host, messages, &again.0, declined)?;
+                }
+                other => others.push(other),
+            }
+        }
+        if !parcels.is_empty() {
+            let ack = self.table.inbox.take(host, parcels)?;
+            self.table.outgoing.push(ack);
+        }
+        if self.table.outgoing.len() > super::message::MAX_LIST {
+            return Err(Failure::Protocol("it sends faster than it listens"));
+        }
+        Ok(others)
+    }
+
+    pub fn handle(&mut self, host: &Host, message: Message) -> Result<()> {
+        let table = &mut self.table;
+        match (message, &mut self.role) {
+            (Message::Urgent { aside, gauge, cells }, _) => {
+                self.urgent.on_attempt(host, table, aside.0, &gauge, &cells)
+            }
+            (Message::UrgentWant(ids), _) => self.urgent.on_want(host, table, &ids.0),
+            (Message::Offer(keys), _) => {
+                Offers::answer(host, &keys.0).map(|answer| table.outgoing.push(answer))
+            }
+            (Message::Accept { indices, more }, _) => {
+                table.offers.on_accept(host, &mut table.outbox, &mut table.outgoing, &indices.0, more)
+            }
+            (message, Role::Leader(leader)) => leader.handle(host, table, message),
+            (message, Role::Follower(follower)) => follower.handle(host, table, message),
+        }
+    }
+
+    /// Adds what can be sent now. Anything slow waits until nothing else is to be sent or handled.
+    pub fn poll(&mut self, host: &Host, outgoing: &mut VecDeque<Message>, is_idle: bool) -> Result<()> {
+        let table = &mut self.table;
+        self.urgent.pass_on_news(host, table)?;
+        outgoing.extend(table.outbox.next_urgent(host)?);
+        outgoing.extend(table.outgoing.drain(..));
+        // Whatever else went now would be in the way of revocations that are still being looked for.
+        if outgoing.is_empty() && is_idle && self.urgent.is_settled() && !table.is_done {
+            match &mut self.role {
+                Role::Leader(leader) => leader.advance(host, table),
+                Role::Follower(follower) => follower.advance(host, table),
+            }?;
+            outgoing.extend(table.outgoing.drain(..));
+            if outgoing.is_empty() {
+                table.outbox.next(host, outgoing)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn flush(&mut self, outgoing: &mut VecDeque<Message>) {
+        outgoing.extend(self.table.outgoing.drain(..));
+    }
+
+    /// Copies what has been counted into `report`, and returns how many bytes of facts have crossed in all.
+    pub fn account(&self, report: &mut Report) -> u64 {
+        let Table { inbox, outbox, peer_facts, .. } = &self.table;
+        (report.facts_received, report.facts_sent) = (inbox.facts, outbox.facts);
+        report.peer_facts = *peer_facts;
+        if inbox.declined || outbox.declined {
+            report
+                .reason
+                .get_or_insert_with(|| "facts were declined, for a full disk or a cap on floods".into());
+        }
+        inbox.bytes + outbox.bytes
+    }
+
+    pub fn take_conclusion(&mut self) -> Option<Conclusion> {
+        self.table.conclusion.take()
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.table.is_done
+    }
+}

@@ -1,0 +1,173 @@
+//! What a device knows of floods between meetings.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::judge::held_floods;
+use super::{Aside, LEAST_FLOOD};
+use crate::fact::{Key, Scope};
+use crate::meeting::Host;
+use crate::meeting::reconcile::Gauge;
+use crate::store::sums::Tally;
+use crate::store::{Path, Result, Section, Store, View};
+use crate::trust::Trust;
+
+/// A peer's word that a flood is unfinished is believed for this long.
+const CLAIM_LIFE: Duration = Duration::from_secs(24 * 60 * 60);
+/// Once so many of its facts have come, a flood is more than the peer's word.
+const EVIDENCE: u64 = 128;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FloodWarning {
+    /// The key that is flooding.
+    pub key: Key,
+    /// The facts of its lane that are held here, or that a peer has, if that is more.
+    pub facts: u64,
+    /// It, or a key above it, is revoked, so the flood spreads no further.
+    pub revoked: bool,
+    /// A peer has some of it that this device lacks.
+    pub unfinished: bool,
+}
+
+/// The floods that meetings have set aside, the most recent first.
+pub struct FloodWatch(Mutex<Vec<Flood>>);
+
+#[derive(Clone)]
+struct Flood {
+    path: Path,
+    claim: Option<Claim>,
+    /// This device has seen it arrive.
+    is_witnessed: bool,
+}
+
+/// A peer said that it has facts of a flood that this device lacks.
+#[derive(Clone, Copy)]
+struct Claim {
+    by: Key,
+    /// How many this device held at the time, and the least that it will hold when it has all.
+    held: u64,
+    total: u64,
+    until: Duration,
+}
+
+impl FloodWatch {
+    pub fn new(store: &Store) -> Self {
+        Self(Mutex::new(
+            store.floods().into_iter().map(|path| Flood { path, claim: None, is_witnessed: false }).collect(),
+        ))
+    }
+
+    pub(in crate::meeting) fn remembered(&self) -> Vec<Path> {
+        self.0.lock().iter().map(|flood| flood.path.clone()).collect()
+    }
+
+    /// Takes note of a round that ended with these floods set aside, each with the peer's gauge of it.
+    pub(in crate::meeting) fn record(&self, host: &Host, peer: Key, aside: &[(Path, Gauge)]) -> Result<()> {
+        let view = host.ledger.store().view()?;
+        let before = self.remembered();
+        let mut floods = self.0.lock();
+        for flood in floods.iter_mut() {
+            let is_aside = aside.iter().any(|(path, _)| path.holds(&flood.path) || flood.path.holds(path));
+            flood.review(&view, peer, is_aside)?;
+        }
+        for (path, theirs) in aside {
+            let mine = Gauge::of(&tally(&view, path)?, Gauge::FINE);
+            let known = floods.iter().position(|flood| flood.path == *path);
+            let index = known.unwrap_or_else(|| {
+                floods.insert(0, Flood { path: path.clone(), claim: None, is_witnessed: false });
+                0
+            });
+            if mine.surely_lacks_some_of(theirs) {
+                let earlier = floods[index].claim.filter(|claim| claim.until > host.now);
+                let total = theirs.count.max(mine.count + 1).max(earlier.map_or(0, |claim| claim.total));
+                let held = earlier.map_or(mine.count, |claim| claim.held);
+                floods[index].claim = Some(Claim { by: peer, held, total, until: host.now + CLAIM_LIFE });
+            }
+        }
+        // A peer that names floods at random must not push out those that are real.
+        floods.sort_by_key(|flood| !flood.is_witnessed);
+        floods.truncate(Aside::MAX_PATHS);
+        drop(floods);
+        let after = self.remembered();
+        if after.iter().any(|path| !before.contains(path))
+            && let Err(error) = host.ledger.store().remember_floods(after)
+        {
+            tracing::debug!(%error, "a flood will have to be found again after a restart");
+        }
+        Ok(())
+    }
+
+    /// How many more facts of floods this device will take.
+    pub(in crate::meeting) fn allowance(&self, host: &Host) -> Result<u64> {
+        let store = host.ledger.store();
+        if !store.is_caught_up() {
+            return Ok(u64::MAX);
+        }
+        let (view, mut floods) = (store.view()?, Aside::default());
+        floods.extend(self.remembered());
+        let held: u64 = floods.paths().iter().map(|path| Ok(tally(&view, path)?.count)).sum::<Result<_>>()?;
+        Ok(if store.is_tight() { 0 } else { host.limits.max_flood_facts.saturating_sub(held) })
+    }
+
+    /// The admin, if any, whose unfinished flood could change the answer for `team`.
+    pub fn unfinished_over(&self, trust: &Trust, team: &Scope, now: Duration) -> Result<Option<Key>> {
+        let claimed: Vec<Flood> =
+            self.0.lock().iter().filter(|flood| flood.claim.is_some()).cloned().collect();
+        for flood in claimed {
+            let (lane, _) = flood.path.split();
+            if flood.is_unfinished(trust, now)? && trust.governs(&lane, team)? {
+                return Ok(lane.last().copied());
+            }
+        }
+        Ok(None)
+    }
+
+    /// The floods that there is reason to believe in. One that a peer only named is not held against a key.
+    pub fn warnings(&self, trust: &Trust, now: Duration) -> Result<Vec<FloodWarning>> {
+        let floods = self.0.lock().clone();
+        let mut warnings = Vec::new();
+        for flood in floods {
+            let (lane, _) = flood.path.split();
+            let unfinished = flood.is_unfinished(trust, now)?;
+            if let Some(&key) = lane.last()
+                && (unfinished || flood.is_witnessed || flood.stands_out(trust.view())?)
+            {
+                let claimed = flood.claim.filter(|_| unfinished).map_or(0, |claim| claim.total);
+                let facts = tally(trust.view(), &flood.path)?.count.max(claimed);
+                warnings.push(FloodWarning { key, facts, revoked: !trust.is_live(&lane)?, unfinished });
+            }
+        }
+        Ok(warnings)
+    }
+}
+
+impl Flood {
+    /// After a round that covered this lane, a claim stands only if it has been borne out and is not yet met.
+    fn review(&mut self, view: &View, peer: Key, is_aside: bool) -> Result<()> {
+        let Some(claim) = self.claim else { return Ok(()) };
+        let held = tally(view, &self.path)?.count;
+        let is_borne_out = held >= claim.held + EVIDENCE;
+        self.is_witnessed |= held >= claim.held + LEAST_FLOOD;
+        if !is_aside && (held >= claim.total || peer == claim.by || !is_borne_out) {
+            self.claim = None;
+        }
+        Ok(())
+    }
+
+    fn is_unfinished(&self, trust: &Trust, now: Duration) -> Result<bool> {
+        let Some(claim) = self.claim.filter(|claim| claim.until > now) else { return Ok(false) };
+        Ok(trust.is_live(&self.path.split().0)? && !trust.is_revoked(&claim.by)?)
+    }
+
+    /// Whether it is far beyond its siblings even in what is held here.
+    fn stands_out(&self, view: &View) -> Result<bool> {
+        let overlaps = |path: &Path| path.holds(&self.path) || self.path.holds(path);
+        Ok(!held_floods(view, &Section::ALL, LEAST_FLOOD, overlaps)?.is_empty())
+    }
+}
+
+fn tally(view: &View, path: &Path) -> Result<Tally> {
+    view.sum(&Section::ALL, path, &Tally::default())
+}

@@ -1,0 +1,177 @@
+//! All that can be said in a meeting. Messages are encoded with postcard, so the order of variants and of
+//! fields is part of the protocol.
+
+use serde::{Deserialize, Deserializer, Serialize};
+use serde_bytes::ByteBuf;
+
+use super::reconcile::{Gauge, Selection};
+use crate::fact::FactId;
+use crate::store::{Path, Section};
+
+/// The most items in any list.
+pub const MAX_LIST: usize = 8192;
+
+/// Facts as a fact file, each after those that it names.
+pub type Bundle = ByteBuf;
+/// The first eight bytes of an id or a key.
+pub type Short = [u8; 8];
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// The sender holds no enrollment that earns the receiver a meeting.
+    ShowChain,
+    Chain(Bundle),
+    /// The sender will say no more. If the receiver is revoked, this has the revocation.
+    Refuse {
+        revocation: Bundle,
+        listening: bool,
+    },
+    /// From a device that was refused: a revocation that the other may lack.
+    LastWords(Bundle),
+    Bye,
+
+    /// An attempt to find the urgent revocations that differ, outside some crowded lanes.
+    Urgent {
+        aside: List<Path>,
+        gauge: Gauge,
+        cells: ByteBuf,
+    },
+    /// The last word on that: the ids that the sender lacks, if it could tell.
+    UrgentWant(List<Short>),
+    /// Keys whose revocations lie in a flood.
+    Offer(List<Short>),
+    /// Which of the oldest unanswered offer's keys the sender trusts, and whether to go on offering.
+    Accept {
+        indices: List<u16>,
+        more: bool,
+    },
+
+    /// Groups of facts, each to be committed whole. A retry holds groups that were asked for again.
+    Facts {
+        groups: List<ByteBuf>,
+        retry: bool,
+    },
+    /// The oldest unanswered `Facts` messages are durable, but for the groups to send `again` with more.
+    Ack {
+        messages: u32,
+        again: List<u32>,
+        declined: bool,
+    },
+    /// All that the oldest unanswered `Want` or `Swap` asked for has been sent.
+    Served,
+
+    /// Starts a round. This and all that ask something below are the listener's.
+    Open {
+        caught_up: bool,
+        gauge: Gauge,
+        floods: List<Proposal>,
+    },
+    Opened(Opened),
+    /// Asks for the round's cells from one index up to another.
+    MoreCells {
+        from: u16,
+        to: u16,
+    },
+    /// Asks for the first cells of a selection.
+    Slice {
+        selection: Selection,
+        cells: u16,
+    },
+    Cells(ByteBuf),
+    /// Asks how a selection of one path divides.
+    Survey {
+        selection: Selection,
+        coarse: bool,
+        careful: bool,
+    },
+    Parts {
+        parts: List<(ByteBuf, Gauge)>,
+        coarse: bool,
+    },
+    /// Asks for the ids in a selection.
+    ListIds(Selection),
+    /// Asks for the facts in a selection, but for those that the sender has.
+    Swap {
+        selection: Selection,
+        have: List<FactId>,
+    },
+    /// After `ListIds`, those that the sender has. After `Swap`, those of `have` that it lacks.
+    Ids(List<FactId>),
+    Want(List<Short>),
+    /// The round's digests agree, and all is durable. It has a gauge for each flood that was set aside.
+    Close {
+        floods: List<Gauge>,
+        last: bool,
+    },
+    /// Whether the sender has news for another round, and how many facts of floods it will take.
+    Closed {
+        again: bool,
+        allowance: u64,
+    },
+}
+
+/// A flood that the listener would set aside.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Proposal {
+    pub path: Path,
+    pub gauge: Gauge,
+    /// It was found in this meeting. Otherwise it is only remembered, and may no longer differ.
+    pub insist: bool,
+}
+
+/// The dialer's side of a round. All but the floods' own gauges leave the floods out.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Opened {
+    pub caught_up: bool,
+    pub floods: List<(Path, Gauge)>,
+    pub gauge: Gauge,
+    pub sections: [Gauge; Section::ALL.len()],
+    pub seal: [u8; 16],
+    pub cells: ByteBuf,
+}
+
+impl Message {
+    /// Whether it is about who may meet, not part of the exchange.
+    pub fn is_about_peer(&self) -> bool {
+        matches!(
+            self,
+            Self::ShowChain | Self::Chain(_) | Self::Refuse { .. } | Self::LastWords(_) | Self::Bye
+        )
+    }
+}
+
+/// A list that is refused as soon as it proves longer than [`MAX_LIST`].
+#[derive(Clone, Debug, Serialize)]
+pub struct List<T>(pub Vec<T>);
+
+impl<T> FromIterator<T> for List<T> {
+    fn from_iter<I: IntoIterator<Item = T>>(items: I) -> Self {
+        Self(items.into_iter().collect())
+    }
+}
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for List<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        struct Capped<T>(Vec<T>);
+
+        impl<'de, T: Deserialize<'de>> serde::de::Visitor<'de> for Capped<T> {
+            type Value = List<T>;
+
+            fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+                write!(f, "at most {MAX_LIST} items")
+            }
+
+            fn visit_seq<A: serde::de::SeqAccess<'de>>(mut self, mut items: A) -> Result<List<T>, A::Error> {
+                while let Some(item) = items.next_element()? {
+                    if self.0.len() == MAX_LIST {
+                        return Err(serde::de::Error::invalid_length(MAX_LIST + 1, &self));
+                    }
+                    self.0.push(item);
+                }
+                Ok(List(self.0))
+            }
+        }
+
+        deserializer.deserialize_seq(Capped(Vec::new()))
+    }
+}

@@ -1,0 +1,153 @@
+//! Who gets a meeting.
+//!
+//! | the peer is | it gets | it counts as a peer met |
+//! | --- | --- | --- |
+//! | trusted, as a root, admin or device | a full meeting | yes |
+//! | cut off, and its enrollment as admin or device was held already | a full meeting | no |
+//! | revoked | that revocation | no |
+//! | anyone else | nothing | no |
+//!
+//! A revoked or cut-off peer that is refused may still hand over revocations. Otherwise a thief could silence
+//! an admin's guardians by revoking them first.
+
+use itertools::Itertools;
+
+use super::message::{Bundle, Message};
+use super::transfer::group;
+use super::{Host, Result};
+use crate::fact::{Fact, Key, Role, file};
+use crate::store::Section;
+use crate::trust::{Delivery, Grant, Take, Trust};
+
+/// The most groups of facts that a refused peer may hand over.
+pub const MAX_LAST_WORDS: usize = 32;
+
+pub enum Admission {
+    Full,
+    /// It may yet show a chain.
+    Unknown,
+    Refused {
+        revocation: Bundle,
+        listening: bool,
+        reason: &'static str,
+    },
+}
+
+impl Admission {
+    fn nothing(listening: bool, reason: &'static str) -> Self {
+        Self::Refused { revocation: Bundle::new(), listening, reason }
+    }
+}
+
+/// Judges a peer by the facts held.
+pub fn by_store(host: &Host, peer: &Key) -> Result<Admission> {
+    let trust = host.ledger.trust()?;
+    if *peer == host.link_key.owner() {
+        return Ok(Admission::nothing(false, "the peer has this device's own key"));
+    }
+    if let Some(revocation) = trust.view().revocations(peer)?.next().transpose()? {
+        let revocation = bundle(&group::whole(trust.view(), revocation)?);
+        return Ok(Admission::Refused { revocation, listening: true, reason: "the peer is revoked" });
+    }
+    let is_known = trust.distinct_grants(peer)?.next().transpose()?.is_some_and(|grant| may_meet(&grant));
+    Ok(if is_known { Admission::Full } else { Admission::Unknown })
+}
+
+/// Judges a stranger by the chain that it shows. That is stored only if it earns a meeting: once held, it
+/// would let in any key that a revoked admin cares to make.
+pub fn by_chain(host: &Host, peer: &Key, shown: &[u8]) -> Result<Admission> {
+    const STRANGER: &str = "the peer is not an admin or a device of this network";
+    let trust = host.ledger.trust()?;
+    let shown = unbundle(shown).filter(|facts| host.ledger.verify(facts).iter().all(|fact| fact.is_ok()));
+    let shown = shown.unwrap_or_default();
+    let Some(grant) = trust.shown_grant(&chain_to(peer, &shown)).filter(may_meet) else {
+        return Ok(Admission::nothing(false, STRANGER));
+    };
+    let admits_to = |key: &Key| shown.iter().any(|fact| fact.as_revocation().is_some_and(|r| r.key == *key));
+    if !trust.is_live(&grant.lane)? || grant.lane.iter().chain([peer]).any(admits_to) {
+        return Ok(Admission::nothing(true, "the peer is cut off or revoked, and was not known before"));
+    }
+    host.ledger.deliver(&[chain_to(peer, &shown)], Take::All)?;
+    // A full disk may have refused the chain, and a revocation may have been waiting for it.
+    Ok(match by_store(host, peer)? {
+        Admission::Unknown => Admission::Full,
+        admission => admission,
+    })
+}
+
+/// Whether meeting this peer says anything about how much of the network's news this device has.
+pub fn counts(trust: &Trust, peer: &Key) -> Result<bool> {
+    Ok(!trust.is_revoked(peer)? && trust.live_grants(peer)?.next().transpose()?.is_some_and(|g| may_meet(&g)))
+}
+
+/// This device's best chain, with the revocations that it knows of the keys on it.
+pub fn own_chain(host: &Host) -> Result<Message> {
+    let trust = host.ledger.trust()?;
+    let enrollment = trust.best_grant(&host.link_key.owner())?.map(|grant| trust.view().get(&grant.id));
+    let group = enrollment.transpose()?.flatten().map(|record| group::whole(trust.view(), record));
+    Ok(Message::Chain(bundle(&group.transpose()?.unwrap_or_default())))
+}
+
+/// Stores the revocation that a peer gave as its reason for refusing. Returns how many facts were new.
+pub fn take_own_revocation(host: &Host, revocation: &[u8]) -> Result<u64> {
+    let owner = host.link_key.owner();
+    let revokes_owner = |fact: &Fact| fact.as_revocation().is_some_and(|revocation| revocation.key == owner);
+    match unbundle(revocation).filter(|facts| facts.iter().any(revokes_owner)) {
+        Some(facts) if !host.ledger.trust()?.is_revoked(&owner)? => deliver(host, facts, Take::All),
+        _ => Ok(0),
+    }
+}
+
+pub fn take_last_words(host: &Host, group: &[u8]) -> Result<u64> {
+    unbundle(group).map_or(Ok(0), |facts| deliver(host, facts, Take::RevocationsOfTrustedKeys))
+}
+
+/// The revocations that a peer who refuses this device most needs: those of whoever revoked it, those of
+/// its own chain, those that it signed, and the latest.
+pub fn last_words(host: &Host) -> Result<Vec<Message>> {
+    let trust = host.ledger.trust()?;
+    let (view, owner) = (trust.view(), host.link_key.owner());
+    let mut suspects = Vec::new();
+    for revocation in view.revocations(&owner)?.take(4) {
+        suspects.extend(view.lane_of(&revocation?.fact)?.iter().rev());
+    }
+    suspects.extend(trust.best_grant(&owner)?.iter().flat_map(|grant| grant.lane.iter().rev()));
+    let of_suspects = suspects
+        .iter()
+        .filter_map(|key| view.revocations(key).and_then(|mut r| r.next().transpose()).transpose());
+    let signed = view.revocations_under(&owner, Section::Urgent, true, 0)?.map_ok(|(_, record)| record);
+    let all = of_suspects.chain(signed.take(MAX_LAST_WORDS / 4)).chain(view.latest_urgent()?);
+    let chosen: Vec<_> =
+        all.process_results(|all| all.unique_by(|record| record.at).take(MAX_LAST_WORDS).collect())?;
+    chosen.into_iter().map(|record| Ok(Message::LastWords(bundle(&group::whole(view, record)?)))).collect()
+}
+
+fn may_meet(grant: &Grant) -> bool {
+    grant.role != Role::Subkey
+}
+
+/// The enrollments among `facts` that lead down to `key`, root first.
+fn chain_to(key: &Key, facts: &[Fact]) -> Vec<Fact> {
+    let last =
+        facts.iter().find(|fact| fact.as_enrollment().is_some_and(|enrollment| enrollment.key == *key));
+    let above = |fact: &&Fact| facts.iter().find(|other| other.id() == fact.via());
+    let mut chain = std::iter::successors(last, above).cloned().collect_vec();
+    chain.reverse();
+    chain
+}
+
+fn deliver(host: &Host, facts: Vec<Fact>, take: Take) -> Result<u64> {
+    Ok(match host.ledger.deliver(&[facts], take)?.pop() {
+        Some(Delivery::Held(new)) => new as u64,
+        _ => 0,
+    })
+}
+
+fn bundle(group: &[crate::store::Record]) -> Bundle {
+    file::encode(group.iter().map(|record| &record.fact)).into()
+}
+
+pub(super) fn unbundle(bundle: &[u8]) -> Option<Vec<Fact>> {
+    let facts = file::entries(bundle).take(group::MAX_FACTS + 1).map(|entry| Fact::decode(entry?));
+    facts.collect::<Result<Vec<_>, _>>().ok().filter(|facts| facts.len() <= group::MAX_FACTS)
+}

@@ -1,0 +1,57 @@
+use super::Selection;
+use crate::meeting::flood::Aside;
+use crate::meeting::message::Short;
+use crate::store::sums::{Sketch, Sum};
+use crate::store::{Position, Record, Result, View};
+
+/// More facts than this with one short id would take 2^48 tries to make.
+const MAX_TWINS: usize = 4;
+
+/// What a sketch says that two sets differ by.
+#[derive(Default)]
+pub struct Difference {
+    pub mine: Vec<Record>,
+    pub theirs: Vec<Short>,
+}
+
+impl Difference {
+    /// `None` if `theirs` has too few cells.
+    pub fn decode(
+        view: &View,
+        selection: &Selection,
+        aside: &Aside,
+        theirs: &Sketch,
+    ) -> Result<Option<Self>> {
+        let mut sketch = selection.sum(view, aside, &Sketch::empty(theirs.cells()))?;
+        sketch.subtract(theirs);
+        let Some(shorts) = sketch.decode() else { return Ok(None) };
+        let mut difference = Self::default();
+        for short in shorts.into_iter().map(u64::to_be_bytes) {
+            let before = difference.mine.len();
+            for record in view.with_id_prefix(&short)?.take(MAX_TWINS) {
+                let record = record?;
+                difference.mine.extend(selection.contains(view, aside, &record.fact)?.then_some(record));
+            }
+            difference.theirs.extend((difference.mine.len() == before).then_some(short));
+        }
+        Ok(Some(difference))
+    }
+
+    /// Those of theirs that have not come some other way by now.
+    pub fn to_want(&self, now: &View) -> Result<Vec<Short>> {
+        let keep_if_missing =
+            |short: &Short| Ok(now.with_id_prefix(short)?.next().transpose()?.is_none().then_some(*short));
+        self.theirs.iter().filter_map(|short| keep_if_missing(short).transpose()).collect()
+    }
+
+    /// The facts that a peer means by some short ids.
+    pub fn find(view: &View, shorts: &[Short]) -> Result<Vec<Position>> {
+        let mut found = Vec::new();
+        for short in shorts {
+            for record in view.with_id_prefix(short)?.take(MAX_TWINS) {
+                found.push(record?.at);
+            }
+        }
+        Ok(found)
+    }
+}

@@ -1,0 +1,184 @@
+//! The dialer's part: it answers what the listener asks, and keeps nothing but the current round.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use serde_bytes::ByteBuf;
+
+use super::round::{Round, gauge_of};
+use super::{Difference, Gauge, MAX_LISTED, MAX_SKETCHED, Selection};
+use crate::fact::FactId;
+use crate::meeting::exchange::Table;
+use crate::meeting::flood::{Aside, LEAST_FLOOD};
+use crate::meeting::message::{List, Message, Opened, Proposal};
+use crate::meeting::transfer::{Inbox, Knowledge};
+use crate::meeting::{Failure, Host, Result};
+use crate::store::sums::{Sketch, Sum};
+use crate::store::{Path, Section, View};
+
+/// What to send when the size of the difference cannot be told. The listener can ask for more.
+const BLIND_CELLS: usize = 64;
+
+#[derive(Default)]
+pub struct Follower {
+    /// An `Open` that waits for the urgent revocations to be settled.
+    opening: Option<(bool, Gauge, Vec<Proposal>)>,
+    round: Option<Round>,
+    /// Whether the listener has taken to slices since the round began.
+    is_slicing: bool,
+    floods_began: Option<Duration>,
+}
+
+impl Follower {
+    pub fn handle(&mut self, host: &Host, table: &mut Table, message: Message) -> Result<()> {
+        if let Message::Open { caught_up, gauge, floods } = message {
+            self.opening = Some((caught_up, gauge, floods.0));
+            return Ok(());
+        }
+        let round = self.round.as_ref().ok_or(Failure::Protocol("a message came out of turn"))?;
+        let (view, aside) = (host.ledger.store().view()?, &round.aside);
+        let answer = match message {
+            Message::MoreCells { from, to } => {
+                let cells = round.sum(&Sketch::empty(to.into()))?.to_bytes();
+                Message::Cells(
+                    cells.get(usize::from(from) * Sketch::CELL_BYTES..).unwrap_or_default().to_vec().into(),
+                )
+            }
+            Message::Slice { selection, cells } if selection.is_modest() => {
+                self.is_slicing = true;
+                Message::Cells(selection.sum(&view, aside, &Sketch::empty(cells.into()))?.to_bytes().into())
+            }
+            Message::Survey { selection, coarse, careful } if selection.is_modest() => {
+                survey(&view, aside, &selection, coarse, careful.then_some(&table.salt))?
+            }
+            Message::ListIds(selection) if selection.is_modest() => Message::Ids(
+                selection.list(&view, aside, MAX_LISTED)?.into_iter().map(|(id, _)| id).collect(),
+            ),
+            Message::Swap { selection, have } if selection.is_modest() => {
+                swap(&view, aside, table, &selection, &have.0)?
+            }
+            Message::Want(ids) => {
+                let knowledge = if self.is_slicing { Knowledge::Partial } else { Knowledge::Exact };
+                return table.outbox.push(Difference::find(&view, &ids.0)?, knowledge, true);
+            }
+            Message::Close { floods, last } => self.close(host, table, &floods.0, last)?,
+            _ => return Err(Failure::Protocol("a message is oversized or out of turn")),
+        };
+        table.outgoing.push(answer);
+        Ok(())
+    }
+
+    pub fn advance(&mut self, host: &Host, table: &mut Table) -> Result<()> {
+        let is_overdue = |began: Duration| host.now.saturating_sub(began) > host.limits.max_flood_airtime;
+        if self.floods_began.is_some_and(is_overdue) {
+            table.outgoing.push(Message::Bye);
+            table.is_done = true;
+        } else if let Some((caught_up, gauge, proposals)) = self.opening.take() {
+            self.open(host, table, caught_up, &gauge, &proposals)?;
+        }
+        Ok(())
+    }
+
+    fn open(
+        &mut self,
+        host: &Host,
+        table: &mut Table,
+        caught_up: bool,
+        theirs: &Gauge,
+        proposals: &[Proposal],
+    ) -> Result<()> {
+        table.peer_facts = theirs.count;
+        if self.floods_began.take().is_some() {
+            table.inbox.allowance = Inbox::full_allowance(host).saturating_sub(table.inbox.facts);
+        }
+        let (aside, estimate) = choose_aside(host, theirs, proposals)?;
+        let round = Round::begin(host, table, &aside, caught_up)?;
+        let cells = match estimate {
+            None => BLIND_CELLS,
+            Some(0) => 0,
+            Some(estimate) if estimate > MAX_SKETCHED => 0,
+            // Too few costs a round trip, which is worth some hundreds of cells.
+            Some(estimate) => Sketch::cells_for(estimate * 5 / 4),
+        };
+        let floods = aside.paths().iter().map(|path| Ok((path.clone(), gauge_of(&round.view, path)?)));
+        let [a, b, c] = Section::ALL
+            .map(|section| Selection::section(section).gauge(&round.view, &round.aside, Gauge::ROUGH));
+        table.outgoing.push(Message::Opened(Opened {
+            caught_up: host.ledger.store().is_caught_up(),
+            floods: floods.collect::<Result<_>>()?,
+            gauge: round.gauge()?,
+            sections: [a?, b?, c?],
+            seal: round.digest()?.seal(&table.salt),
+            cells: round.sum(&Sketch::empty(cells))?.to_bytes().into(),
+        }));
+        (self.round, self.is_slicing) = (Some(round), false);
+        Ok(())
+    }
+
+    /// The listener has compared the digests. It could as well lie about its own, so its word is enough.
+    fn close(&mut self, host: &Host, table: &mut Table, floods: &[Gauge], last: bool) -> Result<Message> {
+        let is_whole = table.inbox.is_settled() && !table.inbox.declined;
+        let round = self.round.as_ref().filter(|round| is_whole && round.aside.paths().len() == floods.len());
+        let round = round.ok_or(Failure::Protocol("it closed a round that is not finished"))?;
+        let remainder = round.remainder(host, table)?;
+        if !remainder.is_outdated {
+            round.conclude(host, table, floods, &remainder)?;
+        }
+        let allowance = host.floods.allowance(host)?;
+        if !remainder.live_floods.is_empty() {
+            table.inbox.allowance = allowance.saturating_add(LEAST_FLOOD).min(table.inbox.allowance);
+            self.floods_began = host.ledger.store().is_caught_up().then_some(host.now);
+        }
+        let again = remainder.has_news || remainder.is_outdated;
+        table.is_done = last && !again;
+        Ok(Message::Closed { again, allowance })
+    }
+}
+
+/// Which floods to leave out of a round, and the size of the difference outside them if that can be told.
+fn choose_aside(host: &Host, theirs: &Gauge, proposals: &[Proposal]) -> Result<(Aside, Option<u64>)> {
+    Aside::from_peer(proposals.iter().map(|proposal| proposal.path.clone()).collect())?;
+    let view = host.ledger.store().view()?;
+    let (mut mine, mut theirs) = (gauge_of(&view, &Path::default())?, theirs.clone());
+    let mut aside = Aside::default();
+    for Proposal { path, gauge, insist } in proposals {
+        let held = gauge_of(&view, path)?;
+        if *insist || held.difference(gauge) >= LEAST_FLOOD {
+            (mine, theirs) = (mine.without(&held), theirs.without(gauge));
+            aside.extend([path.clone()]);
+        }
+    }
+    let estimate = mine.difference(&theirs);
+    let is_new = |path: &Path| proposals.iter().all(|proposal| proposal.path != *path);
+    let adds_own =
+        estimate > MAX_SKETCHED && aside.extend(host.floods.remembered().into_iter().filter(is_new));
+    Ok((aside, (!adds_own).then_some(estimate)))
+}
+
+fn survey(
+    view: &View,
+    aside: &Aside,
+    selection: &Selection,
+    coarse: bool,
+    salt: Option<&[u8; 32]>,
+) -> Result<Message> {
+    let (parts, coarse) = selection.divide(view, aside, coarse, salt)?;
+    let base = selection.paths().next().unwrap_or_default();
+    let parts = parts.into_iter().map(|(path, gauge)| (ByteBuf::from(&path.0[base.0.len()..]), gauge));
+    Ok(Message::Parts { parts: parts.collect(), coarse })
+}
+
+fn swap(
+    view: &View,
+    aside: &Aside,
+    table: &mut Table,
+    selection: &Selection,
+    have: &[FactId],
+) -> Result<Message> {
+    let held = selection.list(view, aside, 2 * MAX_LISTED)?;
+    let (mine, theirs): (HashSet<_>, HashSet<_>) =
+        (held.iter().map(|(id, _)| id).collect(), have.iter().collect());
+    let missing = held.iter().filter(|(id, _)| !theirs.contains(id)).map(|(_, at)| *at);
+    table.outbox.push(missing.collect(), Knowledge::Partial, true)?;
+    Ok(Message::Ids(List(have.iter().filter(|id| !mine.contains(id)).copied().collect())))
+}

@@ -1,0 +1,272 @@
+//! The listener's part: it runs rounds until one proves that nothing is left.
+
+use std::collections::VecDeque;
+
+use super::descent::{Descent, Goal};
+use super::round::{Remainder, Round, gauge_of};
+use super::{Difference, Gauge, MAX_SKETCHED, Selection};
+use crate::meeting::exchange::Table;
+use crate::meeting::flood::Aside;
+use crate::meeting::message::{Message, Opened, Proposal, Short};
+use crate::meeting::transfer::Knowledge;
+use crate::meeting::{Failure, Host, Result};
+use crate::store::Path;
+use crate::store::sums::{Digest, Sketch, Sum};
+
+/// Honest devices need a handful, even with several floods between them.
+const MAX_ROUNDS: u32 = 24;
+/// News that keeps coming is left for the next meeting.
+const MAX_ROUNDS_FOR_NEWS: u32 = 3;
+
+pub struct Leader {
+    phase: Phase,
+    /// The floods found in this meeting.
+    found: Aside,
+    requests: Requests,
+    rounds: u32,
+    rounds_for_news: u32,
+    /// Rounds in a row whose digests did not account for what the cheap sums found.
+    misled: u32,
+    has_drained: bool,
+}
+
+/// The size of each `Want` or `Swap` that the dialer has yet to serve.
+pub type Requests = VecDeque<u64>;
+
+enum Phase {
+    Opening,
+    /// More cells have been asked for.
+    Decoding(Box<Attempt>),
+    /// The difference is crossing. With the facts that are wanted, `digest` must come to the dialer's.
+    Settling {
+        attempt: Box<Attempt>,
+        digest: Digest,
+        wanted: Vec<Short>,
+    },
+    Descending(Box<Descent>),
+    Closing {
+        attempt: Box<Attempt>,
+        remainder: Remainder,
+        last: bool,
+    },
+}
+
+/// A round, with the dialer's side of it.
+struct Attempt {
+    round: Round,
+    theirs: Opened,
+}
+
+impl Leader {
+    pub fn begin(host: &Host, table: &mut Table) -> Result<Self> {
+        let mut leader = Self {
+            phase: Phase::Opening,
+            found: Aside::default(),
+            requests: Requests::new(),
+            rounds: 0,
+            rounds_for_news: 0,
+            misled: 0,
+            has_drained: false,
+        };
+        leader.phase = leader.open(host, table)?;
+        Ok(leader)
+    }
+
+    pub fn handle(&mut self, host: &Host, table: &mut Table, message: Message) -> Result<()> {
+        self.phase = match (message, std::mem::replace(&mut self.phase, Phase::Opening)) {
+            (Message::Served, phase) if self.requests.pop_front().is_some() => phase,
+            (Message::Opened(theirs), Phase::Opening) => {
+                let aside = Aside::from_peer(theirs.floods.0.iter().map(|(path, _)| path.clone()).collect())?;
+                table.peer_facts = theirs.gauge.count;
+                let round = Round::begin(host, table, &aside, theirs.caught_up)?;
+                self.decode(host, table, Box::new(Attempt { round, theirs }))?
+            }
+            (Message::Cells(more), Phase::Decoding(mut attempt)) if !more.is_empty() => {
+                attempt.theirs.cells.extend_from_slice(&more);
+                self.decode(host, table, attempt)?
+            }
+            (Message::Closed { again, allowance }, Phase::Closing { attempt, remainder, last }) => {
+                table.is_done = last && !again;
+                self.go_on(host, table, *attempt, remainder, again, allowance)?
+            }
+            (answer, Phase::Descending(mut descent)) => {
+                descent.handle(host, table, &mut self.requests, answer)?;
+                Phase::Descending(descent)
+            }
+            _ => return Err(Failure::Protocol("a message came out of turn")),
+        };
+        Ok(())
+    }
+
+    /// Takes whatever step the transfers have made room for.
+    pub fn advance(&mut self, host: &Host, table: &mut Table) -> Result<()> {
+        self.phase = match std::mem::replace(&mut self.phase, Phase::Opening) {
+            Phase::Settling { attempt, digest, wanted } if self.is_settled(table) => {
+                self.verify(host, table, attempt, digest, &wanted)?
+            }
+            Phase::Descending(mut descent) => {
+                descent.advance(host, table, &mut self.requests)?;
+                if descent.is_finished() && (descent.found_floods() || self.is_settled(table)) {
+                    self.after_descent(host, table, *descent)?
+                } else {
+                    Phase::Descending(descent)
+                }
+            }
+            phase => phase,
+        };
+        Ok(())
+    }
+
+    fn is_settled(&self, table: &Table) -> bool {
+        self.requests.is_empty()
+            && table.inbox.is_settled()
+            && table.outbox.is_settled()
+            && table.offers.is_settled()
+    }
+
+    fn open(&mut self, host: &Host, table: &mut Table) -> Result<Phase> {
+        self.rounds += 1;
+        if self.rounds > MAX_ROUNDS {
+            return Err(Failure::GaveUp("the two stores would not come to agree"));
+        }
+        let view = host.ledger.store().view()?;
+        let mut floods = self.found.clone();
+        floods.extend(host.floods.remembered());
+        let propose = |path: &Path| {
+            let insist = self.found.paths().iter().any(|found| path.holds(found));
+            Ok(Proposal { path: path.clone(), gauge: gauge_of(&view, path)?, insist })
+        };
+        table.outgoing.push(Message::Open {
+            caught_up: host.ledger.store().is_caught_up(),
+            gauge: gauge_of(&view, &Path::default())?,
+            floods: floods.paths().iter().map(propose).collect::<Result<_>>()?,
+        });
+        Ok(Phase::Opening)
+    }
+
+    fn decode(&mut self, host: &Host, table: &mut Table, attempt: Box<Attempt>) -> Result<Phase> {
+        let Attempt { round, theirs } = &*attempt;
+        let mut digest = round.digest()?;
+        if digest.seal(&table.salt) == theirs.seal {
+            return Ok(Phase::Settling { attempt, digest, wanted: Vec::new() });
+        }
+        let sketch = Sketch::from_bytes(&theirs.cells).ok_or(Failure::Protocol("a sketch is malformed"))?;
+        if let Some(difference) =
+            Difference::decode(&round.view, &Selection::everything(), &round.aside, &sketch)?
+        {
+            let mut pushed = Digest::default();
+            difference.mine.iter().for_each(|record| pushed.insert(&record.fact.id()));
+            digest.subtract(&pushed);
+            table.outbox.push(
+                difference.mine.iter().map(|record| record.at).collect(),
+                Knowledge::Exact,
+                false,
+            )?;
+            want(table, &mut self.requests, difference.to_want(&host.ledger.store().view()?)?);
+            return Ok(Phase::Settling { attempt, digest, wanted: difference.theirs });
+        }
+        let estimate = round.gauge()?.difference(&theirs.gauge);
+        let advised = Sketch::cells_for(estimate * 5 / 4);
+        // Far more cells than the estimate calls for mean that it was fooled, or that the sketch is jammed.
+        if estimate > MAX_SKETCHED || sketch.cells() >= Sketch::MAX_CELLS.min(2 * advised + 64) {
+            return self.descend(host, *attempt, false);
+        }
+        let to = advised.max(sketch.cells() * 3 / 2 + 32).min(Sketch::MAX_CELLS);
+        table.outgoing.push(Message::MoreCells { from: sketch.cells() as u16, to: to as u16 });
+        Ok(Phase::Decoding(attempt))
+    }
+
+    fn descend(&mut self, host: &Host, Attempt { round, theirs }: Attempt, careful: bool) -> Result<Phase> {
+        let is_first_catch_up = !theirs.caught_up || !host.ledger.store().is_caught_up();
+        let goal = Goal::Backlog { careful, is_first_catch_up };
+        Ok(Phase::Descending(Box::new(Descent::of_backlog(&round, &theirs.sections, goal)?)))
+    }
+
+    /// The only place where a meeting is found to be complete.
+    fn verify(
+        &mut self,
+        host: &Host,
+        table: &mut Table,
+        attempt: Box<Attempt>,
+        mut digest: Digest,
+        wanted: &[Short],
+    ) -> Result<Phase> {
+        if table.inbox.declined || table.outbox.declined {
+            return Ok(hang_up(table));
+        }
+        let view = host.ledger.store().view()?;
+        for short in wanted {
+            view.with_id_prefix(short)?
+                .next()
+                .transpose()?
+                .inspect(|record| digest.insert(&record.fact.id()));
+        }
+        if digest.seal(&table.salt) != attempt.theirs.seal {
+            self.misled += 1;
+            // Once may be chance, or a collision that has been resolved by what crossed.
+            return if self.misled > 1 { self.descend(host, *attempt, true) } else { self.open(host, table) };
+        }
+        self.misled = 0;
+        let remainder = attempt.round.remainder(host, table)?;
+        if remainder.is_outdated {
+            return self.open(host, table);
+        }
+        let floods = attempt.round.aside.paths().iter().map(|path| gauge_of(&view, path));
+        let last = !remainder.has_news && (remainder.live_floods.is_empty() || self.has_drained);
+        table.outgoing.push(Message::Close { floods: floods.collect::<Result<_, _>>()?, last });
+        let theirs: Vec<Gauge> = attempt.theirs.floods.0.iter().map(|(_, gauge)| gauge.clone()).collect();
+        attempt.round.conclude(host, table, &theirs, &remainder)?;
+        Ok(Phase::Closing { attempt, remainder, last })
+    }
+
+    /// What follows a closed round: the floods, or another round for news, or the end.
+    fn go_on(
+        &mut self,
+        host: &Host,
+        table: &mut Table,
+        attempt: Attempt,
+        remainder: Remainder,
+        again: bool,
+        allowance: u64,
+    ) -> Result<Phase> {
+        if table.is_done {
+            return Ok(Phase::Opening);
+        }
+        if !remainder.live_floods.is_empty() && !std::mem::replace(&mut self.has_drained, true) {
+            let is_first_catch_up = !attempt.theirs.caught_up || !host.ledger.store().is_caught_up();
+            let until = (!is_first_catch_up).then(|| host.now.saturating_add(host.limits.max_flood_airtime));
+            let goal = Goal::Floods { may_take: host.floods.allowance(host)?, may_give: allowance, until };
+            let floods =
+                attempt.theirs.floods.0.iter().filter(|(path, _)| remainder.live_floods.contains(path));
+            return Ok(Phase::Descending(Box::new(Descent::of_floods(&attempt.round, floods, goal)?)));
+        }
+        self.rounds_for_news += 1;
+        let has_news = (again || remainder.has_news) && self.rounds_for_news <= MAX_ROUNDS_FOR_NEWS;
+        if has_news { self.open(host, table) } else { Ok(hang_up(table)) }
+    }
+
+    fn after_descent(&mut self, host: &Host, table: &mut Table, descent: Descent) -> Result<Phase> {
+        if table.inbox.declined || table.outbox.declined {
+            return Ok(hang_up(table));
+        }
+        match descent.into_floods() {
+            Some(found) => drop(self.found.extend(found)),
+            // The floods have crossed, or as much of them as may: the dialer can tell which still differ.
+            None => self.found = Aside::default(),
+        }
+        self.open(host, table)
+    }
+}
+
+pub fn want(table: &mut Table, requests: &mut Requests, ids: Vec<Short>) {
+    if !ids.is_empty() {
+        requests.push_back(ids.len() as u64);
+        table.outgoing.push(Message::Want(ids.into_iter().collect()));
+    }
+}
+
+fn hang_up(table: &mut Table) -> Phase {
+    table.outgoing.push(Message::Bye);
+    table.is_done = true;
+    Phase::Opening
+}

@@ -1,0 +1,90 @@
+//! What both sides keep of a round.
+
+use super::{Gauge, Selection};
+use crate::meeting::exchange::Table;
+use crate::meeting::flood::Aside;
+use crate::meeting::{Host, Outcome, Result};
+use crate::store::sums::{Digest, Sum, Tally};
+use crate::store::{self, Generation, Path, Section, View};
+
+/// A round whose digests agreed.
+pub struct Conclusion {
+    pub outcome: Outcome,
+    pub peer_caught_up: bool,
+    pub generation: Generation,
+}
+
+pub struct Round {
+    /// The store as it was when the round began.
+    pub view: View,
+    pub aside: Aside,
+    peer_caught_up: bool,
+    /// How many facts this meeting had brought by then.
+    received: u64,
+}
+
+/// What is left to do after a round.
+pub struct Remainder {
+    /// The floods that are still to cross.
+    pub live_floods: Vec<Path>,
+    /// Facts came from elsewhere meanwhile, and the peer should have them too.
+    pub has_news: bool,
+    /// What crossed changed which revocations inside the floods are accepted, so the round proves too little.
+    pub is_outdated: bool,
+}
+
+impl Round {
+    pub fn begin(host: &Host, table: &mut Table, aside: &Aside, peer_caught_up: bool) -> Result<Self> {
+        let trust = host.ledger.trust()?;
+        table.offers.begin(host, &mut table.outgoing, &aside.live(&trust)?, Section::Urgent)?;
+        let aside = aside.keeping_accepted(&trust)?;
+        Ok(Self { view: trust.view().clone(), aside, peer_caught_up, received: table.inbox.facts })
+    }
+
+    pub fn sum<S: Sum>(&self, empty: &S) -> store::Result<S> {
+        Selection::everything().sum(&self.view, &self.aside, empty)
+    }
+
+    pub fn gauge(&self) -> store::Result<Gauge> {
+        Selection::everything().gauge(&self.view, &self.aside, Gauge::FINE)
+    }
+
+    pub fn digest(&self) -> store::Result<Digest> {
+        self.sum(&Digest::default())
+    }
+
+    pub fn remainder(&self, host: &Host, table: &Table) -> Result<Remainder> {
+        let trust = host.ledger.trust()?;
+        Ok(Remainder {
+            live_floods: self.aside.live(&trust)?,
+            has_news: trust.view().len() - self.view.len() > table.inbox.facts - self.received,
+            is_outdated: !self.aside.keeping_accepted(&trust)?.keeps_the_same_as(&self.aside),
+        })
+    }
+
+    /// Acts on digests that agreed. `theirs` gauges each flood as the peer has it.
+    pub fn conclude(
+        &self,
+        host: &Host,
+        table: &mut Table,
+        theirs: &[Gauge],
+        remainder: &Remainder,
+    ) -> Result<()> {
+        self.view.check()?;
+        let floods: Vec<_> = self.aside.paths().iter().cloned().zip(theirs.iter().cloned()).collect();
+        // First, so that the device is never fresh without knowing which teams it cannot answer for.
+        host.floods.record(host, table.peer, &floods)?;
+        let outcome = if remainder.live_floods.is_empty() { Outcome::Complete } else { Outcome::Honest };
+        table.conclusion = Some(Conclusion {
+            outcome,
+            peer_caught_up: self.peer_caught_up,
+            generation: self.view.generation(),
+        });
+        table.offers.begin(host, &mut table.outgoing, &remainder.live_floods, Section::SubkeyRevocations)
+    }
+}
+
+/// Gauges all the facts under a path.
+pub fn gauge_of(view: &View, path: &Path) -> store::Result<Gauge> {
+    Ok(Gauge::of(&view.sum(&Section::ALL, path, &Tally::default())?, Gauge::FINE))
+}

@@ -1,0 +1,170 @@
+//! A slice: a piece of a backlog, and the cheapest way to find what differs in it.
+
+use std::cmp::Ordering;
+
+use itertools::Itertools;
+
+use super::{Gauge, MAX_LISTED, Selection};
+use crate::meeting::flood::Suspicion;
+use crate::store::sums::Sketch;
+use crate::store::{Path, Section};
+
+/// A short meeting moves a few of these, so little is spent on cells for facts that never cross.
+const SKETCHED_FACTS: u64 = 600;
+/// So few ids are cheaper to list than to divide further.
+const FEW: u64 = 24;
+/// A list costs 32 bytes for each fact held, which is little if at least this many times more are missing.
+const LOPSIDED: u64 = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Method {
+    /// The listener has next to nothing there, and lists that.
+    Swap,
+    /// The dialer has next to nothing there, and is asked to list that.
+    List,
+    Sketch,
+    /// It is too large, or suspect, or its sketch failed.
+    Divide,
+}
+
+/// What is known of the facts under some paths.
+#[derive(Clone, Copy, Default)]
+pub struct Size {
+    pub mine: u64,
+    pub theirs: u64,
+    pub backlog: u64,
+}
+
+impl Size {
+    pub fn of(mine: &Gauge, theirs: &Gauge) -> Self {
+        Self { mine: mine.count, theirs: theirs.count.min(1 << 40), backlog: mine.difference(theirs) }
+    }
+
+    /// `sketches` is false once they have proved misleading.
+    pub fn method(&self, sketches: bool) -> Method {
+        let Self { mine, theirs, backlog } = *self;
+        let can_list = |own: u64| {
+            mine.max(theirs) <= MAX_LISTED as u64
+                && own <= (backlog / LOPSIDED).max(if sketches { 0 } else { FEW })
+        };
+        if can_list(mine) && mine <= theirs {
+            Method::Swap
+        } else if can_list(theirs) {
+            Method::List
+        } else if sketches && backlog <= SKETCHED_FACTS {
+            Method::Sketch
+        } else {
+            Method::Divide
+        }
+    }
+
+    fn plus(self, other: Self) -> Self {
+        Self {
+            mine: self.mine + other.mine,
+            theirs: self.theirs + other.theirs,
+            backlog: self.backlog + other.backlog,
+        }
+    }
+}
+
+/// One path of a division.
+pub struct Part {
+    pub path: Path,
+    pub size: Size,
+    pub suspicion: Suspicion,
+    pub is_cut_off: bool,
+}
+
+#[derive(Clone)]
+pub struct Slice {
+    pub selection: Selection,
+    pub section: Section,
+    pub size: Size,
+    pub method: Method,
+    pub suspicion: Suspicion,
+    /// Lowest first: the place of its section, whether it is cut off, and the backlog of its first lane. So small
+    /// lanes finish first, as they would if each had an equal share of the link.
+    pub priority: (usize, bool, u64),
+    /// For a sketch, how many cells to ask for, and whether fewer have been tried.
+    pub cells: usize,
+    pub is_retry: bool,
+}
+
+impl Slice {
+    pub fn new(selection: Selection, section: Section, rank: usize, size: Size, method: Method) -> Self {
+        // The estimate of one part is rough.
+        let cells = Sketch::cells_for(size.backlog * 5 / 4);
+        let priority = (rank, false, size.backlog);
+        Self {
+            selection,
+            section,
+            size,
+            method,
+            suspicion: Suspicion::Unjudged,
+            priority,
+            cells,
+            is_retry: false,
+        }
+    }
+
+    pub fn is_suspect(&self) -> bool {
+        matches!(self.suspicion, Suspicion::Suspect { .. })
+    }
+
+    /// Makes slices of the parts that this one was divided into, putting small ones together.
+    pub fn regroup(&self, parts: Vec<Part>, sketches: bool) -> Vec<Slice> {
+        let method = |part: &Part| match part.suspicion {
+            Suspicion::Suspect { .. } => Method::Divide,
+            _ => part.size.method(sketches),
+        };
+        // A lane's own facts enroll those below it, so they go first unless there are many.
+        let weight = |part: &Part| {
+            if part.path.is_own() && method(part) != Method::Divide { 0 } else { part.size.backlog }
+        };
+        let parts = parts.into_iter().filter(|part| part.size.backlog > 0);
+        let mut groups: Vec<(Size, Vec<Part>)> = Vec::new();
+        for part in parts.sorted_by_key(|part| (method(part), part.is_cut_off, weight(part))) {
+            let fits = |(size, group): &&mut (Size, Vec<Part>)| {
+                let is_alike = (method(&group[0]), group[0].is_cut_off) == (method(&part), part.is_cut_off);
+                is_alike
+                    && method(&part) != Method::Divide
+                    && size.plus(part.size).method(sketches) == method(&part)
+            };
+            match groups.last_mut().filter(fits) {
+                Some((size, group)) => {
+                    *size = size.plus(part.size);
+                    group.push(part);
+                }
+                None => groups.push((part.size, vec![part])),
+            }
+        }
+        let slice = |(size, group): (Size, Vec<Part>)| {
+            let selection = self.selection.narrowed(group.iter().map(|part| &part.path));
+            let priority = (self.priority.0, group[0].is_cut_off, weight(&group[0]));
+            let slice = Slice::new(selection, self.section, 0, size, method(&group[0]));
+            Slice { suspicion: group[0].suspicion, priority, ..slice }
+        };
+        groups.into_iter().map(slice).collect()
+    }
+}
+
+/// Reversed, for a heap that gives the lowest priority first.
+impl Ord for Slice {
+    fn cmp(&self, other: &Self) -> Ordering {
+        other.priority.cmp(&self.priority)
+    }
+}
+
+impl PartialOrd for Slice {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Slice {
+    fn eq(&self, other: &Self) -> bool {
+        self.priority == other.priority
+    }
+}
+
+impl Eq for Slice {}

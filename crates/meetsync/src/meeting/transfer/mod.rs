@@ -1,0 +1,42 @@
+//! Moving facts that are known to be missing.
+//!
+//! The sender guesses what else the receiver needs to take a fact, and sends that along as a **group**. The
+//! receiver stores a group whole or asks for it again, and the sender then guesses less. So the receiver never
+//! parks anything, and its memory does not depend on the peer.
+
+pub mod group;
+mod inbox;
+mod order;
+mod outbox;
+mod window;
+
+use std::collections::HashSet;
+use std::hash::Hash;
+
+pub use inbox::Inbox;
+pub use outbox::{Knowledge, Outbox};
+
+/// A set that forgets its older half when it grows large.
+struct Recent<T>([HashSet<T>; 2]);
+
+impl<T> Default for Recent<T> {
+    fn default() -> Self {
+        Self(Default::default())
+    }
+}
+
+impl<T: Eq + Hash> Recent<T> {
+    const HALF: usize = 48 * 1024;
+
+    fn insert(&mut self, item: T) {
+        if self.0[0].len() == Self::HALF {
+            self.0.swap(0, 1);
+            self.0[0].clear();
+        }
+        self.0[0].insert(item);
+    }
+
+    fn contains(&self, item: &T) -> bool {
+        self.0.iter().any(|half| half.contains(item))
+    }
+}

@@ -1,0 +1,69 @@
+//! The order in which facts cross: by class, and within a class fairly down the tree.
+
+use std::collections::HashMap;
+
+use itertools::Itertools;
+
+use crate::fact::Key;
+use crate::store::{Lane, Position, Result, Section};
+use crate::trust::Trust;
+
+/// Beyond this many facts of a batch, those of one key and the keys that it enrolled go after all others.
+/// It keeps a flood that is too small to be set aside from going first by its class.
+const LANE_SHARE: usize = 128;
+
+struct Item {
+    at: Position,
+    lane: Lane,
+    /// Section, then whether it is cut off.
+    class: (Section, bool),
+    /// For a revocation, the position of the enrollment that it names: keys held longest go first.
+    seniority: Position,
+}
+
+pub fn sorted(trust: &Trust, batch: Vec<Position>) -> Result<Vec<Position>> {
+    if batch.len() <= 1 {
+        return Ok(batch);
+    }
+    let mut revoked = HashMap::new();
+    let mut items =
+        batch.into_iter().map(|at| describe(trust, at, &mut revoked)).collect::<Result<Vec<_>>>()?;
+    items.sort_by(|a, b| (a.class, &a.lane, a.seniority).cmp(&(b.class, &b.lane, b.seniority)));
+    let by_class = items.chunk_by(|a, b| a.class == b.class).flat_map(|class| take_turns(class, 0));
+    let mut used: HashMap<&[Key], usize> = HashMap::new();
+    let (within_share, beyond): (Vec<&Item>, Vec<&Item>) = by_class.partition(|item| {
+        let lanes = [&item.lane[..], &item.lane[..item.lane.len() - 1]];
+        let is_within = lanes.iter().all(|lane| used.get(lane).is_none_or(|used| *used < LANE_SHARE));
+        lanes.into_iter().for_each(|lane| *used.entry(lane).or_default() += 1);
+        is_within
+    });
+    Ok(within_share.into_iter().chain(beyond).map(|item| item.at).collect())
+}
+
+fn describe(trust: &Trust, at: Position, revoked: &mut HashMap<Key, bool>) -> Result<Item> {
+    let view = trust.view();
+    let fact = view.read(at)?.fact;
+    let (lane, section) = (view.lane_of(&fact)?, view.section_of(&fact)?);
+    let mut is_cut_off = false;
+    for key in lane.iter().filter(|_| section == Section::Rest) {
+        is_cut_off |= match revoked.get(key) {
+            Some(is_revoked) => *is_revoked,
+            None => *revoked.entry(*key).or_insert(trust.is_revoked(key)?),
+        };
+    }
+    let seniority = match fact.as_revocation() {
+        Some(revocation) => view.named_link(&revocation.enrollment)?.map_or(0, |link| link.at),
+        None => at,
+    };
+    Ok(Item { at, lane, class: (section, is_cut_off), seniority })
+}
+
+/// Lets the lanes that part at `depth` take turns, and likewise those below them. `items` are sorted by lane.
+fn take_turns(items: &[Item], depth: usize) -> Vec<&Item> {
+    if items.last().is_none_or(|last| last.lane.len() <= depth) || items.len() == 1 {
+        return items.iter().collect();
+    }
+    let lanes = items.chunk_by(|a, b| a.lane.get(depth) == b.lane.get(depth));
+    let turns = lanes.flat_map(|lane| take_turns(lane, depth + 1).into_iter().enumerate());
+    turns.sorted_by_key(|(turn, _)| *turn).map(|(_, item)| item).collect()
+}

@@ -1,0 +1,250 @@
+//! The facts that the peer is to get, from being queued until they are acknowledged.
+
+use std::collections::{HashSet, VecDeque};
+use std::time::Duration;
+
+use serde_bytes::ByteBuf;
+
+use super::window::Window;
+use super::{Recent, group, order};
+use crate::fact::file;
+use crate::meeting::message::{List, Message};
+use crate::meeting::{Failure, Host, Result};
+use crate::store::{Link, Position, Record, View};
+
+/// An honest peer asks for far less at a time.
+const MAX_QUEUED: usize = 64 * 1024;
+const MAX_GROUPS_PER_MESSAGE: usize = 1024;
+
+/// How well the sender knows what the peer lacks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Knowledge {
+    /// Whatever is not queued, the peer has.
+    Exact,
+    /// These facts are a slice of a larger backlog.
+    Partial,
+}
+
+#[derive(Default)]
+pub struct Outbox {
+    urgent: VecDeque<Position>,
+    urgent_is_sorted: bool,
+    retries: VecDeque<Attempt>,
+    batches: VecDeque<Batch>,
+    queued: HashSet<Position>,
+    sent: Recent<Position>,
+    /// The peer seems to lack what arrived here from this position on.
+    behind_from: Option<Position>,
+    unacknowledged: VecDeque<Parcel>,
+    window: Window,
+    /// Facts sent, and bytes of them acknowledged.
+    pub facts: u64,
+    pub bytes: u64,
+    /// The peer has declined some.
+    pub declined: bool,
+}
+
+struct Batch {
+    positions: VecDeque<Position>,
+    is_sorted: bool,
+    /// The peer asked for it, and is told when it has all been sent.
+    was_requested: bool,
+}
+
+/// One go at getting a fact across.
+struct Attempt {
+    lead: Position,
+    /// What went with it so far. Those facts will not be sent on their own any more.
+    members: Vec<Position>,
+    detail: Detail,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Detail {
+    /// With what the peer is thought to lack. An urgent one that fails has no time for half measures.
+    Guess {
+        urgent: bool,
+    },
+    /// With the enrollment that it revokes, or else the one that it was signed under.
+    Named,
+    Whole,
+}
+
+struct Parcel {
+    attempts: Vec<Attempt>,
+    bytes: usize,
+    sent_at: Duration,
+}
+
+impl Outbox {
+    /// Queues facts ahead of all others.
+    pub fn push_urgent(&mut self, positions: impl IntoIterator<Item = Position>) -> Result<()> {
+        for at in positions {
+            self.urgent.push_back(at);
+            self.urgent_is_sorted = false;
+        }
+        self.check_size()
+    }
+
+    pub fn push(
+        &mut self,
+        positions: Vec<Position>,
+        knowledge: Knowledge,
+        was_requested: bool,
+    ) -> Result<()> {
+        if knowledge == Knowledge::Partial {
+            self.behind_from = self.behind_from.into_iter().chain(positions.iter().copied()).min();
+        }
+        let positions =
+            positions.into_iter().filter(|at| !self.sent.contains(at) && self.queued.insert(*at)).collect();
+        self.batches.push_back(Batch { positions, is_sorted: false, was_requested });
+        self.check_size()
+    }
+
+    /// How many facts have yet to leave.
+    pub fn backlog(&self) -> usize {
+        self.urgent.len() + self.queued.len()
+    }
+
+    /// Whether the peer has answered for everything.
+    pub fn is_settled(&self) -> bool {
+        self.urgent.is_empty()
+            && self.batches.is_empty()
+            && self.retries.is_empty()
+            && self.unacknowledged.is_empty()
+    }
+
+    pub fn acknowledge(&mut self, host: &Host, messages: u32, again: &[u32], declined: bool) -> Result<()> {
+        self.declined |= declined;
+        // A peer that has asked for everything twice over is not catching up, and earns no more time.
+        let is_useful = self.facts <= 2 * host.ledger.store().view()?.len() + 1024;
+        let mut again = again.iter().copied().peekable();
+        let mut index = 0;
+        for _ in 0..messages {
+            let parcel =
+                self.unacknowledged.pop_front().ok_or(Failure::Protocol("it acknowledged too much"))?;
+            self.window.acknowledged(parcel.bytes, parcel.sent_at, host.now);
+            self.bytes += if is_useful { parcel.bytes as u64 } else { 0 };
+            for attempt in parcel.attempts {
+                if again.next_if_eq(&index).is_some() {
+                    self.retry(attempt)?;
+                }
+                index += 1;
+            }
+        }
+        again.next().map_or(Ok(()), |_| Err(Failure::Protocol("it asked again for what was never sent")))
+    }
+
+    /// Retries and urgent facts. They do not wait for the window unless there are many.
+    pub fn next_urgent(&mut self, host: &Host) -> Result<Option<Message>> {
+        const ALWAYS_IN_FLIGHT: usize = 8;
+        let is_empty = self.retries.is_empty() && self.urgent.is_empty();
+        if is_empty || (!self.window.is_open() && self.unacknowledged.len() >= ALWAYS_IN_FLIGHT) {
+            return Ok(None);
+        }
+        if !self.retries.is_empty() {
+            return self.pack(host, true, |outbox| outbox.retries.pop_front());
+        }
+        if !std::mem::replace(&mut self.urgent_is_sorted, true) {
+            self.urgent =
+                order::sorted(&host.ledger.trust()?, std::mem::take(&mut self.urgent).into())?.into();
+        }
+        self.pack(host, false, |outbox| first_unsent(&mut outbox.urgent, &outbox.sent, true))
+    }
+
+    /// The next of the other facts, if the window has room.
+    pub fn next(&mut self, host: &Host, outgoing: &mut VecDeque<Message>) -> Result<()> {
+        while outgoing.is_empty()
+            && self.window.is_open()
+            && let Some(batch) = self.batches.front_mut()
+        {
+            if !std::mem::replace(&mut batch.is_sorted, true) {
+                batch.positions =
+                    order::sorted(&host.ledger.trust()?, std::mem::take(&mut batch.positions).into())?.into();
+            }
+            outgoing.extend(self.pack(host, false, |outbox| {
+                first_unsent(&mut outbox.batches.front_mut()?.positions, &outbox.sent, false)
+            })?);
+            let finished = self.batches.pop_front_if(|batch| batch.positions.is_empty());
+            outgoing.extend(finished.filter(|batch| batch.was_requested).map(|_| Message::Served));
+        }
+        Ok(())
+    }
+
+    fn retry(&mut self, attempt: Attempt) -> Result<()> {
+        let detail = match attempt.detail {
+            Detail::Guess { urgent: false } => Detail::Named,
+            Detail::Guess { urgent: true } | Detail::Named => Detail::Whole,
+            Detail::Whole => return Err(Failure::Protocol("it will not take a valid fact")),
+        };
+        self.retries.push_back(Attempt { detail, ..attempt });
+        Ok(())
+    }
+
+    /// Fills one message with the attempts that `next` gives.
+    fn pack(
+        &mut self,
+        host: &Host,
+        retry: bool,
+        next: impl Fn(&mut Self) -> Option<Attempt>,
+    ) -> Result<Option<Message>> {
+        let view = host.ledger.store().view()?;
+        let mut parcel = Parcel { attempts: Vec::new(), bytes: 0, sent_at: host.now };
+        let mut groups = Vec::new();
+        while parcel.bytes < self.window.message_bytes()
+            && groups.len() < MAX_GROUPS_PER_MESSAGE
+            && let Some(mut attempt) = next(self)
+        {
+            let group = self.gather(&view, &attempt)?;
+            attempt.members = group.iter().map(|record| record.at).collect();
+            for at in &attempt.members {
+                self.facts += u64::from(!self.sent.contains(at));
+                self.queued.remove(at);
+                self.sent.insert(*at);
+            }
+            let packed = ByteBuf::from(file::encode(group.iter().map(|record| &record.fact)));
+            parcel.bytes += packed.len();
+            parcel.attempts.push(attempt);
+            groups.push(packed);
+        }
+        if groups.is_empty() {
+            return Ok(None);
+        }
+        self.window.sent(parcel.bytes);
+        self.unacknowledged.push_back(parcel);
+        Ok(Some(Message::Facts { groups: List(groups), retry }))
+    }
+
+    fn gather(&self, view: &View, attempt: &Attempt) -> Result<Vec<Record>> {
+        let is_needed = |by: &Record, link: &Link| {
+            let revoked = by.fact.as_revocation().map(|revocation| revocation.enrollment);
+            let is_known_missing = self.queued.contains(&link.at) || attempt.members.contains(&link.at);
+            is_known_missing
+                || match attempt.detail {
+                    Detail::Guess { .. } => {
+                        let is_recent = self.behind_from.is_some_and(|from| link.at >= from);
+                        revoked == Some(link.fact.id()) && is_recent && !self.sent.contains(&link.at)
+                    }
+                    Detail::Named => {
+                        revoked.unwrap_or(by.fact.via()) == link.fact.id() && by.at == attempt.lead
+                    }
+                    Detail::Whole => true,
+                }
+        };
+        Ok(group::around(view, view.read(attempt.lead)?, is_needed)?)
+    }
+
+    fn check_size(&self) -> Result<()> {
+        let is_modest = self.backlog() <= MAX_QUEUED && self.batches.len() <= MAX_GROUPS_PER_MESSAGE;
+        if is_modest { Ok(()) } else { Err(Failure::Protocol("it asks for too much at once")) }
+    }
+}
+
+fn first_unsent(
+    positions: &mut VecDeque<Position>,
+    sent: &Recent<Position>,
+    urgent: bool,
+) -> Option<Attempt> {
+    let lead = std::iter::from_fn(|| positions.pop_front()).find(|at| !sent.contains(at))?;
+    Some(Attempt { lead, members: Vec::new(), detail: Detail::Guess { urgent } })
+}

@@ -1,0 +1,90 @@
+//! What a device needs from the world. It is handed in, so that a simulator can run the code that ships.
+
+mod memory;
+mod system;
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use memory::MemoryDisk;
+pub use system::{Folder, SystemClock, SystemEntropy};
+
+#[derive(Clone)]
+pub struct Platform {
+    pub disk: Arc<dyn Disk>,
+    pub clock: Arc<dyn Clock>,
+    pub entropy: Arc<dyn Entropy>,
+}
+
+impl Platform {
+    /// The real thing, with the store in `folder`. It is created if need be, and locked against other
+    /// processes: if one has it, the error is [`io::ErrorKind::WouldBlock`].
+    pub fn system(folder: &Path) -> io::Result<Self> {
+        Ok(Self::on(Arc::new(Folder::lock(folder)?)))
+    }
+
+    /// The system's clock and randomness, with a disk of the caller's.
+    pub fn on(disk: Arc<dyn Disk>) -> Self {
+        Self { disk, clock: Arc::new(SystemClock), entropy: Arc::new(SystemEntropy) }
+    }
+}
+
+/// A flat folder of files. Nothing is assumed to survive a power loss until it has been synced: a file's
+/// bytes by [`File::sync`], its name by [`Disk::sync_names`].
+pub trait Disk: Send + Sync {
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    /// Makes a new, empty file. One that had the name is unlinked, not emptied: it may be shared.
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    /// Handles that are open stay usable.
+    fn remove(&self, name: &str) -> io::Result<()>;
+    /// Atomically replaces `to`.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    fn list(&self) -> io::Result<Vec<String>>;
+    fn sync_names(&self) -> io::Result<()>;
+    fn free_bytes(&self) -> io::Result<u64>;
+
+    /// Where the files are, if they are real ones. Two such disks can share a file instead of copying it.
+    fn path(&self) -> Option<&Path> {
+        None
+    }
+}
+
+pub trait File: Send + Sync {
+    /// Fills `buffer`, or as much of it as the file has, and returns how much that is.
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize>;
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
+    fn size(&self) -> io::Result<u64>;
+    fn truncate(&self, size: u64) -> io::Result<()>;
+    fn sync(&self) -> io::Result<()>;
+}
+
+pub trait Clock: Send + Sync {
+    /// Time since some fixed moment, on a clock that nobody can set and that runs during sleep.
+    fn uptime(&self) -> Duration;
+    /// Seconds since 1970, as far as the device knows. Only for dating facts.
+    fn date(&self) -> u32;
+}
+
+pub trait Entropy: Send + Sync {
+    /// Bytes that nobody can predict.
+    fn seed(&self) -> io::Result<[u8; 32]>;
+}
+
+/// Gives `to` the file `name` of `from`, which must never change again: by a hard link where that works.
+pub(crate) fn share(name: &str, from: &dyn Disk, to: &dyn Disk) -> io::Result<()> {
+    if let (Some(from), Some(to)) = (from.path(), to.path())
+        && std::fs::hard_link(from.join(name), to.join(name)).is_ok()
+    {
+        return Ok(());
+    }
+    let (source, copy) = (from.open(name)?, to.create(name)?);
+    let mut buffer = vec![0; 1 << 20];
+    let mut offset = 0;
+    while let read @ 1.. = source.read_at(&mut buffer, offset)? {
+        copy.write_at(&buffer[..read], offset)?;
+        offset += read as u64;
+    }
+    copy.sync()
+}

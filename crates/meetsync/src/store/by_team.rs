@@ -1,0 +1,91 @@
+//! Looking rosters up by team. They are filed by lane, so that any number in a dead one take one step to pass.
+
+use super::error::Result;
+use super::index::Scan;
+use super::index::entry::{self, Entry, Table};
+use super::lane::{Lane, split_lane};
+use super::log::Position;
+use super::view::View;
+use crate::fact::Scope;
+
+const VERSION_BYTES: usize = 8;
+
+/// Moves through a team's rosters: lane by lane, and in each from the highest version down.
+pub struct RosterScan<'a> {
+    scan: Scan<'a>,
+    team: Entry,
+    /// The current lane, as the prefix of its entries.
+    lane: Entry,
+}
+
+/// A roster, as far as the index knows it.
+#[derive(Clone, Copy)]
+pub struct Listing {
+    pub version: u64,
+    /// A hash of the members. Zero in a scan of contested versions.
+    pub members: [u8; 32],
+    pub at: Position,
+}
+
+impl View {
+    pub fn rosters(&self, team: &Scope) -> Result<RosterScan<'_>> {
+        self.roster_scan(Table::Rosters, team)
+    }
+
+    /// The rosters that were not the first of their version. Of any two in conflict, one is among them.
+    pub fn contested_rosters(&self, team: &Scope) -> Result<RosterScan<'_>> {
+        self.roster_scan(Table::Contested, team)
+    }
+
+    /// The teams that have contested rosters, by name, from `first` on.
+    pub fn contested_teams(&self, first: &Scope) -> Result<impl Iterator<Item = Result<Scope>> + use<'_>> {
+        let mut scan = self.index.scan(&Entry::of(Table::Contested))?;
+        scan.skip_to(&Entry::of(Table::Contested).team(first))?;
+        Ok(std::iter::from_fn(move || {
+            let name = scan.rest()?.0.split(|byte| *byte == 0).next()?;
+            let team: Scope = str::from_utf8(name).ok()?.parse().ok()?;
+            Some(scan.skip_group(name.len() + 1).map(|()| team))
+        }))
+    }
+
+    fn roster_scan(&self, table: Table, team: &Scope) -> Result<RosterScan<'_>> {
+        let team = Entry::of(table).team(team);
+        Ok(RosterScan { scan: self.index.scan(&team)?, lane: team.clone().byte(0), team })
+    }
+}
+
+impl RosterScan<'_> {
+    /// Leaves the current lane, and enters the next that has rosters.
+    pub fn next_lane(&mut self) -> Result<Option<Lane>> {
+        self.scan.skip_to(&entry::successor(&self.lane))?;
+        let lane = self.scan.rest().map(|(fields, _)| split_lane(fields).0);
+        Ok(lane.inspect(|lane| self.lane = self.team.clone().lane(lane)))
+    }
+
+    /// Passes `lane` with all the lanes below it.
+    pub fn skip_all_in(&mut self, lane: &Lane) -> Result<()> {
+        self.scan.skip_to(&entry::successor(&self.team.clone().bytes(&lane.path().0)))
+    }
+
+    /// Passes the current lane's versions above `version`.
+    pub fn skip_down_to(&mut self, version: u64) -> Result<()> {
+        self.scan.skip_to(&self.lane.clone().descending(version))
+    }
+
+    /// The current lane's next listing. Repeats of the same members under the same version are passed over.
+    pub fn next_listing(&mut self) -> Result<Option<Listing>> {
+        let Some((fields, at)) = self.scan.entry().map(entry::split) else { return Ok(None) };
+        let Some((version, members)) =
+            fields.strip_prefix(&*self.lane).and_then(<[u8]>::split_first_chunk::<VERSION_BYTES>)
+        else {
+            return Ok(None);
+        };
+        let listing = Listing {
+            version: !u64::from_be_bytes(*version),
+            members: members.try_into().unwrap_or_default(),
+            at,
+        };
+        self.scan.skip_group(fields.len() - self.team.len())?;
+        Ok(Some(listing))
+    }
+}

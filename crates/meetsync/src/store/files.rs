@@ -1,0 +1,88 @@
+//! What all the store's files have in common: checksums, and damage as an error.
+
+use std::io::ErrorKind;
+use std::sync::Arc;
+
+use super::error::{Result, damaged};
+use crate::platform::{Disk, File};
+
+pub const CHECKSUM_BYTES: usize = 4;
+
+/// Covers where the bytes belong as well, so that a good block in the wrong place is noticed.
+pub fn checksum(place: u64, bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&place.to_le_bytes());
+    hasher.update(bytes);
+    hasher.finalize().to_le_bytes()
+}
+
+/// Appends the checksum of `bytes[start..]`.
+pub fn stamp(place: u64, bytes: &mut Vec<u8>, start: usize) {
+    let checksum = checksum(place, &bytes[start..]);
+    bytes.extend(checksum);
+}
+
+/// What was stamped, if it is intact.
+pub fn unstamp(place: u64, stamped: &[u8]) -> Option<&[u8]> {
+    let (bytes, stamp) = stamped.split_last_chunk()?;
+    (checksum(place, bytes) == *stamp).then_some(bytes)
+}
+
+/// Opens a file that must exist.
+pub fn open(disk: &dyn Disk, name: &str) -> Result<Arc<dyn File>> {
+    disk.open(name).map_err(|error| match error.kind() {
+        ErrorKind::NotFound => damaged(format!("{name} is missing")),
+        _ => error.into(),
+    })
+}
+
+/// Up to `len` bytes. What cannot be read is as good as lost.
+pub fn read(file: &dyn File, offset: u64, len: usize) -> Result<Vec<u8>> {
+    let mut bytes = vec![0; len];
+    let read =
+        file.read_at(&mut bytes, offset).map_err(|error| damaged(format!("a read failed: {error}")))?;
+    bytes.truncate(read);
+    Ok(bytes)
+}
+
+/// A small, checksummed file.
+pub fn read_whole(disk: &dyn Disk, name: &str) -> Result<Vec<u8>> {
+    const MAX_BYTES: u64 = 16 << 20;
+    let file = open(disk, name)?;
+    let stamped = read(&*file, 0, file.size()?.min(MAX_BYTES) as usize)?;
+    unstamp(0, &stamped).map(<[u8]>::to_vec).ok_or_else(|| damaged(format!("{name} fails its checksum")))
+}
+
+/// Replaces a small file durably. A crash leaves the old one or the new.
+pub fn write_whole(disk: &dyn Disk, name: &str, mut bytes: Vec<u8>) -> Result<()> {
+    stamp(0, &mut bytes, 0);
+    let draft = format!("{name}.new");
+    let file = disk.create(&draft)?;
+    file.write_at(&bytes, 0)?;
+    file.sync()?;
+    // The files that this one names must not be lost while it survives.
+    disk.sync_names()?;
+    disk.rename(&draft, name)?;
+    Ok(disk.sync_names()?)
+}
+
+/// Files named by a number, such as `facts-0000000000a1`.
+#[derive(Clone, Copy)]
+pub struct Series(pub &'static str);
+
+impl Series {
+    pub fn name(self, number: u64) -> String {
+        format!("{}-{number:012x}", self.0)
+    }
+
+    /// The numbers in use, ascending.
+    pub fn list(self, disk: &dyn Disk) -> Result<Vec<u64>> {
+        let number = |name: &String| {
+            let number = u64::from_str_radix(name.strip_prefix(self.0)?.strip_prefix('-')?, 16).ok()?;
+            (number < 1 << 47 && self.name(number) == *name).then_some(number)
+        };
+        let mut numbers: Vec<u64> = disk.list()?.iter().filter_map(number).collect();
+        numbers.sort_unstable();
+        Ok(numbers)
+    }
+}

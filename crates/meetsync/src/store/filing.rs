@@ -1,0 +1,110 @@
+//! Which index entries a record gets. Commits, start-up and repair all index through here.
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+
+use super::error::Result;
+use super::index::entry::{Entry, SHORT_BYTES, Table};
+use super::lane::{Lane, Path, Section};
+use super::log::{Position, Record};
+use super::view::{Link, View};
+use crate::fact::{Body, Enrollment, Fact, Key, Revocation, Role, Roster};
+
+/// In [`Table::Keys`], the byte after the key. Enrollments have their role added to theirs.
+pub(super) const REVOKED: u8 = 0;
+pub(super) const ENROLLED: u8 = 1;
+
+impl View {
+    /// Indexes the record that comes next in the log.
+    pub(super) fn file(&mut self, record: &Record) -> Result<()> {
+        let fact = &record.fact;
+        let missing = self.missing(fact)?;
+        let entries = if record.pending || !missing.is_empty() {
+            missing.iter().map(|missing| Entry::of(Table::Waiting).id(missing).id(&fact.id())).collect()
+        } else {
+            let entries = self.entries(fact)?;
+            Arc::make_mut(&mut self.totals).insert(&fact.id());
+            entries
+        };
+        entries.into_iter().for_each(|entry| self.index.insert(entry, record.at));
+        self.end = record.end();
+        self.unsealed += 1;
+        Ok(())
+    }
+
+    /// Where a valid fact is filed.
+    pub fn section_of(&self, fact: &Fact) -> Result<Section> {
+        Ok(match fact.as_revocation() {
+            Some(revocation) => revocation_section(self.named_link(&revocation.enrollment)?.as_deref()),
+            None => Section::Rest,
+        })
+    }
+
+    fn entries(&self, fact: &Fact) -> Result<Vec<Entry>> {
+        let lane = self.lane_of(fact)?;
+        let mut entries = match fact.body() {
+            Body::Charter(_) => Vec::new(),
+            Body::Enrollment(enrollment) => self.enrollment_entries(fact, enrollment, &lane)?,
+            Body::Revocation(revocation) => self.revocation_entries(fact, revocation, &lane)?,
+            Body::Roster(roster) => self.roster_entries(roster, &lane)?,
+        };
+        entries.push(Entry::filed(self.section_of(fact)?, &Path::of(&lane, &fact.id())));
+        entries.push(Entry::of(Table::Ids).id(&fact.id()));
+        Ok(entries)
+    }
+
+    fn enrollment_entries(&self, fact: &Fact, enrollment: &Enrollment, lane: &Lane) -> Result<Vec<Entry>> {
+        let by_key = Entry::of(Table::Keys).key(&enrollment.key).byte(ENROLLED + enrollment.role as u8);
+        // This groups a key's enrollments by chain, exactly. All the roots have one `via`, so it takes their key.
+        let mut entries = vec![match self.named_link(&fact.via())? {
+            Some(via) => by_key.position(via.at),
+            None => by_key.position(Position::MAX).bytes(&fact.author().0),
+        }];
+        if let Some(earlier) = self.enrollments(&enrollment.key)?.next().transpose()? {
+            entries.extend(bridges(&enrollment.key, lane, &earlier.lane));
+        }
+        Ok(entries)
+    }
+
+    fn revocation_entries(&self, fact: &Fact, revocation: &Revocation, lane: &Lane) -> Result<Vec<Entry>> {
+        let target = self.named_link(&revocation.enrollment)?;
+        let mut entries = vec![Entry::of(Table::Keys).key(&revocation.key).byte(REVOKED).id(&fact.id())];
+        entries.extend(target.iter().flat_map(|target| bridges(&revocation.key, lane, &target.lane)));
+        let section = revocation_section(target.as_deref());
+        let seniority = target.map_or(0, |target| target.at + 1);
+        entries.extend(
+            lane.iter().map(|key| Entry::targets(key, section, *key == fact.author()).position(seniority)),
+        );
+        if section == Section::Urgent {
+            entries.push(Entry::of(Table::Latest).descending(self.end));
+        }
+        Ok(entries)
+    }
+
+    fn roster_entries(&self, roster: &Roster, lane: &Lane) -> Result<Vec<Entry>> {
+        let in_table = |table| Entry::of(table).team(&roster.team).lane(lane).descending(roster.version);
+        let mut members = blake3::Hasher::new();
+        members.update(&roster.members.iter().flat_map(|member| member.0).collect_vec());
+        let version = blake3::hash(&Entry::of(Table::Versions).team(&roster.team).descending(roster.version));
+        let version = Entry::of(Table::Versions).bytes(&version.as_bytes()[..SHORT_BYTES]);
+        let contested = self.index.scan(&version)?.entry().is_some();
+        let listing = in_table(Table::Rosters).bytes(members.finalize().as_bytes());
+        Ok(vec![listing, if contested { in_table(Table::Contested) } else { version }])
+    }
+}
+
+fn revocation_section(target: Option<&Link>) -> Section {
+    match target.map(|target| target.enrollment().role) {
+        Some(Role::Subkey) => Section::SubkeyRevocations,
+        _ => Section::Urgent,
+    }
+}
+
+/// Ties a new fact about `key` to an earlier one. These ties connect all the facts about a key, so if some
+/// lie inside a lane and some outside, then one tie crosses its edge.
+fn bridges(key: &Key, lane: &Lane, other: &Lane) -> Vec<Entry> {
+    let fork = lane.iter().zip(other.iter()).take_while(|(a, b)| a == b).count();
+    let ends = [lane, other].into_iter().filter(|lane| lane.len() > fork);
+    ends.map(|lane| Entry::of(Table::Bridges).byte(fork as u8).lane(lane).bytes(&key.0)).collect()
+}

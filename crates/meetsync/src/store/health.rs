@@ -1,0 +1,56 @@
+//! Once any read finds damage, nothing more is answered from the store until it has been mended.
+
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::RwLock;
+
+use super::error::{Result, StoreError};
+
+/// Counts the repairs since the store was opened. What was known of one generation says nothing of the next.
+pub type Generation = u32;
+
+/// Those who asked to hear of changes.
+#[derive(Default)]
+pub struct Listeners(RwLock<Vec<Box<dyn Fn() + Send + Sync>>>);
+
+impl Listeners {
+    pub fn add(&self, listener: Box<dyn Fn() + Send + Sync>) {
+        self.0.write().push(listener);
+    }
+
+    pub fn notify(&self) {
+        self.0.read().iter().for_each(|listener| listener());
+    }
+}
+
+#[derive(Default)]
+pub struct Health {
+    pub generation: Generation,
+    pub listeners: Arc<Listeners>,
+    damage: OnceLock<String>,
+}
+
+impl Health {
+    pub fn successor(&self) -> Self {
+        Self { generation: self.generation + 1, listeners: self.listeners.clone(), damage: OnceLock::new() }
+    }
+
+    pub fn damage(&self) -> Option<&String> {
+        self.damage.get()
+    }
+
+    pub fn check(&self) -> Result<()> {
+        self.damage().map_or(Ok(()), |what| Err(StoreError::Damaged(what.clone())))
+    }
+
+    /// Passes a result on, taking note if it tells of damage.
+    pub fn watch<T>(&self, result: Result<T>) -> Result<T> {
+        if let Err(StoreError::Damaged(what)) = &result
+            && self.damage.set(what.clone()).is_ok()
+        {
+            tracing::error!(what, "the store is damaged, and answers nothing until it is mended");
+            self.listeners.notify();
+        }
+        result
+    }
+}

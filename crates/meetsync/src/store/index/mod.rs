@@ -1,0 +1,94 @@
+//! The index: one sorted set of entries, most of it in runs on disk and the newest in memory.
+//!
+//! It holds nothing that cannot be rebuilt from the log. Cloning it is cheap, and a clone never changes.
+
+mod block;
+pub(super) mod entry;
+mod run;
+mod scan;
+mod tree;
+
+use std::sync::Arc;
+
+use super::error::Result;
+use super::log::Position;
+use super::sums::Sum;
+use crate::platform::Disk;
+use entry::Entry;
+use run::RunWriter;
+pub(super) use run::{RUNS, Run};
+pub(super) use scan::Scan;
+pub(super) use tree::Shared;
+
+type Recent = imbl::OrdSet<Arc<[u8]>>;
+
+#[derive(Clone, Default)]
+pub(super) struct Index {
+    /// Oldest first.
+    pub runs: Arc<[Arc<Run>]>,
+    recent: Recent,
+}
+
+impl Index {
+    pub fn of(runs: impl IntoIterator<Item = Arc<Run>>) -> Self {
+        Self { runs: runs.into_iter().collect(), recent: Recent::new() }
+    }
+
+    pub fn insert(&mut self, entry: Entry, at: Position) {
+        self.recent.insert(entry.position(at).0.into());
+    }
+
+    /// The entries that begin with `prefix`, in order.
+    pub fn scan(&self, prefix: &[u8]) -> Result<Scan<'_>> {
+        Scan::new(self, prefix)
+    }
+
+    /// Adds the facts whose path entries begin with `prefix`.
+    pub fn add_to<S: Sum>(&self, sum: &mut S, prefix: &[u8], empty: &S) -> Result<()> {
+        let recent = self.recent_from(prefix).take_while(|entry| entry.starts_with(prefix));
+        recent.filter_map(|entry| entry::filed_id(entry)).for_each(|id| sum.insert(&id));
+        self.runs.iter().try_for_each(|run| run.add_to(sum, prefix, empty))
+    }
+
+    /// The part that is in memory.
+    pub fn unsealed(&self) -> Self {
+        Self { runs: Arc::default(), recent: self.recent.clone() }
+    }
+
+    /// Writes every entry into one new run. Sealing and merging are both this.
+    pub fn write_run(&self, disk: &dyn Disk, number: u64, shared: Arc<Shared>) -> Result<Arc<Run>> {
+        let write = || {
+            let mut writer = RunWriter::create(disk, number)?;
+            let mut scan = self.scan(&[])?;
+            while let Some(entry) = scan.entry() {
+                writer.push(entry)?;
+                scan.advance()?;
+            }
+            writer.finish()?;
+            Run::open(disk, number, shared).map(Arc::new)
+        };
+        // If it cannot be removed now, it is at the next start.
+        write().inspect_err(|_| drop(disk.remove(&RUNS.name(number))))
+    }
+
+    /// Puts `run` in the place of the entries in memory whose facts lie before `end`.
+    pub fn seal(&mut self, run: Arc<Run>, end: Position) {
+        self.runs = self.runs.iter().cloned().chain([run]).collect();
+        self.recent = self.recent.iter().filter(|entry| entry::split(entry).1 >= end).cloned().collect();
+    }
+
+    /// Puts `merged` in the place of the runs that it was made from.
+    pub fn replace(&mut self, inputs: &[u64], merged: &Arc<Run>) {
+        let kept = |run: &Arc<Run>| match inputs.iter().position(|input| *input == run.number) {
+            None => Some(run.clone()),
+            Some(0) => Some(merged.clone()),
+            Some(_) => None,
+        };
+        self.runs = self.runs.iter().filter_map(kept).collect();
+    }
+
+    fn recent_from(&self, start: &[u8]) -> scan::RecentIter<'_> {
+        use std::ops::Bound;
+        self.recent.range::<_, [u8]>((Bound::Included(start), Bound::Unbounded))
+    }
+}

@@ -1,0 +1,143 @@
+//! A run: the index entries for one stretch of the log, in an immutable file.
+//!
+//! Beside the entries it keeps running totals of each [`Sum`] over the facts in path order.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::entry::{self, successor};
+use super::tree::{BlockSink, BlockSource, Cursor, Root, Shared, TreeWriter};
+use crate::platform::Disk;
+use crate::store::error::{Result, damaged};
+use crate::store::files::{self, Series};
+use crate::store::sums::{Digest, Sketch, Sum, Tally, Totals};
+
+pub const RUNS: Series = Series("index");
+
+/// The key of the grand totals. It is above every entry.
+const END: &[u8] = &[u8::MAX];
+
+#[derive(Serialize, Deserialize)]
+struct Footer {
+    entries: Root,
+    totals: [Root; 3],
+}
+
+pub struct Run {
+    pub number: u64,
+    pub bytes: u64,
+    source: BlockSource,
+    footer: Footer,
+}
+
+impl Run {
+    pub fn open(disk: &dyn Disk, number: u64, shared: Arc<Shared>) -> Result<Self> {
+        let file = files::open(disk, &RUNS.name(number))?;
+        let bytes = file.size()?;
+        let source = BlockSource::new(file, salt(number), shared);
+        let footer =
+            postcard::from_bytes(&source.footer()?).map_err(|_| damaged("an index has no footer"))?;
+        Ok(Self { number, bytes, source, footer })
+    }
+
+    pub fn seek(&self, target: &[u8]) -> Result<Cursor<'_>> {
+        Cursor::seek(&self.source, self.footer.entries, target)
+    }
+
+    pub fn totals(&self) -> Result<Totals> {
+        Ok(Totals { tally: self.mark(END)?.1, sketch: self.mark(END)?.1, digest: self.mark(END)?.1 })
+    }
+
+    /// Adds the facts whose path entries begin with `prefix`, at a cost that is bounded by the stride.
+    pub fn add_to<S: Sum>(&self, sum: &mut S, prefix: &[u8], empty: &S) -> Result<()> {
+        if !self.seek(prefix)?.key().is_some_and(|key| key.starts_with(prefix)) {
+            return Ok(());
+        }
+        let end = successor(prefix);
+        let (first_mark, before) = self.mark::<S>(prefix)?;
+        if first_mark >= end {
+            return self.insert_range(sum, prefix, &end);
+        }
+        // From the first mark inside the range to the first beyond it, then set both edges right.
+        let (last_mark, through) = self.mark::<S>(&end)?;
+        sum.add(&through);
+        sum.subtract(&before);
+        self.insert_range(sum, prefix, &first_mark)?;
+        let mut excess = empty.clone();
+        self.insert_range(&mut excess, &end, &last_mark)?;
+        sum.subtract(&excess);
+        Ok(())
+    }
+
+    /// The first mark at or after `target`: a key, and the sum of all the facts before that key.
+    fn mark<S: Sum>(&self, target: &[u8]) -> Result<(Vec<u8>, S)> {
+        let cursor = Cursor::seek(&self.source, self.footer.totals[S::TREE], target)?;
+        let mark = cursor.entry().and_then(|(key, value)| Some((key.to_vec(), S::from_bytes(value)?)));
+        self.source.shared.health.watch(mark.ok_or_else(|| damaged("an index lacks its totals")))
+    }
+
+    fn insert_range(&self, sum: &mut impl Sum, start: &[u8], end: &[u8]) -> Result<()> {
+        let mut cursor = self.seek(start)?;
+        while let Some(id) = cursor.key().filter(|key| *key < end).and_then(entry::filed_id) {
+            sum.insert(&id);
+            cursor.advance()?;
+        }
+        Ok(())
+    }
+}
+
+/// Keeps one run's blocks from passing as another's.
+fn salt(number: u64) -> u64 {
+    number.rotate_right(24)
+}
+
+/// Takes entries in ascending order, in constant memory.
+pub struct RunWriter {
+    sink: BlockSink,
+    entries: TreeWriter,
+    marks: [TreeWriter; 3],
+    totals: Totals,
+}
+
+impl RunWriter {
+    pub fn create(disk: &dyn Disk, number: u64) -> Result<Self> {
+        let sink = BlockSink::new(disk.create(&RUNS.name(number))?, salt(number));
+        Ok(Self {
+            sink,
+            entries: TreeWriter::default(),
+            marks: Default::default(),
+            totals: Totals::default(),
+        })
+    }
+
+    pub fn push(&mut self, entry: &[u8]) -> Result<()> {
+        if let Some(id) = entry::filed_id(entry) {
+            let count = self.totals.tally.count;
+            self.mark_if(entry, |stride| count > 0 && count.is_multiple_of(stride))?;
+            self.totals.insert(&id);
+        }
+        self.entries.push(&mut self.sink, entry, &[])
+    }
+
+    pub fn finish(mut self) -> Result<()> {
+        self.mark_if(END, |_| true)?;
+        let Self { mut sink, entries, marks: [a, b, c], .. } = self;
+        let totals = [a.finish(&mut sink)?, b.finish(&mut sink)?, c.finish(&mut sink)?];
+        let footer = Footer { entries: entries.finish(&mut sink)?, totals };
+        sink.finish(&postcard::to_stdvec(&footer).map_err(std::io::Error::other)?)
+    }
+
+    fn mark_if(&mut self, key: &[u8], is_due: impl Fn(u64) -> bool) -> Result<()> {
+        self.mark::<Tally>(key, &is_due)?;
+        self.mark::<Sketch>(key, &is_due)?;
+        self.mark::<Digest>(key, &is_due)
+    }
+
+    fn mark<S: Sum>(&mut self, key: &[u8], is_due: impl Fn(u64) -> bool) -> Result<()> {
+        if is_due(S::STRIDE) {
+            self.marks[S::TREE].push(&mut self.sink, key, &S::of(&self.totals).to_bytes())?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,100 @@
+use std::sync::Arc;
+
+use super::Index;
+use super::entry::{self, successor};
+use super::tree::Cursor;
+use crate::store::error::Result;
+use crate::store::log::Position;
+
+pub(super) type RecentIter<'a> = imbl::ordset::RangedIter<'a, Arc<[u8]>, imbl::shared_ptr::DefaultSharedPtr>;
+
+/// Moves forward through the entries that share a prefix, over all the runs and the part in memory.
+pub struct Scan<'a> {
+    index: &'a Index,
+    prefix: Vec<u8>,
+    /// Those that still have entries, the one with the least last.
+    sources: Vec<Source<'a>>,
+}
+
+enum Source<'a> {
+    Run(Cursor<'a>),
+    Recent(Option<&'a [u8]>, Box<RecentIter<'a>>),
+}
+
+impl<'a> Source<'a> {
+    fn recent(index: &'a Index, start: &[u8]) -> Self {
+        let mut rest = index.recent_from(start);
+        Self::Recent(rest.next().map(|entry| &**entry), Box::new(rest))
+    }
+
+    fn entry(&self) -> Option<&[u8]> {
+        match self {
+            Self::Run(cursor) => cursor.key(),
+            Self::Recent(entry, _) => *entry,
+        }
+    }
+}
+
+impl<'a> Scan<'a> {
+    pub(super) fn new(index: &'a Index, prefix: &[u8]) -> Result<Self> {
+        let mut scan = Self { index, prefix: prefix.to_vec(), sources: Vec::new() };
+        scan.keep(Source::recent(index, prefix));
+        for run in index.runs.iter() {
+            scan.keep(Source::Run(run.seek(prefix)?));
+        }
+        Ok(scan)
+    }
+
+    pub fn entry(&self) -> Option<&[u8]> {
+        self.sources.last()?.entry()
+    }
+
+    /// The current entry's fields after the prefix, and its fact's position.
+    pub fn rest(&self) -> Option<(&[u8], Position)> {
+        let (fields, at) = entry::split(self.entry()?);
+        Some((fields.get(self.prefix.len()..).unwrap_or_default(), at))
+    }
+
+    pub fn advance(&mut self) -> Result<()> {
+        if let Some(mut source) = self.sources.pop() {
+            match &mut source {
+                Source::Run(cursor) => cursor.advance()?,
+                Source::Recent(entry, rest) => *entry = rest.next().map(|entry| &**entry),
+            }
+            self.keep(source);
+        }
+        Ok(())
+    }
+
+    /// Passes all entries that share `len` more bytes than the prefix with the current one, however many.
+    pub fn skip_group(&mut self, len: usize) -> Result<()> {
+        let Some(entry) = self.entry() else { return Ok(()) };
+        self.skip_to(&successor(&entry[..entry.len().min(self.prefix.len() + len)]))
+    }
+
+    /// Passes all entries below `target`.
+    pub fn skip_to(&mut self, target: &[u8]) -> Result<()> {
+        while let Some(mut source) = self.sources.pop_if(|source| source.entry() < Some(target)) {
+            match &mut source {
+                Source::Run(cursor) => cursor.advance_to(target)?,
+                Source::Recent(..) => source = Source::recent(self.index, target),
+            }
+            self.keep(source);
+        }
+        Ok(())
+    }
+
+    /// The position of the current entry's fact. Moves on.
+    pub fn next_position(&mut self) -> Result<Option<Position>> {
+        let at = self.rest().map(|(_, at)| at);
+        self.advance()?;
+        Ok(at)
+    }
+
+    fn keep(&mut self, source: Source<'a>) {
+        if let Some(entry) = source.entry().filter(|entry| entry.starts_with(&self.prefix)) {
+            let place = self.sources.iter().rposition(|other| other.entry() > Some(entry));
+            self.sources.insert(place.map_or(0, |place| place + 1), source);
+        }
+    }
+}

@@ -1,0 +1,242 @@
+//! A sorted map that is written once, front to back, and read without being loaded.
+//!
+//! Leaves hold the entries. Above them, each entry is a block's last key and its place. Several trees can
+//! be written into one file at the same time.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use quick_cache::sync::Cache;
+use serde::{Deserialize, Serialize};
+
+use super::block::{BlockReader, BlockWriter};
+use crate::platform::File;
+use crate::store::error::{Result, damaged};
+use crate::store::files;
+use crate::store::health::Health;
+
+const LEAF_BYTES: usize = 2048;
+const BRANCH_BYTES: usize = 1024;
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Place {
+    pub offset: u64,
+    pub len: u16,
+}
+
+impl Place {
+    pub fn to_bytes(self) -> [u8; 8] {
+        (self.offset << 16 | u64::from(self.len)).to_le_bytes()
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
+        let word = u64::from_le_bytes(bytes.try_into().map_err(|_| damaged("an index is cut short"))?);
+        Ok(Self { offset: word >> 16, len: word as u16 })
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Root {
+    place: Place,
+    /// Levels above the leaves.
+    height: u8,
+}
+
+/// Appends checksummed blocks to a file.
+pub struct BlockSink {
+    file: Arc<dyn File>,
+    salt: u64,
+    buffer: Vec<u8>,
+    written: u64,
+}
+
+impl BlockSink {
+    pub fn new(file: Arc<dyn File>, salt: u64) -> Self {
+        Self { file, salt, buffer: Vec::new(), written: 0 }
+    }
+
+    pub fn push(&mut self, block: &[u8]) -> Result<Place> {
+        const WRITE_BYTES: usize = 256 << 10;
+        // Syncing as it goes keeps a merge from piling up writes that a commit's sync would wait behind.
+        const SYNC_BYTES: u64 = 4 << 20;
+        let (start, offset) = (self.buffer.len(), self.written + self.buffer.len() as u64);
+        self.buffer.extend(block);
+        files::stamp(self.salt ^ offset, &mut self.buffer, start);
+        let place = Place { offset, len: (self.buffer.len() - start) as u16 };
+        if self.buffer.len() >= WRITE_BYTES {
+            let before = self.written;
+            self.flush()?;
+            if before / SYNC_BYTES != self.written / SYNC_BYTES {
+                self.file.sync()?;
+            }
+        }
+        Ok(place)
+    }
+
+    /// Ends the file with the place of its last block.
+    pub fn finish(mut self, footer: &[u8]) -> Result<()> {
+        let place = self.push(footer)?;
+        self.buffer.extend(place.to_bytes());
+        self.flush()?;
+        Ok(self.file.sync()?)
+    }
+
+    fn flush(&mut self) -> Result<()> {
+        self.file.write_at(&self.buffer, self.written)?;
+        self.written += self.buffer.len() as u64;
+        self.buffer.clear();
+        Ok(())
+    }
+}
+
+/// Takes entries in ascending order. It holds one unfinished block for each level, leaves first.
+#[derive(Default)]
+pub struct TreeWriter(Vec<BlockWriter>);
+
+impl TreeWriter {
+    pub fn push(&mut self, sink: &mut BlockSink, key: &[u8], value: &[u8]) -> Result<()> {
+        self.push_at(0, sink, key, value)
+    }
+
+    fn push_at(&mut self, level: usize, sink: &mut BlockSink, key: &[u8], value: &[u8]) -> Result<()> {
+        if level == self.0.len() {
+            self.0.push(BlockWriter::default());
+        }
+        let block = &self.0[level];
+        let full = match level {
+            0 => block.bytes.len() >= LEAF_BYTES,
+            _ => block.bytes.len() >= BRANCH_BYTES && block.entries >= 4,
+        };
+        if full {
+            self.flush(level, sink)?;
+        }
+        self.0[level].push(key, value);
+        Ok(())
+    }
+
+    fn flush(&mut self, level: usize, sink: &mut BlockSink) -> Result<()> {
+        let block = std::mem::take(&mut self.0[level]);
+        let place = sink.push(&block.bytes)?;
+        self.push_at(level + 1, sink, &block.last_key, &place.to_bytes())
+    }
+
+    pub fn finish(mut self, sink: &mut BlockSink) -> Result<Root> {
+        let mut level = 0;
+        while level + 1 < self.0.len() {
+            self.flush(level, sink)?;
+            level += 1;
+        }
+        let top = self.0.pop().unwrap_or_default();
+        Ok(Root { place: sink.push(&top.bytes)?, height: level as u8 })
+    }
+}
+
+#[derive(Clone)]
+struct ByLength;
+
+impl<K> quick_cache::Weighter<K, Arc<Vec<u8>>> for ByLength {
+    fn weight(&self, _: &K, block: &Arc<Vec<u8>>) -> u64 {
+        block.len() as u64 + 128
+    }
+}
+
+/// What all the runs of a store share.
+pub struct Shared {
+    pub health: Arc<Health>,
+    /// Branch blocks, by file and offset. Leaves are left to the page cache, which processes share.
+    branches: Cache<(u64, u64), Arc<Vec<u8>>, ByLength>,
+}
+
+impl Shared {
+    pub fn new(health: Arc<Health>) -> Arc<Self> {
+        const CACHE_BYTES: u64 = 3 << 20;
+        Arc::new(Self { health, branches: Cache::with_weighter(128, CACHE_BYTES, ByLength) })
+    }
+}
+
+/// Reads checksummed blocks from a file.
+pub struct BlockSource {
+    file: Arc<dyn File>,
+    salt: u64,
+    pub shared: Arc<Shared>,
+    cache_id: u64,
+}
+
+impl BlockSource {
+    pub fn new(file: Arc<dyn File>, salt: u64, shared: Arc<Shared>) -> Self {
+        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+        Self { file, salt, shared, cache_id: NEXT_ID.fetch_add(1, Ordering::Relaxed) }
+    }
+
+    pub fn footer(&self) -> Result<Vec<u8>> {
+        let place = files::read(&*self.file, self.file.size()?.saturating_sub(8), 8)?;
+        self.read(Place::from_bytes(&place)?)
+    }
+
+    fn read(&self, place: Place) -> Result<Vec<u8>> {
+        let mut bytes = files::read(&*self.file, place.offset, place.len.into())?;
+        let len = files::unstamp(self.salt ^ place.offset, &bytes).map(<[u8]>::len);
+        bytes.truncate(len.ok_or_else(|| damaged("an index block fails its checksum"))?);
+        Ok(bytes)
+    }
+
+    fn reader(&self, place: Place, is_leaf: bool) -> Result<BlockReader> {
+        let read = || self.read(place).map(Arc::new);
+        let block = if is_leaf {
+            read()
+        } else {
+            self.shared.branches.get_or_insert_with(&(self.cache_id, place.offset), read)
+        };
+        block.map(BlockReader::new)
+    }
+}
+
+/// Moves forward through a tree.
+pub struct Cursor<'a> {
+    source: &'a BlockSource,
+    height: usize,
+    /// From the root down to the current leaf. Empty at the end.
+    path: Vec<BlockReader>,
+}
+
+impl<'a> Cursor<'a> {
+    /// Stands at the first entry whose key is at least `target`.
+    pub fn seek(source: &'a BlockSource, root: Root, target: &[u8]) -> Result<Self> {
+        let path = vec![source.shared.health.watch(source.reader(root.place, root.height == 0))?];
+        let mut cursor = Self { source, height: root.height.into(), path };
+        cursor.advance_to(target)?;
+        Ok(cursor)
+    }
+
+    pub fn entry(&self) -> Option<(&[u8], &[u8])> {
+        self.path.last().map(|leaf| (leaf.key(), leaf.value()))
+    }
+
+    pub fn key(&self) -> Option<&[u8]> {
+        self.path.last().map(BlockReader::key)
+    }
+
+    pub fn advance(&mut self) -> Result<()> {
+        self.advance_to(&[])
+    }
+
+    /// Moves on by at least one entry, to the first whose key is at least `target`.
+    pub fn advance_to(&mut self, target: &[u8]) -> Result<()> {
+        let moved = self.walk_to(target);
+        self.source.shared.health.watch(moved)
+    }
+
+    fn walk_to(&mut self, target: &[u8]) -> Result<()> {
+        while let Some(block) = self.path.last_mut() {
+            if !block.advance_to(target)? {
+                self.path.pop();
+            } else if self.path.len() > self.height {
+                break;
+            } else {
+                let place = Place::from_bytes(self.path[self.path.len() - 1].value())?;
+                self.path.push(self.source.reader(place, self.path.len() == self.height)?);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,88 @@
+//! The manifest: which files make up the store. Replacing it is what puts a new file in force.
+
+use serde::{Deserialize, Serialize};
+
+use super::STORE_FORMAT;
+use super::error::{Result, StoreError, damaged};
+use super::files;
+use super::index::RUNS;
+use super::lane::Path;
+use super::log::{Extent, Position};
+use crate::fact::NetworkId;
+use crate::platform::Disk;
+
+const MANIFEST: &str = "manifest";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Manifest {
+    format: u32,
+    pub network: NetworkId,
+    /// The parts of the log that are never written again.
+    pub closed: Vec<Extent>,
+    /// The segment that is being written.
+    pub segment: Position,
+    /// Oldest first.
+    pub runs: Vec<u64>,
+    /// The runs cover the log up to here. The rest is indexed afresh at each start.
+    pub indexed: Position,
+    /// The store has held all that a peer held, and lost nothing since.
+    pub caught_up: bool,
+    /// Damage that was found and is not yet mended, so that a restart does not forget it.
+    pub damage: Option<String>,
+    /// Where meetings found floods. Only a hint, which saves finding them again.
+    pub floods: Vec<Path>,
+}
+
+impl Manifest {
+    pub fn empty(network: NetworkId) -> Self {
+        Self {
+            format: STORE_FORMAT,
+            network,
+            closed: Vec::new(),
+            segment: 0,
+            runs: Vec::new(),
+            indexed: 0,
+            caught_up: false,
+            damage: None,
+            floods: Vec::new(),
+        }
+    }
+
+    pub fn damaged_by(self, what: String) -> Self {
+        Self { damage: Some(what), ..self }
+    }
+
+    pub fn read(disk: &dyn Disk) -> Result<Self> {
+        let bytes = files::read_whole(disk, MANIFEST)?;
+        if postcard::take_from_bytes::<u32>(&bytes).is_ok_and(|(format, _)| format != STORE_FORMAT) {
+            return Err(StoreError::Foreign);
+        }
+        postcard::from_bytes(&bytes).map_err(|_| damaged("the manifest is malformed"))
+    }
+
+    pub fn write(&self, disk: &dyn Disk) -> Result<()> {
+        let bytes = postcard::to_stdvec(self).map_err(std::io::Error::other)?;
+        files::write_whole(disk, MANIFEST, bytes)
+    }
+
+    /// Changes the manifest on disk, and then here.
+    pub fn update(&mut self, disk: &dyn Disk, change: impl FnOnce(&mut Self)) -> Result<()> {
+        let mut changed = self.clone();
+        change(&mut changed);
+        changed.write(disk)?;
+        *self = changed;
+        Ok(())
+    }
+
+    pub fn extents(&self) -> Vec<Extent> {
+        self.closed.iter().copied().chain([Extent::open_ended(self.segment)]).collect()
+    }
+
+    /// Removes the runs that an interrupted merge or repair left. Segments are never removed.
+    pub fn remove_other_runs(&self, disk: &dyn Disk) -> Result<()> {
+        for number in RUNS.list(disk)?.into_iter().filter(|number| !self.runs.contains(number)) {
+            disk.remove(&RUNS.name(number))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,100 @@
+//! Opening a store. It reads the manifest, each run's totals and the log's unsealed tail, whatever the size.
+
+use std::sync::Arc;
+
+use super::appender::Appender;
+use super::error::{Result, StoreError, damaged};
+use super::health::Health;
+use super::index::RUNS;
+use super::log::{Log, Position, Record, SEGMENTS};
+use super::manifest::Manifest;
+use super::view::View;
+use super::{Options, Store};
+use crate::fact::NetworkId;
+use crate::platform::Disk;
+
+impl Store {
+    /// Opens the store on `disk`, or makes an empty one. A damaged store opens, in order to be mended.
+    pub fn open(disk: Arc<dyn Disk>, network: NetworkId, options: Options) -> Result<Self> {
+        let health = Arc::<Health>::default();
+        let manifest = match Manifest::read(&*disk) {
+            Ok(manifest) if manifest.network != network => return Err(StoreError::Foreign),
+            Ok(manifest) => manifest,
+            Err(StoreError::Damaged(_)) if has_no_facts(&*disk)? => create(&*disk, Manifest::empty(network))?,
+            Err(StoreError::Damaged(what)) => Manifest::empty(network).damaged_by(what),
+            Err(error) => return Err(error),
+        };
+        let (view, appender) = match health.watch(load(&*disk, &manifest, &health)) {
+            Ok((view, appender)) => (view, Some(appender)),
+            Err(StoreError::Damaged(_)) => {
+                (View::empty(network, Log::open(&*disk, &[], health.clone())?, health), None)
+            }
+            Err(error) => return Err(error),
+        };
+        let last_run = RUNS.list(&*disk)?.into_iter().chain(manifest.runs.iter().copied()).max();
+        let store = Self {
+            disk,
+            options,
+            caught_up: manifest.caught_up.into(),
+            manifest: manifest.into(),
+            appender: appender.into(),
+            jobs: Default::default(),
+            current: view.into(),
+            next_run: last_run.map_or(0, |last| last.saturating_add(1)).into(),
+        };
+        store.keep_reserve();
+        Ok(store)
+    }
+}
+
+fn has_no_facts(disk: &dyn Disk) -> Result<bool> {
+    for segment in SEGMENTS.list(disk)? {
+        if disk.open(&SEGMENTS.name(segment))?.size()? > 0 {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// Puts a manifest in force whose segment is a new one.
+pub(super) fn create(disk: &dyn Disk, manifest: Manifest) -> Result<Manifest> {
+    Appender::create_segment(disk, manifest.segment)?;
+    Appender::create_head(disk, manifest.segment)?;
+    manifest.write(disk)?;
+    Ok(manifest)
+}
+
+pub(super) fn load(disk: &dyn Disk, manifest: &Manifest, health: &Arc<Health>) -> Result<(View, Appender)> {
+    if let Some(what) = &manifest.damage {
+        return Err(damaged(what));
+    }
+    let mut view = View::open(disk, manifest, health.clone())?;
+    let acknowledged = Appender::read_head(disk)?.max(manifest.indexed);
+    let mut appender = Appender::open(disk, manifest.segment, acknowledged)?;
+    let unacknowledged = whole_commits_from(disk, manifest, acknowledged)?;
+    if !unacknowledged.is_empty() {
+        // They may be in the page cache alone, even marked clean after a failed sync, so write them again.
+        appender.overwrite_tail(&unacknowledged)?;
+    }
+    for record in view.log.records(manifest.indexed, appender.end()) {
+        view.file(&record?)?;
+    }
+    appender.settle()?;
+    // The manifest that was read must be the durable one before the runs of any other are removed.
+    disk.sync_names()?;
+    manifest.remove_other_runs(disk)?;
+    Ok((view, appender))
+}
+
+/// Commits that reached the log but not the head. Keeping them makes an old copy of the head harmless.
+fn whole_commits_from(disk: &dyn Disk, manifest: &Manifest, start: Position) -> Result<Vec<u8>> {
+    // A torn record is expected here, so this reader reports to nobody.
+    let log = Log::open(disk, &manifest.extents(), Arc::default())?;
+    let (mut bytes, mut whole) = (Vec::new(), 0);
+    for record in log.records(start, Position::MAX).map_while(Result::<Record>::ok) {
+        record.write(&mut bytes);
+        whole = if record.ends_commit { bytes.len() } else { whole };
+    }
+    bytes.truncate(whole);
+    Ok(bytes)
+}

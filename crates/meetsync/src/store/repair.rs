@@ -1,0 +1,126 @@
+//! Mending a damaged store: keep every intact record where it is, and index them all afresh.
+//!
+//! No segment is written to, since a snapshot may share it. If any acknowledged fact is gone, the store
+//! is no longer caught up, and so the device answers nothing until a complete meeting has brought it back.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use super::appender::Appender;
+use super::error::Result;
+use super::index::{Index, RUNS};
+use super::log::{Extent, Log, Position, SEGMENTS};
+use super::maintenance::{due_to_merge, numbers};
+use super::manifest::Manifest;
+use super::view::View;
+use super::{Store, opening};
+
+/// A repair is in a hurry, and can spare more memory than a device at rest.
+const SEAL_FACTOR: usize = 8;
+
+impl Store {
+    pub(super) fn repair(&self) -> Result<()> {
+        let disk = &*self.disk;
+        let mut manifest = self.manifest.lock();
+        let mut appender = self.appender.lock();
+        let damaged = self.health();
+        let what = damaged.damage().cloned().unwrap_or_default();
+        let head =
+            Appender::read_head(disk).ok().map(|head| head.max(appender.as_ref().map_or(0, Appender::end)));
+        manifest.update(disk, |manifest| {
+            manifest.damage = Some(what.clone());
+            manifest.caught_up &= head.is_some();
+            manifest.runs.clear();
+        })?;
+        // The old index goes first, to make room for the new.
+        self.current.write().index = Index::default();
+        manifest.remove_other_runs(disk)?;
+
+        let segments = self.segments()?;
+        let mut mended = Manifest::empty(manifest.network);
+        let view = self.reindex(&segments, &mut mended)?;
+        let acknowledged = head.unwrap_or(0).max(manifest.indexed);
+        let is_whole = manifest.extents().iter().all(|old| covers(&mended.closed, old, acknowledged));
+        mended.caught_up = manifest.caught_up && is_whole;
+        mended.floods.clone_from(&manifest.floods);
+        mended.runs = numbers(&view.index.runs);
+        mended.segment = segments.iter().map(|segment| segment.end).fold(acknowledged, Position::max) + 1;
+        mended.indexed = mended.segment;
+        // Replacing the head erases the evidence of a loss, so that is recorded first.
+        manifest.update(disk, |manifest| manifest.caught_up = mended.caught_up)?;
+        *manifest = opening::create(disk, mended)?;
+
+        let (view, reopened) = opening::load(disk, &manifest, &Arc::new(damaged.successor()))?;
+        tracing::warn!(what, facts = view.len(), lost_some = !is_whole, "the store is mended");
+        self.caught_up.store(manifest.caught_up, Ordering::Release);
+        self.jobs.lock().mended = Some(what);
+        *appender = Some(reopened);
+        *self.current.write() = view;
+        Ok(())
+    }
+
+    /// Every segment file that has anything in it, whatever the manifest says.
+    fn segments(&self) -> Result<Vec<Extent>> {
+        let mut segments: Vec<Extent> = Vec::new();
+        for segment in SEGMENTS.list(&*self.disk)? {
+            let name = SEGMENTS.name(segment);
+            let size = self.disk.open(&name)?.size()?;
+            if size == 0 {
+                self.disk.remove(&name)?;
+                continue;
+            }
+            if let Some(last) = segments.last_mut() {
+                last.end = last.end.min(segment);
+            }
+            segments.push(Extent { segment, start: segment, end: segment + size });
+        }
+        Ok(segments)
+    }
+
+    /// Indexes every intact record, and notes in `mended` where they are.
+    fn reindex(&self, segments: &[Extent], mended: &mut Manifest) -> Result<View> {
+        let health = Arc::new(Default::default());
+        let mut view =
+            View::empty(mended.network, Log::open(&*self.disk, segments, Arc::clone(&health))?, health);
+        for segment in segments {
+            let mut records = view.log.records(segment.start, segment.end);
+            while let Some(record) = records.salvage() {
+                match mended.closed.last_mut() {
+                    Some(last) if (last.segment, last.end) == (segment.segment, record.at) => {
+                        last.end = record.end()
+                    }
+                    _ => mended.closed.push(Extent { start: record.at, end: record.end(), ..*segment }),
+                }
+                if view.get(&record.fact.id())?.is_none() {
+                    view.end = record.at;
+                    view.file(&record)?;
+                }
+                if view.unsealed >= self.options.seal_after_facts.saturating_mul(SEAL_FACTOR) {
+                    self.seal_privately(&mut view)?;
+                }
+            }
+        }
+        self.seal_privately(&mut view)?;
+        Ok(view)
+    }
+
+    /// Seals and merges a view that no manifest names yet.
+    fn seal_privately(&self, view: &mut View) -> Result<()> {
+        let write = |index: Index| index.write_run(&*self.disk, self.new_run_number(), view.shared.clone());
+        let sealed = write(view.index.unsealed())?;
+        let mut index = Index::of(view.index.runs.iter().cloned().chain([sealed]));
+        let inputs = due_to_merge(&index.runs).to_vec();
+        if !inputs.is_empty() {
+            index.replace(&numbers(&inputs), &write(Index::of(inputs.clone()))?);
+            inputs.iter().try_for_each(|run| self.disk.remove(&RUNS.name(run.number)))?;
+        }
+        (view.index, view.unsealed) = (index, 0);
+        Ok(())
+    }
+}
+
+/// Whether the acknowledged part of `old` is intact.
+fn covers(intact: &[Extent], old: &Extent, acknowledged: Position) -> bool {
+    let end = old.end.min(acknowledged);
+    end <= old.start || intact.iter().any(|extent| extent.start <= old.start && end <= extent.end)
+}

@@ -1,0 +1,174 @@
+//! A rateless invertible Bloom lookup table (Yang, Gilad and Alizadeh, 2024) over short ids.
+//!
+//! Subtracting two devices' sketches leaves the sketch of their difference, and about 1.4 cells for each
+//! differing fact are enough to read it back. Any prefix of a sketch is a sketch. It is unsalted, so that it
+//! can be kept on disk; ids can therefore be ground to jam or fool it, and it is never more than a shortcut.
+
+use super::{Sum, Totals};
+use crate::fact::FactId;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Sketch(Vec<Cell>);
+
+/// There is no count: whoever decodes an id looks in its own store to see which side has it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Cell {
+    ids: u64,
+    checks: u32,
+}
+
+impl Cell {
+    fn of(short: u64) -> Self {
+        Self { ids: short, checks: (mix(!short) >> 40) as u32 }
+    }
+
+    fn toggle(&mut self, other: Cell) {
+        self.ids ^= other.ids;
+        self.checks ^= other.checks;
+    }
+}
+
+impl Sketch {
+    /// How many cells the store keeps: enough for what a short meeting can move.
+    pub const MAX_CELLS: usize = 2048;
+    pub const CELL_BYTES: usize = 11;
+
+    pub fn empty(cells: usize) -> Self {
+        Self(vec![Cell::default(); cells.min(Self::MAX_CELLS)])
+    }
+
+    pub fn cells(&self) -> usize {
+        self.0.len()
+    }
+
+    /// How many cells nearly always decode a difference of this size.
+    pub fn cells_for(difference: u64) -> usize {
+        let difference = difference.min(1 << 20) as f64;
+        (1.4 * difference + 3.0 * difference.sqrt()) as usize + 6
+    }
+
+    /// The short ids in this sketch, if it has cells enough.
+    pub fn decode(mut self) -> Option<Vec<u64>> {
+        let len = self.cells();
+        let mut found = Vec::new();
+        let mut candidates: Vec<usize> = (0..len).collect();
+        while let Some(index) = candidates.pop() {
+            let cell = self.0[index];
+            if cell != Cell::of(cell.ids) || !cells_of(cell.ids, len).any(|i| i == index) {
+                continue;
+            }
+            // Each id empties a cell for good, so more than that means crafted cells that peel for ever.
+            if found.len() == len {
+                return None;
+            }
+            found.push(cell.ids);
+            for index in cells_of(cell.ids, len) {
+                self.0[index].toggle(cell);
+                candidates.push(index);
+            }
+        }
+        (len > 0 && self.0.iter().all(|cell| *cell == Cell::default())).then_some(found)
+    }
+}
+
+impl Default for Sketch {
+    fn default() -> Self {
+        Self::empty(Self::MAX_CELLS)
+    }
+}
+
+impl Sum for Sketch {
+    const STRIDE: u64 = 4096;
+    const TREE: usize = 1;
+
+    fn insert(&mut self, id: &FactId) {
+        let cell = Cell::of(id.short());
+        cells_of(id.short(), self.cells()).for_each(|index| self.0[index].toggle(cell));
+    }
+
+    /// `other` may be longer.
+    fn add(&mut self, other: &Self) {
+        self.0.iter_mut().zip(&other.0).for_each(|(cell, other)| cell.toggle(*other));
+    }
+
+    fn subtract(&mut self, other: &Self) {
+        self.add(other);
+    }
+
+    fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(self.cells() * Self::CELL_BYTES);
+        for cell in &self.0 {
+            bytes.extend(cell.ids.to_be_bytes());
+            bytes.extend(&cell.checks.to_be_bytes()[1..]);
+        }
+        bytes
+    }
+
+    fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let (cells, rest) = bytes.as_chunks::<{ Self::CELL_BYTES }>();
+        let cell = |&[ids @ .., a, b, c]: &[u8; Self::CELL_BYTES]| Cell {
+            ids: u64::from_be_bytes(ids),
+            checks: u32::from_be_bytes([0, a, b, c]),
+        };
+        (rest.is_empty() && cells.len() <= Self::MAX_CELLS).then(|| Self(cells.iter().map(cell).collect()))
+    }
+
+    fn of(totals: &Totals) -> &Self {
+        &totals.sketch
+    }
+}
+
+/// The cells below `len` that an id falls in: the first, and cell `i` with a chance of about 2 / (i + 2).
+/// Only operations that IEEE 754 defines exactly are used, so every device gets the same.
+fn cells_of(short: u64, len: usize) -> impl Iterator<Item = usize> {
+    let mut state = short;
+    let next = move |&index: &usize| {
+        state = state.wrapping_add(0x9e37_79b9_7f4a_7c15);
+        let uniform = ((mix(state) >> 32) + 1) as f64 / (1u64 << 32) as f64;
+        let gap = (index as f64 + 1.5) * (1.0 / uniform.sqrt() - 1.0);
+        Some(index + gap as usize + 1)
+    };
+    std::iter::successors(Some(0), next).take_while(move |index| *index < len)
+}
+
+/// SplitMix64's finalizer.
+fn mix(mut x: u64) -> u64 {
+    x = (x ^ (x >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    x = (x ^ (x >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    x ^ (x >> 31)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn sketch(cells: usize, ids: std::ops::Range<u64>) -> Sketch {
+        let mut sketch = Sketch::empty(cells);
+        ids.for_each(|n| sketch.insert(&FactId::of(&n.to_le_bytes())));
+        sketch
+    }
+
+    #[test]
+    fn the_advised_size_nearly_always_decodes() {
+        for size in [0, 1, 3, 10, 50, 300, 1200] {
+            let decodes = |trial: &u64| {
+                let ids = trial * 10_000..trial * 10_000 + size;
+                sketch(Sketch::cells_for(size), ids).decode().is_some_and(|found| found.len() as u64 == size)
+            };
+            let decoded = (0..200).filter(decodes).count();
+            assert!(decoded >= 180, "{decoded} of 200 at {size}");
+        }
+    }
+
+    #[test]
+    fn shared_ids_cancel() {
+        let mut difference = sketch(40, 0..5000);
+        difference.subtract(&Sketch::from_bytes(&sketch(2048, 1..5000).to_bytes()).unwrap());
+        assert_eq!(difference.decode(), Some(vec![FactId::of(&0u64.to_le_bytes()).short()]));
+    }
+
+    #[test]
+    fn too_few_cells_decode_to_nothing() {
+        assert_eq!(sketch(40, 0..100).decode(), None);
+    }
+}

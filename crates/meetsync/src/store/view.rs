@@ -1,0 +1,240 @@
+//! A view: the store as it was at one moment. Reading one takes no lock and waits for no commit.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use itertools::Itertools;
+use quick_cache::sync::Cache;
+
+use super::error::{Result, damaged};
+use super::health::{Generation, Health};
+use super::index::entry::{Entry, SHORT_BYTES, Table};
+use super::index::{Index, Run, Shared};
+use super::lane::Lane;
+use super::log::{Log, Position, Record, Records};
+use super::manifest::Manifest;
+use super::sums::Totals;
+use crate::fact::{Enrollment, Fact, FactId, NetworkId};
+use crate::platform::Disk;
+
+const CACHED_LINKS: usize = 2048;
+
+#[derive(Clone)]
+pub struct View {
+    pub(super) network: NetworkId,
+    pub(super) log: Log,
+    pub(super) index: Index,
+    pub(super) totals: Arc<Totals>,
+    pub(super) end: Position,
+    /// The runs cover the log up to here.
+    pub(super) indexed: Position,
+    /// How many records lie beyond that.
+    pub(super) unsealed: usize,
+    /// In a draft, the records that are not in the log yet.
+    pub(super) staged: Vec<Record>,
+    pub(super) shared: Arc<Shared>,
+    links: Arc<Cache<FactId, Arc<Link>>>,
+}
+
+/// A valid enrollment with its chain: one link of the chains below it.
+pub struct Link {
+    pub fact: Fact,
+    pub at: Position,
+    pub lane: Lane,
+}
+
+impl Link {
+    pub fn enrollment(&self) -> &Enrollment {
+        self.fact.as_enrollment().expect("links are made of enrollments only")
+    }
+
+    pub fn record(&self) -> Record {
+        Record { fact: self.fact.clone(), at: self.at, pending: false, ends_commit: false }
+    }
+}
+
+impl View {
+    /// All that the manifest's runs cover.
+    pub(super) fn open(disk: &dyn Disk, manifest: &Manifest, health: Arc<Health>) -> Result<Self> {
+        let mut view =
+            Self::empty(manifest.network, Log::open(disk, &manifest.extents(), health.clone())?, health);
+        let runs =
+            manifest.runs.iter().map(|number| Run::open(disk, *number, view.shared.clone()).map(Arc::new));
+        view.index = Index::of(runs.collect::<Result<Vec<_>>>()?);
+        for run in view.index.runs.iter() {
+            Arc::make_mut(&mut view.totals).add(&run.totals()?);
+        }
+        (view.indexed, view.end) = (manifest.indexed, manifest.indexed);
+        Ok(view)
+    }
+
+    pub(super) fn empty(network: NetworkId, log: Log, health: Arc<Health>) -> Self {
+        Self {
+            network,
+            log,
+            index: Index::default(),
+            totals: Arc::default(),
+            end: 0,
+            indexed: 0,
+            unsealed: 0,
+            staged: Vec::new(),
+            shared: Shared::new(health),
+            links: Arc::new(Cache::new(CACHED_LINKS)),
+        }
+    }
+
+    /// Takes in a run that covers the `records` next after those that were sealed, up to `end`.
+    pub(super) fn seal(&mut self, run: Arc<Run>, end: Position, records: usize) {
+        self.index.seal(run, end);
+        self.indexed = end;
+        self.unsealed -= records;
+    }
+
+    /// How many valid facts there are, besides the charter.
+    #[expect(clippy::len_without_is_empty, reason = "a store always has its charter")]
+    pub fn len(&self) -> u64 {
+        self.totals.tally.count
+    }
+
+    /// The position that the next fact will get.
+    pub fn end(&self) -> Position {
+        self.end
+    }
+
+    pub fn generation(&self) -> Generation {
+        self.shared.health.generation
+    }
+
+    /// Fails if damage has been found since the view was taken.
+    pub fn check(&self) -> Result<()> {
+        self.shared.health.check()
+    }
+
+    /// The record at a position that this store gave.
+    pub fn read(&self, at: Position) -> Result<Record> {
+        match self.staged.binary_search_by_key(&at, |record| record.at) {
+            Ok(index) => Ok(self.staged[index].clone()),
+            Err(_) => self.log.read(at),
+        }
+    }
+
+    /// A valid fact.
+    pub fn get(&self, id: &FactId) -> Result<Option<Record>> {
+        self.with_id_prefix(&id.0[..SHORT_BYTES])?
+            .filter_ok(|record| record.fact.id() == *id)
+            .next()
+            .transpose()
+    }
+
+    /// The valid facts whose ids begin with up to eight given bytes.
+    pub fn with_id_prefix(&self, prefix: &[u8]) -> Result<impl Iterator<Item = Result<Record>> + use<'_>> {
+        self.listed(Entry::of(Table::Ids).bytes(&prefix[..prefix.len().min(SHORT_BYTES)]))
+    }
+
+    /// A valid enrollment.
+    pub fn link(&self, id: &FactId) -> Result<Option<Arc<Link>>> {
+        if let Some(link) = self.links.get(id) {
+            return Ok((link.at < self.end).then_some(link));
+        }
+        self.get(id)?.map_or(Ok(None), |record| self.link_from(record))
+    }
+
+    /// As [`Self::link`], for a record that has been read already.
+    pub fn link_from(&self, Record { fact, at, .. }: Record) -> Result<Option<Arc<Link>>> {
+        if fact.as_enrollment().is_none() {
+            return Ok(None);
+        }
+        let link = Arc::new(Link { lane: self.lane_of(&fact)?, fact, at });
+        // A draft may yet fail, and the cache outlives it.
+        if self.staged.first().is_none_or(|first| at < first.at) {
+            self.links.insert(link.fact.id(), link.clone());
+        }
+        Ok(Some(link))
+    }
+
+    /// The chain of a valid fact.
+    pub fn lane_of(&self, fact: &Fact) -> Result<Lane> {
+        let above = self.named_link(&fact.via())?.map(|link| link.lane.clone());
+        Ok(above.unwrap_or_default().child(fact.author()))
+    }
+
+    /// An enrollment that a valid fact names, or `None` if that is the charter.
+    pub fn named_link(&self, id: &FactId) -> Result<Option<Arc<Link>>> {
+        if *id == self.network {
+            return Ok(None);
+        }
+        let link = self.link(id)?.ok_or_else(|| damaged("a fact names one that the index lacks"));
+        self.shared.health.watch(link).map(Some)
+    }
+
+    /// The facts that `fact` names and that are not valid here.
+    pub fn missing(&self, fact: &Fact) -> Result<Vec<FactId>> {
+        let mut missing = Vec::new();
+        for id in fact.names().dedup().filter(|id| *id != self.network) {
+            if self.link(&id)?.is_none() && self.get(&id)?.is_none() {
+                missing.push(id);
+            }
+        }
+        Ok(missing)
+    }
+
+    /// Every record in the log, the pending among them, without a look at the index.
+    pub fn records(&self) -> Records {
+        self.log.records(0, self.end)
+    }
+
+    /// Valid facts in the order of arrival, and where to go on. `None` if no record starts at `after`.
+    pub fn arrivals(&self, after: Position, limit: usize) -> Result<Option<(Vec<Fact>, Position)>> {
+        if after > self.end || (![0, self.end].contains(&after) && !self.log.is_boundary(after)) {
+            return Ok(None);
+        }
+        // A repair can leave records that were valid waiting for a lost one.
+        let may_be_waiting = self.has_waiting()?;
+        let mut records = self.log.records(after, self.end);
+        let mut facts = Vec::new();
+        for record in records.by_ref().take(limit) {
+            let Record { fact, at, pending, .. } = record?;
+            if !pending && (!may_be_waiting || self.get(&fact.id())?.is_some_and(|held| held.at == at)) {
+                facts.push(fact);
+            }
+        }
+        Ok(Some((facts, records.position())))
+    }
+
+    /// Whether any fact has ever been pending.
+    pub fn has_waiting(&self) -> Result<bool> {
+        Ok(self.index.scan(&Entry::of(Table::Waiting))?.entry().is_some())
+    }
+
+    /// The facts that were pending for want of `missing`.
+    pub fn waiting_for(&self, missing: &FactId) -> Result<impl Iterator<Item = Result<Record>> + use<'_>> {
+        self.listed(Entry::of(Table::Waiting).id(missing))
+    }
+
+    /// Whether `fact`, which lacks `missing`, is stored as pending.
+    pub fn is_waiting(&self, fact: &Fact, missing: &FactId) -> Result<bool> {
+        let listed = self.listed(Entry::of(Table::Waiting).id(missing).id(&fact.id()))?;
+        listed.process_results(|mut records| records.any(|record| record.fact == *fact))
+    }
+
+    pub fn pending_count(&self) -> Result<usize> {
+        let mut pending = HashSet::new();
+        let mut scan = self.index.scan(&Entry::of(Table::Waiting))?;
+        while let Some((fields, _)) = scan.rest() {
+            let missing = fields[..SHORT_BYTES.min(fields.len())].to_vec();
+            if self.with_id_prefix(&missing)?.next().transpose()?.is_some() {
+                scan.skip_group(SHORT_BYTES)?;
+            }
+            while scan.rest().is_some_and(|(fields, _)| fields.starts_with(&missing)) {
+                pending.extend(scan.next_position()?);
+            }
+        }
+        Ok(pending.len())
+    }
+
+    /// The facts of the entries that begin with `prefix`.
+    pub(super) fn listed(&self, prefix: Entry) -> Result<impl Iterator<Item = Result<Record>> + use<'_>> {
+        let mut scan = self.index.scan(&prefix)?;
+        Ok(std::iter::from_fn(move || scan.next_position().transpose()).map(|at| self.read(at?)))
+    }
+}

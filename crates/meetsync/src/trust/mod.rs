@@ -1,0 +1,18 @@
+//! The trust rules (`docs/trust.md`) over the store.
+//!
+//! Validity never changes, so the [`Ledger`] checks it once, on arrival. Verdicts do change, so [`Trust`]
+//! works each out when it is asked, by a short walk in the index. None is ever written down, and a
+//! revocation touches nothing below it.
+
+mod accepted;
+mod intake;
+mod ledger;
+mod rosters;
+mod validity;
+mod verdicts;
+
+pub use intake::{Intake, Refusal};
+pub use ledger::{Delivery, Ledger, Options, Take};
+pub use rosters::{Conflict, ConflictCursor, Document, InForce};
+pub use validity::{Grant, Unauthorised, may_revoke};
+pub use verdicts::{Standing, Trust};

@@ -1,0 +1,175 @@
+//! Which roster is in force, and which versions are in conflict.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::Trust;
+use crate::fact::{FactId, Key, Scope};
+use crate::store::{Lane, Listing, Result, RosterScan};
+
+/// A conflict shows no more documents than this.
+const MAX_DOCUMENTS: usize = 8;
+/// The most versions that are held in memory at once.
+const MAX_WINDOW: usize = 16 * 1024;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InForce {
+    pub version: u64,
+    pub members: Vec<Key>,
+    /// A live fact that says so. If the same list was signed twice, devices may name different ones.
+    pub id: FactId,
+    pub signer: Key,
+}
+
+/// A version for which live rosters list different members.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Conflict {
+    pub team: Scope,
+    pub version: u64,
+    /// One fact for each list of members, up to eight.
+    pub documents: Vec<Document>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Document {
+    pub id: FactId,
+    pub signer: Key,
+}
+
+/// Where a page of conflicts starts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConflictCursor {
+    pub team: Scope,
+    pub version: u64,
+}
+
+impl Conflict {
+    pub fn cursor(&self) -> ConflictCursor {
+        ConflictCursor { team: self.team.clone(), version: self.version }
+    }
+}
+
+/// Some of a team's live versions, each with its distinct lists of members.
+type Window = BTreeMap<u64, Vec<Listing>>;
+
+impl Trust<'_> {
+    /// The highest live version that is not in conflict.
+    pub fn roster(&self, team: &Scope) -> Result<Option<InForce>> {
+        let (mut top, mut size) = (Some(u64::MAX), 2);
+        while let Some(highest) = top {
+            let window = self.window(self.view.rosters(team)?, highest, size)?;
+            if let Some(listings) = window.values().rev().find(|listings| listings.len() == 1) {
+                let fact = self.view.read(listings[0].at)?.fact;
+                let members = fact.as_roster().map(|roster| roster.members.clone()).unwrap_or_default();
+                return Ok(Some(InForce {
+                    version: listings[0].version,
+                    members,
+                    id: fact.id(),
+                    signer: fact.author(),
+                }));
+            }
+            top = below(&window, size);
+            size = MAX_WINDOW.min(size * 8);
+        }
+        Ok(None)
+    }
+
+    /// The highest live version, in conflict or not.
+    pub fn highest_version(&self, team: &Scope) -> Result<Option<u64>> {
+        Ok(self.window(self.view.rosters(team)?, u64::MAX, 1)?.into_keys().next())
+    }
+
+    /// Up to `limit` conflicts of one team or of all: by team, then highest version first.
+    pub fn conflicts(
+        &self,
+        only: Option<&Scope>,
+        from: Option<&ConflictCursor>,
+        limit: usize,
+    ) -> Result<Vec<Conflict>> {
+        let first = only.max(from.map(|from| &from.team)).cloned().unwrap_or_default();
+        let mut conflicts = Vec::new();
+        for team in self.view.contested_teams(&first)? {
+            let team = team?;
+            if conflicts.len() >= limit || only.is_some_and(|only| *only != team) {
+                break;
+            }
+            let highest = from.filter(|from| from.team == team).map_or(u64::MAX, |from| from.version);
+            self.add_conflicts(&team, highest, limit, &mut conflicts)?;
+        }
+        Ok(conflicts)
+    }
+
+    fn add_conflicts(
+        &self,
+        team: &Scope,
+        highest: u64,
+        limit: usize,
+        conflicts: &mut Vec<Conflict>,
+    ) -> Result<()> {
+        let size = limit.clamp(16, MAX_WINDOW);
+        let mut top = Some(highest);
+        while let Some(highest) = top.filter(|_| conflicts.len() < limit) {
+            // Go straight to the next version that may be in conflict, and take a window from there.
+            let contested = self.window(self.view.contested_rosters(team)?, highest, 1)?;
+            let Some(highest) = contested.into_keys().next() else { break };
+            let window = self.window(self.view.rosters(team)?, highest, size)?;
+            let in_conflict = window.iter().rev().filter(|(_, listings)| listings.len() > 1);
+            for (version, listings) in in_conflict.take(limit - conflicts.len()) {
+                let document = |listing: &Listing| {
+                    self.view
+                        .read(listing.at)
+                        .map(|record| Document { id: record.fact.id(), signer: record.fact.author() })
+                };
+                let documents = listings.iter().map(document).collect::<Result<_>>()?;
+                conflicts.push(Conflict { team: team.clone(), version: *version, documents });
+            }
+            top = below(&window, size);
+        }
+        Ok(())
+    }
+
+    /// The `size` highest live versions from `highest` down.
+    fn window(&self, mut scan: RosterScan, highest: u64, size: usize) -> Result<Window> {
+        let mut window = Window::new();
+        let mut known_live = Lane::default();
+        while let Some(lane) = scan.next_lane()? {
+            let checked = lane.iter().zip(known_live.iter()).take_while(|(a, b)| a == b).count();
+            if let Some(cut) = self.first_revoked(&lane[checked..])? {
+                scan.skip_all_in(&lane[..=checked + cut].iter().copied().collect())?;
+                continue;
+            }
+            known_live = lane;
+            scan.skip_down_to(highest)?;
+            fill(&mut window, &mut scan, size)?;
+        }
+        Ok(window)
+    }
+}
+
+/// Adds the listings of the scan's current lane.
+fn fill(window: &mut Window, scan: &mut RosterScan, size: usize) -> Result<()> {
+    while let Some(listing) = scan.next_listing()? {
+        if window.len() == size
+            && window.first_key_value().is_some_and(|(lowest, _)| listing.version < *lowest)
+        {
+            break;
+        }
+        let listings = window.entry(listing.version).or_default();
+        if listings.len() == MAX_DOCUMENTS {
+            let Some(lower) = listing.version.checked_sub(1) else { break };
+            scan.skip_down_to(lower)?;
+        } else if listings.iter().all(|known| known.members != listing.members) {
+            listings.push(listing);
+        }
+        if window.len() > size {
+            window.pop_first();
+        }
+    }
+    Ok(())
+}
+
+/// Where the next window starts, if there can be one.
+fn below(window: &Window, size: usize) -> Option<u64> {
+    window.keys().next().filter(|_| window.len() == size)?.checked_sub(1)
+}

@@ -1,0 +1,146 @@
+//! Verdicts on keys.
+
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use super::Grant;
+use crate::fact::{Fact, FactId, Key, Role, Scope};
+use crate::store::{Lane, Result, View};
+
+/// More enrollments of one key than this are not listed.
+const MAX_GRANTS_LISTED: usize = 256;
+
+/// All that follows from the facts held at one moment.
+#[derive(Clone)]
+pub struct Trust<'a> {
+    pub(super) view: View,
+    pub(super) charter: &'a Fact,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    Trusted,
+    Revoked,
+    /// Not revoked itself, but every enrollment of it hangs on a key that is.
+    CutOff,
+    /// No valid enrollment of it is held.
+    Unknown,
+}
+
+impl Trust<'_> {
+    pub fn view(&self) -> &View {
+        &self.view
+    }
+
+    /// A valid fact.
+    pub fn fact(&self, id: &FactId) -> Result<Option<Fact>> {
+        if *id == self.charter.id() {
+            return Ok(Some(self.charter.clone()));
+        }
+        Ok(self.view.get(id)?.map(|record| record.fact))
+    }
+
+    /// A valid revocation of `key`, whoever has been revoked since.
+    pub fn revocation(&self, key: &Key) -> Result<Option<Fact>> {
+        Ok(self.view.revocations(key)?.next().transpose()?.map(|record| record.fact))
+    }
+
+    pub fn is_revoked(&self, key: &Key) -> Result<bool> {
+        Ok(self.revocation(key)?.is_some())
+    }
+
+    /// Whether the facts of this chain are live.
+    pub fn is_live(&self, chain: &[Key]) -> Result<bool> {
+        Ok(self.first_revoked(chain)?.is_none())
+    }
+
+    /// Where a chain is cut.
+    pub fn first_revoked(&self, chain: &[Key]) -> Result<Option<usize>> {
+        chain.iter().map(|key| self.is_revoked(key)).process_results(|mut revoked| revoked.position(|is| is))
+    }
+
+    pub fn is_trusted(&self, key: &Key) -> Result<bool> {
+        Ok(self.standing(key)? == Standing::Trusted)
+    }
+
+    pub fn standing(&self, key: &Key) -> Result<Standing> {
+        Ok(if self.is_revoked(key)? {
+            Standing::Revoked
+        } else if self.live_grants(key)?.next().transpose()?.is_some() {
+            Standing::Trusted
+        } else if self.distinct_grants(key)?.next().transpose()?.is_some() {
+            Standing::CutOff
+        } else {
+            Standing::Unknown
+        })
+    }
+
+    /// Whether `key` may act for `team`.
+    pub fn is_allowed(&self, key: &Key, team: &Scope) -> Result<bool> {
+        let Some(roster) = self.roster(team)? else { return Ok(false) };
+        let lists = |member: &Key| roster.members.binary_search(member).is_ok();
+        let lets_in = |grant: Grant| match grant.role {
+            Role::Admin | Role::Device => lists(key),
+            Role::Subkey => grant.lane.last().is_some_and(lists),
+        };
+        Ok(!self.is_revoked(key)?
+            && self.live_grants(key)?.process_results(|mut grants| grants.any(lets_in))?)
+    }
+
+    /// The enrollments of `key`, live ones first, whether or not the key is revoked.
+    pub fn grants(&self, key: &Key) -> Result<Vec<Grant>> {
+        let all = self.view.enrollments(key)?.filter_map_ok(|link| Grant::of_link(&link));
+        let grants = self.live_grants(key)?.take(MAX_GRANTS_LISTED).chain(all.take(MAX_GRANTS_LISTED));
+        grants.process_results(|grants| grants.unique_by(|grant| grant.id).collect())
+    }
+
+    /// The enrollment under which `key` does best to act: a live one if it has any, in the highest role.
+    pub fn best_grant(&self, key: &Key) -> Result<Option<Grant>> {
+        self.live_grants(key)?.chain(self.distinct_grants(key)?).next().transpose()
+    }
+
+    /// The enrollments from a root down to the valid enrollment `id`.
+    pub fn ancestry(&self, id: &FactId) -> Result<Vec<Fact>> {
+        let mut ancestry = Vec::new();
+        let mut next = *id;
+        while let Some(link) = self.view.named_link(&next)? {
+            next = link.fact.via();
+            ancestry.insert(0, link.fact.clone());
+        }
+        Ok(ancestry)
+    }
+
+    /// A root or an enrolled key that begins with up to eight given bytes.
+    pub(crate) fn key_with_prefix(&self, prefix: &[u8]) -> Result<Option<Key>> {
+        let root = self.roots().iter().find(|root| root.0.starts_with(prefix));
+        root.map_or_else(|| self.view.key_with_prefix(prefix), |root| Ok(Some(*root)))
+    }
+
+    pub(super) fn roots(&self) -> &[Key] {
+        self.charter.as_charter().map_or(&[], |charter| &charter.roots)
+    }
+
+    /// What a stranger's chain would grant it, without storing any of it. Its signatures must have been checked.
+    pub(crate) fn shown_grant(&self, chain: &[Fact]) -> Option<Grant> {
+        Grant::of_chain(self.charter, chain)
+    }
+
+    /// Whether `lane`'s key is an admin, under that chain, of a scope that holds `team`.
+    pub(crate) fn governs(&self, lane: &Lane, team: &Scope) -> Result<bool> {
+        let Some((key, above)) = lane.split_last() else { return Ok(false) };
+        Ok(self.grants(key)?.iter().any(|grant| *grant.lane == *above && grant.may_sign_roster(team)))
+    }
+
+    pub(crate) fn live_grants(&self, key: &Key) -> Result<impl Iterator<Item = Result<Grant>> + use<'_>> {
+        let keep_if_live =
+            |grant: Result<Grant>| grant.and_then(|g| Ok(self.is_live(&g.lane)?.then_some(g))).transpose();
+        Ok(self.distinct_grants(key)?.filter_map(keep_if_live))
+    }
+
+    /// One grant of `key` for each role and chain, highest role first.
+    pub(crate) fn distinct_grants(&self, key: &Key) -> Result<impl Iterator<Item = Result<Grant>> + use<'_>> {
+        let enrolled = self.view.distinct_enrollments(key)?.filter_map_ok(|link| Grant::of_link(&link));
+        Ok(Grant::of_root(self.charter, key).map(Ok).into_iter().chain(enrolled))
+    }
+}
