@@ -28,11 +28,17 @@ pub struct Health {
     pub generation: Generation,
     pub listeners: Arc<Listeners>,
     damage: OnceLock<String>,
+    is_silent: bool,
 }
 
 impl Health {
+    /// For a reader whose failures say nothing of the store, and so are no cause for alarm.
+    pub fn silent() -> Arc<Self> {
+        Arc::new(Self { is_silent: true, ..Self::default() })
+    }
+
     pub fn successor(&self) -> Self {
-        Self { generation: self.generation + 1, listeners: self.listeners.clone(), damage: OnceLock::new() }
+        Self { generation: self.generation + 1, listeners: self.listeners.clone(), ..Self::default() }
     }
 
     pub fn damage(&self) -> Option<&String> {
@@ -47,6 +53,7 @@ impl Health {
     pub fn watch<T>(&self, result: Result<T>) -> Result<T> {
         if let Err(StoreError::Damaged(what)) = &result
             && self.damage.set(what.clone()).is_ok()
+            && !self.is_silent
         {
             tracing::error!(what, "the store is damaged, and answers nothing until it is mended");
             self.listeners.notify();

@@ -89,7 +89,7 @@ pub(super) fn load(disk: &dyn Disk, manifest: &Manifest, health: &Arc<Health>) -
 /// Commits that reached the log but not the head. Keeping them makes an old copy of the head harmless.
 fn whole_commits_from(disk: &dyn Disk, manifest: &Manifest, start: Position) -> Result<Vec<u8>> {
     // A torn record is expected here, so this reader reports to nobody.
-    let log = Log::open(disk, &manifest.extents(), Arc::default())?;
+    let log = Log::open(disk, &manifest.extents(), Health::silent())?;
     let (mut bytes, mut whole) = (Vec::new(), 0);
     for record in log.records(start, Position::MAX).map_while(Result::<Record>::ok) {
         record.write(&mut bytes);

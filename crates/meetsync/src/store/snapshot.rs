@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use super::appender::Appender;
 use super::error::{Result, StoreError, damaged};
+use super::health::Health;
 use super::index::RUNS;
 use super::log::{Extent, Log, Position, Records, SEGMENTS};
 use super::manifest::Manifest;
@@ -99,7 +100,7 @@ impl Snapshot {
     }
 
     pub fn records(&self) -> Result<Records> {
-        Ok(Log::open(&*self.disk, &self.manifest.closed, Arc::default())?.records(0, self.end()))
+        Ok(Log::open(&*self.disk, &self.manifest.closed, Health::silent())?.records(0, self.end()))
     }
 
     /// Makes a store of it on an empty disk, sharing its files.
