@@ -13,7 +13,7 @@ use super::index::{Index, Run, Shared};
 use super::lane::Lane;
 use super::log::{Log, Position, Record, Records};
 use super::manifest::Manifest;
-use super::sums::Totals;
+use super::sums::{Tally, Totals};
 use crate::fact::{Enrollment, Fact, FactId, NetworkId};
 use crate::platform::Disk;
 
@@ -181,6 +181,15 @@ impl View {
     /// Every record in the log, the pending among them, without a look at the index.
     pub fn records(&self) -> Records {
         self.log.records(0, self.end)
+    }
+
+    /// Reads every block of the index from the disk, to find damage that no question has come upon yet.
+    /// Returns the tally of the facts that it lists, counted one by one.
+    pub fn read_whole_index(&self) -> Result<Tally> {
+        let mut listed = Tally::default();
+        self.index.unsealed().add_to(&mut listed, &Entry::of(Table::Paths), &Tally::default())?;
+        self.index.runs.iter().try_for_each(|run| run.read_whole(&mut listed))?;
+        Ok(listed)
     }
 
     /// Valid facts in the order of arrival, and where to go on. `None` if no record starts at `after`.

@@ -45,6 +45,24 @@ impl Run {
         Cursor::seek(&self.source, self.footer.entries, target)
     }
 
+    /// Reads every block from the disk, which checks its checksum, and adds the facts that it lists.
+    pub fn read_whole(&self, listed: &mut Tally) -> Result<()> {
+        let source = self.source.uncached();
+        source.shared.health.watch(source.footer())?;
+        let mut entries = Cursor::seek(&source, self.footer.entries, &[])?;
+        while let Some(entry) = entries.key() {
+            entry::filed_id(entry).inspect(|id| listed.insert(id));
+            entries.advance()?;
+        }
+        for root in self.footer.totals {
+            let mut marks = Cursor::seek(&source, root, &[])?;
+            while marks.key().is_some() {
+                marks.advance()?;
+            }
+        }
+        Ok(())
+    }
+
     pub fn totals(&self) -> Result<Totals> {
         Ok(Totals { tally: self.mark(END)?.1, sketch: self.mark(END)?.1, digest: self.mark(END)?.1 })
     }

@@ -168,6 +168,11 @@ impl BlockSource {
         Self { file, salt, shared, cache_id: NEXT_ID.fetch_add(1, Ordering::Relaxed) }
     }
 
+    /// The same file, with none of its blocks in the cache.
+    pub fn uncached(&self) -> Self {
+        Self::new(self.file.clone(), self.salt, self.shared.clone())
+    }
+
     pub fn footer(&self) -> Result<Vec<u8>> {
         let place = files::read(&*self.file, self.file.size()?.saturating_sub(8), 8)?;
         self.read(Place::from_bytes(&place)?)
