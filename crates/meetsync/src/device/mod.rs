@@ -3,7 +3,9 @@
 //! Every method blocks, takes `&self`, and may be called from any thread. The device starts no threads
 //! that outlive a call: the app runs [`Device::maintain`] in the background and drives each [`Session`].
 
+mod audit;
 mod error;
+mod explain;
 mod freshness;
 mod provision;
 mod session;
@@ -22,7 +24,9 @@ use crate::platform::Platform;
 use crate::store::{Position, Store};
 use crate::trust::{Conflict, ConflictCursor, InForce, Intake, Ledger, Trust};
 
+pub use audit::Audit;
 pub use error::Error;
+pub use explain::{Authority, Chain, ChainLink, Explanation, RevocationDetails, TeamExplanation};
 use freshness::Freshness;
 pub use freshness::Staleness;
 pub use provision::{Provenance, provision};

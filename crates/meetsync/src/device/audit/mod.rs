@@ -1,0 +1,164 @@
+//! The audit: everything worked out again from the log alone, and compared with what the device says.
+//!
+//! It shares no code with [`crate::trust`] and asks nothing of the index until it has its own answers, so a
+//! mistake in either shows as a disagreement. It keeps about a hundred bytes for each fact.
+
+mod cross_check;
+mod numbering;
+mod valid_set;
+mod verdicts;
+
+use std::panic::resume_unwind;
+use std::thread;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Device, Error};
+use crate::fact::{self, FactId};
+use crate::store::{Record, Records, Result, View};
+use valid_set::{Says, ValidSet};
+use verdicts::Verdicts;
+
+/// How much of the log is verified at a time.
+const BATCH_BYTES: u64 = 4 << 20;
+const MAX_DISAGREEMENTS: usize = 32;
+
+/// What an audit found. Digests are in hex, and do not depend on the order in which facts came.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Audit {
+    /// Valid facts. The charter is among them, and among the live and the accepted.
+    pub facts: u64,
+    pub enrollments: u64,
+    pub revocations: u64,
+    pub rosters: u64,
+    pub live_facts: u64,
+    pub accepted_facts: u64,
+    pub pending_facts: u64,
+    pub trusted_keys: u64,
+    pub revoked_keys: u64,
+    /// Teams that have a live roster.
+    pub teams: u64,
+    /// Roster versions in conflict.
+    pub conflicts: u64,
+    /// Equal after a complete meeting, unless a revoked key's flood was left behind.
+    pub valid_digest: String,
+    /// Equal after every complete meeting.
+    pub accepted_digest: String,
+    /// Of the trusted keys, and each team's roster in force, conflicts and allowed keys.
+    pub verdicts_digest: String,
+    /// The first few things that the device has wrong. If there are any, its answers must not be relied on.
+    pub disagreements: Vec<String>,
+}
+
+impl Audit {
+    pub fn is_sound(&self) -> bool {
+        self.disagreements.is_empty()
+    }
+}
+
+impl Device {
+    /// Verifies every fact, recomputes every verdict, and checks the index against both. It works when stale.
+    ///
+    /// `progress` gets the bytes of the log done and the bytes in all. Damage that nothing had read yet gives
+    /// [`Error::Damaged`], and is then mended like any other.
+    pub fn audit(&self, progress: &mut dyn FnMut(u64, u64)) -> Result<Audit, Error> {
+        let trust = self.trust()?;
+        let (view, threads) = (trust.view(), self.0.settings.verify_threads.max(1));
+        let mut set = ValidSet::new(self.charter()).ok_or(Error::BadCharter)?;
+        let mut disagreements = read_log(view, self.network(), threads, &mut set, progress)?;
+        let verdicts = Verdicts::of(&set);
+        let mut audit = summarize(&set, &verdicts, view)?;
+        disagreements.extend(cross_check::index(view, &set, threads)?);
+        disagreements.extend(cross_check::keys(&trust, &set, &verdicts, threads)?);
+        disagreements.extend(cross_check::teams(&trust, &set, &verdicts, threads)?);
+        disagreements.truncate(MAX_DISAGREEMENTS);
+        audit.disagreements = disagreements;
+        Ok(audit)
+    }
+}
+
+/// Offers every well-signed record to `set`, and tells of those that should never have been stored.
+fn read_log(
+    view: &View,
+    network: FactId,
+    threads: usize,
+    set: &mut ValidSet,
+    progress: &mut dyn FnMut(u64, u64),
+) -> Result<Vec<String>> {
+    let mut records = view.records();
+    let mut disagreements = Vec::new();
+    let mut batch = next_batch(&mut records)?;
+    let mut verified: Vec<Record> = Vec::new();
+    while !(batch.is_empty() && verified.is_empty()) {
+        let done = records.position();
+        // While one batch is verified, this thread judges the one before and reads the one after.
+        let (checks, next) = thread::scope(|scope| {
+            let facts: Vec<_> = batch.iter().map(|record| record.fact.clone()).collect();
+            let checks = scope.spawn(move || fact::verify_on(threads, network, &facts));
+            let judged = verified.drain(..).try_for_each(|record| set.offer(record, view));
+            let next = judged.and_then(|()| next_batch(&mut records));
+            (checks.join().unwrap_or_else(|panic| resume_unwind(panic)), next)
+        });
+        for (record, check) in std::mem::replace(&mut batch, next?).into_iter().zip(checks) {
+            match check {
+                Ok(_) => verified.push(record),
+                Err(error) => disagreements.push(format!("the stored fact {} is {error}", record.fact.id())),
+            }
+        }
+        disagreements.truncate(MAX_DISAGREEMENTS);
+        progress(done, view.end());
+    }
+    Ok(disagreements)
+}
+
+fn next_batch(records: &mut Records) -> Result<Vec<Record>> {
+    let end = Records::position(records) + BATCH_BYTES;
+    std::iter::from_fn(|| (Records::position(records) < end).then(|| records.next())?).collect()
+}
+
+fn summarize(set: &ValidSet, verdicts: &Verdicts, view: &View) -> Result<Audit> {
+    let count = |flags: &[bool]| flags.iter().filter(|flag| **flag).count() as u64;
+    let saying = |is: fn(&Says) -> bool| set.rows.iter().filter(|row| is(&row.says)).count() as u64;
+    let accepted = verdicts.accepted(set);
+    let (mut valid_digest, mut accepted_digest) = (blake3::Hasher::new(), blake3::Hasher::new());
+    for fact in set.ids.ascending() {
+        valid_digest.update(&set.ids[fact].0);
+        if accepted[fact as usize] {
+            accepted_digest.update(&set.ids[fact].0);
+        }
+    }
+
+    let mut verdicts_digest = blake3::Hasher::new();
+    verdicts_digest.update(&count(&verdicts.trusted).to_be_bytes());
+    for key in set.keys.ascending().filter(|key| verdicts.trusted[*key as usize]) {
+        verdicts_digest.update(&set.keys[key].0);
+    }
+    let (mut teams, mut conflicts) = (0, 0);
+    for team in set.teams.ascending() {
+        let verdict = verdicts.team(set, team, view)?;
+        if verdict.in_force.is_some() || !verdict.conflicts.is_empty() {
+            teams += 1;
+            conflicts += verdict.conflicts.len() as u64;
+            let bytes = postcard::to_stdvec(&(&set.teams[team], verdict)).map_err(std::io::Error::other)?;
+            verdicts_digest.update(&bytes);
+        }
+    }
+
+    Ok(Audit {
+        facts: set.rows.len() as u64,
+        enrollments: saying(|says| matches!(says, Says::Enrollment { .. })),
+        revocations: saying(|says| matches!(says, Says::Revocation { .. })),
+        rosters: saying(|says| matches!(says, Says::Roster)),
+        live_facts: count(&verdicts.live),
+        accepted_facts: count(&accepted),
+        pending_facts: set.pending_count() as u64,
+        trusted_keys: count(&verdicts.trusted),
+        revoked_keys: count(&verdicts.revoked),
+        teams,
+        conflicts,
+        valid_digest: valid_digest.finalize().to_string(),
+        accepted_digest: accepted_digest.finalize().to_string(),
+        verdicts_digest: verdicts_digest.finalize().to_string(),
+        disagreements: Vec::new(),
+    })
+}

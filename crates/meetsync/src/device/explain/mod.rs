@@ -1,0 +1,160 @@
+//! Why a key is trusted or not, and may act for a team or not: the facts that decide it.
+
+mod summary;
+
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use super::{Device, Error, Staleness};
+use crate::fact::{Date, Fact, FactId, Guardians, Key, Role, Scope};
+use crate::store::Result;
+use crate::trust::{Conflict, Grant, InForce, Standing, Trust};
+
+/// A key can be enrolled any number of times, and a team can have any number of conflicts.
+const MAX_LISTED: usize = 8;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Explanation {
+    pub key: Key,
+    pub standing: Standing,
+    /// Set if the device would refuse the question itself. All the rest may then be out of date.
+    pub stale: Option<Staleness>,
+    /// The verdict, its reason and what to do about it, in plain sentences.
+    pub summary: String,
+    /// The revocation that decides the standing: the key's own, or else the one that cuts its first chain.
+    pub revocation: Option<RevocationDetails>,
+    /// Up to eight ways from a root down to the key, live ones first.
+    pub chains: Vec<Chain>,
+    /// Set if a team was asked about.
+    pub team: Option<TeamExplanation>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Chain {
+    /// Whether no key above the last is revoked.
+    pub live: bool,
+    /// A root first, and the key itself last. Each was enrolled by the one before.
+    pub links: Vec<ChainLink>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChainLink {
+    pub key: Key,
+    pub role: Role,
+    pub scope: Scope,
+    pub guardians: Guardians,
+    /// The charter, for a root.
+    pub enrollment: FactId,
+    pub date: Date,
+    pub revocation: Option<RevocationDetails>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RevocationDetails {
+    pub id: FactId,
+    /// The key that is revoked.
+    pub key: Key,
+    pub author: Key,
+    pub cosigners: Vec<Key>,
+    pub authority: Authority,
+    pub date: Date,
+}
+
+/// What gave a revocation's signers the right.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Authority {
+    /// The key revoked itself.
+    Itself,
+    /// The author is above the key, on its chain.
+    Above,
+    Guardians,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TeamExplanation {
+    pub team: Scope,
+    pub allowed: bool,
+    /// The member that lets the key in, if it is allowed: itself, or its sponsor if it is a subkey.
+    pub through: Option<Key>,
+    pub roster: Option<InForce>,
+    /// Up to eight, highest version first.
+    pub conflicts: Vec<Conflict>,
+}
+
+impl Device {
+    /// Explains the verdict on a key, and with a team, whether it may act for that. It works when stale.
+    pub fn explain(&self, key: &Key, team: Option<&Scope>) -> Result<Explanation, Error> {
+        let (trust, mut stale) = match self.fresh_trust() {
+            Err(Error::Stale(why)) => (self.trust()?, Some(why)),
+            trust => (trust?, None),
+        };
+        let standing = trust.standing(key)?;
+        if let Some(team) = team.filter(|_| stale.is_none() && standing == Standing::Trusted) {
+            match self.refuse_if_flooded(&trust, team) {
+                Err(Error::Stale(why)) => stale = Some(why),
+                checked => checked?,
+            }
+        }
+        let grants = trust.grants(key)?.into_iter().take(MAX_LISTED);
+        let chains: Vec<Chain> = grants.map(|grant| chain(&trust, self.charter(), &grant)).try_collect()?;
+        let cut =
+            chains.first().and_then(|chain| chain.links.iter().find_map(|link| link.revocation.clone()));
+        let revocation = revocation(&trust, key)?.or(cut);
+        let team = team.map(|team| explain_team(&trust, key, team)).transpose()?;
+        let explanation =
+            Explanation { key: *key, standing, stale, summary: String::new(), revocation, chains, team };
+        Ok(Explanation { summary: summary::of(&explanation), ..explanation })
+    }
+}
+
+fn chain(trust: &Trust, charter: &Fact, grant: &Grant) -> Result<Chain> {
+    let link = |fact: &Fact, key, role, scope, guardians| -> Result<ChainLink> {
+        let revocation = revocation(trust, &key)?;
+        Ok(ChainLink { key, role, scope, guardians, enrollment: fact.id(), date: fact.date(), revocation })
+    };
+    let root = grant.lane.first().copied().unwrap_or(grant.key);
+    let others = |body: &crate::fact::Charter| {
+        Guardians::new(body.roots.iter().copied().filter(|key| *key != root), body.quorum)
+    };
+    let mut links = vec![link(
+        charter,
+        root,
+        Role::Admin,
+        Scope::ALL,
+        charter.as_charter().map(others).unwrap_or_default(),
+    )?];
+    for fact in trust.ancestry(&grant.id)? {
+        if let Some(body) = fact.as_enrollment().cloned() {
+            links.push(link(&fact, body.key, body.role, body.scope, body.guardians)?);
+        }
+    }
+    Ok(Chain { live: trust.is_live(&grant.lane)?, links })
+}
+
+fn revocation(trust: &Trust, key: &Key) -> Result<Option<RevocationDetails>> {
+    let Some(fact) = trust.revocation(key)? else { return Ok(None) };
+    let Some(body) = fact.as_revocation() else { return Ok(None) };
+    let author = fact.author();
+    let authority = if author == *key {
+        Authority::Itself
+    } else if trust.ancestry(&body.enrollment)?.iter().any(|enrollment| enrollment.author() == author) {
+        Authority::Above
+    } else {
+        Authority::Guardians
+    };
+    let cosigners = body.cosignatures.iter().map(|cosignature| cosignature.signer).collect();
+    Ok(Some(RevocationDetails { id: fact.id(), key: *key, author, cosigners, authority, date: fact.date() }))
+}
+
+fn explain_team(trust: &Trust, key: &Key, team: &Scope) -> Result<TeamExplanation> {
+    let (allowed, roster) = (trust.is_allowed(key, team)?, trust.roster(team)?);
+    let is_listed =
+        |member: &Key| allowed && roster.as_ref().is_some_and(|roster| roster.members.contains(member));
+    let stands_for =
+        |grant: Grant| if grant.role == Role::Subkey { grant.lane.last().copied() } else { Some(*key) };
+    let through =
+        trust.live_grants(key)?.filter_map_ok(stands_for).filter_ok(is_listed).next().transpose()?;
+    let conflicts = trust.conflicts(Some(team), None, MAX_LISTED)?;
+    Ok(TeamExplanation { team: team.clone(), allowed, through, roster, conflicts })
+}
