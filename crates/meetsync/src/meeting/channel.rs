@@ -21,6 +21,8 @@ const PATTERN: &str = "Noise_IXpsk0_25519_ChaChaPoly_BLAKE2s";
 const PROLOGUE: &[u8] = b"meetsync meeting 1";
 const TAG_BYTES: usize = 16;
 const MAX_FRAME_BYTES: usize = u16::MAX as usize;
+/// Nothing in a frame can be read until all of it has come, so only small messages share one.
+const SHARED_FRAME_BYTES: usize = 400;
 /// Both handshake messages have this size: two keys, two tags, and a certificate.
 const HANDSHAKE_BYTES: usize = 2 * (32 + TAG_BYTES) + 96;
 const MAX_MESSAGE_BYTES: usize = 1 << 20;
@@ -125,13 +127,17 @@ impl Channel {
         self.advance_handshake()?;
         let mut bytes = std::mem::take(&mut self.unsent);
         let State::Transport(transport) = &mut self.state else { return Ok(bytes) };
-        let mut plaintext = Vec::new();
+        let mut frames: Vec<Vec<u8>> = Vec::new();
         for message in messages {
-            let framed = postcard::to_stdvec(&message)
+            let encoded = postcard::to_stdvec(&message)
                 .and_then(|body| postcard::to_stdvec(serde_bytes::Bytes::new(&body)));
-            plaintext.extend(framed.map_err(|_| Failure::GaveUp("a message could not be encoded"))?);
+            let encoded = encoded.map_err(|_| Failure::GaveUp("a message could not be encoded"))?;
+            match frames.last_mut().filter(|frame| frame.len() + encoded.len() <= SHARED_FRAME_BYTES) {
+                Some(frame) => frame.extend(encoded),
+                None => frames.push(encoded),
+            }
         }
-        for chunk in plaintext.chunks(MAX_FRAME_BYTES - TAG_BYTES) {
+        for chunk in frames.iter().flat_map(|frame| frame.chunks(MAX_FRAME_BYTES - TAG_BYTES)) {
             transport.write_message(chunk, frame_in(&mut bytes, chunk.len() + TAG_BYTES))?;
         }
         Ok(bytes)

@@ -46,13 +46,14 @@ impl Exchange {
             peer,
             salt,
             outgoing: Vec::new(),
-            inbox: Inbox::new(host),
+            inbox: Inbox::default(),
             outbox: Outbox::default(),
             offers: Offers::default(),
             peer_facts: 0,
             conclusion: None,
             is_done: false,
         };
+        table.inbox.limit_to(host, u64::MAX);
         let mut urgent = Urgent::new(&view);
         let role = match side {
             Side::Dialer => Role::Follower(Box::default()),

@@ -90,10 +90,11 @@ pub enum Message {
     },
     /// Asks for the ids in a selection.
     ListIds(Selection),
-    /// Asks for the facts in a selection, but for those that the sender has.
+    /// Asks for at `most` so many facts of a selection, but for those that the sender has.
     Swap {
         selection: Selection,
         have: List<FactId>,
+        most: u16,
     },
     /// After `ListIds`, those that the sender has. After `Swap`, those of `have` that it lacks.
     Ids(List<FactId>),

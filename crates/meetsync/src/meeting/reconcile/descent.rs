@@ -219,11 +219,17 @@ impl Descent {
                     self.divide_each(&slice);
                     return Ok(());
                 }
+                let mut most = 2 * MAX_LISTED as u64;
                 if let Goal::Floods { may_take, .. } = &mut self.goal {
+                    most = most.min(*may_take);
                     *may_take = may_take.saturating_sub(slice.size.backlog);
                 }
                 requests.push_back(slice.size.backlog);
-                Message::Swap { selection, have: have.into_iter().map(|(id, _)| id).collect() }
+                Message::Swap {
+                    selection,
+                    have: have.into_iter().map(|(id, _)| id).collect(),
+                    most: most as u16,
+                }
             }
         };
         table.outgoing.push(question);
@@ -275,7 +281,11 @@ impl Descent {
                 slice.priority.1 || newest_key.map_or(Ok(false), |key| trust.is_revoked(&key))?;
             parts.push(Part { path: path.clone(), size, suspicion, is_cut_off });
         }
-        self.waiting.extend(slice.regroup(parts, !self.is_careful()));
+        let least_flood = match self.goal {
+            Goal::Backlog { is_first_catch_up: false, .. } => LEAST_FLOOD,
+            _ => u64::MAX,
+        };
+        self.waiting.extend(slice.regroup(parts, !self.is_careful(), least_flood));
         Ok(())
     }
 

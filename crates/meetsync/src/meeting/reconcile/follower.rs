@@ -11,7 +11,7 @@ use crate::fact::FactId;
 use crate::meeting::exchange::Table;
 use crate::meeting::flood::{Aside, LEAST_FLOOD};
 use crate::meeting::message::{List, Message, Opened, Proposal};
-use crate::meeting::transfer::{Inbox, Knowledge};
+use crate::meeting::transfer::Knowledge;
 use crate::meeting::{Failure, Host, Result};
 use crate::store::sums::{Sketch, Sum};
 use crate::store::{Path, Section, View};
@@ -54,8 +54,8 @@ impl Follower {
             Message::ListIds(selection) if selection.is_modest() => Message::Ids(
                 selection.list(&view, aside, MAX_LISTED)?.into_iter().map(|(id, _)| id).collect(),
             ),
-            Message::Swap { selection, have } if selection.is_modest() => {
-                swap(&view, aside, table, &selection, &have.0)?
+            Message::Swap { selection, have, most } if selection.is_modest() => {
+                swap(&view, aside, table, &selection, &have.0, most)?
             }
             Message::Want(ids) => {
                 let knowledge = if self.is_slicing { Knowledge::Partial } else { Knowledge::Exact };
@@ -88,9 +88,7 @@ impl Follower {
         proposals: &[Proposal],
     ) -> Result<()> {
         table.peer_facts = theirs.count;
-        if self.floods_began.take().is_some() {
-            table.inbox.allowance = Inbox::full_allowance(host).saturating_sub(table.inbox.facts);
-        }
+        self.floods_began = None;
         let (aside, estimate) = choose_aside(host, theirs, proposals)?;
         let round = Round::begin(host, table, &aside, caught_up)?;
         let cells = match estimate {
@@ -126,7 +124,6 @@ impl Follower {
         }
         let allowance = host.floods.allowance(host)?;
         if !remainder.live_floods.is_empty() {
-            table.inbox.allowance = allowance.saturating_add(LEAST_FLOOD).min(table.inbox.allowance);
             self.floods_began = host.ledger.store().is_caught_up().then_some(host.now);
         }
         let again = remainder.has_news || remainder.is_outdated;
@@ -174,11 +171,12 @@ fn swap(
     table: &mut Table,
     selection: &Selection,
     have: &[FactId],
+    most: u16,
 ) -> Result<Message> {
     let held = selection.list(view, aside, 2 * MAX_LISTED)?;
     let (mine, theirs): (HashSet<_>, HashSet<_>) =
         (held.iter().map(|(id, _)| id).collect(), have.iter().collect());
     let missing = held.iter().filter(|(id, _)| !theirs.contains(id)).map(|(_, at)| *at);
-    table.outbox.push(missing.collect(), Knowledge::Partial, true)?;
+    table.outbox.push(missing.take(most.into()).collect(), Knowledge::Partial, true)?;
     Ok(Message::Ids(List(have.iter().filter(|id| !mine.contains(id)).copied().collect())))
 }

@@ -2,7 +2,7 @@
 
 use super::{Gauge, Selection};
 use crate::meeting::exchange::Table;
-use crate::meeting::flood::Aside;
+use crate::meeting::flood::{Aside, LEAST_FLOOD};
 use crate::meeting::{Host, Outcome, Result};
 use crate::store::sums::{Digest, Sum, Tally};
 use crate::store::{self, Generation, Path, Section, View};
@@ -37,6 +37,7 @@ impl Round {
     pub fn begin(host: &Host, table: &mut Table, aside: &Aside, peer_caught_up: bool) -> Result<Self> {
         let trust = host.ledger.trust()?;
         table.offers.begin(host, &mut table.outgoing, &aside.live(&trust)?, Section::Urgent)?;
+        table.inbox.limit_to(host, u64::MAX);
         let aside = aside.keeping_accepted(&trust)?;
         Ok(Self { view: trust.view().clone(), aside, peer_caught_up, received: table.inbox.facts })
     }
@@ -74,6 +75,10 @@ impl Round {
         let floods: Vec<_> = self.aside.paths().iter().cloned().zip(theirs.iter().cloned()).collect();
         // First, so that the device is never fresh without knowing which teams it cannot answer for.
         host.floods.record(host, table.peer, &floods)?;
+        if !remainder.live_floods.is_empty() {
+            // The slack is for honest facts that are still on their way.
+            table.inbox.limit_to(host, host.floods.allowance(host)?.saturating_add(LEAST_FLOOD));
+        }
         let outcome = if remainder.live_floods.is_empty() { Outcome::Complete } else { Outcome::Honest };
         table.conclusion = Some(Conclusion {
             outcome,

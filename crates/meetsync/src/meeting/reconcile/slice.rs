@@ -111,10 +111,12 @@ impl Slice {
         matches!(self.suspicion, Suspicion::Suspect { .. })
     }
 
-    /// Makes slices of the parts that this one was divided into, putting small ones together.
-    pub fn regroup(&self, parts: Vec<Part>, sketches: bool) -> Vec<Slice> {
+    /// Makes slices of the parts that this one was divided into, putting small ones together. A lane
+    /// whose backlog could hold a flood of `least_flood` is divided further, however easy it would be to move.
+    pub fn regroup(&self, parts: Vec<Part>, sketches: bool, least_flood: u64) -> Vec<Slice> {
         let method = |part: &Part| match part.suspicion {
             Suspicion::Suspect { .. } => Method::Divide,
+            _ if !part.path.is_own() && part.size.backlog >= least_flood => Method::Divide,
             _ => part.size.method(sketches),
         };
         // A lane's own facts enroll those below it, so they go first unless there are many.

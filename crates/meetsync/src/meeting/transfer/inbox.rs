@@ -12,12 +12,13 @@ use crate::trust::{Delivery, Refusal, Take};
 /// What one meeting may bring besides floods. It bounds a peer that sends junk without calling it that.
 const MAX_HONEST_FACTS: u64 = 1_000_000;
 
+#[derive(Default)]
 pub struct Inbox {
     /// How many facts were new, and their size.
     pub facts: u64,
     pub bytes: u64,
     /// How many more will be taken.
-    pub allowance: u64,
+    allowance: u64,
     /// Some were not taken, so this meeting cannot be complete.
     pub declined: bool,
     /// Groups that were asked for again and have not come.
@@ -26,18 +27,12 @@ pub struct Inbox {
 }
 
 impl Inbox {
-    pub fn new(host: &Host) -> Self {
-        let allowance = Self::full_allowance(host);
-        Self { facts: 0, bytes: 0, allowance, declined: false, awaited: 0, revocations: Recent::default() }
-    }
-
-    pub fn full_allowance(host: &Host) -> u64 {
+    /// Takes at most so many more facts, and never more than one meeting may bring.
+    pub fn limit_to(&mut self, host: &Host, more: u64) {
+        let in_all = host.limits.max_flood_facts.saturating_add(MAX_HONEST_FACTS);
         let is_first_catch_up = !host.ledger.store().is_caught_up();
-        if is_first_catch_up {
-            u64::MAX
-        } else {
-            host.limits.max_flood_facts.saturating_add(MAX_HONEST_FACTS)
-        }
+        self.allowance =
+            if is_first_catch_up { u64::MAX } else { more.min(in_all.saturating_sub(self.facts)) };
     }
 
     pub fn is_settled(&self) -> bool {

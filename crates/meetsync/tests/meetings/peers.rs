@@ -1,0 +1,106 @@
+//! The table of who gets what.
+
+use meetsync::fact::Role;
+use meetsync::meeting::Outcome;
+use meetsync::{Device, Error};
+
+use crate::link::both_ways;
+use crate::network::{Network, count_held, give, held, is_revoked};
+
+fn is_stale(device: &Device) -> bool {
+    matches!(device.is_trusted(&device.key()), Err(Error::Stale(_)))
+}
+
+#[test]
+fn a_revoked_peer_gets_its_revocation_and_nothing_more() {
+    both_ways(|order| {
+        let net = Network::new();
+        let (honest, thief) = net.pair(&[]);
+        let (news, junk) = (net.filler(50), net.filler(50));
+        give(&honest, &news);
+        give(&honest, &[net.revoke(&net.teams[21][0], &net.teams[21][4]), net.depose(2)]);
+        give(&thief, &junk);
+        let before = held(&thief).len();
+        let [dialer, listener] = order([&honest, &thief]);
+        net.meet(dialer, listener, 3.0).assert_both(Outcome::Refused);
+        assert!(is_revoked(&thief, &net.teams[21][4]));
+        assert_eq!((held(&thief).len(), count_held(&honest, &junk)), (before + 1, 0));
+        assert!(is_stale(&honest) && is_stale(&thief));
+    });
+}
+
+#[test]
+fn a_peer_found_to_be_revoked_midway_gets_no_more() {
+    both_ways(|order| {
+        let net = Network::new();
+        let (honest, thief) = net.pair(&[]);
+        let news = net.filler(3000);
+        give(&honest, &news);
+        let [dialer, listener] = order([&honest, &thief]);
+        let meeting = net.meet_until(dialer, listener, 30.0, || {
+            let is_midway = thief.status().unwrap().facts > 400;
+            give(
+                &honest,
+                &Vec::from_iter(is_midway.then(|| net.revoke(&net.teams[21][0], &net.teams[21][4]))),
+            );
+            is_midway
+        });
+        meeting.assert_both(Outcome::Refused);
+        assert!(count_held(&thief, &news) < 600 && is_stale(&honest));
+    });
+}
+
+#[test]
+fn a_cut_off_peer_that_was_known_gets_a_meeting_but_does_not_count() {
+    both_ways(|order| {
+        let net = Network::new();
+        let (honest, orphan) = net.pair(&[]);
+        give(&honest, &net.filler(50));
+        give(&orphan, &[net.depose(21)]);
+        let [dialer, listener] = order([&honest, &orphan]);
+        net.meet(dialer, listener, 3.0).assert_both(Outcome::Complete);
+        assert_eq!(held(&honest), held(&orphan));
+        assert!(is_stale(&honest) && !is_stale(&orphan));
+    });
+}
+
+#[test]
+fn subkeys_strangers_clones_and_a_revoked_admins_new_keys_get_nothing() {
+    both_ways(|order| {
+        let net = Network::new();
+        let subkey = net.enroll(&net.teams[1][1], Role::Subkey);
+        let honest = net.device(&net.teams[0][1], &[subkey.enrollment(), net.depose(3)]);
+        let mut stranger = net.enroll(&net.teams[1][0], Role::Device);
+        stranger.chain.clear();
+        let before = held(&honest);
+        for member in [subkey, stranger, net.teams[0][1].clone(), net.enroll(&net.teams[3][0], Role::Device)]
+        {
+            let peer = net.new_device(&member);
+            let [dialer, listener] = order([&honest, &peer]);
+            net.meet(dialer, listener, 3.0).assert_both(Outcome::Refused);
+            // At most the other's own chain, which it shows to anyone who asks.
+            assert!(held(&peer).len() <= member.chain.len() + 3);
+            assert!(held(&honest) == before && is_stale(&honest));
+        }
+    });
+}
+
+#[test]
+fn a_thief_cannot_silence_the_guardians_by_revoking_them() {
+    both_ways(|order| {
+        let net = Network::new();
+        let [thief, author, cosigner, ..] = &net.teams[6][..] else { unreachable!() };
+        let honest = net.device(&net.teams[9][1], &[net.revoke(thief, author), net.revoke(thief, cosigner)]);
+        let guardian = net.device(author, &[net.depose(6)]);
+        for _ in 0..200 {
+            let junk = net.enroll(thief, Role::Device);
+            give(&guardian, &[junk.enrollment(), net.revoke(thief, &junk)]);
+        }
+        let before = held(&honest).len();
+        let [dialer, listener] = order([&honest, &guardian]);
+        net.meet_until(dialer, listener, 3.0, || is_revoked(&honest, thief))
+            .assert_both(Outcome::Refused)
+            .assert_reached_within(5.0);
+        assert_eq!(held(&honest).len(), before + 1);
+    });
+}

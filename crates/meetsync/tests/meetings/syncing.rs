@@ -1,0 +1,178 @@
+//! Honest devices, with differences of every size.
+
+use meetsync::Error;
+use meetsync::fact::Role;
+use meetsync::meeting::Outcome;
+
+use crate::link::both_ways;
+use crate::network::{Network, count_held, give, held, is_revoked};
+
+#[test]
+fn devices_with_nothing_to_exchange_are_done_in_three_round_trips_and_two_kilobytes() {
+    let net = Network::new();
+    let (a, b) = net.pair(&net.filler(2000));
+    let meeting = net.meet(&a, &b, 3.0);
+    meeting.assert_both(Outcome::Complete);
+    assert!(
+        meeting.round_trips <= 3.0 && meeting.bytes <= 2000,
+        "{} and {}",
+        meeting.round_trips,
+        meeting.bytes
+    );
+    assert!(a.is_trusted(&b.key()).unwrap() && b.is_trusted(&a.key()).unwrap());
+}
+
+#[test]
+fn differences_of_every_size_are_found() {
+    let net = Network::new();
+    let (a, b) = net.pair(&net.filler(1000));
+    for (only_a, only_b) in
+        [(1, 0), (0, 1), (5, 5), (150, 150), (0, 900), (700, 700), (5000, 30), (30, 5000), (3000, 3000)]
+    {
+        give(&a, &net.filler(only_a));
+        give(&b, &net.filler(only_b));
+        let meeting = net.meet(&a, &b, 120.0);
+        meeting.assert_both(Outcome::Complete);
+        assert_eq!(held(&a), held(&b));
+        println!("{only_a} + {only_b}: {} bytes, {:.1} round trips", meeting.bytes, meeting.round_trips);
+    }
+}
+
+#[test]
+fn a_revocation_goes_ahead_of_any_backlog() {
+    both_ways(|order| {
+        let net = Network::new();
+        let (carrier, other) = net.pair(&[]);
+        let stolen = &net.teams[3][3];
+        give(&carrier, &net.filler(4000));
+        give(&other, &net.filler(300));
+        give(&carrier, &[net.revoke(&net.teams[3][0], stolen)]);
+        let [dialer, listener] = order([&carrier, &other]);
+        net.meet_until(dialer, listener, 0.5, || is_revoked(&other, stolen))
+            .assert_both(Outcome::Cut)
+            .assert_reached_within(2.5);
+    });
+}
+
+#[test]
+fn many_revocations_by_unknown_admins_still_go_first() {
+    both_ways(|order| {
+        let net = Network::new();
+        let (carrier, other) = net.pair(&[]);
+        give(&carrier, &net.filler(2000));
+        let stolen: Vec<_> = net.teams.iter().flat_map(|team| &team[1..3]).collect();
+        for member in &stolen {
+            let standby = net.admin(&net.root, "");
+            let again = net.enroll_key(
+                &standby,
+                member.secret.clone(),
+                Role::Device,
+                member.scope.clone(),
+                Default::default(),
+            );
+            give(&carrier, &[standby.enrollment(), again.enrollment(), net.revoke(&standby, &again)]);
+        }
+        let [dialer, listener] = order([&carrier, &other]);
+        net.meet_until(dialer, listener, 2.0, || stolen.iter().all(|member| is_revoked(&other, member)))
+            .assert_reached_within(20.0);
+    });
+}
+
+#[test]
+fn cut_meetings_keep_what_crossed_and_never_leave_a_revoked_key_trusted() {
+    let net = Network::new();
+    let (ahead, behind) = net.pair(&net.filler(500));
+    let backlog = net.filler(4000);
+    give(&ahead, &backlog);
+    let revoked: Vec<_> = backlog.iter().filter_map(|fact| Some(fact.as_revocation()?.key)).collect();
+    let mut moved = Vec::new();
+    for round in 0..60 {
+        let before = count_held(&behind, &backlog);
+        let (dialer, listener) = if round % 2 == 0 { (&ahead, &behind) } else { (&behind, &ahead) };
+        let meeting = net.meet(dialer, listener, 0.9 + f64::from(round) * 0.013);
+        let trust = behind.trust().unwrap();
+        assert!(revoked.iter().all(|key| !trust.is_trusted(key).unwrap()));
+        if meeting.reports[0].outcome == Outcome::Complete {
+            break;
+        }
+        moved.push(count_held(&behind, &backlog) - before);
+    }
+    println!("{moved:?}");
+    assert_eq!(held(&ahead), held(&behind));
+    assert!(moved.len() > 2 && moved[..moved.len() - 1].iter().all(|moved| *moved >= 100), "{moved:?}");
+}
+
+#[test]
+fn revocations_of_subkeys_go_before_other_facts_and_cut_off_facts_last() {
+    both_ways(|order| {
+        let net = Network::new();
+        let subkeys: Vec<_> =
+            net.teams.iter().map(|team| (&team[1], net.enroll(&team[1], Role::Subkey))).collect();
+        let history: Vec<_> = subkeys
+            .iter()
+            .map(|(_, subkey)| subkey.enrollment())
+            .chain([net.depose(0), net.depose(1)])
+            .collect();
+        let (ahead, behind) = net.pair(&history);
+        let without_revocations = |facts: Vec<meetsync::fact::Fact>| -> Vec<_> {
+            facts.into_iter().filter(|fact| fact.as_roster().is_some()).collect()
+        };
+        let classes = [
+            subkeys.iter().map(|(device, subkey)| net.revoke(device, subkey)).collect(),
+            without_revocations(net.filler_in(2..20, 300)),
+            without_revocations(net.filler_in(0..2, 100)),
+        ];
+        classes.iter().rev().for_each(|class| give(&ahead, class));
+        let start = behind.status().unwrap().cursor;
+        let [dialer, listener] = order([&ahead, &behind]);
+        net.meet(dialer, listener, 10.0).assert_both(Outcome::Complete);
+        let arrived = behind.arrivals(start, usize::MAX).unwrap().facts;
+        assert!(arrived.iter().map(|fact| classes.iter().position(|class| class.contains(fact))).is_sorted());
+    });
+}
+
+#[test]
+fn a_new_device_catches_up_before_it_answers_or_counts() {
+    both_ways(|order| {
+        let net = Network::new();
+        let newcomer = net.enroll(&net.enroll(&net.teams[2][0], Role::Admin), Role::Device);
+        let (new, other_new) = (net.new_device(&newcomer), net.new_device(&net.teams[5][1]));
+        let old = net.device(&net.teams[7][2], &net.filler(6000));
+        let [dialer, listener] = order([&new, &other_new]);
+        net.meet(dialer, listener, 3.0).assert_both(Outcome::Complete);
+        assert!(matches!(new.is_trusted(&old.key()), Err(Error::Stale(_))));
+
+        let [dialer, listener] = order([&new, &old]);
+        let meeting = net.meet(dialer, listener, 120.0);
+        meeting.assert_both(Outcome::Complete);
+        println!("{} bytes, {:.1} round trips", meeting.bytes, meeting.round_trips);
+        assert_eq!(held(&new), held(&old));
+        assert!(new.is_trusted(&old.key()).unwrap());
+        assert!(matches!(old.is_trusted(&new.key()), Err(Error::Stale(_))));
+    });
+}
+
+#[test]
+fn a_meeting_completes_while_facts_keep_arriving_and_passes_a_new_revocation_on_at_once() {
+    both_ways(|order| {
+        let net = Network::new();
+        let (busy, other) = net.pair(&[]);
+        let backlog = net.filler(1000);
+        give(&busy, &backlog);
+        let (stolen, mut calls) = (&net.teams[4][4], 0);
+        let [dialer, listener] = order([&busy, &other]);
+        let meeting = net.meet_until(dialer, listener, 30.0, || {
+            calls += 1;
+            if calls == 50 {
+                give(&busy, &[net.revoke(stolen, stolen)]);
+            } else if calls % 10 == 0 {
+                give(&busy, &net.filler(1));
+            } else if calls == 201 {
+                assert!(is_revoked(&other, stolen) && count_held(&other, &backlog) < backlog.len());
+            }
+            false
+        });
+        meeting.assert_both(Outcome::Complete);
+        assert_eq!(count_held(&other, &backlog), backlog.len());
+    });
+}
