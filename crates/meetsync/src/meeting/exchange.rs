@@ -129,16 +129,24 @@ impl Exchange {
         outgoing.extend(table.outbox.next_urgent(host)?);
         outgoing.extend(table.outgoing.drain(..));
         // Whatever else went now would be in the way of revocations that are still being looked for.
-        if outgoing.is_empty() && is_idle && self.urgent.is_settled() && !table.is_done {
-            match &mut self.role {
-                Role::Leader(leader) => leader.advance(host, table),
-                Role::Follower(follower) => follower.advance(host, table),
-            }?;
-            outgoing.extend(table.outgoing.drain(..));
-            if outgoing.is_empty() {
-                table.outbox.next(host, outgoing)?;
-            }
+        if !outgoing.is_empty() || !is_idle || !self.urgent.is_settled() {
+            return Ok(());
         }
+        self.advance(host, outgoing)?;
+        if outgoing.is_empty() {
+            self.table.outbox.next(host, outgoing)?;
+        }
+        // The outbox may have found that all it held was sent already, and nothing else would tell the role.
+        if outgoing.is_empty() { self.advance(host, outgoing) } else { Ok(()) }
+    }
+
+    fn advance(&mut self, host: &Host, outgoing: &mut VecDeque<Message>) -> Result<()> {
+        match &mut self.role {
+            _ if self.table.is_done => {}
+            Role::Leader(leader) => leader.advance(host, &mut self.table)?,
+            Role::Follower(follower) => follower.advance(host, &mut self.table)?,
+        }
+        self.flush(outgoing);
         Ok(())
     }
 
