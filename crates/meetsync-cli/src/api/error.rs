@@ -1,0 +1,88 @@
+use meetsync::Error;
+use meetsync::device::Staleness;
+use meetsync::trust::Refusal;
+use serde::{Deserialize, Serialize};
+
+/// The body of every response whose status is not 200.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ErrorBody {
+    pub error: ApiError,
+}
+
+/// Why there is no answer. It never means yes or no.
+#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct ApiError {
+    pub code: ErrorCode,
+    /// What happened and what to do next, for people.
+    pub message: String,
+    /// With [`ErrorCode::Stale`], why.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stale: Option<Staleness>,
+    /// With [`ErrorCode::Refused`], the same code as adding the fact would give.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub refusal: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorCode {
+    BadRequest,
+    NotEntitled,
+    NotFound,
+    UnknownKey,
+    NoSuchEndpoint,
+    NotEmpty,
+    UnknownCursor,
+    TooLarge,
+    Refused,
+    Failed,
+    Unreachable,
+    Stale,
+    Damaged,
+    DiskFull,
+}
+
+impl ErrorCode {
+    pub fn http_status(self) -> u16 {
+        match self {
+            Self::BadRequest => 400,
+            Self::NotEntitled => 403,
+            Self::NotFound | Self::UnknownKey | Self::NoSuchEndpoint => 404,
+            Self::NotEmpty => 409,
+            Self::UnknownCursor => 410,
+            Self::TooLarge => 413,
+            Self::Refused => 422,
+            Self::Failed => 500,
+            Self::Unreachable => 502,
+            Self::Stale | Self::Damaged => 503,
+            Self::DiskFull => 507,
+        }
+    }
+
+    pub fn because(self, message: impl ToString) -> ApiError {
+        ApiError { code: self, message: message.to_string(), stale: None, refusal: None }
+    }
+}
+
+impl From<Error> for ApiError {
+    fn from(error: Error) -> Self {
+        let code = match &error {
+            Error::Stale(why) => {
+                return Self { stale: Some(why.clone()), ..ErrorCode::Stale.because(&error) };
+            }
+            Error::DiskFull | Error::Refused(Refusal::DiskFull) => ErrorCode::DiskFull,
+            Error::Refused(refusal) => {
+                return Self { refusal: Some(refusal.code().into()), ..ErrorCode::Refused.because(&error) };
+            }
+            Error::Damaged(_) => ErrorCode::Damaged,
+            Error::NotEmpty => ErrorCode::NotEmpty,
+            Error::UnknownCursor => ErrorCode::UnknownCursor,
+            Error::UnknownKey(_) => ErrorCode::UnknownKey,
+            Error::NotEntitled => ErrorCode::NotEntitled,
+            Error::Sign(meetsync::fact::SignError::Format(_)) => ErrorCode::BadRequest,
+            _ => ErrorCode::Failed,
+        };
+        code.because(error)
+    }
+}

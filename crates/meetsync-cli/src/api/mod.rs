@@ -1,0 +1,153 @@
+//! The requests and responses of the local API. `docs/api.md` says what each promises.
+
+mod error;
+mod facts;
+mod signing;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use meetsync::fact::{Key, NetworkId, Scope};
+use meetsync::meeting::Report;
+use meetsync::trust::{Conflict, InForce};
+use serde::{Deserialize, Serialize};
+
+pub use error::{ApiError, ErrorBody, ErrorCode};
+pub use facts::{Added, Arrivals, ArrivalsQuery, FactList, FactResult, FactView, Fate};
+pub use signing::{CosignRequest, EnrollRequest, Enrolled, RevokeRequest, RosterRequest};
+
+/// The largest request body.
+pub const MAX_BODY_BYTES: usize = 16 << 20;
+/// The most facts in one request, and the most ids in one page of arrivals.
+pub const MAX_FACTS: usize = 65_536;
+/// The most conflicts in one page.
+pub const MAX_CONFLICTS: usize = 1000;
+
+/// The line that `meetsync serve --json` prints once it takes requests and meetings.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ready {
+    pub listen: SocketAddr,
+    pub socket: PathBuf,
+    pub network: NetworkId,
+    pub key: Key,
+    pub pid: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    #[serde(flatten)]
+    pub device: meetsync::device::Status,
+    /// Where peers can dial this device. `None` if a command opened the folder and no daemon runs.
+    pub listen: Option<SocketAddr>,
+    /// Whether sealing, merging or repair is under way or waiting.
+    pub maintaining: bool,
+    /// The first few roster conflicts.
+    #[serde(flatten)]
+    pub conflicts: Conflicts,
+}
+
+/// The long work that is under way.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Activity {
+    pub meetings: Vec<OpenMeeting>,
+    pub audit: Option<Progress>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenMeeting {
+    /// As it was asked for if this device dialed, and otherwise the peer's own.
+    pub address: String,
+    pub dialed: bool,
+    /// How it stands so far.
+    pub report: Report,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Progress {
+    pub done: u64,
+    pub total: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct KeyQuery {
+    pub key: Key,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TeamQuery {
+    pub team: Scope,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AllowedQuery {
+    pub key: Key,
+    pub team: Scope,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ExplainQuery {
+    pub key: Key,
+    pub team: Option<Scope>,
+}
+
+/// A yes or a no. Stale is an error, so that no caller can take it for either.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "answer", rename_all = "snake_case")]
+pub enum Answer {
+    Trusted,
+    Untrusted,
+    Allowed,
+    Denied,
+}
+
+impl Answer {
+    pub fn is_yes(self) -> bool {
+        matches!(self, Self::Trusted | Self::Allowed)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RosterAnswer {
+    pub roster: Option<InForce>,
+    /// The first page of the team's conflicts.
+    #[serde(flatten)]
+    pub conflicts: Conflicts,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ConflictsQuery {
+    pub team: Option<Scope>,
+    /// The `more_conflicts` of the page before.
+    pub from: Option<String>,
+    pub limit: Option<usize>,
+}
+
+/// A page of roster conflicts: by team, then highest version first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Conflicts {
+    pub conflicts: Vec<Conflict>,
+    /// Where the next page starts, if there is one.
+    pub more_conflicts: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MeetRequest {
+    /// `host:port`.
+    pub address: String,
+    /// Cuts the meeting this long after link-up.
+    pub limit_ms: Option<u64>,
+}
+
+/// Both the request and its response.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Snapshot {
+    /// An absolute path, where there is nothing yet or an empty folder.
+    pub path: PathBuf,
+}

@@ -1,0 +1,216 @@
+//! A blocking client for the local API. It keeps its connection open, and makes a new one when that is gone.
+
+mod http;
+
+use std::io;
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use meetsync::device::{Audit, Explanation, RevocationPlan};
+use meetsync::fact::{Cosignature, Fact, FactId, Key, Scope, file};
+use meetsync::meeting::Report;
+use meetsync::store::Position;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::api::{self, ApiError, ErrorBody, ErrorCode};
+use crate::folder::DeviceFolder;
+use http::{Connection, Request};
+
+/// A large load goes in requests of about this size, so that the daemon's memory stays small.
+const BATCH_BYTES: usize = 2 << 20;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    /// The request was not sent.
+    #[error("no daemon answers ({0}); start `meetsync serve`")]
+    NoDaemon(#[source] io::Error),
+    /// The request may or may not have taken effect.
+    #[error("the daemon did not finish its answer ({0}); see that it is running, and try again")]
+    NoAnswer(#[source] io::Error),
+    #[error(transparent)]
+    Api(#[from] ApiError),
+}
+
+impl ClientError {
+    /// The daemon's own code, if it answered.
+    pub fn code(&self) -> Option<ErrorCode> {
+        if let Self::Api(error) = self { Some(error.code) } else { None }
+    }
+}
+
+type Result<T> = std::result::Result<T, ClientError>;
+
+/// One request at a time. A clone has a connection of its own.
+pub struct Client {
+    dial: Arc<dyn Fn() -> io::Result<UnixStream> + Send + Sync>,
+    timeout: Option<Duration>,
+    connection: Option<Connection>,
+}
+
+impl Clone for Client {
+    fn clone(&self) -> Self {
+        Self { dial: self.dial.clone(), timeout: self.timeout, connection: None }
+    }
+}
+
+impl Client {
+    /// A client of the daemon that serves this folder. It connects at the first request.
+    pub fn new(folder: impl AsRef<Path>) -> Self {
+        let folder = DeviceFolder::at(folder.as_ref());
+        Self::over(move || folder.connect())
+    }
+
+    /// A client that gets its connections from `dial`.
+    pub fn over(dial: impl Fn() -> io::Result<UnixStream> + Send + Sync + 'static) -> Self {
+        Self { dial: Arc::new(dial), timeout: None, connection: None }
+    }
+
+    /// Gives up on a daemon that is silent for this long. By default a request waits for ever.
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout: Some(timeout), connection: None, ..self }
+    }
+
+    pub fn status(&mut self) -> Result<api::Status> {
+        self.get("/v1/status", ())
+    }
+
+    pub fn activity(&mut self) -> Result<api::Activity> {
+        self.get("/v1/activity", ())
+    }
+
+    /// Is the key trusted or, with a team, allowed to act for it? A privileged request.
+    pub fn check(&mut self, key: Key, team: Option<&Scope>) -> Result<api::Answer> {
+        match team.cloned() {
+            None => self.get("/v1/trusted", api::KeyQuery { key }),
+            Some(team) => self.get("/v1/allowed", api::AllowedQuery { key, team }),
+        }
+    }
+
+    /// Which roster is in force? A privileged request.
+    pub fn roster(&mut self, team: &Scope) -> Result<api::RosterAnswer> {
+        self.get("/v1/roster", api::TeamQuery { team: team.clone() })
+    }
+
+    pub fn conflicts(&mut self, query: &api::ConflictsQuery) -> Result<api::Conflicts> {
+        self.get("/v1/conflicts", query)
+    }
+
+    pub fn explain(&mut self, key: Key, team: Option<&Scope>) -> Result<Explanation> {
+        self.get("/v1/explain", api::ExplainQuery { key, team: team.cloned() })
+    }
+
+    /// The charter, then the enrollments down to `key`.
+    pub fn credentials(&mut self, key: Key) -> Result<Vec<Fact>> {
+        Ok(self.get::<api::FactList>("/v1/credentials", api::KeyQuery { key })?.facts)
+    }
+
+    /// Adds any number of raw facts, in as many requests as it takes, and returns a result for each.
+    pub fn add_facts<F: AsRef<[u8]>>(&mut self, mut facts: &[F]) -> Result<Vec<api::FactResult>> {
+        let mut results = Vec::with_capacity(facts.len());
+        while !facts.is_empty() {
+            let mut bytes = 0;
+            let fits = facts.iter().take(api::MAX_FACTS).take_while(|fact| {
+                bytes += fact.as_ref().len();
+                bytes <= BATCH_BYTES
+            });
+            let (batch, rest) = facts.split_at(fits.count().max(1));
+            results.extend(self.add_file(&file::encode(batch))?);
+            facts = rest;
+        }
+        Ok(results)
+    }
+
+    /// Adds a fact file in one request, and so in one commit.
+    pub fn add_file(&mut self, file: &[u8]) -> Result<Vec<api::FactResult>> {
+        let request = Request::post("/v1/facts", "application/octet-stream", file);
+        Ok(self.send::<api::Added>(&request)?.results)
+    }
+
+    /// A valid fact, if the device holds it.
+    pub fn fact(&mut self, id: FactId) -> Result<Option<api::FactView>> {
+        match self.get(&format!("/v1/facts/{id}"), ()) {
+            Err(error) if error.code() == Some(ErrorCode::NotFound) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    /// The next page of facts that arrived since `after`. If there are none yet, it waits up to `wait`.
+    pub fn arrivals(&mut self, after: Position, wait: Duration) -> Result<api::Arrivals> {
+        self.get("/v1/arrivals", api::ArrivalsQuery { after, wait_ms: millis(wait), limit: None })
+    }
+
+    /// Dials `address` and returns when the meeting has ended, or has been cut at `limit`.
+    pub fn meet(&mut self, address: impl ToString, limit: Option<Duration>) -> Result<Report> {
+        self.post(
+            "/v1/meetings",
+            api::MeetRequest { address: address.to_string(), limit_ms: limit.map(millis) },
+        )
+    }
+
+    pub fn audit(&mut self) -> Result<Audit> {
+        self.post("/v1/audit", ())
+    }
+
+    /// `path` must be absolute.
+    pub fn snapshot(&mut self, path: &Path) -> Result<api::Snapshot> {
+        self.post("/v1/snapshots", api::Snapshot { path: path.to_owned() })
+    }
+
+    pub fn enroll(&mut self, request: &api::EnrollRequest) -> Result<api::Enrolled> {
+        self.post("/v1/enrollments", request)
+    }
+
+    pub fn sign_roster(&mut self, request: &api::RosterRequest) -> Result<api::FactView> {
+        self.post("/v1/rosters", request)
+    }
+
+    pub fn plan_revocation(&mut self, key: Key) -> Result<RevocationPlan> {
+        self.get("/v1/revocation-plan", api::KeyQuery { key })
+    }
+
+    pub fn cosign(&mut self, plan: &RevocationPlan) -> Result<Cosignature> {
+        self.post("/v1/cosignatures", api::CosignRequest { plan: plan.clone() })
+    }
+
+    pub fn revoke(&mut self, request: &api::RevokeRequest) -> Result<api::FactView> {
+        self.post("/v1/revocations", request)
+    }
+
+    fn get<T: DeserializeOwned>(&mut self, path: &str, query: impl Serialize) -> Result<T> {
+        let query =
+            serde_urlencoded::to_string(query).map_err(|error| ErrorCode::BadRequest.because(error))?;
+        self.send(&Request::get(&format!("{path}?{query}")))
+    }
+
+    fn post<T: DeserializeOwned>(&mut self, path: &str, body: impl Serialize) -> Result<T> {
+        let body = serde_json::to_vec(&body).map_err(|error| ErrorCode::BadRequest.because(error))?;
+        self.send(&Request::post(path, "application/json", &body))
+    }
+
+    fn send<T: DeserializeOwned>(&mut self, request: &Request) -> Result<T> {
+        let mut connection = match self.connection.take().filter(Connection::is_open) {
+            Some(connection) => connection,
+            None => (self.dial)()
+                .and_then(|stream| Connection::new(stream, self.timeout))
+                .map_err(ClientError::NoDaemon)?,
+        };
+        let response = connection.exchange(request).map_err(ClientError::NoAnswer)?;
+        let unreadable = |error: serde_json::Error| ClientError::NoAnswer(error.into());
+        if response.status != 200 {
+            // The connection is dropped, since the daemon may not have read all of the request.
+            return Err(serde_json::from_slice::<ErrorBody>(&response.body)
+                .map_err(unreadable)?
+                .error
+                .into());
+        }
+        self.connection = Some(connection);
+        serde_json::from_slice(&response.body).map_err(unreadable)
+    }
+}
+
+fn millis(duration: Duration) -> u64 {
+    duration.as_millis().try_into().unwrap_or(u64::MAX)
+}

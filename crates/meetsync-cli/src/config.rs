@@ -1,0 +1,126 @@
+//! `config.toml`. No setting changes a verdict.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroUsize;
+use std::time::Duration;
+
+use meetsync::Settings;
+use serde::Deserialize;
+
+/// The file's own comments, in [`Config::to_toml`], say what each setting does.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    pub listen: SocketAddr,
+    #[serde(with = "humantime_serde")]
+    pub stale_after: Duration,
+    #[serde(with = "humantime_serde")]
+    pub meeting_patience: Duration,
+    pub max_meetings: NonZeroUsize,
+    pub max_flood_facts: u64,
+    #[serde(with = "humantime_serde")]
+    pub max_flood_airtime: Duration,
+    pub max_pending_facts: usize,
+    pub disk_reserve_bytes: u64,
+    /// Zero is one for each core.
+    pub verify_threads: usize,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        let settings = Settings::default();
+        Self {
+            listen: (Ipv4Addr::UNSPECIFIED, 7420).into(),
+            stale_after: settings.stale_after,
+            meeting_patience: settings.meeting_patience,
+            max_meetings: const { NonZeroUsize::new(64).unwrap() },
+            max_flood_facts: settings.max_flood_facts,
+            max_flood_airtime: settings.max_flood_airtime,
+            max_pending_facts: settings.max_pending_facts,
+            disk_reserve_bytes: settings.disk_reserve_bytes,
+            verify_threads: 0,
+        }
+    }
+}
+
+impl Config {
+    pub fn settings(&self) -> Settings {
+        let defaults = Settings::default();
+        Settings {
+            stale_after: self.stale_after,
+            meeting_patience: self.meeting_patience,
+            max_flood_facts: self.max_flood_facts,
+            max_flood_airtime: self.max_flood_airtime,
+            max_pending_facts: self.max_pending_facts,
+            disk_reserve_bytes: self.disk_reserve_bytes,
+            verify_threads: if self.verify_threads == 0 {
+                defaults.verify_threads
+            } else {
+                self.verify_threads
+            },
+            ..defaults
+        }
+    }
+
+    /// The file, with its comments.
+    pub fn to_toml(&self) -> String {
+        let Self { listen, max_meetings, max_flood_facts, max_pending_facts, .. } = self;
+        let Self { disk_reserve_bytes, verify_threads, .. } = self;
+        let [stale_after, meeting_patience, max_flood_airtime] =
+            [self.stale_after, self.meeting_patience, self.max_flood_airtime].map(humantime::format_duration);
+        format!(
+            r#"# This device's settings, read when it starts. None of them changes a verdict.
+# Delete a line to get its default. Times are written like "90s", "15m", "12h" or "2days".
+
+# Where `meetsync serve` waits for peers. Port 0 takes any free port.
+listen = "{listen}"
+
+# How long a meeting with a trusted device keeps this one fresh. After that it refuses to say
+# who is trusted, since a revocation may be on its way.
+stale_after = "{stale_after}"
+
+# A meeting in which nothing has moved for this long is given up.
+meeting_patience = "{meeting_patience}"
+
+# The most meetings at once that peers may open, and the most that this device dials.
+max_meetings = {max_meetings}
+
+# A flood is far more facts from one key than from its neighbours. These cap how many facts of
+# floods the device takes in all, and how long one meeting spends on them.
+max_flood_facts = {max_flood_facts}
+max_flood_airtime = "{max_flood_airtime}"
+
+# The most facts that may wait for a missing enrollment.
+max_pending_facts = {max_pending_facts}
+
+# With less free space than this, only revocations are taken.
+disk_reserve_bytes = {disk_reserve_bytes}
+
+# How many threads may check one large batch of signatures. 0 is one for each core.
+verify_threads = {verify_threads}
+"#
+        )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_file_reads_back_as_written() {
+        let config = Config {
+            listen: "[::1]:9".parse().unwrap(),
+            stale_after: Duration::from_millis(90_061_001),
+            meeting_patience: Duration::from_secs(1),
+            max_meetings: NonZeroUsize::MIN,
+            max_flood_facts: 2,
+            max_flood_airtime: Duration::from_secs(3),
+            max_pending_facts: 4,
+            disk_reserve_bytes: 5,
+            verify_threads: 6,
+        };
+        assert_eq!(toml::from_str::<Config>(&config.to_toml()).unwrap(), config);
+        assert_eq!(toml::from_str::<Config>("").unwrap(), Config::default());
+    }
+}

@@ -1,0 +1,41 @@
+use std::io;
+use std::path::{Path, PathBuf};
+
+#[derive(Debug, thiserror::Error)]
+pub enum FolderError {
+    #[error("there is no device in {0}; make one with `meetsync found` or `meetsync join`, or give --dir")]
+    NoKey(PathBuf),
+    #[error("the device in {0} is in no network yet; finish with `meetsync accept`, or use `meetsync found`")]
+    NotJoined(PathBuf),
+    #[error("{0} holds other files; give the device a new or empty folder")]
+    NotEmpty(PathBuf),
+    #[error("another meetsync process is using {0}; stop it, or wait until it has finished")]
+    InUse(PathBuf),
+    #[error(
+        "other users may read {0}; run `chmod 600` on it, and revoke the key if anyone may have copied it"
+    )]
+    ExposedKey(PathBuf),
+    #[error("{0} is not 64 hex digits; put a copy back, or join again in a new folder")]
+    BadKey(PathBuf),
+    #[error("{0} is damaged; put a copy back, or delete it and `meetsync accept` a new welcome")]
+    BadCredentials(PathBuf),
+    #[error("{0} has a mistake; correct the line, or delete it to get the default\n{1}")]
+    BadConfig(PathBuf, #[source] Box<toml::de::Error>),
+    #[error("the snapshot in {0} is of another network; get one from a device of this network")]
+    ForeignSnapshot(PathBuf),
+    #[error("cannot use {0}: {1}")]
+    Io(PathBuf, #[source] io::Error),
+    #[error(transparent)]
+    Device(#[from] meetsync::Error),
+}
+
+/// Names the file in an I/O error.
+pub trait AtPath<T> {
+    fn at(self, path: &Path) -> Result<T, FolderError>;
+}
+
+impl<T> AtPath<T> for io::Result<T> {
+    fn at(self, path: &Path) -> Result<T, FolderError> {
+        self.map_err(|error| FolderError::Io(path.to_owned(), error))
+    }
+}

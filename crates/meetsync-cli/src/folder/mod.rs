@@ -1,0 +1,193 @@
+//! A device's folder, which only its owner can enter.
+//!
+//! | name | what it is |
+//! | --- | --- |
+//! | `secret.key` | the 32-byte seed, in hex |
+//! | `credentials` | a fact file: the charter, then the device's own chain |
+//! | `config.toml` | see [`Config`]; it may be missing |
+//! | `store/` | the facts. Without it the device starts again from its key and credentials |
+//! | `api.sock` | the local API, while a daemon runs |
+//! | `lock` | held by the one process that has the store open |
+
+mod credentials;
+mod error;
+mod socket;
+
+use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use meetsync::Identity;
+use meetsync::device::{Provenance, provision};
+use meetsync::fact::SecretKey;
+use meetsync::platform::Folder;
+use zeroize::Zeroizing;
+
+use crate::Config;
+pub use credentials::Credentials;
+pub use error::{AtPath, FolderError};
+
+pub const SECRET_KEY: &str = "secret.key";
+pub const CREDENTIALS: &str = "credentials";
+pub const CONFIG: &str = "config.toml";
+pub const STORE: &str = "store";
+pub const SOCKET: &str = "api.sock";
+const LOCK: &str = "lock";
+
+/// Far more than any of the small files needs.
+const MAX_FILE_BYTES: u64 = 1 << 20;
+
+type Result<T> = std::result::Result<T, FolderError>;
+
+#[derive(Clone, Debug)]
+pub struct DeviceFolder {
+    path: PathBuf,
+}
+
+/// Keeps other processes out of a folder until it is dropped, or its process dies.
+pub struct FolderLock(#[expect(dead_code, reason = "held for its lock")] File);
+
+impl DeviceFolder {
+    /// Names a folder, without looking at it.
+    pub fn at(path: impl Into<PathBuf>) -> Self {
+        Self { path: path.into() }
+    }
+
+    /// Lays out a whole device. A `snapshot` must have been taken on this machine: its files are shared
+    /// and not verified again. Without one the device starts as if wiped.
+    pub fn create(
+        path: impl Into<PathBuf>,
+        secret: &SecretKey,
+        credentials: &Credentials,
+        config: &Config,
+        snapshot: Option<&Path>,
+    ) -> Result<Self> {
+        let folder = Self::create_unjoined(path, secret, config)?;
+        folder.write_credentials(credentials)?;
+        if let Some(snapshot) = snapshot {
+            let store = Arc::new(Folder::lock(&folder.store()).at(&folder.store())?);
+            let source = Arc::new(Folder::read_only(snapshot).at(snapshot)?);
+            let charter =
+                provision(store, source, Provenance::ThisMachine, &config.settings(), &mut |_, _| ())?;
+            if charter != credentials.charter {
+                fs::remove_dir_all(folder.store()).at(&folder.store())?;
+                return Err(FolderError::ForeignSnapshot(snapshot.to_owned()));
+            }
+        }
+        Ok(folder)
+    }
+
+    /// Lays out a device that is in no network yet. The folder must be missing or empty.
+    pub fn create_unjoined(path: impl Into<PathBuf>, secret: &SecretKey, config: &Config) -> Result<Self> {
+        let folder = Self::at(path);
+        let path = folder.path();
+        DirBuilder::new().recursive(true).mode(0o700).create(path).at(path)?;
+        if fs::read_dir(path).at(path)?.next().is_some() {
+            return Err(FolderError::NotEmpty(folder.path));
+        }
+        folder.keep_private()?;
+        let text = Zeroizing::new(hex::encode(secret.seed()));
+        let staged = folder.stage(text.as_bytes())?;
+        // Never over another key, not even in a race with a second process.
+        staged.persist_noclobber(path.join(SECRET_KEY)).map_err(|failure| failure.error).at(path)?;
+        folder.write_config(config)?;
+        File::open(path.join("..")).and_then(|parent| parent.sync_all()).at(path)?;
+        Ok(folder)
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn store(&self) -> PathBuf {
+        self.path.join(STORE)
+    }
+
+    /// Claims the folder for this process.
+    pub fn lock(&self) -> Result<FolderLock> {
+        // Nothing is made or changed in a folder that is not a device's.
+        self.secret()?;
+        self.keep_private()?;
+        let path = self.path.join(LOCK);
+        let file = File::options().create(true).append(true).mode(0o600).open(&path).at(&path)?;
+        match file.try_lock() {
+            Ok(()) => Ok(FolderLock(file)),
+            Err(TryLockError::WouldBlock) => Err(FolderError::InUse(self.path.clone())),
+            Err(TryLockError::Error(error)) => Err(error).at(&path),
+        }
+    }
+
+    pub fn secret(&self) -> Result<SecretKey> {
+        let path = self.path.join(SECRET_KEY);
+        let text =
+            Zeroizing::new(self.read(SECRET_KEY)?.ok_or_else(|| FolderError::NoKey(self.path.clone()))?);
+        if fs::metadata(&path).at(&path)?.permissions().mode() & 0o077 != 0 {
+            return Err(FolderError::ExposedKey(path));
+        }
+        let seed = hex::FromHex::from_hex(text.trim_ascii()).map_err(|_| FolderError::BadKey(path))?;
+        Ok(SecretKey::from_seed(seed))
+    }
+
+    /// `None` until the device has founded or joined a network.
+    pub fn credentials(&self) -> Result<Option<Credentials>> {
+        let bad = || FolderError::BadCredentials(self.path.join(CREDENTIALS));
+        self.read(CREDENTIALS)?.map(|file| Credentials::decode(&file).ok_or_else(bad)).transpose()
+    }
+
+    pub fn write_credentials(&self, credentials: &Credentials) -> Result<()> {
+        self.replace(CREDENTIALS, &credentials.encode())
+    }
+
+    pub fn identity(&self) -> Result<Identity> {
+        let secret = self.secret()?;
+        let credentials = self.credentials()?.ok_or_else(|| FolderError::NotJoined(self.path.clone()))?;
+        Ok(credentials.identity(secret))
+    }
+
+    pub fn config(&self) -> Result<Config> {
+        toml::from_slice(&self.read(CONFIG)?.unwrap_or_default())
+            .map_err(|error| FolderError::BadConfig(self.path.join(CONFIG), Box::new(error)))
+    }
+
+    pub fn write_config(&self, config: &Config) -> Result<()> {
+        self.replace(CONFIG, config.to_toml().as_bytes())
+    }
+
+    fn keep_private(&self) -> Result<()> {
+        fs::set_permissions(&self.path, Permissions::from_mode(0o700)).at(&self.path)
+    }
+
+    fn read(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        let path = self.path.join(name);
+        let mut bytes = Vec::new();
+        match File::open(&path).and_then(|file| file.take(MAX_FILE_BYTES).read_to_end(&mut bytes)) {
+            Ok(read) if read as u64 == MAX_FILE_BYTES => {
+                Err(io::Error::from(ErrorKind::FileTooLarge)).at(&path)
+            }
+            Ok(_) => Ok(Some(bytes)),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(error).at(&path),
+        }
+    }
+
+    /// After a power loss the file is the old one or the new one, whole.
+    fn replace(&self, name: &str, bytes: &[u8]) -> Result<()> {
+        let path = self.path.join(name);
+        self.stage(bytes)?.persist(&path).map_err(|failure| failure.error).at(&path)?;
+        self.sync_names()
+    }
+
+    /// Makes the folder's list of files durable.
+    pub fn sync_names(&self) -> Result<()> {
+        File::open(&self.path).and_then(|folder| folder.sync_all()).at(&self.path)
+    }
+
+    /// A durable file that only the owner can read, under a temporary name.
+    fn stage(&self, bytes: &[u8]) -> Result<tempfile::NamedTempFile> {
+        let mut file = tempfile::NamedTempFile::new_in(&self.path).at(&self.path)?;
+        file.write_all(bytes).and_then(|()| file.as_file().sync_all()).at(&self.path)?;
+        Ok(file)
+    }
+}

@@ -1,0 +1,19 @@
+//! What another program needs to set up a `meetsync` device and talk to it.
+//!
+//! | module | what it holds |
+//! | --- | --- |
+//! | [`api`] | the JSON of the local API, as `docs/api.md` describes it |
+//! | [`client`] | a blocking client for that API |
+//! | [`config`] | the config file |
+//! | [`folder`] | a device's folder: its key, credentials, config and store |
+//!
+//! The daemon and the commands are in `src/program`.
+
+pub mod api;
+pub mod client;
+pub mod config;
+pub mod folder;
+
+pub use client::{Client, ClientError};
+pub use config::Config;
+pub use folder::{Credentials, DeviceFolder, FolderError};

@@ -1,0 +1,81 @@
+//! Words for what several commands show.
+
+use indicatif::HumanCount;
+use itertools::Itertools;
+use meetsync::fact::{Body, Role, Scope};
+use meetsync::trust::Standing;
+use meetsync_cli::ClientError;
+use meetsync_cli::api::{Conflicts, ErrorCode};
+
+use super::Context;
+use crate::failure::Failure;
+
+pub fn count(number: u64, noun: &str) -> String {
+    format!("{} {noun}{}", HumanCount(number), if number == 1 { "" } else { "s" })
+}
+
+pub fn standing(standing: Standing) -> &'static str {
+    match standing {
+        Standing::Trusted => "trusted",
+        Standing::Revoked => "revoked",
+        Standing::CutOff => "cut off, because a key above it is revoked",
+        Standing::Unknown => "not enrolled",
+    }
+}
+
+pub fn position(role: Role, scope: &Scope) -> String {
+    let role = match role {
+        Role::Admin => "an admin",
+        Role::Device => "a device",
+        Role::Subkey => "a subkey",
+    };
+    format!("{role} of {}", if *scope == Scope::ALL { "the whole network" } else { scope.as_str() })
+}
+
+pub fn body(body: &Body) -> String {
+    match body {
+        Body::Charter(charter) => format!("the network's roots are {}", charter.roots.iter().join(", ")),
+        Body::Enrollment(enrollment) => {
+            let guardians = match (enrollment.guardians.quorum, enrollment.guardians.keys.len()) {
+                (_, 0) => String::new(),
+                (quorum, all) => format!(", and {quorum} of {} may revoke it", count(all as u64, "guardian")),
+            };
+            format!("{} is {}{guardians}", enrollment.key, position(enrollment.role, &enrollment.scope))
+        }
+        Body::Revocation(revocation) => format!("{} is revoked", revocation.key),
+        Body::Roster(roster) => {
+            let members = count(roster.members.len() as u64, "member");
+            format!("version {} of {} has {members}", roster.version, roster.team)
+        }
+    }
+}
+
+/// A page of the conflicts of `team`, or of all teams, and how to get the next.
+pub fn conflicts(page: &Conflicts, team: Option<&Scope>) -> String {
+    let mut text = String::new();
+    for conflict in &page.conflicts {
+        text += &format!(
+            "Conflict: version {} of {} has different lists of members\n",
+            conflict.version, conflict.team
+        );
+        for document in &conflict.documents {
+            text += &format!("  signed by {} in the fact {}\n", document.signer, document.id);
+        }
+    }
+    if let Some(cursor) = &page.more_conflicts {
+        let team = team.map(|team| format!(" {team}")).unwrap_or_default();
+        text += &format!("There are more: meetsync roster conflicts{team} --from {cursor}\n");
+    }
+    text
+}
+
+/// Adds to a refusal to sign the one way past it.
+pub fn offer_override(context: &Context, mut error: ClientError) -> Failure {
+    if let ClientError::Api(error) = &mut error
+        && error.code == ErrorCode::Stale
+        && !context.output.json
+    {
+        error.message += ". If there is nobody to meet, as in a new network, add --even-if-stale";
+    }
+    error.into()
+}

@@ -1,0 +1,181 @@
+//! Adding and getting raw facts.
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use indicatif::HumanCount;
+use itertools::Itertools;
+use meetsync::fact::limits::MAX_FACT_BYTES;
+use meetsync::fact::{FactId, FormatError, file};
+use meetsync_cli::Client;
+use meetsync_cli::api::{FactResult, FactView, Fate};
+use meetsync_cli::folder::AtPath;
+use serde::Serialize;
+use serde_json::json;
+
+use super::{Context, describe};
+use crate::failure::Result;
+use crate::output::{Exit, Progress};
+
+/// A file of any size is read this much at a time.
+const BATCH_FACTS: usize = 4096;
+/// A file of noise can hold millions of bad facts. All are counted, and this many are listed.
+const MAX_REFUSALS_LISTED: usize = 100;
+
+/// One fact's bytes, or why they could not be read.
+type Entry = std::result::Result<Vec<u8>, FormatError>;
+
+#[derive(Default, Serialize)]
+struct Tally {
+    stored: u64,
+    already_held: u64,
+    pending: u64,
+    refused: u64,
+    refusals: Vec<Refusal>,
+}
+
+#[derive(Serialize)]
+struct Refusal {
+    /// Counted from 0, over all the input.
+    index: u64,
+    id: Option<FactId>,
+    code: String,
+    message: String,
+}
+
+pub fn add(context: &Context, files: &[PathBuf], hex: &[String]) -> Result<Exit> {
+    // All are opened first, so that a mistyped name adds nothing.
+    let sources: Vec<_> = files.iter().map(|path| open(path).at(path)).try_collect()?;
+    let total_bytes = sources.iter().map(|(_, size)| size).sum();
+    let mut client = context.client()?;
+    let mut tally = Tally::default();
+    let progress = Progress::start("Adding");
+
+    let not_hex = FormatError::Malformed("it is not hex");
+    tally
+        .add(&mut client, hex.iter().map(|text| hex::decode(text).map_err(|_| not_hex.clone())).collect())?;
+    let mut done_bytes = 0;
+    for ((mut source, _), path) in sources.into_iter().zip(files) {
+        while let batch = read_batch(&mut source).at(path)?
+            && !batch.is_empty()
+        {
+            done_bytes += batch.iter().flatten().map(|fact| 4 + fact.len() as u64).sum::<u64>();
+            tally.add(&mut client, batch)?;
+            if total_bytes > 0 {
+                progress.set(done_bytes, total_bytes);
+            }
+            progress.say(describe::count(tally.total(), "fact"));
+        }
+    }
+    drop(progress);
+    context.output.result(&tally, &tally.to_text())?;
+    Ok(if tally.refused == 0 { Exit::Yes } else { Exit::Error })
+}
+
+impl Tally {
+    fn add(&mut self, client: &mut Client, entries: Vec<Entry>) -> Result<()> {
+        let mut results = client.add_facts(&entries.iter().flatten().collect_vec())?.into_iter();
+        let results = entries.into_iter().map_while(|entry| match entry {
+            Ok(_) => results.next(),
+            Err(error) => Some(FactResult::unreadable(error)),
+        });
+        for FactResult { id, fate } in results {
+            match fate {
+                Fate::Stored => self.stored += 1,
+                Fate::AlreadyHeld => self.already_held += 1,
+                Fate::Pending => self.pending += 1,
+                Fate::Refused { code, message } => {
+                    if self.refusals.len() < MAX_REFUSALS_LISTED {
+                        self.refusals.push(Refusal { index: self.total(), id, code, message });
+                    }
+                    self.refused += 1;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn total(&self) -> u64 {
+        self.stored + self.already_held + self.pending + self.refused
+    }
+
+    fn to_text(&self) -> String {
+        let [stored, held, pending, refused] =
+            [self.stored, self.already_held, self.pending, self.refused].map(HumanCount);
+        let mut text =
+            format!("{stored} stored, {held} held already, {pending} pending, {refused} refused.\n");
+        if self.pending > 0 {
+            text += "A pending fact is kept, and takes effect once the enrollments that it names arrive.\n";
+        }
+        for refusal in &self.refusals {
+            text += &format!("Fact {} was refused: {}\n", refusal.index + 1, refusal.message);
+        }
+        text
+    }
+}
+
+/// The input, and its size if it has one.
+fn open(path: &Path) -> io::Result<(Box<dyn BufRead>, u64)> {
+    if path == Path::new("-") {
+        return Ok((Box::new(BufReader::new(io::stdin())), 0));
+    }
+    let file = File::open(path)?;
+    let size = file.metadata()?.len();
+    Ok((Box::new(BufReader::new(file)), size))
+}
+
+fn read_batch(source: &mut impl BufRead) -> io::Result<Vec<Entry>> {
+    std::iter::from_fn(|| read_entry(source).transpose()).take(BATCH_FACTS).collect()
+}
+
+/// Never holds more than the largest fact, whatever length the file claims.
+fn read_entry(source: &mut impl BufRead) -> io::Result<Option<Entry>> {
+    const CUT_SHORT: Entry = Err(FormatError::Malformed("the file ends inside a fact"));
+    let mut bytes = Vec::new();
+    source.take(4).read_to_end(&mut bytes)?;
+    let Ok(length) = bytes.as_slice().try_into().map(u32::from_le_bytes) else {
+        return Ok((!bytes.is_empty()).then_some(CUT_SHORT));
+    };
+    let mut entry = source.take(length.into());
+    let result = if length as usize > MAX_FACT_BYTES {
+        io::copy(&mut entry, &mut io::sink())?;
+        Err(FormatError::Oversized("fact"))
+    } else {
+        bytes.clear();
+        entry.read_to_end(&mut bytes)?;
+        Ok(bytes)
+    };
+    Ok(Some(if entry.limit() > 0 { CUT_SHORT } else { result }))
+}
+
+pub fn get(context: &Context, ids: &[FactId], out: Option<&Path>) -> Result<Exit> {
+    let mut client = context.client()?;
+    let (mut facts, mut missing) = (Vec::new(), Vec::new());
+    for id in ids {
+        match client.fact(*id)? {
+            Some(fact) => facts.push(fact),
+            None => missing.push(id),
+        }
+    }
+    if let Some(out) = out.filter(|_| missing.is_empty()) {
+        let bytes = file::encode(facts.iter().map(|fact| &fact.bytes));
+        File::create_new(out)
+            .and_then(|mut file| file.write_all(&bytes).and_then(|()| file.sync_all()))
+            .at(out)?;
+    }
+    let not_held = missing.iter().map(|id| format!("No valid fact {id} is held.\n"));
+    let text = facts.iter().map(fact_text).chain(not_held).join("\n");
+    context.output.result(&json!({ "facts": facts, "missing": missing }), &text)?;
+    Ok(Exit::of(missing.is_empty()))
+}
+
+fn fact_text(FactView { id, author, via, date, body, bytes }: &FactView) -> String {
+    let date =
+        humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_secs((*date).into()));
+    let (says, bytes) = (describe::body(body), hex::encode(bytes));
+    format!(
+        "fact    {id}\nsays    {says}\nauthor  {author}\nvia     {via}\ndated   {date}\nbytes   {bytes}\n"
+    )
+}

@@ -1,0 +1,141 @@
+//! The commands. Those that need the store reach it through a [`Client`], daemon or no daemon.
+
+mod describe;
+mod facts;
+mod joining;
+mod looking;
+mod meeting;
+mod revoking;
+mod rosters;
+mod stores;
+
+use std::cell::OnceCell;
+use std::path::PathBuf;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use meetsync_cli::api::Activity;
+use meetsync_cli::{Client, DeviceFolder, FolderError};
+
+use crate::args::{Args, Command, Roster};
+use crate::daemon::Embedded;
+use crate::failure::{Failure, Result};
+use crate::output::{Exit, Output, Progress};
+
+/// How long to wait for another command to finish with the folder, or for a daemon to finish starting.
+const FOLDER_WAIT: Duration = Duration::from_secs(10);
+
+pub fn run(args: Args, output: Output) -> Result<Exit> {
+    let folder = DeviceFolder::at(args.dir.map_or_else(default_folder, Ok)?);
+    let context = Context { folder, output, embedded: OnceCell::new() };
+    let result = dispatch(&context, args.command);
+    if let Some(embedded) = context.embedded.get() {
+        if result.as_ref().is_err_and(|failure| failure.exit() == Exit::Stale) {
+            output
+                .advise("No daemon is running, and a device is stale at every start: run `meetsync serve`.");
+        }
+        let _progress = Progress::start("Tidying the store");
+        if let Err(error) = embedded.settle() {
+            tracing::warn!(%error, "could not tidy the store");
+        }
+    }
+    result
+}
+
+fn dispatch(context: &Context, command: Command) -> Result<Exit> {
+    match command {
+        Command::Found { roots, quorum } => joining::found(context, roots, quorum),
+        Command::Key => joining::key(context),
+        Command::Invite => joining::invite(context),
+        Command::Join { invitation, guardians, quorum } => {
+            joining::join(context, &invitation, guardians, quorum)
+        }
+        Command::Enroll(args) => joining::enroll(context, args),
+        Command::Accept { welcome } => joining::accept(context, &welcome),
+        Command::Welcome { key } => joining::welcome(context, key),
+        Command::Serve { listen } => meeting::serve(context, listen),
+        Command::Meet { address, limit } => meeting::meet(context, &address, limit),
+        Command::Check(question) => looking::check(context, &question),
+        Command::Explain(question) => looking::explain(context, &question),
+        Command::Status => looking::status(context),
+        Command::Revoke { key, cosignatures, yes } => revoking::revoke(context, key, &cosignatures, yes),
+        Command::Cosign { petition, yes } => revoking::cosign(context, &petition, yes),
+        Command::Roster(Roster::Show { team }) => rosters::show(context, &team),
+        Command::Roster(Roster::Sign { team, members, version, even_if_stale, empty: _ }) => rosters::sign(
+            context,
+            &meetsync_cli::api::RosterRequest { team, version, members, even_if_stale },
+        ),
+        Command::Roster(Roster::Conflicts { team, from, limit }) => {
+            rosters::conflicts(context, &meetsync_cli::api::ConflictsQuery { team, from, limit: Some(limit) })
+        }
+        Command::Add { files, hex } => facts::add(context, &files, &hex),
+        Command::Get { ids, out } => facts::get(context, &ids, out.as_deref()),
+        Command::Snapshot { folder } => stores::snapshot(context, &folder),
+        Command::Provision { snapshot, same_machine } => stores::provision(context, &snapshot, same_machine),
+        Command::Audit => stores::audit(context),
+    }
+}
+
+fn default_folder() -> Result<PathBuf> {
+    let data = std::env::var_os("XDG_DATA_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
+    let data = data.or_else(|| Some(std::env::home_dir()?.join(".local/share")));
+    Ok(data.ok_or_else(|| Failure::usage("there is no home folder; give --dir"))?.join("meetsync"))
+}
+
+struct Context {
+    folder: DeviceFolder,
+    output: Output,
+    embedded: OnceCell<Embedded>,
+}
+
+impl Context {
+    /// A client of the daemon or, if none runs, of one inside this process.
+    fn client(&self) -> Result<Client> {
+        let deadline = Instant::now() + FOLDER_WAIT;
+        let embedded = loop {
+            if let Some(embedded) = self.embedded.get() {
+                break embedded;
+            }
+            if self.folder.connect().is_ok() {
+                return Ok(Client::new(self.folder.path()));
+            }
+            match Embedded::open(&self.folder) {
+                Ok(embedded) => break self.embedded.get_or_init(|| embedded),
+                Err(Failure::Folder(FolderError::InUse(_))) if Instant::now() < deadline => {
+                    std::thread::sleep(Duration::from_millis(20));
+                }
+                Err(failure) => return Err(failure),
+            }
+        };
+        if embedded.is_damaged() {
+            let _progress = Progress::start("Mending the store");
+            embedded.settle()?;
+        }
+        Ok(embedded.client())
+    }
+}
+
+/// Makes a long request, and meanwhile lets `show` put the daemon's activity on a progress bar.
+fn with_progress<T>(
+    what: &'static str,
+    client: &mut Client,
+    show: impl Fn(&Progress, Activity) + Send,
+    request: impl FnOnce(&mut Client) -> T,
+) -> T {
+    let progress = Progress::start(what);
+    if !progress.is_shown() {
+        return request(client);
+    }
+    let mut watcher = client.clone();
+    std::thread::scope(|scope| {
+        let (_running, ended) = mpsc::channel::<()>();
+        scope.spawn(move || {
+            while ended.recv_timeout(Duration::from_millis(200)) == Err(RecvTimeoutError::Timeout) {
+                if let Ok(activity) = watcher.activity() {
+                    show(&progress, activity);
+                }
+            }
+        });
+        request(client)
+    })
+}

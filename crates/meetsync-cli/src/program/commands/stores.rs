@@ -1,0 +1,167 @@
+//! Whole stores: taking a snapshot, starting from one, and auditing.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::path::Path;
+use std::sync::Arc;
+
+use indicatif::HumanCount;
+use meetsync::device::{Audit, Provenance};
+use meetsync::platform::Folder;
+use meetsync::store::Snapshot;
+use meetsync::{Device, Error, Platform};
+use meetsync_cli::FolderError;
+use meetsync_cli::api::Activity;
+use meetsync_cli::folder::AtPath;
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+use serde_json::json;
+
+use super::{Context, describe, with_progress};
+use crate::failure::{Failure, Result};
+use crate::output::{Exit, Progress};
+
+/// Where a store is built before it replaces the old one.
+const NEW_STORE: &str = "store.new";
+const BATCH_FACTS: usize = 4096;
+
+pub fn snapshot(context: &Context, path: &Path) -> Result<Exit> {
+    // The daemon has a working folder of its own.
+    let path = std::path::absolute(path).at(path)?;
+    let snapshot =
+        with_progress("Taking a snapshot", &mut context.client()?, |_, _| (), |c| c.snapshot(&path))?;
+    context.output.result(&snapshot, &format!("The snapshot is in {}", path.display()))?;
+    context
+        .output
+        .advise("It holds no secret. A device of this network starts from it with `meetsync provision`.");
+    Ok(Exit::Yes)
+}
+
+/// Builds a new store beside the old one and swaps them at the end, so a failure changes nothing.
+pub fn provision(context: &Context, snapshot: &Path, same_machine: bool) -> Result<Exit> {
+    let folder = &context.folder;
+    let _lock = folder.lock()?;
+    let (store, new_store) = (folder.store(), folder.path().join(NEW_STORE));
+    remove(&new_store)?;
+    let provenance = if same_machine { Provenance::ThisMachine } else { Provenance::Outside };
+    let swapped = build(context, snapshot, provenance, &new_store).and_then(|facts| {
+        renameat_with(CWD, &new_store, CWD, &store, RenameFlags::EXCHANGE).map_err(Into::into).at(&store)?;
+        folder.sync_names()?;
+        Ok(facts)
+    });
+    remove(&new_store)?;
+    let facts = swapped?;
+    context.output.result(
+        &json!({ "facts": facts }),
+        &format!("The store holds {}.", describe::count(facts, "fact")),
+    )?;
+    context.output.advise("Next: run `meetsync serve`, and meet a device to hear what has happened since.");
+    Ok(Exit::Yes)
+}
+
+/// Makes a store at `path` of the snapshot and all that the device holds, and returns how many facts that is.
+fn build(context: &Context, snapshot: &Path, provenance: Provenance, path: &Path) -> Result<u64> {
+    let (identity, settings) = (context.folder.identity()?, context.folder.config()?.settings());
+    let open = |path: &Path| -> Result<Device> {
+        Ok(Device::open(Platform::system(path).at(path)?, identity.clone(), settings.clone())?)
+    };
+    let old = open(&context.folder.store())?;
+    while old.maintain()? {}
+    if old.status()?.pending_facts > 0 {
+        return Err(Failure::usage(
+            "this device holds pending facts, which would be lost; add what they name first",
+        ));
+    }
+
+    let source = Arc::new(Folder::read_only(snapshot).at(snapshot)?);
+    let unusable = |error| unusable(snapshot, error);
+    if *Snapshot::open(source.clone()).map_err(Error::from).map_err(unusable)?.charter() != identity.charter {
+        return Err(FolderError::ForeignSnapshot(snapshot.to_owned()).into());
+    }
+    let progress = Progress::start("Provisioning");
+    let disk = Arc::new(Folder::lock(path).at(path)?);
+    meetsync::device::provision(disk, source, provenance, &settings, &mut |done, total| {
+        progress.set(done, total)
+    })
+    .map_err(unusable)?;
+
+    progress.say("keeping what the device held".into());
+    let new = open(path)?;
+    copy_facts(&old, &new)?;
+    Ok(new.status()?.facts)
+}
+
+fn copy_facts(from: &Device, to: &Device) -> std::result::Result<(), Error> {
+    let mut cursor = 0;
+    while let page = from.arrivals(cursor, BATCH_FACTS)?
+        && page.next != cursor
+    {
+        for intake in to.add_facts(&page.facts)? {
+            if let meetsync::trust::Intake::Refused(refusal) = intake {
+                return Err(refusal.into());
+            }
+        }
+        while to.maintain()? {}
+        cursor = page.next;
+    }
+    Ok(())
+}
+
+fn unusable(snapshot: &Path, error: Error) -> Failure {
+    let why = match error {
+        Error::Damaged(what) => what,
+        Error::ForeignStore => "another version of meetsync wrote it".into(),
+        Error::Refused(refusal) => format!("a fact in it was refused: {refusal}"),
+        error => return error.into(),
+    };
+    Failure::Usage(format!("{} is not a sound snapshot ({why}); take or copy it again", snapshot.display()))
+}
+
+fn remove(folder: &Path) -> Result<()> {
+    match fs::remove_dir_all(folder) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        removed => Ok(removed.at(folder)?),
+    }
+}
+
+pub fn audit(context: &Context) -> Result<Exit> {
+    let show = |progress: &Progress, activity: Activity| {
+        if let Some(audit) = activity.audit {
+            progress.set(audit.done, audit.total);
+            progress
+                .say(if audit.done < audit.total { "verifying facts" } else { "checking verdicts" }.into());
+        }
+    };
+    let audit = with_progress("Auditing", &mut context.client()?, show, |client| client.audit())?;
+    context.output.result(&audit, &audit_text(&audit))?;
+    Ok(Exit::of(audit.is_sound()))
+}
+
+fn audit_text(audit: &Audit) -> String {
+    let [facts, live, accepted, pending] =
+        [audit.facts, audit.live_facts, audit.accepted_facts, audit.pending_facts].map(HumanCount);
+    let mut lines = vec![
+        format!("facts     {facts} valid, {live} live, {accepted} accepted, {pending} pending"),
+        format!(
+            "keys      {} trusted, {} revoked",
+            HumanCount(audit.trusted_keys),
+            HumanCount(audit.revoked_keys)
+        ),
+        format!(
+            "teams     {}, with {}",
+            HumanCount(audit.teams),
+            describe::count(audit.conflicts, "conflict")
+        ),
+        format!("accepted  {}", audit.accepted_digest),
+        format!("verdicts  {}", audit.verdicts_digest),
+        String::new(),
+    ];
+    if audit.is_sound() {
+        lines.push(
+            "The store is sound. After a complete meeting, both devices show the same two digests.".into(),
+        );
+    } else {
+        lines.push("The store is NOT sound. Move store/ away, and provision or catch up afresh.".into());
+        lines.extend(audit.disagreements.iter().map(|what| format!("  {what}")));
+    }
+    lines.join("\n")
+}

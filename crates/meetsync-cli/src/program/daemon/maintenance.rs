@@ -1,0 +1,53 @@
+//! Sealing, merging and repair, on threads that exist only while there is such work.
+
+use std::error::Error;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+
+use super::Node;
+
+/// Enough that a long merge holds up neither sealing nor the small merges.
+const MAX_THREADS: usize = 3;
+/// Nothing announces that a full disk has room again, so failed work is tried again on a timer.
+const RETRY_AFTER: Duration = Duration::from_secs(10);
+
+pub async fn run(node: Arc<Node>) {
+    let mut changes = node.changes();
+    let mut workers = JoinSet::new();
+    let mut retry_at = None;
+    loop {
+        let is_retry = retry_at.take_if(|at| *at <= Instant::now()).is_some();
+        if workers.len() < MAX_THREADS && (is_retry || node.device.needs_maintenance()) {
+            let node = node.clone();
+            node.maintainers.fetch_add(1, SeqCst);
+            workers.spawn_blocking(move || work(&node));
+        }
+        tokio::select! {
+            _ = changes.changed() => {}
+            () = sleep_until(retry_at.unwrap_or_else(Instant::now)), if retry_at.is_some() => {}
+            Some(ended) = workers.join_next() => {
+                node.maintainers.fetch_sub(1, SeqCst);
+                let result: Result<(), Box<dyn Error>> = ended.map_err(Box::from).and_then(|work| Ok(work?));
+                if let Err(error) = result {
+                    tracing::warn!(%error, "maintenance failed, and will be tried again");
+                    retry_at = Some(Instant::now() + RETRY_AFTER);
+                }
+            }
+        }
+    }
+}
+
+/// Does all the work that no other thread has taken.
+pub fn work(node: &Node) -> Result<(), meetsync::Error> {
+    while node.device.maintain()? {}
+    Ok(())
+}
+
+pub fn is_under_way(node: &Node) -> bool {
+    // In this order, since a thread is counted before it takes the work that was waiting.
+    node.device.needs_maintenance() || node.maintainers.load(SeqCst) > 0
+}

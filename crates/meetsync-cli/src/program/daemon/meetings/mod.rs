@@ -1,0 +1,173 @@
+//! Meetings over TCP, each on a thread of its own.
+
+mod link;
+mod room;
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::Duration;
+
+use meetsync::fact::Key;
+use meetsync::meeting::{Report, Side};
+use meetsync_cli::api::{ApiError, ErrorCode, MeetRequest, OpenMeeting};
+use parking_lot::Mutex;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Semaphore, oneshot};
+
+use super::Node;
+use link::Link;
+use room::Room;
+
+/// How many callers may be proving their keys at once, and how long each has for it.
+const MAX_STRANGERS: usize = 128;
+const STRANGER_TIME: Duration = Duration::from_secs(10);
+const CONNECT_TIME: Duration = Duration::from_secs(10);
+
+/// Callers who have proved no key are kept apart, so however many come, they end no meeting under way and
+/// stop none that this device dials.
+pub struct Meetings {
+    strangers: Mutex<Room<IpAddr, Arc<Link>>>,
+    admitted: Mutex<Room<Key, Arc<Link>>>,
+    dialed: Mutex<Vec<Arc<Link>>>,
+    dial_turns: Semaphore,
+}
+
+impl Meetings {
+    pub fn new(max_meetings: NonZeroUsize) -> Self {
+        Self {
+            strangers: Mutex::new(Room::new(MAX_STRANGERS)),
+            admitted: Mutex::new(Room::new(max_meetings.get())),
+            dialed: Mutex::default(),
+            dial_turns: Semaphore::new(max_meetings.get().min(Semaphore::MAX_PERMITS)),
+        }
+    }
+
+    /// The meetings under way, strangers aside.
+    pub fn open(&self) -> Vec<OpenMeeting> {
+        let mut links = self.dialed.lock().clone();
+        links.extend(self.admitted.lock().guests().cloned());
+        links.iter().filter_map(|link| link.describe()).collect()
+    }
+
+    pub fn cut_all(&self) {
+        self.strangers.lock().guests().for_each(|link| link.cut());
+        self.admitted.lock().guests().for_each(|link| link.cut());
+        self.dialed.lock().iter().for_each(|link| link.cut());
+    }
+
+    fn admit(&self, link: &Arc<Link>, key: Key) {
+        self.strangers.lock().leave(link);
+        if let Some(displaced) = self.admitted.lock().enter(key, link.clone()) {
+            tracing::warn!(address = displaced.address(), "too many meetings at once; cutting one");
+            displaced.cut();
+        }
+    }
+}
+
+/// A link's place among the meetings. Dropping it cuts the link and frees the place.
+struct Seat {
+    node: Arc<Node>,
+    link: Arc<Link>,
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        let meetings = &self.node.meetings;
+        self.link.cut();
+        meetings.strangers.lock().leave(&self.link);
+        meetings.admitted.lock().leave(&self.link);
+        meetings.dialed.lock().retain(|link| *link != self.link);
+    }
+}
+
+/// Meets whoever calls.
+pub async fn accept(node: Arc<Node>, listener: TcpListener) {
+    loop {
+        if let Err(error) = listener.accept().await.and_then(|(stream, from)| answer(&node, stream, from)) {
+            // The usual cause, too many open files, would come straight back.
+            tracing::warn!(%error, "could not take a call");
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    }
+}
+
+fn answer(node: &Arc<Node>, stream: TcpStream, from: SocketAddr) -> io::Result<()> {
+    let link = Arc::new(Link::new(stream.into_std()?, from.to_string(), Side::Listener));
+    if let Some(displaced) = node.meetings.strangers.lock().enter(from.ip(), link.clone()) {
+        displaced.cut();
+    }
+    let seat = Seat { node: node.clone(), link };
+    spawn(move || {
+        let Seat { node, link } = &seat;
+        let admit = |key| {
+            node.meetings.admit(link, key);
+            None
+        };
+        if let Err(error) = hold(node, link, Some(STRANGER_TIME), admit) {
+            tracing::warn!(%from, %error, "could not meet a caller");
+        }
+    })
+}
+
+/// Dials a peer and waits for the meeting's end. If the caller stops waiting, the meeting is cut.
+pub async fn dial(node: Arc<Node>, request: MeetRequest) -> Result<Report, ApiError> {
+    let failed =
+        |error: &dyn std::error::Error| ErrorCode::Failed.because(format!("the meeting failed: {error}"));
+    let _turn = node.meetings.dial_turns.acquire().await.map_err(|error| failed(&error))?;
+    let link = Arc::new(Link::new(connect(&request.address).await?, request.address, Side::Dialer));
+    node.meetings.dialed.lock().push(link.clone());
+    let _seat = Seat { node: node.clone(), link: link.clone() };
+
+    let limit = request.limit_ms.map(Duration::from_millis);
+    let (ended, report) = oneshot::channel();
+    let meeting = node.clone();
+    spawn(move || drop(ended.send(hold(&meeting, &link, limit, |_| limit))))
+        .map_err(|error| failed(&error))?;
+    Ok(report.await.map_err(|error| failed(&error))??)
+}
+
+async fn connect(address: &str) -> Result<std::net::TcpStream, ApiError> {
+    let connected = tokio::time::timeout(CONNECT_TIME, TcpStream::connect(address)).await;
+    connected.map_err(io::Error::from).flatten().and_then(TcpStream::into_std).map_err(|error| {
+        match error.kind() {
+            io::ErrorKind::InvalidInput => {
+                ErrorCode::BadRequest.because(format!("{address:?} is not an address; write it as HOST:PORT"))
+            }
+            _ => ErrorCode::Unreachable.because(format!(
+                "cannot reach {address}: {error}; see that the peer is in range and serving"
+            )),
+        }
+    })
+}
+
+/// Runs a meeting to its end. It is cut `limit` after link-up; when the peer is admitted, `on_admit` gives
+/// the limit from then on.
+fn hold(
+    node: &Node,
+    link: &Link,
+    limit: Option<Duration>,
+    on_admit: impl FnOnce(Key) -> Option<Duration>,
+) -> Result<Report, meetsync::Error> {
+    let report = link.carry(node.device.meet(link.side())?, limit, on_admit);
+    if report.facts_received > 0 {
+        node.keep_credentials();
+    }
+    link.hang_up();
+
+    let Report { outcome, facts_received, facts_sent, millis, .. } = report;
+    let (address, reason) = (link.address(), report.reason.as_deref());
+    match report.peer {
+        Some(peer) => {
+            tracing::info!(address, ?peer, ?outcome, reason, facts_received, facts_sent, millis, "met")
+        }
+        // Anyone can cause this one, as often as they like.
+        None => tracing::debug!(address, reason, "no key was proved"),
+    }
+    Ok(report)
+}
+
+fn spawn(meeting: impl FnOnce() + Send + 'static) -> io::Result<()> {
+    std::thread::Builder::new().name("meeting".into()).spawn(meeting).map(drop)
+}

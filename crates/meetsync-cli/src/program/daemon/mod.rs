@@ -1,0 +1,85 @@
+//! The running device.
+//!
+//! One thread runs the local API and accepts peers. Calls into the library block, so they go to a pool that
+//! is empty when idle, and each meeting has a thread of its own. Nothing runs on a timer: an idle device
+//! sleeps in a single system call.
+
+mod embedded;
+mod maintenance;
+mod meetings;
+mod node;
+mod routes;
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use meetsync_cli::DeviceFolder;
+use meetsync_cli::api::Ready;
+use meetsync_cli::folder::AtPath;
+use tokio::net::{TcpListener, UnixListener};
+use tokio::runtime::Runtime;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::failure::{Failure, Result};
+pub use embedded::Embedded;
+use node::Node;
+
+/// How long requests under way get to finish at exit. The store survives being stopped at any point.
+const GRACE: Duration = Duration::from_secs(2);
+
+/// Runs the device until SIGTERM or SIGINT.
+pub fn serve(folder: &DeviceFolder, listen: Option<SocketAddr>, on_ready: impl FnOnce(Ready)) -> Result<()> {
+    let mut node = Node::open(folder)?;
+    let runtime = runtime()?;
+    let result = runtime.block_on(async {
+        let stop = stop_signal().map_err(Failure::System)?;
+        let wanted = listen.unwrap_or(node.config.listen);
+        let peers = TcpListener::bind(wanted).await.map_err(|error| Failure::Listen(wanted, error))?;
+        let listen = peers.local_addr().map_err(Failure::System)?;
+        let socket = folder.socket();
+        let clients = folder.bind(&node.lock)?;
+        let clients =
+            clients.set_nonblocking(true).and_then(|()| UnixListener::from_std(clients)).at(&socket)?;
+        node.listen = Some(listen);
+        let node = Arc::new(node);
+
+        let (network, key) = (node.device.network(), node.device.key());
+        on_ready(Ready { listen, socket: socket.clone(), network, key, pid: std::process::id() });
+        run(node.clone(), peers, clients, stop).await;
+        std::fs::remove_file(&socket).at(&socket).map_err(Failure::from)
+    });
+    runtime.shutdown_background();
+    result
+}
+
+async fn run(node: Arc<Node>, peers: TcpListener, clients: UnixListener, stop: impl Future<Output = ()>) {
+    tokio::spawn(maintenance::run(node.clone()));
+    let accepting = tokio::spawn(meetings::accept(node.clone(), peers));
+    let api = axum::serve(clients, routes::router(node.clone())).with_graceful_shutdown(node.stopped());
+    let api = tokio::spawn(api.into_future());
+
+    stop.await;
+    tracing::info!("stopping");
+    accepting.abort();
+    node.stop();
+    if tokio::time::timeout(GRACE, api).await.is_err() {
+        tracing::warn!("some requests were left unanswered");
+    }
+}
+
+fn runtime() -> Result<Runtime> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(Failure::System)
+}
+
+/// The handlers are in place when this returns, so a signal sent right after the ready line is not missed.
+fn stop_signal() -> io::Result<impl Future<Output = ()>> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}

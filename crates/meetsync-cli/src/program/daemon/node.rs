@@ -1,0 +1,101 @@
+use std::net::SocketAddr;
+use std::sync::atomic::AtomicUsize;
+
+use meetsync::trust::Standing;
+use meetsync::{Device, Platform};
+use meetsync_cli::api::Progress;
+use meetsync_cli::folder::{AtPath, FolderLock};
+use meetsync_cli::{Config, Credentials, DeviceFolder, FolderError};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::meetings::Meetings;
+
+/// An open device, with all that the daemon keeps beside it.
+pub struct Node {
+    pub device: Device,
+    pub config: Config,
+    pub lock: FolderLock,
+    pub listen: Option<SocketAddr>,
+    pub meetings: Meetings,
+    /// How many threads are in [`Device::maintain`].
+    pub maintainers: AtomicUsize,
+    /// An audit holds the whole store in memory, so they take turns.
+    pub audit_turn: Mutex<()>,
+    pub audit_progress: Mutex<Option<Progress>>,
+    folder: DeviceFolder,
+    /// What the credentials file holds.
+    credentials: Mutex<Credentials>,
+    changes: watch::Sender<()>,
+    stopping: watch::Sender<bool>,
+}
+
+impl Node {
+    pub fn open(folder: &DeviceFolder) -> Result<Self, FolderError> {
+        let lock = folder.lock()?;
+        let (identity, config) = (folder.identity()?, folder.config()?);
+        let credentials = Credentials { charter: identity.charter.clone(), chain: identity.chain.clone() };
+        let platform = Platform::system(&folder.store()).at(&folder.store())?;
+        let device = Device::open(platform, identity, config.settings())?;
+
+        let changes = watch::Sender::new(());
+        let announcer = changes.clone();
+        device.on_change(move || announcer.send_replace(()));
+        let node = Self {
+            device,
+            meetings: Meetings::new(config.max_meetings),
+            config,
+            lock,
+            listen: None,
+            maintainers: AtomicUsize::new(0),
+            audit_turn: Mutex::default(),
+            audit_progress: Mutex::default(),
+            folder: folder.clone(),
+            credentials: Mutex::new(credentials),
+            changes,
+            stopping: watch::Sender::new(false),
+        };
+        node.keep_credentials();
+        Ok(node)
+    }
+
+    /// Wakes after facts arrive, damage is found, or maintenance changes something.
+    pub fn changes(&self) -> watch::Receiver<()> {
+        self.changes.subscribe()
+    }
+
+    /// Cuts every meeting and ends every long poll.
+    pub fn stop(&self) {
+        self.stopping.send_replace(true);
+        self.meetings.cut_all();
+    }
+
+    pub fn stopped(&self) -> impl Future<Output = ()> + use<> {
+        let mut stopping = self.stopping.subscribe();
+        async move {
+            // An error means that the node is gone, which is as good.
+            let _ = stopping.wait_for(|stopping| *stopping).await;
+        }
+    }
+
+    /// Makes sure that a wipe would leave a live chain, if the store has one. Call it after facts arrive.
+    pub fn keep_credentials(&self) {
+        if let Err(error) = self.try_keep_credentials() {
+            tracing::warn!(%error, "could not bring the credentials up to date");
+        }
+    }
+
+    fn try_keep_credentials(&self) -> Result<(), FolderError> {
+        let mut written = self.credentials.lock();
+        let key = self.device.key();
+        if self.device.trust()?.standing(&key).map_err(meetsync::Error::from)? != Standing::Trusted {
+            return Ok(());
+        }
+        let current = Credentials { charter: self.device.charter().clone(), chain: self.device.chain(&key)? };
+        if current != *written {
+            self.folder.write_credentials(&current)?;
+            *written = current;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,129 @@
+//! Raw facts: in, out, and as they arrive.
+
+use std::borrow::Cow;
+use std::time::Duration;
+
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Path, State};
+use axum::http::HeaderMap;
+use axum::http::header::CONTENT_TYPE;
+use meetsync::Device;
+use meetsync::fact::{FactId, FormatError, file};
+use meetsync::store::Position;
+use meetsync_cli::api::{self, Added, ApiError, Arrivals, ArrivalsQuery, ErrorCode, FactResult, FactView};
+use serde::de::{Deserialize, Deserializer, IgnoredAny, SeqAccess, Visitor};
+
+use super::Shared;
+use super::plumbing::{Body, Query, Reply, answer, bad_request, blocking, respond, too_large};
+
+const ARRIVALS_IN_PAGE: usize = 4096;
+/// Only the ids are kept, so this bounds the whole facts that a page holds in memory at once.
+const ARRIVALS_IN_READ: usize = 256;
+const LONGEST_WAIT: Duration = Duration::from_secs(3600);
+
+/// One fact's bytes, or why the request did not hold them.
+type Entry<'a> = Result<Cow<'a, [u8]>, FormatError>;
+
+pub async fn add(State(node): Shared, headers: HeaderMap, Body(body): Body) -> Reply {
+    let is_file = headers.get(CONTENT_TYPE).is_some_and(|kind| kind == "application/octet-stream");
+    answer(node, move |node| {
+        let entries = if is_file { file_entries(&body) } else { json_entries(&body)? };
+        if entries.len() > api::MAX_FACTS {
+            return Err(too_large());
+        }
+        let facts: Vec<_> = entries.iter().flatten().collect();
+        let mut intakes = node.device.add_facts(&facts)?.into_iter();
+        node.keep_credentials();
+        let results = entries.iter().map_while(|entry| match entry {
+            Ok(bytes) => Some(FactResult { id: Some(FactId::of(bytes)), fate: intakes.next()?.into() }),
+            Err(error) => Some(FactResult::unreadable(error.clone())),
+        });
+        Ok(Added { results: results.collect() })
+    })
+    .await
+}
+
+fn file_entries(body: &[u8]) -> Vec<Entry<'_>> {
+    file::entries(body).take(api::MAX_FACTS + 1).map(|entry| entry.map(Cow::from)).collect()
+}
+
+fn json_entries(body: &[u8]) -> Result<Vec<Entry<'static>>, ApiError> {
+    #[derive(serde::Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Request {
+        facts: HexEntries,
+    }
+    let request: Request = serde_json::from_slice(body).map_err(|error| bad_request("body", error))?;
+    Ok(request.facts.0)
+}
+
+/// Keeps one entry more than a request may have, and no more: millions of empty strings fit in a body.
+struct HexEntries(Vec<Entry<'static>>);
+
+impl<'de> Deserialize<'de> for HexEntries {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_seq(Self(Vec::new()))
+    }
+}
+
+impl<'de> Visitor<'de> for HexEntries {
+    type Value = Self;
+
+    fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("a list of facts in hex")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(mut self, mut list: A) -> Result<Self, A::Error> {
+        while let Some(text) = list.next_element::<String>()? {
+            self.0
+                .push(hex::decode(text).map(Cow::from).map_err(|_| FormatError::Malformed("it is not hex")));
+            if self.0.len() > api::MAX_FACTS {
+                while list.next_element::<IgnoredAny>()?.is_some() {}
+                break;
+            }
+        }
+        Ok(self)
+    }
+}
+
+pub async fn get(State(node): Shared, id: Result<Path<FactId>, PathRejection>) -> Reply {
+    let Path(id) = id.map_err(|_| bad_request("path", "a fact's id is 64 hex digits"))?;
+    answer(node, move |node| {
+        let not_held =
+            || ErrorCode::NotFound.because(format!("no valid fact {id} is held; meet a device that has it"));
+        node.device.fact(&id)?.map(FactView::from).ok_or_else(not_held)
+    })
+    .await
+}
+
+pub async fn arrivals(State(node): Shared, Query(query): Query<ArrivalsQuery>) -> Reply {
+    let limit = query.limit.unwrap_or(ARRIVALS_IN_PAGE).clamp(1, api::MAX_FACTS);
+    let deadline = tokio::time::Instant::now() + LONGEST_WAIT.min(Duration::from_millis(query.wait_ms));
+    // Before the first read, so that no change can fall between a read and the wait.
+    let mut changes = node.changes();
+    loop {
+        let page =
+            blocking(node.clone(), move |node| read_arrivals(&node.device, query.after, limit)).await?;
+        if !page.ids.is_empty() || query.wait_ms == 0 {
+            return respond(&page);
+        }
+        tokio::select! {
+            _ = changes.changed() => {}
+            () = tokio::time::sleep_until(deadline) => return respond(&page),
+            () = node.stopped() => return respond(&page),
+        }
+    }
+}
+
+fn read_arrivals(device: &Device, after: Position, limit: usize) -> Result<Arrivals, ApiError> {
+    let mut page = Arrivals { ids: Vec::new(), next: after };
+    while page.ids.len() < limit {
+        let read = device.arrivals(page.next, ARRIVALS_IN_READ.min(limit - page.ids.len()))?;
+        if read.next == page.next {
+            break;
+        }
+        page.ids.extend(read.facts.iter().map(|fact| fact.id()));
+        page.next = read.next;
+    }
+    Ok(page)
+}

@@ -1,0 +1,90 @@
+//! The three privileged questions, and the looks that also work when stale.
+
+use axum::extract::State;
+use meetsync::Device;
+use meetsync::fact::Scope;
+use meetsync::trust::ConflictCursor;
+use meetsync_cli::api::{
+    self, Activity, AllowedQuery, Answer, ApiError, Conflicts, ConflictsQuery, ExplainQuery, FactList,
+    KeyQuery, RosterAnswer, Status, TeamQuery,
+};
+
+use super::Shared;
+use super::plumbing::{Query, Reply, answer, bad_request, respond};
+use crate::daemon::maintenance;
+
+const CONFLICTS_IN_STATUS: usize = 10;
+const CONFLICTS_IN_PAGE: usize = 100;
+
+pub async fn trusted(State(node): Shared, Query(KeyQuery { key }): Query<KeyQuery>) -> Reply {
+    answer(node, move |node| {
+        Ok(if node.device.is_trusted(&key)? { Answer::Trusted } else { Answer::Untrusted })
+    })
+    .await
+}
+
+pub async fn allowed(State(node): Shared, Query(AllowedQuery { key, team }): Query<AllowedQuery>) -> Reply {
+    answer(node, move |node| {
+        Ok(if node.device.is_allowed(&key, &team)? { Answer::Allowed } else { Answer::Denied })
+    })
+    .await
+}
+
+pub async fn roster(State(node): Shared, Query(TeamQuery { team }): Query<TeamQuery>) -> Reply {
+    answer(node, move |node| {
+        let roster = node.device.roster(&team)?;
+        Ok(RosterAnswer { roster, conflicts: page(&node.device, Some(&team), None, CONFLICTS_IN_PAGE)? })
+    })
+    .await
+}
+
+pub async fn status(State(node): Shared) -> Reply {
+    answer(node, |node| {
+        Ok(Status {
+            device: node.device.status()?,
+            listen: node.listen,
+            maintaining: maintenance::is_under_way(node),
+            conflicts: page(&node.device, None, None, CONFLICTS_IN_STATUS)?,
+        })
+    })
+    .await
+}
+
+pub async fn activity(State(node): Shared) -> Reply {
+    respond(&Activity { meetings: node.meetings.open(), audit: *node.audit_progress.lock() })
+}
+
+pub async fn explain(State(node): Shared, Query(query): Query<ExplainQuery>) -> Reply {
+    answer(node, move |node| Ok(node.device.explain(&query.key, query.team.as_ref())?)).await
+}
+
+pub async fn credentials(State(node): Shared, Query(KeyQuery { key }): Query<KeyQuery>) -> Reply {
+    answer(node, move |node| {
+        Ok(FactList { facts: [vec![node.device.charter().clone()], node.device.chain(&key)?].concat() })
+    })
+    .await
+}
+
+pub async fn conflicts(State(node): Shared, Query(query): Query<ConflictsQuery>) -> Reply {
+    let from = query.from.as_deref().map(parse_cursor).transpose()?;
+    let limit = query.limit.unwrap_or(CONFLICTS_IN_PAGE).clamp(1, api::MAX_CONFLICTS);
+    answer(node, move |node| page(&node.device, query.team.as_ref(), from.as_ref(), limit)).await
+}
+
+fn page(
+    device: &Device,
+    team: Option<&Scope>,
+    from: Option<&ConflictCursor>,
+    limit: usize,
+) -> Result<Conflicts, ApiError> {
+    let page = device.conflicts(team, from, limit)?;
+    let more_conflicts = page.next.map(|next| format!("{}:{}", next.team, next.version));
+    Ok(Conflicts { conflicts: page.conflicts, more_conflicts })
+}
+
+fn parse_cursor(text: &str) -> Result<ConflictCursor, ApiError> {
+    let parsed = text.split_once(':').and_then(|(team, version)| team.parse().ok().zip(version.parse().ok()));
+    let (team, version) =
+        parsed.ok_or_else(|| bad_request("query", "`from` must come from `more_conflicts`"))?;
+    Ok(ConflictCursor { team, version })
+}

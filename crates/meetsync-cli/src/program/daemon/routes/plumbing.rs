@@ -1,0 +1,104 @@
+//! Reading requests and writing responses, so that every failure comes out as the API's one kind of error.
+
+use std::sync::Arc;
+
+use axum::body::Bytes;
+use axum::extract::{FromRequest, FromRequestParts, Request};
+use axum::http::header::CONTENT_TYPE;
+use axum::http::{StatusCode, request::Parts};
+use axum::response::{IntoResponse, Response};
+use meetsync_cli::api::{self, ApiError, ErrorBody, ErrorCode};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::daemon::Node;
+
+/// An echo of bad input in an error is cut to this many characters.
+const MAX_ECHO: usize = 300;
+
+pub type Reply = Result<Response, Rejection>;
+
+pub struct Rejection(ApiError);
+
+impl From<ApiError> for Rejection {
+    fn from(error: ApiError) -> Self {
+        Self(error)
+    }
+}
+
+impl IntoResponse for Rejection {
+    fn into_response(self) -> Response {
+        let status =
+            StatusCode::from_u16(self.0.code.http_status()).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
+        (status, axum::Json(ErrorBody { error: self.0 })).into_response()
+    }
+}
+
+/// Calls into the library, which may wait for the disk, away from the thread that serves everyone.
+pub async fn blocking<T: Send + 'static>(
+    node: Arc<Node>,
+    work: impl FnOnce(&Node) -> Result<T, ApiError> + Send + 'static,
+) -> Result<T, ApiError> {
+    let done = tokio::task::spawn_blocking(move || work(&node)).await;
+    done.map_err(|panic| ErrorCode::Failed.because(format!("{panic}; this is a bug, please report it")))?
+}
+
+/// As [`blocking`], and makes the result the response.
+pub async fn answer<T: Serialize>(
+    node: Arc<Node>,
+    work: impl FnOnce(&Node) -> Result<T, ApiError> + Send + 'static,
+) -> Reply {
+    blocking(node, |node| Ok(respond(&work(node)?))).await?
+}
+
+pub fn respond(value: &impl Serialize) -> Reply {
+    let json = serde_json::to_vec(value).map_err(|error| ErrorCode::Failed.because(error))?;
+    Ok(([(CONTENT_TYPE, "application/json")], json).into_response())
+}
+
+pub fn bad_request(what: &str, why: impl ToString) -> ApiError {
+    ErrorCode::BadRequest.because(format!("bad {what}: {:.MAX_ECHO$}; see docs/api.md", why.to_string()))
+}
+
+pub struct Query<T>(pub T);
+
+impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
+    type Rejection = Rejection;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Rejection> {
+        let query = serde_urlencoded::from_str(parts.uri.query().unwrap_or_default());
+        Ok(Self(query.map_err(|error| bad_request("query", error))?))
+    }
+}
+
+/// A body of at most [`api::MAX_BODY_BYTES`].
+pub struct Body(pub Bytes);
+
+impl<S: Send + Sync> FromRequest<S> for Body {
+    type Rejection = Rejection;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, Rejection> {
+        Bytes::from_request(request, state).await.map(Self).map_err(|rejection| match rejection.status() {
+            StatusCode::PAYLOAD_TOO_LARGE => too_large().into(),
+            _ => bad_request("body", rejection).into(),
+        })
+    }
+}
+
+pub fn too_large() -> ApiError {
+    let (mib, facts) = (api::MAX_BODY_BYTES >> 20, api::MAX_FACTS);
+    ErrorCode::TooLarge
+        .because(format!("a request holds at most {mib} MiB and {facts} facts; send it in parts"))
+}
+
+/// Unlike axum's, it takes any content type, so `curl -d` works.
+pub struct Json<T>(pub T);
+
+impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Json<T> {
+    type Rejection = Rejection;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, Rejection> {
+        let Body(body) = Body::from_request(request, state).await?;
+        Ok(Self(serde_json::from_slice(&body).map_err(|error| bad_request("body", error))?))
+    }
+}

@@ -1,0 +1,66 @@
+//! Signing with the device's key. Each fact is durable and in force before the response is sent.
+
+use axum::extract::State;
+use meetsync::Error;
+use meetsync::device::WhenStale;
+use meetsync_cli::api::{
+    CosignRequest, EnrollRequest, Enrolled, ErrorCode, FactView, KeyQuery, RevokeRequest, RosterRequest,
+};
+
+use super::Shared;
+use super::plumbing::{Json, Query, Reply, answer, bad_request};
+
+pub async fn enroll(State(node): Shared, Json(request): Json<EnrollRequest>) -> Reply {
+    answer(node, move |node| {
+        let device = &node.device;
+        let fact =
+            device.enroll(request.consent, request.role, request.scope, when_stale(request.even_if_stale))?;
+        let chain = device.trust()?.ancestry(&fact.id()).map_err(Error::from)?;
+        Ok(Enrolled {
+            enrollment: fact.into(),
+            credentials: [vec![device.charter().clone()], chain].concat(),
+        })
+    })
+    .await
+}
+
+pub async fn roster(State(node): Shared, Json(request): Json<RosterRequest>) -> Reply {
+    let RosterRequest { team, version, members, even_if_stale } = request;
+    answer(node, move |node| {
+        Ok(FactView::from(node.device.sign_roster(team, version, members, when_stale(even_if_stale))?))
+    })
+    .await
+}
+
+pub async fn plan(State(node): Shared, Query(KeyQuery { key }): Query<KeyQuery>) -> Reply {
+    answer(node, move |node| Ok(node.device.plan_revocation(key)?)).await
+}
+
+pub async fn cosign(State(node): Shared, Json(CosignRequest { plan }): Json<CosignRequest>) -> Reply {
+    let own_key = node.device.key();
+    if plan.author == own_key || !plan.guardians.keys.contains(&own_key) {
+        let why = "only a guardian other than the revocation's author can cosign it; take it to one of them";
+        return Err(ErrorCode::NotEntitled.because(why).into());
+    }
+    answer(node, move |node| Ok(node.device.cosign(&plan)?)).await
+}
+
+pub async fn revoke(State(node): Shared, Json(request): Json<RevokeRequest>) -> Reply {
+    answer(node, move |node| {
+        let device = &node.device;
+        let plan = request.plan.map_or_else(|| device.plan_revocation(request.key), Ok)?;
+        if (plan.key, plan.author) != (request.key, device.key()) {
+            return Err(bad_request("body", "the plan is for another key or another author"));
+        }
+        // Such a revocation would be left pending, and the caller would take the key for revoked.
+        if device.fact(&plan.enrollment)?.is_none() {
+            return Err(Error::UnknownKey(plan.key).into());
+        }
+        Ok(FactView::from(device.revoke(&plan, request.cosignatures)?))
+    })
+    .await
+}
+
+fn when_stale(even_if_stale: bool) -> WhenStale {
+    if even_if_stale { WhenStale::SignAnyway } else { WhenStale::Refuse }
+}

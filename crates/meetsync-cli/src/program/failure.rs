@@ -1,0 +1,68 @@
+//! Why a command did not do its work.
+
+use std::io;
+use std::net::SocketAddr;
+
+use meetsync_cli::api::{ApiError, ErrorBody, ErrorCode};
+use meetsync_cli::{ClientError, FolderError};
+use serde_json::{Value, json};
+
+use crate::output::Exit;
+
+pub type Result<T> = std::result::Result<T, Failure>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    /// The command cannot be done as it was given. The text says why, and what to do instead.
+    #[error("{0}")]
+    Usage(String),
+    #[error("nothing was signed")]
+    Declined,
+    #[error(transparent)]
+    Folder(#[from] FolderError),
+    #[error(transparent)]
+    Client(#[from] ClientError),
+    #[error("cannot listen on {0}: {1}; choose another address with --listen, or in config.toml")]
+    Listen(SocketAddr, #[source] io::Error),
+    #[error("the system refused something that meetsync needs: {0}")]
+    System(#[source] io::Error),
+}
+
+impl Failure {
+    pub fn usage(text: impl Into<String>) -> Self {
+        Self::Usage(text.into())
+    }
+
+    pub fn exit(&self) -> Exit {
+        match self {
+            Self::Client(error) if error.code() == Some(ErrorCode::Stale) => Exit::Stale,
+            _ => Exit::Error,
+        }
+    }
+
+    /// In the shape of the API's errors, with a few more codes.
+    pub fn to_json(&self) -> Value {
+        let code = match self {
+            Self::Client(ClientError::Api(error)) => return json!(ErrorBody { error: error.clone() }),
+            Self::Client(_) => "no_answer",
+            Self::Usage(_) => "usage",
+            Self::Declined => "declined",
+            Self::Folder(FolderError::InUse(_)) => "in_use",
+            Self::Folder(_) => "bad_folder",
+            Self::Listen(..) | Self::System(_) => "failed",
+        };
+        json!({ "error": { "code": code, "message": self.to_string() } })
+    }
+}
+
+impl From<meetsync::Error> for Failure {
+    fn from(error: meetsync::Error) -> Self {
+        Self::Client(ApiError::from(error).into())
+    }
+}
+
+impl From<meetsync::fact::SignError> for Failure {
+    fn from(error: meetsync::fact::SignError) -> Self {
+        meetsync::Error::from(error).into()
+    }
+}

@@ -1,0 +1,51 @@
+//! The `meetsync` program. `docs/cli.md` describes it.
+//!
+//! [`daemon`] runs a device and its local API. Each of the [`commands`] is a client of that API.
+
+mod args;
+mod commands;
+mod daemon;
+mod failure;
+mod output;
+mod ticket;
+
+use std::io::{self, IsTerminal};
+use std::process::ExitCode;
+
+use clap::Parser;
+use tracing::level_filters::LevelFilter;
+
+use args::{Args, Command};
+use failure::Failure;
+use output::Output;
+
+fn main() -> ExitCode {
+    let args = match Args::try_parse() {
+        Ok(args) => args,
+        Err(error) if error.use_stderr() && std::env::args_os().any(|argument| argument == "--json") => {
+            return fail(Output { json: true }, &Failure::Usage(error.to_string()));
+        }
+        Err(error) => error.exit(),
+    };
+    let quiet =
+        if matches!(args.command, Command::Serve { .. }) { LevelFilter::INFO } else { LevelFilter::WARN };
+    tracing_subscriber::fmt()
+        .with_max_level(args.log.unwrap_or(quiet))
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
+        .with_target(false)
+        // Otherwise a closed stderr would make the logger panic, and take a meeting with it.
+        .log_internal_errors(false)
+        .init();
+
+    let output = Output { json: args.json };
+    match commands::run(args, output) {
+        Ok(exit) => ExitCode::from(exit as u8),
+        Err(failure) => fail(output, &failure),
+    }
+}
+
+fn fail(output: Output, failure: &Failure) -> ExitCode {
+    output.failure(failure);
+    ExitCode::from(failure.exit() as u8)
+}

@@ -1,0 +1,109 @@
+//! What a command prints, and how it exits. Results go to stdout; advice and progress go to stderr.
+
+use std::io::{self, ErrorKind, IsTerminal, Write};
+use std::time::Duration;
+
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use serde::Serialize;
+
+use crate::failure::{Failure, Result};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exit {
+    Yes = 0,
+    No = 1,
+    /// Also what clap gives for a bad command line.
+    Error = 2,
+    Stale = 3,
+}
+
+impl Exit {
+    pub fn of(yes: bool) -> Self {
+        if yes { Self::Yes } else { Self::No }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Output {
+    pub json: bool,
+}
+
+impl Output {
+    /// Prints a command's one result, in the form that was asked for.
+    pub fn result(self, value: &impl Serialize, text: &str) -> Result<()> {
+        let mut stdout = io::stdout().lock();
+        let written = if self.json {
+            serde_json::to_writer(&mut stdout, value).map_err(io::Error::from).and_then(|()| writeln!(stdout))
+        } else {
+            writeln!(stdout, "{}", text.trim_end())
+        };
+        match written {
+            // The reader has all that it wants, as with `| head`.
+            Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(Failure::System(error)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Tells a person what happened, or what to do next.
+    pub fn advise(self, text: &str) {
+        if !self.json {
+            let _ = writeln!(io::stderr(), "{text}");
+        }
+    }
+
+    pub fn failure(self, failure: &Failure) {
+        if self.json {
+            let _ = self.result(&failure.to_json(), "");
+        }
+        self.advise(&format!("meetsync: {failure}"));
+    }
+
+    /// Asks before something that cannot be undone, if there is a person to ask.
+    pub fn confirm(self, question: &str) -> Result<()> {
+        if self.json || !io::stdin().is_terminal() {
+            return Ok(());
+        }
+        let _ = write!(io::stderr(), "{question} [y/N] ");
+        let mut reply = String::new();
+        io::stdin().read_line(&mut reply).map_err(Failure::System)?;
+        if matches!(reply.trim().to_lowercase().as_str(), "y" | "yes") {
+            Ok(())
+        } else {
+            Err(Failure::Declined)
+        }
+    }
+}
+
+/// A spinner, which becomes a bar once the size of the work is known. It shows only on a terminal.
+pub struct Progress(ProgressBar);
+
+impl Progress {
+    pub fn start(what: &'static str) -> Self {
+        let bar = ProgressBar::no_length().with_prefix(what).with_finish(ProgressFinish::AndClear);
+        bar.set_style(style("{spinner} {prefix} {msg} ({elapsed})"));
+        if !bar.is_hidden() {
+            bar.enable_steady_tick(Duration::from_millis(100));
+        }
+        Self(bar)
+    }
+
+    pub fn is_shown(&self) -> bool {
+        !self.0.is_hidden()
+    }
+
+    pub fn set(&self, done: u64, total: u64) {
+        if self.0.length().is_none() {
+            self.0.set_style(style("{prefix} {wide_bar} {percent:>3}% {msg} ({eta} left)"));
+        }
+        self.0.set_length(total);
+        self.0.set_position(done);
+    }
+
+    pub fn say(&self, text: String) {
+        self.0.set_message(text);
+    }
+}
+
+fn style(template: &str) -> ProgressStyle {
+    ProgressStyle::with_template(template).expect("the templates above are well formed")
+}

@@ -1,0 +1,9 @@
+//! The real program, driven as a user drives it.
+
+mod api;
+mod bad_input;
+mod daemon;
+mod harness;
+mod joining;
+mod revoking;
+mod stores;
