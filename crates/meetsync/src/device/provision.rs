@@ -6,7 +6,7 @@ use super::{Error, Settings};
 use crate::fact::Fact;
 use crate::platform::Disk;
 use crate::store::{Snapshot, Store, StoreError};
-use crate::trust::{Intake, Ledger};
+use crate::trust::{Intake, Ledger, Refusal};
 
 const BATCH_FACTS: usize = 16 * 1024;
 
@@ -49,14 +49,17 @@ fn verify_into(
         Ledger::new(store, snapshot.charter().clone(), settings.ledger()).ok_or(Error::BadCharter)?;
     let mut records = snapshot.records()?;
     loop {
-        let batch =
-            records.by_ref().take(BATCH_FACTS).map(|r| Ok(r?.fact)).collect::<Result<Vec<_>, Error>>()?;
+        let batch = records.by_ref().take(BATCH_FACTS).collect::<Result<Vec<_>, _>>()?;
         if batch.is_empty() {
             break;
         }
-        for intake in ledger.add(&batch)? {
-            if let Intake::Refused(refusal) = intake {
-                return Err(refusal.into());
+        let facts: Vec<&Fact> = batch.iter().map(|record| &record.fact).collect();
+        for (record, intake) in batch.iter().zip(ledger.add(&facts)?) {
+            match intake {
+                // An honest log keeps a pending fact even if it turns out to be unauthorised.
+                Intake::Refused(Refusal::Unauthorised(_)) if record.pending => {}
+                Intake::Refused(refusal) => return Err(refusal.into()),
+                Intake::Stored | Intake::AlreadyHeld | Intake::Pending => {}
             }
         }
         while ledger.store().maintain()? {}
