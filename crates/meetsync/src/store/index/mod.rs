@@ -6,6 +6,8 @@ mod block;
 pub(super) mod entry;
 mod run;
 mod scan;
+#[cfg(test)]
+mod tests;
 mod tree;
 
 use std::sync::Arc;

@@ -1,0 +1,123 @@
+//! Blocks, trees and scans, each against a sorted map in memory.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use proptest::collection::{btree_map, vec};
+use proptest::prelude::*;
+
+use super::block::{BlockReader, BlockWriter};
+use super::entry::{Entry, Table};
+use super::tree::{BlockSink, BlockSource, Cursor, TreeWriter};
+use super::{Index, Shared};
+use crate::platform::{Disk, MemoryDisk};
+
+type Map = BTreeMap<Vec<u8>, Vec<u8>>;
+
+/// Few different bytes, so that keys share prefixes and are prefixes of each other.
+fn bytes(most: usize) -> impl Strategy<Value = Vec<u8>> {
+    vec(prop::sample::select(&[0, 1, 0xff][..]), 0..=most)
+}
+
+/// Some are long enough to need two-byte lengths.
+fn key() -> impl Strategy<Value = Vec<u8>> {
+    let padding = prop_oneof![4 => Just(0), 1 => 120..135usize];
+    (bytes(6), padding, bytes(6)).prop_map(|(start, padding, end)| [start, vec![1; padding], end].concat())
+}
+
+fn map(most: usize) -> impl Strategy<Value = Map> {
+    btree_map(key(), (any::<u8>(), 0..200usize).prop_map(|(byte, len)| vec![byte; len]), 0..most)
+}
+
+/// Mostly ascending, with steps of one entry between them, and some that lie behind.
+fn targets() -> impl Strategy<Value = Vec<Vec<u8>>> {
+    vec((key(), prop::option::of(prop_oneof![9 => Just(Vec::new()), 1 => key()])), 1..40).prop_map(
+        |mut targets| {
+            targets.sort();
+            targets.into_iter().flat_map(|(ahead, any)| [Some(ahead), any]).flatten().collect()
+        },
+    )
+}
+
+/// Where a reader should stand after each move: at least one entry on, and not below the target.
+fn stops<'a>(map: &'a Map, targets: &'a [Vec<u8>]) -> impl Iterator<Item = Option<(&'a [u8], &'a [u8])>> {
+    let mut entries = map.iter().map(|(key, value)| (&key[..], &value[..]));
+    targets.iter().map(move |target| entries.find(|(key, _)| *key >= &target[..]))
+}
+
+proptest! {
+    #[test]
+    fn a_block_stops_where_a_map_would(map in map(60), targets in targets()) {
+        let mut writer = BlockWriter::default();
+        map.iter().for_each(|(key, value)| writer.push(key, value));
+        let mut reader = BlockReader::new(Arc::new(writer.bytes));
+        for (target, expected) in targets.iter().zip(stops(&map, &targets)) {
+            let found = reader.advance_to(target).unwrap();
+            prop_assert_eq!(found.then(|| (reader.key(), reader.value())), expected);
+        }
+    }
+
+    #[test]
+    fn no_bytes_make_a_block_panic(bytes in vec(prop_oneof![0..4u8, any::<u8>()], 0..100), targets in targets()) {
+        let mut reader = BlockReader::new(Arc::new(bytes));
+        for target in &targets {
+            if reader.advance_to(target).is_ok_and(|found| found) {
+                let _ = (reader.key(), reader.value());
+            }
+        }
+    }
+
+    /// The largest of these are three levels high.
+    #[test]
+    fn a_tree_stops_where_a_map_would(map in prop_oneof![map(30), map(3000)], targets in targets()) {
+        let file = MemoryDisk::default().create("tree").unwrap();
+        let (mut sink, mut writer) = (BlockSink::new(file.clone(), 7), TreeWriter::default());
+        map.iter().for_each(|(key, value)| writer.push(&mut sink, key, value).unwrap());
+        let root = writer.finish(&mut sink).unwrap();
+        sink.finish(&[]).unwrap();
+        let source = BlockSource::new(file, 7, Shared::new(Arc::default()));
+
+        for targets in [targets, vec![Vec::new(); map.len() + 1]] {
+            let mut expected = stops(&map, &targets);
+            let mut cursor = Cursor::seek(&source, root, &targets[0]).unwrap();
+            prop_assert_eq!(Some(cursor.entry()), expected.next());
+            for (target, expected) in targets[1..].iter().zip(expected) {
+                cursor.advance_to(target).unwrap();
+                prop_assert_eq!(cursor.entry(), expected);
+            }
+        }
+    }
+
+    #[test]
+    fn a_scan_sees_runs_and_memory_as_one_set(
+        batches in vec(vec(key(), 0..300), 1..5),
+        prefix in bytes(2),
+        moves in vec((0..3usize, key(), 2..10usize), 0..60),
+    ) {
+        let (disk, shared) = (MemoryDisk::default(), Shared::new(Arc::default()));
+        let (mut index, mut all) = (Index::default(), BTreeSet::new());
+        for (number, batch) in (0..).zip(&batches) {
+            let at = all.len() as u64;
+            index.seal(index.unsealed().write_run(&disk, number, shared.clone()).unwrap(), at);
+            for (at, key) in (at..).zip(batch) {
+                index.insert(Entry::of(Table::Ids).bytes(key), at);
+                all.insert(Entry::of(Table::Ids).bytes(key).position(at).0);
+            }
+        }
+        let prefix = Entry::of(Table::Ids).bytes(&prefix);
+        let mut scan = index.scan(&prefix).unwrap();
+        let mut expected = all.iter().map(Vec::as_slice).filter(|entry| entry.starts_with(&prefix)).peekable();
+        for (kind, key, len) in moves {
+            prop_assert_eq!(scan.entry(), expected.peek().copied());
+            let Some(here) = expected.peek().copied() else { break };
+            let (target, group) = (prefix.clone().bytes(&key), &here[..here.len().min(prefix.len() + len)]);
+            match kind {
+                0 => scan.advance().unwrap(),
+                1 => scan.skip_to(&target).unwrap(),
+                _ => scan.skip_group(len).unwrap(),
+            }
+            let is_passed = |entry: &&[u8]| [*entry == here, **entry < *target, entry.starts_with(group)][kind];
+            while expected.next_if(is_passed).is_some() {}
+        }
+    }
+}

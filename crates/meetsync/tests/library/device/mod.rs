@@ -1,0 +1,4 @@
+mod audit;
+mod explain;
+mod freshness;
+mod signing;

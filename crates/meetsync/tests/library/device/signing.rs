@@ -1,0 +1,39 @@
+//! Signing with a device's own key.
+
+use meetsync::Error;
+use meetsync::device::WhenStale::SignAnyway;
+use meetsync::fact::{Guardians, Role};
+use meetsync::trust::Standing;
+
+use crate::support::{Phone, key, roots, scope};
+
+#[test]
+fn guardians_revoke_an_admin_once_a_quorum_has_signed() {
+    let [root, ..] = roots();
+    let guardians = Guardians::new(["first", "second", "third"].map(key), 2);
+    let admin = root.enroll_guarded("admin", Role::Admin, "n", guardians);
+    let [first, second] = ["first", "second"].map(|name| Phone::of(&admin.enroll(name, Role::Device, "n")));
+
+    let plan = first.plan_revocation(admin.key()).unwrap();
+    assert_eq!(plan.cosignatures_needed, 1);
+    assert!(matches!(first.revoke(&plan, Vec::new()), Err(Error::Refused(_))));
+    first.revoke(&plan, vec![second.cosign(&plan).unwrap()]).unwrap();
+    assert_eq!(
+        [admin.key(), first.key()].map(|key| first.standing(key)),
+        [Standing::Revoked, Standing::CutOff]
+    );
+}
+
+#[test]
+fn a_device_signs_under_an_enrollment_that_is_live_and_wide_enough() {
+    let [root, second, _] = roots();
+    let sponsor = root.enroll("sponsor", Role::Admin, "");
+    let ways = [sponsor.enroll("admin", Role::Admin, ""), second.enroll("admin", Role::Admin, "n")];
+    let phone = Phone::of(&ways[0]).holding(&[ways[1].enrollment(), root.revoke(&sponsor)]);
+    let sign = |team| phone.sign_roster(scope(team), None, Vec::new(), SignAnyway);
+
+    let [one, two] = [sign("n/a").unwrap(), sign("n/a").unwrap()];
+    assert_eq!((one.via(), two.as_roster().unwrap().version), (ways[1].enrollment().id(), 2));
+    assert!(matches!(sign("s"), Err(Error::NotEntitled)));
+    assert!(matches!(phone.plan_revocation(key("stranger")), Err(Error::UnknownKey(_))));
+}

@@ -1,0 +1,7 @@
+//! The library through its public API: facts, the store, trust and the device. Meetings have tests of their own.
+
+mod device;
+mod facts;
+mod store;
+mod support;
+mod trust;

@@ -1,0 +1,87 @@
+//! Damage is found, never answered from, and mended.
+
+use std::sync::Arc;
+
+use meetsync::Error;
+use meetsync::fact::Fact;
+use meetsync::platform::{Disk, MemoryDisk};
+
+use super::{assert_holds, fill, history};
+use crate::support::{Phone, settings, tamper};
+
+fn copy_of(disk: &dyn Disk) -> Arc<dyn Disk> {
+    let copy = MemoryDisk::default();
+    for (name, bytes) in tamper::contents(disk) {
+        copy.create(&name).unwrap().write_at(&bytes, 0).unwrap();
+    }
+    Arc::new(copy)
+}
+
+/// Spoils a copy of a store in each of the ways that `spoil` has for each file, given its size.
+fn check_all(spoil: impl Fn(usize) -> Vec<Box<dyn Fn(&dyn Disk, &str)>>) {
+    let (root, facts) = history(6);
+    let whole = fill(Phone::caught_up(&root), &facts);
+    let expected = whole.sound_audit();
+    for (name, bytes) in tamper::contents(&*whole.disk) {
+        for (n, spoil) in spoil(bytes.len()).iter().enumerate() {
+            let disk = copy_of(&*whole.disk);
+            spoil(&*disk, &name);
+            let phone = Phone::on(disk, &root, settings());
+            assert_right_or_silent(&phone, &whole, &facts);
+            let found = phone.audit(&mut |_, _| {}).is_err();
+            // The head has a spare copy, and the reserve is only zeros.
+            assert!(found || ["head", "reserve"].contains(&&*name), "damage {n} to {name} went unseen");
+
+            phone.tidy();
+            let lost_none = phone.sound_audit() == expected;
+            assert!(lost_none || name.starts_with("facts-"), "damage {n} to {name} lost facts");
+            assert!(
+                lost_none || !phone.status().unwrap().caught_up,
+                "the loss by damage {n} to {name} is hidden"
+            );
+            let phone = phone.restart().holding(&facts);
+            assert_holds(&phone, &facts);
+            assert_eq!(phone.sound_audit(), expected, "after damage {n} to {name}");
+        }
+    }
+}
+
+fn assert_right_or_silent(phone: &Phone, whole: &Phone, facts: &[Fact]) {
+    for fact in facts {
+        match phone.fact(&fact.id()) {
+            Ok(held) => assert_eq!(held.as_ref(), Some(fact)),
+            Err(error) => assert!(matches!(error, Error::Damaged(_))),
+        }
+        let key = fact.as_enrollment().map_or(fact.author(), |enrollment| enrollment.key);
+        assert!(phone.explain(&key, None).ok().is_none_or(|found| found.standing == whole.standing(key)));
+    }
+}
+
+#[test]
+fn a_flipped_bit_anywhere() {
+    check_all(|size| {
+        let offsets = (0..size).step_by(size.div_ceil(60).max(1)).chain(size.saturating_sub(10)..size);
+        offsets
+            .map(|offset| {
+                Box::new(move |disk: &dyn Disk, name: &str| tamper::flip_bit(disk, name, offset)) as _
+            })
+            .collect()
+    });
+}
+
+#[test]
+fn a_file_cut_short() {
+    check_all(|size| {
+        let cut = |len: usize| {
+            Box::new(move |disk: &dyn Disk, name: &str| {
+                disk.open(name).unwrap().truncate(len as u64).unwrap()
+            }) as _
+        };
+        [0, size / 2, size - 1].map(cut).into()
+    });
+}
+
+#[test]
+fn a_file_missing() {
+    check_all(|_| vec![Box::new(|disk, name| disk.remove(name).unwrap())]);
+}

@@ -1,0 +1,38 @@
+mod damage;
+mod keeping;
+mod pending;
+mod snapshots;
+mod sums;
+
+use meetsync::fact::{Fact, Role};
+
+use crate::support::{Member, Phone, roots};
+
+/// A root, and a history of every kind of fact below it, each after those that it names.
+fn history(devices: usize) -> (Member, Vec<Fact>) {
+    let [root, ..] = roots();
+    let admin = root.enroll("admin", Role::Admin, "n");
+    let mut facts = vec![admin.enrollment()];
+    for n in 0..devices {
+        let device = admin.enroll(&format!("device{n}"), Role::Device, "n");
+        facts.extend([device.enrollment(), admin.roster("n", n as u64 / 2 * 2, &[&device])]);
+        facts.extend(device.subkeys(2));
+        facts.extend((n % 3 == 0).then(|| admin.revoke(&device)));
+    }
+    (root, facts)
+}
+
+/// Leaves some of `facts` in merged runs, some in small ones, and the last in memory.
+fn fill(phone: Phone, facts: &[Fact]) -> Phone {
+    facts.chunks(7).fold(phone, |phone, batch| {
+        phone.tidy();
+        phone.holding(batch)
+    })
+}
+
+fn assert_holds(phone: &Phone, facts: &[Fact]) {
+    for fact in facts {
+        assert_eq!(phone.fact(&fact.id()).unwrap().as_ref().map(Fact::bytes), Some(fact.bytes()));
+    }
+    assert_eq!(phone.status().unwrap().facts, facts.len() as u64 + 1);
+}

@@ -1,0 +1,131 @@
+use std::os::unix::fs::MetadataExt;
+use std::sync::Arc;
+
+use meetsync::Error;
+use meetsync::device::{Provenance, Staleness, provision};
+use meetsync::fact::{Fact, Role};
+use meetsync::platform::{Disk, Folder, MemoryDisk};
+
+use super::{assert_holds, fill, history};
+use crate::support::{Member, Phone, settings, tamper};
+
+fn snapshot_of(phone: &Phone) -> Arc<dyn Disk> {
+    let snapshot = Arc::new(MemoryDisk::default());
+    phone.snapshot(&*snapshot).unwrap();
+    snapshot
+}
+
+fn provisioned(snapshot: &Arc<dyn Disk>, provenance: Provenance, owner: &Member) -> Result<Phone, Error> {
+    let disk = Arc::new(MemoryDisk::default());
+    assert_eq!(
+        provision(disk.clone(), snapshot.clone(), provenance, &settings(), &mut |_, _| {})?,
+        owner.charter
+    );
+    Ok(Phone::on(disk, owner, settings()))
+}
+
+#[test]
+fn a_provisioned_device_holds_the_same_and_has_caught_up_but_is_stale() {
+    let (root, facts) = history(20);
+    let source = fill(Phone::caught_up(&root), &facts);
+    source.add(&root.enroll("missing", Role::Device, "").subkeys(1));
+    for provenance in [Provenance::ThisMachine, Provenance::Outside] {
+        let copy = provisioned(&snapshot_of(&source), provenance, &root).unwrap();
+        assert_holds(&copy, &facts);
+        assert_eq!(copy.sound_audit(), source.sound_audit());
+        assert_eq!(copy.status().unwrap().stale, Some(Staleness::JustStarted));
+    }
+}
+
+#[test]
+fn a_snapshot_of_a_device_that_has_not_caught_up_does_not_pass_for_one() {
+    let (root, facts) = history(2);
+    let snapshot = snapshot_of(&fill(Phone::of(&root), &facts));
+    for provenance in [Provenance::ThisMachine, Provenance::Outside] {
+        assert!(!provisioned(&snapshot, provenance, &root).unwrap().status().unwrap().caught_up);
+    }
+}
+
+#[test]
+fn devices_on_one_machine_share_its_files_and_never_change_them() {
+    let ((root, facts), top) = (history(30), tempfile::tempdir().unwrap());
+    let folder = |name: &str| Arc::new(Folder::lock(&top.path().join(name)).unwrap());
+    let source = fill(Phone::on(folder("source"), &root, settings()), &facts[..40]);
+    source.snapshot(&*folder("snapshot")).unwrap();
+    let snapshot = Arc::new(Folder::read_only(&top.path().join("snapshot")).unwrap());
+    let before = tamper::contents(&*snapshot);
+
+    let [grown, untouched] = ["grown", "untouched"].map(|name| {
+        provision(folder(name), snapshot.clone(), Provenance::ThisMachine, &settings(), &mut |_, _| {})
+            .unwrap();
+        Phone::on(folder(name), &root, settings())
+    });
+    let inode = |folder: &str, name: &str| top.path().join(folder).join(name).metadata().unwrap().ino();
+    let shared: Vec<_> =
+        before.keys().filter(|name| name.starts_with("facts-") || name.starts_with("index-")).collect();
+    assert!(shared.len() >= 2 && shared.iter().all(|name| inode("grown", name) == inode("snapshot", name)));
+
+    for phone in [source, grown] {
+        assert_holds(&fill(phone, &facts[40..]).restart(), &facts);
+    }
+    assert!(tamper::contents(&*snapshot) == before);
+    assert_holds(&untouched.restart(), &facts[..40]);
+}
+
+#[test]
+fn a_snapshot_from_outside_with_a_bad_fact_is_refused() {
+    let (root, mut facts) = history(5);
+    let roster = root.roster("n", 99, &[]);
+    let unauthorised =
+        Member { secret: crate::support::secret("stranger"), ..root.clone() }.roster("n", 99, &[]);
+    facts.insert(10, roster.clone());
+    for (bytes, code) in
+        [(tamper::forged(&roster), "badly_signed"), (unauthorised.bytes().to_vec(), "unauthorised")]
+    {
+        let snapshot = snapshot_of(&fill(Phone::caught_up(&root), &facts));
+        tamper::substitute(&*snapshot, &roster, &bytes);
+        let result = provisioned(&snapshot, Provenance::Outside, &root).err();
+        assert!(matches!(&result, Some(Error::Refused(refusal)) if refusal.code() == code), "{result:?}");
+    }
+}
+
+#[test]
+fn no_flipped_bit_in_a_snapshot_from_outside_changes_what_is_held() {
+    let (root, facts) = history(2);
+    let source = fill(Phone::caught_up(&root), &facts);
+    let (snapshot, expected) = (snapshot_of(&source), source.sound_audit());
+    for (name, bytes) in tamper::contents(&*snapshot) {
+        let is_index = name.starts_with("index-");
+        for offset in (0..bytes.len()).step_by(if is_index { 997 } else { 13 }) {
+            tamper::flip_bit(&*snapshot, &name, offset);
+            // Its index is never read, so only there is damage harmless.
+            let audit =
+                provisioned(&snapshot, Provenance::Outside, &root).ok().map(|phone| phone.sound_audit());
+            assert_eq!(audit.as_ref(), is_index.then_some(&expected), "{name} at {offset}");
+            tamper::flip_bit(&*snapshot, &name, offset);
+        }
+    }
+}
+
+/// It is still in the log, where it was written as pending.
+#[test]
+fn a_waiting_fact_that_turned_out_unauthorised_does_not_spoil_a_snapshot() {
+    let (root, _) = history(0);
+    let device = root.enroll("device", Role::Device, "n");
+    let source = Phone::caught_up(&root);
+    source.add(&[device.revoke(&root)]);
+    let source = source.holding(&device.chain);
+    let copy = provisioned(&snapshot_of(&source), Provenance::Outside, &root).unwrap();
+    assert_eq!(copy.sound_audit(), source.sound_audit());
+}
+
+#[test]
+fn neither_a_snapshot_nor_a_device_is_written_over() {
+    let (root, facts) = history(1);
+    let phone = fill(Phone::of(&root), &facts);
+    let snapshot = snapshot_of(&phone);
+    assert!(matches!(phone.snapshot(&*snapshot), Err(Error::NotEmpty)));
+    let result: Result<Fact, _> =
+        provision(phone.disk.clone(), snapshot, Provenance::Outside, &settings(), &mut |_, _| {});
+    assert!(matches!(result, Err(Error::NotEmpty)));
+}

@@ -1,0 +1,130 @@
+//! A device on a disk in memory, with a clock that the test turns.
+
+use std::ops::Deref;
+use std::sync::Arc;
+use std::time::Duration;
+
+use meetsync::device::Audit;
+use meetsync::fact::{Fact, Key};
+use meetsync::meeting::{Report, Side};
+use meetsync::platform::{Clock, Disk, MemoryDisk};
+use meetsync::trust::{Intake, Standing};
+use meetsync::{Device, Identity, Platform, Settings};
+use parking_lot::Mutex;
+
+use super::Member;
+
+/// It seals early, so that even a small test reads from runs on disk.
+pub fn settings() -> Settings {
+    Settings { seal_after_facts: 4, verify_threads: 2, disk_reserve_bytes: 4096, ..Settings::default() }
+}
+
+#[derive(Default)]
+struct FakeClock(Mutex<Duration>);
+
+impl Clock for FakeClock {
+    fn uptime(&self) -> Duration {
+        *self.0.lock()
+    }
+
+    fn date(&self) -> u32 {
+        self.uptime().as_secs() as u32
+    }
+}
+
+pub struct Phone {
+    pub disk: Arc<dyn Disk>,
+    device: Device,
+    clock: Arc<FakeClock>,
+    identity: Identity,
+    settings: Settings,
+}
+
+impl Phone {
+    /// A new device, which has not caught up.
+    pub fn of(owner: &Member) -> Self {
+        Self::with(owner, settings())
+    }
+
+    pub fn with(owner: &Member, settings: Settings) -> Self {
+        Self::on(Arc::new(MemoryDisk::default()), owner, settings)
+    }
+
+    pub fn on(disk: Arc<dyn Disk>, owner: &Member, settings: Settings) -> Self {
+        Self::open(disk, Arc::default(), owner.identity(), settings)
+    }
+
+    /// A device that counts as caught up, as a founder's does.
+    pub fn caught_up(owner: &Member) -> Self {
+        let disk = Arc::new(MemoryDisk::default());
+        Device::found(Platform::on(disk.clone()), owner.identity(), settings()).unwrap();
+        Self::on(disk, owner, settings())
+    }
+
+    fn open(disk: Arc<dyn Disk>, clock: Arc<FakeClock>, identity: Identity, settings: Settings) -> Self {
+        let platform = Platform { clock: clock.clone(), ..Platform::on(disk.clone()) };
+        let device = Device::open(platform, identity.clone(), settings.clone()).unwrap();
+        Self { disk, device, clock, identity, settings }
+    }
+
+    pub fn restart(self) -> Self {
+        drop(self.device);
+        Self::open(self.disk, self.clock, self.identity, self.settings)
+    }
+
+    /// Takes facts, every one of which must turn out valid.
+    pub fn holding(self, facts: &[Fact]) -> Self {
+        for (fact, intake) in facts.iter().zip(self.add(facts)) {
+            assert!(matches!(intake, Intake::Stored | Intake::AlreadyHeld), "{fact:?}: {intake:?}");
+        }
+        self
+    }
+
+    pub fn add(&self, facts: &[Fact]) -> Vec<Intake> {
+        self.add_facts(facts).unwrap()
+    }
+
+    pub fn wait(&self, time: Duration) {
+        *self.clock.0.lock() += time;
+    }
+
+    /// Does all the sealing, merging and mending that is due.
+    pub fn tidy(&self) {
+        while self.maintain().unwrap() {}
+    }
+
+    /// Fresh or not.
+    pub fn standing(&self, key: Key) -> Standing {
+        self.trust().unwrap().standing(&key).unwrap()
+    }
+
+    /// An audit that must find nothing wrong.
+    pub fn sound_audit(&self) -> Audit {
+        let audit = self.audit(&mut |_, _| {}).unwrap();
+        assert!(audit.is_sound(), "{:#?}", audit.disagreements);
+        audit
+    }
+}
+
+impl Deref for Phone {
+    type Target = Device;
+
+    fn deref(&self) -> &Device {
+        &self.device
+    }
+}
+
+/// A meeting over a perfect link, until neither side has more to say. The dialer's report comes first.
+pub fn meet(dialer: &Device, listener: &Device) -> [Report; 2] {
+    let mut sessions = [dialer.meet(Side::Dialer).unwrap(), listener.meet(Side::Listener).unwrap()];
+    let mut moved = true;
+    while std::mem::take(&mut moved) {
+        for from in [0, 1] {
+            while let Some(bytes) = sessions[from].transmit() {
+                sessions[1 - from].receive(&bytes);
+                moved = true;
+            }
+        }
+    }
+    sessions.map(|session| session.finish())
+}

@@ -1,0 +1,50 @@
+//! Reading and changing a store's files behind its back.
+
+use std::collections::BTreeMap;
+
+use meetsync::fact::Fact;
+use meetsync::platform::Disk;
+
+/// Every file's bytes, by name.
+pub fn contents(disk: &dyn Disk) -> BTreeMap<String, Vec<u8>> {
+    let read = |name: String| {
+        let file = disk.open(&name).unwrap();
+        let mut bytes = vec![0; file.size().unwrap() as usize];
+        file.read_at(&mut bytes, 0).unwrap();
+        (name, bytes)
+    };
+    disk.list().unwrap().into_iter().map(read).collect()
+}
+
+pub fn flip_bit(disk: &dyn Disk, name: &str, offset: usize) {
+    let (file, mut byte) = (disk.open(name).unwrap(), [0]);
+    file.read_at(&mut byte, offset as u64).unwrap();
+    file.write_at(&[byte[0] ^ (1 << (offset % 8))], offset as u64).unwrap();
+}
+
+/// The log segment that holds `fact`, and where its bytes start.
+pub fn locate(disk: &dyn Disk, fact: &Fact) -> (String, usize) {
+    let find = |(name, bytes): (String, Vec<u8>)| {
+        Some((name, bytes.windows(fact.bytes().len()).position(|window| window == fact.bytes())?))
+    };
+    contents(disk).into_iter().filter(|(name, _)| name.starts_with("facts-")).find_map(find).unwrap()
+}
+
+/// Puts other bytes in the place of `fact`, under a good checksum, as an attacker who knows the format would.
+pub fn substitute(disk: &dyn Disk, fact: &Fact, other: &[u8]) {
+    const HEADER_BYTES: usize = 3;
+    assert_eq!(other.len(), fact.bytes().len());
+    let (name, offset) = locate(disk, fact);
+    let start = offset - HEADER_BYTES;
+    let position = u64::from_str_radix(&name["facts-".len()..], 16).unwrap() + start as u64;
+    let checksum =
+        crc32fast::hash(&[&position.to_le_bytes(), &contents(disk)[&name][start..offset], other].concat());
+    disk.open(&name).unwrap().write_at(&[other, &checksum.to_le_bytes()].concat(), offset as u64).unwrap();
+}
+
+/// The fact's bytes with its author's signature spoilt.
+pub fn forged(fact: &Fact) -> Vec<u8> {
+    let mut bytes = fact.bytes().to_vec();
+    bytes[fact.bytes().len() - 10] ^= 1;
+    bytes
+}

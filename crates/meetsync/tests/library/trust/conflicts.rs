@@ -1,0 +1,76 @@
+//! Long histories of rosters, in several lanes: more than the store looks at in one go.
+
+use itertools::Itertools;
+use meetsync::fact::{Fact, Role, Scope};
+use meetsync::trust::Conflict;
+use proptest::prelude::*;
+
+use super::deliver_roughly;
+use super::reference::{Reference, TEAMS};
+use crate::support::{Phone, roots, scope};
+
+fn paged(phone: &Phone, team: Option<&Scope>, limit: usize) -> Vec<Conflict> {
+    let mut page = phone.conflicts(team, None, limit).unwrap();
+    let mut conflicts = Vec::new();
+    while let Some(next) = page.next {
+        assert_eq!(page.conflicts.len(), limit);
+        conflicts.extend(page.conflicts);
+        page = phone.conflicts(team, Some(&next), limit).unwrap();
+    }
+    [conflicts, page.conflicts].concat()
+}
+
+/// Rosters as (signer, team, version, list), by admins of whom those in the mask `revoked` are.
+fn history(rosters: &[(usize, usize, u64, usize)], revoked: u8) -> Vec<Fact> {
+    let [root, second, _] = roots();
+    let first = root.enroll("k0", Role::Admin, "");
+    let admins = [first.enroll("k1", Role::Admin, ""), second.enroll("k2", Role::Admin, ""), first, root];
+    let members = (0..12).map(|n| second.enroll(&format!("member{n}"), Role::Device, "")).collect_vec();
+    let rosters = rosters
+        .iter()
+        .map(|&(by, team, version, list)| admins[by].roster(TEAMS[team], version, &[&members[list]]));
+    let revocations = (0..4).filter(|n| revoked >> n & 1 == 1).map(|n| admins[n].revoke(&admins[n]));
+    admins.iter().flat_map(|admin| admin.chain.clone()).chain(rosters).chain(revocations).collect()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(96))]
+
+    #[test]
+    fn pages_list_every_conflict_once_and_in_order(
+        rosters in (1..60u64, 2..=12usize).prop_flat_map(|(versions, lists)| {
+            prop::collection::vec((0..4usize, 0..3usize, 0..versions, 0..lists), 0..400)
+        }),
+        revoked in prop_oneof![Just(0), 0..16u8],
+        limit in 1..25usize,
+        seed: u64,
+    ) {
+        let facts = history(&rosters, revoked);
+        let (phone, reference) = (deliver_roughly(&facts, seed, |_, _| {}), Reference::of(&facts));
+        reference.judge(&phone);
+        reference.judge_audit(&phone.sound_audit());
+
+        let all = paged(&phone, None, limit);
+        let expected = TEAMS.iter().flat_map(|team| reference.team(team).conflicts.into_iter().map(|version| (*team, version)));
+        prop_assert_eq!(all.iter().map(|c| (c.team.as_str(), c.version)).collect_vec(), expected.collect_vec());
+        prop_assert_eq!(&all, &TEAMS.map(|team| paged(&phone, Some(&scope(team)), limit)).concat());
+        for conflict in all {
+            let lists = &reference.documents(conflict.team.as_str())[&conflict.version];
+            let shown = conflict.documents.iter().map(|document| reference.live.iter().find(|fact| fact.id() == document.id).unwrap());
+            let shown = shown.map(|fact| &fact.as_roster().unwrap().members).filter(|list| lists.contains(*list));
+            prop_assert_eq!([shown.unique().count(), conflict.documents.len()], [lists.len().min(8); 2]);
+        }
+    }
+}
+
+#[test]
+fn the_roster_in_force_is_found_below_any_number_of_conflicts() {
+    let contested = (1..=700).flat_map(|version| [(1, 1, version, 0), (2, 1, version, 1)]);
+    let phone = Phone::of(&roots()[0]).holding(&history(&contested.chain([(3, 1, 0, 0)]).collect_vec(), 0));
+    let in_force = |phone: &Phone| phone.trust().unwrap().roster(&scope("n")).unwrap().unwrap().version;
+    assert_eq!((in_force(&phone), paged(&phone, None, 64).len()), (0, 700));
+
+    // Revoking one side settles them all.
+    let phone = phone.holding(&history(&[], 1 << 1));
+    assert_eq!((in_force(&phone), paged(&phone, None, 64).len()), (700, 0));
+}

@@ -1,0 +1,103 @@
+//! The laws of `docs/trust.md`, on real devices.
+
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+use meetsync::device::Audit;
+use meetsync::fact::{Fact, Key};
+use meetsync::trust::Standing;
+use proptest::prelude::*;
+use proptest::sample::subsequence;
+use rand::RngExt;
+
+use super::deliver_roughly;
+use super::reference::Reference;
+use super::script::cast;
+use super::worlds::{World, steps};
+use crate::support::{Phone, key, rng};
+
+fn audit(facts: &[Fact], seed: u64) -> Audit {
+    deliver_roughly(facts, seed, |_, _| {}).sound_audit()
+}
+
+fn standing_as(standing: Standing, phone: &Phone) -> BTreeSet<Key> {
+    cast().map(|name| key(&name)).filter(|key| phone.standing(*key) == standing).collect()
+}
+
+/// The keys whose trust a thief of `stolen` may end.
+fn exposed(before: &Reference, stolen: &BTreeSet<Key>) -> BTreeSet<Key> {
+    let enrollments =
+        before.valid.values().filter_map(|fact| Some((fact.id(), fact.as_enrollment()?))).collect_vec();
+    let and_below = |keys: &BTreeSet<Key>| -> BTreeSet<Key> {
+        let below =
+            enrollments.iter().filter(|(id, _)| before.chain(*id).iter().any(|key| keys.contains(key)));
+        below.map(|(_, enrollment)| enrollment.key).chain(keys.iter().copied()).collect()
+    };
+    let guarded = enrollments.iter().filter(|(_, enrollment)| {
+        let votes = enrollment.guardians.keys.iter().filter(|key| stolen.contains(key)).count();
+        (1..=votes).contains(&enrollment.guardians.quorum.into())
+    });
+    and_below(&guarded.map(|(_, enrollment)| enrollment.key).chain(and_below(stolen)).collect())
+}
+
+proptest! {
+    #[test]
+    fn order_free(steps in steps(80), seeds: [u64; 2]) {
+        let world = World::of(&steps);
+        prop_assert_eq!(audit(world.facts(), seeds[0]), audit(world.facts(), seeds[1]));
+    }
+
+    #[test]
+    fn is_final(steps in steps(80), seed: u64) {
+        let (mut revoked, mut cut_off) = (BTreeSet::new(), BTreeSet::new());
+        deliver_roughly(World::of(&steps).facts(), seed, |phone, given| {
+            let trust = phone.trust().unwrap();
+            let held = given.iter().filter(|fact| trust.fact(&fact.id()).unwrap().is_some());
+            let dead = held.filter(|fact| !trust.is_live(&trust.view().lane_of(fact).unwrap()).unwrap());
+            let now = (standing_as(Standing::Revoked, phone), dead.map(Fact::id).collect::<BTreeSet<_>>());
+            assert!(revoked.is_subset(&now.0) && cut_off.is_subset(&now.1));
+            (revoked, cut_off) = now;
+        });
+    }
+
+    #[test]
+    fn accepted_is_enough(steps in steps(80), seed: u64) {
+        let world = World::of(&steps);
+        let (whole, part) = (audit(world.facts(), seed), audit(&Reference::of(world.facts()).accepted(), seed));
+        prop_assert_eq!(whole.verdicts_digest, part.verdicts_digest);
+        prop_assert_eq!([&whole.accepted_digest; 2], [&part.accepted_digest, &part.valid_digest]);
+    }
+
+    #[test]
+    fn meetings_end(steps in steps(80), seed: u64) {
+        let (world, mut rng) = (World::of(&steps), rng(seed));
+        let mut sides = [(); 2].map(|()| {
+            let some = world.facts().iter().filter(|_| rng.random_bool(0.85)).cloned().collect_vec();
+            Reference::of(&some).valid.into_values().collect_vec()
+        });
+        let union = audit(&sides.concat(), seed);
+        let mut moved = true;
+        while std::mem::take(&mut moved) {
+            let offers = [1, 0].map(|from| Reference::of(&sides[from]).accepted());
+            for (side, offer) in sides.iter_mut().zip(offers) {
+                let new = offer.into_iter().filter(|fact| !side.contains(fact)).collect_vec();
+                moved |= !new.is_empty();
+                side.extend(new);
+            }
+        }
+        let [a, b] = sides.map(|facts| audit(&facts, seed));
+        prop_assert_eq!(a.accepted_digest, b.accepted_digest);
+        prop_assert_eq!([&a.verdicts_digest, &b.verdicts_digest], [&union.verdicts_digest; 2]);
+    }
+
+    #[test]
+    fn contained(steps in steps(60), attack in steps(60), stolen in subsequence(cast().skip(3).collect_vec(), 2), seed: u64) {
+        let mut world = World::of(&steps);
+        let phone = deliver_roughly(world.facts(), seed, |_, _| {});
+        let trusted = standing_as(Standing::Trusted, &phone);
+        let exposed = exposed(&Reference::of(world.facts()), &stolen.iter().map(|name| key(name)).collect());
+        world.go_on(&attack, &stolen);
+        phone.add(world.facts());
+        prop_assert!((&trusted - &standing_as(Standing::Trusted, &phone)).is_subset(&exposed));
+    }
+}

@@ -1,0 +1,81 @@
+//! The incremental verdicts, and all that is said about them, against the plain evaluation.
+
+use meetsync::fact::{self, Fact};
+use meetsync::trust::{Intake, Standing};
+use proptest::prelude::*;
+use rand::seq::SliceRandom;
+
+use super::deliver_roughly;
+use super::reference::{Reference, TEAMS};
+use super::script::cast;
+use super::worlds::{World, steps};
+use crate::support::{Phone, key, rng, roots, scope};
+
+proptest! {
+    #[test]
+    fn verdicts_are_right_after_every_commit(steps in steps(80), seed: u64) {
+        let world = World::of(&steps);
+        let phone = deliver_roughly(world.facts(), seed, |phone, given| Reference::of(given).judge(phone));
+        Reference::of(world.facts()).judge_audit(&phone.sound_audit());
+    }
+
+    #[test]
+    fn each_fact_is_told_what_became_of_it(steps in steps(80), seed: u64, batch in 1..40usize) {
+        let mut facts = World::of(&steps).facts().to_vec();
+        facts.shuffle(&mut rng(seed));
+        let phone = Phone::of(&roots()[0]);
+        for (n, chunk) in facts.chunks(batch).enumerate() {
+            let reference = Reference::of(&facts[..n * batch + chunk.len()]);
+            for (fact, intake) in chunk.iter().zip(phone.add(chunk)) {
+                match intake {
+                    Intake::Stored => prop_assert!(reference.valid.contains_key(&fact.id())),
+                    Intake::Pending => prop_assert!(reference.pending.contains(fact)),
+                    Intake::Refused(_) => prop_assert!(!is_signed(fact) || !(reference.permits(fact) || reference.pending.contains(fact))),
+                    Intake::AlreadyHeld => prop_assert!(false, "{:?} was given once", fact),
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn explanations_name_facts_that_bear_them_out(steps in steps(80), seed: u64) {
+        let world = World::of(&steps);
+        let (phone, reference) = (deliver_roughly(world.facts(), seed, |_, _| {}), Reference::of(world.facts()));
+        for team in TEAMS {
+            let expected = reference.team(team);
+            for key in cast().map(|name| key(&name)) {
+                let explanation = phone.explain(&key, Some(&scope(team))).unwrap();
+                let standing = reference.standing(key);
+                prop_assert_eq!(explanation.standing, standing);
+                prop_assert_eq!(explanation.summary.contains("is trusted"), standing == Standing::Trusted);
+                prop_assert_eq!(explanation.chains.is_empty(), standing == Standing::Unknown);
+                prop_assert_eq!(explanation.revocation.is_some(), matches!(standing, Standing::Revoked | Standing::CutOff));
+                if let Some(named) = explanation.revocation {
+                    prop_assert_eq!(reference.valid[&named.id].as_revocation().unwrap().key, named.key);
+                    prop_assert_eq!(named.key == key, standing == Standing::Revoked);
+                }
+                for chain in explanation.chains {
+                    let (own, above) = chain.links.split_last().unwrap();
+                    prop_assert!(own.key == key && above.iter().rev().map(|link| link.key).eq(reference.chain(own.enrollment)));
+                    prop_assert_eq!(chain.live, above.iter().all(|link| !reference.revoked.contains(&link.key)));
+                }
+                let (verdict, allowed) = (explanation.team.unwrap(), expected.allowed.contains(&key));
+                prop_assert_eq!([verdict.allowed, verdict.through.is_some(), explanation.summary.contains("may act")], [allowed; 3]);
+            }
+        }
+    }
+
+    /// Some of a world's facts give the same digest as all of them just when they give the same verdicts.
+    #[test]
+    fn the_digest_of_verdicts_follows_the_verdicts(steps in steps(80), seed: u64, dropped in 1..4usize) {
+        let mut facts = World::of(&steps).facts().to_vec();
+        facts.shuffle(&mut rng(seed));
+        let sets = [&facts[..], &facts[dropped.min(facts.len())..]];
+        let [all, some] = sets.map(|facts| deliver_roughly(facts, seed, |_, _| {}).sound_audit().verdicts_digest);
+        prop_assert_eq!(all == some, Reference::of(sets[0]).verdicts() == Reference::of(sets[1]).verdicts());
+    }
+}
+
+fn is_signed(fact: &Fact) -> bool {
+    fact::verify(roots()[0].charter.id(), std::slice::from_ref(fact))[0].is_ok()
+}
