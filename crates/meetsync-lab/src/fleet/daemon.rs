@@ -1,0 +1,139 @@
+//! One device's process. Any thread may kill it at any moment, also while it starts.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use meetsync::device::Audit;
+use meetsync_cli::api::Ready;
+use meetsync_cli::{Client, DeviceFolder};
+use parking_lot::Mutex;
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
+
+use super::Site;
+
+/// A node that is silent for this long hangs.
+const PATIENCE: Duration = Duration::from_secs(300);
+
+pub struct Daemon {
+    site: Arc<Site>,
+    pub folder: DeviceFolder,
+    /// Its standard error, over all its starts.
+    pub log: PathBuf,
+    process: Mutex<Option<Process>>,
+}
+
+struct Process {
+    child: Child,
+    /// Once it is ready.
+    address: Option<SocketAddr>,
+    is_paused: bool,
+}
+
+impl Daemon {
+    pub(super) fn new(site: Arc<Site>, folder: DeviceFolder, log: PathBuf) -> Self {
+        Self { site, folder, log, process: Mutex::new(None) }
+    }
+
+    /// Returns once the process is ready or has died. [`Self::address`] tells which.
+    pub fn start(&self) -> Result<()> {
+        let mut command = self.command("serve")?;
+        let mut process = self.process.lock();
+        let mut child = command.stdout(Stdio::piped()).spawn().context("cannot start `meetsync`")?;
+        let output = child.stdout.take().context("`meetsync` has no standard output")?;
+        *process = Some(Process { child, address: None, is_paused: false });
+        drop(process);
+
+        let (first_line, read) = mpsc::channel();
+        thread::spawn(move || first_line.send(BufReader::new(output).lines().next()));
+        let line = read.recv_timeout(PATIENCE).ok().flatten().and_then(Result::ok);
+        let ready = line.and_then(|line| serde_json::from_str::<Ready>(&line).ok());
+        if let Some(process) = &mut *self.process.lock() {
+            process.address = ready.map(|ready| ready.listen);
+            if process.address.is_none() {
+                process.end();
+            }
+        }
+        Ok(())
+    }
+
+    /// Where peers dial it, if it is up. It may be paused.
+    pub fn address(&self) -> Option<SocketAddr> {
+        self.process.lock().as_ref()?.address
+    }
+
+    /// Whether it is up and not paused, as far as the lab knows.
+    pub fn is_awake(&self) -> bool {
+        self.process.lock().as_ref().is_some_and(|process| process.address.is_some() && !process.is_paused)
+    }
+
+    /// How the process ended, if it did so without being killed. It counts as down from then on.
+    pub fn take_death(&self) -> Option<ExitStatus> {
+        let mut process = self.process.lock();
+        let status = process.as_mut()?.child.try_wait().ok()??;
+        *process = None;
+        Some(status)
+    }
+
+    pub fn kill(&self) {
+        if let Some(mut process) = self.process.lock().take() {
+            process.end();
+        }
+    }
+
+    /// Returns once all its threads have stopped, if it is to pause.
+    pub fn set_paused(&self, is_paused: bool) -> Result<()> {
+        let mut process = self.process.lock();
+        let Some(process) = process.as_mut().filter(|p| p.address.is_some() && p.is_paused != is_paused)
+        else {
+            return Ok(());
+        };
+        let pid = Pid::from_child(&process.child);
+        kill_process(pid, if is_paused { Signal::STOP } else { Signal::CONT })?;
+        if is_paused {
+            waitid(WaitId::Pid(pid), WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT)?;
+        }
+        process.is_paused = is_paused;
+        Ok(())
+    }
+
+    pub fn client(&self) -> Client {
+        Client::new(self.folder.path()).with_timeout(PATIENCE)
+    }
+
+    /// By the command, which asks the daemon if it is up and otherwise opens the store itself.
+    pub fn audit(&self) -> Result<Audit> {
+        let output = self.command("audit")?.output().context("cannot start `meetsync`")?;
+        let text = String::from_utf8_lossy(&output.stdout);
+        serde_json::from_str(&text).with_context(|| format!("`meetsync audit` printed `{}`", text.trim()))
+    }
+
+    fn command(&self, verb: &str) -> Result<Command> {
+        let log = File::options().create(true).append(true).open(&self.log);
+        let mut command = self.site.program.command();
+        command.args([verb, "--json", "--dir"]).arg(self.folder.path()).stdin(Stdio::null());
+        command.stderr(log.with_context(|| format!("cannot write {}", self.log.display()))?);
+        self.site.watchdog.adopt(&mut command);
+        Ok(command)
+    }
+}
+
+impl Process {
+    fn end(&mut self) {
+        // These fail only for a process that is gone already.
+        self.child.kill().ok();
+        self.child.wait().ok();
+    }
+}
+
+impl Drop for Daemon {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}

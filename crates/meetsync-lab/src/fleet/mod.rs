@@ -1,0 +1,51 @@
+//! Real `meetsync` processes and their folders, handled only as a user could.
+
+mod daemon;
+mod disk;
+mod program;
+mod watchdog;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use meetsync_cli::DeviceFolder;
+
+use crate::world::Cache;
+pub use daemon::Daemon;
+pub use program::Program;
+use watchdog::Watchdog;
+
+/// Where the nodes of one run live. When it goes, however the lab ends, so do their processes and folders.
+pub struct Site {
+    program: Program,
+    folder: PathBuf,
+    logs: PathBuf,
+    watchdog: Watchdog,
+}
+
+impl Site {
+    /// The nodes' folders go in the cache, since hard links to the world cannot leave its file system.
+    pub fn new(program: Program, cache: &Cache, logs: PathBuf) -> Result<Arc<Self>> {
+        std::fs::create_dir_all(&logs).with_context(|| format!("cannot make {}", logs.display()))?;
+        let folder = tempfile::Builder::new().prefix("run-").tempdir_in(cache.root())?;
+        let watchdog =
+            Watchdog::start(folder.path()).context("cannot start `sh`, which cleans up after the lab")?;
+        Ok(Arc::new(Self { program, folder: folder.keep(), logs, watchdog }))
+    }
+
+    /// A device that has no folder yet, and is not running.
+    pub fn daemon(self: &Arc<Self>, name: &str) -> Daemon {
+        let name = file_name(name);
+        Daemon::new(self.clone(), DeviceFolder::at(self.folder.join(&name)), self.logs.join(name + ".log"))
+    }
+}
+
+/// A file name of its own for any key's name.
+fn file_name(name: &str) -> String {
+    let escape = |byte: u8| match byte {
+        b'a'..=b'z' | b'0'..=b'9' | b'-' | b'_' => char::from(byte).to_string(),
+        _ => format!("%{byte:02x}"),
+    };
+    name.bytes().map(escape).collect()
+}

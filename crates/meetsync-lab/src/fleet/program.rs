@@ -1,0 +1,55 @@
+//! Finding the `meetsync` program.
+
+use std::env;
+use std::ffi::OsStr;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+
+#[derive(Clone, Debug)]
+pub struct Program(PathBuf);
+
+impl Program {
+    pub fn at(path: &Path) -> Result<Self> {
+        let missing = || format!("there is no {}; build it with `cargo build --release`", path.display());
+        Ok(Self(path.canonicalize().with_context(missing)?))
+    }
+
+    /// The one beside this program. If cargo started the lab, or there is none, cargo brings it up to date.
+    pub fn beside_lab() -> Result<Self> {
+        let lab = env::current_exe().context("cannot tell where the lab is; pass --meetsync")?;
+        let folder = lab.parent().unwrap_or(Path::new("."));
+        let program = folder.join("meetsync");
+        let cargo = env::var_os("CARGO").or_else(|| (!program.exists()).then(|| "cargo".into()));
+        let manifest = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../Cargo.toml");
+        if let Some(cargo) = cargo.filter(|_| manifest.exists() && folder.join(".fingerprint").exists()) {
+            build(&cargo, &manifest, folder)?;
+        }
+        Self::at(&program)
+    }
+
+    pub fn command(&self) -> Command {
+        Command::new(&self.0)
+    }
+}
+
+/// Builds into `folder`, which is that of a profile in cargo's target folder.
+fn build(cargo: &OsStr, manifest: &Path, folder: &Path) -> Result<()> {
+    let profile = folder.file_name().filter(|name| *name != "debug").unwrap_or("dev".as_ref());
+    let mut command = Command::new(cargo);
+    command.args(["build", "--workspace", "--bin", "meetsync", "--manifest-path"]).arg(manifest);
+    command.arg("--profile").arg(profile).arg("--target-dir").arg(folder.parent().unwrap_or(folder));
+    // What `cargo run` tells the lab about its own package would make build scripts look out of date.
+    for (name, _) in env::vars_os() {
+        if name
+            .to_str()
+            .is_some_and(|name| name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_"))
+        {
+            command.env_remove(name);
+        }
+    }
+    let status = command.status().context("cannot run cargo to build `meetsync`; pass --meetsync")?;
+    ensure!(status.success(), "cargo could not build `meetsync`; see its errors above");
+    Ok(())
+}

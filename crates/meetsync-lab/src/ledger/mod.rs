@@ -1,0 +1,274 @@
+//! Every fact of a run, the world's included, as a small record without its bytes.
+//!
+//! Facts are known by their place in the ledger, so what a node holds is a compressed bitmap, and the
+//! difference between two nodes with millions of facts each takes microseconds to find.
+
+mod keys;
+mod rules;
+mod sign;
+
+use std::collections::HashMap;
+use std::ops::{Index, Range};
+
+use hashbrown::HashTable;
+use meetsync::fact::{Date, FactId, Role};
+use roaring::RoaringBitmap;
+
+pub use keys::{KeyRef, Keys};
+pub use rules::{RosterVerdict, Standing, Verdicts};
+
+/// A fact's place in the ledger. A fact comes after those it names.
+pub type FactRef = u32;
+pub type FactSet = RoaringBitmap;
+
+pub const CHARTER: FactRef = 0;
+pub const ROOT_QUORUM: u8 = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ScopeRef(u32);
+
+/// A sorted list of distinct keys. Equal lists have equal references.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ListRef(u32);
+
+impl ScopeRef {
+    pub const ALL: Self = Self(0);
+}
+
+impl ListRef {
+    pub const EMPTY: Self = Self(0);
+}
+
+/// All that is needed to sign a fact, or to sign it again with the same bytes.
+#[derive(Clone, Copy, Debug)]
+pub struct Entry {
+    pub author: KeyRef,
+    pub via: FactRef,
+    pub date: Date,
+    pub says: Says,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Says {
+    Charter,
+    Enrollment(Grant),
+    Revocation { key: KeyRef, enrollment: FactRef, cosigners: ListRef },
+    Roster { team: ScopeRef, version: u64, members: ListRef },
+}
+
+/// What an enrollment gives, and what the charter gives each root.
+#[derive(Clone, Copy, Debug)]
+pub struct Grant {
+    pub key: KeyRef,
+    pub role: Role,
+    pub scope: ScopeRef,
+    pub guardians: ListRef,
+    pub quorum: u8,
+    pub consent: bool,
+}
+
+impl Grant {
+    pub fn unguarded(key: KeyRef, role: Role, scope: ScopeRef) -> Self {
+        Self { key, role, scope, guardians: ListRef::EMPTY, quorum: 0, consent: true }
+    }
+}
+
+impl Entry {
+    pub fn revoked_key(&self) -> Option<KeyRef> {
+        if let Says::Revocation { key, .. } = self.says { Some(key) } else { None }
+    }
+
+    /// The facts on which this one's validity depends.
+    pub fn names(&self) -> impl Iterator<Item = FactRef> + use<> {
+        let (via, enrollment) = match self.says {
+            Says::Charter => (None, None),
+            Says::Revocation { enrollment, .. } => (Some(self.via), Some(enrollment)),
+            _ => (Some(self.via), None),
+        };
+        via.into_iter().chain(enrollment)
+    }
+}
+
+/// What is known of a fact once it has been signed.
+#[derive(Clone, Copy, Debug)]
+pub struct Stamp {
+    pub id: FactId,
+    pub size: u16,
+}
+
+pub struct Ledger {
+    pub keys: Keys,
+    entries: Vec<Entry>,
+    scopes: indexmap::IndexSet<String>,
+    lists: indexmap::IndexSet<Vec<KeyRef>>,
+    /// The enrollments and revocations of each named key.
+    about_key: HashMap<KeyRef, Vec<FactRef>>,
+    rosters: HashMap<ScopeRef, Vec<FactRef>>,
+    tampered: FactSet,
+    /// For the entries signed so far.
+    stamps: Vec<Stamp>,
+    by_id: HashTable<FactRef>,
+    invalid: FactSet,
+}
+
+impl Ledger {
+    /// A ledger with only the charter. `salt` decides every key.
+    pub fn new(salt: &str, founded: Date) -> Self {
+        Self {
+            keys: Keys::new(salt),
+            entries: vec![Entry {
+                author: KeyRef::ROOTS[0],
+                via: CHARTER,
+                date: founded,
+                says: Says::Charter,
+            }],
+            scopes: [String::new()].into(),
+            lists: [Vec::new()].into(),
+            about_key: HashMap::new(),
+            rosters: HashMap::new(),
+            tampered: FactSet::new(),
+            stamps: Vec::new(),
+            by_id: HashTable::new(),
+            invalid: FactSet::new(),
+        }
+    }
+
+    /// The place that the next entry will get.
+    pub fn end(&self) -> FactRef {
+        self.entries.len() as FactRef
+    }
+
+    pub fn push(&mut self, entry: Entry) -> FactRef {
+        let fact = self.end();
+        match entry.says {
+            Says::Enrollment(Grant { key, .. }) | Says::Revocation { key, .. } if key.is_named() => {
+                self.about_key.entry(key).or_default().push(fact);
+            }
+            Says::Roster { team, .. } => self.rosters.entry(team).or_default().push(fact),
+            _ => {}
+        }
+        self.entries.push(entry);
+        fact
+    }
+
+    /// Has a bit of `fact` flipped after it is signed.
+    pub fn tamper(&mut self, fact: FactRef) {
+        self.tampered.insert(fact);
+    }
+
+    /// A key that has no name, for the next entry to enroll.
+    pub fn new_key(&self) -> KeyRef {
+        KeyRef::unnamed(self.end())
+    }
+
+    pub fn scope(&mut self, path: &str) -> ScopeRef {
+        ScopeRef(self.scopes.insert_full(path.to_owned()).0 as u32)
+    }
+
+    pub fn list(&mut self, keys: impl IntoIterator<Item = KeyRef>) -> ListRef {
+        let mut keys = Vec::from_iter(keys);
+        keys.sort();
+        keys.dedup();
+        ListRef(self.lists.insert_full(keys).0 as u32)
+    }
+
+    /// Whether `path` is `scope` or lies below it.
+    pub fn holds(&self, scope: ScopeRef, path: ScopeRef) -> bool {
+        scope == path
+            || scope == ScopeRef::ALL
+            || self[path].strip_prefix(&self[scope]).is_some_and(|rest| rest.starts_with('/'))
+    }
+
+    fn about(&self, key: KeyRef) -> impl Iterator<Item = FactRef> {
+        self.about_key.get(&key).into_iter().flatten().copied()
+    }
+
+    /// A named key's enrollments, valid or not, oldest first. A root's first is the charter.
+    pub fn enrollments(&self, key: KeyRef) -> impl Iterator<Item = FactRef> {
+        let enrollments = self.about(key).filter(|&fact| matches!(self[fact].says, Says::Enrollment(_)));
+        key.is_root().then_some(CHARTER).into_iter().chain(enrollments)
+    }
+
+    /// A named key's revocations, valid or not.
+    pub fn revocations(&self, key: KeyRef) -> impl Iterator<Item = FactRef> {
+        self.about(key).filter(|&fact| self[fact].revoked_key().is_some())
+    }
+
+    /// `fact` and the enrollments above it, short of the charter. Their authors are its chain.
+    pub fn path(&self, fact: FactRef) -> impl Iterator<Item = FactRef> {
+        std::iter::successors(Some(fact), |&fact| Some(self[fact].via)).take_while(|&fact| fact != CHARTER)
+    }
+
+    /// `facts` and whatever they name, transitively, short of what is `held`.
+    pub fn with_names(&self, facts: &FactSet, held: &FactSet) -> FactSet {
+        let mut all = facts.clone();
+        let mut open: Vec<_> = facts.iter().collect();
+        while let Some(fact) = open.pop() {
+            open.extend(self[fact].names().filter(|&name| !held.contains(name) && all.insert(name)));
+        }
+        all
+    }
+
+    pub fn stamp(&self, fact: FactRef) -> Stamp {
+        self.stamps[fact as usize]
+    }
+
+    pub fn find(&self, id: &FactId) -> Option<FactRef> {
+        self.by_id.find(id.short(), |&fact| self.stamp(fact).id == *id).copied()
+    }
+
+    /// The facts that no device may ever use, because they or those they name are not valid.
+    pub fn invalid(&self) -> &FactSet {
+        &self.invalid
+    }
+
+    pub fn unsigned(&self) -> Range<FactRef> {
+        self.stamps.len() as FactRef..self.end()
+    }
+
+    /// Records that the first unsigned entries have been signed.
+    pub fn add_stamps(&mut self, stamps: &[Stamp]) {
+        let start = self.unsigned().start;
+        self.stamps.extend(stamps);
+        let hash = |&fact: &FactRef| self.stamps[fact as usize].id.short();
+        self.by_id.reserve(self.entries.len() - self.by_id.len(), hash);
+        for (fact, stamp) in (start..).zip(stamps) {
+            self.by_id.insert_unique(stamp.id.short(), fact, hash);
+        }
+        for fact in start..self.unsigned().start {
+            if !self.is_permitted(fact) {
+                self.invalid.insert(fact);
+            }
+        }
+    }
+}
+
+impl Index<FactRef> for Ledger {
+    type Output = Entry;
+
+    fn index(&self, fact: FactRef) -> &Entry {
+        &self.entries[fact as usize]
+    }
+}
+
+impl Index<ScopeRef> for Ledger {
+    type Output = str;
+
+    fn index(&self, scope: ScopeRef) -> &str {
+        &self.scopes[scope.0 as usize]
+    }
+}
+
+impl Index<ListRef> for Ledger {
+    type Output = [KeyRef];
+
+    fn index(&self, list: ListRef) -> &[KeyRef] {
+        &self.lists[list.0 as usize]
+    }
+}
+
+pub fn set_of(facts: Range<FactRef>) -> FactSet {
+    let mut set = FactSet::new();
+    set.insert_range(facts);
+    set
+}

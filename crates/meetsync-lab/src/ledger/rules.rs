@@ -1,0 +1,144 @@
+//! The trust rules over the ledger. They share no code with the library, whose answers they judge.
+
+use std::collections::HashMap;
+
+use itertools::Itertools;
+use meetsync::fact::Role;
+use meetsync::fact::limits::MAX_CHAIN;
+
+use super::{CHARTER, FactRef, FactSet, Grant, KeyRef, Ledger, ListRef, ROOT_QUORUM, Says, ScopeRef};
+
+impl Ledger {
+    /// What `enrollment` gives `key`, if it enrolls that key.
+    pub fn grant(&self, enrollment: FactRef, key: KeyRef) -> Option<Grant> {
+        match self[enrollment].says {
+            Says::Charter if key.is_root() => Some(Grant::unguarded(key, Role::Admin, ScopeRef::ALL)),
+            Says::Enrollment(grant) if grant.key == key => Some(grant),
+            _ => None,
+        }
+    }
+
+    fn chain(&self, fact: FactRef) -> impl Iterator<Item = KeyRef> {
+        self.path(fact).map(|fact| self[fact].author)
+    }
+
+    /// Whether `fact` is valid, given that this is settled for those before it.
+    pub(super) fn is_permitted(&self, fact: FactRef) -> bool {
+        let entry = &self[fact];
+        if self.tampered.contains(fact) || entry.names().any(|name| self.invalid.contains(name)) {
+            return false;
+        }
+        let Some(author) = self.grant(entry.via, entry.author) else { return false };
+        match entry.says {
+            Says::Charter => true,
+            Says::Roster { team, .. } => author.role == Role::Admin && self.holds(author.scope, team),
+            Says::Enrollment(grant) => {
+                matches!((author.role, grant.role), (Role::Admin, _) | (Role::Device, Role::Subkey))
+                    && grant.consent
+                    && self.holds(author.scope, grant.scope)
+                    && self.chain(fact).count() <= MAX_CHAIN
+                    && !self.chain(fact).contains(&grant.key)
+            }
+            Says::Revocation { key, enrollment, cosigners } => {
+                let Some(target) = self.grant(enrollment, key) else { return false };
+                let (guardians, quorum) = match enrollment {
+                    CHARTER => (&KeyRef::ROOTS[..], ROOT_QUORUM),
+                    _ => (&self[target.guardians], target.quorum),
+                };
+                let votes = (guardians.iter())
+                    .filter(|&&guardian| enrollment != CHARTER || guardian != key)
+                    .filter(|&guardian| *guardian == entry.author || self[cosigners].contains(guardian));
+                entry.author == key
+                    || self.chain(enrollment).contains(&entry.author)
+                    || (1..=votes.count()).contains(&quorum.into())
+            }
+        }
+    }
+}
+
+/// What follows from holding a set of valid facts. It can be asked only about named keys.
+#[derive(Clone, Copy)]
+pub struct Verdicts<'a> {
+    pub ledger: &'a Ledger,
+    pub held: &'a FactSet,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct RosterVerdict {
+    pub in_force: Option<(u64, ListRef)>,
+    pub conflicts: Vec<u64>,
+}
+
+/// How a device must treat a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    Trusted,
+    CutOff,
+    Revoked,
+    Stranger,
+}
+
+impl Verdicts<'_> {
+    pub fn is_revoked(self, key: KeyRef) -> bool {
+        self.ledger.revocations(key).any(|fact| self.held.contains(fact))
+    }
+
+    /// Nothing hangs on a revoked key that has no name, so those need no look.
+    pub fn is_live(self, fact: FactRef) -> bool {
+        !self.ledger.chain(fact).any(|author| self.is_revoked(author))
+    }
+
+    /// The enrollments of `key` that are held, live or not, with the role that each gives.
+    fn roles(self, key: KeyRef) -> impl Iterator<Item = (FactRef, Role)> {
+        let held = self.ledger.enrollments(key).filter(move |&fact| self.held.contains(fact));
+        held.filter_map(move |fact| Some((fact, self.ledger.grant(fact, key)?.role)))
+    }
+
+    pub fn is_trusted(self, key: KeyRef) -> bool {
+        !self.is_revoked(key) && self.roles(key).any(|(fact, _)| self.is_live(fact))
+    }
+
+    pub fn roster(self, team: ScopeRef) -> RosterVerdict {
+        let mut liveness = HashMap::new();
+        let mut documents = Vec::new();
+        for &fact in self.ledger.rosters.get(&team).into_iter().flatten() {
+            let entry = &self.ledger[fact];
+            if let Says::Roster { version, members, .. } = entry.says
+                && self.held.contains(fact)
+                && *liveness.entry((entry.author, entry.via)).or_insert_with(|| self.is_live(fact))
+            {
+                documents.push((version, members));
+            }
+        }
+        documents.sort();
+        documents.dedup();
+        let mut verdict = RosterVerdict { in_force: None, conflicts: Vec::new() };
+        for same_version in documents.chunk_by(|a, b| a.0 == b.0) {
+            match same_version {
+                [only] => verdict.in_force = Some(*only),
+                _ => verdict.conflicts.push(same_version[0].0),
+            }
+        }
+        verdict
+    }
+
+    pub fn is_allowed(self, key: KeyRef, team: ScopeRef) -> bool {
+        let Some((_, members)) = self.roster(team).in_force else { return false };
+        !self.is_revoked(key)
+            && self.roles(key).any(|(fact, role)| {
+                let must_be_listed = if role == Role::Subkey { self.ledger[fact].author } else { key };
+                self.is_live(fact) && self.ledger[members].contains(&must_be_listed)
+            })
+    }
+
+    pub fn standing(self, peer: KeyRef) -> Standing {
+        let liveness =
+            self.roles(peer).filter(|(_, role)| *role != Role::Subkey).map(|(f, _)| self.is_live(f));
+        match liveness.max() {
+            _ if self.is_revoked(peer) => Standing::Revoked,
+            Some(true) => Standing::Trusted,
+            Some(false) => Standing::CutOff,
+            None => Standing::Stranger,
+        }
+    }
+}

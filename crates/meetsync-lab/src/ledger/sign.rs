@@ -1,0 +1,97 @@
+//! Turns entries into real signed facts. Ed25519 is deterministic, so an entry always gives the same bytes.
+
+use meetsync::fact::{
+    Author, Body, Charter, Consent, Cosignature, Enrollment, Fact, FactId, Guardians, Revocation, Roster,
+    SignError,
+};
+use rayon::prelude::*;
+
+use super::{CHARTER, Entry, FactRef, Grant, KeyRef, Ledger, ROOT_QUORUM, Says, Stamp};
+
+/// Keeps all cores busy, and the facts in memory to some tens of megabytes.
+const BATCH: usize = 50_000;
+
+impl Ledger {
+    /// Signs the next unsigned entries before `end` on all cores. Returns their bytes, in order, until none are left.
+    pub fn sign_batch(&mut self, end: FactRef) -> Option<Vec<Vec<u8>>> {
+        let start = self.unsigned().start;
+        let mut waiting: Vec<FactRef> = (start..end).take(BATCH).collect();
+        let mut signed: Vec<Option<(Stamp, Vec<u8>)>> = vec![None; waiting.len()];
+        // A fact holds the ids of those it names, so each round signs one more level of the tree.
+        while !waiting.is_empty() {
+            let id_of = |fact: FactRef| match fact.checked_sub(start) {
+                None => Some(self.stamp(fact).id),
+                Some(offset) => signed[offset as usize].as_ref().map(|(stamp, _)| stamp.id),
+            };
+            let (ready, later): (Vec<_>, _) =
+                waiting.iter().partition(|&&fact| self[fact].names().all(|name| id_of(name).is_some()));
+            let id_of = |fact| id_of(fact).unwrap_or(FactId::NONE);
+            let round: Vec<_> = ready.par_iter().map(|&fact| self.sign_with(fact, &id_of)).collect();
+            for (fact, (bytes, is_intact)) in ready.into_iter().zip(round) {
+                if !is_intact {
+                    self.tamper(fact);
+                }
+                let stamp = Stamp { id: FactId::of(&bytes), size: bytes.len() as u16 };
+                signed[(fact - start) as usize] = Some((stamp, bytes));
+            }
+            waiting = later;
+        }
+        let (stamps, bytes): (Vec<_>, Vec<_>) = signed.into_iter().flatten().unzip();
+        self.add_stamps(&stamps);
+        (!bytes.is_empty()).then_some(bytes)
+    }
+
+    /// The bytes of a fact that was signed before.
+    pub fn sign_again(&self, fact: FactRef) -> Vec<u8> {
+        self.sign_with(fact, &|name| self.stamp(name).id).0
+    }
+
+    /// The bytes, and whether they are just as signed.
+    fn sign_with(&self, fact: FactRef, id_of: &dyn Fn(FactRef) -> FactId) -> (Vec<u8>, bool) {
+        match self.assemble(&self[fact], id_of) {
+            Ok(signed) if self.tampered.contains(fact) => {
+                let mut bytes = signed.bytes().to_vec();
+                let bit = (signed.id().short() % (8 * bytes.len() as u64)) as usize;
+                bytes[bit / 8] ^= 1 << (bit % 8);
+                (bytes, false)
+            }
+            Ok(signed) => (signed.bytes().to_vec(), true),
+            // What the format cannot express, such as a quorum of 3 out of 2, reaches a node as malformed bytes.
+            Err(error) => (format!("fact {fact}: {error}").into_bytes(), false),
+        }
+    }
+
+    fn assemble(&self, entry: &Entry, id_of: &dyn Fn(FactRef) -> FactId) -> Result<Fact, SignError> {
+        let signer = self.keys.secret(entry.author);
+        let public = |keys: &[KeyRef]| keys.iter().map(|&key| self.keys.public(key)).collect::<Vec<_>>();
+        let network = id_of(CHARTER);
+        let body = match entry.says {
+            Says::Charter => {
+                return Charter::new(public(&KeyRef::ROOTS), ROOT_QUORUM).sign(&*signer, entry.date);
+            }
+            Says::Enrollment(Grant { key, role, scope, guardians, quorum, consent }) => {
+                let guardians = Guardians::new(public(&self[guardians]), quorum);
+                // Without consent the sponsor has only what the key once gave to somebody else.
+                let sponsor = if consent {
+                    self.keys.public(entry.author)
+                } else {
+                    self.keys.public(KeyRef::unnamed(CHARTER))
+                };
+                let consent = Consent::sign(&*self.keys.secret(key), network, sponsor, guardians)?;
+                Body::Enrollment(Enrollment::new(consent, role, self[scope].parse()?))
+            }
+            Says::Revocation { key, enrollment, cosigners } => {
+                let (author, key) = (self.keys.public(entry.author), self.keys.public(key));
+                let enrollment = id_of(enrollment);
+                let cosign =
+                    |&by| Cosignature::sign(&*self.keys.secret(by), network, author, key, enrollment);
+                let cosignatures = self[cosigners].iter().map(cosign).collect::<Result<Vec<_>, _>>()?;
+                Body::Revocation(Revocation::new(key, enrollment, cosignatures))
+            }
+            Says::Roster { team, version, members } => {
+                Body::Roster(Roster::new(self[team].parse()?, version, public(&self[members])))
+            }
+        };
+        Author { signer: &*signer, network, via: id_of(entry.via) }.sign(entry.date, body)
+    }
+}

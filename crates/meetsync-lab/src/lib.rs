@@ -1,0 +1,30 @@
+//! Runs scripted fleets of real `meetsync` devices, and judges and measures them from outside.
+//!
+//! | module | what it does |
+//! | --- | --- |
+//! | [`scenario`] | reads scenario files |
+//! | [`ledger`] | keeps a record of every fact, signs them, and says what the trust rules make of a set of them |
+//! | [`world`] | plans the history that nodes start with, and caches it as a snapshot |
+//! | [`script`] | turns a scenario into steps, with all its facts signed beforehand |
+//! | [`link`] | shapes a meeting's link like a radio |
+//! | [`fleet`] | starts, kills, pauses and wipes processes, and leaves none behind |
+//! | [`run`] | plays a script on a fleet, and checks the promises |
+//! | [`history`], [`report`] | what a run saw, and its figures and plots |
+//! | [`demo`] | a small run, told as it goes |
+
+pub mod demo;
+pub mod fleet;
+pub mod history;
+pub mod ledger;
+pub mod link;
+pub mod progress;
+pub mod report;
+pub mod run;
+pub mod scenario;
+pub mod script;
+pub mod world;
+
+/// A thread's result, or its panic.
+fn join<T>(thread: std::thread::ScopedJoinHandle<T>) -> T {
+    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}

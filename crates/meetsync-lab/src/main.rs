@@ -1,0 +1,87 @@
+use std::fs;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use clap::{Args, Parser};
+use meetsync_lab::fleet::Program;
+use meetsync_lab::report::Report;
+use meetsync_lab::run::{Options, run};
+use meetsync_lab::scenario::Scenario;
+use meetsync_lab::world::Cache;
+use meetsync_lab::{demo, progress};
+
+/// Runs fleets of real meetsync devices, and judges and measures them from outside.
+#[derive(Parser)]
+#[command(version, after_help = "Exits with 0 if all held, 1 if there is a violation, and 2 on an error.")]
+enum Command {
+    /// Run a small fleet, steal a tablet, and watch its revocation spread
+    Demo {
+        /// Where to leave the history and the report
+        #[arg(long, value_name = "DIR", default_value = "target/demo")]
+        out: PathBuf,
+        #[command(flatten)]
+        machine: Machine,
+    },
+    /// Run a scenario file (see docs/scenarios.md)
+    Run {
+        scenario: PathBuf,
+        /// Where to leave the history and the report
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+        /// Divide `at`, `wait` and `stale_after_s` by this, but never a meeting's length or link
+        #[arg(long, value_name = "N", default_value_t = 1.0)]
+        speed: f64,
+        #[command(flatten)]
+        machine: Machine,
+    },
+}
+
+#[derive(Args)]
+struct Machine {
+    /// The `meetsync` program to run [default: the one beside this program]
+    #[arg(long, value_name = "FILE")]
+    meetsync: Option<PathBuf>,
+    /// Where worlds are kept and nodes run [default: meetsync-lab in the user's cache folder]
+    #[arg(long, value_name = "DIR", env = "MEETSYNC_LAB_CACHE")]
+    cache: Option<PathBuf>,
+}
+
+impl Machine {
+    fn options(self, out: PathBuf, speed: f64) -> Result<Options> {
+        let program = self.meetsync.map_or_else(Program::beside_lab, |path| Program::at(&path))?;
+        let cache = self.cache.map_or_else(Cache::of_user, |path| Cache::at(&path))?;
+        Ok(Options { out, speed, program, cache })
+    }
+}
+
+fn main() -> ExitCode {
+    execute(Command::parse()).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::from(2)
+    })
+}
+
+fn execute(command: Command) -> Result<ExitCode> {
+    match command {
+        Command::Demo { out, machine } => {
+            let options = machine.options(out, 1.0)?;
+            Ok(conclude(&demo::run(&options)?, &options))
+        }
+        Command::Run { scenario, out, speed, machine } => {
+            let text = fs::read_to_string(&scenario)
+                .with_context(|| format!("cannot read {}", scenario.display()))?;
+            let (scenario, options) = (Scenario::parse(&text)?, machine.options(out, speed)?);
+            let mut bar = None;
+            let new_bar = || progress::bar("playing the events", scenario.lines.len());
+            let report = run(&scenario, &options, &mut |_| bar.get_or_insert_with(new_bar).inc(1))?;
+            drop(bar);
+            Ok(conclude(&report, &options))
+        }
+    }
+}
+
+fn conclude(report: &Report, options: &Options) -> ExitCode {
+    println!("{}\nThe report is {}", report.summary(), options.out.join("report.html").display());
+    if report.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

@@ -1,0 +1,77 @@
+//! `report.html`: one file, with no scripts and nothing to fetch.
+
+use anyhow::Result;
+use maud::{DOCTYPE, Markup, PreEscaped, html};
+
+use super::{Report, plots};
+use crate::history::MeetingRecord;
+
+const STYLE: &str = "
+body { font: 16px/1.5 system-ui, sans-serif; color: #1c2128; background: #fff; max-width: 860px; margin: 2em auto; padding: 0 1em }
+h1 { margin-bottom: 0 } h2 { margin: 1.6em 0 0; font-size: 1.2em }
+p { margin: .3em 0; color: #57606a }
+.held, .broken { padding: .7em 1em; margin: 1em 0; border-radius: 6px }
+.held { background: #e2f5e6 } .broken { background: #fde7e4 }
+table { border-collapse: collapse; width: 100%; margin-top: .5em; font-variant-numeric: tabular-nums }
+th, td { text-align: left; padding: .3em 0; border-top: 1px solid #e3e6ea } th { font-weight: normal; color: #57606a; width: 17em }
+svg { max-width: 100%; height: auto }
+";
+
+pub fn render(report: &Report, meetings: &[&MeetingRecord]) -> Result<String> {
+    let page = html! {
+        (DOCTYPE)
+        html lang="en" {
+            head {
+                meta charset="utf-8";
+                meta name="viewport" content="width=device-width, initial-scale=1";
+                title { "meetsync: " (report.scenario) }
+                style { (PreEscaped(STYLE)) }
+            }
+            body {
+                (heading(report))
+                (figure(
+                    "Revocations spreading",
+                    "One line for each revocation: how many of the nodes have come to hold it.",
+                    plots::spreading(&report.revocations, report.nodes, report.seconds)?,
+                ))
+                (figure(
+                    "Time to revocation",
+                    "Of the meetings that carried a revocation, how many had it durable and in force on both sides \
+                     by then. The dashed line marks 2 round trips. A miss keeps the curve short of 100%.",
+                    plots::time_to_revocation(meetings)?,
+                ))
+                (figure(
+                    "Time to sync",
+                    "One dot for each meeting. The dashed lines are the floor (2 round trips, and 122 bytes for \
+                     each differing fact) and twice that. A red cross is a miss, drawn where its link ended.",
+                    plots::time_to_sync(meetings)?,
+                ))
+            }
+        }
+    };
+    Ok(page.into_string())
+}
+
+fn heading(report: &Report) -> Markup {
+    html! {
+        h1 { (report.scenario) }
+        p {
+            (report.events) " events on " (report.nodes) " nodes in " (format!("{:.1}", report.seconds)) " s. "
+            "Each node began with " (indicatif::HumanCount(report.world.facts.into())) " facts of "
+            (indicatif::HumanCount(report.world.teams.into())) " teams."
+            @if report.speed != 1.0 { " The schedule was sped up " (report.speed) " times." }
+        }
+        div class=(if report.violations.is_empty() { "held" } else { "broken" }) {
+            strong { (report.verdict()) }
+            @for violation in &report.violations { div { "Line " (violation.line) ": " (violation.what) } }
+        }
+        @for link in &report.by_link {
+            h2 { "Link: " (link.link) }
+            table { @for (label, value) in link.figures.rows() { tr { th { (label) } td { (value) } } } }
+        }
+    }
+}
+
+fn figure(title: &str, caption: &str, svg: Option<String>) -> Markup {
+    html! { @if let Some(svg) = svg { h2 { (title) } p { (caption) } (PreEscaped(svg)) } }
+}

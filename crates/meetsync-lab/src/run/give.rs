@@ -1,0 +1,79 @@
+//! Handing facts to nodes, through their local API.
+
+use anyhow::Result;
+use itertools::Itertools;
+use meetsync_cli::api::Fate;
+use rayon::prelude::*;
+
+use super::Stage;
+use super::node::{Node, Watch};
+use crate::history::Seen;
+use crate::ledger::{FactRef, FactSet};
+use crate::script::NodeRef;
+
+/// About one request's worth, so that a kill costs no acknowledgement that the node had already given.
+const BATCH_FACTS: usize = 2048;
+
+impl Stage<'_> {
+    /// One request for each fact, so that one which comes before what it names really has to wait.
+    pub(super) fn give(&self, facts: &[(String, FactRef)], to: Option<NodeRef>) -> Result<Seen> {
+        let mut acknowledged = Vec::new();
+        if let Some(node) = to.map(|node| &self.nodes[node]) {
+            let watch = &mut *node.watch();
+            for (name, fact) in facts {
+                if self.hand(node, watch, &[*fact])? == Some(1) {
+                    acknowledged.push(name.clone());
+                }
+                node.catch_up(watch);
+            }
+        }
+        Ok(Seen::Given { acknowledged, to: to.map(|node| self.script.name(node).into()) })
+    }
+
+    pub(super) fn give_in_bulk(&self, shares: &[(NodeRef, FactSet)]) -> Result<Seen> {
+        let give = |(node, share): &(NodeRef, FactSet)| -> Result<(u64, u64)> {
+            let node = &self.nodes[*node];
+            let watch = &mut *node.watch();
+            let facts = self.script.ledger.with_names(share, &watch.disk.held);
+            let mut taken = 0;
+            for batch in &facts.iter().chunks(BATCH_FACTS) {
+                let Some(count) = self.hand(node, watch, &batch.collect_vec())? else { break };
+                taken += count;
+            }
+            node.catch_up(watch);
+            Ok((facts.len(), taken))
+        };
+        let (handed, taken) =
+            shares.par_iter().map(give).try_reduce(|| (0, 0), |a, b| Ok((a.0 + b.0, a.1 + b.1)))?;
+        Ok(Seen::Bulk { handed, taken })
+    }
+
+    /// How many of `facts` the node acknowledged, if it answered.
+    fn hand(&self, node: &Node, watch: &mut Watch, facts: &[FactRef]) -> Result<Option<u64>> {
+        let ledger = &self.script.ledger;
+        let bytes = facts.iter().map(|&fact| self.script.bytes(fact)).collect::<Result<Vec<_>>>()?;
+        let Some(results) = node.request(watch, |client| client.add_facts(&bytes)) else { return Ok(None) };
+        let (mut acknowledged, mut complaint) = (0, None);
+        for (&fact, result) in facts.iter().zip(results) {
+            let is_valid = !ledger.invalid().contains(fact);
+            match &result.fate {
+                Fate::Stored | Fate::AlreadyHeld if !is_valid => {
+                    complaint = Some("stored an invalid fact".into())
+                }
+                // One that would have to wait may be over the cap on those.
+                Fate::Refused { message, .. }
+                    if is_valid && ledger[fact].names().all(|name| watch.disk.held.contains(name)) =>
+                {
+                    complaint = Some(format!("refused a valid fact: {message}"));
+                }
+                Fate::Stored | Fate::AlreadyHeld | Fate::Pending if is_valid => {
+                    _ = watch.disk.owed.insert(fact)
+                }
+                _ => {}
+            }
+            acknowledged += u64::from(result.fate.is_acknowledged());
+        }
+        complaint.inspect(|complaint| node.blame(complaint));
+        Ok(Some(acknowledged))
+    }
+}

@@ -1,0 +1,227 @@
+//! A node, and what the lab has seen it to hold.
+
+use std::fmt::Display;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use meetsync::fact::Fact;
+use meetsync::store::Position;
+use meetsync_cli::api::Arrivals;
+use meetsync_cli::{Client, ClientError, Config, Credentials, DeviceFolder};
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::fleet::{Daemon, Site};
+use crate::ledger::{CHARTER, FactRef, FactSet, KeyRef, Verdicts, set_of};
+use crate::script::{NodeRef, Script};
+
+pub struct Node<'a> {
+    script: &'a Script,
+    pub key: KeyRef,
+    pub daemon: Daemon,
+    /// Whether a kill has struck during the present event.
+    is_struck: AtomicBool,
+    watch: Mutex<Watch>,
+    notes: Mutex<Notes>,
+}
+
+pub struct Watch {
+    pub client: Client,
+    pub disk: Disk,
+    pub backup: Option<Disk>,
+    /// The end of the last meeting since its start that could have made it fresh.
+    pub refreshed: Option<Instant>,
+}
+
+/// What a node's disk is known to hold. It is backed up, restored and wiped with the disk.
+#[derive(Clone)]
+pub struct Disk {
+    /// The valid facts that its feed has shown.
+    pub held: FactSet,
+    pub cursor: Position,
+    /// Acknowledged, but not yet shown: they wait for facts that they name.
+    pub owed: FactSet,
+    /// Where the world ends in its feed. `None` once it has been wiped.
+    pub world_ends: Option<Position>,
+    /// False from a wipe until a meeting that could have been complete.
+    pub may_have_caught_up: bool,
+}
+
+impl Disk {
+    pub fn wiped() -> Self {
+        let (held, owed) = (FactSet::from([CHARTER]), FactSet::new());
+        Self { held, cursor: 0, owed, world_ends: None, may_have_caught_up: false }
+    }
+}
+
+/// What was noticed during the present event.
+#[derive(Default)]
+pub struct Notes {
+    pub violations: Vec<String>,
+    /// The facts of `revoke` events that it came to hold.
+    pub learnt: Vec<(FactRef, Instant)>,
+}
+
+impl<'a> Node<'a> {
+    /// Gives a node the world, and starts it.
+    pub fn provision(script: &'a Script, node: NodeRef, site: &Arc<Site>, config: &Config) -> Result<Self> {
+        let (key, name) = (script.nodes[node], script.name(node));
+        let daemon = site.daemon(name);
+        let enrollment = script.ledger.enrollments(key).next().filter(|&fact| fact < script.world.end);
+        let credentials = credentials(script, enrollment)?;
+        let secret = script.ledger.keys.secret(key);
+        DeviceFolder::create(daemon.folder.path(), &secret, &credentials, config, Some(&script.snapshot))?;
+        daemon.start()?;
+        let mut client = daemon.client();
+        let status =
+            client.status().with_context(|| format!("{name} did not start; see {}", daemon.log.display()))?;
+        let (facts, cursor) = (status.device.facts, status.device.cursor);
+        ensure!(
+            facts == u64::from(script.world.end),
+            "{name} starts with {facts} facts, not the world's {}",
+            script.world.end
+        );
+        let disk = Disk {
+            held: set_of(0..script.world.end),
+            cursor,
+            owed: FactSet::new(),
+            world_ends: Some(cursor),
+            may_have_caught_up: true,
+        };
+        let watch = Mutex::new(Watch { client, disk, backup: None, refreshed: None });
+        Ok(Self { script, key, daemon, is_struck: false.into(), watch, notes: Mutex::default() })
+    }
+
+    pub fn name(&self) -> &'a str {
+        self.script.ledger.keys.name(self.key)
+    }
+
+    pub fn watch(&self) -> MutexGuard<'_, Watch> {
+        self.watch.lock()
+    }
+
+    pub fn verdicts<'b>(&'b self, held: &'b FactSet) -> Verdicts<'b> {
+        Verdicts { ledger: &self.script.ledger, held }
+    }
+
+    pub fn blame(&self, what: impl Display) {
+        self.notes.lock().violations.push(format!("{} {what}", self.name()));
+    }
+
+    /// Makes a request, unless the node is down or paused. Only a kill excuses a failure.
+    pub fn request<T>(
+        &self,
+        watch: &mut Watch,
+        request: impl FnOnce(&mut Client) -> Result<T, ClientError>,
+    ) -> Option<T> {
+        let result = self.daemon.is_awake().then(|| request(&mut watch.client))?;
+        if let Err(error) = &result
+            && self.daemon.is_awake()
+        {
+            self.blame(format_args!("failed a request: {error}"));
+        }
+        result.ok()
+    }
+
+    /// Takes in a page of the feed that was received `at`, and returns the facts that are new.
+    pub fn absorb(&self, disk: &mut Disk, page: &Arrivals, at: Instant) -> FactSet {
+        let ledger = &self.script.ledger;
+        let known: Vec<FactRef> = page.ids.iter().filter_map(|id| ledger.find(id)).collect();
+        if known.len() < page.ids.len() {
+            self.blame(format_args!("holds {} facts that nobody signed", page.ids.len() - known.len()));
+        }
+        let mut new = FactSet::from_iter(known) - &disk.held;
+        if let count @ 1.. = new.intersection_len(ledger.invalid()) {
+            self.blame(format_args!("has put {count} facts in force that are not valid"));
+            new -= ledger.invalid();
+        }
+        let revocations = new.iter().filter(|fact| self.script.revocations.contains_key(fact));
+        self.notes.lock().learnt.extend(revocations.map(|fact| (fact, at)));
+        disk.held |= &new;
+        disk.cursor = page.next;
+        new
+    }
+
+    /// Reads the feed to its end, and checks that nothing acknowledged is missing. False if it cannot be read.
+    pub fn catch_up(&self, watch: &mut Watch) -> bool {
+        loop {
+            let cursor = watch.disk.cursor;
+            let Some(page) = self.request(watch, |client| client.arrivals(cursor, Duration::ZERO)) else {
+                return false;
+            };
+            self.absorb(&mut watch.disk, &page, Instant::now());
+            if page.ids.is_empty() {
+                break;
+            }
+        }
+        let Disk { held, owed, .. } = &mut watch.disk;
+        *owed -= &*held;
+        let is_due = |&fact: &FactRef| self.script.ledger[fact].names().all(|name| held.contains(name));
+        let lost: FactSet = owed.iter().filter(is_due).collect();
+        if !lost.is_empty() {
+            self.blame(format_args!("lacks {} valid facts that it acknowledged or held before", lost.len()));
+            *owed -= lost;
+        }
+        true
+    }
+
+    /// Starts it if it is down, and learns anew what it holds: that must be all that its disk held before.
+    pub fn start(&self, watch: &mut Watch) -> Result<()> {
+        if self.daemon.address().is_some() {
+            return Ok(());
+        }
+        self.daemon.start()?;
+        watch.refreshed = None;
+        // The strike may have come before there was a process.
+        if self.is_struck.load(Ordering::SeqCst) {
+            self.daemon.kill();
+        }
+        let before = watch.disk.clone();
+        let world = before.world_ends.map_or(CHARTER + 1, |_| self.script.world.end);
+        watch.disk.held = set_of(0..world);
+        watch.disk.cursor = before.world_ends.unwrap_or(0);
+        watch.disk.owed |= &before.held;
+        let is_relearnt = self.catch_up(watch);
+        self.notes.lock().learnt.retain(|(fact, _)| !before.held.contains(*fact));
+        if !is_relearnt {
+            watch.disk = before;
+        } else if let Some(status) = self.request(watch, Client::status)
+            && status.device.facts != watch.disk.held.len()
+        {
+            self.blame(format_args!(
+                "counts {} facts, but should hold {}",
+                status.device.facts,
+                watch.disk.held.len()
+            ));
+        }
+        Ok(())
+    }
+
+    pub fn strike(&self) {
+        self.note_death();
+        self.is_struck.store(true, Ordering::SeqCst);
+        self.daemon.kill();
+    }
+
+    pub fn note_death(&self) {
+        if let Some(status) = self.daemon.take_death() {
+            self.blame(format_args!("died unprovoked ({status}); see {}", self.daemon.log.display()));
+        }
+    }
+
+    pub fn end_event(&self) -> Notes {
+        self.note_death();
+        self.is_struck.store(false, Ordering::SeqCst);
+        std::mem::take(&mut *self.notes.lock())
+    }
+}
+
+/// The charter, and the chain down to `enrollment`.
+pub fn credentials(script: &Script, enrollment: Option<FactRef>) -> Result<Credentials> {
+    let decode = |fact| Ok(Fact::decode(&script.bytes(fact)?)?);
+    let mut chain =
+        script.ledger.path(enrollment.unwrap_or(CHARTER)).map(decode).collect::<Result<Vec<_>>>()?;
+    chain.reverse();
+    Ok(Credentials { charter: decode(CHARTER)?, chain })
+}

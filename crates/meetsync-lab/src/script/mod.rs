@@ -1,0 +1,158 @@
+//! A scenario made ready to play: names resolved, chances drawn and every fact signed.
+//!
+//! All of that is done before the first node starts, so that it cannot take time from a meeting.
+
+mod compile;
+mod floods;
+mod signing;
+mod spool;
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+
+use crate::ledger::{FactRef, FactSet, KeyRef, Ledger, ScopeRef};
+use crate::link::Shape;
+use crate::scenario::{Answer, Outcome, Scenario, Version};
+use crate::world::{Cache, World};
+
+pub use floods::Flood;
+use spool::Spool;
+
+/// A node's place in the header's list.
+pub type NodeRef = usize;
+
+pub struct Script {
+    pub world: World,
+    /// The world as a device's store.
+    pub snapshot: PathBuf,
+    pub ledger: Ledger,
+    pub nodes: Vec<KeyRef>,
+    pub steps: Vec<Step>,
+    pub floods: Vec<Flood>,
+    /// The facts that `revoke` events sign, with their lines.
+    pub revocations: indexmap::IndexMap<FactRef, usize>,
+    spool: Spool,
+}
+
+/// An event, with the kills that strike during it.
+pub struct Step {
+    pub line: usize,
+    pub verb: &'static str,
+    pub at: Option<Duration>,
+    pub action: Action,
+    pub strikes: Vec<Strike>,
+}
+
+/// A `kill` with `after_ms`.
+pub struct Strike {
+    pub line: usize,
+    pub node: NodeRef,
+    pub after: Duration,
+}
+
+pub enum Action {
+    /// Hands over facts that have names, just as they are and in this order.
+    Give {
+        facts: Vec<(String, FactRef)>,
+        to: Option<NodeRef>,
+    },
+    /// Hands each node its share of some filler, with whatever that names.
+    Churn(Vec<(NodeRef, FactSet)>),
+    Flood {
+        facts: Range<FactRef>,
+        to: Vec<NodeRef>,
+    },
+    Meet(Meeting),
+    Ask(Question),
+    AskRoster(RosterQuestion),
+    Same(Vec<NodeRef>),
+    Control(NodeRef, Control),
+    Wait(Duration),
+}
+
+pub struct Meeting {
+    /// The dialler first.
+    pub sides: [NodeRef; 2],
+    pub limit: Duration,
+    pub link: Shape,
+    pub expect: Vec<Outcome>,
+}
+
+pub struct Question {
+    pub node: NodeRef,
+    pub key: KeyRef,
+    pub team: Option<ScopeRef>,
+    pub expect: Vec<Answer>,
+}
+
+pub struct RosterQuestion {
+    pub node: NodeRef,
+    pub team: ScopeRef,
+    /// The version that the scenario calls 0.
+    pub base: u64,
+    pub expect: Vec<Version>,
+    pub conflicts: Option<Vec<i64>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Control {
+    Kill,
+    Start,
+    Pause,
+    Resume,
+    Backup,
+    Restore,
+    /// With the last fact signed by then, since the node keeps its chain if it has one yet.
+    Wipe {
+        signed: FactRef,
+    },
+}
+
+impl Script {
+    /// `speed` divides `at` and `wait`.
+    pub fn prepare(scenario: &Scenario, speed: f64, cache: &Cache) -> Result<Self> {
+        let (world, mut ledger, filler) = World::plan(scenario.header.world)?;
+        // A mistake in the scenario should show before the minutes that a new world takes.
+        let compiled = compile::compile(scenario, speed, &world, &mut ledger, filler)?;
+        let snapshot = cache.snapshot(&world, &mut ledger)?;
+        let spool = Spool::sign(&mut ledger, cache.root())?;
+        let compile::Compiled { nodes, steps, floods, revocations } = compiled;
+        let floods = floods.into_iter().map(|facts| Flood::new(&ledger, facts, &revocations)).collect();
+        Ok(Self { world, snapshot, ledger, nodes, steps, floods, revocations, spool })
+    }
+
+    pub fn name(&self, node: NodeRef) -> &str {
+        self.ledger.keys.name(self.nodes[node])
+    }
+
+    pub fn bytes(&self, fact: FactRef) -> Result<Vec<u8>> {
+        if fact < self.world.end {
+            Ok(self.ledger.sign_again(fact))
+        } else {
+            self.spool.read(&self.ledger, fact)
+        }
+    }
+}
+
+impl Step {
+    /// The nodes that it keeps busy.
+    pub fn nodes(&self) -> Vec<NodeRef> {
+        let mut nodes = match &self.action {
+            Action::Give { to, .. } => Vec::from_iter(*to),
+            Action::Churn(shares) => shares.iter().map(|(node, _)| *node).collect(),
+            Action::Flood { to: nodes, .. } | Action::Same(nodes) => nodes.clone(),
+            Action::Meet(meeting) => meeting.sides.into(),
+            Action::Ask(Question { node, .. })
+            | Action::AskRoster(RosterQuestion { node, .. })
+            | Action::Control(node, _) => vec![*node],
+            Action::Wait(_) => Vec::new(),
+        };
+        nodes.extend(self.strikes.iter().map(|strike| strike.node));
+        nodes.sort_unstable();
+        nodes.dedup();
+        nodes
+    }
+}

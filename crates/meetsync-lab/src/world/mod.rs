@@ -1,0 +1,164 @@
+//! The history that every node holds at the start of a run.
+
+mod cache;
+mod filler;
+
+use anyhow::{Result, ensure};
+use meetsync::fact::limits::MAX_MEMBERS;
+use meetsync::fact::{Date, Role};
+use rand::{RngExt, SeedableRng};
+use serde::{Deserialize, Serialize};
+
+use crate::ledger::{CHARTER, Entry, FactRef, Grant, KeyRef, Ledger, ListRef, Says, ScopeRef};
+
+pub use cache::Cache;
+pub use filler::{Filler, revoke};
+
+/// Portable, so that a seed means the same on every machine.
+pub type Random = rand_chacha::ChaCha8Rng;
+
+/// Raise it with any change that makes the same [`WorldSpec`] give other facts.
+const GENERATOR_VERSION: u32 = 1;
+
+/// When every world ends and its scenario begins: 2026-01-01.
+pub const START: Date = 1_767_225_600;
+pub const DAY_S: f64 = 86_400.0;
+pub const SECONDS_PER_FACT: f64 = DAY_S / 20_000.0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorldSpec {
+    pub regions: u32,
+    pub teams: u32,
+    pub team_size: u32,
+    pub facts: u32,
+}
+
+impl WorldSpec {
+    fn label(self) -> String {
+        format!("{}x{}x{}x{}", self.regions, self.teams, self.team_size, self.facts)
+    }
+
+    pub fn team_path(self, team: u32) -> String {
+        format!("r{}/t{team}", team % self.regions)
+    }
+
+    /// The charter, and the enrollments of the coordinators and devices.
+    fn founding_facts(self) -> u64 {
+        1 + u64::from(self.regions) + u64::from(self.teams) * u64::from(self.team_size)
+    }
+
+    fn check(self) -> Result<()> {
+        ensure!(self.regions > 0 && self.teams > 0, "a world needs at least one region and one team");
+        ensure!(
+            (1..=MAX_MEMBERS).contains(&(self.team_size as usize)),
+            "team_size must be from 1 to {MAX_MEMBERS}, which is what a roster can list"
+        );
+        ensure!(
+            self.founding_facts().max(self.facts.into()) < 1 << 30,
+            "the world is too large; use a smaller one"
+        );
+        Ok(())
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Member {
+    pub key: KeyRef,
+    pub enrollment: FactRef,
+}
+
+impl Member {
+    pub fn signs(self, date: Date, says: Says) -> Entry {
+        Entry { author: self.key, via: self.enrollment, date, says }
+    }
+
+    pub fn enrolls(self, ledger: &mut Ledger, date: Date, grant: Grant) -> Self {
+        Self { key: grant.key, enrollment: ledger.push(self.signs(date, Says::Enrollment(grant))) }
+    }
+}
+
+pub struct Team {
+    pub scope: ScopeRef,
+    /// The admin first.
+    pub devices: Vec<Member>,
+    pub everyone: ListRef,
+    /// The version of its last roster in the world, from which scenarios count.
+    pub last_version: u64,
+}
+
+/// A world in outline: who signs what, and when. [`Cache`] has it signed and stored.
+pub struct World {
+    pub spec: WorldSpec,
+    pub teams: Vec<Team>,
+    /// The world is the ledger up to here.
+    pub end: FactRef,
+    /// When its charter was signed.
+    pub founded: Date,
+}
+
+impl World {
+    /// The world, a ledger that holds it unsigned, and the means to go on with its filler.
+    pub fn plan(spec: WorldSpec) -> Result<(Self, Ledger, Filler)> {
+        spec.check()?;
+        let mut random = Random::from_seed(blake3::hash(spec.label().as_bytes()).into());
+        let founding = spec.founding_facts() as u32;
+        let filler_count = spec.facts.saturating_sub(founding).max(spec.teams);
+        let before =
+            |date: Date, facts: u32| date.saturating_sub((f64::from(facts) * SECONDS_PER_FACT) as Date);
+        let settled = before(START, filler_count);
+        let founded = before(settled, founding);
+
+        let mut ledger = Ledger::new(&spec.label(), founded);
+        let teams = found(spec, &mut ledger, dates(&mut random, founding, founded, settled));
+        let mut filler = Filler::new(&teams);
+        let dates = dates(&mut random, filler_count, settled, START);
+        filler.history(&mut ledger, &teams, &mut random, &dates);
+        let teams = (teams.into_iter().zip(filler.versions()))
+            .map(|(team, last_version)| Team { last_version, ..team })
+            .collect();
+        Ok((Self { spec, teams, end: ledger.end(), founded }, ledger, filler))
+    }
+
+    /// What a scenario calls version 0 of a team's roster.
+    pub fn base_version(&self, team: u32) -> u64 {
+        self.teams.get(team as usize).map_or(0, |team| team.last_version)
+    }
+}
+
+/// `count` moments drawn independently, so that the gaps between them are irregular, in order.
+pub fn dates(random: &mut Random, count: u32, from: Date, to: Date) -> Vec<Date> {
+    let mut dates: Vec<Date> = (0..count).map(|_| random.random_range(from..=to)).collect();
+    dates.sort_unstable();
+    dates
+}
+
+/// Enrolls the coordinators and the teams.
+fn found(spec: WorldSpec, ledger: &mut Ledger, dates: Vec<Date>) -> Vec<Team> {
+    let mut dates = dates.into_iter();
+    let mut enroll =
+        |ledger: &mut Ledger, by: Member, grant| by.enrolls(ledger, dates.next().unwrap_or(START), grant);
+    let root = Member { key: KeyRef::ROOTS[0], enrollment: CHARTER };
+    let coordinators: Vec<Member> = (0..spec.regions)
+        .map(|region| {
+            let (key, scope) =
+                (ledger.keys.named(&format!("c{region}")), ledger.scope(&format!("r{region}")));
+            enroll(ledger, root, Grant::unguarded(key, Role::Admin, scope))
+        })
+        .collect();
+    (0..spec.teams)
+        .map(|team| {
+            let scope = ledger.scope(&spec.team_path(team));
+            let numbers = team * spec.team_size..(team + 1) * spec.team_size;
+            let keys: Vec<KeyRef> = numbers.map(|number| ledger.keys.named(&format!("d{number}"))).collect();
+            let guardians = ledger.list(keys.iter().skip(1).take(3).copied());
+            let quorum = ledger[guardians].len().min(2) as u8;
+            let grant = Grant { guardians, quorum, ..Grant::unguarded(keys[0], Role::Admin, scope) };
+            let admin = enroll(ledger, coordinators[(team % spec.regions) as usize], grant);
+            let others = keys[1..]
+                .iter()
+                .map(|&key| enroll(ledger, admin, Grant::unguarded(key, Role::Device, scope)));
+            let devices = std::iter::once(admin).chain(others).collect();
+            Team { scope, devices, everyone: ledger.list(keys), last_version: 0 }
+        })
+        .collect()
+}
