@@ -129,6 +129,11 @@ impl Roster {
         Self { team, version, members: sorted_distinct(members) }
     }
 
+    /// Equal for two rosters if, and only if, they list the same members.
+    pub(crate) fn members_hash(&self) -> [u8; 32] {
+        *blake3::hash(self.members.iter().map(|member| member.0).collect_vec().as_flattened()).as_bytes()
+    }
+
     pub fn lists(&self, key: &Key) -> bool {
         self.members.binary_search(key).is_ok()
     }

@@ -87,7 +87,7 @@ impl Exchange {
         let (mut parcels, mut others) = (Vec::new(), Vec::new());
         for message in messages {
             match message {
-                Message::Facts { groups, retry } => parcels.push((groups.0, retry)),
+                Message::Facts { groups, retry } => parcels.push((groups, retry)),
                 Message::Ack { messages, again, declined } => {
                     self.table.outbox.acknowledge(host, messages, &again.0, declined)?;
                 }
@@ -95,7 +95,7 @@ impl Exchange {
             }
         }
         if !parcels.is_empty() {
-            let ack = self.table.inbox.take(host, parcels)?;
+            let ack = self.table.inbox.take(host, &parcels)?;
             self.table.outgoing.push(ack);
         }
         if self.table.outgoing.len() > super::message::MAX_LIST {

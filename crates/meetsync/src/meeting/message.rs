@@ -46,9 +46,9 @@ pub enum Message {
         more: bool,
     },
 
-    /// Groups of facts, each to be committed whole. A retry holds groups that were asked for again.
+    /// Groups of packed facts, each to be committed whole. A retry holds groups that were asked for again.
     Facts {
-        groups: List<ByteBuf>,
+        groups: ByteBuf,
         retry: bool,
     },
     /// The oldest unanswered `Facts` messages are durable, but for the groups to send `again` with more.

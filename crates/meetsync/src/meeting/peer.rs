@@ -147,7 +147,7 @@ fn bundle(group: &[crate::store::Record]) -> Bundle {
     file::encode(group.iter().map(|record| &record.fact)).into()
 }
 
-pub(super) fn unbundle(bundle: &[u8]) -> Option<Vec<Fact>> {
+fn unbundle(bundle: &[u8]) -> Option<Vec<Fact>> {
     let facts = file::entries(bundle).take(group::MAX_FACTS + 1).map(|entry| Fact::decode(entry?));
     facts.collect::<Result<Vec<_>, _>>().ok().filter(|facts| facts.len() <= group::MAX_FACTS)
 }

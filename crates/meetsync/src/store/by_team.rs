@@ -32,6 +32,12 @@ impl View {
         self.roster_scan(Table::Rosters, team)
     }
 
+    /// A scan that has entered `lane`, and has no other to go on to.
+    pub fn rosters_by(&self, team: &Scope, lane: &Lane) -> Result<RosterScan<'_>> {
+        let lane = Entry::of(Table::Rosters).team(team).lane(lane);
+        Ok(RosterScan { scan: self.index.scan(&lane)?, team: lane.clone(), lane })
+    }
+
     /// The rosters that were not the first of their version. Of any two in conflict, one is among them.
     pub fn contested_rosters(&self, team: &Scope) -> Result<RosterScan<'_>> {
         self.roster_scan(Table::Contested, team)

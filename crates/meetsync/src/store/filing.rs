@@ -2,8 +2,6 @@
 
 use std::sync::Arc;
 
-use itertools::Itertools;
-
 use super::error::Result;
 use super::index::entry::{Entry, SHORT_BYTES, Table};
 use super::lane::{Lane, Path, Section};
@@ -84,12 +82,10 @@ impl View {
 
     fn roster_entries(&self, roster: &Roster, lane: &Lane) -> Result<Vec<Entry>> {
         let in_table = |table| Entry::of(table).team(&roster.team).lane(lane).descending(roster.version);
-        let mut members = blake3::Hasher::new();
-        members.update(&roster.members.iter().flat_map(|member| member.0).collect_vec());
         let version = blake3::hash(&Entry::of(Table::Versions).team(&roster.team).descending(roster.version));
         let version = Entry::of(Table::Versions).bytes(&version.as_bytes()[..SHORT_BYTES]);
         let contested = self.index.scan(&version)?.entry().is_some();
-        let listing = in_table(Table::Rosters).bytes(members.finalize().as_bytes());
+        let listing = in_table(Table::Rosters).bytes(&roster.members_hash());
         Ok(vec![listing, if contested { in_table(Table::Contested) } else { version }])
     }
 }

@@ -101,6 +101,10 @@ impl View {
         self.end
     }
 
+    pub fn network(&self) -> NetworkId {
+        self.network
+    }
+
     pub fn generation(&self) -> Generation {
         self.shared.health.generation
     }

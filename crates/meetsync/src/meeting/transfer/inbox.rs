@@ -3,14 +3,39 @@
 use serde_bytes::ByteBuf;
 
 use super::Recent;
+use super::unpacking::{Groups, Unpacker};
 use crate::fact::{Fact, FactId};
 use crate::meeting::message::{List, MAX_LIST, Message};
-use crate::meeting::{Failure, Host, Result, peer};
+use crate::meeting::{Failure, Host, Result};
 use crate::store::StoreError;
 use crate::trust::{Delivery, Refusal, Take};
 
 /// What one meeting may bring besides floods. It bounds a peer that sends junk without calling it that.
 const MAX_HONEST_FACTS: u64 = 1_000_000;
+
+/// A packed roster can be hundreds of times smaller than the fact, so what has arrived is no measure.
+const MAX_BATCH_BYTES: usize = 2 << 20;
+
+/// The groups of one commit.
+struct Batch {
+    unpacker: Unpacker,
+    indices: Vec<u32>,
+    groups: Vec<Vec<Fact>>,
+    facts: u64,
+}
+
+impl Batch {
+    fn new(host: &Host) -> Result<Self> {
+        let unpacker = Unpacker::new(host.ledger.store().view()?);
+        Ok(Self { unpacker, indices: Vec::new(), groups: Vec::new(), facts: 0 })
+    }
+
+    fn push(&mut self, index: u32, group: Vec<Fact>) {
+        self.facts += group.len() as u64;
+        self.indices.push(index);
+        self.groups.push(group);
+    }
+}
 
 #[derive(Default)]
 pub struct Inbox {
@@ -45,40 +70,47 @@ impl Inbox {
     }
 
     /// Commits the groups of some `Facts` messages, and only then makes their acknowledgement.
-    pub fn take(&mut self, host: &Host, parcels: Vec<(Vec<ByteBuf>, bool)>) -> Result<Message> {
-        let messages = parcels.len() as u32;
-        let (mut indices, mut groups, mut again) = (Vec::new(), Vec::new(), Vec::new());
-        let mut room = self.allowance;
-        let retried: usize = parcels.iter().filter(|(_, retry)| *retry).map(|(groups, _)| groups.len()).sum();
-        self.awaited = self.awaited.saturating_sub(retried);
-        for (index, packed) in (0..).zip(parcels.into_iter().flat_map(|(groups, _)| groups)) {
-            match peer::unbundle(&packed) {
-                None => again.push(index),
-                Some(_) if room == 0 => self.declined = true,
-                Some(group) => {
-                    room = room.saturating_sub(group.len() as u64);
-                    indices.push(index);
-                    groups.push(group);
+    pub fn take(&mut self, host: &Host, parcels: &[(ByteBuf, bool)]) -> Result<Message> {
+        let mut batch = Batch::new(host)?;
+        let (mut index, mut again) = (0, Vec::new());
+        for (bytes, retry) in parcels {
+            let mut groups = Groups::new(bytes);
+            while !groups.is_empty() {
+                match batch.unpacker.group(&mut groups)? {
+                    None => again.push(index),
+                    Some(_) if batch.facts >= self.allowance => self.declined = true,
+                    Some(group) => batch.push(index, group),
+                }
+                self.awaited = self.awaited.saturating_sub((*retry).into());
+                index += 1;
+                if batch.unpacker.bytes >= MAX_BATCH_BYTES {
+                    self.commit(host, &batch, &mut again)?;
+                    batch = Batch::new(host)?;
+                }
+                if again.len() > MAX_LIST {
+                    return Err(Failure::Protocol("nothing that it sends is valid"));
                 }
             }
         }
-        let deliveries = match host.ledger.deliver(&groups, Take::All) {
-            Err(StoreError::Full) => vec![Delivery::Refused(Refusal::DiskFull); groups.len()],
+        self.commit(host, &batch, &mut again)?;
+        again.sort_unstable();
+        self.awaited += again.len();
+        Ok(Message::Ack { messages: parcels.len() as u32, again: List(again), declined: self.declined })
+    }
+
+    fn commit(&mut self, host: &Host, batch: &Batch, again: &mut Vec<u32>) -> Result<()> {
+        let deliveries = match host.ledger.deliver(&batch.groups, Take::All) {
+            Err(StoreError::Full) => vec![Delivery::Refused(Refusal::DiskFull); batch.groups.len()],
             deliveries => deliveries?,
         };
-        for ((index, group), delivery) in indices.into_iter().zip(&groups).zip(deliveries) {
+        for ((index, group), delivery) in batch.indices.iter().zip(&batch.groups).zip(deliveries) {
             match delivery {
                 Delivery::Held(new) => self.count(group, new),
                 Delivery::Refused(Refusal::DiskFull) => self.declined = true,
-                Delivery::Incomplete | Delivery::Refused(_) => again.push(index),
+                Delivery::Incomplete | Delivery::Refused(_) => again.push(*index),
             }
         }
-        if again.len() > MAX_LIST {
-            return Err(Failure::Protocol("nothing that it sends is valid"));
-        }
-        again.sort_unstable();
-        self.awaited += again.len();
-        Ok(Message::Ack { messages, again: List(again), declined: self.declined })
+        Ok(())
     }
 
     fn count(&mut self, group: &[Fact], new: usize) {

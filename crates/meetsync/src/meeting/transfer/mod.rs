@@ -8,6 +8,8 @@ pub mod group;
 mod inbox;
 mod order;
 mod outbox;
+mod packing;
+mod unpacking;
 mod window;
 
 use std::collections::HashSet;

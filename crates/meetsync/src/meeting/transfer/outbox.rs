@@ -3,18 +3,16 @@
 use std::collections::{HashSet, VecDeque};
 use std::time::Duration;
 
-use serde_bytes::ByteBuf;
-
+use super::packing::{Packer, Style};
 use super::window::Window;
 use super::{Recent, group, order};
-use crate::fact::file;
-use crate::meeting::message::{List, Message};
+use crate::meeting::message::{MAX_LIST, Message};
 use crate::meeting::{Failure, Host, Result};
 use crate::store::{Link, Position, Record, View};
 
 /// An honest peer asks for far less at a time.
 const MAX_QUEUED: usize = 64 * 1024;
-const MAX_GROUPS_PER_MESSAGE: usize = 1024;
+const MAX_GROUPS_PER_MESSAGE: usize = 512;
 
 /// How well the sender knows what the peer lacks.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -139,7 +137,7 @@ impl Outbox {
     pub fn next_urgent(&mut self, host: &Host) -> Result<Option<Message>> {
         const ALWAYS_IN_FLIGHT: usize = 8;
         let is_empty = self.retries.is_empty() && self.urgent.is_empty();
-        if is_empty || (!self.window.is_open() && self.unacknowledged.len() >= ALWAYS_IN_FLIGHT) {
+        if is_empty || (!self.has_room() && self.unacknowledged.len() >= ALWAYS_IN_FLIGHT) {
             return Ok(None);
         }
         if !self.retries.is_empty() {
@@ -155,7 +153,7 @@ impl Outbox {
     /// The next of the other facts, if the window has room.
     pub fn next(&mut self, host: &Host, outgoing: &mut VecDeque<Message>) -> Result<()> {
         while outgoing.is_empty()
-            && self.window.is_open()
+            && self.has_room()
             && let Some(batch) = self.batches.front_mut()
         {
             if !std::mem::replace(&mut batch.is_sorted, true) {
@@ -169,6 +167,12 @@ impl Outbox {
             outgoing.extend(finished.filter(|batch| batch.was_requested).map(|_| Message::Served));
         }
         Ok(())
+    }
+
+    /// The peer must be able to ask for all that is in flight again, in one list.
+    fn has_room(&self) -> bool {
+        let in_flight: usize = self.unacknowledged.iter().map(|parcel| parcel.attempts.len()).sum();
+        self.window.is_open() && in_flight + 2 * MAX_GROUPS_PER_MESSAGE <= MAX_LIST
     }
 
     fn retry(&mut self, attempt: Attempt) -> Result<()> {
@@ -190,9 +194,9 @@ impl Outbox {
     ) -> Result<Option<Message>> {
         let view = host.ledger.store().view()?;
         let mut parcel = Parcel { attempts: Vec::new(), bytes: 0, sent_at: host.now };
-        let mut groups = Vec::new();
-        while parcel.bytes < self.window.message_bytes()
-            && groups.len() < MAX_GROUPS_PER_MESSAGE
+        let mut packer = Packer::new(&view);
+        while packer.bytes.len() < self.window.message_bytes()
+            && parcel.attempts.len() < MAX_GROUPS_PER_MESSAGE
             && let Some(mut attempt) = next(self)
         {
             let group = self.gather(&view, &attempt)?;
@@ -202,17 +206,21 @@ impl Outbox {
                 self.queued.remove(at);
                 self.sent.insert(*at);
             }
-            let packed = ByteBuf::from(file::encode(group.iter().map(|record| &record.fact)));
-            parcel.bytes += packed.len();
+            let style = match attempt.detail {
+                Detail::Guess { .. } => Style::Brief(&|at| at == attempt.lead || self.queued.contains(&at)),
+                Detail::Named => Style::Plain,
+                Detail::Whole => Style::Raw,
+            };
+            packer.group(&group.iter().map(|record| &record.fact).collect::<Vec<_>>(), &style)?;
             parcel.attempts.push(attempt);
-            groups.push(packed);
         }
-        if groups.is_empty() {
+        if parcel.attempts.is_empty() {
             return Ok(None);
         }
+        parcel.bytes = packer.bytes.len();
         self.window.sent(parcel.bytes);
         self.unacknowledged.push_back(parcel);
-        Ok(Some(Message::Facts { groups: List(groups), retry }))
+        Ok(Some(Message::Facts { groups: packer.bytes.into(), retry }))
     }
 
     fn gather(&self, view: &View, attempt: &Attempt) -> Result<Vec<Record>> {
@@ -235,7 +243,7 @@ impl Outbox {
     }
 
     fn check_size(&self) -> Result<()> {
-        let is_modest = self.backlog() <= MAX_QUEUED && self.batches.len() <= MAX_GROUPS_PER_MESSAGE;
+        let is_modest = self.backlog() <= MAX_QUEUED && self.batches.len() <= MAX_LIST;
         if is_modest { Ok(()) } else { Err(Failure::Protocol("it asks for too much at once")) }
     }
 }
