@@ -196,6 +196,11 @@ impl View {
         Ok(listed)
     }
 
+    /// The records that have come since the log ended at `start`.
+    pub fn records_from(&self, start: Position) -> Records {
+        self.log.records(start, self.end)
+    }
+
     /// Valid facts in the order of arrival, and where to go on. `None` if no record starts at `after`.
     pub fn arrivals(&self, after: Position, limit: usize) -> Result<Option<(Vec<Fact>, Position)>> {
         if after > self.end || (![0, self.end].contains(&after) && !self.log.is_boundary(after)) {

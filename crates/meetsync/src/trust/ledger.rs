@@ -4,6 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use itertools::Itertools;
 
+use super::memo::Memos;
 use super::{Intake, Refusal, Trust, validity};
 use crate::fact::{self, Fact, FactId, NetworkId, Verified, VerifyError};
 use crate::store::{Draft, Result, Store, View};
@@ -19,6 +20,7 @@ pub struct Ledger {
     store: Store,
     charter: Fact,
     options: Options,
+    memos: Memos,
 }
 
 /// Which valid facts to take. A nearly full disk narrows it to revocations in any case.
@@ -43,7 +45,7 @@ impl Ledger {
     pub fn new(store: Store, charter: Fact, options: Options) -> Option<Self> {
         charter.as_charter()?;
         fact::verify(charter.id(), std::slice::from_ref(&charter)).pop()?.ok()?;
-        Some(Self { store, charter, options })
+        Some(Self { store, charter, options, memos: Memos::default() })
     }
 
     pub fn store(&self) -> &Store {
@@ -59,7 +61,7 @@ impl Ledger {
     }
 
     pub fn trust_at(&self, view: View) -> Trust<'_> {
-        Trust { view, charter: &self.charter }
+        Trust { view, charter: &self.charter, memos: &self.memos }
     }
 
     pub fn verify(&self, facts: &[Fact]) -> Vec<Result<Verified, VerifyError>> {

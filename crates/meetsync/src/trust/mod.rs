@@ -7,6 +7,7 @@
 mod accepted;
 mod intake;
 mod ledger;
+mod memo;
 mod rosters;
 mod validity;
 mod verdicts;

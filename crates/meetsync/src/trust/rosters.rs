@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::Trust;
+use super::memo::Search;
 use crate::fact::{FactId, Key, Scope};
 use crate::store::{Lane, Listing, Result, RosterScan};
 
@@ -56,28 +57,38 @@ type Window = BTreeMap<u64, Vec<Listing>>;
 impl Trust<'_> {
     /// The highest live version that is not in conflict.
     pub fn roster(&self, team: &Scope) -> Result<Option<InForce>> {
-        let (mut top, mut size) = (Some(u64::MAX), 2);
-        while let Some(highest) = top {
-            let window = self.window(self.view.rosters(team)?, highest, size)?;
-            if let Some(listings) = window.values().rev().find(|listings| listings.len() == 1) {
-                let fact = self.view.read(listings[0].at)?.fact;
-                let members = fact.as_roster().map(|roster| roster.members.clone()).unwrap_or_default();
-                return Ok(Some(InForce {
-                    version: listings[0].version,
-                    members,
-                    id: fact.id(),
-                    signer: fact.author(),
-                }));
-            }
-            top = below(&window, size);
+        let mut search = self.resume_search(team)?;
+        let listing = self.search(team, &mut search)?;
+        self.keep_search(team, search);
+        let Some(Listing { version, at, .. }) = listing else { return Ok(None) };
+        let fact = self.view.read(at)?.fact;
+        let members = fact.as_roster().map(|roster| roster.members.clone()).unwrap_or_default();
+        Ok(Some(InForce { version, members, id: fact.id(), signer: fact.author() }))
+    }
+
+    /// Goes on until the highest candidate is known not to be in conflict.
+    fn search(&self, team: &Scope, search: &mut Search) -> Result<Option<Listing>> {
+        let mut size = 1;
+        loop {
+            let highest = match (search.candidates.last_key_value(), search.unseen_from) {
+                (Some((_, Some(listing))), _) => return Ok(Some(*listing)),
+                (Some((version, None)), _) => *version,
+                (None, Some(unseen)) => unseen,
+                (None, None) => return Ok(None),
+            };
+            let window = self.window(self.view.rosters(team)?, highest, size, search)?;
+            let next = below(&window, size);
+            search.candidates.retain(|version, _| Some(*version) <= next);
+            search.unseen_from = search.unseen_from.min(next);
+            let unconflicted = window.into_iter().filter(|(_, listings)| listings.len() == 1);
+            search.candidates.extend(unconflicted.map(|(version, listings)| (version, Some(listings[0]))));
             size = MAX_WINDOW.min(size * 8);
         }
-        Ok(None)
     }
 
     /// The highest live version, in conflict or not.
     pub fn highest_version(&self, team: &Scope) -> Result<Option<u64>> {
-        Ok(self.window(self.view.rosters(team)?, u64::MAX, 1)?.into_keys().next())
+        Ok(self.window(self.view.rosters(team)?, u64::MAX, 1, &mut self.new_search())?.into_keys().next())
     }
 
     /// Up to `limit` conflicts of one team or of all: by team, then highest version first.
@@ -111,9 +122,10 @@ impl Trust<'_> {
         let mut top = Some(highest);
         while let Some(highest) = top.filter(|_| conflicts.len() < limit) {
             // Go straight to the next version that may be in conflict, and take a window from there.
-            let contested = self.window(self.view.contested_rosters(team)?, highest, 1)?;
+            let contested =
+                self.window(self.view.contested_rosters(team)?, highest, 1, &mut self.new_search())?;
             let Some(highest) = contested.into_keys().next() else { break };
-            let window = self.window(self.view.rosters(team)?, highest, size)?;
+            let window = self.window(self.view.rosters(team)?, highest, size, &mut self.new_search())?;
             let in_conflict = window.iter().rev().filter(|(_, listings)| listings.len() > 1);
             for (version, listings) in in_conflict.take(limit - conflicts.len()) {
                 let document = |listing: &Listing| {
@@ -130,19 +142,22 @@ impl Trust<'_> {
     }
 
     /// The `size` highest live versions from `highest` down.
-    fn window(&self, mut scan: RosterScan, highest: u64, size: usize) -> Result<Window> {
+    fn window(&self, mut scan: RosterScan, highest: u64, size: usize, search: &mut Search) -> Result<Window> {
         let mut window = Window::new();
         let mut known_live = Lane::default();
         while let Some(lane) = scan.next_lane()? {
+            search.steps += 1;
             let checked = lane.iter().zip(known_live.iter()).take_while(|(a, b)| a == b).count();
             if let Some(cut) = self.first_revoked(&lane[checked..])? {
                 scan.skip_all_in(&lane[..=checked + cut].iter().copied().collect())?;
                 continue;
             }
+            search.rests_on(&lane[checked..]);
             known_live = lane;
             scan.skip_down_to(highest)?;
             fill(&mut window, &mut scan, size)?;
         }
+        search.steps += window.len();
         Ok(window)
     }
 }

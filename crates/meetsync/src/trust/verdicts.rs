@@ -4,6 +4,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::Grant;
+use super::memo::Memos;
 use crate::fact::{Fact, FactId, Key, Role, Scope};
 use crate::store::{Lane, Result, View};
 
@@ -15,6 +16,7 @@ const MAX_GRANTS_LISTED: usize = 256;
 pub struct Trust<'a> {
     pub(super) view: View,
     pub(super) charter: &'a Fact,
+    pub(super) memos: &'a Memos,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
