@@ -7,7 +7,7 @@ use super::message::Message;
 use super::reconcile::{Conclusion, Follower, Leader};
 use super::transfer::{Inbox, Outbox};
 use super::urgent::Urgent;
-use super::{Failure, Host, Report, Result, Side};
+use super::{Failure, Host, Report, Result, Side, rumours};
 use crate::fact::Key;
 use crate::store::{Generation, Position};
 
@@ -59,7 +59,9 @@ impl Exchange {
             Side::Dialer => Role::Follower(Box::default()),
             Side::Listener => {
                 urgent.begin(host, &mut table)?;
-                Role::Leader(Box::new(Leader::begin(host, &mut table)?))
+                let leader = Leader::begin(host, &mut table)?;
+                table.outgoing.extend(rumours::tell(host)?);
+                Role::Leader(Box::new(leader))
             }
         };
         Ok(Self { table, urgent, role, generation: view.generation(), peer_checked_at: Position::MAX })
@@ -111,6 +113,7 @@ impl Exchange {
                 self.urgent.on_attempt(host, table, aside.0, &gauge, &cells)
             }
             (Message::UrgentWant(ids), _) => self.urgent.on_want(host, table, &ids.0),
+            (Message::Rumours(packed), _) => rumours::hear(host, &packed).map(|new| table.inbox.facts += new),
             (Message::Offer(keys), _) => {
                 Offers::answer(host, &keys.0).map(|answer| table.outgoing.push(answer))
             }

@@ -38,6 +38,8 @@ pub enum Message {
     },
     /// The last word on that: the ids that the sender lacks, if it could tell.
     UrgentWant(List<Short>),
+    /// The listener's latest urgent revocations, packed. They are not acknowledged.
+    Rumours(ByteBuf),
     /// Keys whose revocations lie in a flood.
     Offer(List<Short>),
     /// Which of the oldest unanswered offer's keys the sender trusts, and whether to go on offering.

@@ -2,7 +2,8 @@
 //!
 //! 1. [`channel`]: a one-round-trip Noise handshake proves both keys.
 //! 2. [`peer`]: each side decides what the other may have.
-//! 3. [`urgent`]: the revocations of admins and devices cross first, by a short path of their own.
+//! 3. [`urgent`]: the revocations of admins and devices cross first, by a short path of their own, and
+//!    the latest as [`rumours`] before they are asked for.
 //! 4. [`reconcile`]: the listener finds the rest of the difference, and proves by a digest that none is left.
 //! 5. [`transfer`]: facts cross in groups, each committed whole, so a cut meeting keeps what it got.
 //!
@@ -16,6 +17,7 @@ mod pace;
 mod peer;
 mod reconcile;
 mod report;
+mod rumours;
 mod transfer;
 mod urgent;
 

@@ -10,7 +10,8 @@ use crate::network::{Network, count_held, give, held, is_revoked};
 #[test]
 fn devices_with_nothing_to_exchange_are_done_in_three_round_trips_and_two_kilobytes() {
     let net = Network::new();
-    let (a, b) = net.pair(&net.filler(2000));
+    let revocations = net.teams[..12].iter().map(|team| net.revoke(&team[0], &team[5]));
+    let (a, b) = net.pair(&revocations.chain(net.filler(2000)).collect::<Vec<_>>());
     let meeting = net.meet(&a, &b, 3.0);
     meeting.assert_both(Outcome::Complete);
     assert!(
@@ -50,7 +51,7 @@ fn a_revocation_goes_ahead_of_any_backlog() {
         let [dialer, listener] = order([&carrier, &other]);
         net.meet_until(dialer, listener, 0.5, || is_revoked(&other, stolen))
             .assert_both(Outcome::Cut)
-            .assert_reached_within(2.5);
+            .assert_reached_within(1.75);
     });
 }
 
