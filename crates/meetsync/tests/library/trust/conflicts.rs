@@ -74,3 +74,28 @@ fn the_roster_in_force_is_found_below_any_number_of_conflicts() {
     let phone = phone.holding(&history(&[], 1 << 1));
     assert_eq!((in_force(&phone), paged(&phone, None, 64).len()), (700, 0));
 }
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(16))]
+
+    /// So many conflicts make the device remember its search, and that must follow every later fact.
+    #[test]
+    fn a_remembered_search_follows_later_rosters_and_revocations(
+        later in prop::collection::vec((0..4usize, Just(0usize), 0..420u64, 0..2usize), 40),
+        revoked in 0..16u8,
+        seed: u64,
+    ) {
+        let pairs = (100..200u64).flat_map(|half| [(0, 0, 2 * half, 0), (1, 0, 2 * half, 1)]).collect_vec();
+        let mut facts = history(&pairs, 0);
+        let phone = deliver_roughly(&facts, seed, |_, _| {});
+        let mut rest = history(&later, revoked).into_iter().filter(|fact| !facts.contains(fact)).collect_vec();
+        let shift = seed as usize % 8;
+        rest.rotate_right(shift);
+        for fact in rest {
+            phone.add(std::slice::from_ref(&fact));
+            facts.push(fact);
+            let in_force = phone.trust().unwrap().roster(&scope(TEAMS[0])).unwrap();
+            prop_assert_eq!(in_force.map(|roster| roster.version), Reference::of(&facts).team(TEAMS[0]).in_force.map(|(version, _)| version));
+        }
+    }
+}
