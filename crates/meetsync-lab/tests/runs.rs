@@ -89,6 +89,13 @@ fn every_event_plays() {
 }
 
 #[test]
+fn a_hundred_nodes_start_at_once() {
+    let lab = Lab::new();
+    fs::write(lab.path("many.jsonl"), TWO_NODES.replace(r#""nodes": 2"#, r#""nodes": 100"#)).unwrap();
+    assert_eq!(lab.run(&lab.path("many.jsonl")), [0; 0]);
+}
+
+#[test]
 fn each_kind_of_wrong_expectation_is_a_violation() {
     let lab = Lab::new();
     let scenario = lab.scenario(&[

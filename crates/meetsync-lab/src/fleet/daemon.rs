@@ -1,7 +1,7 @@
 //! One device's process. Any thread may kill it at any moment, also while it starts.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -38,6 +38,8 @@ struct Process {
 
 impl Daemon {
     pub(super) fn new(site: Arc<Site>, folder: DeviceFolder, log: PathBuf) -> Self {
+        // An earlier run may have left one.
+        std::fs::remove_file(&log).ok();
         Self { site, folder, log, process: Mutex::new(None) }
     }
 
@@ -53,7 +55,10 @@ impl Daemon {
         let (first_line, read) = mpsc::channel();
         thread::spawn(move || first_line.send(BufReader::new(output).lines().next()));
         let line = read.recv_timeout(PATIENCE).ok().flatten().and_then(Result::ok);
-        let ready = line.and_then(|line| serde_json::from_str::<Ready>(&line).ok());
+        let ready = line.as_ref().and_then(|line| serde_json::from_str::<Ready>(line).ok());
+        if let (Some(error), None) = (line, &ready) {
+            writeln!(self.open_log()?, "{error}")?;
+        }
         if let Some(process) = &mut *self.process.lock() {
             process.address = ready.map(|ready| ready.listen);
             if process.address.is_none() {
@@ -115,12 +120,16 @@ impl Daemon {
     }
 
     fn command(&self, verb: &str) -> Result<Command> {
-        let log = File::options().create(true).append(true).open(&self.log);
         let mut command = self.site.program.command();
-        command.args([verb, "--json", "--dir"]).arg(self.folder.path()).stdin(Stdio::null());
-        command.stderr(log.with_context(|| format!("cannot write {}", self.log.display()))?);
+        command.args([verb, "--json", "--dir"]).arg(self.folder.path());
+        command.stdin(Stdio::null()).stderr(self.open_log()?);
         self.site.watchdog.adopt(&mut command);
         Ok(command)
+    }
+
+    fn open_log(&self) -> Result<File> {
+        let log = File::options().create(true).append(true).open(&self.log);
+        log.with_context(|| format!("cannot write {}", self.log.display()))
     }
 }
 

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use meetsync_cli::DeviceFolder;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::world::Cache;
 pub use daemon::Daemon;
@@ -27,6 +28,9 @@ pub struct Site {
 impl Site {
     /// The nodes' folders go in the cache, since hard links to the world cannot leave its file system.
     pub fn new(program: Program, cache: &Cache, logs: PathBuf) -> Result<Arc<Self>> {
+        // The lab keeps a connection to every node. If the limit cannot be raised, a small fleet still fits.
+        let files = getrlimit(Resource::Nofile);
+        setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).ok();
         std::fs::create_dir_all(&logs).with_context(|| format!("cannot make {}", logs.display()))?;
         let folder = tempfile::Builder::new().prefix("run-").tempdir_in(cache.root())?;
         let watchdog =

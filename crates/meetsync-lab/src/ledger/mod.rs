@@ -22,6 +22,7 @@ pub type FactRef = u32;
 pub type FactSet = RoaringBitmap;
 
 pub const CHARTER: FactRef = 0;
+pub const MAX_FACTS: FactRef = 1 << 30;
 pub const ROOT_QUORUM: u8 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -17,12 +17,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use meetsync_cli::Config;
-use rayon::prelude::*;
 
 use crate::fleet::{Program, Site};
 use crate::history::{Learnt, Record, Seen, ms};
 use crate::ledger::set_of;
-use crate::progress;
 use crate::report::Report;
 use crate::scenario::Scenario;
 use crate::script::{Action, NodeRef, Script, Step, Strike};
@@ -56,10 +54,7 @@ pub fn run(scenario: &Scenario, options: &Options, observer: &mut dyn FnMut(&Rec
     }
     let script = Script::prepare(scenario, *speed, cache)?;
     let site = Site::new(program.clone(), cache, out.join("logs"))?;
-    let bar = progress::bar("starting the nodes", script.nodes.len());
-    let start = |node| Node::provision(&script, node, &site, &config).inspect(|_| bar.inc(1));
-    let nodes = (0..script.nodes.len()).into_par_iter().map(start).collect::<Result<_>>()?;
-    drop(bar);
+    let nodes = Node::launch_all(&script, &site, &config)?;
 
     let stage = Stage { script: &script, nodes, stale_after: config.stale_after, began: Instant::now() };
     let mut history = Vec::new();

@@ -11,10 +11,12 @@ use meetsync::store::Position;
 use meetsync_cli::api::Arrivals;
 use meetsync_cli::{Client, ClientError, Config, Credentials, DeviceFolder};
 use parking_lot::{Mutex, MutexGuard};
+use rayon::prelude::*;
 
 use crate::fleet::{Daemon, Site};
 use crate::ledger::{CHARTER, FactRef, FactSet, KeyRef, Verdicts, set_of};
-use crate::script::{NodeRef, Script};
+use crate::progress;
+use crate::script::Script;
 
 pub struct Node<'a> {
     script: &'a Script,
@@ -64,14 +66,18 @@ pub struct Notes {
 }
 
 impl<'a> Node<'a> {
-    /// Gives a node the world, and starts it.
-    pub fn provision(script: &'a Script, node: NodeRef, site: &Arc<Site>, config: &Config) -> Result<Self> {
-        let (key, name) = (script.nodes[node], script.name(node));
-        let daemon = site.daemon(name);
-        let enrollment = script.ledger.enrollments(key).next().filter(|&fact| fact < script.world.end);
-        let credentials = credentials(script, enrollment)?;
-        let secret = script.ledger.keys.secret(key);
-        DeviceFolder::create(daemon.folder.path(), &secret, &credentials, config, Some(&script.snapshot))?;
+    /// Gives every node the world, and starts them.
+    pub fn launch_all(script: &'a Script, site: &Arc<Site>, config: &Config) -> Result<Vec<Self>> {
+        let bar = progress::bar("starting the nodes", script.nodes.len());
+        // All folders first: a process forked while one is being laid out would hold on to its lock for a moment.
+        let lay_out = |&key| Ok((key, provision(script, key, site, config)?));
+        let daemons = script.nodes.par_iter().map(lay_out).collect::<Result<Vec<_>>>()?;
+        let launch = |(key, daemon)| Self::launch(script, key, daemon).inspect(|_| bar.inc(1));
+        daemons.into_par_iter().map(launch).collect()
+    }
+
+    fn launch(script: &'a Script, key: KeyRef, daemon: Daemon) -> Result<Self> {
+        let name = script.ledger.keys.name(key);
         daemon.start()?;
         let mut client = daemon.client();
         let status =
@@ -215,6 +221,14 @@ impl<'a> Node<'a> {
         self.is_struck.store(false, Ordering::SeqCst);
         std::mem::take(&mut *self.notes.lock())
     }
+}
+
+fn provision(script: &Script, key: KeyRef, site: &Arc<Site>, config: &Config) -> Result<Daemon> {
+    let daemon = site.daemon(script.ledger.keys.name(key));
+    let enrollment = script.ledger.enrollments(key).next().filter(|&fact| fact < script.world.end);
+    let (secret, credentials) = (script.ledger.keys.secret(key), credentials(script, enrollment)?);
+    DeviceFolder::create(daemon.folder.path(), &secret, &credentials, config, Some(&script.snapshot))?;
+    Ok(daemon)
 }
 
 /// The charter, and the chain down to `enrollment`.

@@ -10,9 +10,9 @@ use meetsync::fact::Date;
 use rand::SeedableRng;
 
 use super::{Action, Control, Meeting, NodeRef, Question, RosterQuestion, Step, Strike};
-use crate::ledger::{FactRef, KeyRef, Ledger, ListRef, ScopeRef};
+use crate::ledger::{FactRef, KeyRef, Ledger, ListRef, MAX_FACTS, ScopeRef};
 use crate::link::Shape;
-use crate::scenario::{Event, Line, Meet, OneOrMany, Scenario, ScenarioError};
+use crate::scenario::{Churn, Event, Flood, Line, Meet, OneOrMany, Scenario, ScenarioError};
 use crate::world::{Filler, Random, START, World};
 
 /// What is wrong with a line.
@@ -109,6 +109,11 @@ impl Compiler<'_> {
     }
 
     fn action(&mut self, event: &Event) -> Result<Action, Problem> {
+        if let Event::Churn(Churn { count, .. }) | Event::Flood(Flood { count, .. }) = event
+            && self.ledger.end().saturating_add(*count) > MAX_FACTS
+        {
+            return Err(format!("a run can have at most {MAX_FACTS} facts"));
+        }
         Ok(match event {
             Event::Enroll(enroll) => self.enroll(enroll)?,
             Event::Revoke(revoke) => self.revoke(revoke)?,

@@ -9,7 +9,7 @@ use meetsync::fact::{Date, Role};
 use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
 
-use crate::ledger::{CHARTER, Entry, FactRef, Grant, KeyRef, Ledger, ListRef, Says, ScopeRef};
+use crate::ledger::{CHARTER, Entry, FactRef, Grant, KeyRef, Ledger, ListRef, MAX_FACTS, Says, ScopeRef};
 
 pub use cache::Cache;
 pub use filler::{Filler, revoke};
@@ -54,7 +54,7 @@ impl WorldSpec {
             "team_size must be from 1 to {MAX_MEMBERS}, which is what a roster can list"
         );
         ensure!(
-            self.founding_facts().max(self.facts.into()) < 1 << 30,
+            self.founding_facts().max(self.facts.into()) <= u64::from(MAX_FACTS),
             "the world is too large; use a smaller one"
         );
         Ok(())
