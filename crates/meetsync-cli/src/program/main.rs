@@ -23,7 +23,7 @@ fn main() -> ExitCode {
     let args = match Args::try_parse() {
         Ok(args) => args,
         Err(error) if error.use_stderr() && std::env::args_os().any(|argument| argument == "--json") => {
-            return fail(Output { json: true }, &Failure::Usage(error.to_string()));
+            return ExitCode::from(Output { json: true }.failure(&Failure::Usage(error.to_string())) as u8);
         }
         Err(error) => error.exit(),
     };
@@ -39,13 +39,5 @@ fn main() -> ExitCode {
         .init();
 
     let output = Output { json: args.json };
-    match commands::run(args, output) {
-        Ok(exit) => ExitCode::from(exit as u8),
-        Err(failure) => fail(output, &failure),
-    }
-}
-
-fn fail(output: Output, failure: &Failure) -> ExitCode {
-    output.failure(failure);
-    ExitCode::from(failure.exit() as u8)
+    ExitCode::from(commands::run(args, output).unwrap_or_else(|failure| output.failure(&failure)) as u8)
 }

@@ -51,11 +51,12 @@ impl Output {
         }
     }
 
-    pub fn failure(self, failure: &Failure) {
+    pub fn failure(self, failure: &Failure) -> Exit {
         if self.json {
             let _ = self.result(&failure.to_json(), "");
         }
         self.advise(&format!("meetsync: {failure}"));
+        failure.exit()
     }
 
     /// Asks before something that cannot be undone, if there is a person to ask.

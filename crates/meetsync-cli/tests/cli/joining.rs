@@ -27,6 +27,10 @@ fn a_person_can_found_join_and_meet_through_files() {
     assert!(phone.plain(&["status"]).stdout.contains("STALE"));
     assert!(phone.plain(&["meet", &hub.address]).stdout.starts_with("Complete"));
     assert_eq!(phone.plain(&["check", &phone.key()]).stdout, "trusted\n");
+
+    root.expect(STALE, &["check", &phone.key()]);
+    phone.meet(&hub);
+    root.ok(&["check", &phone.key()]);
     assert!(phone.plain(&["explain", &phone.key()]).stdout.contains("a device of north"));
 }
 

@@ -56,6 +56,13 @@ pub fn meet(context: &Context, address: &str, limit: Option<Duration>) -> Result
     if report.outcome == Outcome::Cut {
         context.output.advise("What crossed is kept. Meet again to go on from there.");
     }
+    if report.outcome == Outcome::Complete && !context.output.json && client.status()?.device.stale.is_some()
+    {
+        context.output.advise(
+            "This device is still stale: a peer counts only if it is trusted, and had caught up before the \
+             meeting. If this was the peer's first, meet it once more.",
+        );
+    }
     Ok(Exit::of(matches!(report.outcome, Outcome::Complete | Outcome::Honest)))
 }
 

@@ -28,9 +28,9 @@ const FOLDER_WAIT: Duration = Duration::from_secs(10);
 pub fn run(args: Args, output: Output) -> Result<Exit> {
     let folder = DeviceFolder::at(args.dir.map_or_else(default_folder, Ok)?);
     let context = Context { folder, output, embedded: OnceCell::new() };
-    let result = dispatch(&context, args.command);
+    let exit = dispatch(&context, args.command).unwrap_or_else(|failure| output.failure(&failure));
     if let Some(embedded) = context.embedded.get() {
-        if result.as_ref().is_err_and(|failure| failure.exit() == Exit::Stale) {
+        if exit == Exit::Stale {
             output
                 .advise("No daemon is running, and a device is stale at every start: run `meetsync serve`.");
         }
@@ -39,7 +39,7 @@ pub fn run(args: Args, output: Output) -> Result<Exit> {
             tracing::warn!(%error, "could not tidy the store");
         }
     }
-    result
+    Ok(exit)
 }
 
 fn dispatch(context: &Context, command: Command) -> Result<Exit> {

@@ -31,6 +31,7 @@ pub async fn run(node: Arc<Node>) {
             () = sleep_until(retry_at.unwrap_or_else(Instant::now)), if retry_at.is_some() => {}
             Some(ended) = workers.join_next() => {
                 node.maintainers.fetch_sub(1, SeqCst);
+                node.worked.notify_one();
                 let result: Result<(), Box<dyn Error>> = ended.map_err(Box::from).and_then(|work| Ok(work?));
                 if let Err(error) = result {
                     tracing::warn!(%error, "maintenance failed, and will be tried again");

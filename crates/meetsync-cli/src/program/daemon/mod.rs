@@ -1,12 +1,13 @@
 //! The running device.
 //!
 //! One thread runs the local API and accepts peers. Calls into the library block, so they go to a pool that
-//! is empty when idle, and each meeting has a thread of its own. Nothing runs on a timer: an idle device
-//! sleeps in a single system call.
+//! is empty when idle, and each meeting has a thread of its own. Nothing ticks: an idle device sleeps in
+//! a single system call.
 
 mod embedded;
 mod maintenance;
 mod meetings;
+mod memory;
 mod node;
 mod routes;
 
@@ -56,6 +57,7 @@ pub fn serve(folder: &DeviceFolder, listen: Option<SocketAddr>, on_ready: impl F
 
 async fn run(node: Arc<Node>, peers: TcpListener, clients: UnixListener, stop: impl Future<Output = ()>) {
     tokio::spawn(maintenance::run(node.clone()));
+    tokio::spawn(memory::release_when_quiet(node.clone()));
     let accepting = tokio::spawn(meetings::accept(node.clone(), peers));
     let api = axum::serve(clients, routes::router(node.clone())).with_graceful_shutdown(node.stopped());
     let api = tokio::spawn(api.into_future());

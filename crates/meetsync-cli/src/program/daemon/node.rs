@@ -7,7 +7,7 @@ use meetsync_cli::api::Progress;
 use meetsync_cli::folder::{AtPath, FolderLock};
 use meetsync_cli::{Config, Credentials, DeviceFolder, FolderError};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use super::meetings::Meetings;
 
@@ -23,6 +23,8 @@ pub struct Node {
     /// An audit holds the whole store in memory, so they take turns.
     pub audit_turn: Mutex<()>,
     pub audit_progress: Mutex<Option<Progress>>,
+    /// Told whenever a request, a meeting or maintenance ends.
+    pub worked: Notify,
     folder: DeviceFolder,
     /// What the credentials file holds.
     credentials: Mutex<Credentials>,
@@ -50,6 +52,7 @@ impl Node {
             maintainers: AtomicUsize::new(0),
             audit_turn: Mutex::default(),
             audit_progress: Mutex::default(),
+            worked: Notify::new(),
             folder: folder.clone(),
             credentials: Mutex::new(credentials),
             changes,

@@ -155,6 +155,7 @@ fn hold(
         node.keep_credentials();
     }
     link.hang_up();
+    node.worked.notify_one();
 
     let Report { outcome, facts_received, facts_sent, millis, .. } = report;
     let (address, reason) = (link.address(), report.reason.as_deref());

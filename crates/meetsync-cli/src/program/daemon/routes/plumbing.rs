@@ -39,8 +39,13 @@ pub async fn blocking<T: Send + 'static>(
     node: Arc<Node>,
     work: impl FnOnce(&Node) -> Result<T, ApiError> + Send + 'static,
 ) -> Result<T, ApiError> {
-    let done = tokio::task::spawn_blocking(move || work(&node)).await;
-    done.map_err(|panic| ErrorCode::Failed.because(format!("{panic}; this is a bug, please report it")))?
+    let done = tokio::task::spawn_blocking(move || {
+        let result = work(&node);
+        node.worked.notify_one();
+        result
+    });
+    done.await
+        .map_err(|panic| ErrorCode::Failed.because(format!("{panic}; this is a bug, please report it")))?
 }
 
 /// As [`blocking`], and makes the result the response.
