@@ -25,7 +25,7 @@ impl Folder {
         DirBuilder::new().recursive(true).mode(0o700).create(path)?;
         // Everything inside depends on the folder's own name surviving a power loss.
         fs::File::open(path.join(".."))?.sync_all()?;
-        let folder = Self { writable: true, ..Self::read_only(path)? };
+        let folder = Self { path: path.to_owned(), handle: fs::File::open(path)?, writable: true };
         // Not `File::try_lock`, which is unsupported on Android.
         rustix::fs::flock(&folder.handle, FlockOperation::NonBlockingLockExclusive)?;
         Ok(folder)
@@ -34,6 +34,13 @@ impl Folder {
     /// A folder that is only read, such as a snapshot that many devices are made from.
     pub fn read_only(path: &Path) -> io::Result<Self> {
         Ok(Self { path: path.to_owned(), handle: fs::File::open(path)?, writable: false })
+    }
+}
+
+impl Drop for Folder {
+    /// Closing is not enough: a child that another thread is just starting shares the handle, and its lock.
+    fn drop(&mut self) {
+        let _ = rustix::fs::flock(&self.handle, FlockOperation::Unlock);
     }
 }
 
