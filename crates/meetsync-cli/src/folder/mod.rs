@@ -47,7 +47,14 @@ pub struct DeviceFolder {
 }
 
 /// Keeps other processes out of a folder until it is dropped, or its process dies.
-pub struct FolderLock(#[expect(dead_code, reason = "held for its lock")] File);
+pub struct FolderLock(File);
+
+impl Drop for FolderLock {
+    /// Closing is not enough: a child that another thread is just starting shares the handle, and its lock.
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
+}
 
 impl DeviceFolder {
     /// Names a folder, without looking at it.

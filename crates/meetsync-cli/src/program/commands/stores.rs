@@ -95,7 +95,14 @@ fn copy_facts(from: &Device, to: &Device) -> std::result::Result<(), Error> {
     while let page = from.arrivals(cursor, BATCH_FACTS)?
         && page.next != cursor
     {
-        for intake in to.add_facts(&page.facts)? {
+        let mut missing = Vec::new();
+        for fact in page.facts {
+            // Adding would verify it before finding it held.
+            if to.fact(&fact.id())?.is_none() {
+                missing.push(fact);
+            }
+        }
+        for intake in to.add_facts(&missing)? {
             if let meetsync::trust::Intake::Refused(refusal) = intake {
                 return Err(refusal.into());
             }
