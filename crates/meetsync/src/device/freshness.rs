@@ -80,6 +80,8 @@ impl Device {
         }
         let mut freshness = self.0.freshness.lock();
         freshness.met = freshness.met.max(Some((proof.generation, proof.as_of)));
+        drop(freshness);
+        self.store().notify();
         Ok(())
     }
 }

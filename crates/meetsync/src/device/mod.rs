@@ -5,6 +5,7 @@
 
 mod audit;
 mod error;
+pub mod events;
 mod explain;
 mod freshness;
 mod provision;
@@ -163,8 +164,8 @@ impl Device {
         Ok(Arrivals { facts, next })
     }
 
-    /// Calls `listener` after facts arrive, damage is found, or maintenance changes something. It runs on
-    /// the thread that caused the change, so it should do no more than wake another.
+    /// Calls `listener` after facts arrive, a meeting counts or ends, damage is found, or maintenance changes
+    /// something. It runs on the thread that caused the change, so it should do no more than wake another.
     pub fn on_change(&self, listener: impl Fn() + Send + Sync + 'static) {
         self.store().on_change(Box::new(listener));
     }

@@ -73,6 +73,8 @@ impl Session {
     pub fn finish(mut self) -> Report {
         self.meeting.wind_up(&self.device.host());
         self.count_proof();
+        // It may have learnt of a flood without taking a fact.
+        self.device.store().notify();
         self.report()
     }
 

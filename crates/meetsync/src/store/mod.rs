@@ -103,9 +103,14 @@ impl Store {
         self.health().listeners.add(listener);
     }
 
+    /// Tells the listeners of a change that lies outside the store.
+    pub fn notify(&self) {
+        self.health().listeners.notify();
+    }
+
     fn changed(&self) {
         self.jobs.lock().retry();
-        self.health().listeners.notify();
+        self.notify();
     }
 
     fn health(&self) -> Arc<health::Health> {

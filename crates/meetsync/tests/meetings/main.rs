@@ -1,6 +1,7 @@
 //! Meetings between devices in memory, over a link with a virtual clock: times here are exact counts of
 //! round trips and bytes, whatever the machine.
 
+mod events;
 mod floods;
 mod link;
 mod network;

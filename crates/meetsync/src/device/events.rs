@@ -1,0 +1,213 @@
+//! Events: what changed, for an app or a daemon to pass on to people.
+//!
+//! An event is a cue to ask again, never an answer. Devices get facts in different orders, so they see
+//! different events on the way to the same verdicts.
+//!
+//! Call [`Watcher::poll`] whenever [`Device::on_change`] fires, and when [`Changes::wake_in`] has passed.
+
+use std::collections::HashMap;
+use std::mem::discriminant;
+use std::time::Duration;
+
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use super::{Device, Error, Staleness};
+use crate::fact::{Fact, FactId, Key, Roster, Scope};
+use crate::meeting::FloodWarning;
+use crate::store::{Generation, Position};
+use crate::trust::{ConflictCursor, Trust};
+
+/// The most facts that one poll reads.
+const FACTS_PER_POLL: usize = 1024;
+/// The most revocations, and the most rosters, of one author that one poll reports singly. The cap is for
+/// each author, so that a flood cannot crowd out the news from other keys.
+const EVENTS_PER_AUTHOR: usize = 16;
+
+/// Something that a person may want to hear of.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum Event {
+    /// A revocation is in force. The keys and rosters below `key` fall with it, without events of their own.
+    /// A key that is revoked twice may be reported twice.
+    KeyRevoked { key: Key, by: Key, id: FactId },
+    /// The team has a new live roster, so the one in force may be another now.
+    RosterChanged { team: Scope, version: u64, signer: Key, id: FactId },
+    /// Live rosters list different members for this version, so none of them is in force.
+    RosterConflict { team: Scope, version: u64 },
+    /// One author's revocations or rosters came too thickly to report each. Ask again about all that matters.
+    Burst { author: Key, unreported: u64 },
+    /// A flood was found, finished or revoked.
+    Flood { warning: FloodWarning },
+    /// The device has stopped answering privileged requests, or has a new reason not to.
+    Stale { why: Staleness },
+    /// The device answers privileged requests.
+    Fresh { for_seconds: u64 },
+    /// The disk has become so full that only revocations are taken, or has room again.
+    DiskFull { full: bool },
+    /// The store answers nothing until it is mended.
+    Damaged { what: String },
+    /// The store was rewritten, so earlier cursors are void and events may have been missed.
+    Mended,
+}
+
+/// What one poll found.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Changes {
+    pub events: Vec<Event>,
+    /// When to poll again if nothing else happens: zero while facts are left to read, else the moment at which
+    /// the device goes stale. It is measured on the platform's clock, which runs during sleep.
+    pub wake_in: Option<Duration>,
+}
+
+/// Follows a device from a cursor on. It does nothing between polls, and holds no queue.
+pub struct Watcher {
+    device: Device,
+    /// Unknown until the first poll of a watcher that was made while the store was damaged.
+    place: Option<(Generation, Position)>,
+    told: Told,
+}
+
+/// The state that was last reported.
+#[derive(Default)]
+struct Told {
+    staleness: Option<Option<Staleness>>,
+    floods: Vec<FloodWarning>,
+    disk_full: bool,
+    damaged: bool,
+}
+
+impl Device {
+    /// Watches for what happens from now on. The first poll also tells how things stand: fresh or stale, and
+    /// any flood, full disk or damage.
+    pub fn watch(&self) -> Watcher {
+        let place = self.store().view().ok().map(|view| (view.generation(), view.end()));
+        Watcher { device: self.clone(), place, told: Told::default() }
+    }
+
+    /// As [`Device::watch`], but going on from an earlier [`Watcher::cursor`].
+    pub fn watch_from(&self, cursor: Position) -> Result<Watcher, Error> {
+        let view = self.store().view()?;
+        view.arrivals(cursor, 0)?.ok_or(Error::UnknownCursor)?;
+        Ok(Watcher { device: self.clone(), place: Some((view.generation(), cursor)), told: Told::default() })
+    }
+}
+
+impl Watcher {
+    /// Where to go on from, once the events so far have been dealt with.
+    pub fn cursor(&self) -> Position {
+        self.place.map_or(0, |(_, cursor)| cursor)
+    }
+
+    /// Reads at most 1,024 new facts, however many are waiting. Damage is an event, not an error, and after
+    /// an error nothing has been skipped.
+    pub fn poll(&mut self) -> Result<Changes, Error> {
+        match self.look() {
+            Err(Error::Damaged(what)) => {
+                let is_news = !std::mem::replace(&mut self.told.damaged, true);
+                Ok(Changes {
+                    events: Vec::from_iter(is_news.then_some(Event::Damaged { what })),
+                    wake_in: None,
+                })
+            }
+            changes => changes,
+        }
+    }
+
+    fn look(&mut self) -> Result<Changes, Error> {
+        let Device(inner) = &self.device;
+        // Freshness first, so that `Fresh` never comes before the revocations of the meeting that gave it.
+        let freshness = self.device.freshness(&self.device.store().view()?);
+        let trust = self.device.trust()?;
+        let view = trust.view();
+        let (mut events, cursor) = match self.place {
+            Some((generation, cursor)) if generation == view.generation() => {
+                let (facts, next) = view.arrivals(cursor, FACTS_PER_POLL)?.ok_or(Error::UnknownCursor)?;
+                (events_of(&trust, &facts)?, next)
+            }
+            _ => {
+                self.told = Told::default();
+                self.place = Some((view.generation(), view.end()));
+                return Ok(Changes { events: vec![Event::Mended], wake_in: Some(Duration::ZERO) });
+            }
+        };
+        let floods = inner.floods.warnings(&trust, inner.platform.clock.uptime())?;
+
+        self.place = Some((view.generation(), cursor));
+        let is_behind = cursor < view.end();
+        self.told.note_floods(floods, &mut events);
+        events.extend(self.told.note_disk(self.device.store().is_tight()));
+        if !is_behind || freshness.is_err() {
+            events.extend(self.told.note_freshness(&freshness));
+        }
+        Ok(Changes { events, wake_in: if is_behind { Some(Duration::ZERO) } else { freshness.ok() } })
+    }
+}
+
+impl Told {
+    /// A flood that has only grown is no news.
+    fn note_floods(&mut self, floods: Vec<FloodWarning>, events: &mut Vec<Event>) {
+        let gist = |flood: &FloodWarning| (flood.key, flood.revoked, flood.unfinished);
+        let news = floods.iter().filter(|flood| !self.floods.iter().map(gist).contains(&gist(flood)));
+        events.extend(news.cloned().map(|warning| Event::Flood { warning }));
+        self.floods = floods;
+    }
+
+    fn note_disk(&mut self, full: bool) -> Option<Event> {
+        (std::mem::replace(&mut self.disk_full, full) != full).then_some(Event::DiskFull { full })
+    }
+
+    fn note_freshness(&mut self, freshness: &Result<Duration, Staleness>) -> Option<Event> {
+        let now = freshness.clone().err();
+        let reason = |staleness: &Option<Staleness>| staleness.as_ref().map(discriminant);
+        let is_news = self.staleness.as_ref().map(reason) != Some(reason(&now));
+        self.staleness = Some(now);
+        is_news.then(|| match freshness.clone() {
+            Ok(left) => Event::Fresh { for_seconds: left.as_secs() },
+            Err(why) => Event::Stale { why },
+        })
+    }
+}
+
+/// Revocations first, then rosters, then what was left out.
+fn events_of(trust: &Trust, facts: &[Fact]) -> Result<Vec<Event>, Error> {
+    let mut counts = HashMap::new();
+    let mut fits = |fact: &Fact| {
+        let count = counts.entry((fact.author(), fact.kind() as u8)).or_insert(0);
+        *count += 1;
+        *count <= EVENTS_PER_AUTHOR
+    };
+    let mut events = Vec::new();
+    let revocations = facts.iter().filter_map(|fact| Some((fact, fact.as_revocation()?.key)));
+    for (fact, key) in revocations.unique_by(|(_, key)| *key).filter(|(fact, _)| fits(fact)) {
+        events.push(Event::KeyRevoked { key, by: fact.author(), id: fact.id() });
+    }
+    let rosters = facts.iter().filter_map(|fact| Some((fact, fact.as_roster()?)));
+    for (fact, roster) in rosters.filter(|(fact, _)| fits(fact)) {
+        let event = roster_event(trust, fact, roster)?;
+        events.extend(event.filter(|event| !events.contains(event)));
+    }
+    let bursts = counts.into_iter().filter(|(_, count)| *count > EVENTS_PER_AUTHOR).sorted();
+    events.extend(
+        bursts.map(|((author, _), count)| Event::Burst {
+            author,
+            unreported: (count - EVENTS_PER_AUTHOR) as u64,
+        }),
+    );
+    Ok(events)
+}
+
+/// It does not look for the roster in force, which may lie below any number of conflicts.
+fn roster_event(trust: &Trust, fact: &Fact, roster: &Roster) -> Result<Option<Event>, Error> {
+    let (team, version, signer) = (roster.team.clone(), roster.version, fact.author());
+    let chain = trust.ancestry(&fact.via())?.iter().map(Fact::author).chain([signer]).collect_vec();
+    if !trust.is_live(&chain)? {
+        return Ok(None);
+    }
+    let conflicts = trust.conflicts(Some(&team), Some(&ConflictCursor { team: team.clone(), version }), 1)?;
+    Ok(Some(if conflicts.iter().any(|conflict| conflict.version == version) {
+        Event::RosterConflict { team, version }
+    } else {
+        Event::RosterChanged { team, version, signer, id: fact.id() }
+    }))
+}

@@ -1,0 +1,133 @@
+//! What a watcher reports.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use meetsync::device::Staleness;
+use meetsync::device::events::{Event, Watcher};
+use meetsync::fact::Fact;
+use meetsync::platform::{Clock, Disk, MemoryDisk};
+use meetsync::{Device, Error, Identity, Platform, Settings};
+
+use crate::network::{Network, give, settings};
+
+fn drain(watcher: &mut Watcher) -> Vec<Event> {
+    let mut events = Vec::new();
+    loop {
+        let changes = watcher.poll().unwrap();
+        events.extend(changes.events);
+        if changes.wake_in != Some(Duration::ZERO) {
+            return events;
+        }
+    }
+}
+
+fn watch(device: &Device) -> Watcher {
+    let mut watcher = device.watch();
+    assert_eq!(drain(&mut watcher), [Event::Stale { why: Staleness::JustStarted }]);
+    watcher
+}
+
+#[test]
+fn revocations_and_live_rosters_are_reported_once() {
+    let net = Network::new();
+    let (device, team) = (net.device(&net.root, &net.filler(20)), &net.teams[0]);
+    let (admin, mut watcher) = (&team[0], watch(&device));
+    let (scope, version) = (admin.scope.clone(), 1 << 40);
+
+    let roster = net.roster(admin, version, team);
+    give(&device, std::slice::from_ref(&roster));
+    let changed = Event::RosterChanged { team: scope.clone(), version, signer: admin.key(), id: roster.id() };
+    assert_eq!(drain(&mut watcher), [changed]);
+
+    give(&device, &[net.roster(admin, version, &team[..2]), net.roster(admin, version, &team[..3])]);
+    assert_eq!(drain(&mut watcher), [Event::RosterConflict { team: scope, version }]);
+
+    let (cursor, revocation) = (watcher.cursor(), net.revoke(&net.root, &net.coordinators[0]));
+    give(&device, &[revocation.clone(), net.roster(admin, version + 1, team)]);
+    let revoked =
+        Event::KeyRevoked { key: net.coordinators[0].key(), by: net.root.key(), id: revocation.id() };
+    assert_eq!(drain(&mut watcher), std::slice::from_ref(&revoked), "the roster is cut off");
+    assert_eq!(drain(&mut watcher), []);
+
+    assert_eq!(drain(&mut device.watch_from(cursor).unwrap())[0], revoked);
+    assert!(matches!(device.watch_from(cursor + 1), Err(Error::UnknownCursor)));
+}
+
+#[test]
+fn a_meeting_without_news_wakes_the_watcher_which_knows_when_freshness_ends() {
+    let net = Network::new();
+    let (device, peer) = net.pair(&[]);
+    let (mut watcher, woken) = (watch(&device), Arc::new(AtomicBool::new(false)));
+    let flag = woken.clone();
+    device.on_change(move || flag.store(true, Ordering::Relaxed));
+
+    net.meet(&device, &peer, 5.0);
+    assert!(woken.load(Ordering::Relaxed));
+    let changes = watcher.poll().unwrap();
+    assert!(matches!(changes.events[..], [Event::Fresh { .. }]), "{changes:?}");
+
+    let deadline = net.clock.uptime() + changes.wake_in.unwrap();
+    net.clock.set(deadline - Duration::from_millis(1));
+    assert_eq!(drain(&mut watcher), []);
+    net.clock.set(deadline);
+    assert!(matches!(drain(&mut watcher)[..], [Event::Stale { why: Staleness::Expired { .. } }]));
+    net.clock.set(deadline * 2);
+    assert_eq!(watcher.poll().unwrap().wake_in, None);
+    assert_eq!(drain(&mut watcher), []);
+}
+
+#[test]
+fn a_flood_is_summed_up_and_hides_no_revocation() {
+    let net = Network::new();
+    let (holder, other) = net.pair(&net.filler(1000));
+    let (flooder, stolen) = (&net.teams[0][0], &net.teams[1][3]);
+    let (mut at_holder, mut at_other) = (watch(&holder), watch(&other));
+    let mut facts: Vec<Fact> =
+        (0..6000).map(|version| net.roster(flooder, (1 << 40) + version, &[])).collect();
+    facts.insert(3000, net.revoke(&net.teams[1][0], stolen));
+    give(&holder, &facts);
+
+    let first = at_holder.poll().unwrap();
+    assert_eq!((first.events.len(), first.wake_in), (17, Some(Duration::ZERO)));
+    let events = [first.events, drain(&mut at_holder)].concat();
+    let rosters = events.iter().map(|event| match event {
+        Event::RosterChanged { .. } => 1,
+        Event::Burst { author, unreported } if *author == flooder.key() => *unreported,
+        _ => 0,
+    });
+    assert_eq!((rosters.sum::<u64>(), events.len()), (6000, 6 * 17 + 1));
+    assert!(
+        events.iter().any(|event| matches!(event, Event::KeyRevoked { key, .. } if *key == stolen.key()))
+    );
+
+    net.meet(&holder, &other, 2.0);
+    let is_warning =
+        |event: &Event| matches!(event, Event::Flood { warning } if warning.key == flooder.key());
+    assert!(drain(&mut at_other).iter().any(is_warning));
+    assert_eq!(drain(&mut at_other), []);
+}
+
+#[test]
+fn damage_and_its_mending_are_events() {
+    let net = Network::new();
+    let disk = Arc::new(MemoryDisk::default());
+    let identity = Identity {
+        signer: Arc::new(net.root.secret.clone()),
+        charter: net.charter.clone(),
+        chain: Vec::new(),
+    };
+    let settings = Settings { seal_after_facts: 20, ..settings() };
+    let device = Device::found(Platform::on(disk.clone()), identity, settings).unwrap();
+    let mut watcher = watch(&device);
+    give(&device, &net.enrollments());
+    for name in disk.list().unwrap().iter().filter(|name| name.contains("facts")) {
+        disk.open(name).unwrap().write_at(&[0xff; 8], 5000).unwrap();
+    }
+
+    assert!(matches!(drain(&mut watcher)[..], [Event::Damaged { .. }]));
+    assert_eq!(drain(&mut watcher), []);
+    while device.maintain().unwrap() {}
+    assert_eq!(drain(&mut watcher), [Event::Mended, Event::Stale { why: Staleness::NotCaughtUp }]);
+}
