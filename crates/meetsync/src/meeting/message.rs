@@ -16,7 +16,7 @@ pub type Bundle = ByteBuf;
 /// The first eight bytes of an id or a key.
 pub type Short = [u8; 8];
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, strum::IntoStaticStr)]
 pub enum Message {
     /// The sender holds no enrollment that earns the receiver a meeting.
     ShowChain,
@@ -140,6 +140,14 @@ impl Message {
             self,
             Self::ShowChain | Self::Chain(_) | Self::Refuse { .. } | Self::LastWords(_) | Self::Bye
         )
+    }
+}
+
+/// Its name and size, for logs.
+impl std::fmt::Display for Message {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let name: &str = self.into();
+        write!(f, "{name} ({} bytes)", postcard::to_stdvec(self).map_or(0, |bytes| bytes.len()))
     }
 }
 

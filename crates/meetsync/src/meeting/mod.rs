@@ -114,6 +114,7 @@ impl Meeting {
 
     pub fn transmit(&mut self, host: &Host) -> Option<Vec<u8>> {
         self.guarded(host, |meeting| meeting.prepare(host));
+        self.outgoing.iter().for_each(|message| tracing::trace!(%message, "sending"));
         let bytes =
             self.channel.write(self.outgoing.drain(..)).map_err(|failure| self.fail(&failure)).ok()?;
         self.report.bytes_sent += bytes.len() as u64;

@@ -14,12 +14,15 @@ impl View {
     /// The sum over the facts of `sections` under `path`. `empty` says which sum, and of what size.
     pub fn sum<S: Sum>(&self, sections: &[Section], path: &Path, empty: &S) -> Result<S> {
         let mut sum = empty.clone();
+        self.add_to(&mut sum, sections, path, empty).map(|()| sum)
+    }
+
+    pub fn add_to<S: Sum>(&self, sum: &mut S, sections: &[Section], path: &Path, empty: &S) -> Result<()> {
         if path.0.is_empty() && sections == Section::ALL {
             sum.add(S::of(&self.totals));
-        } else {
-            sections.iter().try_for_each(|s| self.index.add_to(&mut sum, &Entry::filed(*s, path), empty))?;
+            return Ok(());
         }
-        Ok(sum)
+        sections.iter().try_for_each(|section| self.index.add_to(sum, &Entry::filed(*section, path), empty))
     }
 
     /// The first facts of `section` that are under `path` but none of `except`, in path order.

@@ -89,7 +89,7 @@ impl Selection {
         let mut sum = empty.clone();
         for path in self.paths() {
             if !aside.holds(&path) {
-                sum.add(&view.sum(sections, &path, empty)?);
+                view.add_to(&mut sum, sections, &path, empty)?;
                 for flood in aside.paths().iter().filter(|flood| path.holds(flood)) {
                     sum.subtract(&view.sum(sections, flood, empty)?);
                 }

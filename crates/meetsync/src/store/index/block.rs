@@ -57,32 +57,43 @@ impl BlockReader {
 
     /// Moves on to the next entry whose key is at least `target`, and says whether there is one.
     pub fn advance_to(&mut self, target: &[u8]) -> Result<bool> {
+        if self.offset > 0 && self.key.as_slice() >= target {
+            let Some((shared, suffix)) = self.next_entry()? else { return Ok(false) };
+            self.key.truncate(shared);
+            self.key.extend_from_slice(&self.block[suffix]);
+            return Ok(true);
+        }
         // While keys are below the target, only how much they share with it matters: most are passed over
-        // without being compared or put together.
+        // without being compared, and none is put together.
         let mut matched = shared_len(&self.key, target);
-        let mut skipped = false;
-        while self.offset < self.block.len() {
-            let (shared, suffix) = self.step().ok_or_else(|| damaged("an index block is malformed"))?;
-            let suffix = &self.block[suffix];
-            let passed_target = !skipped && self.key.as_slice() >= target;
-            if passed_target || (shared <= matched && suffix >= &target[shared..]) {
-                if skipped {
-                    self.key.clear();
-                    self.key.extend(&target[..shared]);
-                }
-                self.key.truncate(shared);
-                self.key.extend(suffix);
+        while let Some((shared, suffix)) = self.next_entry()? {
+            if shared > matched {
+                continue;
+            }
+            let (suffix, rest) = (&self.block[suffix], &target[shared..]);
+            let more = shared_len(suffix, rest);
+            if suffix.get(more) >= rest.get(more) {
+                self.key.clear();
+                self.key.reserve(shared + suffix.len());
+                self.key.extend_from_slice(&target[..shared]);
+                self.key.extend_from_slice(suffix);
                 return Ok(true);
             }
-            if shared <= matched {
-                matched = shared + shared_len(suffix, &target[shared..]);
-            }
-            skipped = true;
+            matched = shared + more;
         }
         Ok(false)
     }
 
+    #[inline]
+    fn next_entry(&mut self) -> Result<Option<(usize, Range<usize>)>> {
+        if self.offset == self.block.len() {
+            return Ok(None);
+        }
+        self.step().map(Some).ok_or_else(|| damaged("an index block is malformed"))
+    }
+
     /// Passes one entry, and returns how much of its key is shared and where the rest is.
+    #[inline]
     fn step(&mut self) -> Option<(usize, Range<usize>)> {
         let (shared, suffix_len, value_len) = (self.length()?, self.length()?, self.length()?);
         let suffix = self.offset..self.offset + suffix_len;
@@ -93,6 +104,7 @@ impl BlockReader {
         })
     }
 
+    #[inline]
     fn length(&mut self) -> Option<usize> {
         let first = usize::from(*self.block.get(self.offset)?);
         self.offset += 1;

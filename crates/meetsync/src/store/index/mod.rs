@@ -4,6 +4,7 @@
 
 mod block;
 pub(super) mod entry;
+mod filter;
 mod run;
 mod scan;
 #[cfg(test)]
@@ -17,6 +18,7 @@ use super::log::Position;
 use super::sums::Sum;
 use crate::platform::Disk;
 use entry::Entry;
+use filter::Filter;
 use run::RunWriter;
 pub(super) use run::{RUNS, Run};
 pub(super) use scan::Scan;
@@ -60,7 +62,10 @@ impl Index {
     /// Writes every entry into one new run. Sealing and merging are both this.
     pub fn write_run(&self, disk: &dyn Disk, number: u64, shared: Arc<Shared>) -> Result<Arc<Run>> {
         let write = || {
-            let mut writer = RunWriter::create(disk, number)?;
+            let mut filter = Filter::default();
+            self.recent.iter().for_each(|entry| filter.count(entry));
+            self.runs.iter().for_each(|run| filter.add(run.filter()));
+            let mut writer = RunWriter::create(disk, number, filter)?;
             let mut scan = self.scan(&[])?;
             while let Some(entry) = scan.entry() {
                 writer.push(entry)?;

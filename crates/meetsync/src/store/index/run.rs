@@ -7,7 +7,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::entry::{self, successor};
+use super::filter::{Filter, FilterWriter};
 use super::tree::{BlockSink, BlockSource, Cursor, Root, Shared, TreeWriter};
+use crate::fact::FactId;
 use crate::platform::Disk;
 use crate::store::error::{Result, damaged};
 use crate::store::files::{self, Series};
@@ -20,6 +22,7 @@ const END: &[u8] = &[u8::MAX];
 
 #[derive(Serialize, Deserialize)]
 struct Footer {
+    filter: Filter,
     entries: Root,
     totals: [Root; 3],
 }
@@ -41,6 +44,15 @@ impl Run {
         Ok(Self { number, bytes, source, footer })
     }
 
+    pub fn filter(&self) -> &Filter {
+        &self.footer.filter
+    }
+
+    /// False only if no entry begins with `prefix`.
+    pub fn may_hold(&self, prefix: &[u8]) -> Result<bool> {
+        self.source.shared.health.watch(self.filter().may_hold(&*self.source.file, self.source.salt, prefix))
+    }
+
     pub fn seek(&self, target: &[u8]) -> Result<Cursor<'_>> {
         Cursor::seek(&self.source, self.footer.entries, target)
     }
@@ -49,6 +61,7 @@ impl Run {
     pub fn read_whole(&self, listed: &mut Tally) -> Result<()> {
         let source = self.source.uncached();
         source.shared.health.watch(source.footer())?;
+        source.shared.health.watch(self.filter().check(&*source.file, source.salt))?;
         let mut entries = Cursor::seek(&source, self.footer.entries, &[])?;
         while let Some(entry) = entries.key() {
             entry::filed_id(entry).inspect(|id| listed.insert(id));
@@ -69,10 +82,18 @@ impl Run {
 
     /// Adds the facts whose path entries begin with `prefix`, at a cost that is bounded by the stride.
     pub fn add_to<S: Sum>(&self, sum: &mut S, prefix: &[u8], empty: &S) -> Result<()> {
-        if !self.seek(prefix)?.key().is_some_and(|key| key.starts_with(prefix)) {
+        // Most ranges are short, and the running totals of a sketch are long to read.
+        const SHORT: usize = 96;
+        let end = successor(prefix);
+        let first: Vec<FactId> = self.ids(prefix, &end)?.take(SHORT).collect::<Result<_>>()?;
+        if first.len() < SHORT {
+            first.iter().for_each(|id| sum.insert(id));
             return Ok(());
         }
-        let end = successor(prefix);
+        let count_before = |key| self.mark::<Tally>(key).map(|(_, tally)| tally.count);
+        if S::STRIDE > Tally::STRIDE && count_before(&end)?.wrapping_sub(count_before(prefix)?) <= S::STRIDE {
+            return self.insert_range(sum, prefix, &end);
+        }
         let (first_mark, before) = self.mark::<S>(prefix)?;
         if first_mark >= end {
             return self.insert_range(sum, prefix, &end);
@@ -96,12 +117,19 @@ impl Run {
     }
 
     fn insert_range(&self, sum: &mut impl Sum, start: &[u8], end: &[u8]) -> Result<()> {
+        self.ids(start, end)?.try_for_each(|id| id.map(|id| sum.insert(&id)))
+    }
+
+    fn ids<'a>(
+        &'a self,
+        start: &[u8],
+        end: &'a [u8],
+    ) -> Result<impl Iterator<Item = Result<FactId>> + use<'a>> {
         let mut cursor = self.seek(start)?;
-        while let Some(id) = cursor.key().filter(|key| *key < end).and_then(entry::filed_id) {
-            sum.insert(&id);
-            cursor.advance()?;
-        }
-        Ok(())
+        Ok(std::iter::from_fn(move || {
+            let id = cursor.key().filter(|key| *key < end).and_then(entry::filed_id)?;
+            Some(cursor.advance().map(|()| id))
+        }))
     }
 }
 
@@ -112,6 +140,7 @@ fn salt(number: u64) -> u64 {
 
 /// Takes entries in ascending order, in constant memory.
 pub struct RunWriter {
+    filter: FilterWriter,
     sink: BlockSink,
     entries: TreeWriter,
     marks: [TreeWriter; 3],
@@ -119,9 +148,12 @@ pub struct RunWriter {
 }
 
 impl RunWriter {
-    pub fn create(disk: &dyn Disk, number: u64) -> Result<Self> {
-        let sink = BlockSink::new(disk.create(&RUNS.name(number))?, salt(number));
+    pub fn create(disk: &dyn Disk, number: u64, filter: Filter) -> Result<Self> {
+        let file = disk.create(&RUNS.name(number))?;
+        let sink = BlockSink::new(file.clone(), salt(number), filter.bytes());
+        let filter = FilterWriter::new(filter, file, salt(number));
         Ok(Self {
+            filter,
             sink,
             entries: TreeWriter::default(),
             marks: Default::default(),
@@ -135,14 +167,16 @@ impl RunWriter {
             self.mark_if(entry, |stride| count > 0 && count.is_multiple_of(stride))?;
             self.totals.insert(&id);
         }
+        self.filter.push(entry)?;
         self.entries.push(&mut self.sink, entry, &[])
     }
 
     pub fn finish(mut self) -> Result<()> {
         self.mark_if(END, |_| true)?;
-        let Self { mut sink, entries, marks: [a, b, c], .. } = self;
+        self.filter.finish()?;
+        let Self { filter, mut sink, entries, marks: [a, b, c], .. } = self;
         let totals = [a.finish(&mut sink)?, b.finish(&mut sink)?, c.finish(&mut sink)?];
-        let footer = Footer { entries: entries.finish(&mut sink)?, totals };
+        let footer = Footer { filter: filter.filter, entries: entries.finish(&mut sink)?, totals };
         sink.finish(&postcard::to_stdvec(&footer).map_err(std::io::Error::other)?)
     }
 

@@ -40,7 +40,9 @@ impl<'a> Scan<'a> {
         let mut scan = Self { index, prefix: prefix.to_vec(), sources: Vec::new() };
         scan.keep(Source::recent(index, prefix));
         for run in index.runs.iter() {
-            scan.keep(Source::Run(run.seek(prefix)?));
+            if run.may_hold(prefix)? {
+                scan.keep(Source::Run(run.seek(prefix)?));
+            }
         }
         Ok(scan)
     }

@@ -71,7 +71,7 @@ proptest! {
     #[test]
     fn a_tree_stops_where_a_map_would(map in prop_oneof![map(30), map(3000)], targets in targets()) {
         let file = MemoryDisk::default().create("tree").unwrap();
-        let (mut sink, mut writer) = (BlockSink::new(file.clone(), 7), TreeWriter::default());
+        let (mut sink, mut writer) = (BlockSink::new(file.clone(), 7, 0), TreeWriter::default());
         map.iter().for_each(|(key, value)| writer.push(&mut sink, key, value).unwrap());
         let root = writer.finish(&mut sink).unwrap();
         sink.finish(&[]).unwrap();

@@ -51,8 +51,8 @@ pub struct BlockSink {
 }
 
 impl BlockSink {
-    pub fn new(file: Arc<dyn File>, salt: u64) -> Self {
-        Self { file, salt, buffer: Vec::new(), written: 0 }
+    pub fn new(file: Arc<dyn File>, salt: u64, start: u64) -> Self {
+        Self { file, salt, buffer: Vec::new(), written: start }
     }
 
     pub fn push(&mut self, block: &[u8]) -> Result<Place> {
@@ -156,8 +156,8 @@ impl Shared {
 
 /// Reads checksummed blocks from a file.
 pub struct BlockSource {
-    file: Arc<dyn File>,
-    salt: u64,
+    pub file: Arc<dyn File>,
+    pub salt: u64,
     pub shared: Arc<Shared>,
     cache_id: u64,
 }
@@ -187,12 +187,13 @@ impl BlockSource {
 
     fn reader(&self, place: Place, is_leaf: bool) -> Result<BlockReader> {
         let read = || self.read(place).map(Arc::new);
-        let block = if is_leaf {
-            read()
-        } else {
-            self.shared.branches.get_or_insert_with(&(self.cache_id, place.offset), read)
-        };
-        block.map(BlockReader::new)
+        if is_leaf {
+            return read().map(BlockReader::new);
+        }
+        let key = (self.cache_id, place.offset);
+        let cached = self.shared.branches.get(&key);
+        let cache = |block: &Arc<Vec<u8>>| self.shared.branches.insert(key, block.clone());
+        cached.map_or_else(|| read().inspect(cache), Ok).map(BlockReader::new)
     }
 }
 
@@ -207,7 +208,8 @@ pub struct Cursor<'a> {
 impl<'a> Cursor<'a> {
     /// Stands at the first entry whose key is at least `target`.
     pub fn seek(source: &'a BlockSource, root: Root, target: &[u8]) -> Result<Self> {
-        let path = vec![source.shared.health.watch(source.reader(root.place, root.height == 0))?];
+        let mut path = Vec::with_capacity(usize::from(root.height) + 1);
+        path.push(source.shared.health.watch(source.reader(root.place, root.height == 0))?);
         let mut cursor = Self { source, height: root.height.into(), path };
         cursor.advance_to(target)?;
         Ok(cursor)

@@ -1,0 +1,144 @@
+//! A Bloom filter for the tables that are looked up by hash, so that most runs need not be searched.
+//!
+//! It stays on disk: a lookup reads one line of it. Lines are chosen by the hash's leading bytes, the order
+//! that the entries come in, so it is written in constant memory too.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::entry::Table;
+use crate::platform::File;
+use crate::store::error::{Result, damaged};
+use crate::store::files::{self, CHECKSUM_BYTES};
+
+const TABLES: [Table; 3] = [Table::Ids, Table::Keys, Table::Versions];
+const LINE_BYTES: usize = 64;
+const BIT_BYTES: usize = LINE_BYTES - CHECKSUM_BYTES;
+/// Twelve bits an entry, of which each sets six: about one false hit in a hundred.
+const ENTRIES_PER_LINE: u64 = 40;
+const BITS_PER_ENTRY: usize = 6;
+
+/// How many entries each filtered table has. The filter is the start of a run's file, table after table.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Filter([u64; TABLES.len()]);
+
+impl Filter {
+    pub fn count(&mut self, entry: &[u8]) {
+        if let Some((table, _)) = split(entry) {
+            self.0[table] += 1;
+        }
+    }
+
+    pub fn add(&mut self, other: &Self) {
+        self.0.iter_mut().zip(other.0).for_each(|(count, more)| *count = count.saturating_add(more));
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.lines_before(TABLES.len()) * LINE_BYTES as u64
+    }
+
+    /// False only if no entry begins with `prefix`.
+    pub fn may_hold(&self, file: &dyn File, salt: u64, prefix: &[u8]) -> Result<bool> {
+        let Some((table, hash)) = split(prefix) else { return Ok(true) };
+        if self.0[table] == 0 {
+            return Ok(false);
+        }
+        let offset = self.line(table, hash) * LINE_BYTES as u64;
+        let mut line = [0; LINE_BYTES];
+        let read = file.read_at(&mut line, offset).unwrap_or(0);
+        let bits = files::unstamp(salt ^ offset, &line).filter(|_| read == LINE_BYTES);
+        let bits = bits.ok_or_else(|| damaged("an index's filter fails its checksum"))?;
+        Ok(bits_of(hash).all(|(byte, bit)| bits[byte] & bit != 0))
+    }
+
+    /// Reads every line, to find any damage.
+    pub fn check(&self, file: &dyn File, salt: u64) -> Result<()> {
+        const CHUNK: u64 = 1024 * LINE_BYTES as u64;
+        for start in (0..self.bytes()).step_by(CHUNK as usize) {
+            let len = CHUNK.min(self.bytes() - start) as usize;
+            let chunk = files::read(file, start, len)?;
+            let mut lines = (start..).step_by(LINE_BYTES).zip(chunk.chunks(LINE_BYTES));
+            if chunk.len() < len || lines.any(|(offset, line)| files::unstamp(salt ^ offset, line).is_none())
+            {
+                return Err(damaged("an index's filter fails its checksum"));
+            }
+        }
+        Ok(())
+    }
+
+    fn line(&self, table: usize, hash: u32) -> u64 {
+        self.lines_before(table) + ((self.lines(table) * u64::from(hash)) >> 32)
+    }
+
+    fn lines(&self, table: usize) -> u64 {
+        self.0[table].div_ceil(ENTRIES_PER_LINE).min(u32::MAX.into())
+    }
+
+    fn lines_before(&self, table: usize) -> u64 {
+        (0..table).map(|table| self.lines(table)).sum()
+    }
+}
+
+/// Four bytes, since that is the shortest prefix that is looked up.
+fn split(entry: &[u8]) -> Option<(usize, u32)> {
+    let [table, hash @ ..] = *entry.first_chunk::<5>()?;
+    Some((TABLES.iter().position(|filtered| *filtered as u8 == table)?, u32::from_be_bytes(hash)))
+}
+
+fn bits_of(hash: u32) -> impl Iterator<Item = (usize, u8)> {
+    let scramble = |state: &u64| Some((state ^ state >> 29).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+    let states = std::iter::successors(Some(u64::from(hash) + 1), scramble).skip(1).take(BITS_PER_ENTRY);
+    states
+        .map(|state| ((state >> 32) * (8 * BIT_BYTES as u64)) >> 32)
+        .map(|bit| (bit as usize / 8, 1 << (bit % 8)))
+}
+
+/// Takes the entries that were counted, in ascending order.
+pub struct FilterWriter {
+    pub filter: Filter,
+    file: Arc<dyn File>,
+    salt: u64,
+    /// The bits of line number `line`, and the finished lines before it that are not written yet.
+    bits: [u8; BIT_BYTES],
+    line: u64,
+    unwritten: Vec<u8>,
+}
+
+impl FilterWriter {
+    pub fn new(filter: Filter, file: Arc<dyn File>, salt: u64) -> Self {
+        Self { filter, file, salt, bits: [0; BIT_BYTES], line: 0, unwritten: Vec::new() }
+    }
+
+    pub fn push(&mut self, entry: &[u8]) -> Result<()> {
+        if let Some((table, hash)) = split(entry) {
+            self.move_to(self.filter.line(table, hash))?;
+            bits_of(hash).for_each(|(byte, bit)| self.bits[byte] |= bit);
+        }
+        Ok(())
+    }
+
+    pub fn finish(&mut self) -> Result<()> {
+        self.move_to(self.filter.bytes() / LINE_BYTES as u64)?;
+        self.write()
+    }
+
+    fn move_to(&mut self, line: u64) -> Result<()> {
+        while self.line < line {
+            let start = self.unwritten.len();
+            self.unwritten.extend(std::mem::replace(&mut self.bits, [0; BIT_BYTES]));
+            files::stamp(self.salt ^ (self.line * LINE_BYTES as u64), &mut self.unwritten, start);
+            self.line += 1;
+            if self.unwritten.len() >= 64 << 10 {
+                self.write()?;
+            }
+        }
+        Ok(())
+    }
+
+    fn write(&mut self) -> Result<()> {
+        self.file.write_at(&self.unwritten, self.line * LINE_BYTES as u64 - self.unwritten.len() as u64)?;
+        self.unwritten.clear();
+        Ok(())
+    }
+}
