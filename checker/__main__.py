@@ -1,0 +1,62 @@
+"""Records real runs under faults, and holds them against the promises. See checker/README.md."""
+import argparse
+import sys
+from pathlib import Path
+
+from .judge import judge_folder
+from .record import kit, local
+from .record.machine import Machine
+
+LOAD_OPTIONS = (
+    ("--pause", float, 0.2, "mean seconds between a client's actions"),
+    ("--bulk", int, 200, "mean rosters that a courier signs"),
+    ("--fault-gap", float, 8, "mean seconds between one device's faults"),
+)
+
+
+def parser():
+    top = argparse.ArgumentParser(prog="python3 -m checker", description=__doc__)
+    commands = top.add_subparsers(dest="command", required=True)
+    prepare = commands.add_parser("prepare", help="make the kit that every machine needs")
+    record = commands.add_parser("record", help="run one machine's devices, load and faults, until killed")
+    judge = commands.add_parser("judge", help="hold the histories under a folder against the promises")
+    whole = commands.add_parser("local", help="prepare, record and judge on this machine")
+    for command in prepare, record, whole:
+        command.add_argument("--program", default="target/release/meetsync")
+    for command in prepare, whole:
+        command.add_argument("--machines", type=int, default=3, help="at least 2")
+    for command in prepare, record:
+        command.add_argument("--kit", type=Path, required=True)
+    for command in record, whole:
+        for name, kind, default, meaning in LOAD_OPTIONS:
+            command.add_argument(name, type=kind, default=default, help=meaning)
+    record.add_argument("--hosts", type=lambda text: text.split(","), required=True, help="HOST:PORT,...; each uses five ports from PORT")
+    record.add_argument("--index", type=int, required=True, help="this machine's place among the hosts, from 0")
+    record.add_argument("--bind", help="the address to listen on, if not this machine's own host")
+    record.add_argument("--data", type=Path, required=True, help="the devices' folders, on the disk that the faults hit")
+    record.add_argument("--history", type=Path, required=True, help="on storage that the faults spare")
+    record.add_argument("--since", type=float, required=True, help="when the run began, in seconds since 1970")
+    record.add_argument("--until", type=float, required=True, help="when load and faults end")
+    judge.add_argument("history", type=Path)
+    judge.add_argument("--skew", type=float, default=0.25, help="the most seconds by which the machines' clocks differ")
+    whole.add_argument("folder", type=Path, help="a new folder, with a short path")
+    whole.add_argument("--seconds", type=float, default=60)
+    return top
+
+
+def main():
+    options = parser().parse_args()
+    if options.command == "prepare":
+        return kit.prepare(options.program, options.machines, options.kit)
+    if options.command == "record":
+        return Machine(options).run()
+    if options.command == "local":
+        load = [f"--pause={options.pause}", f"--bulk={options.bulk}", f"--fault-gap={options.fault_gap}"]
+        options.history = local.run(options.program, options.folder, options.machines, options.seconds, load)
+        options.skew = 0.01
+    findings = judge_folder(options.history, options.skew)
+    print(findings)
+    return 1 if findings.violations else 0
+
+
+sys.exit(main())

@@ -1,0 +1,110 @@
+"""What a device acknowledged it keeps. Only a wipe, an old copy or damage loses it, and damage is never silent."""
+from dataclasses import dataclass, field
+
+from .history import DAMAGE, Run
+
+DURABLE, PENDING, REPAIR, RUNNING = "acknowledged is durable", "pending facts", "self-repair", "keeps running"
+FULL_DISK_BYTES = 1 << 20
+
+
+@dataclass
+class Debt:
+    """What a disk must hold."""
+
+    facts: int = 0
+    pending: set = field(default_factory=set)
+    damage: list = field(default_factory=list)
+    may_have_mended: bool = False
+
+
+def check(history, findings):
+    for timeline in history.timelines.values():
+        debt, copies = Debt(), {}
+        for item, following in zip(timeline, [*timeline[1:], None]):
+            if isinstance(item, Run):
+                check_run(history, findings, item, debt, following)
+            elif item["event"] == "fault":
+                findings.count(f"faults: {item['kind']}")
+                if item["kind"] == "wipe":
+                    debt = Debt()
+                elif item["kind"] == "backup":
+                    copies[item["copy"]] = Debt(debt.facts, set(debt.pending))
+                elif item["kind"] == "restore":  # the power may go first, so only what is on both disks is owed
+                    debt = Debt(debt.facts & copies[item["copy"]].facts, debt.pending & copies[item["copy"]].pending)
+                elif item["kind"] in DAMAGE:
+                    debt.damage.append(item["kind"])
+    findings.count("machines started again", len(history.boots) - len({boot["machine"] for boot in history.boots}))
+
+
+def check_run(history, findings, run, debt, following):
+    check_health(findings, run)
+    if run.listings:
+        check_start(history, findings, run, debt)
+    for call in run.calls:
+        if call.op != "arrivals" and (ids := call.acknowledged()) and (listing := run.listed_after(call.end)):
+            missing = [id for id in ids if run.place.get(id, listing.length) >= listing.length and id != history.catalog.charter]
+            findings.require(not missing, DURABLE, call, f"acknowledged, but not in force: {missing}")
+        elif call.op == "fact" and call.error == "not_found":
+            held = run.acknowledged_before(call.start).mask & history.numbering.mask([call.args["id"]])
+            findings.require(not held, DURABLE, call, "acknowledged, but not found")
+    check_pending(history, findings, run, debt)
+    debt.facts |= run.acks[-1].mask
+    if run.on_damage:
+        mended = [call for call in run.statuses() if call.body["mended"]]
+        findings.count("repairs", bool(mended))
+        if mended and run.linked_at > mended[0].end:
+            findings.require(not mended[0].body["caught_up"], REPAIR, run, "claims to have caught up, alone, after a repair")
+        examined = isinstance(following, dict) and following["event"] == "examined"
+        if mended or not examined:
+            debt.may_have_mended, debt.pending = True, set()
+
+
+def check_start(history, findings, run, debt):
+    lost = set(history.numbering.members(debt.facts & ~run.listings[0].mask))
+    if not debt.may_have_mended:
+        findings.count("restarts that owed facts", bool(debt.facts))
+        findings.require(not lost, DURABLE, run, f"lost {len(lost)} acknowledged facts in silence, such as {sorted(lost)[:3]}")
+    elif set(debt.damage) == {"flip"}:
+        findings.count("repairs of flipped bits, with their losses counted")
+        hit = [id for id in lost if id in history.views and not history.catalog.names(id) & lost]
+        findings.require(len(hit) <= len(debt.damage), REPAIR, run, f"{len(debt.damage)} flipped bits cost {len(hit)} facts: {hit[:3]}")
+    if not run.on_damage:
+        debt.facts, debt.damage, debt.may_have_mended = 0, [], False
+
+
+def check_pending(history, findings, run, debt):
+    """A pending fact is in force as soon as those that it names are, also after a restart."""
+    since = dict.fromkeys(debt.pending, 0)
+    for call in run.answers("facts"):
+        for id in (each["id"] for each in call.body["results"] if each["result"] == "pending" and each["id"] in history.views):
+            since.setdefault(id, call.end)
+            waits = history.numbering.mask(history.catalog.names(id)) & ~run.acknowledged_before(call.start).mask
+            findings.require(waits, PENDING, call, f"{id} is pending, though all that it names is held")
+    debt.pending = set(since) - run.place.keys()
+    for id, time in since.items():
+        places = [run.place.get(name) for name in history.catalog.names(id)]
+        if None not in places:
+            due = next((each for each in run.listings if each.time > time and each.length > max(places, default=-1)), None)
+            if due:
+                findings.count("pending facts that came due")
+                findings.require(run.place.get(id, due.length) < due.length, PENDING, run, f"{id} did not take effect")
+
+
+def check_health(findings, run):
+    """A crash or a power loss is not damage, and nothing but a full disk excuses a failure."""
+    findings.count("starts")
+    if run.death:
+        findings.count("starts that a full disk prevented", run.death["free"] < FULL_DISK_BYTES)
+        findings.require(run.death["error"] and run.death["free"] < FULL_DISK_BYTES, RUNNING, run, f"died: {run.death}")
+    for call in run.all_calls:
+        if call.error == "disk_full":
+            findings.count("requests refused for a full disk")
+        elif call.error == "failed":
+            findings.count("requests that failed")
+            findings.require(call.free < FULL_DISK_BYTES, RUNNING, call, "failed")
+        elif call.error in ("bad_request", "no_such_endpoint", "too_large"):
+            findings.require(False, RUNNING, call, f"a documented request got {call.error}")
+        elif call.error in ("damaged", "unknown_cursor") or call.op == "status" and call.body and call.body["mended"]:
+            findings.require(run.on_damage, REPAIR, call, f"reports damage where none was done: {call.error or call.body['mended']}")
+        elif call.op == "status" and call.body:
+            findings.count("looks that caught sealing or merging", call.body["maintaining"])

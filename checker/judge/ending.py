@@ -1,0 +1,44 @@
+"""Once the faults have stopped, all devices that are not revoked hold the same accepted facts, and answer."""
+from collections import defaultdict
+
+from .history import Run
+from .verdicts import AUDIT
+
+CONVERGENCE = "the fleet converges"
+
+
+def check(history, findings):
+    final = {}
+    for device in history.keys:
+        timeline = history.timelines[device]
+        ended = timeline and not isinstance(timeline[-1], Run) and timeline[-1]["event"] == "final"
+        findings.require(ended, CONVERGENCE, device, "never settled")
+        if ended:
+            final[device] = history.runs_of[device][-1]
+    trusts = {device: run.trust(len(run.arrivals)) for device, run in final.items()}
+    honest = [device for device in final if not any(trust.revoked(history.keys[device]) for trust in trusts.values())]
+    findings.require(len(honest) >= 2, CONVERGENCE, "the fleet", "fewer than two devices are left to compare")
+    findings.count("devices compared at the end", len(honest))
+    camps = defaultdict(list)
+    for device, run in final.items():
+        audit, accepted = run.answers("audit")[-1], frozenset(trusts[device].accepted())
+        if device in honest:
+            camps[accepted, audit.body["accepted_digest"], audit.body["verdicts_digest"]].append(device)
+            check_audit(history, findings, audit, trusts[device], accepted)
+            asked = [call for call in run.calls if call.op == "trusted" and call.start > run.answers("meetings")[-1].end]
+            findings.require(any(call.body for call in asked), CONVERGENCE, device, "does not answer after its last meeting")
+    findings.require(len(camps) <= 1, CONVERGENCE, "the fleet", f"ended in camps: {list(camps.values())}")
+
+
+def check_audit(history, findings, audit, trust, accepted):
+    catalog = history.catalog
+    expected = {
+        "facts": len(audit.run.arrivals) + 1,
+        "live_facts": len(trust.all_live()) + 1,
+        "accepted_facts": len(accepted) + 1,
+        "trusted_keys": sum(map(trust.trusted, catalog.roots | catalog.enrollments.keys())),
+        "revoked_keys": sum(map(trust.revoked, catalog.revocations)),
+        "conflicts": sum(len(trust.roster(team)[2]) for team in catalog.rosters),
+    }
+    wrong = {name: (audit.body[name], number) for name, number in expected.items() if audit.body[name] != number}
+    findings.require(not wrong, AUDIT, audit, f"(its count, the rules') differ: {wrong}")

@@ -1,0 +1,205 @@
+"""Reads history files into each device's runs, and says what a run is known to have held, and when."""
+import gzip
+import json
+import math
+from bisect import bisect_left, bisect_right
+from collections import defaultdict
+from dataclasses import dataclass
+
+from .rules import Catalog, Trust
+
+SIGNING = ("enrollments", "rosters", "revocations")
+DAMAGE = ("flip", "truncate", "delete")
+
+
+def read_folder(folder):
+    """Yields each file's events. A file found twice, as after two collections, counts once, by its longer copy."""
+    paths = {path.name: path for path in sorted(folder.rglob("*.jsonl*"), key=lambda path: path.stat().st_size)}
+    for path in paths.values():
+        with (gzip.open if path.suffix == ".gz" else open)(path, "rt") as lines:
+            yield (json.loads(line) for line in lines if line.endswith("\n"))
+
+
+@dataclass(slots=True)
+class Call:
+    run: "Run"
+    op: str
+    args: dict
+    start: float
+    end: float = math.inf
+    body: dict = None  # of a success
+    error: str = None
+    free: int = None
+
+    def __str__(self):
+        return f"{self.run.device} {self.op} {str(self.args)[:120]} at {self.start:.6f}"
+
+    def acknowledged(self):
+        """The facts that this reply says are durable and in force."""
+        if self.body and self.op == "arrivals":
+            return self.body["ids"]
+        if self.body and self.op == "facts":
+            return [each["id"] for each in self.body["results"] if each["result"] in ("stored", "already_held")]
+        return [self.body["id"]] if self.body and self.op in SIGNING else []
+
+
+class Numbering:
+    """Sets of facts as bit masks, since a history compares tens of thousands of sets of as many facts."""
+
+    def __init__(self):
+        self.numbers, self.ids = {}, []
+
+    def number(self, id):
+        if id not in self.numbers:
+            self.numbers[id] = len(self.ids)
+            self.ids.append(id)
+        return self.numbers[id]
+
+    def mask(self, ids):
+        numbers = [self.number(id) for id in ids]
+        bits = bytearray(max(numbers, default=0) // 8 + 1)
+        for number in numbers:
+            bits[number >> 3] |= 1 << (number & 7)
+        return int.from_bytes(bits, "little")
+
+    def members(self, mask):
+        return [self.ids[number] for number, bit in enumerate(bin(mask)[:1:-1]) if bit == "1"] if mask else []
+
+
+@dataclass(slots=True)
+class Holding:
+    """Some facts, and how far into the run's arrivals the last of them stands."""
+
+    time: float
+    mask: int
+    length: int
+
+
+class Run:
+    """One process of one device."""
+
+    def __init__(self, device, start):
+        self.device, self.start, self.end = device, start, start
+        self.all_calls = []
+        self.death = None
+        self.linked_at = math.inf
+        self.on_damage = False
+
+    def __str__(self):
+        return f"{self.device}, started at {self.start:.6f}"
+
+    def answers(self, *ops):
+        return [call for call in self.calls if call.body and call.op in ops]
+
+    def statuses(self):
+        return [call for call in self.all_calls if call.op == "status" and call.body]
+
+    def work_out(self, numbering, catalog):
+        """On a damaged disk the device owes everything until it says that it has mended, so that much is judged."""
+        self.catalog, self.sound_until = catalog, math.inf
+        if self.on_damage:
+            self.sound_until = max((call.start for call in self.statuses() if not call.body["mended"]), default=0)
+        self.calls = sorted((call for call in self.all_calls if call.end <= self.sound_until), key=lambda call: call.end)
+        self.arrivals, self.listings, mask = [], [], 0
+        for call in self.answers("arrivals"):
+            if call.body["ids"]:
+                self.arrivals += call.body["ids"]
+                mask |= numbering.mask(call.body["ids"])
+            else:
+                self.listings.append(Holding(call.start, mask, len(self.arrivals)))
+        self.place = {id: place for place, id in enumerate(self.arrivals)}
+        self.acks = [Holding(0, 0, 0)]
+        for call in self.calls:
+            if ids := [id for id in call.acknowledged() if id != catalog.charter]:
+                length = max(self.place.get(id, len(self.arrivals) - 1) + 1 for id in ids)
+                self.acks.append(Holding(call.end, self.acks[-1].mask | numbering.mask(ids), max(length, self.acks[-1].length)))
+
+    def acknowledged_before(self, time):
+        """The least that the device held from then on."""
+        return self.acks[bisect_left(self.acks, time, key=lambda each: each.time) - 1]
+
+    def listed_after(self, time):
+        """The most that it held until then: the first listing read to its end afterwards. None if it died first."""
+        index = bisect_right(self.listings, time, key=lambda each: each.time)
+        return self.listings[index] if index < len(self.listings) else None
+
+    def trust(self, length):
+        return Trust(self.catalog, lambda id: self.place.get(id, math.inf) < length)
+
+
+class History:
+    def __init__(self, files, skew):
+        self.skew = skew
+        self.keys, self.device_at, self.views = {}, {}, {}
+        self.timelines = defaultdict(list)  # device: its runs and events, in order
+        self.runs, self.couriers, self.boots, self.settled = [], [], [], set()
+        for events in files:
+            self.read(events)
+        for run in self.runs + self.couriers:
+            for call in run.all_calls:
+                if call.body and call.op in (*SIGNING, "fact"):
+                    self.views.setdefault(call.body["id"], call.body)
+        self.catalog, self.numbering = Catalog(self.views), Numbering()
+        self.runs_of = {}
+        for device, timeline in self.timelines.items():
+            timeline.sort(key=lambda item: item.start if isinstance(item, Run) else item["t"])
+            self.runs_of[device] = [item for item in timeline if isinstance(item, Run)]
+            mark_damage(timeline)
+        for run in self.runs:
+            run.work_out(self.numbering, self.catalog)
+
+    def read(self, events):
+        runs, latest, calls, last = {}, {}, {}, 0
+        for event in events:
+            kind, last = event["event"], max(last, event["t"])
+            if kind == "request":
+                run = runs[event["run"]]
+                calls[event["n"]] = Call(run, event["op"], event["args"], event["t"])
+                run.all_calls.append(calls[event["n"]])
+            elif kind == "reply":
+                call, body = calls.pop(event["n"]), event["body"]
+                call.end, call.free = event["t"], event.get("free")
+                call.body, call.error = (None, body["error"]["code"]) if body and "error" in body else (body, None)
+            elif kind == "start":
+                run = runs[event["run"]] = latest[event["device"]] = Run(event["device"], event["t"])
+                (self.runs if run.device else self.couriers).append(run)
+                if run.device:
+                    self.timelines[run.device].append(run)
+            elif kind == "died":
+                runs[event["run"]].death = event
+            elif kind == "link":
+                if event["up"]:
+                    latest[event["device"]].linked_at = min(latest[event["device"]].linked_at, event["t"])
+            else:
+                self.read_other(event)
+        for call in calls.values():  # the recorder died, and took its daemons with it
+            call.end = last
+        for run in runs.values():
+            run.end = max((call.end for call in run.all_calls), default=run.start)
+
+    def read_other(self, event):
+        if event["event"] == "kit":
+            self.keys = event["keys"]
+            self.views.update((view["id"], view) for view in event["facts"])
+        elif event["event"] == "boot":
+            self.boots.append(event)
+            self.device_at.update((address, name) for name, address in event["addresses"].items())
+        elif event["event"] == "settled":
+            self.settled.add(event["machine"])
+        else:
+            self.timelines[event["device"]].append(event)
+
+    def far_ends(self, meeting):
+        """The runs that may have answered this meeting."""
+        runs = self.runs_of.get(self.device_at[meeting.args["address"]], [])
+        ends = [run.start for run in runs[1:]] + [math.inf]
+        return [run for run, end in zip(runs, ends) if run.linked_at < meeting.end + self.skew and meeting.start - self.skew < end]
+
+
+def mark_damage(timeline):
+    damaged = False
+    for item in timeline:
+        if isinstance(item, Run):
+            item.on_damage = damaged
+        elif item.get("kind") in DAMAGE or item["event"] == "examined":
+            damaged = item["event"] == "fault"

@@ -1,0 +1,58 @@
+"""Every answer is the rules' answer for the facts that the device held at one moment of the request.
+
+Arrivals give the order in which facts took effect. The moment lies between the last fact acknowledged before the
+request and the end of the first listing after it, and every length in between is tried.
+"""
+import math
+
+from .history import Run
+from .rules import Trust
+
+VERDICT, ROSTER, FINAL, AUDIT = "verdicts follow from facts", "highest roster wins", "revocation is final", "audits agree"
+
+
+def check(history, findings):
+    for run in history.runs:
+        unseen = min((run.place[id] for id in run.place.keys() - history.views.keys()), default=math.inf)
+        for call in run.answers("trusted", "allowed", "roster"):
+            listing = run.listed_after(call.end)
+            if listing is None:
+                findings.count("answers just before a crash, judged only for revocations")
+                continue
+            lengths = range(run.acknowledged_before(call.start).length, listing.length + 1)
+            right = all(any(part(run.trust(length)) for length in lengths) for part in claims(call))
+            if not right and unseen < listing.length:
+                findings.count("answers left undecided by a fact that nobody saw")
+                continue
+            findings.count("answers judged")
+            findings.count("answers that flagged a conflict", bool(call.body.get("conflicts")))
+            findings.require(right, ROSTER if call.op == "roster" else VERDICT, call, f"answered {call.body}, with {lengths} facts")
+        for call in run.answers("audit"):
+            findings.count("audits")
+            findings.require(run.on_damage or not call.body["disagreements"], AUDIT, call, call.body["disagreements"])
+    check_finality(history, findings)
+
+
+def claims(call):
+    """What the answer says, as tests of a state. Conflicts are read after the roster, so at a moment of their own."""
+    answer, key, team = call.body.get("answer"), call.args.get("key"), call.args.get("team")
+    if call.op == "trusted":
+        return [lambda trust: answer == ("trusted" if trust.trusted(key) else "untrusted")]
+    if call.op == "allowed":
+        return [lambda trust: answer == ("allowed" if trust.allowed(key, team) else "denied")]
+    roster = call.body["roster"]
+    in_force = (roster["version"], set(roster["members"])) if roster else (None, set())
+    conflicts = [each["version"] for each in call.body["conflicts"]]
+    return [lambda trust: trust.roster(team)[:2] == in_force, lambda trust: trust.roster(team)[2][:100] == conflicts]
+
+
+def check_finality(history, findings):
+    """Needs no listing after the answer, so it reaches the last answers before a crash too."""
+    for run in (run for timeline in history.timelines.values() for run in timeline if isinstance(run, Run)):
+        for call in run.answers("trusted", "allowed"):
+            mask, key, numbers = run.acknowledged_before(call.start).mask, call.args["key"], history.numbering.numbers
+            held = Trust(history.catalog, lambda id: id in numbers and mask >> numbers[id] & 1)
+            chains = [history.catalog.chain(id) for id in history.catalog.enrollments.get(key, ())]
+            if held.revoked(key) or chains and all(any(map(held.revoked, chain)) for chain in chains):
+                findings.count("answers about a key known to be revoked or cut off")
+                findings.require(call.body["answer"] in ("untrusted", "denied"), FINAL, call, f"answered {call.body}")

@@ -1,0 +1,137 @@
+"""What clients do. Each action asks about what it has just changed, since that is where a late commit would show."""
+import collections
+import contextlib
+import random
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+from . import kit
+from .kit import SCOPE
+from .recorder import NoAnswer
+
+
+class Clients:
+    def __init__(self, machine):
+        self.machine = machine
+        self.keys = collections.deque(machine.kit["keys"].values(), maxlen=200)
+        self.enrolled = collections.deque(maxlen=100)  # (key, its sponsor, its guardians), for revoking
+        self.spares = collections.deque(maxlen=100)  # whole facts, for resending and spoiling
+        self.spares.append(machine.kit["facts"][-1]["bytes"])
+
+    def repeat(self, action, pause, *args):
+        while not self.machine.load_over.wait(random.expovariate(1 / pause)):
+            # A full disk fails the workload's own files and commands too.
+            with contextlib.suppress(NoAnswer, OSError, subprocess.CalledProcessError):
+                action(*args)
+
+    def act(self, device):
+        actions = {self.ask: 8, self.read: 3, self.sign_roster: 4, self.enroll: 3, self.revoke: 1.5, self.spoil: 1, self.audit: 0.03}
+        random.choices(list(actions), actions.values())[0](device)
+        device.api().follow()
+
+    def team(self):
+        return f"{SCOPE}/team-{random.randrange(8 * self.machine.kit['machines'])}"
+
+    def key(self):
+        return random.choice(self.keys)
+
+    def members(self):
+        return sorted({self.key() for _ in range(random.randint(0, 6))})
+
+    def ask(self, device, key=None, team=None):
+        api, team = device.api(), team or self.team()
+        api.get("trusted", key=key or self.key())
+        roster = api.get("roster", team=team)["roster"]
+        members = roster["members"] if roster else []
+        api.get("allowed", key=key or random.choice([*members, self.key()]), team=team)
+
+    def read(self, device):
+        api = device.api()
+        api.follow()
+        api.get("status")
+        for id in random.choices(api.ids, k=2) + random.choices(api.ids[-100:], k=3) if api.ids else ():
+            fact = api.get("fact", id=id)
+            self.spares.append(fact["bytes"])
+            if "key" in fact["body"]:
+                self.keys.append(fact["body"]["key"])
+                self.ask(device, key=fact["body"]["key"])
+
+    def sign_roster(self, device):
+        """Admins on all machines sign the same teams, so versions collide. Devices try too, and must be refused."""
+        team = self.team()
+        version = {"version": random.randint(1, 8)} if random.random() < 0.3 else {}
+        device.api().post("rosters", team=team, members=self.members(), even_if_stale=random.random() < 0.5, **version)
+        self.ask(device, team=team)
+
+    def newcomer(self, folder, sponsor):
+        """A new key's consent, with some of this machine's devices as its guardians."""
+        guardians = random.sample(self.machine.devices, random.choice([0, 0, 1, 2, 3]))
+        invitation = self.machine.kit["invitations"][sponsor.name]
+        quorum = random.randint(1, len(guardians)) if guardians else 0
+        joined = kit.join(self.machine.program, folder, invitation, [each.key for each in guardians], quorum)
+        return joined["consent"], guardians
+
+    def enroll(self, device):
+        role = random.choice(["admin", "device", "subkey", "subkey"])
+        with tempfile.TemporaryDirectory(dir=self.machine.scratch) as folder:
+            consent, guardians = self.newcomer(folder, device)
+            device.api().post("enrollments", consent=consent, role=role, even_if_stale=random.random() < 0.5)
+            self.remember(consent["key"], device, guardians)
+            self.ask(device, key=consent["key"])
+            if random.random() < 0.3:  # a key with two sponsors outlives one of them
+                second = random.choice(self.machine.devices)
+                second.api().post("enrollments", consent=self.newcomer(Path(folder), second)[0], role=role)
+
+    def remember(self, key, sponsor, guardians):
+        self.keys.append(key)
+        self.enrolled.append((key, sponsor, guardians))
+
+    def revoke(self, _device):
+        if self.enrolled:
+            key, sponsor, guardians = random.choice(self.enrolled)
+            by_guardians = guardians and random.random() < 0.7
+            self.revoke_with(key, random.sample(guardians, random.randint(1, len(guardians))) if by_guardians else [sponsor])
+
+    def revoke_with(self, key, signers):
+        """Too few guardians are sometimes asked, and must then be refused."""
+        author, *cosigners = signers
+        plan = author.api().get("revocation-plan", key=key)
+        if plan["cosignatures_needed"]:
+            cosignatures = [each.api().post("cosignatures", plan=plan) for each in cosigners]
+            author.api().post("revocations", key=key, plan=plan, cosignatures=cosignatures)
+        else:
+            author.api().post("revocations", key=key)
+        with contextlib.suppress(NoAnswer):
+            self.ask(author, key=key)
+
+    def spoil(self, device):
+        """Bad facts beside a good one, which they must not affect."""
+        good = random.choice(self.spares)
+        flipped = bytearray.fromhex(good)
+        flipped[random.randrange(len(flipped))] ^= 1 << random.randrange(8)
+        facts = [good, flipped.hex(), good[:-2], good + "00", self.machine.kit["foreign"], random.randbytes(200).hex()]
+        random.shuffle(facts)
+        device.api().post("facts", facts=facts)
+
+    def audit(self, device):
+        device.api().post("audit")
+
+    def meet(self, device):
+        if not device.linked:
+            return
+        near = [each.name for each in self.machine.devices]
+        peers = near if random.random() < 0.3 else list(self.machine.kit["keys"])
+        limit = {"limit_ms": random.randint(1, 50)} if random.random() < 0.1 else {}
+        self.machine.meet(device, random.choice([name for name in peers if name != device.name]), **limit)
+        self.ask(device)
+        device.api().follow()
+
+    def report_theft(self):
+        """Half way through, the guardians revoke a running admin. It goes on signing and calling."""
+        parts = self.machine.parts
+        if time.time() > self.machine.theft_time:
+            # Repeated until it is known here, since a wipe may take the only copy.
+            if parts["standby"].api().get("explain", key=parts["stolen"].key)["standing"] != "revoked":
+                self.revoke_with(parts["stolen"].key, [parts["standby"], parts["tablet"]])

@@ -1,0 +1,61 @@
+"""A courier is a new admin that signs away from the fleet. Its facts are handed in later, out of order and in bulk."""
+import contextlib
+import random
+import signal
+import tempfile
+from pathlib import Path
+
+from . import kit
+from .daemon import Daemon
+from .kit import SCOPE
+from .recorder import NoAnswer, fact_file
+
+
+def send_courier(clients, bulk):
+    machine = clients.machine
+    sponsor = machine.parts[random.choice(["coordinator", "standby", "stolen"])]
+    with tempfile.TemporaryDirectory(dir=machine.scratch) as scratch:
+        folder = Path(scratch, "c")
+        consent, guardians = clients.newcomer(folder, sponsor)
+        enrollment = sponsor.api().post("enrollments", consent=consent, role="admin", even_if_stale=True)
+        (folder / "credentials").touch(0o600)
+        (folder / "credentials").write_bytes(fact_file(enrollment["credentials"]))
+        courier = Daemon(machine, folder)
+        try:
+            facts = sign_away(clients, courier, consent["key"], bulk)
+        finally:
+            courier.stop(signal.SIGKILL)
+    clients.remember(consent["key"], sponsor, guardians)
+    hand_in(clients, enrollment["credentials"][1:], facts)
+
+
+def sign_away(clients, courier, own_key, bulk):
+    program, facts = clients.machine.program, []
+    invitation = kit.command(program, courier.folder, "invite")["invitation"]
+    for number in range(3):
+        consent = kit.join(program, courier.folder.with_name(str(number)), invitation)["consent"]
+        facts.append(courier.post("enrollments", consent=consent, role=random.choice(["device", "subkey"]), even_if_stale=True))
+        clients.keys.append(consent["key"])
+        if random.random() < 0.5:
+            facts.append(courier.post("revocations", key=consent["key"]))
+    # High versions, which put an older roster back in force when the courier is revoked.
+    for _ in range(2):
+        roster = {"team": clients.team(), "members": clients.members(), "version": random.randint(1, 30)}
+        facts.append(courier.post("rosters", **roster, even_if_stale=True))
+    for _ in range(random.randint(0, 2 * bulk)):
+        roster = {"team": f"{SCOPE}/bulk-{random.randrange(5000)}", "members": [clients.key()]}
+        facts.append(courier.post("rosters", **roster, even_if_stale=True))
+    if random.random() < 0.15:
+        facts.append(courier.post("revocations", key=own_key))
+    return [fact["bytes"] for fact in facts]
+
+
+def hand_in(clients, chain, facts):
+    """The facts come before those they name, and some wait on one device until a meeting brings the rest."""
+    early = facts[:8][::-1]
+    for batch in early[:3], early[3:], random.sample(facts + chain, len(facts + chain)):
+        device = random.choice(clients.machine.devices)
+        with contextlib.suppress(NoAnswer):
+            device.api().add_file(batch)
+            device.api().follow()
+            clients.ask(device)

@@ -1,0 +1,149 @@
+"""Keeps one device running, and injects the faults that need no help from outside the machine."""
+import contextlib
+import random
+import signal
+import time
+
+from . import disk
+from .daemon import Daemon
+from .kit import SCOPE
+from .recorder import NoAnswer
+from .relay import Relay
+
+STALE_AFTER_SECONDS = 3
+PATIENCE_SECONDS = 3
+CONFIG = f'stale_after = "{STALE_AFTER_SECONDS}s"\nmeeting_patience = "{PATIENCE_SECONDS}s"\nverify_threads = 1\n'
+FAULTS = ("kill", "kill", "kill", "stop", "pause", "cut", "wipe", "backup", "restore", "flip", "flip", "truncate", "delete")
+
+
+class Device:
+    def __init__(self, machine, name):
+        self.machine, self.name = machine, name
+        self.key = machine.kit["keys"][name]
+        self.folder = machine.data / name
+        self.backups = machine.data / f"{name}-backups"
+        # Kept with the history, since it must outlive whatever happens to the data.
+        self.unexamined = machine.history / f"{name}.unexamined"
+        self.relay = Relay(machine.listen_address(name))
+        self.daemon = None
+        self.linked = False
+
+    def api(self):
+        if (daemon := self.daemon) is None:
+            raise NoAnswer("down")
+        return daemon
+
+    def note(self, event, **fields):
+        self.machine.recorder.write(event, device=self.name, **fields)
+
+    def link(self, up):
+        self.note("link", up=up)
+        self.linked = up
+        self.relay.connect(self.daemon.address if up else None)
+
+    def supervise(self, fault_gap):
+        """Returns when the load has ended and the device is up and sound."""
+        self.relay.cut_share = 0.05
+        while True:
+            try:
+                self.ensure_running()
+                if self.machine.load_over.wait(random.expovariate(1 / fault_gap)):
+                    self.relay.cut_share = 0
+                    return self.ensure_running()
+                self.inject(random.choice(FAULTS))
+            except (NoAnswer, OSError) as error:
+                self.note("setback", error=repr(error))
+                self.stop()
+                time.sleep(0.3)
+
+    def ensure_running(self):
+        if self.daemon and self.daemon.process.poll() is not None:
+            self.stop()
+        if self.daemon:
+            return
+        if not self.folder.exists():
+            self.note("fault", kind="wipe")
+            disk.copy(self.machine.kit_folder / self.name, self.folder, CONFIG)
+            self.note("emptied")
+        if self.unexamined.exists():
+            self.examine()
+        self.start()
+        # Before any peer can call: what the disk alone gave back, and whether the device knows that it is stale.
+        self.daemon.get("status")
+        self.ask_everything()
+        self.daemon.follow()
+        for id in self.daemon.ids[-20:]:  # the last signing requests may have lost their replies
+            self.daemon.get("fact", id=id)
+        self.link(True)
+
+    def start(self):
+        self.daemon = Daemon(self.machine, self.folder, self.name)
+
+    def stop(self, how=signal.SIGKILL):
+        daemon, self.daemon = self.daemon, None
+        if daemon:
+            daemon.stop(how)
+        self.link(False)
+
+    def ask_everything(self):
+        team = f"{SCOPE}/team-0"
+        for op, args in ("trusted", {"key": self.key}), ("allowed", {"key": self.key, "team": team}), ("roster", {"team": team}):
+            with contextlib.suppress(NoAnswer):
+                self.daemon.get(op, **args)
+
+    def examine(self):
+        """Runs on a damaged disk, under load, until an audit has been through all of it."""
+        self.start()
+        if random.random() < 0.5:
+            self.link(True)
+            time.sleep(1)
+        while True:
+            try:
+                audit = self.daemon.post("audit")
+                status = self.daemon.get("status")
+                if not status["maintaining"] and (status["mended"] or not audit["disagreements"]):
+                    break
+            except NoAnswer as refusal:
+                if refusal.code != "damaged":
+                    raise
+            time.sleep(0.1)
+        self.stop()
+        self.unexamined.unlink()
+        self.note("examined")
+
+    def inject(self, kind):
+        if kind in ("pause", "cut"):
+            self.note("fault", kind=kind)
+            return self.pause() if kind == "pause" else self.cut()
+        self.stop(signal.SIGTERM if kind == "stop" else signal.SIGKILL)
+        copies = sorted(self.backups.glob("*.copy"))
+        if kind == "wipe":
+            self.note("fault", kind=kind)
+            disk.remove(self.folder / "store")
+            self.note("emptied")
+        elif kind == "restore" and copies:
+            self.note("fault", kind=kind, copy=copies[0].name)
+            disk.copy(copies[0], self.folder)
+            disk.remove(copies[0])
+        elif kind in ("backup", "restore"):
+            copy = self.backups / f"{time.time_ns()}.copy"
+            self.note("fault", kind="backup", copy=copy.name)
+            disk.copy(self.folder, copy)
+        elif kind in ("flip", "truncate", "delete") and (path := disk.pick_file(self.folder / "store")):
+            size = path.stat().st_size
+            offset = random.choice([random.randrange(size), max(0, size - random.randint(1, 300))])
+            self.note("fault", kind=kind, file=path.name, size=size, offset=offset)
+            self.unexamined.touch()
+            disk.damage(path, kind, offset)
+        else:
+            self.note("fault", kind="stop" if kind == "stop" else "kill")
+
+    def pause(self):
+        self.daemon.process.send_signal(signal.SIGSTOP)
+        self.machine.load_over.wait(random.uniform(0.1, STALE_AFTER_SECONDS + 2))
+        self.daemon.process.send_signal(signal.SIGCONT)
+
+    def cut(self):
+        self.link(False)
+        self.machine.load_over.wait(random.uniform(1, STALE_AFTER_SECONDS + PATIENCE_SECONDS + 4))
+        self.link(True)

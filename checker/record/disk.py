@@ -1,0 +1,58 @@
+"""What can happen to a stopped device's folder.
+
+The power may go at any point here too, so a folder is built aside, synced, and only then renamed into place.
+"""
+import os
+import random
+import shutil
+
+
+def sync(path):
+    file = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(file)
+    finally:
+        os.close(file)
+
+
+def remove(folder):
+    aside = folder.with_name(folder.name + ".old")
+    shutil.rmtree(aside, ignore_errors=True)
+    if folder.exists():
+        folder.rename(aside)
+        sync(folder.parent)
+        shutil.rmtree(aside)
+
+
+def copy(source, folder, config=None):
+    aside = folder.with_name(folder.name + ".new")
+    shutil.rmtree(aside, ignore_errors=True)
+    shutil.copytree(source, aside, ignore=shutil.ignore_patterns("api.sock"))
+    if config:
+        (aside / "config.toml").write_text(config)
+    for path in [*aside.rglob("*"), aside]:
+        path.chmod(0o700 if path.is_dir() else 0o600)
+        sync(path)
+    remove(folder)
+    aside.rename(folder)
+    sync(folder.parent)
+
+
+def pick_file(store):
+    """Half the time by size, or the facts themselves would seldom be hit."""
+    files = [path for path in store.rglob("*") if path.is_file() and path.stat().st_size]
+    weights = [path.stat().st_size for path in files] if random.random() < 0.5 else None
+    return random.choices(files, weights)[0] if files else None
+
+
+def damage(path, kind, offset):
+    if kind == "delete":
+        path.unlink()
+        return sync(path.parent)
+    with open(path, "r+b") as file:
+        if kind == "truncate":
+            file.truncate(offset)
+        else:
+            byte = os.pread(file.fileno(), 1, offset)[0]
+            os.pwrite(file.fileno(), bytes([byte ^ 1 << random.randrange(8)]), offset)
+        os.fsync(file.fileno())

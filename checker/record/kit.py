@@ -1,0 +1,71 @@
+"""The kit: a network and its devices' keys and credentials. It is made once and copied to every machine."""
+import json
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+from .recorder import Recorder
+
+SCOPE = "north"
+
+# Each machine's devices: (part, role, sponsor, guardians). A sponsor of None is a root.
+CAST = (
+    ("coordinator", "admin", None, ()),
+    ("standby", "admin", None, ()),
+    ("tablet", "device", "standby", ()),
+    ("stolen", "admin", "coordinator", ("standby", "tablet")),
+    ("orphan", "device", "stolen", ()),
+)
+PARTS = [part for part, *_ in CAST]
+
+
+def device_name(machine, part):
+    return f"{machine}-{part}"
+
+
+def command(program, folder, *args):
+    done = subprocess.run([program, "--json", "--dir", folder, *args], capture_output=True, text=True, check=True)
+    return json.loads(done.stdout)
+
+
+def join(program, folder, invitation, guardians=(), quorum=0):
+    options = [word for key in guardians for word in ("--guardian", key)]
+    return command(program, folder, "join", invitation, *options, *(["--quorum", str(quorum)] if guardians else []))
+
+
+def prepare(program, machines, kit):
+    kit.mkdir(parents=True)
+    with tempfile.TemporaryDirectory() as scratch:
+        def run(name, *args):
+            return command(program, Path(scratch, name), *args)
+
+        roots = {name: run(name, "key")["key"] for name in ("root0", "root1", "root2")}
+        founded = run("root0", "found", "--root", roots["root1"], "--root", roots["root2"], "--quorum", "2")
+        for name in ("root1", "root2"):
+            run(name, "accept", founded["welcome"])
+        facts = run("root0", "get", founded["network"])["facts"]
+        keys, invitations = {}, {}
+        for machine in range(machines):
+            for place, (part, role, sponsor, guardians) in enumerate(CAST):
+                name = device_name(machine, part)
+                sponsor = device_name(machine, sponsor) if sponsor else f"root{(machine + place) % 3}"
+                guardians = [keys[device_name(machine, guardian)] for guardian in guardians]
+                joined = join(program, Path(scratch, name), run(sponsor, "invite")["invitation"], guardians, len(guardians))
+                enrolled = run(sponsor, "enroll", joined["request"], "--role", role, "--scope", SCOPE, "--even-if-stale")
+                run(name, "accept", enrolled["welcome"])
+                facts.append(enrolled["enrollment"])
+                keys[name], invitations[name] = joined["key"], run(name, "invite")["invitation"]
+                (kit / name).mkdir()
+                for file in ("secret.key", "credentials"):
+                    shutil.copy(Path(scratch, name, file), kit / name)
+        run("stranger", "found")
+        foreign = run("stranger", "roster", "sign", SCOPE, "--empty", "--even-if-stale")["bytes"]
+    description = {"machines": machines, "keys": keys, "invitations": invitations, "facts": facts, "foreign": foreign}
+    (kit / "kit.json").write_text(json.dumps(description))
+
+
+def load(kit, recorder: Recorder):
+    description = json.loads((kit / "kit.json").read_text())
+    recorder.write("kit", keys=description["keys"], facts=description["facts"])
+    return description

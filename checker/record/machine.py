@@ -1,0 +1,129 @@
+"""One machine's share of a run: load and faults until a set time, then settling. Machines talk only by meetings."""
+import contextlib
+import os
+import random
+import shutil
+import signal
+import threading
+import time
+import traceback
+
+from . import kit
+from .clients import Clients
+from .courier import send_courier
+from .device import PATIENCE_SECONDS, STALE_AFTER_SECONDS, Device
+from .kit import PARTS, SCOPE, device_name
+from .recorder import NoAnswer, Recorder
+
+
+class Machine:
+    def __init__(self, options):
+        self.options = options
+        self.program, self.index = options.program, options.index
+        self.kit_folder, self.data, self.history = options.kit, options.data, options.history
+        self.recorder = Recorder(self.history, f"machine{self.index}")
+        self.kit = kit.load(options.kit, self.recorder)
+        self.scratch = self.data / "scratch"
+        shutil.rmtree(self.scratch, ignore_errors=True)
+        self.scratch.mkdir(parents=True, exist_ok=True)
+        self.theft_time = (options.since + options.until) / 2
+        self.load_over = threading.Event()
+        self.parts = {part: Device(self, device_name(self.index, part)) for part in PARTS}
+        self.devices = list(self.parts.values())
+        addresses = {name: self.address(name) for name in self.kit["keys"]}
+        self.recorder.write("boot", machine=self.index, addresses=addresses, stale_after=STALE_AFTER_SECONDS, patience=PATIENCE_SECONDS)
+
+    def address(self, name):
+        machine, part = name.split("-")
+        host, port = self.options.hosts[int(machine)].rsplit(":", 1)
+        return f"{host}:{int(port) + PARTS.index(part)}"
+
+    def listen_address(self, name):
+        host, port = self.address(name).rsplit(":", 1)
+        return self.options.bind or host, int(port)
+
+    def meet(self, device, peer, **limit):
+        api = device.api()
+        report = api.post("meetings", address=self.address(peer), **limit)
+        api.follow()
+        api.get("status")
+        return report
+
+    def run(self):
+        """Never returns: the others need this machine's devices until they have settled too."""
+        threading.excepthook = give_up
+        self.load()
+        self.settle()
+        self.recorder.write("settled", machine=self.index)
+        (self.history / f"machine{self.index}.settled").touch()
+        signal.pause()
+
+    def load(self):
+        clients, pause = Clients(self), self.options.pause
+        work = [(clients.repeat, send_courier, 10 * pause, clients, self.options.bulk), (clients.repeat, clients.report_theft, 1)]
+        for device in self.devices:
+            work += [(device.supervise, self.options.fault_gap), (clients.repeat, clients.meet, 2 * pause, device)]
+            work += [(clients.repeat, clients.act, pause, device)] * 2
+        threads = [threading.Thread(target=target, args=args, daemon=True) for target, *args in work]
+        for thread in threads:
+            thread.start()
+        time.sleep(max(0, self.options.until - time.time()))
+        self.load_over.set()
+        for thread in threads:
+            thread.join()
+
+    def settle(self):
+        """The first barrier shows that all load has ended; the second, that each coordinator has its machine's facts."""
+        hub = self.parts["coordinator"]
+        hubs = [device_name(machine, "coordinator") for machine in range(self.kit["machines"]) if machine != self.index]
+        locals_ = [device for device in self.devices if device is not hub]
+        for stage in ("quiet", "gathered"):
+            for device in locals_:
+                self.meet_to_the_end(device, hub.name)
+            self.barrier(hub, hubs, stage)
+        for peer in hubs:
+            self.meet_to_the_end(hub, peer)
+        for device in locals_:
+            self.meet_to_the_end(device, hub.name)
+        hub.api().follow()
+        for id in hub.api().ids:  # between them the machines read every fact, so none is unknown to the judge
+            if int(id, 16) % self.kit["machines"] == self.index:
+                hub.api().get("fact", id=id)
+        for device in self.devices:
+            self.last_words(device, self.parts["standby"] if device is hub else hub)
+
+    def barrier(self, hub, hubs, stage):
+        hub.api().post("rosters", team=f"{SCOPE}/{stage}-{self.index}", members=[], version=1, even_if_stale=True)
+        awaited = [f"{SCOPE}/{stage}-{machine}" for machine in range(self.kit["machines"])]
+        while awaited:
+            with contextlib.suppress(NoAnswer):
+                self.meet(hub, random.choice(hubs))
+                awaited = [team for team in awaited if not hub.api().get("explain", key=hub.key, team=team)["team"]["roster"]]
+            time.sleep(0.1)
+
+    def meet_to_the_end(self, device, peer):
+        while True:
+            with contextlib.suppress(NoAnswer):
+                if self.meet(device, peer)["outcome"] in ("complete", "refused"):
+                    return
+                if device.api().get("status")["standing"] == "revoked":
+                    return
+            time.sleep(0.1)
+
+    def last_words(self, device, peer):
+        """Every device gets the same questions, and is audited."""
+        clients = Clients(self)
+        self.meet_to_the_end(device, peer.name)
+        with contextlib.suppress(NoAnswer):
+            for number, key in enumerate(self.kit["keys"].values()):
+                clients.ask(device, key, f"{SCOPE}/team-{number}")
+        device.api().follow()
+        device.api().post("audit")
+        device.api().follow()
+        device.note("final")
+
+
+def give_up(failure):
+    """A bug in the workload must not pass for a quiet run."""
+    traceback.print_exception(failure.exc_value)
+    os._exit(70)
