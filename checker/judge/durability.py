@@ -25,7 +25,7 @@ def check(history, findings):
                 check_run(history, findings, item, debt, following)
             elif item["event"] == "fault":
                 findings.count(f"faults: {item['kind']}")
-                if item["kind"] == "wipe":
+                if item["kind"] in ("wipe", "new disk"):
                     debt = Debt()
                 elif item["kind"] == "backup":
                     copies[item["copy"]] = Debt(debt.facts, set(debt.pending))
@@ -52,10 +52,10 @@ def check_run(history, findings, run, debt, following):
     if run.on_damage:
         mended = [call for call in run.statuses() if call.body["mended"]]
         findings.count("repairs", bool(mended))
-        if mended and run.linked_at > mended[0].end:
-            findings.require(not mended[0].body["caught_up"], REPAIR, run, "claims to have caught up, alone, after a repair")
+        # A device that has met nobody since its repair, and still says that it has caught up, must have lost nothing.
+        claims_no_loss = not mended or mended[-1].body["caught_up"] and run.linked_at > mended[-1].end
         examined = isinstance(following, dict) and following["event"] == "examined"
-        if mended or not examined:
+        if not (examined and claims_no_loss):
             debt.may_have_mended, debt.pending = True, set()
 
 

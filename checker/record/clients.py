@@ -131,7 +131,7 @@ class Clients:
     def report_theft(self):
         """Half way through, the guardians revoke a running admin. It goes on signing and calling."""
         parts = self.machine.parts
-        if time.time() > self.machine.theft_time:
+        if time.time() > self.machine.half_time:
             # Repeated until it is known here, since a wipe may take the only copy.
             if parts["standby"].api().get("explain", key=parts["stolen"].key)["standing"] != "revoked":
                 self.revoke_with(parts["stolen"].key, [parts["standby"], parts["tablet"]])

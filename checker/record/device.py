@@ -62,9 +62,10 @@ class Device:
         if self.daemon:
             return
         if not self.folder.exists():
-            self.note("fault", kind="wipe")
+            self.note("fault", kind="new disk")
             disk.copy(self.machine.kit_folder / self.name, self.folder, CONFIG)
-            self.note("emptied")
+            if time.time() > self.machine.half_time:  # a replacement machine has only the keys and credentials
+                self.empty()
         if self.unexamined.exists():
             self.examine()
         self.start()
@@ -75,6 +76,10 @@ class Device:
         for id in self.daemon.ids[-20:]:  # the last signing requests may have lost their replies
             self.daemon.get("fact", id=id)
         self.link(True)
+
+    def empty(self):
+        disk.remove(self.folder / "store")
+        self.note("emptied")
 
     def start(self):
         self.daemon = Daemon(self.machine, self.folder, self.name)
@@ -119,8 +124,7 @@ class Device:
         copies = sorted(self.backups.glob("*.copy"))
         if kind == "wipe":
             self.note("fault", kind=kind)
-            disk.remove(self.folder / "store")
-            self.note("emptied")
+            self.empty()
         elif kind == "restore" and copies:
             self.note("fault", kind=kind, copy=copies[0].name)
             disk.copy(copies[0], self.folder)

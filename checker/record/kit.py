@@ -1,4 +1,4 @@
-"""The kit: a network and its devices' keys and credentials. It is made once and copied to every machine."""
+"""The kit: a network and its devices' keys, credentials and first stores. It is made once and copied to every machine."""
 import json
 import shutil
 import subprocess
@@ -45,6 +45,7 @@ def prepare(program, machines, kit):
         for name in ("root1", "root2"):
             run(name, "accept", founded["welcome"])
         facts = run("root0", "get", founded["network"])["facts"]
+        run("root0", "snapshot", str(Path(scratch, "snapshot")))
         keys, invitations = {}, {}
         for machine in range(machines):
             for place, (part, role, sponsor, guardians) in enumerate(CAST):
@@ -56,7 +57,8 @@ def prepare(program, machines, kit):
                 run(name, "accept", enrolled["welcome"])
                 facts.append(enrolled["enrollment"])
                 keys[name], invitations[name] = joined["key"], run(name, "invite")["invitation"]
-                (kit / name).mkdir()
+                run(name, "provision", str(Path(scratch, "snapshot")))  # or nobody in the fleet would have caught up
+                shutil.copytree(Path(scratch, name, "store"), kit / name / "store")
                 for file in ("secret.key", "credentials"):
                     shutil.copy(Path(scratch, name, file), kit / name)
         run("stranger", "found")

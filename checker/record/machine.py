@@ -26,7 +26,7 @@ class Machine:
         self.scratch = self.data / "scratch"
         shutil.rmtree(self.scratch, ignore_errors=True)
         self.scratch.mkdir(parents=True, exist_ok=True)
-        self.theft_time = (options.since + options.until) / 2
+        self.half_time = (options.since + options.until) / 2
         self.load_over = threading.Event()
         self.parts = {part: Device(self, device_name(self.index, part)) for part in PARTS}
         self.devices = list(self.parts.values())
