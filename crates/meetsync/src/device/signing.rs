@@ -7,7 +7,7 @@ use crate::fact::{
     Author, Body, Consent, Cosignature, Enrollment, Fact, FactId, Guardians, Key, Revocation, Role, Roster,
     Scope,
 };
-use crate::trust::{Grant, Intake, Trust, may_revoke};
+use crate::trust::{Grant, Intake, Preview, Standing, Trust, may_revoke};
 
 /// What a privileged signature does on a stale device.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,6 +66,12 @@ impl Device {
             None => trust.highest_version(&team)?.map_or(1, |highest| highest.saturating_add(1)),
         };
         self.sign(via.id, Body::Roster(Roster::new(team, version, members)))
+    }
+
+    /// What revoking `key` would change. This is only a look, so it works when stale.
+    pub fn preview(&self, key: &Key) -> Result<Preview, Error> {
+        let preview = self.trust()?.preview(key)?;
+        if preview.standing == Standing::Unknown { Err(Error::UnknownKey(*key)) } else { Ok(preview) }
     }
 
     /// Finds the way for this device to revoke `key` that needs the fewest cosigners.

@@ -48,16 +48,44 @@ impl View {
         let mut scan = self.index.scan(&Entry::of(Table::Contested))?;
         scan.skip_to(&Entry::of(Table::Contested).team(first))?;
         Ok(std::iter::from_fn(move || {
-            let name = scan.rest()?.0.split(|byte| *byte == 0).next()?;
-            let team: Scope = str::from_utf8(name).ok()?.parse().ok()?;
-            Some(scan.skip_group(name.len() + 1).map(|()| team))
+            let team = team_at(scan.rest()?.0)?;
+            Some(scan.skip_group(team.as_str().len() + 1).map(|()| team))
         }))
+    }
+
+    /// The teams that have rosters in `lane` or below it, by name. Only names that begin like `scope` are read.
+    pub fn teams_with_rosters_in(
+        &self,
+        lane: &Lane,
+        scope: &Scope,
+    ) -> Result<impl Iterator<Item = Result<Scope>> + use<'_>> {
+        let mut scan = self.index.scan(&Entry::of(Table::Rosters).bytes(scope.as_str().as_bytes()))?;
+        let path = lane.path();
+        let mut next = move || {
+            while let Some(team) = scan.entry().and_then(|entry| team_at(&entry[1..])) {
+                let rosters = Entry::of(Table::Rosters).team(&team);
+                let in_lane = rosters.clone().bytes(&path.0);
+                scan.skip_to(&in_lane)?;
+                let is_signed = scan.entry().is_some_and(|entry| entry.starts_with(&in_lane));
+                scan.skip_to(&entry::successor(&rosters))?;
+                if is_signed {
+                    return Ok(Some(team));
+                }
+            }
+            Ok(None)
+        };
+        Ok(std::iter::from_fn(move || next().transpose()))
     }
 
     fn roster_scan(&self, table: Table, team: &Scope) -> Result<RosterScan<'_>> {
         let team = Entry::of(table).team(team);
         Ok(RosterScan { scan: self.index.scan(&team)?, lane: team.clone().byte(0), team })
     }
+}
+
+/// The team with which an entry's fields begin.
+fn team_at(fields: &[u8]) -> Option<Scope> {
+    str::from_utf8(fields.split(|byte| *byte == 0).next()?).ok()?.parse().ok()
 }
 
 impl RosterScan<'_> {

@@ -61,7 +61,7 @@ impl Ledger {
     }
 
     pub fn trust_at(&self, view: View) -> Trust<'_> {
-        Trust { view, charter: &self.charter, memos: &self.memos }
+        Trust { view, charter: &self.charter, memos: &self.memos, supposed_revoked: None }
     }
 
     pub fn verify(&self, facts: &[Fact]) -> Vec<Result<Verified, VerifyError>> {

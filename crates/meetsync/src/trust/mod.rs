@@ -8,12 +8,14 @@ mod accepted;
 mod intake;
 mod ledger;
 mod memo;
+mod preview;
 mod rosters;
 mod validity;
 mod verdicts;
 
 pub use intake::{Intake, Refusal};
 pub use ledger::{Delivery, Ledger, Options, Take};
+pub use preview::{Falling, Preview, RosterChange};
 pub use rosters::{Conflict, ConflictCursor, Document, InForce};
 pub use validity::{Grant, Unauthorised, may_revoke};
 pub use verdicts::{Standing, Trust};

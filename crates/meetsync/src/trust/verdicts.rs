@@ -17,6 +17,8 @@ pub struct Trust<'a> {
     pub(super) view: View,
     pub(super) charter: &'a Fact,
     pub(super) memos: &'a Memos,
+    /// In a preview, the key that is taken for revoked.
+    pub(super) supposed_revoked: Option<Key>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,7 +51,7 @@ impl Trust<'_> {
     }
 
     pub fn is_revoked(&self, key: &Key) -> Result<bool> {
-        Ok(self.revocation(key)?.is_some())
+        Ok(self.supposed_revoked == Some(*key) || self.revocation(key)?.is_some())
     }
 
     /// Whether the facts of this chain are live.

@@ -3,6 +3,7 @@
 mod conflicts;
 mod laws;
 mod model;
+mod preview;
 mod properties;
 mod reference;
 mod script;

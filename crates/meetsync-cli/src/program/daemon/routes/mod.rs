@@ -34,6 +34,7 @@ pub fn router(node: Arc<Node>) -> Router {
         .route("/v1/enrollments", post(signing::enroll))
         .route("/v1/rosters", post(signing::roster))
         .route("/v1/revocation-plan", get(signing::plan))
+        .route("/v1/revocation-preview", get(signing::preview))
         .route("/v1/cosignatures", post(signing::cosign))
         .route("/v1/revocations", post(signing::revoke))
         .route("/v1/meetings", post(meet))

@@ -36,6 +36,10 @@ pub async fn plan(State(node): Shared, Query(KeyQuery { key }): Query<KeyQuery>)
     answer(node, move |node| Ok(node.device.plan_revocation(key)?)).await
 }
 
+pub async fn preview(State(node): Shared, Query(KeyQuery { key }): Query<KeyQuery>) -> Reply {
+    answer(node, move |node| Ok(node.device.preview(&key)?)).await
+}
+
 pub async fn cosign(State(node): Shared, Json(CosignRequest { plan }): Json<CosignRequest>) -> Reply {
     let own_key = node.device.key();
     if plan.author == own_key || !plan.guardians.keys.contains(&own_key) {

@@ -1,0 +1,189 @@
+//! What a revocation would change, worked out before anyone signs it.
+//!
+//! It asks the ordinary rules twice, the second time supposing the key revoked. Only what lies in the key's
+//! lanes can differ. A thief can put any amount there, so the look is bounded, and says when it was cut short.
+
+use std::collections::{BTreeSet, HashSet, VecDeque};
+
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use super::memo::Memos;
+use super::{Grant, InForce, Standing, Trust};
+use crate::fact::{Key, Role, Scope};
+use crate::store::sums::Tally;
+use crate::store::{Lane, Result, Section};
+
+const MAX_FACTS_READ: usize = 40_000;
+/// So that one flooding key leaves room for the others.
+const MAX_FACTS_READ_PER_KEY: usize = 8_000;
+const MAX_TEAMS_READ: usize = 4096;
+const MAX_LISTED: usize = 32;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Preview {
+    pub key: Key,
+    /// As it is now.
+    pub standing: Standing,
+    /// The facts signed by the key or below it, on chains that are live down to it.
+    pub facts: u64,
+    /// The other keys that would lose trust.
+    pub falling: Falling,
+    /// The keys enrolled below it that stay trusted, through another sponsor.
+    pub surviving: u64,
+    /// How many teams would have another roster in force, or none.
+    pub teams: u64,
+    /// The first 32 of them, by name.
+    pub rosters: Vec<RosterChange>,
+    /// False if there was too much to read. All counts but `facts` are then "at least".
+    pub exact: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Falling {
+    pub admins: u64,
+    pub devices: u64,
+    pub subkeys: u64,
+    /// The first 32 admins and devices, nearest first.
+    pub keys: Vec<Key>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RosterChange {
+    pub team: Scope,
+    pub before: Option<InForce>,
+    pub after: Option<InForce>,
+    /// Keys that stay trusted, and that only `after` lists: they would be let in.
+    pub let_in: Vec<Key>,
+    /// Keys that stay trusted, and that only `before` lists: they would be shut out.
+    pub shut_out: Vec<Key>,
+}
+
+impl Trust<'_> {
+    /// What would change if `key` were revoked now. Nothing is signed or stored.
+    pub fn preview(&self, key: &Key) -> Result<Preview> {
+        let standing = self.standing(key)?;
+        let preview = Preview {
+            key: *key,
+            standing,
+            facts: 0,
+            falling: Falling::default(),
+            surviving: 0,
+            teams: 0,
+            rosters: Vec::new(),
+            exact: true,
+        };
+        if standing != Standing::Trusted {
+            return Ok(preview);
+        }
+        // The device's own memos hold searches that took the key for trusted.
+        let memos = Memos::default();
+        let after = Trust { memos: &memos, supposed_revoked: Some(*key), ..self.clone() };
+        let mut look = Look { before: self, after, preview, seen: HashSet::from([*key]) };
+
+        let grants: Vec<_> = self.live_grants(key)?.take(MAX_LISTED + 1).try_collect()?;
+        look.preview.exact = grants.len() <= MAX_LISTED;
+        let lanes = grants.iter().map(|grant| grant.lane.child(*key)).unique().collect_vec();
+        for lane in &lanes {
+            look.preview.facts += self.view.sum(&Section::ALL, &lane.path(), &Tally::default())?.count;
+        }
+        look.at_rosters(&grants)?;
+        look.at_keys(lanes)?;
+        Ok(look.preview)
+    }
+}
+
+struct Look<'a> {
+    before: &'a Trust<'a>,
+    after: Trust<'a>,
+    preview: Preview,
+    seen: HashSet<Key>,
+}
+
+impl Look<'_> {
+    fn at_rosters(&mut self, grants: &[Grant]) -> Result<()> {
+        let mut teams = BTreeSet::new();
+        for grant in grants.iter().filter(|grant| grant.role == Role::Admin) {
+            let signed =
+                self.before.view.teams_with_rosters_in(&grant.lane.child(grant.key), &grant.scope)?;
+            signed.take(MAX_TEAMS_READ + 1).process_results(|signed| teams.extend(signed))?;
+        }
+        self.preview.exact &= teams.len() <= MAX_TEAMS_READ;
+        for team in teams.into_iter().take(MAX_TEAMS_READ) {
+            let (before, after) = (self.before.roster(&team)?, self.after.roster(&team)?);
+            if before.as_ref().map(|r| (r.version, &r.members))
+                == after.as_ref().map(|r| (r.version, &r.members))
+            {
+                continue;
+            }
+            self.preview.teams += 1;
+            if self.preview.rosters.len() < MAX_LISTED {
+                let (let_in, shut_out) = (self.only_in(&after, &before)?, self.only_in(&before, &after)?);
+                self.preview.rosters.push(RosterChange { team, before, after, let_in, shut_out });
+            }
+        }
+        Ok(())
+    }
+
+    fn only_in(&self, one: &Option<InForce>, other: &Option<InForce>) -> Result<Vec<Key>> {
+        let is_in_other = |key| other.as_ref().is_some_and(|other| other.members.binary_search(key).is_ok());
+        let mut keys = Vec::new();
+        for key in one.iter().flat_map(|one| &one.members).filter(|key| !is_in_other(key)) {
+            keys.extend(self.after.is_trusted(key)?.then_some(*key));
+        }
+        Ok(keys)
+    }
+
+    /// Goes down from `lanes`, all admins before any device, so that if it must stop it has left out subkeys.
+    fn at_keys(&mut self, lanes: Vec<Lane>) -> Result<()> {
+        let view = &self.before.view;
+        let mut queued: HashSet<Lane> = lanes.iter().cloned().collect();
+        let (mut admins, mut devices) = (VecDeque::from(lanes), VecDeque::new());
+        let mut left = MAX_FACTS_READ;
+        while let Some(lane) = admins.pop_front().or_else(|| devices.pop_front()) {
+            let most = left.min(MAX_FACTS_READ_PER_KEY);
+            let filed = view.filed(Section::Rest, &lane.own_path(), &[], most + 1)?;
+            self.preview.exact &= filed.len() <= most;
+            if filed.len() > left {
+                (admins, devices) = Default::default();
+            }
+            for (_, at) in filed.into_iter().take(most) {
+                left -= 1;
+                let fact = view.read(at)?.fact;
+                let Some(enrollment) = fact.as_enrollment() else { continue };
+                if self.before.is_revoked(&enrollment.key)? {
+                    continue;
+                }
+                self.count(enrollment.key)?;
+                let below = lane.child(enrollment.key);
+                match enrollment.role {
+                    Role::Admin if queued.insert(below.clone()) => admins.push_back(below),
+                    Role::Device if queued.insert(below.clone()) => devices.push_back(below),
+                    _ => {}
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Counts a key that is trusted now, once, in its highest role.
+    fn count(&mut self, key: Key) -> Result<()> {
+        if !self.seen.insert(key) {
+            return Ok(());
+        }
+        if self.after.is_trusted(&key)? {
+            self.preview.surviving += 1;
+        } else if let Some(grant) = self.before.best_grant(&key)? {
+            let falling = &mut self.preview.falling;
+            *match grant.role {
+                Role::Admin => &mut falling.admins,
+                Role::Device => &mut falling.devices,
+                Role::Subkey => &mut falling.subkeys,
+            } += 1;
+            if grant.role != Role::Subkey && falling.keys.len() < MAX_LISTED {
+                falling.keys.push(key);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,55 @@
+//! What a revocation would change, told before it is signed.
+
+use meetsync::fact::Role;
+use meetsync::trust::Standing;
+
+use crate::support::{Phone, roots, scope};
+
+#[test]
+fn a_preview_tells_what_the_revocation_then_does() {
+    let [root, other, _] = roots();
+    let admin = root.enroll("admin", Role::Admin, "n");
+    let deputy = admin.enroll("deputy", Role::Admin, "n/b");
+    let [ana, twice, gone] = ["ana", "twice", "gone"].map(|name| admin.enroll(name, Role::Device, "n"));
+    let [dropped, added] = ["dropped", "added"].map(|name| root.enroll(name, Role::Device, "n"));
+    let people = [&admin, &deputy, &ana, &twice, &gone, &dropped, &added].map(|member| member.enrollment());
+    let others = [
+        other.enroll("twice", Role::Device, "n").enrollment(),
+        admin.revoke(&gone),
+        root.roster("n/a", 1, &[&dropped, &ana]),
+        admin.roster("n/a", 2, &[&added, &ana]),
+        deputy.roster("n/b", 1, &[&ana]),
+        admin.roster("n/c", 1, &[&ana]),
+        root.roster("n/c", 2, &[&added]),
+    ];
+    let phone = Phone::of(&root).holding(&[&people[..], &others, &ana.subkeys(3), &gone.subkeys(2)].concat());
+    phone.tidy();
+
+    let preview = phone.preview(&admin.key()).unwrap();
+    let falling = &preview.falling;
+    assert_eq!((falling.admins, falling.devices, falling.subkeys, preview.surviving), (1, 1, 3, 1));
+    assert_eq!((preview.facts, preview.teams, preview.exact), (13, 2, true));
+    let [back, lost] = &preview.rosters[..] else { panic!("{preview:?}") };
+    assert_eq!((&back.let_in, &back.shut_out), (&vec![dropped.key()], &vec![added.key()]));
+    assert_eq!((&lost.team, &lost.after), (&scope("n/b"), &None));
+    assert_eq!(phone.standing(ana.key()), Standing::Trusted);
+
+    let trusted_before = phone.sound_audit().trusted_keys;
+    let phone = phone.holding(&[root.revoke(&admin)]);
+    assert_eq!(trusted_before - phone.sound_audit().trusted_keys, 1 + 5);
+    assert_eq!(phone.trust().unwrap().roster(&back.team).unwrap(), back.after);
+    assert_eq!(phone.preview(&admin.key()).unwrap().falling, Default::default());
+}
+
+#[test]
+fn a_flood_is_counted_without_being_read_and_hides_no_other_device() {
+    let [root, ..] = roots();
+    let admin = root.enroll("admin", Role::Admin, "n");
+    let [thief, honest] = ["thief", "honest"].map(|name| admin.enroll(name, Role::Device, "n"));
+    let people = [&admin, &thief, &honest].map(|member| member.enrollment());
+    let phone = Phone::of(&root).holding(&[&people[..], &thief.subkeys(9000), &honest.subkeys(5)].concat());
+
+    let preview = phone.preview(&admin.key()).unwrap();
+    assert_eq!((preview.facts, preview.falling.devices, preview.exact), (9007, 2, false));
+    assert_eq!(preview.falling.subkeys, 8005);
+}
