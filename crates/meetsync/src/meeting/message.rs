@@ -42,7 +42,7 @@ pub enum Message {
     Rumours(ByteBuf),
     /// Keys whose revocations lie in a flood.
     Offer(List<Short>),
-    /// Which of the oldest unanswered offer's keys the sender trusts, and whether to go on offering.
+    /// Which of the oldest unanswered offer's keys are news to the sender, and whether to go on offering.
     Accept {
         indices: List<u16>,
         more: bool,
@@ -131,6 +131,8 @@ pub struct Opened {
     pub sections: [Gauge; Section::ALL.len()],
     pub seal: [u8; 16],
     pub cells: ByteBuf,
+    /// How many more `Cells` messages follow unasked.
+    pub pieces: u8,
 }
 
 impl Message {

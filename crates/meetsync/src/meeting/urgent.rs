@@ -55,8 +55,8 @@ impl Urgent {
         self.aside = Aside::from_peer(aside)?;
         let selection = Selection::section(Section::Urgent);
         if let Some(difference) = Difference::decode(&view, &selection, &self.aside, &theirs)? {
-            table.outbox.push_urgent(difference.mine.iter().map(|record| record.at))?;
-            return self.settle(host, table, difference.to_want(&host.ledger.store().view()?)?);
+            table.outbox.push_urgent(difference.positions())?;
+            return self.settle(host, table, difference.theirs);
         }
         let estimate = selection.gauge(&view, &self.aside, Gauge::ROUGH)?.difference(gauge);
         let mut cells = Sketch::cells_for(estimate * 3 / 2).max(theirs.cells() * 3);

@@ -17,7 +17,8 @@ use super::sums::{Tally, Totals};
 use crate::fact::{Enrollment, Fact, FactId, NetworkId};
 use crate::platform::Disk;
 
-const CACHED_LINKS: usize = 2048;
+/// Enough for the admins of a large network and the keys of one meeting, in about 3 MB.
+const CACHED_LINKS: usize = 3584;
 
 #[derive(Clone)]
 pub struct View {

@@ -1,7 +1,8 @@
 //! Revocations that matter do not wait behind a flood, even inside its lane.
 //!
 //! A sketch cannot find them among the junk. But junk revokes keys that the peer has never heard of, so the
-//! sender offers revoked keys, those held longest first, and the peer picks the ones that it trusts.
+//! sender offers revoked keys, those held longest first, and the peer picks the ones that it knows and
+//! does not yet hold to be revoked.
 
 use std::collections::{HashSet, VecDeque};
 
@@ -12,7 +13,6 @@ use crate::meeting::message::{Message, Short};
 use crate::meeting::transfer::{Knowledge, Outbox};
 use crate::meeting::{Failure, Host, Result};
 use crate::store::{Path, Position, Record, Section};
-use crate::trust::Standing;
 
 /// Keys in each page of one series. It starts small, since the first pages go ahead of everything.
 const PAGES: [usize; 6] = [48, 192, 768, 1024, 1024, 1024];
@@ -70,7 +70,7 @@ impl Offers {
         for (index, prefix) in (0..).zip(keys) {
             if let Some(key) = trust.key_with_prefix(prefix)? {
                 known += 1;
-                indices.extend((trust.standing(&key)? == Standing::Trusted).then_some(index));
+                indices.extend((!trust.is_revoked(&key)?).then_some(index));
             }
         }
         // A page of mostly unknown keys has reached the junk.

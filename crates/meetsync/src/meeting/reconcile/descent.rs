@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use serde_bytes::ByteBuf;
 
-use super::leader::{Requests, want};
+use super::requests::Requests;
 use super::round::Round;
 use super::selection::MAX_PARTS;
-use super::slice::{Method, Part, Size, Slice};
+use super::slice::{Method, Part, SKETCHED_FACTS, Size, Slice};
 use super::{Difference, Gauge, MAX_LISTED, Selection};
 use crate::fact::FactId;
 use crate::meeting::exchange::Table;
@@ -57,7 +57,7 @@ impl Descent {
                 &selection.gauge(&round.view, &round.aside, Gauge::ROUGH)?,
                 &theirs[section as usize],
             );
-            let method = if descent.is_careful() || size.backlog >= LEAST_FLOOD {
+            let method = if descent.is_careful() || size.backlog >= SKETCHED_FACTS {
                 Method::Divide
             } else {
                 size.method(true)
@@ -116,7 +116,7 @@ impl Descent {
         while let Some(next) = self.waiting.peek() {
             let coming: u64 =
                 self.asked.iter().filter(|s| s.method != Method::Divide).map(|s| s.size.backlog).sum();
-            let in_hand = coming + requests.iter().sum::<u64>() + table.outbox.backlog() as u64;
+            let in_hand = coming + requests.outstanding(table) + table.outbox.backlog() as u64;
             let overtakes = self
                 .asked
                 .iter()
@@ -159,7 +159,7 @@ impl Descent {
                     self.retry(slice);
                     return Ok(());
                 };
-                (difference.mine.iter().map(|record| record.at).collect(), difference.theirs)
+                (difference.positions(), difference.theirs)
             }
             (Method::List, Message::Ids(ids)) => self.compare(&view, &slice.selection, &ids.0)?,
             (Method::Swap, Message::Ids(lacking)) => {
@@ -224,7 +224,7 @@ impl Descent {
                     most = most.min(*may_take);
                     *may_take = may_take.saturating_sub(slice.size.backlog);
                 }
-                requests.push_back(slice.size.backlog);
+                requests.expect(table, slice.size.backlog);
                 Message::Swap {
                     selection,
                     have: have.into_iter().map(|(id, _)| id).collect(),
@@ -266,9 +266,7 @@ impl Descent {
             return Ok(());
         };
         let mut parts = Vec::new();
-        for ((path, size), suspicion) in
-            sizes.into_iter().zip(judged).filter(|((_, size), _)| size.backlog > 0)
-        {
+        for ((path, size), suspicion) in sizes.into_iter().zip(judged) {
             if path.is_own() && matches!(suspicion, Suspicion::Suspect { .. }) {
                 self.found.push(path.clone());
                 continue;
@@ -276,13 +274,13 @@ impl Descent {
             let newest_key = path
                 .as_lane()
                 .and_then(|lane| lane.last().copied())
-                .filter(|_| slice.section == Section::Rest);
+                .filter(|_| slice.section == Section::Rest && size.backlog > 0);
             let is_cut_off =
                 slice.priority.1 || newest_key.map_or(Ok(false), |key| trust.is_revoked(&key))?;
             parts.push(Part { path: path.clone(), size, suspicion, is_cut_off });
         }
         let least_flood = match self.goal {
-            Goal::Backlog { is_first_catch_up: false, .. } => LEAST_FLOOD,
+            Goal::Backlog { is_first_catch_up: false, .. } => SKETCHED_FACTS,
             _ => u64::MAX,
         };
         self.waiting.extend(slice.regroup(parts, !self.is_careful(), least_flood));
@@ -346,7 +344,7 @@ impl Descent {
             *may_give -= mine.len() as u64;
             *may_take -= theirs.len() as u64;
         }
-        want(table, requests, theirs);
+        requests.want(table, theirs);
         if mine.is_empty() { Ok(()) } else { table.outbox.push(mine, Knowledge::Partial, false) }
     }
 }

@@ -1,8 +1,9 @@
 use super::Selection;
+use crate::fact::FactId;
 use crate::meeting::flood::Aside;
 use crate::meeting::message::Short;
 use crate::store::sums::{Sketch, Sum};
-use crate::store::{Position, Record, Result, View};
+use crate::store::{Position, Result, View};
 
 /// More facts than this with one short id would take 2^48 tries to make.
 const MAX_TWINS: usize = 4;
@@ -10,7 +11,7 @@ const MAX_TWINS: usize = 4;
 /// What a sketch says that two sets differ by.
 #[derive(Default)]
 pub struct Difference {
-    pub mine: Vec<Record>,
+    pub mine: Vec<(FactId, Position)>,
     pub theirs: Vec<Short>,
 }
 
@@ -30,15 +31,24 @@ impl Difference {
             let before = difference.mine.len();
             for record in view.with_id_prefix(&short)?.take(MAX_TWINS) {
                 let record = record?;
-                difference.mine.extend(selection.contains(view, aside, &record.fact)?.then_some(record));
+                difference.mine.extend(
+                    selection.contains(view, aside, &record.fact)?.then_some((record.fact.id(), record.at)),
+                );
             }
             difference.theirs.extend((difference.mine.len() == before).then_some(short));
         }
         Ok(Some(difference))
     }
 
-    /// Those of theirs that have not come some other way by now.
-    pub fn to_want(&self, now: &View) -> Result<Vec<Short>> {
+    pub fn positions(&self) -> Vec<Position> {
+        self.mine.iter().map(|(_, at)| *at).collect()
+    }
+
+    /// Those of theirs that are not held by now, neither in a flood nor since the view that was decoded.
+    pub fn to_want(&self, decoded: &View, aside: &Aside, now: &View) -> Result<Vec<Short>> {
+        if decoded.end() == now.end() && aside.paths().is_empty() {
+            return Ok(self.theirs.clone());
+        }
         let keep_if_missing =
             |short: &Short| Ok(now.with_id_prefix(short)?.next().transpose()?.is_none().then_some(*short));
         self.theirs.iter().filter_map(|short| keep_if_missing(short).transpose()).collect()

@@ -17,7 +17,10 @@ use crate::store::sums::{Sketch, Sum};
 use crate::store::{Path, Section, View};
 
 /// What to send when the size of the difference cannot be told. The listener can ask for more.
-const BLIND_CELLS: usize = 64;
+const BLIND_CELLS: usize = 384;
+/// Cells come in pieces, and the listener goes ahead as soon as it has enough. The spare ones then cross
+/// while its answer is on the way and the link would be idle, so a generous margin costs next to nothing.
+const PIECE_CELLS: usize = 48;
 
 #[derive(Default)]
 pub struct Follower {
@@ -91,13 +94,15 @@ impl Follower {
         self.floods_began = None;
         let (aside, estimate) = choose_aside(host, theirs, proposals)?;
         let round = Round::begin(host, table, &aside, caught_up)?;
-        let cells = match estimate {
-            None => BLIND_CELLS,
-            Some(0) => 0,
-            Some(estimate) if estimate > MAX_SKETCHED => 0,
-            // Too few costs a round trip, which is worth some hundreds of cells.
-            Some(estimate) => Sketch::cells_for(estimate * 5 / 4),
+        let (first, all) = match estimate {
+            None => (PIECE_CELLS, BLIND_CELLS),
+            Some(0) => (0, 0),
+            Some(estimate) if estimate > MAX_SKETCHED => (0, 0),
+            Some(estimate) => (estimate as usize + 16, Sketch::cells_for(estimate * 7 / 5)),
         };
+        let cells = round.sum(&Sketch::empty(all))?.to_bytes();
+        let (first, pieces) = cells.split_at(cells.len().min(first * Sketch::CELL_BYTES));
+        let pieces = pieces.chunks(PIECE_CELLS.max(all / 12) * Sketch::CELL_BYTES);
         let floods = aside.paths().iter().map(|path| Ok((path.clone(), gauge_of(&round.view, path)?)));
         let [a, b, c] = Section::ALL
             .map(|section| Selection::section(section).gauge(&round.view, &round.aside, Gauge::ROUGH));
@@ -107,8 +112,10 @@ impl Follower {
             gauge: round.gauge()?,
             sections: [a?, b?, c?],
             seal: round.digest()?.seal(&table.salt),
-            cells: round.sum(&Sketch::empty(cells))?.to_bytes().into(),
+            cells: first.to_vec().into(),
+            pieces: pieces.len() as u8,
         }));
+        table.outgoing.extend(pieces.map(|piece| Message::Cells(piece.to_vec().into())));
         (self.round, self.is_slicing) = (Some(round), false);
         Ok(())
     }

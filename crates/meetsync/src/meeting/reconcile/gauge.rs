@@ -54,9 +54,16 @@ impl Gauge {
         (squares / counters.max(1)).min(mine + theirs).max(mine.abs_diff(theirs)).max(1)
     }
 
+    /// As [`Self::difference`], but it takes one set to hold the other unless the estimate says otherwise
+    /// beyond its own doubt. A backlog is mostly like that, and then the counts tell its size exactly.
+    pub fn backlog(&self, other: &Self) -> u64 {
+        let (estimate, surplus) = (self.difference(other), self.count.abs_diff(other.count));
+        if estimate / 2 > surplus { estimate } else { estimate.min(surplus.max(2)) }
+    }
+
     /// Whether `other` has facts that this set lacks, beyond the doubt of the estimate.
     pub fn surely_lacks_some_of(&self, other: &Self) -> bool {
-        other.count > self.count || self.difference(other) > 2 * (self.count - other.count)
+        other.count > self.count || self.backlog(other) > self.count - other.count
     }
 
     fn counters(&self) -> impl Iterator<Item = u16> {

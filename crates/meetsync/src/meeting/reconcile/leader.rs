@@ -1,13 +1,12 @@
 //! The listener's part: it runs rounds until one proves that nothing is left.
 
-use std::collections::VecDeque;
-
 use super::descent::{Descent, Goal};
+use super::requests::Requests;
 use super::round::{Remainder, Round, gauge_of};
 use super::{Difference, Gauge, MAX_SKETCHED, Selection};
 use crate::meeting::exchange::Table;
 use crate::meeting::flood::Aside;
-use crate::meeting::message::{Message, Opened, Proposal, Short};
+use crate::meeting::message::{Message, Opened, Proposal};
 use crate::meeting::transfer::Knowledge;
 use crate::meeting::{Failure, Host, Result};
 use crate::store::Path;
@@ -28,20 +27,18 @@ pub struct Leader {
     /// Rounds in a row whose digests did not account for what the cheap sums found.
     misled: u32,
     has_drained: bool,
+    /// `Cells` messages that are on their way for the round.
+    pieces: u8,
 }
-
-/// The size of each `Want` or `Swap` that the dialer has yet to serve.
-pub type Requests = VecDeque<u64>;
 
 enum Phase {
     Opening,
-    /// More cells have been asked for.
+    /// More cells are on their way.
     Decoding(Box<Attempt>),
-    /// The difference is crossing. With the facts that are wanted, `digest` must come to the dialer's.
+    /// The difference is crossing.
     Settling {
         attempt: Box<Attempt>,
-        digest: Digest,
-        wanted: Vec<Short>,
+        difference: Difference,
     },
     Descending(Box<Descent>),
     Closing {
@@ -62,11 +59,12 @@ impl Leader {
         let mut leader = Self {
             phase: Phase::Opening,
             found: Aside::default(),
-            requests: Requests::new(),
+            requests: Requests::default(),
             rounds: 0,
             rounds_for_news: 0,
             misled: 0,
             has_drained: false,
+            pieces: 0,
         };
         leader.phase = leader.open(host, table)?;
         Ok(leader)
@@ -74,16 +72,21 @@ impl Leader {
 
     pub fn handle(&mut self, host: &Host, table: &mut Table, message: Message) -> Result<()> {
         self.phase = match (message, std::mem::replace(&mut self.phase, Phase::Opening)) {
-            (Message::Served, phase) if self.requests.pop_front().is_some() => phase,
+            (Message::Served, phase) if self.requests.served(table) => phase,
             (Message::Opened(theirs), Phase::Opening) => {
                 let aside = Aside::from_peer(theirs.floods.0.iter().map(|(path, _)| path.clone()).collect())?;
-                table.peer_facts = theirs.gauge.count;
+                (table.peer_facts, self.pieces) = (theirs.gauge.count, theirs.pieces);
                 let round = Round::begin(host, table, &aside, theirs.caught_up)?;
                 self.decode(host, table, Box::new(Attempt { round, theirs }))?
             }
             (Message::Cells(more), Phase::Decoding(mut attempt)) if !more.is_empty() => {
+                self.pieces -= 1;
                 attempt.theirs.cells.extend_from_slice(&more);
                 self.decode(host, table, attempt)?
+            }
+            (Message::Cells(_), phase) if self.pieces > 0 => {
+                self.pieces -= 1;
+                phase
             }
             (Message::Closed { again, allowance }, Phase::Closing { attempt, remainder, last }) => {
                 table.is_done = last && !again;
@@ -101,8 +104,8 @@ impl Leader {
     /// Takes whatever step the transfers have made room for.
     pub fn advance(&mut self, host: &Host, table: &mut Table) -> Result<()> {
         self.phase = match std::mem::replace(&mut self.phase, Phase::Opening) {
-            Phase::Settling { attempt, digest, wanted } if self.is_settled(table) => {
-                self.verify(host, table, attempt, digest, &wanted)?
+            Phase::Settling { attempt, difference } if self.is_settled(table) => {
+                self.verify(host, table, attempt, &difference)?
             }
             Phase::Descending(mut descent) => {
                 descent.advance(host, table, &mut self.requests)?;
@@ -146,26 +149,22 @@ impl Leader {
 
     fn decode(&mut self, host: &Host, table: &mut Table, attempt: Box<Attempt>) -> Result<Phase> {
         let Attempt { round, theirs } = &*attempt;
-        let mut digest = round.digest()?;
-        if digest.seal(&table.salt) == theirs.seal {
-            return Ok(Phase::Settling { attempt, digest, wanted: Vec::new() });
+        let estimate = round.gauge()?.difference(&theirs.gauge);
+        if estimate == 0 {
+            return Ok(Phase::Settling { attempt, difference: Difference::default() });
         }
         let sketch = Sketch::from_bytes(&theirs.cells).ok_or(Failure::Protocol("a sketch is malformed"))?;
         if let Some(difference) =
             Difference::decode(&round.view, &Selection::everything(), &round.aside, &sketch)?
         {
-            let mut pushed = Digest::default();
-            difference.mine.iter().for_each(|record| pushed.insert(&record.fact.id()));
-            digest.subtract(&pushed);
-            table.outbox.push(
-                difference.mine.iter().map(|record| record.at).collect(),
-                Knowledge::Exact,
-                false,
-            )?;
-            want(table, &mut self.requests, difference.to_want(&host.ledger.store().view()?)?);
-            return Ok(Phase::Settling { attempt, digest, wanted: difference.theirs });
+            table.outbox.push(difference.positions(), Knowledge::Exact, false)?;
+            self.requests
+                .want(table, difference.to_want(&round.view, &round.aside, &host.ledger.store().view()?)?);
+            return Ok(Phase::Settling { attempt, difference });
         }
-        let estimate = round.gauge()?.difference(&theirs.gauge);
+        if self.pieces > 0 && estimate <= 2 * MAX_SKETCHED {
+            return Ok(Phase::Decoding(attempt));
+        }
         let advised = Sketch::cells_for(estimate * 5 / 4);
         // Far more cells than the estimate calls for mean that it was fooled, or that the sketch is jammed.
         if estimate > MAX_SKETCHED || sketch.cells() >= Sketch::MAX_CELLS.min(2 * advised + 64) {
@@ -173,6 +172,7 @@ impl Leader {
         }
         let to = advised.max(sketch.cells() * 3 / 2 + 32).min(Sketch::MAX_CELLS);
         table.outgoing.push(Message::MoreCells { from: sketch.cells() as u16, to: to as u16 });
+        self.pieces = 1;
         Ok(Phase::Decoding(attempt))
     }
 
@@ -188,14 +188,16 @@ impl Leader {
         host: &Host,
         table: &mut Table,
         attempt: Box<Attempt>,
-        mut digest: Digest,
-        wanted: &[Short],
+        difference: &Difference,
     ) -> Result<Phase> {
         if table.inbox.declined || table.outbox.declined {
             return Ok(hang_up(table));
         }
         let view = host.ledger.store().view()?;
-        for short in wanted {
+        let (mut digest, mut pushed) = (attempt.round.digest()?, Digest::default());
+        difference.mine.iter().for_each(|(id, _)| pushed.insert(id));
+        digest.subtract(&pushed);
+        for short in &difference.theirs {
             view.with_id_prefix(short)?
                 .next()
                 .transpose()?
@@ -255,13 +257,6 @@ impl Leader {
             None => self.found = Aside::default(),
         }
         self.open(host, table)
-    }
-}
-
-pub fn want(table: &mut Table, requests: &mut Requests, ids: Vec<Short>) {
-    if !ids.is_empty() {
-        requests.push_back(ids.len() as u64);
-        table.outgoing.push(Message::Want(ids.into_iter().collect()));
     }
 }
 

@@ -12,6 +12,7 @@ mod difference;
 mod follower;
 mod gauge;
 mod leader;
+mod requests;
 mod round;
 mod selection;
 mod slice;

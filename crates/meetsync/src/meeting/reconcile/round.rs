@@ -36,7 +36,7 @@ pub struct Remainder {
 impl Round {
     pub fn begin(host: &Host, table: &mut Table, aside: &Aside, peer_caught_up: bool) -> Result<Self> {
         let trust = host.ledger.trust()?;
-        table.offers.begin(host, &mut table.outgoing, &aside.live(&trust)?, Section::Urgent)?;
+        table.offers.begin(host, &mut table.outgoing, aside.paths(), Section::Urgent)?;
         table.inbox.limit_to(host, u64::MAX);
         let aside = aside.keeping_accepted(&trust)?;
         Ok(Self { view: trust.view().clone(), aside, peer_caught_up, received: table.inbox.facts })

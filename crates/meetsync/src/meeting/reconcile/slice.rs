@@ -10,7 +10,7 @@ use crate::store::sums::Sketch;
 use crate::store::{Path, Section};
 
 /// A short meeting moves a few of these, so little is spent on cells for facts that never cross.
-const SKETCHED_FACTS: u64 = 600;
+pub const SKETCHED_FACTS: u64 = 1000;
 /// So few ids are cheaper to list than to divide further.
 const FEW: u64 = 24;
 /// A list costs 32 bytes for each fact held, which is little if at least this many times more are missing.
@@ -37,7 +37,7 @@ pub struct Size {
 
 impl Size {
     pub fn of(mine: &Gauge, theirs: &Gauge) -> Self {
-        Self { mine: mine.count, theirs: theirs.count.min(1 << 40), backlog: mine.difference(theirs) }
+        Self { mine: mine.count, theirs: theirs.count.min(1 << 40), backlog: mine.backlog(theirs) }
     }
 
     /// `sketches` is false once they have proved misleading.
@@ -93,7 +93,7 @@ pub struct Slice {
 impl Slice {
     pub fn new(selection: Selection, section: Section, rank: usize, size: Size, method: Method) -> Self {
         // The estimate of one part is rough.
-        let cells = Sketch::cells_for(size.backlog * 5 / 4);
+        let cells = Sketch::cells_for(size.backlog * 9 / 8);
         let priority = (rank, false, size.backlog);
         Self {
             selection,
@@ -123,6 +123,14 @@ impl Slice {
         let weight = |part: &Part| {
             if part.path.is_own() && method(part) != Method::Divide { 0 } else { part.size.backlog }
         };
+        // Children are named by no more of their keys than tells them apart, unless they are to be divided.
+        let shared =
+            |(a, b): (&Part, &Part)| a.path.0.iter().zip(&b.path.0).take_while(|(a, b)| a == b).count();
+        let enough = parts.iter().tuple_windows().map(shared).max().map_or(usize::MAX, |shared| shared + 1);
+        let name = |part: &Part| match method(part) {
+            Method::Divide => part.path.clone(),
+            _ => Path(part.path.0[..enough.min(part.path.0.len())].to_vec()),
+        };
         let parts = parts.into_iter().filter(|part| part.size.backlog > 0);
         let mut groups: Vec<(Size, Vec<Part>)> = Vec::new();
         for part in parts.sorted_by_key(|part| (method(part), part.is_cut_off, weight(part))) {
@@ -141,7 +149,7 @@ impl Slice {
             }
         }
         let slice = |(size, group): (Size, Vec<Part>)| {
-            let selection = self.selection.narrowed(group.iter().map(|part| &part.path));
+            let selection = self.selection.narrowed(&group.iter().map(name).collect_vec());
             let priority = (self.priority.0, group[0].is_cut_off, weight(&group[0]));
             let slice = Slice::new(selection, self.section, 0, size, method(&group[0]));
             Slice { suspicion: group[0].suspicion, priority, ..slice }

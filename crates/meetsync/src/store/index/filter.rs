@@ -1,9 +1,9 @@
 //! A Bloom filter for the tables that are looked up by hash, so that most runs need not be searched.
 //!
-//! It stays on disk: a lookup reads one line of it. Lines are chosen by the hash's leading bytes, the order
+//! A large one stays on disk: a lookup reads one line of it. Lines are chosen by the hash's leading bytes, the order
 //! that the entries come in, so it is written in constant memory too.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 
@@ -38,35 +38,6 @@ impl Filter {
         self.lines_before(TABLES.len()) * LINE_BYTES as u64
     }
 
-    /// False only if no entry begins with `prefix`.
-    pub fn may_hold(&self, file: &dyn File, salt: u64, prefix: &[u8]) -> Result<bool> {
-        let Some((table, hash)) = split(prefix) else { return Ok(true) };
-        if self.0[table] == 0 {
-            return Ok(false);
-        }
-        let offset = self.line(table, hash) * LINE_BYTES as u64;
-        let mut line = [0; LINE_BYTES];
-        let read = file.read_at(&mut line, offset).unwrap_or(0);
-        let bits = files::unstamp(salt ^ offset, &line).filter(|_| read == LINE_BYTES);
-        let bits = bits.ok_or_else(|| damaged("an index's filter fails its checksum"))?;
-        Ok(bits_of(hash).all(|(byte, bit)| bits[byte] & bit != 0))
-    }
-
-    /// Reads every line, to find any damage.
-    pub fn check(&self, file: &dyn File, salt: u64) -> Result<()> {
-        const CHUNK: u64 = 1024 * LINE_BYTES as u64;
-        for start in (0..self.bytes()).step_by(CHUNK as usize) {
-            let len = CHUNK.min(self.bytes() - start) as usize;
-            let chunk = files::read(file, start, len)?;
-            let mut lines = (start..).step_by(LINE_BYTES).zip(chunk.chunks(LINE_BYTES));
-            if chunk.len() < len || lines.any(|(offset, line)| files::unstamp(salt ^ offset, line).is_none())
-            {
-                return Err(damaged("an index's filter fails its checksum"));
-            }
-        }
-        Ok(())
-    }
-
     fn line(&self, table: usize, hash: u32) -> u64 {
         self.lines_before(table) + ((self.lines(table) * u64::from(hash)) >> 32)
     }
@@ -77,6 +48,57 @@ impl Filter {
 
     fn lines_before(&self, table: usize) -> u64 {
         (0..table).map(|table| self.lines(table)).sum()
+    }
+}
+
+/// A run's filter, for reading.
+pub struct FilterReader {
+    filter: Filter,
+    file: Arc<dyn File>,
+    salt: u64,
+    /// All of a small filter, once it has been used. Most runs are small.
+    loaded: OnceLock<Vec<u8>>,
+}
+
+impl FilterReader {
+    const MAX_LOADED_BYTES: u64 = 384 << 10;
+
+    pub fn new(filter: Filter, file: Arc<dyn File>, salt: u64) -> Self {
+        Self { filter, file, salt, loaded: OnceLock::new() }
+    }
+
+    /// False only if no entry begins with `prefix`.
+    pub fn may_hold(&self, prefix: &[u8]) -> Result<bool> {
+        let Some((table, hash)) = split(prefix) else { return Ok(true) };
+        if self.filter.0[table] == 0 {
+            return Ok(false);
+        }
+        let has_bits = |line: &[u8]| bits_of(hash).all(|(byte, bit)| line[byte] & bit != 0);
+        let offset = self.filter.line(table, hash) * LINE_BYTES as u64;
+        if self.filter.bytes() > Self::MAX_LOADED_BYTES {
+            return Ok(has_bits(&self.read(offset, LINE_BYTES as u64)?));
+        }
+        let lines = match self.loaded.get() {
+            Some(lines) => lines,
+            None => self.read(0, self.filter.bytes()).map(|lines| self.loaded.get_or_init(|| lines))?,
+        };
+        Ok(has_bits(&lines[offset as usize..]))
+    }
+
+    /// Reads every line from the disk, to find any damage.
+    pub fn check(&self) -> Result<()> {
+        let (all, chunk) = (self.filter.bytes(), Self::MAX_LOADED_BYTES);
+        (0..all)
+            .step_by(chunk as usize)
+            .try_for_each(|start| self.read(start, chunk.min(all - start)).map(drop))
+    }
+
+    fn read(&self, start: u64, len: u64) -> Result<Vec<u8>> {
+        let bytes = files::read(&*self.file, start, len as usize)?;
+        let mut lines = (start..).step_by(LINE_BYTES).zip(bytes.chunks(LINE_BYTES));
+        let is_intact = bytes.len() as u64 == len
+            && lines.all(|(at, line)| files::unstamp(self.salt ^ at, line).is_some());
+        if is_intact { Ok(bytes) } else { Err(damaged("an index's filter fails its checksum")) }
     }
 }
 

@@ -5,6 +5,7 @@
 mod block;
 pub(super) mod entry;
 mod filter;
+mod recent;
 mod run;
 mod scan;
 #[cfg(test)]
@@ -19,12 +20,11 @@ use super::sums::Sum;
 use crate::platform::Disk;
 use entry::Entry;
 use filter::Filter;
+use recent::Recent;
 use run::RunWriter;
 pub(super) use run::{RUNS, Run};
 pub(super) use scan::Scan;
 pub(super) use tree::Shared;
-
-type Recent = imbl::OrdSet<Arc<[u8]>>;
 
 #[derive(Clone, Default)]
 pub(super) struct Index {
@@ -35,11 +35,11 @@ pub(super) struct Index {
 
 impl Index {
     pub fn of(runs: impl IntoIterator<Item = Arc<Run>>) -> Self {
-        Self { runs: runs.into_iter().collect(), recent: Recent::new() }
+        Self { runs: runs.into_iter().collect(), recent: Recent::default() }
     }
 
     pub fn insert(&mut self, entry: Entry, at: Position) {
-        self.recent.insert(entry.position(at).0.into());
+        self.recent.insert(&entry.position(at));
     }
 
     /// The entries that begin with `prefix`, in order.
@@ -49,8 +49,8 @@ impl Index {
 
     /// Adds the facts whose path entries begin with `prefix`.
     pub fn add_to<S: Sum>(&self, sum: &mut S, prefix: &[u8], empty: &S) -> Result<()> {
-        let recent = self.recent_from(prefix).take_while(|entry| entry.starts_with(prefix));
-        recent.filter_map(|entry| entry::filed_id(entry)).for_each(|id| sum.insert(&id));
+        let recent = self.recent.from(prefix).take_while(|entry| entry.starts_with(prefix));
+        recent.filter_map(entry::filed_id).for_each(|id| sum.insert(&id));
         self.runs.iter().try_for_each(|run| run.add_to(sum, prefix, empty))
     }
 
@@ -63,7 +63,7 @@ impl Index {
     pub fn write_run(&self, disk: &dyn Disk, number: u64, shared: Arc<Shared>) -> Result<Arc<Run>> {
         let write = || {
             let mut filter = Filter::default();
-            self.recent.iter().for_each(|entry| filter.count(entry));
+            self.recent.from(&[]).for_each(|entry| filter.count(entry));
             self.runs.iter().for_each(|run| filter.add(run.filter()));
             let mut writer = RunWriter::create(disk, number, filter)?;
             let mut scan = self.scan(&[])?;
@@ -81,7 +81,7 @@ impl Index {
     /// Puts `run` in the place of the entries in memory whose facts lie before `end`.
     pub fn seal(&mut self, run: Arc<Run>, end: Position) {
         self.runs = self.runs.iter().cloned().chain([run]).collect();
-        self.recent = self.recent.iter().filter(|entry| entry::split(entry).1 >= end).cloned().collect();
+        self.recent = self.recent.filter(|entry| entry::split(entry).1 >= end);
     }
 
     /// Puts `merged` in the place of the runs that it was made from.
@@ -92,10 +92,5 @@ impl Index {
             Some(_) => None,
         };
         self.runs = self.runs.iter().filter_map(kept).collect();
-    }
-
-    fn recent_from(&self, start: &[u8]) -> scan::RecentIter<'_> {
-        use std::ops::Bound;
-        self.recent.range::<_, [u8]>((Bound::Included(start), Bound::Unbounded))
     }
 }

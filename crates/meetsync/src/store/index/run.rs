@@ -7,7 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::entry::{self, successor};
-use super::filter::{Filter, FilterWriter};
+use super::filter::{Filter, FilterReader, FilterWriter};
 use super::tree::{BlockSink, BlockSource, Cursor, Root, Shared, TreeWriter};
 use crate::fact::FactId;
 use crate::platform::Disk;
@@ -31,6 +31,7 @@ pub struct Run {
     pub number: u64,
     pub bytes: u64,
     source: BlockSource,
+    filter: FilterReader,
     footer: Footer,
 }
 
@@ -38,10 +39,16 @@ impl Run {
     pub fn open(disk: &dyn Disk, number: u64, shared: Arc<Shared>) -> Result<Self> {
         let file = files::open(disk, &RUNS.name(number))?;
         let bytes = file.size()?;
-        let source = BlockSource::new(file, salt(number), shared);
-        let footer =
+        let source = BlockSource::new(file.clone(), salt(number), shared);
+        let footer: Footer =
             postcard::from_bytes(&source.footer()?).map_err(|_| damaged("an index has no footer"))?;
-        Ok(Self { number, bytes, source, footer })
+        Ok(Self {
+            number,
+            bytes,
+            source,
+            filter: FilterReader::new(footer.filter, file, salt(number)),
+            footer,
+        })
     }
 
     pub fn filter(&self) -> &Filter {
@@ -50,7 +57,7 @@ impl Run {
 
     /// False only if no entry begins with `prefix`.
     pub fn may_hold(&self, prefix: &[u8]) -> Result<bool> {
-        self.source.shared.health.watch(self.filter().may_hold(&*self.source.file, self.source.salt, prefix))
+        self.source.shared.health.watch(self.filter.may_hold(prefix))
     }
 
     pub fn seek(&self, target: &[u8]) -> Result<Cursor<'_>> {
@@ -61,7 +68,7 @@ impl Run {
     pub fn read_whole(&self, listed: &mut Tally) -> Result<()> {
         let source = self.source.uncached();
         source.shared.health.watch(source.footer())?;
-        source.shared.health.watch(self.filter().check(&*source.file, source.salt))?;
+        source.shared.health.watch(self.filter.check())?;
         let mut entries = Cursor::seek(&source, self.footer.entries, &[])?;
         while let Some(entry) = entries.key() {
             entry::filed_id(entry).inspect(|id| listed.insert(id));

@@ -1,12 +1,9 @@
-use std::sync::Arc;
-
 use super::Index;
 use super::entry::{self, successor};
+use super::recent::RecentIter;
 use super::tree::Cursor;
 use crate::store::error::Result;
 use crate::store::log::Position;
-
-pub(super) type RecentIter<'a> = imbl::ordset::RangedIter<'a, Arc<[u8]>, imbl::shared_ptr::DefaultSharedPtr>;
 
 /// Moves forward through the entries that share a prefix, over all the runs and the part in memory.
 pub struct Scan<'a> {
@@ -18,13 +15,13 @@ pub struct Scan<'a> {
 
 enum Source<'a> {
     Run(Cursor<'a>),
-    Recent(Option<&'a [u8]>, Box<RecentIter<'a>>),
+    Recent(Option<&'a [u8]>, RecentIter<'a>),
 }
 
 impl<'a> Source<'a> {
     fn recent(index: &'a Index, start: &[u8]) -> Self {
-        let mut rest = index.recent_from(start);
-        Self::Recent(rest.next().map(|entry| &**entry), Box::new(rest))
+        let mut rest = index.recent.from(start);
+        Self::Recent(rest.next(), rest)
     }
 
     fn entry(&self) -> Option<&[u8]> {
@@ -38,7 +35,9 @@ impl<'a> Source<'a> {
 impl<'a> Scan<'a> {
     pub(super) fn new(index: &'a Index, prefix: &[u8]) -> Result<Self> {
         let mut scan = Self { index, prefix: prefix.to_vec(), sources: Vec::new() };
-        scan.keep(Source::recent(index, prefix));
+        if index.recent.has_prefix(prefix) {
+            scan.keep(Source::recent(index, prefix));
+        }
         for run in index.runs.iter() {
             if run.may_hold(prefix)? {
                 scan.keep(Source::Run(run.seek(prefix)?));
@@ -61,7 +60,7 @@ impl<'a> Scan<'a> {
         if let Some(mut source) = self.sources.pop() {
             match &mut source {
                 Source::Run(cursor) => cursor.advance()?,
-                Source::Recent(entry, rest) => *entry = rest.next().map(|entry| &**entry),
+                Source::Recent(entry, rest) => *entry = rest.next(),
             }
             self.keep(source);
         }

@@ -156,8 +156,8 @@ impl Shared {
 
 /// Reads checksummed blocks from a file.
 pub struct BlockSource {
-    pub file: Arc<dyn File>,
-    pub salt: u64,
+    file: Arc<dyn File>,
+    salt: u64,
     pub shared: Arc<Shared>,
     cache_id: u64,
 }
