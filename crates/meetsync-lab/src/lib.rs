@@ -10,8 +10,11 @@
 //! | [`fleet`] | starts, kills, pauses and wipes processes, and leaves none behind |
 //! | [`run`] | plays a script on a fleet, and checks the promises |
 //! | [`history`], [`report`] | what a run saw, and its figures and plots |
+//! | [`bench`](mod@bench) | benchmarks: the phone's budget, catching up, verdicts, and the alternatives |
 //! | [`demo`] | a small run, told as it goes |
 
+#[cfg(target_os = "linux")]
+pub mod bench;
 pub mod demo;
 pub mod fleet;
 pub mod history;

@@ -4,6 +4,8 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::{Args, Parser};
+#[cfg(target_os = "linux")]
+use meetsync_lab::bench;
 use meetsync_lab::fleet::Program;
 use meetsync_lab::report::Report;
 use meetsync_lab::run::{Options, run};
@@ -35,15 +37,29 @@ enum Command {
         #[command(flatten)]
         machine: Machine,
     },
+    /// Run a benchmark, and print its table (Linux only)
+    #[cfg(target_os = "linux")]
+    Bench {
+        #[command(subcommand)]
+        benchmark: bench::Benchmark,
+        /// Where to leave the table and any plot
+        #[arg(long, global = true, value_name = "DIR", default_value = "target/bench")]
+        out: PathBuf,
+        /// Decides the facts that are signed [default: a new one each time]
+        #[arg(long, global = true)]
+        seed: Option<u64>,
+        #[command(flatten)]
+        machine: Machine,
+    },
 }
 
 #[derive(Args)]
 struct Machine {
     /// The `meetsync` program to run [default: the one beside this program]
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, global = true, value_name = "FILE")]
     meetsync: Option<PathBuf>,
     /// Where worlds are kept and nodes run [default: meetsync-lab in the user's cache folder]
-    #[arg(long, value_name = "DIR", env = "MEETSYNC_LAB_CACHE")]
+    #[arg(long, global = true, value_name = "DIR", env = "MEETSYNC_LAB_CACHE")]
     cache: Option<PathBuf>,
 }
 
@@ -77,6 +93,13 @@ fn execute(command: Command) -> Result<ExitCode> {
             let report = run(&scenario, &options, &mut |_| bar.get_or_insert_with(new_bar).inc(1))?;
             drop(bar);
             Ok(conclude(&report, &options))
+        }
+        #[cfg(target_os = "linux")]
+        Command::Bench { benchmark, out, seed, machine } => {
+            let Options { out, program, cache, .. } = machine.options(out, 1.0)?;
+            let seed = seed.unwrap_or(std::time::UNIX_EPOCH.elapsed()?.as_secs());
+            print!("{}", bench::Bench::new(out, seed, program, cache)?.run(&benchmark)?);
+            Ok(ExitCode::SUCCESS)
         }
     }
 }

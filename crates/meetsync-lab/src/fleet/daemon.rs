@@ -73,6 +73,10 @@ impl Daemon {
         self.process.lock().as_ref()?.address
     }
 
+    pub fn pid(&self) -> Option<u32> {
+        self.process.lock().as_ref().map(|process| process.child.id())
+    }
+
     /// Whether it is up and not paused, as far as the lab knows.
     pub fn is_awake(&self) -> bool {
         self.process.lock().as_ref().is_some_and(|process| process.address.is_some() && !process.is_paused)

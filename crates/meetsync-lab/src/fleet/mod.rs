@@ -5,7 +5,7 @@ mod disk;
 mod program;
 mod watchdog;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -36,6 +36,11 @@ impl Site {
         let watchdog =
             Watchdog::start(folder.path()).context("cannot start `sh`, which cleans up after the lab")?;
         Ok(Arc::new(Self { program, folder: folder.keep(), logs, watchdog }))
+    }
+
+    /// What is put here goes with the site.
+    pub fn folder(&self) -> &Path {
+        &self.folder
     }
 
     /// A device that has no folder yet, and is not running.

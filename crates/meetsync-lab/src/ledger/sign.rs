@@ -1,9 +1,10 @@
 //! Turns entries into real signed facts. Ed25519 is deterministic, so an entry always gives the same bytes.
 
 use meetsync::fact::{
-    Author, Body, Charter, Consent, Cosignature, Enrollment, Fact, FactId, Guardians, Revocation, Roster,
-    SignError,
+    Author, Body, Charter, Consent, Cosignature, Enrollment, Fact, FactId, FormatError, Guardians,
+    Revocation, Roster, SignError,
 };
+use meetsync_cli::Credentials;
 use rayon::prelude::*;
 
 use super::{CHARTER, Entry, FactRef, Grant, KeyRef, Ledger, ROOT_QUORUM, Says, Stamp};
@@ -44,6 +45,14 @@ impl Ledger {
     /// The bytes of a fact that was signed before.
     pub fn sign_again(&self, fact: FactRef) -> Vec<u8> {
         self.sign_with(fact, &|name| self.stamp(name).id).0
+    }
+
+    /// The charter, and the chain down to `enrollment`.
+    pub fn credentials(&self, enrollment: FactRef) -> Result<Credentials, FormatError> {
+        let decode = |fact| Fact::decode(&self.sign_again(fact));
+        let mut chain = self.path(enrollment).map(decode).collect::<Result<Vec<_>, _>>()?;
+        chain.reverse();
+        Ok(Credentials { charter: decode(CHARTER)?, chain })
     }
 
     /// The bytes, and whether they are just as signed.

@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use meetsync::fact::Fact;
 use meetsync::store::Position;
 use meetsync_cli::api::Arrivals;
 use meetsync_cli::{Client, ClientError, Config, Credentials, DeviceFolder};
@@ -233,9 +232,5 @@ fn provision(script: &Script, key: KeyRef, site: &Arc<Site>, config: &Config) ->
 
 /// The charter, and the chain down to `enrollment`.
 pub fn credentials(script: &Script, enrollment: Option<FactRef>) -> Result<Credentials> {
-    let decode = |fact| Ok(Fact::decode(&script.bytes(fact)?)?);
-    let mut chain =
-        script.ledger.path(enrollment.unwrap_or(CHARTER)).map(decode).collect::<Result<Vec<_>>>()?;
-    chain.reverse();
-    Ok(Credentials { charter: decode(CHARTER)?, chain })
+    Ok(script.ledger.credentials(enrollment.unwrap_or(CHARTER))?)
 }

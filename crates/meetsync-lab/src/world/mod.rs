@@ -2,6 +2,7 @@
 
 mod cache;
 mod filler;
+mod flood;
 
 use anyhow::{Result, ensure};
 use meetsync::fact::limits::MAX_MEMBERS;
@@ -13,6 +14,7 @@ use crate::ledger::{CHARTER, Entry, FactRef, Grant, KeyRef, Ledger, ListRef, MAX
 
 pub use cache::Cache;
 pub use filler::{Filler, revoke};
+pub use flood::{Junk, flood};
 
 /// Portable, so that a seed means the same on every machine.
 pub type Random = rand_chacha::ChaCha8Rng;

@@ -1,0 +1,117 @@
+//! A cached world, and new facts on top of it.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use meetsync::fact::{self, Date, Fact, NetworkId, Role};
+use rand::{RngExt, SeedableRng};
+
+use super::Bench;
+use super::usage::{Cost, timed};
+use crate::ledger::{CHARTER, FactRef, FactSet, Grant, Ledger, ListRef, ScopeRef};
+use crate::scenario::FloodShape;
+use crate::world::{self, Filler, Junk, Member, Random, SECONDS_PER_FACT, START, World, WorldSpec};
+
+pub struct Ground {
+    pub world: World,
+    pub ledger: Ledger,
+    pub snapshot: PathBuf,
+    pub random: Random,
+    filler: Filler,
+    /// The date of the newest honest fact.
+    now: Date,
+}
+
+/// Signed facts, each after those that it names.
+#[derive(Default)]
+pub struct Batch {
+    pub facts: FactSet,
+    pub bytes: Vec<Vec<u8>>,
+}
+
+impl Ground {
+    pub fn new(spec: WorldSpec, bench: &Bench) -> Result<Self> {
+        let (world, mut ledger, filler) = World::plan(spec)?;
+        let snapshot = bench.cache.snapshot(&world, &mut ledger)?;
+        Ok(Self { world, ledger, snapshot, random: Random::seed_from_u64(bench.seed), filler, now: START })
+    }
+
+    pub fn network(&self) -> NetworkId {
+        self.ledger.stamp(CHARTER).id
+    }
+
+    /// The date of one more fact, at the world's pace.
+    pub fn tick(&mut self) -> Date {
+        self.now += SECONDS_PER_FACT as Date;
+        self.now
+    }
+
+    /// All that has been put in the ledger since the last call.
+    pub fn sign(&mut self) -> Batch {
+        let (facts, end) = (self.ledger.unsigned().collect(), self.ledger.end());
+        Batch { facts, bytes: std::iter::from_fn(|| self.ledger.sign_batch(end)).flatten().collect() }
+    }
+
+    /// The world's next everyday facts.
+    pub fn churn(&mut self, count: u32) -> Batch {
+        let dates: Vec<Date> = (0..count).map(|_| self.tick()).collect();
+        self.churn_on(&dates)
+    }
+
+    pub fn churn_on(&mut self, dates: &[Date]) -> Batch {
+        self.filler.churn(&mut self.ledger, &self.world.teams, &mut self.random, dates, 0);
+        self.sign()
+    }
+
+    /// A new subkey's enrollment.
+    pub fn subkey(&mut self, sponsor: Member) -> Batch {
+        let scope =
+            self.ledger.grant(sponsor.enrollment, sponsor.key).map_or(ScopeRef::ALL, |grant| grant.scope);
+        let (date, grant) = (self.tick(), Grant::unguarded(self.ledger.new_key(), Role::Subkey, scope));
+        sponsor.enrolls(&mut self.ledger, date, grant);
+        self.sign()
+    }
+
+    /// By its sponsor.
+    pub fn revocation(&mut self, of: Member) -> Batch {
+        let date = self.tick();
+        world::revoke(&mut self.ledger, of.enrollment, date);
+        self.sign()
+    }
+
+    pub fn flood(&mut self, by: Member, shape: FloodShape, count: u32, members: Option<ListRef>) -> Batch {
+        let junk = Junk { by, shape, count, members };
+        world::flood(&mut self.ledger, &self.world, &mut self.random, self.now, junk);
+        self.sign()
+    }
+
+    /// Deals each fact to one of two sides by chance, unless it names one that was dealt already.
+    pub fn deal(&mut self, batch: Batch) -> [Batch; 2] {
+        let mut hands = [Batch::default(), Batch::default()];
+        for (fact, bytes) in batch.facts.iter().zip(batch.bytes) {
+            let names_in = |hand: &Batch| self.ledger[fact].names().any(|name| hand.facts.contains(name));
+            let side = hands.iter().position(names_in).unwrap_or_else(|| self.random.random_range(0..2));
+            hands[side].facts.insert(fact);
+            hands[side].bytes.push(bytes);
+        }
+        hands
+    }
+
+    /// The sum of the facts' own sizes.
+    pub fn bytes_of(&self, facts: &FactSet) -> u64 {
+        facts.iter().map(|fact: FactRef| u64::from(self.ledger.stamp(fact).size)).sum()
+    }
+}
+
+impl Batch {
+    pub fn decode(&self) -> Result<Vec<Fact>> {
+        self.bytes.iter().map(|bytes| Ok(Fact::decode(bytes)?)).collect()
+    }
+}
+
+/// Checks signatures in batches on this thread, and does nothing else.
+pub fn bare_verification(network: NetworkId, facts: &[Fact]) -> Result<Cost> {
+    let (verified, cost) = timed(|| Ok(fact::verify(network, facts)))?;
+    ensure!(verified.iter().all(Result::is_ok), "a good signature was refused");
+    Ok(cost)
+}

@@ -1,0 +1,93 @@
+//! Benchmarks. Each signs new facts, checks every answer that it times, and ends with a table.
+//!
+//! A wrong answer is an error. A missed target is not: it is a row that says so.
+
+mod budget;
+mod catch_up;
+mod embedded;
+mod ground;
+mod phone;
+mod table;
+mod trust;
+mod usage;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use anyhow::Result;
+use clap::Subcommand;
+
+use crate::fleet::{Program, Site};
+use crate::report::Distribution;
+use crate::world::{Cache, WorldSpec};
+use ground::Ground;
+
+#[derive(Subcommand, strum::IntoStaticStr)]
+#[strum(serialize_all = "kebab-case")]
+pub enum Benchmark {
+    /// Memory, CPU, start-up, disk and stalls of real processes, at several sizes of store
+    Budget(budget::Args),
+    /// A large backlog on a fast link, against bare signature checking on the same cores
+    CatchUp(catch_up::Args),
+    /// Revoking, taking one more fact and answering a question, in large stores and under floods
+    Trust(trust::Args),
+}
+
+/// What every benchmark works with.
+pub struct Bench {
+    /// Gets the tables, the plots and the nodes' logs.
+    out: PathBuf,
+    /// Decides the facts that are signed on top of a world.
+    seed: u64,
+    cache: Cache,
+    site: Arc<Site>,
+    devices: AtomicUsize,
+}
+
+impl Bench {
+    pub fn new(out: PathBuf, seed: u64, program: Program, cache: Cache) -> Result<Self> {
+        let site = Site::new(program, &cache, out.join("logs"))?;
+        Ok(Self { out, seed, cache, site, devices: 0.into() })
+    }
+
+    /// Runs `benchmark`, and returns its tables as Markdown. They are also left in a file named after it.
+    pub fn run(&self, benchmark: &Benchmark) -> Result<String> {
+        let load_before = usage::load()?;
+        let tables = match benchmark {
+            Benchmark::Budget(args) => budget::run(self, args)?,
+            Benchmark::CatchUp(args) => catch_up::run(self, args)?,
+            Benchmark::Trust(args) => trust::run(self, args)?,
+        };
+        let name: &str = benchmark.into();
+        let mut text = format!(
+            "# meetsync-lab bench {name}\n\nSeed {}. {} cores; the machine's load went from {load_before:.0} to {:.0}.\n",
+            self.seed,
+            usage::cores()?.len(),
+            usage::load()?
+        );
+        text.extend(tables.iter().map(|table| format!("\n{table}")));
+        std::fs::write(self.out.join(name).with_extension("md"), &text)?;
+        Ok(text)
+    }
+
+    /// For one more device.
+    fn new_name(&self) -> String {
+        format!("device-{}", self.devices.fetch_add(1, Ordering::Relaxed))
+    }
+
+    /// Harbor Relief's world with this many facts. One too small for its 2,500 teams gets fewer.
+    fn ground(&self, facts: u32) -> Result<Ground> {
+        let teams = (facts / 40).clamp(2, 2500);
+        Ground::new(WorldSpec { regions: teams.min(25), teams, team_size: 16, facts }, self)
+    }
+}
+
+/// Not a number if there are no samples.
+fn median(samples: impl IntoIterator<Item = f64>) -> f64 {
+    Distribution::of(samples.into_iter().map(Some)).p50.unwrap_or(f64::NAN)
+}
+
+fn largest(samples: impl IntoIterator<Item = f64>) -> f64 {
+    samples.into_iter().fold(f64::NAN, f64::max)
+}

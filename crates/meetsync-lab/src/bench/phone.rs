@@ -1,0 +1,192 @@
+//! A real `meetsync serve` process under measurement, and meetings between two.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use meetsync::meeting::{Outcome, Report};
+use meetsync::store::Position;
+use meetsync_cli::api::Fate;
+use meetsync_cli::{Client, Config, DeviceFolder};
+
+use super::Bench;
+use super::ground::{Batch, Ground};
+use super::usage::Usage;
+use crate::fleet::Daemon;
+use crate::ledger::{CHARTER, FactSet, set_of};
+use crate::link::{Link, Shape, Traffic};
+use crate::world::Member;
+
+/// Bluetooth LE at its best.
+pub const STANDARD_LINK: Shape = Shape { kbit: Some(1000.0), rtt_ms: Some(50.0) };
+/// No meeting of a benchmark is meant to be cut.
+pub const PATIENCE: Duration = Duration::from_secs(3600);
+
+pub struct Phone {
+    pub daemon: Daemon,
+    pub client: Client,
+    /// What its feed has shown, up to `cursor`.
+    pub held: FactSet,
+    cursor: Position,
+}
+
+impl Phone {
+    /// A running device that holds the world.
+    pub fn provisioned(bench: &Bench, ground: &Ground, who: Member) -> Result<Self> {
+        let mut phone = Self::start(bench, ground, who, true)?;
+        (phone.held, phone.cursor) = (set_of(0..ground.world.end), phone.client.status()?.device.cursor);
+        phone.confirm(ground, &FactSet::new())?;
+        Ok(phone)
+    }
+
+    /// A running device that holds only its own chain.
+    pub fn empty(bench: &Bench, ground: &Ground, who: Member) -> Result<Self> {
+        Self::start(bench, ground, who, false)
+    }
+
+    fn start(bench: &Bench, ground: &Ground, who: Member, has_world: bool) -> Result<Self> {
+        let daemon = bench.site.daemon(&bench.new_name());
+        let config = Config {
+            listen: (Ipv4Addr::LOCALHOST, 0).into(),
+            max_flood_airtime: PATIENCE,
+            ..Config::default()
+        };
+        let (secret, credentials) =
+            (ground.ledger.keys.secret(who.key), ground.ledger.credentials(who.enrollment)?);
+        let snapshot = has_world.then_some(ground.snapshot.as_path());
+        DeviceFolder::create(daemon.folder.path(), &secret, &credentials, &config, snapshot)?;
+        let client = daemon.client().with_timeout(PATIENCE);
+        let phone = Self { daemon, client, held: FactSet::from([CHARTER]), cursor: 0 };
+        phone.restart()?;
+        Ok(phone)
+    }
+
+    /// A new process, and so a new [`Usage`].
+    pub fn restart(&self) -> Result<()> {
+        self.daemon.kill();
+        self.daemon.start()?;
+        self.address().map(drop)
+    }
+
+    fn address(&self) -> Result<SocketAddr> {
+        self.daemon.address().with_context(|| format!("a node is down; see {}", self.daemon.log.display()))
+    }
+
+    pub fn usage(&self) -> Result<Usage> {
+        Usage::of(self.daemon.pid().context("a node is down")?)
+    }
+
+    pub fn give(&mut self, ground: &Ground, batch: &Batch) -> Result<()> {
+        let results = self.client.add_facts(&batch.bytes)?;
+        ensure!(results.iter().all(|result| result.fate == Fate::Stored), "a new, valid fact was not stored");
+        self.confirm(ground, &batch.facts)
+    }
+
+    /// Waits until sealing and merging are done.
+    pub fn settle(&mut self) -> Result<()> {
+        while self.client.status()?.maintaining {
+            thread::sleep(Duration::from_millis(20));
+        }
+        Ok(())
+    }
+
+    /// Follows its feed until that has shown `new`, and nothing else. Returns when the last of them came.
+    pub fn follow(&mut self, ground: &Ground, new: &FactSet, wait: Duration) -> Result<Instant> {
+        let (mut missing, mut at) = (new - &self.held, Instant::now());
+        while !missing.is_empty() {
+            let page = self.client.arrivals(self.cursor, wait)?;
+            at = Instant::now();
+            ensure!(!page.ids.is_empty(), "a node lacks {} facts that it should hold", missing.len());
+            let arrived: Option<FactSet> = page.ids.iter().map(|id| ground.ledger.find(id)).collect();
+            let arrived = arrived.filter(|arrived| arrived.is_subset(&missing));
+            missing -= arrived.context("a node holds a fact that it was never sent")?;
+            self.cursor = page.next;
+        }
+        self.held |= new;
+        Ok(at)
+    }
+
+    /// Checks that it has gained exactly `new`.
+    pub fn confirm(&mut self, ground: &Ground, new: &FactSet) -> Result<()> {
+        self.follow(ground, new, Duration::ZERO)?;
+        let facts = self.client.status()?.device.facts;
+        ensure!(facts == self.held.len(), "a node counts {facts} facts, not {}", self.held.len());
+        Ok(())
+    }
+
+    /// A complete meeting, straight over loopback.
+    pub fn meet(&self, peer: &Self) -> Result<Report> {
+        complete(self.client.clone(), peer.address()?)
+    }
+
+    /// All that it takes to hold a complete meeting over a shaped link, apart from the two phones.
+    pub fn call(&self, peer: &Self, shape: Shape) -> Result<impl FnOnce() -> Result<Call> + Send + use<>> {
+        let (link, peer, client) = (Link::new(shape)?, peer.address()?, self.client.clone());
+        Ok(move || {
+            let address = link.address()?;
+            thread::scope(|scope| {
+                let report = scope.spawn(|| complete(client, address));
+                let connection = link.connect(peer, || !report.is_finished())?;
+                let (up, traffic) = (connection.up, connection.carry(PATIENCE, [true; 2])?);
+                Ok(Call { up, traffic, report: crate::join(report)? })
+            })
+        })
+    }
+}
+
+/// A meeting over a shaped link.
+#[cfg_attr(not(feature = "peers"), expect(dead_code, reason = "only the comparison times its calls"))]
+pub struct Call {
+    pub up: Instant,
+    pub traffic: Traffic,
+    pub report: Report,
+}
+
+fn complete(mut client: Client, address: SocketAddr) -> Result<Report> {
+    let report = client.meet(address, None)?;
+    ensure!(report.outcome == Outcome::Complete, "a meeting did not complete: {report:?}");
+    Ok(report)
+}
+
+/// A benchmark's stores are large, so each goes as soon as it has served.
+impl Drop for Phone {
+    fn drop(&mut self) {
+        self.daemon.kill();
+        // If this fails, the site's watchdog removes it later.
+        std::fs::remove_dir_all(self.daemon.folder.path()).ok();
+    }
+}
+
+/// Two devices of different teams. The first dials.
+pub struct Pair(pub [Phone; 2]);
+
+impl Pair {
+    pub fn new(bench: &Bench, ground: &Ground) -> Result<Self> {
+        let phone = |team: usize| Phone::provisioned(bench, ground, ground.world.teams[team].devices[1]);
+        let mut pair = Self([phone(0)?, phone(1)?]);
+        pair.settle().map(|()| pair)
+    }
+
+    pub fn give(&mut self, ground: &Ground, hands: &[Batch; 2]) -> Result<()> {
+        self.0.iter_mut().zip(hands).try_for_each(|(phone, hand)| phone.give(ground, hand))
+    }
+
+    pub fn settle(&mut self) -> Result<()> {
+        self.0.iter_mut().try_for_each(Phone::settle)
+    }
+
+    pub fn meet(&self) -> Result<Report> {
+        self.0[0].meet(&self.0[1])
+    }
+
+    /// Checks that each has come to hold all that the other did.
+    pub fn confirm(&mut self, ground: &Ground) -> Result<()> {
+        let all = &self.0[0].held | &self.0[1].held;
+        self.0.iter_mut().try_for_each(|phone| phone.confirm(ground, &all))
+    }
+
+    pub fn usage(&self) -> Result<[Usage; 2]> {
+        Ok([self.0[0].usage()?, self.0[1].usage()?])
+    }
+}

@@ -1,0 +1,157 @@
+//! One more fact in the busiest team, and then one question about that team.
+//!
+//! Each question follows a new fact, so that no remembered answer can serve. All stores take turns.
+
+use anyhow::{Result, ensure};
+use meetsync::fact::{Role, Scope};
+use rand::seq::IndexedRandom;
+
+use super::{Args, GROWTH};
+use crate::bench::embedded::Embedded;
+use crate::bench::ground::{Batch, Ground};
+use crate::bench::table::{Table, Target, number};
+use crate::bench::usage::{Cost, timed};
+use crate::bench::{Bench, largest, median};
+use crate::ledger::{Grant, Says};
+use crate::scenario::FloodShape;
+use crate::world::Member;
+
+/// `None` is pairs of conflicting rosters.
+const FLOODS: [(&str, Option<FloodShape>); 5] = [
+    ("enrollments", Some(FloodShape::Enrollments)),
+    ("sybils", Some(FloodShape::Sybils)),
+    ("revocations", Some(FloodShape::Revocations)),
+    ("rosters", Some(FloodShape::Rosters)),
+    ("conflicting rosters", None),
+];
+
+struct Subject {
+    store: Embedded,
+    /// Of the team's last honest roster.
+    version: u64,
+    facts: Vec<Cost>,
+    questions: Vec<Cost>,
+}
+
+pub fn measure(bench: &Bench, small: &mut Ground, large: &mut Ground, args: &Args) -> Result<Table> {
+    let mut table = Table::new(
+        format!(
+            "One more fact, then \"may this key act for the team?\". Medians in µs of CPU, beside a store that took \
+             turns with it:\nthe small one, or the large one without the flood of {}.",
+            number(args.flood.into())
+        ),
+        ["store", "fact", "by the clock", "question", "slowest", "fact ×", "question ×"],
+    );
+    let (mut little, mut plain) = (Subject::new(bench, small)?, Subject::new(bench, large)?);
+    for turn in 0..args.repeats {
+        little.sample(small, turn)?;
+        plain.sample(large, turn)?;
+    }
+    little.row(format!("{} facts", number(args.small.into())), None, &mut table);
+    plain.row(format!("{} facts", number(args.facts.into())), Some(&little), &mut table);
+
+    for (name, shape) in FLOODS {
+        eprintln!("measuring: a flood of {name}");
+        let (mut plain, mut flooded) = (Subject::new(bench, large)?, Subject::new(bench, large)?);
+        let (flooder, enrollment) = standby_admin(large, name);
+        flooded.store.commit(&enrollment)?;
+        flooded.store.load(&flood(large, flooder, shape, args.flood))?;
+        for is_revoked in [false, true] {
+            if is_revoked {
+                flooded.store.commit(&large.revocation(flooder))?;
+            }
+            for turn in 0..args.repeats {
+                plain.sample(large, turn)?;
+                flooded.sample(large, turn)?;
+            }
+            flooded.check_roster(large)?;
+            flooded.row(
+                format!("+ {name}{}", if is_revoked { ", revoked" } else { "" }),
+                Some(&plain),
+                &mut table,
+            );
+            [&mut plain, &mut flooded].into_iter().for_each(Subject::forget_samples);
+        }
+    }
+    Ok(table)
+}
+
+/// A second admin of the busiest team, so that the team goes on after that one is revoked.
+fn standby_admin(ground: &mut Ground, name: &str) -> (Member, Batch) {
+    let (team, ledger) = (&ground.world.teams[0], &mut ground.ledger);
+    let enrollment = ledger[team.devices[0].enrollment];
+    let coordinator = Member { key: enrollment.author, enrollment: enrollment.via };
+    let grant = Grant::unguarded(ledger.keys.named(name), Role::Admin, team.scope);
+    (coordinator.enrolls(ledger, enrollment.date, grant), ground.sign())
+}
+
+fn flood(ground: &mut Ground, by: Member, shape: Option<FloodShape>, count: u32) -> Batch {
+    if let Some(shape) = shape {
+        return ground.flood(by, shape, count, None);
+    }
+    let mut pairs = ground.flood(by, FloodShape::Rosters, count / 2, None);
+    let alone = ground.ledger.list([by.key]);
+    let rivals = ground.flood(by, FloodShape::Rosters, count / 2, Some(alone));
+    pairs.facts |= rivals.facts;
+    pairs.bytes.extend(rivals.bytes);
+    pairs
+}
+
+impl Subject {
+    fn new(bench: &Bench, ground: &Ground) -> Result<Self> {
+        let (store, version) = (Embedded::new(bench, ground)?, ground.world.teams[0].last_version);
+        Ok(Self { store, version, facts: Vec::new(), questions: Vec::new() })
+    }
+
+    /// A third of the facts are rosters, and half of the questions are about an outsider.
+    fn sample(&mut self, ground: &mut Ground, turn: u32) -> Result<()> {
+        let is_member = turn.is_multiple_of(2);
+        let [sponsor, asked] = [0, usize::from(!is_member)].map(|team| {
+            let devices = &ground.world.teams[team].devices;
+            *devices.choose(&mut ground.random).unwrap_or(&devices[0])
+        });
+        let fact = if turn.is_multiple_of(3) { self.next_roster(ground) } else { ground.subkey(sponsor) };
+        let (key, team) = (ground.ledger.keys.public(asked.key), team(ground)?);
+
+        self.facts.push(timed(|| self.store.commit(&fact))?.1);
+        let (is_allowed, cost) = timed(|| Ok(self.store.device.trust()?.is_allowed(&key, &team)?))?;
+        ensure!(is_allowed == is_member, "a wrong answer for {key} in {team}");
+        self.questions.push(cost);
+        self.store.settle()
+    }
+
+    fn next_roster(&mut self, ground: &mut Ground) -> Batch {
+        self.version += 1;
+        let (date, team) = (ground.tick(), &ground.world.teams[0]);
+        let says = Says::Roster { team: team.scope, version: self.version, members: team.everyone };
+        ground.ledger.push(team.devices[0].signs(date, says));
+        ground.sign()
+    }
+
+    fn check_roster(&self, ground: &Ground) -> Result<()> {
+        let expected = self.store.verdicts(ground).roster(ground.world.teams[0].scope).in_force;
+        let found = self.store.device.trust()?.roster(&team(ground)?)?.map(|roster| roster.version);
+        ensure!(found == expected.map(|(version, _)| version), "the wrong roster is in force: {found:?}");
+        Ok(())
+    }
+
+    fn forget_samples(&mut self) {
+        self.facts.clear();
+        self.questions.clear();
+    }
+
+    fn row(&self, name: String, beside: Option<&Self>, table: &mut Table) {
+        let cpu = |costs: &[Cost]| median(costs.iter().map(|cost| cost.cpu_ms * 1e3));
+        let (fact, question) = (cpu(&self.facts), cpu(&self.questions));
+        let ratios =
+            beside.map_or([f64::NAN; 2], |easy| [fact / cpu(&easy.facts), question / cpu(&easy.questions)]);
+        let clock = median(self.facts.iter().map(|cost| cost.wall_ms * 1e3));
+        let slowest = largest(self.questions.iter().map(|cost| cost.cpu_ms * 1e3));
+        let target = beside.map_or(Target::None, |_| Target::at_most(GROWTH, &ratios));
+        table.row(name, &[fact, clock, question, slowest, ratios[0], ratios[1]], target);
+    }
+}
+
+fn team(ground: &Ground) -> Result<Scope> {
+    Ok(ground.ledger[ground.world.teams[0].scope].parse()?)
+}

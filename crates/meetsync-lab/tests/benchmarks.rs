@@ -1,0 +1,31 @@
+//! The benchmarks at a tiny size. They check their own answers; no figure is looked at here.
+#![cfg(target_os = "linux")]
+
+use std::process::Command;
+
+fn bench(arguments: &str) -> String {
+    let folder = tempfile::tempdir().unwrap();
+    let mut lab = Command::new(env!("CARGO_BIN_EXE_meetsync-lab"));
+    lab.arg("bench").args(arguments.split(' ')).args(["--seed", "1"]);
+    let output = lab.arg("--cache").arg(folder.path()).arg("--out").arg(folder.path()).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[test]
+fn the_budget_is_measured() {
+    let table = bench("budget --facts 2000 --only meetings,flood --repeats 1 --flood 2000");
+    assert!(table.contains("flood of 2,000: peak memory"), "{table}");
+}
+
+#[test]
+fn devices_catch_up() {
+    let table = bench("catch-up --facts 2000 --backlog 1000 --cores 1");
+    assert!(table.contains("| empty"), "{table}");
+}
+
+#[test]
+fn verdicts_are_right_under_every_flood() {
+    let table = bench("trust --small 1000 --facts 2000 --flood 1000 --repeats 6");
+    assert!(table.contains("+ conflicting rosters, revoked"), "{table}");
+}
