@@ -1,7 +1,7 @@
 //! The audit: everything worked out again from the log alone, and compared with what the device says.
 //!
 //! It shares no code with [`crate::trust`] and asks nothing of the index until it has its own answers, so a
-//! mistake in either shows as a disagreement. It keeps about a hundred bytes for each fact.
+//! mistake in either shows as a disagreement. It keeps about 120 bytes for each fact.
 
 mod cross_check;
 mod numbering;
@@ -67,13 +67,13 @@ impl Device {
         let mut set = ValidSet::new(self.charter()).ok_or(Error::BadCharter)?;
         let mut disagreements = read_log(view, self.network(), threads, &mut set, progress)?;
         let verdicts = Verdicts::of(&set);
-        let mut audit = summarize(&set, &verdicts, view)?;
-        disagreements.extend(cross_check::index(view, &set, threads)?);
+        let (audit, in_index) =
+            side_by_side(|| summarize(&set, &verdicts, view), || cross_check::index(view, &set, threads));
+        disagreements.extend(in_index?);
         disagreements.extend(cross_check::keys(&trust, &set, &verdicts, threads)?);
         disagreements.extend(cross_check::teams(&trust, &set, &verdicts, threads)?);
         disagreements.truncate(MAX_DISAGREEMENTS);
-        audit.disagreements = disagreements;
-        Ok(audit)
+        Ok(Audit { disagreements, ..audit? })
     }
 }
 
@@ -92,13 +92,12 @@ fn read_log(
     while !(batch.is_empty() && verified.is_empty()) {
         let done = records.position();
         // While one batch is verified, this thread judges the one before and reads the one after.
-        let (checks, next) = thread::scope(|scope| {
-            let facts: Vec<_> = batch.iter().map(|record| record.fact.clone()).collect();
-            let checks = scope.spawn(move || fact::verify_on(threads, network, &facts));
-            let judged = verified.drain(..).try_for_each(|record| set.offer(record, view));
-            let next = judged.and_then(|()| next_batch(&mut records));
-            (checks.join().unwrap_or_else(|panic| resume_unwind(panic)), next)
-        });
+        let facts: Vec<_> = batch.iter().map(|record| record.fact.clone()).collect();
+        let judge_and_read = || {
+            verified.drain(..).try_for_each(|record| set.offer(record, view))?;
+            next_batch(&mut records)
+        };
+        let (next, checks) = side_by_side(judge_and_read, || fact::verify_on(threads, network, &facts));
         for (record, check) in std::mem::replace(&mut batch, next?).into_iter().zip(checks) {
             match check {
                 Ok(_) => verified.push(record),
@@ -160,5 +159,13 @@ fn summarize(set: &ValidSet, verdicts: &Verdicts, view: &View) -> Result<Audit> 
         accepted_digest: accepted_digest.finalize().to_string(),
         verdicts_digest: verdicts_digest.finalize().to_string(),
         disagreements: Vec::new(),
+    })
+}
+
+/// Runs `here` on this thread and `there` on another.
+fn side_by_side<A, B: Send>(here: impl FnOnce() -> A, there: impl FnOnce() -> B + Send) -> (A, B) {
+    thread::scope(|scope| {
+        let there = scope.spawn(there);
+        (here(), there.join().unwrap_or_else(|panic| resume_unwind(panic)))
     })
 }
