@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use itertools::Itertools;
+
 use super::error::Result;
 use super::index::entry::{self, Entry};
 use super::lane::{Path, Section};
@@ -14,15 +16,38 @@ impl View {
     /// The sum over the facts of `sections` under `path`. `empty` says which sum, and of what size.
     pub fn sum<S: Sum>(&self, sections: &[Section], path: &Path, empty: &S) -> Result<S> {
         let mut sum = empty.clone();
-        self.add_to(&mut sum, sections, path, empty).map(|()| sum)
+        self.add_to(&mut sum, sections, path, &[], empty).map(|()| sum)
     }
 
-    pub fn add_to<S: Sum>(&self, sum: &mut S, sections: &[Section], path: &Path, empty: &S) -> Result<()> {
-        if path.0.is_empty() && sections == Section::ALL {
-            sum.add(S::of(&self.totals));
+    /// Adds the facts of `sections` that are under `path` but none of `except`, which must not overlap.
+    pub fn add_to<S: Sum>(
+        &self,
+        sum: &mut S,
+        sections: &[Section],
+        path: &Path,
+        except: &[Path],
+        empty: &S,
+    ) -> Result<()> {
+        if except.iter().any(|skipped| skipped.holds(path)) {
             return Ok(());
         }
-        sections.iter().try_for_each(|section| self.index.add_to(sum, &Entry::filed(*section, path), empty))
+        if path.0.is_empty() && sections == Section::ALL {
+            sum.add(S::of(&self.totals));
+            return except
+                .iter()
+                .try_for_each(|skipped| self.sum(sections, skipped, empty).map(|s| sum.subtract(&s)));
+        }
+        for section in sections {
+            let whole = Entry::filed(*section, path);
+            let mut start = whole.to_vec();
+            for skipped in except.iter().filter(|skipped| path.holds(skipped)).sorted() {
+                let skipped = Entry::filed(*section, skipped);
+                self.index.add_to(sum, &start, &skipped, empty)?;
+                start = entry::successor(&skipped);
+            }
+            self.index.add_to(sum, &start, &entry::successor(&whole), empty)?;
+        }
+        Ok(())
     }
 
     /// The first facts of `section` that are under `path` but none of `except`, in path order.

@@ -192,7 +192,12 @@ impl View {
     /// Returns the tally of the facts that it lists, counted one by one.
     pub fn read_whole_index(&self) -> Result<Tally> {
         let mut listed = Tally::default();
-        self.index.unsealed().add_to(&mut listed, &Entry::of(Table::Paths), &Tally::default())?;
+        self.index.unsealed().add_to(
+            &mut listed,
+            &Entry::of(Table::Paths),
+            &Entry::of(Table::Ids),
+            &Tally::default(),
+        )?;
         self.index.runs.iter().try_for_each(|run| run.read_whole(&mut listed))?;
         Ok(listed)
     }

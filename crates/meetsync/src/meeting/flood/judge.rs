@@ -3,6 +3,8 @@
 //! The judgement is made on the way down the tree, one division at a time. A mistake costs no correctness:
 //! an honest lane taken for a flood crosses last, and a flood taken for honest gets its fair share.
 
+use itertools::Itertools;
+
 use super::Aside;
 use crate::meeting::reconcile::Selection;
 use crate::store::{Path, Result, Section, View};
@@ -17,45 +19,81 @@ pub enum Suspicion {
     /// It has had no sibling to be compared with, so its children must tell.
     Unjudged,
     Cleared,
-    /// Its backlog is over `bar`. It is a flood, unless narrower parts of it explain that.
+    /// Its backlog is over `bar`. If it is `outsized` too, it is far beyond its siblings in all that it holds.
     Suspect {
         bar: u64,
+        outsized: bool,
     },
+    /// Only ever one key's own facts. A lane is found to be a flood when it is divided.
+    Flood,
 }
 
-/// Judges the parts of `parent` by their backlogs. `None` if `parent` as a whole is the flood.
-pub fn judge(
-    parent: &Path,
-    suspicion: Suspicion,
-    parts: &[(&Path, u64)],
-    least: u64,
-) -> Option<Vec<Suspicion>> {
-    let mut lanes: Vec<u64> =
-        parts.iter().filter(|(path, _)| !path.is_own()).map(|(_, backlog)| *backlog).collect();
-    lanes.sort_unstable_by(|a, b| b.cmp(a));
-    let against =
-        |backlog: u64, bar: u64| if backlog >= bar { Suspicion::Suspect { bar } } else { Suspicion::Cleared };
-    let judge_part = |&(path, backlog): &(&Path, u64)| {
-        // Not the busiest sibling, which may be flooding too, but the busiest after an eighth of them.
-        let rank = lanes.len() / 8;
-        let is_above = !path.is_own() && lanes.get(rank).is_some_and(|typical| backlog >= *typical);
-        let typical = lanes.get(rank + usize::from(is_above)).filter(|_| parent.as_lane().is_some());
-        match (typical, suspicion) {
-            _ if parent.0.is_empty() || path.split().0.is_empty() => Suspicion::Unjudged,
-            _ if parent.is_own() => Suspicion::Cleared,
-            (Some(typical), _) => against(backlog, least.max(typical.saturating_mul(FAR_BEYOND))),
-            (None, Suspicion::Suspect { bar }) => against(backlog, bar),
-            (None, Suspicion::Unjudged) if path.is_own() => against(backlog, least),
-            (None, inherited) => inherited,
+/// A part as the judge sees it.
+#[derive(Clone, Copy)]
+pub struct Evidence<'a> {
+    pub path: &'a Path,
+    pub backlog: u64,
+    /// How many facts the side with fewer holds, and the side with more.
+    pub shared: u64,
+    pub size: u64,
+}
+
+impl<'a> Evidence<'a> {
+    /// For a device that held nothing.
+    pub fn of_held(path: &'a Path, size: u64) -> Self {
+        Self { path, backlog: size, shared: 0, size }
+    }
+
+    /// The backlog that honest growth does not explain. Small lanes cross first, so at the end of any catching
+    /// up the largest are left with nothing beside them. What tells those from floods is their history.
+    fn excess(&self, outsized: bool) -> u64 {
+        self.backlog.saturating_sub(if outsized { 0 } else { self.shared / 2 })
+    }
+}
+
+/// Judges the parts of `parent`. `None` if `parent` as a whole is the flood.
+pub fn judge(parent: &Path, suspicion: Suspicion, parts: &[Evidence], least: u64) -> Option<Vec<Suspicion>> {
+    let (backlogs, sizes) =
+        (Siblings::of(parent, parts, |part| part.backlog), Siblings::of(parent, parts, |part| part.size));
+    let judge_part = |part: &Evidence| {
+        let is_outsized = sizes.far_beyond(part.path, part.size).is_some_and(|bar| part.size >= bar);
+        let (bar, outsized) = match (backlogs.far_beyond(part.path, part.backlog), suspicion) {
+            _ if parent.0.is_empty() || part.path.split().0.is_empty() => return Suspicion::Unjudged,
+            _ if parent.is_own() => return Suspicion::Cleared,
+            (bar, Suspicion::Suspect { bar: inherited, outsized }) => {
+                (bar.unwrap_or(inherited), outsized || is_outsized)
+            }
+            (Some(bar), _) => (bar, is_outsized),
+            (None, Suspicion::Unjudged) if part.path.is_own() => (least, false),
+            (None, inherited) => return inherited,
+        };
+        match bar.max(least) {
+            bar if part.path.is_own() && part.excess(outsized) >= bar => Suspicion::Flood,
+            bar if !part.path.is_own() && part.backlog >= bar => Suspicion::Suspect { bar, outsized },
+            _ => Suspicion::Cleared,
         }
     };
     let judged: Vec<Suspicion> = parts.iter().map(judge_part).collect();
-    let is_suspect = |suspicion: &Suspicion| matches!(suspicion, Suspicion::Suspect { .. });
-    let unexplained = parts.iter().zip(&judged).filter(|(_, judged)| !is_suspect(judged));
-    let unexplained = unexplained.fold(0u64, |sum, ((_, backlog), _)| sum.saturating_add(*backlog));
-    match suspicion {
-        Suspicion::Suspect { bar } if unexplained >= bar => None,
-        _ => Some(judged),
+    let Suspicion::Suspect { bar, outsized } = suspicion else { return Some(judged) };
+    let unexplained = parts.iter().zip(&judged).filter(|(_, judged)| **judged == Suspicion::Cleared);
+    (unexplained.map(|(part, _)| part.excess(outsized)).sum::<u64>() < bar).then_some(judged)
+}
+
+/// One measure of the child lanes of a lane, largest first.
+struct Siblings(Vec<u64>);
+
+impl Siblings {
+    fn of(parent: &Path, parts: &[Evidence], measure: fn(&Evidence) -> u64) -> Self {
+        let lanes = parts.iter().filter(|part| parent.as_lane().is_some() && !part.path.is_own());
+        Self(lanes.map(measure).sorted().rev().collect())
+    }
+
+    /// What would be far beyond the siblings of the part at `path`, whose own measure is `own`, if it has any.
+    fn far_beyond(&self, path: &Path, own: u64) -> Option<u64> {
+        // Not the busiest sibling, which may be flooding too, but the busiest after an eighth of them.
+        let rank = self.0.len() / 8;
+        let is_above = !path.is_own() && self.0.get(rank).is_some_and(|typical| own >= *typical);
+        self.0.get(rank + usize::from(is_above)).map(|typical| typical.saturating_mul(FAR_BEYOND))
     }
 }
 
@@ -79,17 +117,17 @@ pub(super) fn held_floods(
         let Some((_, path, suspicion)) = open.pop() else { break };
         let selection = Selection::new(sections, path.clone(), false);
         let (parts, _) = selection.divide(view, &Aside::default(), false, None)?;
-        let counts: Vec<(&Path, u64)> = parts.iter().map(|(path, gauge)| (path, gauge.count)).collect();
+        let counts = parts.iter().map(|(path, gauge)| Evidence::of_held(path, gauge.count)).collect_vec();
         let Some(judged) = judge(&path, suspicion, &counts, least) else {
             floods.push(path);
             continue;
         };
-        for ((path, count), suspicion) in counts.into_iter().zip(judged) {
+        for (Evidence { path, size, .. }, suspicion) in counts.into_iter().zip(judged) {
             match suspicion {
-                _ if count < least || !is_of_interest(path) => {}
-                Suspicion::Suspect { .. } if path.is_own() => floods.push(path.clone()),
+                _ if size < least || !is_of_interest(path) => {}
+                Suspicion::Flood => floods.push(path.clone()),
                 _ if path.is_own() => {}
-                _ => open.push((count, path.clone(), suspicion)),
+                _ => open.push((size, path.clone(), suspicion)),
             }
         }
         open.sort_by_key(|(count, ..)| *count);
@@ -103,13 +141,18 @@ mod tests {
     use crate::fact::Key;
     use crate::store::Lane;
 
-    const SUSPECT: Suspicion = Suspicion::Suspect { bar: LEAST_FLOOD };
+    const SUSPECT: Suspicion = Suspicion::Suspect { bar: LEAST_FLOOD, outsized: false };
 
     /// Which children are suspect, or `None` if the parent is the flood.
     fn suspects(parent: Suspicion, backlogs: &[u64]) -> Option<Vec<usize>> {
+        suspects_with_history(parent, backlogs, 0)
+    }
+
+    fn suspects_with_history(parent: Suspicion, backlogs: &[u64], shared: u64) -> Option<Vec<usize>> {
         let lane = Lane::default().child(Key([0; 32]));
         let paths: Vec<Path> = (0..backlogs.len()).map(|i| lane.child(Key([i as u8; 32])).path()).collect();
-        let parts: Vec<(&Path, u64)> = paths.iter().zip(backlogs.iter().copied()).collect();
+        let evidence = |(path, &backlog)| Evidence { path, backlog, shared, size: shared + backlog };
+        let parts = paths.iter().zip(backlogs).map(evidence).collect_vec();
         let judged = judge(&lane.path(), parent, &parts, LEAST_FLOOD)?;
         Some((0..judged.len()).filter(|i| matches!(judged[*i], Suspicion::Suspect { .. })).collect())
     }
@@ -132,6 +175,11 @@ mod tests {
     fn a_flood_spread_over_many_keys_is_their_sponsors() {
         assert_eq!(suspects(SUSPECT, &[1000; 200]), None);
         assert_eq!(suspects(Suspicion::Unjudged, &[1000; 200]), Some(vec![]));
+    }
+
+    #[test]
+    fn the_last_region_of_a_long_catching_up_is_no_flood() {
+        assert_eq!(suspects_with_history(SUSPECT, &[50; 100], 1000), Some(vec![]));
     }
 
     #[test]

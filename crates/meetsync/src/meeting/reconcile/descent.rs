@@ -15,7 +15,7 @@ use super::slice::{Method, Part, SKETCHED_FACTS, Size, Slice};
 use super::{Difference, Gauge, MAX_LISTED, Selection};
 use crate::fact::FactId;
 use crate::meeting::exchange::Table;
-use crate::meeting::flood::{self, Aside, LEAST_FLOOD, Suspicion};
+use crate::meeting::flood::{self, Aside, Evidence, LEAST_FLOOD, Suspicion};
 use crate::meeting::message::{Message, Short};
 use crate::meeting::transfer::Knowledge;
 use crate::meeting::{Failure, Host, Result};
@@ -267,7 +267,7 @@ impl Descent {
         };
         let mut parts = Vec::new();
         for ((path, size), suspicion) in sizes.into_iter().zip(judged) {
-            if path.is_own() && matches!(suspicion, Suspicion::Suspect { .. }) {
+            if suspicion == Suspicion::Flood {
                 self.found.push(path.clone());
                 continue;
             }
@@ -292,10 +292,13 @@ impl Descent {
         if matches!(self.goal, Goal::Floods { .. }) || !has_room || self.aside.holds(parent) {
             return Some(vec![Suspicion::Cleared; sizes.len()]);
         }
-        let judge_by =
-            |(path, size): &(&'_ Path, Size)| if self.aside.holds(path) { 0 } else { size.backlog };
-        let backlogs: Vec<(&Path, u64)> = sizes.iter().map(|part| (part.0, judge_by(part))).collect();
-        flood::judge(parent, suspicion, &backlogs, LEAST_FLOOD)
+        let evidence = sizes.iter().map(|&(path, Size { mine, theirs, backlog })| match self.goal {
+            _ if self.aside.holds(path) => Evidence::of_held(path, 0),
+            // However far it has come, a first catching up is judged as it would have been at its start.
+            Goal::Backlog { is_first_catch_up: true, .. } => Evidence::of_held(path, mine.max(theirs)),
+            _ => Evidence { path, backlog, shared: mine.min(theirs), size: mine.max(theirs) },
+        });
+        flood::judge(parent, suspicion, &evidence.collect::<Vec<_>>(), LEAST_FLOOD)
     }
 
     /// A sketch failed: the estimate was low, or it is jammed. Try a larger one once, then go further down.

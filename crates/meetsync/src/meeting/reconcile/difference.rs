@@ -23,8 +23,25 @@ impl Difference {
         aside: &Aside,
         theirs: &Sketch,
     ) -> Result<Option<Self>> {
-        let mut sketch = selection.sum(view, aside, &Sketch::empty(theirs.cells()))?;
-        sketch.subtract(theirs);
+        Self::between(
+            view,
+            selection,
+            aside,
+            &selection.sum(view, aside, &Sketch::empty(theirs.cells()))?,
+            theirs,
+        )
+    }
+
+    /// As [`Self::decode`], where this side's sketch is at hand. It may be the longer.
+    pub fn between(
+        view: &View,
+        selection: &Selection,
+        aside: &Aside,
+        mine: &Sketch,
+        theirs: &Sketch,
+    ) -> Result<Option<Self>> {
+        let mut sketch = theirs.clone();
+        sketch.subtract(mine);
         let Some(shorts) = sketch.decode() else { return Ok(None) };
         let mut difference = Self::default();
         for short in shorts.into_iter().map(u64::to_be_bytes) {

@@ -52,6 +52,9 @@ enum Phase {
 struct Attempt {
     round: Round,
     theirs: Opened,
+    /// About how many facts differ, and this side's sketch, if it is of any use.
+    estimate: u64,
+    sketch: Sketch,
 }
 
 impl Leader {
@@ -77,7 +80,10 @@ impl Leader {
                 let aside = Aside::from_peer(theirs.floods.0.iter().map(|(path, _)| path.clone()).collect())?;
                 (table.peer_facts, self.pieces) = (theirs.gauge.count, theirs.pieces);
                 let round = Round::begin(host, table, &aside, theirs.caught_up)?;
-                self.decode(host, table, Box::new(Attempt { round, theirs }))?
+                let estimate = round.gauge()?.difference(&theirs.gauge);
+                let is_of_use = (1..=2 * MAX_SKETCHED).contains(&estimate);
+                let sketch = if is_of_use { round.sum(&Sketch::default())? } else { Sketch::empty(0) };
+                self.decode(host, table, Box::new(Attempt { round, theirs, estimate, sketch }))?
             }
             (Message::Cells(more), Phase::Decoding(mut attempt)) if !more.is_empty() => {
                 self.pieces -= 1;
@@ -148,21 +154,27 @@ impl Leader {
     }
 
     fn decode(&mut self, host: &Host, table: &mut Table, attempt: Box<Attempt>) -> Result<Phase> {
-        let Attempt { round, theirs } = &*attempt;
-        let estimate = round.gauge()?.difference(&theirs.gauge);
+        let Attempt { ref round, ref theirs, estimate, .. } = *attempt;
         if estimate == 0 {
             return Ok(Phase::Settling { attempt, difference: Difference::default() });
         }
+        if estimate > 2 * MAX_SKETCHED {
+            return self.descend(host, *attempt, false);
+        }
         let sketch = Sketch::from_bytes(&theirs.cells).ok_or(Failure::Protocol("a sketch is malformed"))?;
-        if let Some(difference) =
-            Difference::decode(&round.view, &Selection::everything(), &round.aside, &sketch)?
-        {
+        if let Some(difference) = Difference::between(
+            &round.view,
+            &Selection::everything(),
+            &round.aside,
+            &attempt.sketch,
+            &sketch,
+        )? {
             table.outbox.push(difference.positions(), Knowledge::Exact, false)?;
             self.requests
                 .want(table, difference.to_want(&round.view, &round.aside, &host.ledger.store().view()?)?);
             return Ok(Phase::Settling { attempt, difference });
         }
-        if self.pieces > 0 && estimate <= 2 * MAX_SKETCHED {
+        if self.pieces > 0 {
             return Ok(Phase::Decoding(attempt));
         }
         let advised = Sketch::cells_for(estimate * 5 / 4);
@@ -176,7 +188,12 @@ impl Leader {
         Ok(Phase::Decoding(attempt))
     }
 
-    fn descend(&mut self, host: &Host, Attempt { round, theirs }: Attempt, careful: bool) -> Result<Phase> {
+    fn descend(
+        &mut self,
+        host: &Host,
+        Attempt { round, theirs, .. }: Attempt,
+        careful: bool,
+    ) -> Result<Phase> {
         let is_first_catch_up = !theirs.caught_up || !host.ledger.store().is_caught_up();
         let goal = Goal::Backlog { careful, is_first_catch_up };
         Ok(Phase::Descending(Box::new(Descent::of_backlog(&round, &theirs.sections, goal)?)))

@@ -88,12 +88,7 @@ impl Selection {
         let sections = &self.sections.0;
         let mut sum = empty.clone();
         for path in self.paths() {
-            if !aside.holds(&path) {
-                view.add_to(&mut sum, sections, &path, empty)?;
-                for flood in aside.paths().iter().filter(|flood| path.holds(flood)) {
-                    sum.subtract(&view.sum(sections, flood, empty)?);
-                }
-            }
+            view.add_to(&mut sum, sections, &path, aside.paths(), empty)?;
             aside
                 .kept_under(&path)
                 .filter(|kept| sections.contains(&kept.section))

@@ -8,9 +8,10 @@ use crate::fact::Key;
 use crate::store::{Lane, Position, Result, Section};
 use crate::trust::Trust;
 
-/// Beyond this many facts of a batch, those of one key and the keys that it enrolled go after all others.
-/// It keeps a flood that is too small to be set aside from going first by its class.
-const LANE_SHARE: usize = 128;
+/// Beyond so many facts of a batch, those of one key go after all others, and likewise those of the keys that
+/// one key enrolled. It keeps a flood that is too small to be set aside from going first by its class.
+const KEY_SHARE: usize = 48;
+const SPONSOR_SHARE: usize = 192;
 
 struct Item {
     at: Position,
@@ -30,11 +31,12 @@ pub fn sorted(trust: &Trust, batch: Vec<Position>) -> Result<Vec<Position>> {
         batch.into_iter().map(|at| describe(trust, at, &mut revoked)).collect::<Result<Vec<_>>>()?;
     items.sort_by(|a, b| (a.class, &a.lane, a.seniority).cmp(&(b.class, &b.lane, b.seniority)));
     let by_class = items.chunk_by(|a, b| a.class == b.class).flat_map(|class| take_turns(class, 0));
-    let mut used: HashMap<&[Key], usize> = HashMap::new();
+    let (mut by_key, mut by_sponsor) = (HashMap::new(), HashMap::new());
     let (within_share, beyond): (Vec<&Item>, Vec<&Item>) = by_class.partition(|item| {
-        let lanes = [&item.lane[..], &item.lane[..item.lane.len() - 1]];
-        let is_within = lanes.iter().all(|lane| used.get(lane).is_none_or(|used| *used < LANE_SHARE));
-        lanes.into_iter().for_each(|lane| *used.entry(lane).or_default() += 1);
+        let own: &mut usize = by_key.entry(&item.lane[..]).or_default();
+        let sponsors: &mut usize = by_sponsor.entry(&item.lane[..item.lane.len() - 1]).or_default();
+        let is_within = *own < KEY_SHARE && *sponsors < SPONSOR_SHARE;
+        (*own, *sponsors) = (*own + usize::from(is_within), *sponsors + usize::from(is_within));
         is_within
     });
     Ok(within_share.into_iter().chain(beyond).map(|item| item.at).collect())

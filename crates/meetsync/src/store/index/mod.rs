@@ -47,11 +47,11 @@ impl Index {
         Scan::new(self, prefix)
     }
 
-    /// Adds the facts whose path entries begin with `prefix`.
-    pub fn add_to<S: Sum>(&self, sum: &mut S, prefix: &[u8], empty: &S) -> Result<()> {
-        let recent = self.recent.from(prefix).take_while(|entry| entry.starts_with(prefix));
+    /// Adds the facts whose path entries lie from `start` up to `end`.
+    pub fn add_to<S: Sum>(&self, sum: &mut S, start: &[u8], end: &[u8], empty: &S) -> Result<()> {
+        let recent = self.recent.from(start).take_while(|entry| *entry < end);
         recent.filter_map(entry::filed_id).for_each(|id| sum.insert(&id));
-        self.runs.iter().try_for_each(|run| run.add_to(sum, prefix, empty))
+        self.runs.iter().try_for_each(|run| run.add_to(sum, start, end, empty))
     }
 
     /// The part that is in memory.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::entry::{self, successor};
+use super::entry;
 use super::filter::{Filter, FilterReader, FilterWriter};
 use super::tree::{BlockSink, BlockSource, Cursor, Root, Shared, TreeWriter};
 use crate::fact::FactId;
@@ -87,33 +87,35 @@ impl Run {
         Ok(Totals { tally: self.mark(END)?.1, sketch: self.mark(END)?.1, digest: self.mark(END)?.1 })
     }
 
-    /// Adds the facts whose path entries begin with `prefix`, at a cost that is bounded by the stride.
-    pub fn add_to<S: Sum>(&self, sum: &mut S, prefix: &[u8], empty: &S) -> Result<()> {
+    /// Adds the facts whose path entries lie from `start` up to `end`, at a cost that is bounded by the stride.
+    pub fn add_to<S: Sum>(&self, sum: &mut S, start: &[u8], end: &[u8], empty: &S) -> Result<()> {
         // Most ranges are short, and the running totals of a sketch are long to read.
         const SHORT: usize = 96;
-        let end = successor(prefix);
-        let first: Vec<FactId> = self.ids(prefix, &end)?.take(SHORT).collect::<Result<_>>()?;
+        let first: Vec<FactId> = self.ids(start, end)?.take(SHORT).collect::<Result<_>>()?;
         if first.len() < SHORT {
             first.iter().for_each(|id| sum.insert(id));
             return Ok(());
         }
-        let count_before = |key| self.mark::<Tally>(key).map(|(_, tally)| tally.count);
-        if S::STRIDE > Tally::STRIDE && count_before(&end)?.wrapping_sub(count_before(prefix)?) <= S::STRIDE {
-            return self.insert_range(sum, prefix, &end);
+        let [from, to] = [start, end].map(|key| self.mark::<Tally>(key).map(|(_, tally)| tally.count));
+        let (from, to) = (from?, to?);
+        if to.wrapping_sub(from) <= S::STRIDE {
+            return self.insert_range(sum, start, end);
         }
-        let (first_mark, before) = self.mark::<S>(prefix)?;
-        if first_mark >= end {
-            return self.insert_range(sum, prefix, &end);
-        }
-        // From the first mark inside the range to the first beyond it, then set both edges right.
-        let (last_mark, through) = self.mark::<S>(&end)?;
-        sum.add(&through);
-        sum.subtract(&before);
-        self.insert_range(sum, prefix, &first_mark)?;
-        let mut excess = empty.clone();
-        self.insert_range(&mut excess, &end, &last_mark)?;
-        sum.subtract(&excess);
+        sum.add(&self.before(end, to, empty)?);
+        sum.subtract(&self.before(start, from, empty)?);
         Ok(())
+    }
+
+    /// The sum of all the facts before `key`, which are about `count`.
+    fn before<S: Sum>(&self, key: &[u8], count: u64, empty: &S) -> Result<S> {
+        let mut edge = empty.clone();
+        if count <= S::STRIDE / 2 {
+            return self.insert_range(&mut edge, &[], key).map(|()| edge);
+        }
+        let (mark, mut sum) = self.mark::<S>(key)?;
+        self.insert_range(&mut edge, key, &mark)?;
+        sum.subtract(&edge);
+        Ok(sum)
     }
 
     /// The first mark at or after `target`: a key, and the sum of all the facts before that key.
