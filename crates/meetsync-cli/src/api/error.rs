@@ -2,15 +2,16 @@ use meetsync::Error;
 use meetsync::device::Staleness;
 use meetsync::trust::Refusal;
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 /// The body of every response whose status is not 200.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ErrorBody {
     pub error: ApiError,
 }
 
 /// Why there is no answer. It never means yes or no.
-#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error, ToSchema)]
 #[error("{message}")]
 pub struct ApiError {
     pub code: ErrorCode,
@@ -24,7 +25,7 @@ pub struct ApiError {
     pub refusal: Option<String>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ErrorCode {
     BadRequest,

@@ -4,19 +4,20 @@ use meetsync::fact::{Body, Date, Fact, FactId, FormatError, Key};
 use meetsync::store::Position;
 use meetsync::trust::{Intake, Refusal};
 use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct FactList {
     pub facts: Vec<Fact>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Added {
     /// One for each fact, in the order of the request.
     pub results: Vec<FactResult>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct FactResult {
     /// The hash of the bytes that were sent. `None` if they could not be read out of the request.
     pub id: Option<FactId>,
@@ -31,7 +32,7 @@ impl FactResult {
 }
 
 /// What became of a fact.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "result", rename_all = "snake_case")]
 pub enum Fate {
     Stored,
@@ -59,11 +60,12 @@ impl From<Intake> for Fate {
 }
 
 /// A fact's bytes, with what they say.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct FactView {
     pub id: FactId,
     pub author: Key,
     pub via: FactId,
+    #[schema(value_type = u32)]
     pub date: Date,
     pub body: Body,
     pub bytes: Fact,
@@ -76,18 +78,21 @@ impl From<Fact> for FactView {
     }
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
 #[serde(default, deny_unknown_fields)]
 pub struct ArrivalsQuery {
+    #[param(value_type = u64)]
     pub after: Position,
     /// How long to wait if nothing has arrived yet.
     pub wait_ms: u64,
     pub limit: Option<usize>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Arrivals {
     /// Facts that are durable and in force, in the order in which they became so.
     pub ids: Vec<FactId>,
+    #[schema(value_type = u64)]
     pub next: Position,
 }

@@ -11,6 +11,7 @@ use meetsync::fact::{Key, NetworkId, Scope};
 use meetsync::meeting::Report;
 use meetsync::trust::{Conflict, InForce};
 use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
 
 pub use error::{ApiError, ErrorBody, ErrorCode};
 pub use facts::{Added, Arrivals, ArrivalsQuery, FactList, FactResult, FactView, Fate};
@@ -33,11 +34,12 @@ pub struct Ready {
     pub pid: u32,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Status {
     #[serde(flatten)]
     pub device: meetsync::device::Status,
     /// Where peers can dial this device. `None` if a command opened the folder and no daemon runs.
+    #[schema(value_type = Option<String>)]
     pub listen: Option<SocketAddr>,
     /// Whether sealing, merging or repair is under way or waiting.
     pub maintaining: bool,
@@ -47,13 +49,13 @@ pub struct Status {
 }
 
 /// The long work that is under way.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Activity {
     pub meetings: Vec<OpenMeeting>,
     pub audit: Option<Progress>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct OpenMeeting {
     /// As it was asked for if this device dialed, and otherwise the peer's own.
     pub address: String,
@@ -62,32 +64,36 @@ pub struct OpenMeeting {
     pub report: Report,
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Progress {
     pub done: u64,
     pub total: u64,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 pub struct KeyQuery {
     pub key: Key,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 pub struct TeamQuery {
     pub team: Scope,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 pub struct AllowedQuery {
     pub key: Key,
     pub team: Scope,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 pub struct ExplainQuery {
     pub key: Key,
@@ -95,7 +101,7 @@ pub struct ExplainQuery {
 }
 
 /// A yes or a no. Stale is an error, so that no caller can take it for either.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "answer", rename_all = "snake_case")]
 pub enum Answer {
     Trusted,
@@ -110,7 +116,7 @@ impl Answer {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct RosterAnswer {
     pub roster: Option<InForce>,
     /// The first page of the team's conflicts.
@@ -118,7 +124,8 @@ pub struct RosterAnswer {
     pub conflicts: Conflicts,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 pub struct ConflictsQuery {
     pub team: Option<Scope>,
@@ -128,14 +135,14 @@ pub struct ConflictsQuery {
 }
 
 /// A page of roster conflicts: by team, then highest version first.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Conflicts {
     pub conflicts: Vec<Conflict>,
     /// Where the next page starts, if there is one.
     pub more_conflicts: Option<String>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct MeetRequest {
     /// `host:port`.
@@ -145,9 +152,10 @@ pub struct MeetRequest {
 }
 
 /// Both the request and its response.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Snapshot {
     /// An absolute path, where there is nothing yet or an empty folder.
+    #[schema(value_type = String)]
     pub path: PathBuf,
 }

@@ -3,10 +3,11 @@
 use meetsync::device::RevocationPlan;
 use meetsync::fact::{Consent, Cosignature, Fact, Key, Role, Scope};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use super::FactView;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct EnrollRequest {
     pub consent: Consent,
@@ -17,7 +18,7 @@ pub struct EnrollRequest {
     pub even_if_stale: bool,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Enrolled {
     #[serde(flatten)]
     pub enrollment: FactView,
@@ -25,7 +26,7 @@ pub struct Enrolled {
     pub credentials: Vec<Fact>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RosterRequest {
     pub team: Scope,
@@ -36,13 +37,13 @@ pub struct RosterRequest {
     pub even_if_stale: bool,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CosignRequest {
     pub plan: RevocationPlan,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RevokeRequest {
     pub key: Key,

@@ -78,6 +78,11 @@ impl Client {
         self.get("/v1/status", ())
     }
 
+    /// The API's OpenAPI description.
+    pub fn openapi(&mut self) -> Result<serde_json::Value> {
+        self.get("/v1/openapi.json", ())
+    }
+
     pub fn activity(&mut self) -> Result<api::Activity> {
         self.get("/v1/activity", ())
     }

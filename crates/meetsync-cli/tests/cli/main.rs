@@ -5,5 +5,6 @@ mod bad_input;
 mod daemon;
 mod harness;
 mod joining;
+mod openapi;
 mod revoking;
 mod stores;

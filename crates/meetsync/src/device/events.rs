@@ -26,6 +26,7 @@ const EVENTS_PER_AUTHOR: usize = 16;
 
 /// Something that a person may want to hear of.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum Event {
     /// A revocation is in force. The keys and rosters below `key` fall with it, without events of their own.

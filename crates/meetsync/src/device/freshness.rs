@@ -12,6 +12,7 @@ use crate::trust::Trust;
 
 /// Why a device refuses privileged requests.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(tag = "reason", rename_all = "snake_case")]
 pub enum Staleness {
     #[error("it has not caught up yet; finish a meeting with a trusted device that has")]

@@ -19,6 +19,7 @@ pub enum WhenStale {
 
 /// A revocation that is yet to be signed: what its cosigners agree to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct RevocationPlan {
     pub author: Key,
     pub key: Key,

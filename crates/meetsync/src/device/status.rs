@@ -8,7 +8,9 @@ use crate::trust::Standing;
 
 /// A look at a device. It works when the device is stale.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema), schema(as = DeviceStatus))]
 pub struct Status {
+    #[cfg_attr(feature = "openapi", schema(value_type = crate::fact::FactId))]
     pub network: NetworkId,
     pub key: Key,
     /// What this device's own facts say of its key.
@@ -17,6 +19,7 @@ pub struct Status {
     pub facts: u64,
     pub pending_facts: u64,
     /// Where [`Device::arrivals`] goes on from now.
+    #[cfg_attr(feature = "openapi", schema(value_type = u64))]
     pub cursor: Position,
     pub caught_up: bool,
     /// Why privileged requests are refused, if they are.

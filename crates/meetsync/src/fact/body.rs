@@ -15,6 +15,7 @@ pub enum Kind {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum Body {
     Charter(Charter),
@@ -36,6 +37,7 @@ impl Body {
 
 /// Founds a network. One of the roots signs it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Charter {
     pub roots: Vec<Key>,
     /// How many of the other roots may revoke one. Zero if, and only if, there is a single root.
@@ -49,6 +51,7 @@ impl Charter {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
     Admin = 0,
@@ -64,6 +67,7 @@ impl Role {
 
 /// Keys of which any `quorum` may revoke an enrolled key without its sponsor. The default is none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Guardians {
     pub keys: Vec<Key>,
     pub quorum: u8,
@@ -77,6 +81,7 @@ impl Guardians {
 
 /// Gives `key` a role in a scope.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Enrollment {
     pub key: Key,
     pub role: Role,
@@ -94,6 +99,7 @@ impl Enrollment {
 
 /// Finishes `key`, for good.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Revocation {
     pub key: Key,
     /// The enrollment of `key` that gives the signers their right: the network's id for a root.
@@ -111,6 +117,7 @@ impl Revocation {
 
 /// A guardian's agreement to a revocation that someone else authors.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Cosignature {
     pub signer: Key,
     pub signature: Signature,
@@ -118,6 +125,7 @@ pub struct Cosignature {
 
 /// One version of a team's list of members.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Roster {
     pub team: Scope,
     pub version: u64,

@@ -8,6 +8,8 @@ mod encoding;
 pub mod file;
 mod key;
 pub mod limits;
+#[cfg(feature = "openapi")]
+mod schema;
 mod scope;
 mod sign;
 pub mod signature;

@@ -8,6 +8,7 @@ use super::limits::MAX_SCOPE_BYTES;
 
 /// A path such as `north/team-17`, naming a team or all that lies below it. The empty scope holds all.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(try_from = "String")]
 pub struct Scope(String);
 

@@ -49,6 +49,7 @@ impl Charter {
 
 /// A key's agreement to be enrolled by one sponsor, and to be revocable by these guardians.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Consent {
     pub key: Key,
     pub guardians: Guardians,

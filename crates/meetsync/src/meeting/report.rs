@@ -15,6 +15,7 @@ pub enum Side {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
     /// Each side holds all that the other held, but for the floods of revoked keys.
@@ -29,6 +30,7 @@ pub enum Outcome {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Report {
     pub outcome: Outcome,
     /// Why it was cut or refused, where that is known.

@@ -21,6 +21,7 @@ const MAX_TEAMS_READ: usize = 4096;
 const MAX_LISTED: usize = 32;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Preview {
     pub key: Key,
     /// As it is now.
@@ -40,6 +41,7 @@ pub struct Preview {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Falling {
     pub admins: u64,
     pub devices: u64,
@@ -49,6 +51,7 @@ pub struct Falling {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct RosterChange {
     pub team: Scope,
     pub before: Option<InForce>,

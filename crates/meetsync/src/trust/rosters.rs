@@ -15,6 +15,7 @@ const MAX_DOCUMENTS: usize = 8;
 const MAX_WINDOW: usize = 16 * 1024;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct InForce {
     pub version: u64,
     pub members: Vec<Key>,
@@ -25,6 +26,7 @@ pub struct InForce {
 
 /// A version for which live rosters list different members.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Conflict {
     pub team: Scope,
     pub version: u64,
@@ -33,6 +35,7 @@ pub struct Conflict {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Document {
     pub id: FactId,
     pub signer: Key,

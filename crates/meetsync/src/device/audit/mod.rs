@@ -25,6 +25,7 @@ const MAX_DISAGREEMENTS: usize = 32;
 
 /// What an audit found. Digests are in hex, and do not depend on the order in which facts came.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Audit {
     /// Valid facts. The charter is among them, and among the live and the accepted.
     pub facts: u64,

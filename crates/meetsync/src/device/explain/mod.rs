@@ -14,6 +14,7 @@ use crate::trust::{Conflict, Grant, InForce, Standing, Trust};
 const MAX_LISTED: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Explanation {
     pub key: Key,
     pub standing: Standing,
@@ -30,6 +31,7 @@ pub struct Explanation {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Chain {
     /// Whether no key above the last is revoked.
     pub live: bool,
@@ -38,6 +40,7 @@ pub struct Chain {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct ChainLink {
     pub key: Key,
     pub role: Role,
@@ -45,11 +48,13 @@ pub struct ChainLink {
     pub guardians: Guardians,
     /// The charter, for a root.
     pub enrollment: FactId,
+    #[cfg_attr(feature = "openapi", schema(value_type = u32))]
     pub date: Date,
     pub revocation: Option<RevocationDetails>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct RevocationDetails {
     pub id: FactId,
     /// The key that is revoked.
@@ -57,11 +62,13 @@ pub struct RevocationDetails {
     pub author: Key,
     pub cosigners: Vec<Key>,
     pub authority: Authority,
+    #[cfg_attr(feature = "openapi", schema(value_type = u32))]
     pub date: Date,
 }
 
 /// What gave a revocation's signers the right.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum Authority {
     /// The key revoked itself.
@@ -72,6 +79,7 @@ pub enum Authority {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct TeamExplanation {
     pub team: Scope,
     pub allowed: bool,

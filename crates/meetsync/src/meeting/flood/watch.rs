@@ -20,6 +20,7 @@ const CLAIM_LIFE: Duration = Duration::from_secs(24 * 60 * 60);
 const EVIDENCE: u64 = 128;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct FloodWarning {
     /// The key that is flooding.
     pub key: Key,

@@ -24,6 +24,12 @@ const LONGEST_WAIT: Duration = Duration::from_secs(3600);
 /// One fact's bytes, or why the request did not hold them.
 type Entry<'a> = Result<Cow<'a, [u8]>, FormatError>;
 
+/// Adds facts, as JSON or as a fact file, and says what became of each.
+#[utoipa::path(
+    post, path = "/v1/facts", operation_id = "add_facts",
+    request_body(content((api::FactList = "application/json"), ("application/octet-stream"))),
+    responses((status = OK, body = Added))
+)]
 pub async fn add(State(node): Shared, headers: HeaderMap, Body(body): Body) -> Reply {
     let is_file = headers.get(CONTENT_TYPE).is_some_and(|kind| kind == "application/octet-stream");
     answer(node, move |node| {
@@ -86,6 +92,11 @@ impl<'de> Visitor<'de> for HexEntries {
     }
 }
 
+/// A valid fact, live or cut off.
+#[utoipa::path(
+    get, path = "/v1/facts/{id}", operation_id = "get_fact", params(("id" = FactId, Path)),
+    responses((status = OK, body = FactView))
+)]
 pub async fn get(State(node): Shared, id: Result<Path<FactId>, PathRejection>) -> Reply {
     let Path(id) = id.map_err(|_| bad_request("path", "a fact's id is 64 hex digits"))?;
     answer(node, move |node| {
@@ -96,6 +107,8 @@ pub async fn get(State(node): Shared, id: Result<Path<FactId>, PathRejection>) -
     .await
 }
 
+/// The facts that became durable and in force since a cursor. It can wait for the first.
+#[utoipa::path(get, path = "/v1/arrivals", params(ArrivalsQuery), responses((status = OK, body = Arrivals)))]
 pub async fn arrivals(State(node): Shared, Query(query): Query<ArrivalsQuery>) -> Reply {
     let limit = query.limit.unwrap_or(ARRIVALS_IN_PAGE).clamp(1, api::MAX_FACTS);
     let deadline = tokio::time::Instant::now() + LONGEST_WAIT.min(Duration::from_millis(query.wait_ms));

@@ -2,6 +2,7 @@
 
 use axum::extract::State;
 use meetsync::Device;
+use meetsync::device::Explanation;
 use meetsync::fact::Scope;
 use meetsync::trust::ConflictCursor;
 use meetsync_cli::api::{
@@ -16,6 +17,8 @@ use crate::daemon::maintenance;
 const CONFLICTS_IN_STATUS: usize = 10;
 const CONFLICTS_IN_PAGE: usize = 100;
 
+/// Is this key trusted? Refused when stale.
+#[utoipa::path(get, path = "/v1/trusted", params(KeyQuery), responses((status = OK, body = Answer)))]
 pub async fn trusted(State(node): Shared, Query(KeyQuery { key }): Query<KeyQuery>) -> Reply {
     answer(node, move |node| {
         Ok(if node.device.is_trusted(&key)? { Answer::Trusted } else { Answer::Untrusted })
@@ -23,6 +26,8 @@ pub async fn trusted(State(node): Shared, Query(KeyQuery { key }): Query<KeyQuer
     .await
 }
 
+/// May this key act for this team? Refused when stale.
+#[utoipa::path(get, path = "/v1/allowed", params(AllowedQuery), responses((status = OK, body = Answer)))]
 pub async fn allowed(State(node): Shared, Query(AllowedQuery { key, team }): Query<AllowedQuery>) -> Reply {
     answer(node, move |node| {
         Ok(if node.device.is_allowed(&key, &team)? { Answer::Allowed } else { Answer::Denied })
@@ -30,6 +35,8 @@ pub async fn allowed(State(node): Shared, Query(AllowedQuery { key, team }): Que
     .await
 }
 
+/// Which roster is in force? Refused when stale.
+#[utoipa::path(get, path = "/v1/roster", params(TeamQuery), responses((status = OK, body = RosterAnswer)))]
 pub async fn roster(State(node): Shared, Query(TeamQuery { team }): Query<TeamQuery>) -> Reply {
     answer(node, move |node| {
         let roster = node.device.roster(&team)?;
@@ -38,6 +45,8 @@ pub async fn roster(State(node): Shared, Query(TeamQuery { team }): Query<TeamQu
     .await
 }
 
+/// The device's standing, freshness, floods and first conflicts.
+#[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Status)))]
 pub async fn status(State(node): Shared) -> Reply {
     answer(node, |node| {
         Ok(Status {
@@ -50,14 +59,20 @@ pub async fn status(State(node): Shared) -> Reply {
     .await
 }
 
+/// The meetings and the audit that are under way.
+#[utoipa::path(get, path = "/v1/activity", responses((status = OK, body = Activity)))]
 pub async fn activity(State(node): Shared) -> Reply {
     respond(&Activity { meetings: node.meetings.open(), audit: *node.audit_progress.lock() })
 }
 
+/// Why a key is trusted or not. It answers when stale, so never decide by it.
+#[utoipa::path(get, path = "/v1/explain", params(ExplainQuery), responses((status = OK, body = Explanation)))]
 pub async fn explain(State(node): Shared, Query(query): Query<ExplainQuery>) -> Reply {
     answer(node, move |node| Ok(node.device.explain(&query.key, query.team.as_ref())?)).await
 }
 
+/// The charter, then the enrollments from a root down to a key.
+#[utoipa::path(get, path = "/v1/credentials", params(KeyQuery), responses((status = OK, body = FactList)))]
 pub async fn credentials(State(node): Shared, Query(KeyQuery { key }): Query<KeyQuery>) -> Reply {
     answer(node, move |node| {
         Ok(FactList { facts: [vec![node.device.charter().clone()], node.device.chain(&key)?].concat() })
@@ -65,6 +80,11 @@ pub async fn credentials(State(node): Shared, Query(KeyQuery { key }): Query<Key
     .await
 }
 
+/// A page of roster conflicts.
+#[utoipa::path(
+    get, path = "/v1/conflicts", params(ConflictsQuery),
+    responses((status = OK, body = Conflicts))
+)]
 pub async fn conflicts(State(node): Shared, Query(query): Query<ConflictsQuery>) -> Reply {
     let from = query.from.as_deref().map(parse_cursor).transpose()?;
     let limit = query.limit.unwrap_or(CONFLICTS_IN_PAGE).clamp(1, api::MAX_CONFLICTS);

@@ -2,6 +2,7 @@
 
 mod facts;
 mod looking;
+mod openapi;
 mod plumbing;
 mod signing;
 
@@ -9,9 +10,11 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, State};
-use axum::routing::{get, post};
+use meetsync::device::Audit;
+use meetsync::meeting::Report;
 use meetsync::platform::Folder;
 use meetsync_cli::api::{self, ErrorCode, MeetRequest, Progress, Snapshot};
+use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::{Node, meetings};
 use plumbing::{Json, Reply, answer, respond};
@@ -19,37 +22,50 @@ use plumbing::{Json, Reply, answer, respond};
 type Shared = State<Arc<Node>>;
 
 pub fn router(node: Arc<Node>) -> Router {
-    Router::new()
-        .route("/v1/trusted", get(looking::trusted))
-        .route("/v1/allowed", get(looking::allowed))
-        .route("/v1/roster", get(looking::roster))
-        .route("/v1/status", get(looking::status))
-        .route("/v1/activity", get(looking::activity))
-        .route("/v1/conflicts", get(looking::conflicts))
-        .route("/v1/explain", get(looking::explain))
-        .route("/v1/credentials", get(looking::credentials))
-        .route("/v1/facts", post(facts::add))
-        .route("/v1/facts/{id}", get(facts::get))
-        .route("/v1/arrivals", get(facts::arrivals))
-        .route("/v1/enrollments", post(signing::enroll))
-        .route("/v1/rosters", post(signing::roster))
-        .route("/v1/revocation-plan", get(signing::plan))
-        .route("/v1/revocation-preview", get(signing::preview))
-        .route("/v1/cosignatures", post(signing::cosign))
-        .route("/v1/revocations", post(signing::revoke))
-        .route("/v1/meetings", post(meet))
-        .route("/v1/audit", post(audit))
-        .route("/v1/snapshots", post(snapshot))
+    Router::from(endpoints())
         .fallback(no_such_endpoint)
         .method_not_allowed_fallback(no_such_endpoint)
         .layer(DefaultBodyLimit::max(api::MAX_BODY_BYTES))
         .with_state(node)
 }
 
+/// Each handler's annotation gives both its route and its description.
+fn endpoints() -> OpenApiRouter<Arc<Node>> {
+    OpenApiRouter::new()
+        .routes(routes!(looking::trusted))
+        .routes(routes!(looking::allowed))
+        .routes(routes!(looking::roster))
+        .routes(routes!(looking::status))
+        .routes(routes!(looking::activity))
+        .routes(routes!(looking::conflicts))
+        .routes(routes!(looking::explain))
+        .routes(routes!(looking::credentials))
+        .routes(routes!(facts::add))
+        .routes(routes!(facts::get))
+        .routes(routes!(facts::arrivals))
+        .routes(routes!(signing::enroll))
+        .routes(routes!(signing::roster))
+        .routes(routes!(signing::plan))
+        .routes(routes!(signing::preview))
+        .routes(routes!(signing::cosign))
+        .routes(routes!(signing::revoke))
+        .routes(routes!(meet))
+        .routes(routes!(audit))
+        .routes(routes!(snapshot))
+        .routes(routes!(openapi::openapi))
+}
+
+/// Dials a peer, and responds when the meeting has ended.
+#[utoipa::path(
+    post, path = "/v1/meetings", request_body = MeetRequest,
+    responses((status = OK, body = Report))
+)]
 async fn meet(State(node): Shared, Json(request): Json<MeetRequest>) -> Reply {
     respond(&meetings::dial(node, request).await?)
 }
 
+/// Verifies every fact and verdict from scratch.
+#[utoipa::path(post, path = "/v1/audit", responses((status = OK, body = Audit)))]
 async fn audit(State(node): Shared) -> Reply {
     answer(node, |node| {
         let _turn = node.audit_turn.lock();
@@ -62,6 +78,11 @@ async fn audit(State(node): Shared) -> Reply {
     .await
 }
 
+/// Writes a snapshot, from which other devices can be provisioned.
+#[utoipa::path(
+    post, path = "/v1/snapshots", request_body = Snapshot,
+    responses((status = OK, body = Snapshot))
+)]
 async fn snapshot(State(node): Shared, Json(request): Json<Snapshot>) -> Reply {
     answer(node, move |node| {
         let path = request.path.display();

@@ -2,7 +2,9 @@
 
 use axum::extract::State;
 use meetsync::Error;
-use meetsync::device::WhenStale;
+use meetsync::device::{RevocationPlan, WhenStale};
+use meetsync::fact::Cosignature;
+use meetsync::trust::Preview;
 use meetsync_cli::api::{
     CosignRequest, EnrollRequest, Enrolled, ErrorCode, FactView, KeyQuery, RevokeRequest, RosterRequest,
 };
@@ -10,6 +12,11 @@ use meetsync_cli::api::{
 use super::Shared;
 use super::plumbing::{Json, Query, Reply, answer, bad_request};
 
+/// Signs an enrollment.
+#[utoipa::path(
+    post, path = "/v1/enrollments", request_body = EnrollRequest,
+    responses((status = OK, body = Enrolled))
+)]
 pub async fn enroll(State(node): Shared, Json(request): Json<EnrollRequest>) -> Reply {
     answer(node, move |node| {
         let device = &node.device;
@@ -24,6 +31,11 @@ pub async fn enroll(State(node): Shared, Json(request): Json<EnrollRequest>) -> 
     .await
 }
 
+/// Signs a roster.
+#[utoipa::path(
+    post, path = "/v1/rosters", operation_id = "sign_roster", request_body = RosterRequest,
+    responses((status = OK, body = FactView))
+)]
 pub async fn roster(State(node): Shared, Json(request): Json<RosterRequest>) -> Reply {
     let RosterRequest { team, version, members, even_if_stale } = request;
     answer(node, move |node| {
@@ -32,14 +44,29 @@ pub async fn roster(State(node): Shared, Json(request): Json<RosterRequest>) -> 
     .await
 }
 
+/// The way for this device to revoke a key that needs the fewest cosigners.
+#[utoipa::path(
+    get, path = "/v1/revocation-plan", params(KeyQuery),
+    responses((status = OK, body = RevocationPlan))
+)]
 pub async fn plan(State(node): Shared, Query(KeyQuery { key }): Query<KeyQuery>) -> Reply {
     answer(node, move |node| Ok(node.device.plan_revocation(key)?)).await
 }
 
+/// What revoking a key would change. It signs nothing.
+#[utoipa::path(
+    get, path = "/v1/revocation-preview", params(KeyQuery),
+    responses((status = OK, body = Preview))
+)]
 pub async fn preview(State(node): Shared, Query(KeyQuery { key }): Query<KeyQuery>) -> Reply {
     answer(node, move |node| Ok(node.device.preview(&key)?)).await
 }
 
+/// Agrees, as a guardian, to another device's plan.
+#[utoipa::path(
+    post, path = "/v1/cosignatures", request_body = CosignRequest,
+    responses((status = OK, body = Cosignature))
+)]
 pub async fn cosign(State(node): Shared, Json(CosignRequest { plan }): Json<CosignRequest>) -> Reply {
     let own_key = node.device.key();
     if plan.author == own_key || !plan.guardians.keys.contains(&own_key) {
@@ -49,6 +76,11 @@ pub async fn cosign(State(node): Shared, Json(CosignRequest { plan }): Json<Cosi
     answer(node, move |node| Ok(node.device.cosign(&plan)?)).await
 }
 
+/// Revokes a key, for good.
+#[utoipa::path(
+    post, path = "/v1/revocations", request_body = RevokeRequest,
+    responses((status = OK, body = FactView))
+)]
 pub async fn revoke(State(node): Shared, Json(request): Json<RevokeRequest>) -> Reply {
     answer(node, move |node| {
         let device = &node.device;

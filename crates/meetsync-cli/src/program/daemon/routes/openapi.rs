@@ -1,0 +1,37 @@
+//! The API's description of itself. `docs/openapi.json` is a copy, which a test keeps current.
+
+use meetsync_cli::api::ErrorBody;
+use utoipa::OpenApi;
+use utoipa::openapi::{Content, Ref, RefOr, ResponseBuilder};
+
+use super::plumbing::{Reply, respond};
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "meetsync local API",
+        description = "HTTP/1.1 on the Unix socket `api.sock` in the device's folder. \
+                       `docs/api.md` says what the responses promise."
+    ),
+    components(schemas(ErrorBody))
+)]
+struct Frame;
+
+/// This description.
+#[utoipa::path(get, path = "/v1/openapi.json", responses((status = OK, body = Object)))]
+pub async fn openapi() -> Reply {
+    let mut description = Frame::openapi().merge_from(super::endpoints().into_openapi());
+    let error = ResponseBuilder::new()
+        .description("There is no answer. Match on `code`.")
+        .content("application/json", Content::new(Some(Ref::from_schema_name("ErrorBody"))))
+        .build();
+    let paths = description.paths.paths.values_mut();
+    for operation in paths.flat_map(|path| [&mut path.get, &mut path.post, &mut path.put]).flatten() {
+        let responses = &mut operation.responses.responses;
+        if let Some(RefOr::T(success)) = responses.get_mut("200") {
+            success.description = "Success.".into();
+        }
+        responses.insert("default".into(), error.clone().into());
+    }
+    respond(&description)
+}
