@@ -36,6 +36,14 @@ use pace::Pace;
 use peer::Admission;
 pub use report::{Outcome, Proof, Report, Side};
 
+/// The channel and its messages, for tests that speak the protocol themselves. No part of the stable API.
+#[doc(hidden)]
+pub mod wire {
+    pub use super::channel::Channel;
+    pub use super::message::{Message, Proposal};
+    pub use super::transfer::Packed;
+}
+
 /// An honest peer never has this many messages unanswered.
 const MAX_WAITING_MESSAGES: usize = 128;
 
@@ -55,8 +63,9 @@ pub struct Host<'a> {
     pub now: Duration,
 }
 
+#[doc(hidden)]
 #[derive(Debug, thiserror::Error)]
-enum Failure {
+pub enum Failure {
     #[error(transparent)]
     Store(#[from] StoreError),
     #[error("the link is not secure ({0}); the peer may be of another network or version")]

@@ -17,7 +17,7 @@ use std::hash::Hash;
 
 pub use inbox::Inbox;
 pub use outbox::{Knowledge, Outbox};
-pub use packing::{Packer, Style};
+pub use packing::{Packed, Packer, Style};
 pub use unpacking::{Groups, Unpacker};
 
 /// A set that forgets its older half when it grows large.
