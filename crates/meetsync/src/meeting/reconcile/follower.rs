@@ -122,7 +122,8 @@ impl Follower {
 
     /// The listener has compared the digests. It could as well lie about its own, so its word is enough.
     fn close(&mut self, host: &Host, table: &mut Table, floods: &[Gauge], last: bool) -> Result<Message> {
-        let is_whole = table.inbox.is_settled() && !table.inbox.declined;
+        // A group may well be awaited: revocations that came since the round are passed on right behind this.
+        let is_whole = !table.inbox.declined;
         let round = self.round.as_ref().filter(|round| is_whole && round.aside.paths().len() == floods.len());
         let round = round.ok_or(Failure::Protocol("it closed a round that is not finished"))?;
         let remainder = round.remainder(host, table)?;
