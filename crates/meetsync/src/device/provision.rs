@@ -58,6 +58,8 @@ fn verify_into(
             match intake {
                 // An honest log keeps a pending fact even if it turns out to be unauthorised.
                 Intake::Refused(Refusal::Unauthorised(_)) if record.pending => {}
+                // The source may have let more facts wait. They were never in force, and it still has them.
+                Intake::Refused(Refusal::TooManyPending) => {}
                 Intake::Refused(refusal) => return Err(refusal.into()),
                 Intake::Stored | Intake::AlreadyHeld | Intake::Pending => {}
             }
