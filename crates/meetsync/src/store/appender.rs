@@ -36,10 +36,7 @@ impl Appender {
     /// How much of the log has been acknowledged.
     pub fn read_head(disk: &dyn Disk) -> Result<Position> {
         let head = files::open(disk, HEAD)?;
-        let copy = |offset| {
-            let stamped = files::read(&*head, offset, size_of::<Position>() + files::CHECKSUM_BYTES).ok()?;
-            Some(Position::from_le_bytes(files::unstamp(offset, &stamped)?.try_into().ok()?))
-        };
+        let copy = |offset| read_copy(&*head, offset);
         HEAD_OFFSETS.into_iter().filter_map(copy).max().ok_or_else(|| damaged("the head is unreadable"))
     }
 
@@ -89,8 +86,18 @@ impl Appender {
     }
 }
 
+fn read_copy(head: &dyn File, offset: u64) -> Option<Position> {
+    let stamped = files::read(head, offset, size_of::<Position>() + files::CHECKSUM_BYTES).ok()?;
+    Some(Position::from_le_bytes(files::unstamp(offset, &stamped)?.try_into().ok()?))
+}
+
 fn write_head(head: &dyn File, end: Position) -> Result<()> {
-    for offset in HEAD_OFFSETS {
+    let mut offsets = HEAD_OFFSETS;
+    // A copy that was torn last time goes first, or a second crash could tear the only good one.
+    if read_copy(head, offsets[1]).is_none() {
+        offsets.reverse();
+    }
+    for offset in offsets {
         let mut bytes = end.to_le_bytes().to_vec();
         files::stamp(offset, &mut bytes, 0);
         head.write_at(&bytes, offset)?;
