@@ -101,6 +101,8 @@ impl Store {
         }
         manifest.update(&*self.disk, |manifest| {
             manifest.runs.push(run.number);
+            manifest.fingerprint =
+                manifest.fingerprint.wrapping_add(Run::fingerprint(std::slice::from_ref(&run)));
             manifest.indexed = view.end;
         })?;
         self.swap(|current| current.seal(run, view.end, view.unsealed));

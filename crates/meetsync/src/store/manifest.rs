@@ -23,6 +23,8 @@ pub struct Manifest {
     pub segment: Position,
     /// Oldest first.
     pub runs: Vec<u64>,
+    /// The runs' fingerprint. Their numbers do not identify them, since a crash or a wipe frees those again.
+    pub fingerprint: u64,
     /// The runs cover the log up to here. The rest is indexed afresh at each start.
     pub indexed: Position,
     /// The store has held all that a peer held, and lost nothing since.
@@ -41,6 +43,7 @@ impl Manifest {
             closed: Vec::new(),
             segment: 0,
             runs: Vec::new(),
+            fingerprint: 0,
             indexed: 0,
             caught_up: false,
             damage: None,

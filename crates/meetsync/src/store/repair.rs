@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 
 use super::appender::Appender;
 use super::error::Result;
-use super::index::{Index, RUNS};
+use super::index::{Index, RUNS, Run};
 use super::log::{Extent, Log, Position, SEGMENTS};
 use super::maintenance::{due_to_merge, numbers};
 use super::manifest::Manifest;
@@ -43,7 +43,7 @@ impl Store {
         let is_whole = manifest.extents().iter().all(|old| covers(&mended.closed, old, acknowledged));
         mended.caught_up = manifest.caught_up && is_whole;
         mended.floods.clone_from(&manifest.floods);
-        mended.runs = numbers(&view.index.runs);
+        (mended.runs, mended.fingerprint) = (numbers(&view.index.runs), Run::fingerprint(&view.index.runs));
         mended.segment = segments.iter().map(|segment| segment.end).fold(acknowledged, Position::max) + 1;
         mended.indexed = mended.segment;
         // Replacing the head erases the evidence of a loss, so that is recorded first.

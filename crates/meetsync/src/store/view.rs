@@ -62,6 +62,9 @@ impl View {
         let runs =
             manifest.runs.iter().map(|number| Run::open(disk, *number, view.shared.clone()).map(Arc::new));
         view.index = Index::of(runs.collect::<Result<Vec<_>>>()?);
+        if Run::fingerprint(&view.index.runs) != manifest.fingerprint {
+            return Err(damaged("an index is not the one that the manifest names"));
+        }
         for run in view.index.runs.iter() {
             Arc::make_mut(&mut view.totals).add(&run.totals()?);
         }

@@ -25,6 +25,7 @@ struct Footer {
     filter: Filter,
     entries: Root,
     totals: [Root; 3],
+    fingerprint: u64,
 }
 
 pub struct Run {
@@ -49,6 +50,12 @@ impl Run {
             filter: FilterReader::new(footer.filter, file, salt(number)),
             footer,
         })
+    }
+
+    /// Tells these runs from others of the same names, as in an old copy. It is a sum over their entries, so
+    /// merging does not change it.
+    pub fn fingerprint(runs: &[Arc<Self>]) -> u64 {
+        runs.iter().fold(0, |sum, run| sum.wrapping_add(run.footer.fingerprint))
     }
 
     pub fn filter(&self) -> &Filter {
@@ -154,6 +161,7 @@ pub struct RunWriter {
     entries: TreeWriter,
     marks: [TreeWriter; 3],
     totals: Totals,
+    fingerprint: u64,
 }
 
 impl RunWriter {
@@ -167,6 +175,7 @@ impl RunWriter {
             entries: TreeWriter::default(),
             marks: Default::default(),
             totals: Totals::default(),
+            fingerprint: 0,
         })
     }
 
@@ -176,6 +185,7 @@ impl RunWriter {
             self.mark_if(entry, |stride| count > 0 && count.is_multiple_of(stride))?;
             self.totals.insert(&id);
         }
+        self.fingerprint = self.fingerprint.wrapping_add(crc32fast::hash(entry).into());
         self.filter.push(entry)?;
         self.entries.push(&mut self.sink, entry, &[])
     }
@@ -183,9 +193,10 @@ impl RunWriter {
     pub fn finish(mut self) -> Result<()> {
         self.mark_if(END, |_| true)?;
         self.filter.finish()?;
-        let Self { filter, mut sink, entries, marks: [a, b, c], .. } = self;
+        let Self { filter, mut sink, entries, marks: [a, b, c], fingerprint, .. } = self;
         let totals = [a.finish(&mut sink)?, b.finish(&mut sink)?, c.finish(&mut sink)?];
-        let footer = Footer { filter: filter.filter, entries: entries.finish(&mut sink)?, totals };
+        let footer =
+            Footer { filter: filter.filter, entries: entries.finish(&mut sink)?, totals, fingerprint };
         sink.finish(&postcard::to_stdvec(&footer).map_err(std::io::Error::other)?)
     }
 
