@@ -1,6 +1,6 @@
 //! Mending a damaged store: keep every intact record where it is, and index them all afresh.
 //!
-//! No segment is written to, since a snapshot may share it. If any acknowledged fact is gone, the store
+//! No byte of a segment changes, since a snapshot may share it. If any acknowledged fact is gone, the store
 //! is no longer caught up, and so the device answers nothing until a complete meeting has brought it back.
 
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use super::log::{Extent, Log, Position, SEGMENTS};
 use super::maintenance::{due_to_merge, numbers};
 use super::manifest::Manifest;
 use super::view::View;
-use super::{Store, opening};
+use super::{Store, files, opening};
 
 /// A repair is in a hurry, and can spare more memory than a device at rest.
 const SEAL_FACTOR: usize = 8;
@@ -37,9 +37,10 @@ impl Store {
         manifest.remove_other_runs(disk)?;
 
         let segments = self.segments()?;
+        let acknowledged = head.unwrap_or(0).max(manifest.indexed);
+        segments.last().map_or(Ok(()), |last| self.make_durable(last, acknowledged))?;
         let mut mended = Manifest::empty(manifest.network);
         let view = self.reindex(&segments, &mut mended)?;
-        let acknowledged = head.unwrap_or(0).max(manifest.indexed);
         let is_whole = manifest.extents().iter().all(|old| covers(&mended.closed, old, acknowledged));
         mended.caught_up = manifest.caught_up && is_whole;
         mended.floods.clone_from(&manifest.floods);
@@ -75,6 +76,18 @@ impl Store {
             segments.push(Extent { segment, start: segment, end: segment + size });
         }
         Ok(segments)
+    }
+
+    /// Records beyond the head are kept too, and they may be in the page cache alone, even marked clean.
+    fn make_durable(&self, segment: &Extent, acknowledged: Position) -> Result<()> {
+        const CHUNK_BYTES: usize = 1 << 20;
+        let file = self.disk.open(&SEGMENTS.name(segment.segment))?;
+        for at in (acknowledged.max(segment.start)..segment.end).step_by(CHUNK_BYTES) {
+            let offset = at - segment.segment;
+            // What cannot be read will not be kept either.
+            file.write_at(&files::read(&*file, offset, CHUNK_BYTES).unwrap_or_default(), offset)?;
+        }
+        Ok(file.sync()?)
     }
 
     /// Indexes every intact record, and notes in `mended` where they are.
