@@ -21,6 +21,8 @@ use crate::trust::{Delivery, Grant, Take, Trust};
 
 /// The most groups of facts that a refused peer may hand over.
 pub const MAX_LAST_WORDS: usize = 32;
+/// The most sponsors that a device shows to a stranger.
+const MAX_CHAINS: usize = 8;
 
 pub enum Admission {
     Full,
@@ -60,14 +62,23 @@ pub fn by_chain(host: &Host, peer: &Key, shown: &[u8]) -> Result<Admission> {
     let trust = host.ledger.trust()?;
     let shown = unbundle(shown).filter(|facts| host.ledger.verify(facts).iter().all(|fact| fact.is_ok()));
     let shown = shown.unwrap_or_default();
-    let Some(grant) = trust.shown_grant(&chain_to(peer, &shown)).filter(may_meet) else {
-        return Ok(Admission::nothing(false, STRANGER));
-    };
     let admits_to = |key: &Key| shown.iter().any(|fact| fact.as_revocation().is_some_and(|r| r.key == *key));
-    if !trust.is_live(&grant.lane)? || grant.lane.iter().chain([peer]).any(admits_to) {
-        return Ok(Admission::nothing(true, "the peer is cut off or revoked, and was not known before"));
+    let (mut live_chain, mut is_known) = (None, false);
+    for chain in chains_to(peer, &shown) {
+        if let Some(grant) = trust.shown_grant(&chain).filter(may_meet) {
+            is_known = true;
+            if trust.is_live(&grant.lane)? && !grant.lane.iter().chain([peer]).any(admits_to) {
+                live_chain.get_or_insert(chain);
+            }
+        }
     }
-    host.ledger.deliver(&[chain_to(peer, &shown)], Take::All)?;
+    match live_chain {
+        Some(chain) => host.ledger.deliver(&[chain], Take::All)?,
+        None if is_known => {
+            return Ok(Admission::nothing(true, "the peer is cut off or revoked, and was not known before"));
+        }
+        None => return Ok(Admission::nothing(false, STRANGER)),
+    };
     // A full disk may have refused the chain, and a revocation may have been waiting for it.
     Ok(match by_store(host, peer)? {
         Admission::Unknown => Admission::Full,
@@ -80,12 +91,21 @@ pub fn counts(trust: &Trust, peer: &Key) -> Result<bool> {
     Ok(!trust.is_revoked(peer)? && trust.live_grants(peer)?.next().transpose()?.is_some_and(|g| may_meet(&g)))
 }
 
-/// This device's best chain, with the revocations that it knows of the keys on it.
+/// This device's best chains, with the revocations that it knows of the keys on them. One is not enough: the
+/// peer may know it to be cut off, and a device that is refused never learns that.
 pub fn own_chain(host: &Host) -> Result<Message> {
     let trust = host.ledger.trust()?;
-    let enrollment = trust.best_grant(&host.link_key.owner())?.map(|grant| trust.view().get(&grant.id));
-    let group = enrollment.transpose()?.flatten().map(|record| group::whole(trust.view(), record));
-    Ok(Message::Chain(bundle(&group.transpose()?.unwrap_or_default())))
+    let owner = host.link_key.owner();
+    let live: Vec<Grant> = trust.live_grants(&owner)?.take(MAX_CHAINS).try_collect()?;
+    let mut shown = Vec::new();
+    for grant in if live.is_empty() { Vec::from_iter(trust.best_grant(&owner)?) } else { live } {
+        let Some(enrollment) = trust.view().get(&grant.id)? else { continue };
+        let chain = group::whole(trust.view(), enrollment)?;
+        if shown.len() + chain.len() <= group::MAX_FACTS {
+            shown.extend(chain);
+        }
+    }
+    Ok(Message::Chain(bundle(&shown.into_iter().unique_by(|record| record.at).collect_vec())))
 }
 
 /// Stores the revocation that a peer gave as its reason for refusing. Returns how many facts were new.
@@ -126,14 +146,16 @@ fn may_meet(grant: &Grant) -> bool {
     grant.role != Role::Subkey
 }
 
-/// The enrollments among `facts` that lead down to `key`, root first.
-fn chain_to(key: &Key, facts: &[Fact]) -> Vec<Fact> {
-    let last =
-        facts.iter().find(|fact| fact.as_enrollment().is_some_and(|enrollment| enrollment.key == *key));
+/// The ways in which the enrollments among `facts` lead down to `key`, each root first.
+fn chains_to(key: &Key, facts: &[Fact]) -> impl Iterator<Item = Vec<Fact>> {
     let above = |fact: &&Fact| facts.iter().find(|other| other.id() == fact.via());
-    let mut chain = std::iter::successors(last, above).cloned().collect_vec();
-    chain.reverse();
-    chain
+    let lasts =
+        facts.iter().filter(|fact| fact.as_enrollment().is_some_and(|enrollment| enrollment.key == *key));
+    lasts.map(move |last| {
+        let mut chain = std::iter::successors(Some(last), above).cloned().collect_vec();
+        chain.reverse();
+        chain
+    })
 }
 
 fn deliver(host: &Host, facts: Vec<Fact>, take: Take) -> Result<u64> {
