@@ -77,6 +77,8 @@ impl Device {
             if proof.outcome != Outcome::Complete {
                 return Ok(());
             }
+            // Nothing looks for them again once the device has caught up.
+            self.0.ledger.release_overdue()?;
             self.store().mark_caught_up(trust.view())?;
         }
         let mut freshness = self.0.freshness.lock();

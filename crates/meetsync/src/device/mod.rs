@@ -88,7 +88,7 @@ impl Device {
         let freshness = Mutex::default();
         let device =
             Self(Arc::new(Inner { identity, platform, settings, ledger, link_key, floods, freshness }));
-        device.restore_chain();
+        device.fill_gaps();
         Ok(device)
     }
 
@@ -181,7 +181,7 @@ impl Device {
         let was_damaged = self.store().view().is_err();
         let worked = self.store().maintain()?;
         if was_damaged {
-            self.restore_chain();
+            self.fill_gaps();
         }
         Ok(worked)
     }
@@ -200,8 +200,14 @@ impl Device {
         self.0.ledger.store()
     }
 
-    /// A new or mended store may lack the chain that this device shows to strangers.
-    fn restore_chain(&self) {
+    /// A new or mended store may lack the chain that this device shows to strangers, and the release of
+    /// some pending facts.
+    fn fill_gaps(&self) {
+        if !self.store().is_caught_up()
+            && let Err(error) = self.0.ledger.release_overdue()
+        {
+            tracing::warn!(%error, "could not release the pending facts that are due");
+        }
         if let Err(error) = self.add_facts(&self.0.identity.chain) {
             tracing::warn!(%error, "could not store this device's own chain");
         }

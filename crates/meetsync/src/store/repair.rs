@@ -42,7 +42,9 @@ impl Store {
         let mut mended = Manifest::empty(manifest.network);
         let view = self.reindex(&segments, &mut mended)?;
         let is_whole = manifest.extents().iter().all(|old| covers(&mended.closed, old, acknowledged));
-        mended.caught_up = manifest.caught_up && is_whole;
+        // Records beyond the head may be half of a commit, such as an enrollment without its revocation.
+        let has_fragments = mended.closed.last().is_some_and(|last| last.end > acknowledged);
+        mended.caught_up = manifest.caught_up && is_whole && !has_fragments;
         mended.floods.clone_from(&manifest.floods);
         (mended.runs, mended.fingerprint) = (numbers(&view.index.runs), Run::fingerprint(&view.index.runs));
         mended.segment = segments.iter().map(|segment| segment.end).fold(acknowledged, Position::max) + 1;

@@ -238,6 +238,22 @@ impl View {
         self.listed(Entry::of(Table::Waiting).id(missing))
     }
 
+    /// The pending facts for which one that they lacked has come. Some are invalid, or lack a second.
+    pub fn overdue(&self) -> Result<Vec<Fact>> {
+        let mut facts = Vec::new();
+        let mut scan = self.index.scan(&Entry::of(Table::Waiting))?;
+        while let Some((fields, at)) = scan.rest() {
+            if self.with_id_prefix(fields)?.next().transpose()?.is_none() {
+                scan.skip_group(SHORT_BYTES)?;
+                continue;
+            }
+            let fact = self.read(at)?.fact;
+            facts.extend(self.get(&fact.id())?.is_none().then_some(fact));
+            scan.advance()?;
+        }
+        Ok(facts)
+    }
+
     /// Whether `fact`, which lacks `missing`, is stored as pending.
     pub fn is_waiting(&self, fact: &Fact, missing: &FactId) -> Result<bool> {
         let listed = self.listed(Entry::of(Table::Waiting).id(missing).id(&fact.id()))?;

@@ -94,6 +94,18 @@ impl Ledger {
         Ok(intakes)
     }
 
+    /// Admits the pending facts whose names are all held. Normally the commit that brings the last name does
+    /// that, but a repair may keep only the first half of that commit.
+    pub fn release_overdue(&self) -> Result<()> {
+        let overdue: Vec<Verified> =
+            self.store.view()?.overdue()?.into_iter().map(Verified::read_back).collect();
+        let mut admission = Admission::begin(self, std::iter::empty(), Take::All)?;
+        // They were acknowledged long ago, so a nearly full disk is no reason to refuse them now.
+        admission.essential = None;
+        overdue.iter().try_for_each(|fact| admission.admit_or_park(fact).map(drop))?;
+        admission.draft.commit()
+    }
+
     /// Takes groups of facts from a peer, in one commit. Each is stored whole or not at all, and must bring
     /// or find all that it names, each fact after its names.
     pub fn deliver(&self, groups: &[Vec<Fact>], take: Take) -> Result<Vec<Delivery>> {
