@@ -1,0 +1,198 @@
+//! What one device has promised so far, and which of that the faults have excused.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use meetsync::fact::{Fact, FactId};
+use meetsync::trust::{Intake, Refusal};
+use meetsync::{Device, Error};
+
+use super::{Checked, Facts, Model, demand};
+use crate::machine::Injury;
+use crate::world::Notary;
+use crate::world::cast::CAST;
+
+#[derive(Clone)]
+pub struct Witness {
+    /// Over all that the device has shown as durable and in force.
+    pub model: Rc<Model>,
+    /// Acknowledged and not yet shown: they are due once they are valid.
+    pub owed: Facts,
+    /// Their bytes were destroyed on this disk. They may be lost, and with them all that names them.
+    pub doomed: BTreeSet<FactId>,
+    /// An old head is in place, which knows nothing of these. That is harmless unless the log is damaged as
+    /// well: then nothing can tell the damage from a write that was torn before it was acknowledged.
+    pub exposed: BTreeSet<FactId>,
+    /// Since the store was last read through.
+    injuries: Vec<Injury>,
+    /// How far its arrivals have been read, and in which generation of the store.
+    cursor: Option<(u64, u32)>,
+    /// The device is down or damaged, so it may hold more or less than the model.
+    pub is_blind: bool,
+    /// False only if it cannot have caught up.
+    pub may_be_caught_up: bool,
+    /// The latest that it can have heard from a peer that counts.
+    pub met_at: Option<Duration>,
+    /// How often the model has changed, and how often by losing facts.
+    pub changes: u64,
+    pub losses: u64,
+}
+
+impl Witness {
+    pub fn new(may_be_caught_up: bool) -> Self {
+        Self {
+            model: Rc::new(Model::of([])),
+            owed: Facts::new(),
+            doomed: BTreeSet::new(),
+            exposed: BTreeSet::new(),
+            injuries: Vec::new(),
+            cursor: None,
+            is_blind: true,
+            may_be_caught_up,
+            met_at: None,
+            changes: 0,
+            losses: 0,
+        }
+    }
+
+    /// Reading a store through finds its damage at once, so it is not done at every start: the device's own
+    /// work must meet some.
+    pub fn restarted(&mut self, read_through: bool) {
+        self.met_at = None;
+        self.cursor = self.cursor.map(|(at, _)| (at, 0)).filter(|_| !read_through);
+    }
+
+    pub fn read_through_next(&mut self) {
+        self.cursor = None;
+    }
+
+    pub fn promised(&self) -> BTreeSet<FactId> {
+        self.model.valid.keys().chain(self.owed.keys()).copied().collect()
+    }
+
+    pub fn injured(&mut self, injury: Injury, destroyed: BTreeSet<FactId>) {
+        self.doomed.extend(destroyed);
+        self.injuries.push(injury);
+        if matches!(injury, Injury::OldFile | Injury::OldDisk) {
+            self.cursor = None;
+            self.may_be_caught_up = true;
+        }
+    }
+
+    pub fn acknowledged(&mut self, notary: &Notary, bytes: &[u8], intake: &Intake) -> Checked {
+        match (notary.find(bytes), intake) {
+            (None, Intake::Refused(_))
+            | (_, Intake::Refused(Refusal::DiskFull | Refusal::TooManyPending)) => {}
+            (None, _) => {
+                demand!(OnlyValid, false, "a forgery was taken as {intake:?}");
+            }
+            (Some(fact), Intake::Refused(why)) => {
+                let is_invalid = !Model::of(self.model.valid.values().chain([&fact])).holds(&fact);
+                demand!(OnlyValid, is_invalid, "the valid {fact:?} was refused: {why}");
+            }
+            (Some(fact), _) => self.owed.extend((!self.model.holds(&fact)).then(|| (fact.id(), fact))),
+        }
+        Ok(())
+    }
+
+    /// Reads what has arrived, checks it, and returns it.
+    pub fn observe(&mut self, device: &Device, notary: &Notary) -> Checked<Vec<Fact>> {
+        let read = self.read(device);
+        self.is_blind = read.is_err();
+        let (facts, is_all) = match read {
+            Ok(read) => read,
+            Err(error) => {
+                demand!(Durable, matches!(error, Error::Damaged(_)), "its facts cannot be read: {error}");
+                return Ok(Vec::new());
+            }
+        };
+        let new: Vec<Fact> = facts.iter().filter(|fact| !self.model.holds(fact)).cloned().collect();
+        for fact in &new {
+            demand!(OnlyValid, notary.find(fact.bytes()).is_some(), "it holds {fact:?}, which nobody signed");
+        }
+        let before = self.model.clone();
+        if is_all || !new.is_empty() {
+            self.model = Rc::new(Model::of(facts.iter().chain(before.valid.values().filter(|_| !is_all))));
+            let invalid = facts.iter().find(|fact| !self.model.holds(fact));
+            demand!(OnlyValid, invalid.is_none(), "it holds {invalid:?}, which is not valid");
+            self.changes += u64::from(!new.is_empty());
+        }
+        if is_all {
+            self.account_for_losses(&before, device)?;
+        }
+        if is_all || !new.is_empty() {
+            self.collect_debts()?;
+        }
+        Ok(new)
+    }
+
+    /// The new facts, or all of them if the old ones are in doubt, and which of the two it is.
+    fn read(&mut self, device: &Device) -> Result<(Vec<Fact>, bool), Error> {
+        let view = device.trust()?.view().clone();
+        if let Some((at, _)) = self.cursor.filter(|(_, generation)| *generation == view.generation()) {
+            match device.arrivals(at, usize::MAX) {
+                Ok(new) if (self.model.valid.len() + new.facts.len()) as u64 == view.len() => {
+                    self.cursor = Some((new.next, view.generation()));
+                    return Ok((new.facts, false));
+                }
+                Ok(_) | Err(Error::UnknownCursor) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        self.cursor = None;
+        let all = device.arrivals(0, usize::MAX)?;
+        self.cursor = Some((all.next, view.generation()));
+        Ok((all.facts, true))
+    }
+
+    fn account_for_losses(&mut self, before: &Model, device: &Device) -> Checked {
+        let lost: Vec<&Fact> = before.valid.values().filter(|fact| !self.model.holds(fact)).collect();
+        self.owed.extend(lost.iter().map(|fact| (fact.id(), (*fact).clone())));
+        let exposed = std::mem::take(&mut self.exposed);
+        if !self.doomed.is_empty() {
+            self.doomed.extend(exposed);
+        }
+        self.owed.retain(|id, _| !self.doomed.contains(id));
+        self.doomed.clear();
+        let injuries = std::mem::take(&mut self.injuries);
+        if lost.is_empty() {
+            return Ok(());
+        }
+        self.collect_debts()?;
+        (self.changes, self.losses, self.met_at) = (self.changes + 1, self.losses + 1, None);
+        // An old copy of the evidence, beside another injury, can add up to a store as it once was.
+        let may_look_whole = injuries.contains(&Injury::OldDisk)
+            || (injuries.contains(&Injury::OldFile) && injuries.len() > 1);
+        if !may_look_whole {
+            let is_caught_up = device.status().is_ok_and(|status| status.caught_up);
+            demand!(LossNoticed, !is_caught_up, "it lost {:?} to {injuries:?} and has not noticed", lost[0]);
+            self.may_be_caught_up = false;
+        }
+        Ok(())
+    }
+
+    /// Every fact that is owed must be held, if what is held and owed makes it valid.
+    pub fn collect_debts(&mut self) -> Checked {
+        self.owed.retain(|id, _| !self.model.valid.contains_key(id));
+        let is_named_held = |fact: &&Fact| {
+            fact.names().all(|id| self.model.valid.contains_key(&id) || id == CAST.charter.id())
+        };
+        let ripe: Vec<&Fact> = self
+            .owed
+            .values()
+            .filter(|fact| !self.doomed.contains(&fact.id()))
+            .filter(is_named_held)
+            .collect();
+        if self.is_blind || ripe.is_empty() {
+            return Ok(());
+        }
+        let due = Model::of(self.model.valid.values().chain(ripe.iter().copied()));
+        let missing = ripe.iter().find(|fact| due.holds(fact));
+        demand!(Durable, missing.is_none(), "it acknowledged {missing:?} and does not hold it");
+        // The rest are invalid, and validity never changes.
+        let invalid: Vec<FactId> = ripe.iter().map(|fact| fact.id()).collect();
+        self.owed.retain(|id, _| !invalid.contains(id));
+        Ok(())
+    }
+}

@@ -1,0 +1,186 @@
+//! All that can happen to a fleet.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use meetsync::device::WhenStale;
+use meetsync::fact::{Fact, Key, Scope};
+use meetsync::trust::Intake;
+
+use super::Fleet;
+use crate::checks::Checked;
+use crate::machine::{Failure, Injury, one_in, pick, up_to_bits};
+use crate::world::cast::{TEAMS, scope};
+
+type Event = fn(&mut Fleet) -> Checked;
+
+/// With how often each is drawn.
+const ORDINARY: [(Event, usize); 5] = [
+    (Fleet::add_facts, 8),
+    (Fleet::meet, 6),
+    (Fleet::maintain, 6),
+    (Fleet::question, 4),
+    (Fleet::sign_on_device, 1),
+];
+
+const TROUBLES: [Event; 21] = [
+    |fleet| fleet.fail_soon(Failure::PowerLoss),
+    |fleet| fleet.fail_soon(Failure::Kill),
+    |fleet| fleet.fail_soon(Failure::Error),
+    |fleet| fleet.stop(Failure::PowerLoss),
+    |fleet| fleet.stop(Failure::Kill),
+    |fleet| fleet.injure(Injury::FlippedBit),
+    |fleet| fleet.injure(Injury::Truncation),
+    |fleet| fleet.injure(Injury::MissingFile),
+    |fleet| fleet.injure(Injury::OldFile),
+    |fleet| fleet.injure(Injury::OldDisk),
+    Fleet::evict_cache,
+    Fleet::fill_disk,
+    Fleet::wipe,
+    Fleet::provision,
+    Fleet::sleep,
+    Fleet::set_date,
+    Fleet::steal,
+    Fleet::meet_on_bad_link,
+    Fleet::meet_on_bad_link,
+    Fleet::meet_liar,
+    Fleet::replay,
+];
+
+/// Each seed has only some of the troubles, so that they do not always mask one another.
+pub fn draw_mix(dice: &mut Rng) -> Vec<Event> {
+    let rarity = dice.u32(2..=4);
+    let troubles = TROUBLES.map(|event| (event, if one_in(dice, rarity) { dice.usize(1..=3) } else { 0 }));
+    ORDINARY
+        .into_iter()
+        .chain(troubles)
+        .flat_map(|(event, times)| std::iter::repeat_n(event, times))
+        .collect()
+}
+
+impl Fleet {
+    /// New facts and old ones, in any order, sometimes without what they name, sometimes with forgeries.
+    fn add_facts(&mut self) -> Checked {
+        let mut facts: Vec<Fact> =
+            (0..up_to_bits(&mut self.dice, 2)).flat_map(|_| self.scribe.anything()).collect();
+        facts.push(pick(&mut self.dice, &self.scribe.facts).clone());
+        if one_in(&mut self.dice, 4) {
+            facts.retain(|_| self.dice.bool());
+        }
+        self.dice.shuffle(&mut facts);
+        let index = self.running()?;
+        self.stage.record.event("facts added", format_args!("{} {facts:?}", self.nodes[index].name()));
+        let mut raw: Vec<Vec<u8>> = facts.iter().map(|fact| fact.bytes().to_vec()).collect();
+        raw.extend(one_in(&mut self.dice, 8).then(|| self.scribe.forgery()));
+        self.nodes[index].add(&raw)
+    }
+
+    fn sign_on_device(&mut self) -> Checked {
+        let (team, key) = (self.any_team(), self.any_key());
+        let (index, revokes) = (self.running()?, one_in(&mut self.dice, 4));
+        let node = &mut self.nodes[index];
+        let signed = node.call(|device| match revokes {
+            true => device.revoke(&device.plan_revocation(key)?, Vec::new()),
+            false => device.sign_roster(team, None, vec![key], WhenStale::Refuse),
+        })?;
+        let Some(Ok(fact)) = signed else { return Ok(()) };
+        node.event("signed on a device", &format!("{fact:?}"));
+        if !revokes {
+            node.blame(node.witness.check_fresh(self.stage.time.now(), node.settings.stale_after))?;
+        }
+        node.acknowledged(&[fact], &[Intake::Stored])
+    }
+
+    fn maintain(&mut self) -> Checked {
+        let index = self.running()?;
+        if one_in(&mut self.dice, 4) {
+            return self.nodes[index].maintain_beside(&self.scribe.anything());
+        }
+        self.nodes[index].maintain(self.dice.usize(1..4))
+    }
+
+    fn question(&mut self) -> Checked {
+        let index = self.running()?;
+        let keys: [Key; 4] = std::array::from_fn(|_| self.any_key());
+        let team = self.any_team();
+        self.nodes[index].question(&keys, &team).map(drop)
+    }
+
+    fn any_team(&mut self) -> Scope {
+        scope(TEAMS[self.dice.usize(..TEAMS.len())])
+    }
+
+    fn any_key(&mut self) -> Key {
+        pick(&mut self.dice, &self.scribe.actors).key()
+    }
+
+    fn fail_soon(&mut self, failure: Failure) -> Checked {
+        let operations = up_to_bits(&mut self.dice, 6) - 1;
+        let node = self.any_node();
+        node.event("fault armed", &format!("{failure:?} after {operations}"));
+        node.disk.fail_after(operations, failure);
+        Ok(())
+    }
+
+    fn stop(&mut self, how: Failure) -> Checked {
+        self.any_node().stop(how);
+        Ok(())
+    }
+
+    fn injure(&mut self, injury: Injury) -> Checked {
+        let needs_backup = matches!(injury, Injury::OldFile | Injury::OldDisk) && self.dice.bool();
+        let node = self.any_node();
+        if needs_backup {
+            node.back_up()
+        } else {
+            node.injure(injury)
+        }
+        Ok(())
+    }
+
+    fn evict_cache(&mut self) -> Checked {
+        let node = self.any_node();
+        node.event("cache evicted", "");
+        node.disk.evict_cache();
+        Ok(())
+    }
+
+    fn fill_disk(&mut self) -> Checked {
+        let room = self.dice.bool().then(|| up_to_bits(&mut self.dice, 16) - 1);
+        let node = self.any_node();
+        node.event(if room.is_some() { "disk filled" } else { "disk freed" }, &format!("{room:?}"));
+        node.disk.leave_room(room);
+        Ok(())
+    }
+
+    fn wipe(&mut self) -> Checked {
+        self.any_node().wipe();
+        Ok(())
+    }
+
+    /// From a second to hours, in the middle of whatever meetings are open.
+    fn sleep(&mut self) -> Checked {
+        let time = Duration::from_secs(up_to_bits(&mut self.dice, 15) as u64);
+        self.stage.record.event("sleep", format_args!("{time:?}"));
+        self.stage.time.pass(time);
+        self.links.iter_mut().for_each(|link| link.sleep(time));
+        self.nodes.iter_mut().try_for_each(|node| node.call(|_| ()).map(drop))
+    }
+
+    fn set_date(&mut self) -> Checked {
+        let date = self.dice.u32(..);
+        let node = self.any_node();
+        node.event("date set", &date.to_string());
+        node.clock.set_date(date);
+        Ok(())
+    }
+
+    /// A thief abuses a node's key and carries on meeting, while its revocation starts out somewhere else.
+    fn steal(&mut self) -> Checked {
+        let (thief, carrier) = (self.running()?, self.running()?);
+        let stolen = self.nodes[thief].member.clone();
+        self.nodes[thief].event("theft", &format!("reported to {}", self.nodes[carrier].name()));
+        self.nodes[thief].add(&self.scribe.abuse(&stolen))?;
+        self.nodes[carrier].add(&self.scribe.revocation(&stolen, None))
+    }
+}

@@ -1,0 +1,121 @@
+//! The faults end. Every device must mend itself, and all that are still trusted must agree and answer.
+
+use itertools::Itertools;
+use meetsync::Device;
+use meetsync::fact::Key;
+use meetsync::meeting::Outcome;
+
+use super::Fleet;
+use crate::checks::{Checked, Model, demand};
+use crate::link::Fate;
+use crate::machine::Failure;
+use crate::world::cast::{TEAMS, scope};
+
+/// Each can turn up damage, a revocation or a pending fact that calls for another.
+const MAX_SWEEPS: usize = 10;
+const MAX_JOBS: usize = 100;
+
+impl Fleet {
+    pub(super) fn heal(&mut self) -> Checked {
+        self.stage.record.event("faults end", format_args!(""));
+        self.nodes.iter().for_each(|node| node.disk.stop_failing());
+        while !self.links.is_empty() {
+            self.step_links()?;
+        }
+        self.nodes.iter_mut().for_each(|node| node.witness.read_through_next());
+        let mut complaint = None;
+        for _ in 0..MAX_SWEEPS {
+            complaint = self.sweep()?;
+            match &complaint {
+                None => return self.pull_the_plug(),
+                Some(complaint) => self.stage.record.remark(format_args!("not yet: {complaint}")),
+            }
+        }
+        demand!(Convergence, false, "{}", complaint.unwrap_or_default());
+        Ok(())
+    }
+
+    /// All the members meet the first of them. Returns what is still amiss, if anything is.
+    fn sweep(&mut self) -> Checked<Option<String>> {
+        self.mend_all()?;
+        let before = self.changes();
+        let known = Model::of(self.nodes.iter().flat_map(|node| node.witness.model.valid.values()));
+        let members = self.nodes.iter().positions(|node| node.is_member(&known)).collect_vec();
+        let mut complaint = None;
+        for &other in members.iter().skip(1) {
+            let pair = if self.dice.bool() { [members[0], other] } else { [other, members[0]] };
+            let outcomes = self.meet_to_the_end(pair)?;
+            if outcomes != Some([Outcome::Complete; 2]) {
+                complaint = Some(format!("a meeting with {} ended {outcomes:?}", self.nodes[other].name()));
+            }
+        }
+        if complaint.is_some() || self.changes() != before {
+            return Ok(complaint.or(Some("facts are still moving".into())));
+        }
+        let mut accepted = members.iter().map(|member| self.nodes[*member].witness.model.accepted());
+        demand!(
+            Complete,
+            accepted.all_equal(),
+            "members differ in their accepted facts after complete meetings"
+        );
+        self.question_all(&members)
+    }
+
+    fn mend_all(&mut self) -> Checked {
+        for node in &mut self.nodes {
+            node.start(Device::open)?;
+            node.call(|_| ())?;
+            node.maintain(MAX_JOBS)?;
+            demand!(Convergence, !node.witness.is_blind, "{} does not mend itself", node.name());
+        }
+        Ok(())
+    }
+
+    fn changes(&self) -> u64 {
+        self.nodes.iter().map(|node| node.witness.changes).sum()
+    }
+
+    fn meet_to_the_end(&mut self, pair: [usize; 2]) -> Checked<Option<[Outcome; 2]>> {
+        let Some(mut link) = self.connect(pair, Fate::default(), None)? else { return Ok(None) };
+        while link.is_open() {
+            let moved = link.step(&mut self.nodes)?;
+            self.pass_step(moved);
+        }
+        Ok(Some(link.outcomes()))
+    }
+
+    /// Members must answer, unless none has a caught-up peer to meet.
+    fn question_all(&mut self, members: &[usize]) -> Checked<Option<String>> {
+        let is_caught_up = |member: &usize| {
+            self.nodes[*member]
+                .device
+                .as_ref()
+                .is_some_and(|device| device.status().is_ok_and(|s| s.caught_up))
+        };
+        let must_answer = members.len() > 1 && members.iter().any(is_caught_up);
+        let keys: Vec<Key> = self.scribe.actors.iter().map(|actor| actor.key()).unique().collect();
+        let mut complaint = None;
+        for (index, node) in self.nodes.iter_mut().enumerate() {
+            for (turn, team) in TEAMS.into_iter().enumerate() {
+                let keys = keys.iter().copied().skip(turn).step_by(TEAMS.len()).collect_vec();
+                if !node.question(&keys, &scope(team))? && must_answer && members.contains(&index) {
+                    let why = node.device.as_ref().map(|device| device.roster(&scope(team)).err());
+                    complaint = Some(format!("{} does not answer: {why:?}", node.name()));
+                }
+            }
+        }
+        if must_answer && complaint.is_none() {
+            self.stage.record.event("fleet agreed and answered", format_args!("{} members", members.len()));
+        }
+        Ok(complaint)
+    }
+
+    /// Whatever was acknowledged and is not durable shows now, if it has not before.
+    fn pull_the_plug(&mut self) -> Checked {
+        for node in &mut self.nodes {
+            node.stop(Failure::PowerLoss);
+            node.witness.read_through_next();
+        }
+        self.mend_all()
+    }
+}

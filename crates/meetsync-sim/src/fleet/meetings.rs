@@ -1,0 +1,86 @@
+//! Starting meetings, and running all that are open side by side.
+
+use std::time::Duration;
+
+use super::Fleet;
+use crate::checks::Checked;
+use crate::link::liar::Lie;
+use crate::link::{Fate, Link};
+use crate::machine::{pick, up_to_bits};
+
+const MAX_OPEN_LINKS: usize = 5;
+
+impl Fleet {
+    pub(super) fn meet(&mut self) -> Checked {
+        self.meet_anyone(Fate::default(), None)
+    }
+
+    pub(super) fn meet_on_bad_link(&mut self) -> Checked {
+        let most = if self.busy_keys.is_empty() { 6000 } else { 600_000 };
+        let after = self.dice.usize(..most);
+        let silence = Duration::from_secs(up_to_bits(&mut self.dice, 7) as u64);
+        let fate = match self.dice.u8(..6) {
+            0 => Fate { stall: Some((after / 2, silence)), ..Fate::default() },
+            1 => Fate { dribbles: true, ..Fate::default() },
+            _ => Fate { cut_after_bytes: Some(after), ..Fate::default() },
+        };
+        self.meet_anyone(fate, None)
+    }
+
+    pub(super) fn meet_liar(&mut self) -> Checked {
+        let lie = *pick(&mut self.dice, &Lie::ALL);
+        self.meet_anyone(Fate::default(), Some(lie))
+    }
+
+    pub(super) fn replay(&mut self) -> Checked {
+        if self.recordings.is_empty() {
+            return Ok(());
+        }
+        pick(&mut self.dice, &self.recordings).play(&mut self.nodes)
+    }
+
+    fn meet_anyone(&mut self, fate: Fate, lie: Option<Lie>) -> Checked {
+        let pair = [self.running()?, self.running()?];
+        if pair[0] != pair[1] && self.links.len() < MAX_OPEN_LINKS {
+            let link = self.connect(pair, fate, lie)?;
+            self.links.extend(link);
+        }
+        Ok(())
+    }
+
+    pub(super) fn connect(
+        &mut self,
+        pair: [usize; 2],
+        fate: Fate,
+        lie: Option<Lie>,
+    ) -> Checked<Option<Link>> {
+        let fate = Fate { busy_keys: self.busy_keys.clone(), ..fate };
+        let mut link = Link::open(&mut self.nodes, pair, fate, &self.stage, self.dice.fork())?;
+        if let (Some(link), Some(lie)) = (&mut link, lie.or(self.eavesdrops.then_some(Lie::Eavesdrop))) {
+            let mut material = Vec::new();
+            if matches!(lie, Lie::Plant | Lie::Endless) {
+                material.extend(self.scribe.anything().iter().map(|fact| fact.bytes().to_vec()));
+                material.extend([self.scribe.forgery(), self.scribe.forgery()]);
+            }
+            link.corrupt(&self.nodes, self.dice.usize(..2), lie, material);
+        }
+        Ok(link)
+    }
+
+    /// Time jumps ahead only when every link is waiting, so that none is starved by another.
+    pub(super) fn step_links(&mut self) -> Checked {
+        let mut moved = self.links.is_empty();
+        for link in &mut self.links {
+            moved |= link.step(&mut self.nodes)?;
+        }
+        for link in self.links.extract_if(.., |link| !link.is_open()) {
+            self.recordings.extend(link.recordings());
+        }
+        self.pass_step(moved);
+        Ok(())
+    }
+
+    pub(super) fn pass_step(&mut self, moved: bool) {
+        self.stage.time.pass(Duration::from_millis(if moved { self.dice.u64(..20) } else { 1000 }));
+    }
+}

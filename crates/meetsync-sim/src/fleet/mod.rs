@@ -1,0 +1,112 @@
+//! One seed's fleet: it is set up, suffers a series of events, and is then left in peace to recover.
+
+mod bulk;
+mod events;
+mod healing;
+mod meetings;
+mod snapshots;
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use meetsync::fact::Key;
+use meetsync::{Device, Settings};
+
+use crate::checks::Checked;
+use crate::link::Link;
+use crate::link::replay::Recording;
+use crate::machine::{one_in, pick, up_to_bits};
+use crate::node::{Node, Stage};
+use crate::record::Record;
+use crate::world::Scribe;
+use crate::world::cast::CAST;
+
+/// Backlogs and floods cost fifty times as much as all else in a seed, so only every hundredth has them.
+const BULK_EVERY: u64 = 100;
+
+struct Fleet {
+    stage: Stage,
+    dice: Rng,
+    scribe: Scribe,
+    nodes: Vec<Node>,
+    links: Vec<Link>,
+    recordings: Vec<Recording>,
+    /// See [`crate::link::Fate::busy_keys`].
+    busy_keys: Rc<BTreeSet<Key>>,
+    /// Whether to listen in on meetings, which slows them.
+    eavesdrops: bool,
+}
+
+pub fn run(seed: u64, record: &Record) -> Checked {
+    let has_bulk = seed.is_multiple_of(BULK_EVERY);
+    let mut fleet = Fleet::new(seed, has_bulk, record);
+    fleet.begin()?;
+    if has_bulk {
+        fleet.hand_out_pools()?;
+    }
+    if one_in(&mut fleet.dice, 8) {
+        fleet.hand_out_twins()?;
+    }
+    let events = events::draw_mix(&mut fleet.dice);
+    for _ in 0..fleet.dice.usize(20..140) {
+        pick(&mut fleet.dice, &events)(&mut fleet)?;
+        for _ in 1..up_to_bits(&mut fleet.dice, if has_bulk { 7 } else { 5 }) {
+            fleet.step_links()?;
+        }
+    }
+    fleet.heal()
+}
+
+impl Fleet {
+    fn new(seed: u64, has_bulk: bool, record: &Record) -> Self {
+        let mut dice = Rng::with_seed(seed);
+        let stage = Stage::new(record.clone());
+        let mut members = CAST.members.clone();
+        dice.shuffle(&mut members);
+        members.truncate(if has_bulk { 3 } else { dice.usize(2..=6) });
+        let node = |member| {
+            let settings = Settings {
+                stale_after: Duration::from_secs(3600),
+                max_pending_facts: *pick(&mut dice, &[3, 10_000]),
+                disk_reserve_bytes: *pick(&mut dice, &[0, 4096]),
+                verify_threads: 1,
+                seal_after_facts: up_to_bits(&mut dice, 5) * if has_bulk { 32 } else { 1 },
+                ..Settings::default()
+            };
+            Node::new(member, settings, stage.clone(), dice.fork())
+        };
+        Self {
+            nodes: members.into_iter().map(node).collect(),
+            scribe: Scribe::new(dice.fork(), stage.notary.clone()),
+            links: Vec::new(),
+            recordings: Vec::new(),
+            busy_keys: Rc::default(),
+            eavesdrops: has_bulk,
+            stage,
+            dice,
+        }
+    }
+
+    /// Most start caught up, as if provisioned. The rest have yet to.
+    fn begin(&mut self) -> Checked {
+        for node in &mut self.nodes {
+            node.witness.may_be_caught_up = !one_in(&mut self.dice, 4);
+            node.start(if node.witness.may_be_caught_up { Device::found } else { Device::open })?;
+        }
+        Ok(())
+    }
+
+    /// Any node, started if need be. It may still be down, if that failed.
+    fn running(&mut self) -> Checked<usize> {
+        let index = self.dice.usize(..self.nodes.len());
+        self.nodes[index].start(Device::open)?;
+        Ok(index)
+    }
+
+    fn any_node(&mut self) -> &mut Node {
+        let index = self.dice.usize(..self.nodes.len());
+        &mut self.nodes[index]
+    }
+}

@@ -1,0 +1,44 @@
+//! Runs the shipped device code for a small fleet, on disks, links, clocks and peers that all go wrong, and
+//! holds it to its promises. One seed decides everything, so any failure can be replayed.
+//!
+//! | module | what it does |
+//! | --- | --- |
+//! | [`world`] | the network's keys, and the facts that they sign, good and bad |
+//! | [`machine`] | the disk, clock and randomness that a device is handed |
+//! | [`checks`] | the trust rules from scratch, and what each device has promised |
+//! | [`node`] | a device on its machine, watched after every call |
+//! | [`link`] | a meeting between two nodes, one of which may lie |
+//! | [`fleet`] | draws what happens next; then ends the faults and demands agreement |
+
+pub mod checks;
+pub mod fleet;
+pub mod link;
+pub mod machine;
+pub mod node;
+pub mod record;
+pub mod world;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use checks::{Check, Violation};
+use record::{Counts, Record};
+
+/// What one seed came to.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Run {
+    pub verdict: Result<(), Violation>,
+    pub counts: Counts,
+    /// Covers every event, and every byte that crossed a link. A replay gives the same.
+    pub fingerprint: u64,
+}
+
+/// Runs one seed. With `trace`, it prints each event as it happens.
+pub fn run(seed: u64, trace: bool) -> Run {
+    let record = Record::new(trace);
+    let verdict = catch_unwind(AssertUnwindSafe(|| fleet::run(seed, &record))).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+        Err(Violation { check: Check::NoPanic, detail: text.unwrap_or_default().to_owned() })
+    });
+    let (counts, fingerprint) = record.finish();
+    Run { verdict, counts, fingerprint }
+}

@@ -1,0 +1,40 @@
+//! Playing back to a device what it was once sent, by someone who has no key at all.
+
+use meetsync::meeting::{Outcome, Side};
+
+use crate::checks::{Checked, demand};
+use crate::node::Node;
+
+#[derive(Clone)]
+pub struct Recording {
+    pub node: usize,
+    pub side: Side,
+    pub bytes: Vec<u8>,
+}
+
+impl Recording {
+    pub fn play(&self, nodes: &mut [Node]) -> Checked {
+        let node = &mut nodes[self.node];
+        node.event("replayed meeting", "");
+        let played = node.call(|device| {
+            let mut session = device.meet(self.side).ok()?;
+            let mut was_admitted = false;
+            for piece in self.bytes.chunks(100) {
+                while session.transmit().is_some() {}
+                session.receive(piece);
+                was_admitted |= session.is_admitted();
+            }
+            Some((was_admitted, session.finish()))
+        })?;
+        if let Some((was_admitted, report)) = played.flatten() {
+            let is_fooled = was_admitted || matches!(report.outcome, Outcome::Complete | Outcome::Honest);
+            demand!(
+                Admission,
+                !is_fooled && node.arrived.is_empty(),
+                "{} met a recording: {report:?}",
+                node.name()
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,46 @@
+//! The little that liars and fuzzers need to know of the wire in order to speak on it.
+
+use meetsync::device::Session;
+use meetsync::fact::file;
+use meetsync::meeting::wire::{Channel, Message, Packed};
+use meetsync::meeting::{LinkKey, Side};
+
+use crate::world::cast::{CAST, Member};
+
+pub fn channel(member: &Member, link_seed: [u8; 32], side: Side, seed: [u8; 32]) -> Channel {
+    let network = CAST.charter.id();
+    let link_key = LinkKey::new(&*member.secret, network, link_seed).expect("a key in memory always signs");
+    Channel::new(&link_key, network, side, seed)
+}
+
+pub fn encode(message: &Message) -> Vec<u8> {
+    postcard::to_stdvec(message).expect("every message can be encoded")
+}
+
+pub fn decode(bytes: &[u8]) -> Option<Message> {
+    postcard::from_bytes(bytes).ok()
+}
+
+/// Every message that can carry `facts`, good or bad.
+pub fn carrying(facts: &[Vec<u8>]) -> [Message; 5] {
+    let bundle = || file::encode(facts).into();
+    let raw = |fact: &Vec<u8>| postcard::to_stdvec(&Packed::Raw(fact.clone().into()));
+    let packed: Vec<u8> = facts.iter().flat_map(raw).flatten().collect();
+    [
+        Message::Facts { groups: packed.clone().into(), retry: false },
+        Message::Rumours(packed.into()),
+        Message::LastWords(bundle()),
+        Message::Chain(bundle()),
+        Message::Refuse { revocation: bundle(), listening: true },
+    ]
+}
+
+/// Takes `channel` through the handshake with `session`.
+pub fn shake_hands(channel: &mut Channel, session: &mut Session) {
+    for _ in 0..2 {
+        session.receive(&channel.write(std::iter::empty()).expect("the handshake is honest"));
+        while let Some(bytes) = session.transmit() {
+            channel.read(&bytes, &mut Vec::new()).expect("the session speaks the protocol");
+        }
+    }
+}

@@ -1,0 +1,50 @@
+use std::process::ExitCode;
+
+use clap::Parser;
+use indicatif::{ParallelProgressIterator, ProgressBar};
+use meetsync_sim::record::Counts;
+use rayon::prelude::*;
+
+/// Runs fleets of devices under faults, and checks every promise. RAYON_NUM_THREADS limits the cores used.
+#[derive(Parser)]
+struct Options {
+    /// Replay this one seed, with a trace.
+    #[arg(long, conflicts_with_all = ["seeds", "from"])]
+    seed: Option<u64>,
+    /// How many seeds to run.
+    #[arg(long, default_value_t = 1000)]
+    seeds: u64,
+    /// The first of them.
+    #[arg(long, default_value_t = 0)]
+    from: u64,
+}
+
+fn main() -> ExitCode {
+    let options = Options::parse();
+    let seeds: Vec<u64> = match options.seed {
+        Some(seed) => vec![seed],
+        None => (options.from..options.from.saturating_add(options.seeds)).collect(),
+    };
+    let trace = options.seed.is_some();
+    let progress = if trace { ProgressBar::hidden() } else { ProgressBar::new(seeds.len() as u64) };
+    let each = seeds.par_iter().with_max_len(1).progress_with(progress);
+    let runs: Vec<_> = each.map(|seed| meetsync_sim::run(*seed, trace)).collect();
+
+    let mut counts = Counts::new();
+    for (what, count) in runs.iter().flat_map(|run| &run.counts) {
+        *counts.entry(what).or_default() += count;
+    }
+    counts.iter().filter(|_| !trace).for_each(|(what, count)| println!("{count:>10}  {what}"));
+    let mut failed = 0;
+    for (seed, run) in seeds.iter().zip(&runs) {
+        if let Err(violation) = &run.verdict {
+            println!("seed {seed}: {violation}");
+            failed += 1;
+        }
+    }
+    println!("{failed} of {} seeds failed", seeds.len());
+    if failed > 0 && !trace {
+        println!("replay one with: meetsync-sim --seed N");
+    }
+    ExitCode::from(u8::from(failed > 0))
+}

@@ -1,0 +1,240 @@
+//! A device on its machine. Every call goes through [`Node::call`], which sees what became of it.
+
+mod harm;
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, mpsc};
+
+use fastrand::Rng;
+use meetsync::fact::{Fact, FactId, Key, Role, Scope};
+use meetsync::trust::Intake;
+use meetsync::{Device, Error, Identity, Platform, Settings};
+
+use crate::checks::{Checked, Model, Violation, Witness, demand};
+use crate::machine::{DeviceClock, Failure, Image, LyingDisk, SeededEntropy, Time};
+use crate::record::Record;
+use crate::world::Notary;
+use crate::world::cast::Member;
+
+/// What all the parts of one run share.
+#[derive(Clone)]
+pub struct Stage {
+    pub time: Time,
+    pub notary: Notary,
+    pub record: Record,
+}
+
+pub struct Node {
+    pub member: Member,
+    pub settings: Settings,
+    pub disk: LyingDisk,
+    pub clock: Arc<DeviceClock>,
+    pub entropy: Arc<SeededEntropy>,
+    pub device: Option<Device>,
+    pub witness: Witness,
+    /// What the last call brought.
+    pub arrived: Vec<Fact>,
+    /// The seed of its link key.
+    pub link_seed: [u8; 32],
+    /// Sessions do not outlive the start in which they began.
+    pub starts: u64,
+    /// Its disk may have damage that nothing has read yet.
+    pub is_injured: bool,
+    /// Each with the facts that had been acknowledged by then.
+    backups: Vec<(Image, BTreeSet<FactId>)>,
+    stage: Stage,
+    dice: Rng,
+}
+
+impl Stage {
+    pub fn new(record: Record) -> Self {
+        Self { time: Time::default(), notary: Notary::default(), record }
+    }
+}
+
+impl Node {
+    pub fn new(member: Member, settings: Settings, stage: Stage, mut dice: Rng) -> Self {
+        Self {
+            member,
+            settings,
+            disk: LyingDisk::new(dice.fork()),
+            clock: Arc::new(DeviceClock::boot(&stage.time)),
+            entropy: Arc::new(SeededEntropy::new(dice.fork())),
+            device: None,
+            witness: Witness::new(false),
+            arrived: Vec::new(),
+            link_seed: [0; 32],
+            starts: 0,
+            is_injured: false,
+            backups: vec![Default::default()],
+            stage,
+            dice,
+        }
+    }
+
+    pub fn name(&self) -> &str {
+        &self.member.name
+    }
+
+    /// Starts it if it is down. That may fail like anything else.
+    pub fn start(&mut self, open: fn(Platform, Identity, Settings) -> Result<Device, Error>) -> Checked {
+        if self.device.is_some() {
+            return Ok(());
+        }
+        self.event("start", "");
+        self.clock = Arc::new(DeviceClock::boot(&self.stage.time));
+        let platform = Platform {
+            disk: Arc::new(self.disk.clone()),
+            clock: self.clock.clone(),
+            entropy: self.entropy.clone(),
+        };
+        let signer = self.stage.notary.watch(self.member.secret.clone());
+        let errors = self.disk.errors();
+        let opened = open(platform, Identity { signer, ..self.member.identity() }, self.settings.clone());
+        (self.link_seed, self.starts) = (self.entropy.last(), self.starts + 1);
+        self.witness.restarted(self.dice.bool());
+        if let Err(error) = &opened {
+            let has_excuse = self.disk.errors() > errors || self.disk.halted().is_some();
+            demand!(Progress, has_excuse, "{} does not start: {error}", self.name());
+        }
+        self.device = opened.ok();
+        self.watch().map(drop)
+    }
+
+    pub fn stop(&mut self, how: Failure) {
+        self.event(if how == Failure::PowerLoss { "power loss" } else { "kill" }, "");
+        self.device = None;
+        self.witness.is_blind = true;
+        self.disk.recover_from(how);
+    }
+
+    /// `None` if the device is down, or went down before the call could return.
+    pub fn call<T>(&mut self, call: impl FnOnce(&Device) -> T) -> Checked<Option<T>> {
+        let Some(result) = self.device.as_ref().map(call) else { return Ok(None) };
+        Ok(self.watch()?.then_some(result))
+    }
+
+    /// Checks all that can be checked at any moment, and says whether the device is still up.
+    fn watch(&mut self) -> Checked<bool> {
+        self.arrived.clear();
+        if let Some(how) = self.disk.halted() {
+            self.event("died in a call", "");
+            self.stop(how);
+        }
+        let Some(device) = &self.device else { return Ok(false) };
+        let (was_blind, losses) = (self.witness.is_blind, self.witness.losses);
+        let observed = self.witness.observe(device, &self.stage.notary);
+        self.arrived = self.blame(observed)?;
+        if let Err(error) = device.trust() {
+            let has_cause = self.is_injured || self.disk.errors() > 0;
+            demand!(NoFalseDamage, has_cause, "{} was never harmed, but says: {error}", self.name());
+            if !was_blind {
+                self.event("damage found in use", &error.to_string());
+            }
+        }
+        if self.witness.losses > losses {
+            self.event("facts lost to damage", "");
+        }
+        if device.is_trusted(&device.key()).is_ok() {
+            self.blame(self.witness.check_fresh(self.stage.time.now(), self.settings.stale_after))?;
+        }
+        Ok(true)
+    }
+
+    pub fn add<F: AsRef<[u8]>>(&mut self, facts: &[F]) -> Checked {
+        let troubles = self.troubles();
+        match self.call(|device| device.add_facts(facts))? {
+            Some(Ok(intakes)) => {
+                self.stage.record.remark(format_args!("  {:?}", &intakes[..intakes.len().min(12)]));
+                self.acknowledged(facts, &intakes)
+            }
+            Some(Err(error)) => self.excuse(troubles, &error),
+            None => Ok(()),
+        }
+    }
+
+    pub fn acknowledged<F: AsRef<[u8]>>(&mut self, facts: &[F], intakes: &[Intake]) -> Checked {
+        let note =
+            |(bytes, intake): (&F, _)| self.witness.acknowledged(&self.stage.notary, bytes.as_ref(), intake);
+        let checked =
+            facts.iter().zip(intakes).try_for_each(note).and_then(|()| self.witness.collect_debts());
+        self.blame(checked)
+    }
+
+    /// While a job writes its index, other threads commit `facts` and take another job.
+    pub fn maintain_beside(&mut self, facts: &[Fact]) -> Checked {
+        let Some(device) = self.device.clone() else { return Ok(()) };
+        let (disk, batch, (answer, answers)) = (self.disk.clone(), facts.to_vec(), mpsc::channel());
+        self.disk.interrupt_next_index(Some(Box::new(move || {
+            answer.send(device.add_facts(&batch).ok().filter(|_| disk.halted().is_none())).ok();
+            device.maintain().ok();
+        })));
+        let maintained = self.maintain(1);
+        self.disk.interrupt_next_index(None);
+        maintained?;
+        let Ok(Some(intakes)) = answers.try_recv() else { return Ok(()) };
+        self.event("commit during a job", "");
+        self.acknowledged(facts, &intakes)
+    }
+
+    /// Does up to `jobs` of sealing, merging and repair.
+    pub fn maintain(&mut self, jobs: usize) -> Checked {
+        for _ in 0..jobs {
+            let (troubles, is_repair) = (self.troubles(), self.witness.is_blind);
+            match self.call(Device::maintain)? {
+                Some(Ok(true)) => self.event(if is_repair { "repair" } else { "seal or merge" }, ""),
+                Some(Err(error)) => self.excuse(troubles, &error)?,
+                Some(Ok(false)) | None => break,
+            }
+        }
+        Ok(())
+    }
+
+    /// Says whether it answered all the questions.
+    pub fn question(&mut self, keys: &[Key], team: &Scope) -> Checked<bool> {
+        let Some(device) = &self.device else { return Ok(false) };
+        let answered = self.blame(self.witness.question(device, keys, team))?;
+        self.event(if answered { "questions answered" } else { "questions declined" }, team.as_str());
+        Ok(self.watch()? && answered)
+    }
+
+    /// Changes with every fault. `None` while the disk has one that lasts.
+    pub fn troubles(&self) -> Option<u64> {
+        let is_sound = self.device.is_some() && !self.witness.is_blind && !self.is_injured;
+        self.disk.troubles().filter(|_| is_sound).map(|troubles| troubles + self.starts)
+    }
+
+    /// Whether a call that began at `troubles` had no reason to fail.
+    pub fn is_untroubled_since(&self, troubles: Option<u64>) -> bool {
+        troubles.is_some() && troubles == self.troubles()
+    }
+
+    pub fn excuse(&self, troubles: Option<u64>, error: &Error) -> Checked {
+        self.event("call failed", &error.to_string());
+        demand!(
+            Progress,
+            !self.is_untroubled_since(troubles),
+            "{} failed for no reason: {error}",
+            self.name()
+        );
+        Ok(())
+    }
+
+    /// Whether it can show a chain that, given `known`, earns it a meeting anywhere.
+    pub fn is_member(&self, known: &Model) -> bool {
+        let is_good = |link: &Fact| self.witness.model.holds(link) && !known.revoked.contains(&link.author());
+        !self.member.is_stranger()
+            && self.member.role() != Role::Subkey
+            && known.is_trusted_peer(self.member.key())
+            && self.member.chain.iter().all(is_good)
+    }
+
+    pub fn event(&self, what: &'static str, detail: &str) {
+        self.stage.record.event(what, format_args!("{} {detail}", self.name()));
+    }
+
+    pub fn blame<T>(&self, checked: Checked<T>) -> Checked<T> {
+        checked
+            .map_err(|broken| Violation { detail: format!("{}: {}", self.name(), broken.detail), ..broken })
+    }
+}

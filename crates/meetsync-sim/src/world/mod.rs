@@ -1,0 +1,9 @@
+//! The network's keys, and the facts that they sign.
+
+pub mod cast;
+mod notary;
+pub mod pools;
+mod scribe;
+
+pub use notary::Notary;
+pub use scribe::Scribe;

@@ -1,0 +1,91 @@
+//! Facts that are too costly to make for each seed. Each pool is signed once, when it is first needed.
+
+use std::sync::LazyLock;
+
+use meetsync::fact::{Body, Fact, Guardians, Revocation, Role, Roster};
+
+use super::cast::{CAST, Member};
+
+/// More than one sketch can carry.
+const POOL_FACTS: usize = 1800;
+
+pub struct Pool {
+    pub name: &'static str,
+    /// The key to revoke, if it is a flood.
+    pub flooder: Option<&'static str>,
+    /// Each after those that it names, the cast's enrollments apart.
+    pub facts: LazyLock<Vec<Fact>>,
+}
+
+pub static POOLS: [Pool; 5] = [
+    Pool { name: "honest backlog", flooder: None, facts: LazyLock::new(backlog) },
+    Pool { name: "flood of rosters", flooder: Some("admin-c"), facts: LazyLock::new(rosters) },
+    Pool { name: "flood of subkeys", flooder: Some("phone-b1"), facts: LazyLock::new(subkeys) },
+    Pool { name: "flood of revocations", flooder: Some("admin-a"), facts: LazyLock::new(revocations) },
+    Pool { name: "flood over many keys", flooder: Some("admin-b"), facts: LazyLock::new(spread) },
+];
+
+/// Two valid enrollments of one key, whose ids begin with the same eight bytes. See `examples/grind_twins.rs`.
+pub static TWINS: LazyLock<Vec<Member>> = LazyLock::new(|| {
+    let decode = |line| Fact::decode(&hex::decode(line).ok()?).ok();
+    let enrolled =
+        |line| Member { chain: vec![decode(line).expect("twins are facts")], ..Member::named("twin") };
+    include_str!("twins.hex").lines().map(enrolled).collect()
+});
+
+fn backlog() -> Vec<Fact> {
+    let admins = ["admin-a", "standby-a", "admin-b", "admin-c"].map(|name| CAST.member(name));
+    let phones = ["phone-a1", "phone-a2", "phone-b1", "phone-c1"].map(|name| CAST.member(name));
+    let step = |n: usize| {
+        let (admin, phone) = (admins[n % 4], phones[n % 4]);
+        let subkey = recruit(phone, "backlog", n, Role::Subkey);
+        [
+            Some(roster(admin, n)),
+            subkey.chain.last().cloned(),
+            n.is_multiple_of(5).then(|| revoke(phone, &subkey)),
+        ]
+    };
+    (0..).flat_map(step).flatten().take(POOL_FACTS).collect()
+}
+
+fn rosters() -> Vec<Fact> {
+    (0..POOL_FACTS).map(|n| roster(CAST.member("admin-c"), n)).collect()
+}
+
+fn subkeys() -> Vec<Fact> {
+    (0..POOL_FACTS)
+        .flat_map(|n| recruit(CAST.member("phone-b1"), "subkey", n, Role::Subkey).chain.pop())
+        .collect()
+}
+
+/// With the revocation of an honest device hidden among them.
+fn revocations() -> Vec<Fact> {
+    let admin = CAST.member("admin-a");
+    let step = |n: usize| {
+        let junk = recruit(admin, "junk", n, Role::Device);
+        let target = if n == POOL_FACTS / 4 { CAST.member("phone-a2") } else { &junk };
+        [junk.chain.last().cloned(), Some(revoke(admin, target))]
+    };
+    (0..POOL_FACTS / 2).flat_map(step).flatten().collect()
+}
+
+fn spread() -> Vec<Fact> {
+    let step = |n: usize| {
+        let puppet = recruit(CAST.member("admin-b"), "puppet", n, Role::Admin);
+        let rosters = (0..8).map(|version| roster(&puppet, n * 8 + version));
+        puppet.chain.last().cloned().into_iter().chain(rosters).collect::<Vec<_>>()
+    };
+    (0..).flat_map(step).take(POOL_FACTS).collect()
+}
+
+fn recruit(sponsor: &Member, kind: &str, n: usize, role: Role) -> Member {
+    sponsor.enroll(&Member::named(&format!("{kind}-{n}")), role, sponsor.scope(), Guardians::default())
+}
+
+fn roster(admin: &Member, n: usize) -> Fact {
+    admin.sign(0, Body::Roster(Roster::new(admin.scope(), n as u64, [CAST.members[n % 11].key()])))
+}
+
+fn revoke(author: &Member, target: &Member) -> Fact {
+    author.sign(0, Body::Revocation(Revocation::new(target.key(), target.via(), [])))
+}

@@ -1,0 +1,133 @@
+//! Signs the facts of one seed: mostly ones that their authors may sign, and some that they may not.
+
+use fastrand::Rng;
+use itertools::Itertools;
+use meetsync::fact::{Body, Cosignature, Fact, Guardians, Key, Revocation, Role, Roster, Signature};
+
+use super::Notary;
+use super::cast::{CAST, Member, TEAMS, scope};
+use crate::machine::{one_in, pick};
+
+pub struct Scribe {
+    dice: Rng,
+    notary: Notary,
+    /// Everyone who has been enrolled, validly or not, once for each enrollment.
+    pub actors: Vec<Member>,
+    /// All that has been signed, pools apart.
+    pub facts: Vec<Fact>,
+}
+
+impl Scribe {
+    pub fn new(dice: Rng, notary: Notary) -> Self {
+        let facts = CAST.members.iter().filter_map(|member| member.chain.last().cloned()).collect_vec();
+        notary.register(&facts);
+        Self { dice, notary, actors: CAST.members.clone(), facts }
+    }
+
+    /// A new fact, after all that it names.
+    pub fn anything(&mut self) -> Vec<Fact> {
+        let author = self.actor(|actor| actor.role() == Role::Admin);
+        match self.dice.u8(..10) {
+            0..4 => self.roster(&author),
+            4..8 => self.enrollment(&author),
+            // Most revocations spare the cast, or few fleets would have anyone left to meet.
+            _ => {
+                let target = self.actor(|actor| actor.name.starts_with("extra"));
+                self.revocation(&target, None)
+            }
+        }
+    }
+
+    /// What a thief does with a key: backdated rosters, keys of its own, and revenge on those below.
+    pub fn abuse(&mut self, stolen: &Member) -> Vec<Fact> {
+        let victim = self.actor(|actor| actor.chain.iter().any(|link| link.author() == stolen.key()));
+        [self.roster(stolen), self.enrollment(stolen), self.revocation(&victim, Some(stolen))].concat()
+    }
+
+    /// By the key itself, one above it or its guardians, unless `author` is given.
+    pub fn revocation(&mut self, target: &Member, author: Option<&Member>) -> Vec<Fact> {
+        let roots = CAST.members[..3].iter().map(Member::key).filter(|root| *root != target.key()).collect();
+        let guardians: Vec<Key> = target.enrollment().map_or(roots, |e| e.guardians.keys.clone());
+        let entitled = |actor: &Member| {
+            let key = actor.key();
+            key == target.key() || guardians.contains(&key) || target.chain.iter().any(|e| e.author() == key)
+        };
+        let author = author.cloned().unwrap_or_else(|| self.actor(entitled));
+        let cosign = |key: &Key| {
+            let signer = &self.actors.iter().find(|actor| actor.key() == *key)?.secret;
+            Cosignature::sign(&**signer, CAST.charter.id(), author.key(), target.key(), target.via()).ok()
+        };
+        let is_asked = |key: &&Key| guardians.contains(&author.key()) && **key != author.key();
+        let mut cosignatures = guardians.iter().filter(is_asked).filter_map(cosign).collect_vec();
+        cosignatures.retain(|_| !one_in(&mut self.dice, 8));
+        let body = Body::Revocation(Revocation::new(target.key(), target.via(), cosignatures));
+        [target.chain.clone(), self.sign(&author, body)].concat()
+    }
+
+    /// Few versions and few members, so that conflicts and repeats are common.
+    fn roster(&mut self, author: &Member) -> Vec<Fact> {
+        let team = self.team_of(author);
+        let members =
+            (0..self.dice.u8(..4)).map(|_| self.actor(|a| a.scope() == scope(team)).key()).collect_vec();
+        let version = if one_in(&mut self.dice, 30) { u64::MAX } else { self.dice.u64(..5) };
+        self.sign(author, Body::Roster(Roster::new(scope(team), version, members)))
+    }
+
+    fn enrollment(&mut self, admin: &Member) -> Vec<Fact> {
+        let role = *pick(&mut self.dice, &[Role::Admin, Role::Device, Role::Subkey]);
+        let sponsor =
+            if role == Role::Subkey { self.actor(|a| a.role() == Role::Device) } else { admin.clone() };
+        let is_second_sponsor = one_in(&mut self.dice, 3);
+        let key = match is_second_sponsor {
+            true => self.actor(|actor| !actor.is_stranger()),
+            false => Member::named(&format!("extra-{}", self.actors.len())),
+        };
+        let guardians = (0..self.dice.u8(..3)).map(|_| self.actor(|_| true).key()).unique().collect_vec();
+        let quorum = self.dice.usize(guardians.len().min(1)..=guardians.len()) as u8;
+        let scope = if self.dice.bool() { sponsor.scope() } else { scope(self.team_of(&sponsor)) };
+        let enrolled = sponsor.enroll(&key, role, scope, Guardians::new(guardians, quorum));
+        self.keep(enrolled.chain.last());
+        self.actors.push(enrolled.clone());
+        enrolled.chain
+    }
+
+    /// Bytes that no key signed: a real fact with a bit changed, or with another's signature.
+    pub fn forgery(&mut self) -> Vec<u8> {
+        let (fact, other) = (pick(&mut self.dice, &self.facts), pick(&mut self.dice, &self.facts));
+        let mut bytes = fact.bytes().to_vec();
+        let at = self.dice.usize(..bytes.len());
+        if fact != other && one_in(&mut self.dice, 3) {
+            bytes.splice(bytes.len() - size_of::<Signature>().., other.signature().0);
+        } else {
+            bytes[at] ^= 1 << self.dice.u8(..8);
+        }
+        bytes
+    }
+
+    /// Nearly always one that `fits`.
+    fn actor(&mut self, fits: impl Fn(&Member) -> bool) -> Member {
+        let fitting = self.actors.iter().filter(|actor| fits(actor)).collect_vec();
+        if fitting.is_empty() || one_in(&mut self.dice, 12) {
+            pick(&mut self.dice, &self.actors).clone()
+        } else {
+            (*pick(&mut self.dice, &fitting)).clone()
+        }
+    }
+
+    fn team_of(&mut self, admin: &Member) -> &'static str {
+        let own = TEAMS.into_iter().filter(|team| admin.scope().holds(&scope(team))).collect_vec();
+        let teams = if own.is_empty() || one_in(&mut self.dice, 12) { &TEAMS[..] } else { &own };
+        teams[self.dice.usize(..teams.len())]
+    }
+
+    fn sign(&mut self, author: &Member, body: Body) -> Vec<Fact> {
+        let fact = author.sign(self.dice.u32(..), body);
+        self.keep(Some(&fact));
+        [&author.chain[..], &[fact]].concat()
+    }
+
+    fn keep(&mut self, fact: Option<&Fact>) {
+        self.notary.register(fact);
+        self.facts.extend(fact.cloned());
+    }
+}

@@ -1,0 +1,178 @@
+//! Bugs that seeds found, as scripts: a seed's story changes with the code, and these must not.
+//! A node checks every promise after every call, so most need no assertion of their own.
+
+use fastrand::Rng;
+use meetsync::fact::{Body, Fact, Guardians, Revocation, Role, Roster};
+use meetsync::meeting::Outcome;
+use meetsync::platform::Disk;
+use meetsync::{Device, Settings};
+use meetsync_sim::checks::Checked;
+use meetsync_sim::link::{Fate, Link};
+use meetsync_sim::machine::{Failure, Injury};
+use meetsync_sim::node::{Node, Stage};
+use meetsync_sim::record::Record;
+use meetsync_sim::world::cast::{CAST, Member, scope};
+use meetsync_sim::world::pools::TWINS;
+
+struct Script {
+    stage: Stage,
+    dice: Rng,
+}
+
+impl Script {
+    fn new(seed: u64) -> Self {
+        let stage = Stage::new(Record::new(false));
+        stage.notary.register(CAST.members.iter().chain(&*TWINS).flat_map(|member| &member.chain));
+        Self { stage, dice: Rng::with_seed(seed) }
+    }
+
+    fn node(&mut self, name: &str) -> Checked<Node> {
+        let settings = Settings { seal_after_facts: 1, disk_reserve_bytes: 0, ..Settings::default() };
+        let mut node = Node::new(CAST.member(name).clone(), settings, self.stage.clone(), self.dice.fork());
+        node.witness.may_be_caught_up = true;
+        node.start(Device::found).map(|()| node)
+    }
+
+    fn sign(&self, author: &str, body: Body) -> Fact {
+        let fact = CAST.member(author).sign(0, body);
+        self.stage.notary.register([&fact]);
+        fact
+    }
+
+    fn roster(&self, author: &str, version: u64) -> Fact {
+        self.sign(author, Body::Roster(Roster::new(scope("north/a"), version, [])))
+    }
+
+    /// With the chains that it needs.
+    fn revocation(&self, author: &str, target: &Member) -> Vec<Fact> {
+        let fact = self.sign(author, Body::Revocation(Revocation::new(target.key(), target.via(), [])));
+        [&target.chain[..], &[fact]].concat()
+    }
+
+    /// The first node dials the second, and `between` runs after each step.
+    fn meet(
+        &mut self,
+        nodes: &mut [Node],
+        mut between: impl FnMut(&mut [Node]) -> Checked,
+    ) -> Checked<[Outcome; 2]> {
+        let mut link = Link::open(nodes, [0, 1], Fate::default(), &self.stage, self.dice.fork())?.unwrap();
+        while link.is_open() {
+            assert!(link.step(nodes)?, "the meeting stalled");
+            between(nodes)?;
+        }
+        Ok(link.outcomes())
+    }
+}
+
+fn mend_after_losing_the_manifest(node: &mut Node) -> Checked {
+    node.disk.remove("manifest").unwrap();
+    node.is_injured = true;
+    node.start(Device::open)?;
+    node.maintain(10)
+}
+
+#[test]
+fn what_a_repair_keeps_survives_a_power_loss() -> Checked {
+    for seed in 0..40 {
+        let mut script = Script::new(seed);
+        let mut node = script.node("north")?;
+        node.disk.fail_after(1, Failure::Kill);
+        node.add(&[script.roster("north", 1)])?;
+        mend_after_losing_the_manifest(&mut node)?;
+        node.stop(Failure::PowerLoss);
+        node.start(Device::open)?;
+        node.maintain(10)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn half_a_commit_does_not_leave_a_pending_fact_waiting() -> Checked {
+    for seed in 0..40 {
+        let mut script = Script::new(seed);
+        let mut node = script.node("north")?;
+        node.add(&[script.roster("admin-a", 1)])?;
+        node.disk.fail_after(0, Failure::Kill);
+        node.add(&CAST.member("admin-a").chain)?;
+        mend_after_losing_the_manifest(&mut node)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn two_crashes_do_not_tear_both_copies_of_the_head() -> Checked {
+    for seed in 0..100 {
+        let mut script = Script::new(seed);
+        let mut node = script.node("north")?;
+        node.disk.fail_after(3, Failure::Kill);
+        node.add(&[script.roster("north", 1)])?;
+        node.disk.fail_after(script.dice.usize(..4), Failure::Kill);
+        node.stop(Failure::Kill);
+        node.start(Device::open)?;
+        node.start(Device::open)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_old_index_with_a_current_name_is_damage() -> Checked {
+    let mut script = Script::new(0);
+    let mut node = script.node("root-0")?;
+    let mut images = Vec::new();
+    for version in [1, 2] {
+        node.wipe();
+        node.start(Device::open)?;
+        node.add(&[script.roster("root-0", version)])?;
+        node.maintain(1)?;
+        images.push(node.disk.image());
+    }
+    node.stop(Failure::Kill);
+    let index = images[0].clone().into_iter().filter(|(name, _)| name.starts_with("index"));
+    node.disk.restore(images[1].clone().into_iter().chain(index).collect());
+    node.witness.injured(Injury::OldFile, Default::default());
+    node.is_injured = true;
+    node.start(Device::open)?;
+    assert!(node.witness.is_blind);
+    Ok(())
+}
+
+#[test]
+fn a_device_with_two_sponsors_is_let_in_when_either_is_revoked() -> Checked {
+    for (above, sponsor) in [("north", "admin-a"), ("north", "standby-a")] {
+        let mut script = Script::new(0);
+        let (phone, standby) = (CAST.member("phone-a1"), CAST.member("standby-a"));
+        let again = standby.enroll(phone, Role::Device, phone.scope(), Guardians::default());
+        script.stage.notary.register(&again.chain);
+        let mut nodes = [script.node("phone-a1")?, script.node("south")?];
+        nodes[0].add(&again.chain)?;
+        nodes[1].add(&script.revocation(above, CAST.member(sponsor)))?;
+        assert_eq!(script.meet(&mut nodes, |_| Ok(()))?, [Outcome::Complete; 2]);
+    }
+    Ok(())
+}
+
+#[test]
+fn news_that_must_be_sent_again_does_not_spoil_a_closing_round() -> Checked {
+    for seed in 0..200 {
+        let mut script = Script::new(seed);
+        let mut nodes = [script.node("root-0")?, script.node("root-1")?];
+        let news = script.revocation("admin-c", CAST.member("phone-c1"));
+        let mut steps = 0..seed % 8;
+        script.meet(&mut nodes, |nodes| if steps.next().is_none() { nodes[1].add(&news) } else { Ok(()) })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn ids_that_cancel_in_every_sketch_still_cross() -> Checked {
+    for holders in [[0, 0], [0, 1], [1, 1]] {
+        let mut script = Script::new(0);
+        let mut nodes = [script.node("root-0")?, script.node("root-1")?];
+        for (holder, twin) in holders.into_iter().zip(&*TWINS) {
+            nodes[holder].add(&twin.chain)?;
+        }
+        assert_eq!(script.meet(&mut nodes, |_| Ok(()))?, [Outcome::Complete; 2]);
+        assert!(nodes.iter().all(|node| node.witness.model.valid.len() == 2));
+    }
+    Ok(())
+}

@@ -1,0 +1,47 @@
+use meetsync::fact;
+use meetsync_sim::link::liar::Lie;
+use meetsync_sim::run;
+use meetsync_sim::world::cast::CAST;
+use meetsync_sim::world::pools::TWINS;
+use rayon::prelude::*;
+
+/// A simulator that stopped reaching one of these would pass without showing anything.
+const MUST_BE_REACHED: [&str; 13] = [
+    "died in a call",
+    "call failed",
+    "commit during a job",
+    "damage found in use",
+    "facts lost to damage",
+    "provisioning",
+    "replayed meeting",
+    "link stalled",
+    "step of a descent",
+    "step of a careful descent",
+    "ended honest",
+    "ended refused",
+    "fleet agreed and answered",
+];
+
+#[test]
+fn no_promise_is_broken_in_500_seeds() {
+    let runs: Vec<_> = (0..500).into_par_iter().map(|seed| run(seed, false)).collect();
+    for (seed, run) in runs.iter().enumerate() {
+        assert_eq!(run.verdict, Ok(()), "replay it with: cargo run -p meetsync-sim -- --seed {seed}");
+    }
+    for what in MUST_BE_REACHED.into_iter().chain(Lie::ALL.map(Lie::name)) {
+        assert!(runs.iter().any(|run| run.counts.contains_key(what)), "no seed reached: {what}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    (100..130).into_par_iter().for_each(|seed| assert_eq!(run(seed, false), run(seed, false), "seed {seed}"));
+}
+
+#[test]
+fn the_twins_are_well_signed_and_share_a_short_id() {
+    let twins = [0, 1].map(|index| TWINS[index].chain[0].clone());
+    assert!(fact::verify(CAST.charter.id(), &twins).iter().all(Result::is_ok));
+    assert_eq!(twins[0].id().short(), twins[1].id().short());
+    assert_ne!(twins[0].id(), twins[1].id());
+}
