@@ -22,12 +22,15 @@ pub struct End {
     /// The first bytes that arrived.
     pub heard: Vec<u8>,
     pub last_sent: Duration,
+    /// It had nothing to send, and nothing has arrived since. An app would not ask it again.
+    pub is_waiting: bool,
     /// Its node may have been caught up at some moment of the meeting.
     pub was_caught_up: bool,
     pub was_admitted: bool,
     /// How often this meeting has changed what its node holds.
     pub changes: u64,
     pub at_start: Start,
+    changes_seen: u64,
     seed: [u8; 32],
 }
 
@@ -52,6 +55,7 @@ impl End {
             arriving: VecDeque::new(),
             heard: Vec::new(),
             last_sent: Duration::ZERO,
+            is_waiting: false,
             was_caught_up: witness.may_be_caught_up,
             was_admitted: false,
             changes: 0,
@@ -62,6 +66,7 @@ impl End {
                 losses: witness.losses,
                 starts: node.starts,
             },
+            changes_seen: witness.changes,
             seed: node.entropy.last(),
         }))
     }
@@ -79,7 +84,14 @@ impl End {
         }
     }
 
+    /// An app may also ask for bytes when the store has changed, but it need not.
+    pub fn wake_for_news(&mut self, nodes: &[Node]) {
+        let changes = nodes[self.node].witness.changes;
+        self.is_waiting &= std::mem::replace(&mut self.changes_seen, changes) == changes;
+    }
+
     pub fn take(&mut self, len: usize) -> Vec<u8> {
+        self.is_waiting = false;
         let bytes: Vec<u8> = self.arriving.drain(..len).collect();
         self.heard.extend(bytes.iter().take(RECORDED_BYTES - self.heard.len()));
         bytes

@@ -108,6 +108,9 @@ impl Link {
         let mut moved = false;
         for end in [first, 1 - first] {
             self.ends[end].drop_if_down(nodes);
+            if self.dice.bool() {
+                self.ends[end].wake_for_news(nodes);
+            }
             moved |= self.send(nodes, end)? | self.deliver(nodes, end)? | self.hang_up_if_done(nodes, end)?;
         }
         let (age, limit) = (self.stage.time.now() - self.began, self.time_limit(nodes));
@@ -121,7 +124,11 @@ impl Link {
     fn send(&mut self, nodes: &mut [Node], end: usize) -> Checked<bool> {
         let mut sent = false;
         while self.ends[1 - end].arriving.len() < BUFFER_BYTES && !self.is_cut() {
-            let honest = self.drive(nodes, end, |session| session.as_mut()?.transmit())?.flatten();
+            let honest = match self.ends[end].is_waiting {
+                true => None,
+                false => self.drive(nodes, end, |session| session.as_mut()?.transmit())?.flatten(),
+            };
+            self.ends[end].is_waiting = honest.is_none();
             let now = self.stage.time.now();
             let bytes = match &mut self.liar {
                 Some((liar_end, liar)) if *liar_end == end => liar.speak(honest, now),
