@@ -109,6 +109,7 @@ impl Leader {
 
     /// Takes whatever step the transfers have made room for.
     pub fn advance(&mut self, host: &Host, table: &mut Table) -> Result<()> {
+        let was_settling = matches!(self.phase, Phase::Settling { .. });
         self.phase = match std::mem::replace(&mut self.phase, Phase::Opening) {
             Phase::Settling { attempt, difference } if self.is_settled(table) => {
                 self.verify(host, table, attempt, &difference)?
@@ -123,7 +124,12 @@ impl Leader {
             }
             phase => phase,
         };
-        Ok(())
+        // A descent that has only just begun has asked nothing yet, so no answer would come to wake it.
+        if was_settling && matches!(self.phase, Phase::Descending(_)) {
+            self.advance(host, table)
+        } else {
+            Ok(())
+        }
     }
 
     fn is_settled(&self, table: &Table) -> bool {
