@@ -11,6 +11,9 @@ use super::{Failure, Host, Report, Result, Side, rumours};
 use crate::fact::Key;
 use crate::store::{Generation, Position};
 
+/// Each may take hundreds of bytes, and an honest peer's window never leaves so many to be acknowledged.
+const MAX_UNSENT_MESSAGES: usize = 1024;
+
 /// What the parts of an exchange share.
 pub struct Table {
     pub peer: Key,
@@ -100,7 +103,7 @@ impl Exchange {
             let ack = self.table.inbox.take(host, &parcels)?;
             self.table.outgoing.push(ack);
         }
-        if self.table.outgoing.len() > super::message::MAX_LIST {
+        if self.table.outgoing.len() > MAX_UNSENT_MESSAGES {
             return Err(Failure::Protocol("it sends faster than it listens"));
         }
         Ok(others)
