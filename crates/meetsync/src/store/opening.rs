@@ -20,7 +20,9 @@ impl Store {
         let manifest = match Manifest::read(&*disk) {
             Ok(manifest) if manifest.network != network => return Err(StoreError::Foreign),
             Ok(manifest) => manifest,
-            Err(StoreError::Damaged(_)) if has_no_facts(&*disk)? => create(&*disk, Manifest::empty(network))?,
+            Err(StoreError::Damaged(_)) if !has_facts_from(&*disk, 0)? => {
+                create(&*disk, Manifest::empty(network))?
+            }
             Err(StoreError::Damaged(what)) => Manifest::empty(network).damaged_by(what),
             Err(error) => return Err(error),
         };
@@ -47,13 +49,14 @@ impl Store {
     }
 }
 
-fn has_no_facts(disk: &dyn Disk) -> Result<bool> {
-    for segment in SEGMENTS.list(disk)? {
+/// Whether any segment that begins at `start` or later has something in it.
+fn has_facts_from(disk: &dyn Disk, start: Position) -> Result<bool> {
+    for segment in SEGMENTS.list(disk)?.into_iter().filter(|segment| *segment >= start) {
         if disk.open(&SEGMENTS.name(segment))?.size()? > 0 {
-            return Ok(false);
+            return Ok(true);
         }
     }
-    Ok(true)
+    Ok(false)
 }
 
 /// Puts a manifest in force whose segment is a new one.
@@ -67,6 +70,9 @@ pub(super) fn create(disk: &dyn Disk, manifest: Manifest) -> Result<Manifest> {
 pub(super) fn load(disk: &dyn Disk, manifest: &Manifest, health: &Arc<Health>) -> Result<(View, Appender)> {
     if let Some(what) = &manifest.damage {
         return Err(damaged(what));
+    }
+    if has_facts_from(disk, manifest.segment.saturating_add(1))? {
+        return Err(damaged("the manifest is older than the log"));
     }
     let mut view = View::open(disk, manifest, health.clone())?;
     let acknowledged = Appender::read_head(disk)?.max(manifest.indexed);
