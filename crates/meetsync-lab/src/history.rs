@@ -95,9 +95,7 @@ pub struct MeetingRecord {
 impl MeetingRecord {
     /// The least time in which any protocol could sync these two. An unshaped link has none.
     pub fn floor_ms(&self) -> Option<f64> {
-        let handshake = FLOOR_ROUND_TRIPS * self.link.rtt_ms.unwrap_or(0.0);
-        Some(handshake + self.link.airtime_ms(FLOOR_BYTES_PER_FACT * self.differing))
-            .filter(|&floor| floor > 0.0)
+        Some(floor_ms(self.link, self.differing)).filter(|&floor| floor > 0.0)
     }
 
     pub fn round_trip_ms(&self) -> Option<f64> {
@@ -106,6 +104,11 @@ impl MeetingRecord {
 }
 
 /// To the microsecond.
+/// The least time in which any protocol that proves both keys could sync so many differing facts.
+pub fn floor_ms(link: Shape, differing: u64) -> f64 {
+    FLOOR_ROUND_TRIPS * link.rtt_ms.unwrap_or(0.0) + link.airtime_ms(FLOOR_BYTES_PER_FACT * differing)
+}
+
 pub fn ms(duration: Duration) -> f64 {
     duration.as_micros() as f64 / 1000.0
 }

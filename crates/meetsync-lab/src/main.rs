@@ -37,7 +37,7 @@ enum Command {
         #[command(flatten)]
         machine: Machine,
     },
-    /// Run a benchmark, and print its table (Linux only)
+    /// Run a benchmark, and print its table. Those against other projects need `--features peers`
     #[cfg(target_os = "linux")]
     Bench {
         #[command(subcommand)]

@@ -58,7 +58,14 @@ impl Ground {
         self.churn_on(&dates)
     }
 
-    pub fn churn_on(&mut self, dates: &[Date]) -> Batch {
+    /// Everyday facts that name none of those made before, so that a device with only the world can take them.
+    #[cfg(feature = "peers")]
+    pub fn churn_apart(&mut self, dates: &[Date]) -> Batch {
+        self.filler.forget_new_subkeys();
+        self.churn_on(dates)
+    }
+
+    fn churn_on(&mut self, dates: &[Date]) -> Batch {
         self.filler.churn(&mut self.ledger, &self.world.teams, &mut self.random, dates, 0);
         self.sign()
     }

@@ -6,6 +6,8 @@ mod budget;
 mod catch_up;
 mod embedded;
 mod ground;
+#[cfg(feature = "peers")]
+mod peers;
 mod phone;
 mod table;
 mod trust;
@@ -32,6 +34,12 @@ pub enum Benchmark {
     CatchUp(catch_up::Args),
     /// Revoking, taking one more fact and answering a question, in large stores and under floods
     Trust(trust::Args),
+    /// Meetings against the `negentropy` crate on the same stores and link, with a plot
+    #[cfg(feature = "peers")]
+    Alternatives(peers::alternatives::Args),
+    /// Verdicts against the `keyline_memory` crate on the same members
+    #[cfg(feature = "peers")]
+    Keyline(peers::keyline::Args),
 }
 
 /// What every benchmark works with.
@@ -58,6 +66,10 @@ impl Bench {
             Benchmark::Budget(args) => budget::run(self, args)?,
             Benchmark::CatchUp(args) => catch_up::run(self, args)?,
             Benchmark::Trust(args) => trust::run(self, args)?,
+            #[cfg(feature = "peers")]
+            Benchmark::Alternatives(args) => peers::alternatives::run(self, args)?,
+            #[cfg(feature = "peers")]
+            Benchmark::Keyline(args) => peers::keyline::run(self, args)?,
         };
         let name: &str = benchmark.into();
         let mut text = format!(

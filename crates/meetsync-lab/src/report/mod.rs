@@ -2,7 +2,7 @@
 
 mod figures;
 mod page;
-mod plots;
+pub(crate) mod plots;
 
 use std::collections::{BTreeMap, HashSet};
 use std::fs;

@@ -9,10 +9,10 @@ use super::{Spread, figures};
 use crate::history::MeetingRecord;
 use crate::scenario::Outcome;
 
-const INK: RGBColor = RGBColor(31, 95, 168);
-const MISS: RGBColor = RGBColor(196, 57, 42);
-const GUIDE: RGBColor = RGBColor(110, 118, 128);
-const FONT: (&str, u32) = ("sans-serif", 16);
+pub const INK: RGBColor = RGBColor(31, 95, 168);
+pub const MISS: RGBColor = RGBColor(196, 57, 42);
+pub const GUIDE: RGBColor = RGBColor(110, 118, 128);
+pub const FONT: (&str, u32) = ("sans-serif", 16);
 
 type Chart<'a, 'b> = ChartContext<'a, SVGBackend<'b>, Cartesian2d<RangedCoordf64, RangedCoordf64>>;
 

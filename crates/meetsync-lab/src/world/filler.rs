@@ -44,6 +44,11 @@ impl Filler {
         self.busyness = WeightedIndex::new((0..self.teams.len() as u32).map(weight)).ok();
     }
 
+    /// The subkeys that churn has enrolled so far will never be revoked.
+    pub fn forget_new_subkeys(&mut self) {
+        self.new_subkeys.clear();
+    }
+
     pub(super) fn versions(&self) -> impl Iterator<Item = u64> {
         self.teams.iter().map(|team| team.version)
     }
