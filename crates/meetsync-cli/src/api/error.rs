@@ -79,6 +79,7 @@ impl From<Error> for ApiError {
             Error::Damaged(_) => ErrorCode::Damaged,
             Error::NotEmpty => ErrorCode::NotEmpty,
             Error::UnknownCursor => ErrorCode::UnknownCursor,
+            Error::NotRevoked(_) => ErrorCode::NotFound,
             Error::UnknownKey(_) => ErrorCode::UnknownKey,
             Error::NotEntitled => ErrorCode::NotEntitled,
             Error::Sign(meetsync::fact::SignError::Format(_)) => ErrorCode::BadRequest,

@@ -96,3 +96,11 @@ pub struct Arrivals {
     #[schema(value_type = u64)]
     pub next: Position,
 }
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(default, deny_unknown_fields)]
+pub struct ExportQuery {
+    #[param(value_type = u64)]
+    pub after: Position,
+}

@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 pub use error::{ApiError, ErrorBody, ErrorCode};
-pub use facts::{Added, Arrivals, ArrivalsQuery, FactList, FactResult, FactView, Fate};
-pub use signing::{CosignRequest, EnrollRequest, Enrolled, RevokeRequest, RosterRequest};
+pub use facts::{Added, Arrivals, ArrivalsQuery, ExportQuery, FactList, FactResult, FactView, Fate};
+pub use signing::{CosignRequest, EnrollRequest, Enrolled, RevokeRequest, RosterRequest, SuccessorQuery};
 
 /// The largest request body.
 pub const MAX_BODY_BYTES: usize = 16 << 20;
@@ -158,4 +158,17 @@ pub struct Snapshot {
     /// An absolute path, where there is nothing yet or an empty folder.
     #[schema(value_type = String)]
     pub path: PathBuf,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct PrefixQuery {
+    /// Hex digits.
+    pub prefix: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct KeyList {
+    pub keys: Vec<Key>,
 }

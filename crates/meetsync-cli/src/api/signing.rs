@@ -3,7 +3,7 @@
 use meetsync::device::RevocationPlan;
 use meetsync::fact::{Consent, Cosignature, Fact, Key, Role, Scope};
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use super::FactView;
 
@@ -51,4 +51,13 @@ pub struct RevokeRequest {
     pub plan: Option<RevocationPlan>,
     #[serde(default)]
     pub cosignatures: Vec<Cosignature>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct SuccessorQuery {
+    pub team: Scope,
+    pub old: Key,
+    pub new: Key,
 }

@@ -1,5 +1,6 @@
 //! A blocking client for the local API. It keeps its connection open, and makes a new one when that is gone.
 
+mod admin;
 mod http;
 
 use std::io;
@@ -12,7 +13,6 @@ use meetsync::device::{Audit, Explanation, RevocationPlan};
 use meetsync::fact::{Cosignature, Fact, FactId, Key, Scope, file};
 use meetsync::meeting::Report;
 use meetsync::store::Position;
-use meetsync::trust::Preview;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -175,11 +175,6 @@ impl Client {
 
     pub fn plan_revocation(&mut self, key: Key) -> Result<RevocationPlan> {
         self.get("/v1/revocation-plan", api::KeyQuery { key })
-    }
-
-    /// What revoking the key would change.
-    pub fn preview(&mut self, key: Key) -> Result<Preview> {
-        self.get("/v1/revocation-preview", api::KeyQuery { key })
     }
 
     pub fn cosign(&mut self, plan: &RevocationPlan) -> Result<Cosignature> {

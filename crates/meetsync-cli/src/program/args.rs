@@ -69,7 +69,7 @@ pub enum Command {
     /// Run the device: meet whoever calls, and answer the local API
     Serve {
         /// Where to wait for peers, instead of the address in config.toml. Port 0 takes any free port
-        #[arg(long, value_name = "IP:PORT")]
+        #[arg(long, value_name = "IP:PORT", overrides_with = "listen")]
         listen: Option<SocketAddr>,
     },
     /// Meet another device and swap facts

@@ -14,25 +14,27 @@ pub enum Error {
     Damaged(String),
     #[error("the disk is full; free some space and try again")]
     DiskFull,
-    #[error("the disk failed: {0}")]
+    #[error("the disk failed ({0}); check the disk and its permissions, and try again")]
     Disk(#[source] io::Error),
     #[error("the store belongs to another network or format version; give this device a folder of its own")]
     ForeignStore,
     #[error("the folder is not empty; choose one that is")]
     NotEmpty,
-    #[error("the charter is not a well-signed charter")]
+    #[error("the charter is not a well-signed charter; get it again from a device of the network")]
     BadCharter,
     #[error("the cursor is not from this store; start again from 0")]
     UnknownCursor,
     #[error("no enrollment of {0} is held; meet a device that knows the key, or add its enrollment")]
     UnknownKey(Key),
+    #[error("no revocation of {0} is held; revoke the key, or meet a device that has its revocation")]
+    NotRevoked(Key),
     #[error("this device's key has no enrollment that lets it sign that; ask an admin above it")]
     NotEntitled,
-    #[error("the fact was refused: {0}")]
+    #[error("the fact was refused, and nothing changed ({0}); check what was given, and sign again")]
     Refused(#[from] Refusal),
     #[error(transparent)]
     Sign(#[from] SignError),
-    #[error("the system gave no randomness: {0}")]
+    #[error("the system gave no randomness ({0}); restart the device, and try again")]
     Entropy(#[source] io::Error),
 }
 

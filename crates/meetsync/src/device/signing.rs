@@ -1,4 +1,4 @@
-//! Signing with the device's own key. Each fact is stored before it is returned.
+//! Signing with the device's own key. Each fact is stored before it is returned, unless it is for later.
 
 use serde::{Deserialize, Serialize};
 
@@ -7,6 +7,8 @@ use crate::fact::{
     Author, Body, Consent, Cosignature, Enrollment, Fact, FactId, Guardians, Key, Revocation, Role, Roster,
     Scope,
 };
+use crate::meeting::group;
+use crate::store::Record;
 use crate::trust::{Grant, Intake, Preview, Standing, Trust, may_revoke};
 
 /// What a privileged signature does on a stale device.
@@ -120,6 +122,23 @@ impl Device {
         self.sign(via.id, Body::Revocation(Revocation::new(plan.key, plan.enrollment, cosignatures)))
     }
 
+    /// Signs and checks a revocation, but does not store it. Whoever is given the facts that this returns can
+    /// revoke the key at any time, by adding them to any device: they are the revocation, last, and all that it names.
+    pub fn revoke_later(
+        &self,
+        plan: &RevocationPlan,
+        cosignatures: Vec<Cosignature>,
+    ) -> Result<Vec<Fact>, Error> {
+        let trust = self.trust()?;
+        let via = trust.best_grant(&self.key())?.ok_or(Error::NotEntitled)?;
+        trust.fact(&plan.enrollment)?.ok_or(Error::UnknownKey(plan.key))?;
+        let body = Body::Revocation(Revocation::new(plan.key, plan.enrollment, cosignatures));
+        let fact = self.author(via.id).sign(self.0.platform.clock.date(), body)?;
+        self.0.ledger.check(trust.view(), &fact)??;
+        let unstored = Record::supposed(fact, trust.view().end());
+        Ok(group::whole(trust.view(), unstored)?.into_iter().map(|record| record.fact).collect())
+    }
+
     /// The enrollments from a root down to `key`, by its best way: what a new device needs besides the charter.
     pub fn chain(&self, key: &Key) -> Result<Vec<Fact>, Error> {
         let trust = self.trust()?;
@@ -146,9 +165,12 @@ impl Device {
         Err(Error::NotEntitled)
     }
 
+    fn author(&self, via: FactId) -> Author<'_> {
+        Author { signer: &*self.0.identity.signer, network: self.network(), via }
+    }
+
     fn sign(&self, via: FactId, body: Body) -> Result<Fact, Error> {
-        let author = Author { signer: &*self.0.identity.signer, network: self.network(), via };
-        let fact = author.sign(self.0.platform.clock.date(), body)?;
+        let fact = self.author(via).sign(self.0.platform.clock.date(), body)?;
         match self.add_facts(&[&fact])?.pop() {
             Some(Intake::Stored | Intake::AlreadyHeld | Intake::Pending) => Ok(fact),
             Some(Intake::Refused(refusal)) => Err(refusal.into()),

@@ -4,6 +4,7 @@
 //! [`Verified`] that the store demands. Whether its author had the right to say it is for [`crate::trust`].
 
 mod body;
+pub mod bundle;
 mod encoding;
 pub mod file;
 mod key;
@@ -25,7 +26,7 @@ pub use encoding::FormatError;
 pub use key::{FactId, Key, NetworkId, SecretKey, SignError, Signature, Signer};
 pub use scope::Scope;
 pub(crate) use sign::Purpose;
-pub use sign::{Author, Consent};
+pub use sign::{Author, Consent, Handover};
 pub use verify::{Verified, VerifyError, verify, verify_on};
 
 /// Seconds since 1970, as claimed by a fact's author. It is for people: no rule reads it.

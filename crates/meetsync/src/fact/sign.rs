@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::signature::Claim;
 use super::{
     Body, Charter, Cosignature, Date, Fact, FactId, Guardians, Key, NetworkId, SignError, Signature, Signer,
     Statement, encoding,
@@ -14,6 +15,7 @@ pub(crate) enum Purpose {
     Consent = 2,
     Cosignature = 3,
     LinkKey = 4,
+    Handover = 5,
 }
 
 impl Purpose {
@@ -67,6 +69,25 @@ impl Consent {
         let key = signer.key();
         let signature = signer.sign(&consent_message(network, key, sponsor, &guardians))?;
         Ok(Self { key, guardians, signature })
+    }
+}
+
+/// An old key's word that a new one is on the same device. It is no fact and grants nothing: it only lets the
+/// admin who rescues a device see which one that is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Handover {
+    pub old: Key,
+    pub signature: Signature,
+}
+
+impl Handover {
+    pub fn sign(old: &dyn Signer, network: NetworkId, new: Key) -> Result<Self, SignError> {
+        Ok(Self { old: old.key(), signature: old.sign(&Purpose::Handover.message(network, &new.0))? })
+    }
+
+    pub fn is_to(&self, network: NetworkId, new: Key) -> bool {
+        let message = Purpose::Handover.message(network, &new.0);
+        Claim { key: self.old, message, signature: self.signature }.holds()
     }
 }
 

@@ -35,6 +35,7 @@ use message::Message;
 use pace::Pace;
 use peer::Admission;
 pub use report::{Outcome, Proof, Report, Side};
+pub(crate) use transfer::group;
 
 /// The channel and its messages, for tests that speak the protocol themselves. No part of the stable API.
 #[doc(hidden)]

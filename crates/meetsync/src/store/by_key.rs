@@ -80,6 +80,19 @@ impl View {
         Ok(fact.and_then(|fact| fact.as_enrollment().map(|e| e.key).or(fact.as_revocation().map(|r| r.key))))
     }
 
+    /// The enrolled keys in order, from `start` on. Of keys that were ground to share eight bytes, it has one.
+    pub fn keys_from(&self, start: &Key) -> Result<impl Iterator<Item = Result<Key>> + use<'_>> {
+        let mut scan = self.index.scan(&Entry::of(Table::Keys))?;
+        scan.skip_to(&Entry::of(Table::Keys).key(start))?;
+        let mut next = move || {
+            let Some((_, at)) = scan.rest() else { return Ok(None) };
+            scan.skip_group(SHORT_BYTES)?;
+            let fact = self.read(at)?.fact;
+            Ok(fact.as_enrollment().map(|e| e.key).or(fact.as_revocation().map(|r| r.key)))
+        };
+        Ok(std::iter::from_fn(move || next().transpose()))
+    }
+
     /// Urgent revocations, the last to arrive first.
     pub fn latest_urgent(&self) -> Result<impl Iterator<Item = Result<Record>> + use<'_>> {
         self.listed(Entry::of(Table::Latest))

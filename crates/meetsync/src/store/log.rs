@@ -35,6 +35,11 @@ pub struct Record {
 }
 
 impl Record {
+    /// A fact that is in no log, as it would be if it came at `at`.
+    pub(crate) fn supposed(fact: Fact, at: Position) -> Self {
+        Self { fact, at, pending: false, ends_commit: false }
+    }
+
     pub(super) fn end(&self) -> Position {
         self.at + (HEADER_BYTES + self.fact.bytes().len() + CHECKSUM_BYTES) as u64
     }

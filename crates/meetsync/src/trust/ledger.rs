@@ -68,6 +68,14 @@ impl Ledger {
         fact::verify_on(self.options.verify_threads, self.network(), facts)
     }
 
+    /// Whether a fact, all of whose names are held, would be taken. It is not.
+    pub fn check(&self, view: &View, fact: &Fact) -> Result<Result<(), Refusal>> {
+        if let Some(Err(error)) = self.verify(std::slice::from_ref(fact)).pop() {
+            return Ok(Err(error.into()));
+        }
+        Ok(validity::check(view, &self.charter, fact)?.map_err(Refusal::from))
+    }
+
     /// Takes facts in any order, in one commit. Those that name a missing one are kept as pending.
     pub fn add<F: AsRef<[u8]>>(&self, raw: &[F]) -> Result<Vec<Intake>> {
         let decoded = raw.iter().map(|bytes| Fact::decode(bytes.as_ref())).collect_vec();

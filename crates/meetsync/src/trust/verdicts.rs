@@ -122,6 +122,19 @@ impl Trust<'_> {
         root.map_or_else(|| self.view.key_with_prefix(prefix), |root| Ok(Some(*root)))
     }
 
+    /// Up to `limit` roots and enrolled keys that begin with these hex digits, in order. Enrolled keys are told
+    /// apart by their first 16 digits, so more than that say nothing more: give the whole key instead.
+    pub fn keys_beginning(&self, digits: &str, limit: usize) -> Result<Vec<Key>> {
+        let digits = digits.to_ascii_lowercase();
+        let Ok(lowest) = format!("{digits:0<64}").parse() else { return Ok(Vec::new()) };
+        let begins = |key: &Key| key.to_string().starts_with(&digits);
+        let mut keys: Vec<Key> = self.roots().iter().copied().filter(begins).collect();
+        self.view
+            .keys_from(&lowest)?
+            .process_results(|all| keys.extend(all.take_while(begins).take(limit)))?;
+        Ok(keys.into_iter().sorted().dedup().take(limit).collect())
+    }
+
     pub(super) fn roots(&self) -> &[Key] {
         self.charter.as_charter().map_or(&[], |charter| &charter.roots)
     }

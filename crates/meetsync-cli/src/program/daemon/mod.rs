@@ -13,7 +13,10 @@ mod routes;
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use meetsync_cli::DeviceFolder;
@@ -49,7 +52,8 @@ pub fn serve(folder: &DeviceFolder, listen: Option<SocketAddr>, on_ready: impl F
         let (network, key) = (node.device.network(), node.device.key());
         on_ready(Ready { listen, socket: socket.clone(), network, key, pid: std::process::id() });
         run(node.clone(), peers, clients, stop).await;
-        std::fs::remove_file(&socket).at(&socket).map_err(Failure::from)
+        std::fs::remove_file(&socket).at(&socket)?;
+        if node.restarts.load(Ordering::SeqCst) { Err(Failure::System(start_again(listen))) } else { Ok(()) }
     });
     runtime.shutdown_background();
     result
@@ -62,13 +66,24 @@ async fn run(node: Arc<Node>, peers: TcpListener, clients: UnixListener, stop: i
     let api = axum::serve(clients, routes::router(node.clone())).with_graceful_shutdown(node.stopped());
     let api = tokio::spawn(api.into_future());
 
-    stop.await;
+    tokio::select! {
+        () = stop => {}
+        () = node.stopped() => {}
+    }
     tracing::info!("stopping");
     accepting.abort();
     node.stop();
     if tokio::time::timeout(GRACE, api).await.is_err() {
         tracing::warn!("some requests were left unanswered");
     }
+}
+
+/// Becomes a new daemon with the same process id and address, so that whoever started this one keeps it.
+/// It returns only if that fails.
+fn start_again(listen: SocketAddr) -> io::Error {
+    let mut arguments = std::env::args_os();
+    let mut command = Command::new(arguments.next().unwrap_or_default());
+    command.args(arguments).arg(format!("--listen={listen}")).exec()
 }
 
 fn runtime() -> Result<Runtime> {

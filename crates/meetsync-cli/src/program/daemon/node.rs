@@ -1,5 +1,5 @@
 use std::net::SocketAddr;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use meetsync::trust::Standing;
 use meetsync::{Device, Platform};
@@ -25,6 +25,8 @@ pub struct Node {
     pub audit_progress: Mutex<Option<Progress>>,
     /// Told whenever a request, a meeting or maintenance ends.
     pub worked: Notify,
+    /// Whether the daemon is to start again once it has stopped.
+    pub restarts: AtomicBool,
     folder: DeviceFolder,
     /// What the credentials file holds.
     credentials: Mutex<Credentials>,
@@ -53,6 +55,7 @@ impl Node {
             audit_turn: Mutex::default(),
             audit_progress: Mutex::default(),
             worked: Notify::new(),
+            restarts: AtomicBool::new(false),
             folder: folder.clone(),
             credentials: Mutex::new(credentials),
             changes,

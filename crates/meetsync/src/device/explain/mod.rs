@@ -112,7 +112,8 @@ impl Device {
         let team = team.map(|team| explain_team(&trust, key, team)).transpose()?;
         let explanation =
             Explanation { key: *key, standing, stale, summary: String::new(), revocation, chains, team };
-        Ok(Explanation { summary: summary::of(&explanation), ..explanation })
+        let summary = explanation.in_words(&|key| format!("{key:.8}")).join(" ");
+        Ok(Explanation { summary, ..explanation })
     }
 }
 

@@ -7,6 +7,24 @@ use meetsync::trust::Standing;
 use crate::support::{Phone, key, meet, roots, scope};
 
 #[test]
+fn keys_are_found_by_their_first_digits() {
+    let [root, ..] = roots();
+    let subkeys = root.subkeys(100);
+    let phone = Phone::of(&root).holding(&subkeys);
+    phone.tidy();
+    let enrolled = subkeys.iter().map(|fact| fact.as_enrollment().unwrap().key);
+    let mut all: Vec<_> = enrolled.chain(roots().map(|root| root.key())).collect();
+    all.sort();
+    for (key, digits) in all.iter().zip([0, 1, 2, 3, 7, 16, 64].into_iter().cycle()) {
+        let prefix = &key.to_string()[..digits];
+        let expected: Vec<_> =
+            all.iter().copied().filter(|key| key.to_string().starts_with(prefix)).collect();
+        assert_eq!(phone.trust().unwrap().keys_beginning(prefix, 1000).unwrap(), expected);
+    }
+    assert_eq!(phone.trust().unwrap().keys_beginning("not hex", 10).unwrap(), []);
+}
+
+#[test]
 fn a_cut_off_key_is_shown_its_chain_and_the_revocation_above_it() {
     let [root, second, third] = roots();
     let admin =

@@ -1,4 +1,6 @@
 mod audit;
 mod explain;
+mod export;
 mod freshness;
+mod rescue;
 mod signing;

@@ -25,6 +25,19 @@ fn guardians_revoke_an_admin_once_a_quorum_has_signed() {
 }
 
 #[test]
+fn a_revocation_for_later_is_checked_but_not_stored_and_works_on_any_device() {
+    let [root, other, _] = roots();
+    let admin = root.enroll_guarded("admin", Role::Admin, "n", Guardians::new(["ana", "ben"].map(key), 2));
+    let [ana, ben] = ["ana", "ben"].map(|name| Phone::of(&admin.enroll(name, Role::Device, "n")));
+    let (plan, held) = (ana.plan_revocation(admin.key()).unwrap(), ana.sound_audit());
+
+    assert!(matches!(ana.revoke_later(&plan, Vec::new()), Err(Error::Refused(_))));
+    let paper = ana.revoke_later(&plan, vec![ben.cosign(&plan).unwrap()]).unwrap();
+    assert_eq!(ana.sound_audit().valid_digest, held.valid_digest);
+    assert_eq!(Phone::of(&other).holding(&paper).standing(admin.key()), Standing::Revoked);
+}
+
+#[test]
 fn a_device_signs_under_an_enrollment_that_is_live_and_wide_enough() {
     let [root, second, _] = roots();
     let sponsor = root.enroll("sponsor", Role::Admin, "");

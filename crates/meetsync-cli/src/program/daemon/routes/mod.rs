@@ -1,5 +1,6 @@
 //! The local API. `docs/api.md` is its contract.
 
+mod admin;
 mod facts;
 mod looking;
 mod openapi;
@@ -49,6 +50,12 @@ fn endpoints() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(signing::preview))
         .routes(routes!(signing::cosign))
         .routes(routes!(signing::revoke))
+        .routes(routes!(signing::revoke_later))
+        .routes(routes!(admin::keys))
+        .routes(routes!(admin::successor_roster))
+        .routes(routes!(admin::export))
+        .routes(routes!(admin::export_urgent))
+        .routes(routes!(admin::restart))
         .routes(routes!(meet))
         .routes(routes!(audit))
         .routes(routes!(snapshot))

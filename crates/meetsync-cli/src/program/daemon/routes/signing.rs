@@ -1,12 +1,13 @@
-//! Signing with the device's key. Each fact is durable and in force before the response is sent.
+//! Signing with the device's key. Each fact is durable and in force when it is returned, unless it is for later.
 
 use axum::extract::State;
-use meetsync::Error;
 use meetsync::device::{RevocationPlan, WhenStale};
 use meetsync::fact::Cosignature;
 use meetsync::trust::Preview;
+use meetsync::{Device, Error};
 use meetsync_cli::api::{
-    CosignRequest, EnrollRequest, Enrolled, ErrorCode, FactView, KeyQuery, RevokeRequest, RosterRequest,
+    ApiError, CosignRequest, EnrollRequest, Enrolled, ErrorCode, FactList, FactView, KeyQuery, RevokeRequest,
+    RosterRequest,
 };
 
 use super::Shared;
@@ -83,18 +84,35 @@ pub async fn cosign(State(node): Shared, Json(CosignRequest { plan }): Json<Cosi
 )]
 pub async fn revoke(State(node): Shared, Json(request): Json<RevokeRequest>) -> Reply {
     answer(node, move |node| {
-        let device = &node.device;
-        let plan = request.plan.map_or_else(|| device.plan_revocation(request.key), Ok)?;
-        if (plan.key, plan.author) != (request.key, device.key()) {
-            return Err(bad_request("body", "the plan is for another key or another author"));
-        }
-        // Such a revocation would be left pending, and the caller would take the key for revoked.
-        if device.fact(&plan.enrollment)?.is_none() {
-            return Err(Error::UnknownKey(plan.key).into());
-        }
-        Ok(FactView::from(device.revoke(&plan, request.cosignatures)?))
+        let plan = checked_plan(&node.device, &request)?;
+        Ok(FactView::from(node.device.revoke(&plan, request.cosignatures)?))
     })
     .await
+}
+
+/// Signs and checks a revocation, but does not store it.
+#[utoipa::path(
+    post, path = "/v1/revocations-for-later", request_body = RevokeRequest,
+    responses((status = OK, body = FactList))
+)]
+pub async fn revoke_later(State(node): Shared, Json(request): Json<RevokeRequest>) -> Reply {
+    answer(node, move |node| {
+        let plan = checked_plan(&node.device, &request)?;
+        Ok(FactList { facts: node.device.revoke_later(&plan, request.cosignatures)? })
+    })
+    .await
+}
+
+fn checked_plan(device: &Device, request: &RevokeRequest) -> Result<RevocationPlan, ApiError> {
+    let plan = request.plan.clone().map_or_else(|| device.plan_revocation(request.key), Ok)?;
+    if (plan.key, plan.author) != (request.key, device.key()) {
+        return Err(bad_request("body", "the plan is for another key or another author"));
+    }
+    // Such a revocation would be left pending, and the caller would take the key for revoked.
+    if device.fact(&plan.enrollment)?.is_none() {
+        return Err(Error::UnknownKey(plan.key).into());
+    }
+    Ok(plan)
 }
 
 fn when_stale(even_if_stale: bool) -> WhenStale {

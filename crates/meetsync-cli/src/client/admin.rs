@@ -1,0 +1,44 @@
+//! The requests behind an admin's tools: finding keys, previews, rescue and bundles.
+
+use meetsync::device::{ExportPart, SuccessorRoster, UrgentChoice, UrgentExport};
+use meetsync::fact::{Fact, Key};
+use meetsync::store::Position;
+use meetsync::trust::Preview;
+
+use super::{Client, Result};
+use crate::api;
+
+impl Client {
+    /// Up to 20 known keys that begin with these hex digits.
+    pub fn keys(&mut self, prefix: &str) -> Result<Vec<Key>> {
+        Ok(self.get::<api::KeyList>("/v1/keys", api::PrefixQuery { prefix: prefix.to_owned() })?.keys)
+    }
+
+    /// What revoking the key would change.
+    pub fn preview(&mut self, key: Key) -> Result<Preview> {
+        self.get("/v1/revocation-preview", api::KeyQuery { key })
+    }
+
+    /// A revocation that is signed but not stored, after all that it names.
+    pub fn revoke_later(&mut self, request: &api::RevokeRequest) -> Result<Vec<Fact>> {
+        Ok(self.post::<api::FactList>("/v1/revocations-for-later", request)?.facts)
+    }
+
+    pub fn successor_roster(&mut self, query: &api::SuccessorQuery) -> Result<SuccessorRoster> {
+        self.get("/v1/successor-roster", query)
+    }
+
+    /// The next part of a bundle of all facts.
+    pub fn export(&mut self, after: Position) -> Result<ExportPart> {
+        self.get("/v1/export", api::ExportQuery { after })
+    }
+
+    pub fn export_urgent(&mut self, choice: &UrgentChoice) -> Result<UrgentExport> {
+        self.post("/v1/urgent-export", choice)
+    }
+
+    /// Has the daemon stop and start again, and so read its key and settings anew. It returns at once.
+    pub fn restart(&mut self) -> Result<()> {
+        self.post::<serde::de::IgnoredAny>("/v1/restart", ()).map(drop)
+    }
+}
