@@ -137,9 +137,10 @@ impl Roster {
         Self { team, version, members: sorted_distinct(members) }
     }
 
-    /// Equal for two rosters if, and only if, they list the same members.
-    pub(crate) fn members_hash(&self) -> [u8; 32] {
-        *blake3::hash(self.members.iter().map(|member| member.0).collect_vec().as_flattened()).as_bytes()
+    /// Equal for two rosters if, and only if, they list the same members: a collision takes 2^80 tries.
+    pub(crate) fn members_hash(&self) -> [u8; 20] {
+        let hash = blake3::hash(self.members.iter().map(|member| member.0).collect_vec().as_flattened());
+        std::array::from_fn(|i| hash.as_bytes()[i])
     }
 
     pub fn lists(&self, key: &Key) -> bool {

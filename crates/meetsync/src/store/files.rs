@@ -79,7 +79,7 @@ impl Series {
     pub fn list(self, disk: &dyn Disk) -> Result<Vec<u64>> {
         let number = |name: &String| {
             let number = u64::from_str_radix(name.strip_prefix(self.0)?.strip_prefix('-')?, 16).ok()?;
-            (number < 1 << 47 && self.name(number) == *name).then_some(number)
+            (number < 1 << 39 && self.name(number) == *name).then_some(number)
         };
         let mut numbers: Vec<u64> = disk.list()?.iter().filter_map(number).collect();
         numbers.sort_unstable();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::error::Result;
-use super::index::entry::{Entry, SHORT_BYTES, Table};
+use super::index::entry::{Entry, ID_BYTES, Table};
 use super::lane::{Lane, Path, Section};
 use super::log::{Position, Record};
 use super::view::{Link, View};
@@ -48,7 +48,7 @@ impl View {
             Body::Roster(roster) => self.roster_entries(roster, &lane)?,
         };
         entries.push(Entry::filed(self.section_of(fact)?, &Path::of(&lane, &fact.id())));
-        entries.push(Entry::of(Table::Ids).id(&fact.id()));
+        entries.push(Entry::of(Table::Ids).bytes(&fact.id().0[..ID_BYTES]));
         Ok(entries)
     }
 
@@ -83,7 +83,7 @@ impl View {
     fn roster_entries(&self, roster: &Roster, lane: &Lane) -> Result<Vec<Entry>> {
         let in_table = |table| Entry::of(table).team(&roster.team).lane(lane).descending(roster.version);
         let version = blake3::hash(&Entry::of(Table::Versions).team(&roster.team).descending(roster.version));
-        let version = Entry::of(Table::Versions).bytes(&version.as_bytes()[..SHORT_BYTES]);
+        let version = Entry::of(Table::Versions).bytes(&version.as_bytes()[..ID_BYTES]);
         let contested = self.index.scan(&version)?.entry().is_some();
         let listing = in_table(Table::Rosters).bytes(&roster.members_hash());
         Ok(vec![listing, if contested { in_table(Table::Contested) } else { version }])

@@ -8,7 +8,7 @@ use quick_cache::sync::Cache;
 
 use super::error::{Result, damaged};
 use super::health::{Generation, Health};
-use super::index::entry::{Entry, SHORT_BYTES, Table};
+use super::index::entry::{Entry, ID_BYTES, SHORT_BYTES, Table};
 use super::index::{Index, Run, Shared};
 use super::lane::Lane;
 use super::log::{Log, Position, Record, Records};
@@ -128,15 +128,16 @@ impl View {
 
     /// A valid fact.
     pub fn get(&self, id: &FactId) -> Result<Option<Record>> {
-        self.with_id_prefix(&id.0[..SHORT_BYTES])?
-            .filter_ok(|record| record.fact.id() == *id)
-            .next()
-            .transpose()
+        self.with_id_prefix(&id.0)?.next().transpose()
     }
 
-    /// The valid facts whose ids begin with up to eight given bytes.
-    pub fn with_id_prefix(&self, prefix: &[u8]) -> Result<impl Iterator<Item = Result<Record>> + use<'_>> {
-        self.listed(Entry::of(Table::Ids).bytes(&prefix[..prefix.len().min(SHORT_BYTES)]))
+    /// The valid facts whose ids begin so.
+    pub fn with_id_prefix<'a>(
+        &'a self,
+        prefix: &'a [u8],
+    ) -> Result<impl Iterator<Item = Result<Record>> + use<'a>> {
+        let listed = self.listed(Entry::of(Table::Ids).bytes(&prefix[..prefix.len().min(ID_BYTES)]))?;
+        Ok(listed.filter_ok(move |record| record.fact.id().0.starts_with(prefix)))
     }
 
     /// A valid enrollment.

@@ -80,7 +80,7 @@ pub enum Member {
     Spelt([u8; 32]),
 }
 
-pub fn prefix<const N: usize>(bytes: &[u8; 32]) -> [u8; N] {
+pub fn prefix<const N: usize, const WHOLE: usize>(bytes: &[u8; WHOLE]) -> [u8; N] {
     std::array::from_fn(|i| bytes[i])
 }
 

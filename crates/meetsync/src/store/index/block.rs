@@ -15,7 +15,9 @@ pub struct BlockWriter {
 impl BlockWriter {
     pub fn push(&mut self, key: &[u8], value: &[u8]) {
         let shared = shared_len(key, &self.last_key);
-        for len in [shared, key.len() - shared, value.len()] {
+        // Most entries have no value, and spend only a bit on saying so.
+        let suffix_and_flag = (key.len() - shared) << 1 | usize::from(!value.is_empty());
+        for len in [shared, suffix_and_flag].into_iter().chain((!value.is_empty()).then_some(value.len())) {
             // Lengths are below 2^15, and nearly always below 2^7.
             match u8::try_from(len) {
                 Ok(byte @ ..0x80) => self.bytes.push(byte),
@@ -95,8 +97,9 @@ impl BlockReader {
     /// Passes one entry, and returns how much of its key is shared and where the rest is.
     #[inline]
     fn step(&mut self) -> Option<(usize, Range<usize>)> {
-        let (shared, suffix_len, value_len) = (self.length()?, self.length()?, self.length()?);
-        let suffix = self.offset..self.offset + suffix_len;
+        let (shared, suffix_and_flag) = (self.length()?, self.length()?);
+        let value_len = if suffix_and_flag & 1 == 1 { self.length()? } else { 0 };
+        let suffix = self.offset..self.offset + (suffix_and_flag >> 1);
         self.offset = suffix.end + value_len;
         (self.offset <= self.block.len()).then(|| {
             self.value = suffix.end..self.offset;

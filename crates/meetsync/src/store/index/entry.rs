@@ -1,26 +1,29 @@
 //! What the index holds. An entry is a byte string: a table, fields to sort by, and a fact's position.
 //!
 //! Entries say where facts are and how they relate. None says who is trusted, and none ever changes.
-//! A field of 8 bytes is a prefix, which can be ground to collide: a hit is confirmed against the fact.
+//! A field of 6 or 8 bytes is a prefix, which can be ground to collide: a hit is confirmed against the fact.
 
 use crate::fact::{FactId, Key, Scope};
 use crate::store::lane::{Lane, Path, Section};
 use crate::store::log::Position;
 
-pub const POSITION_BYTES: usize = 6;
+/// A terabyte.
+pub const POSITION_BYTES: usize = 5;
+/// Enough of an id that few others share it, and too few for anyone to make many that do.
+pub const ID_BYTES: usize = 6;
 pub const SHORT_BYTES: usize = 8;
 
 #[derive(Clone, Copy)]
 pub enum Table {
     /// Every valid fact: section, path. The sums are kept over this table.
     Paths,
-    /// Every valid fact: id (8).
+    /// Every valid fact: id (6).
     Ids,
     /// Key (8), then for a revocation 0 and its id (8), or for an enrollment 1 + role and its `via`.
     Keys,
     /// Team, lane, version (highest first), hash of the members.
     Rosters,
-    /// Rosters: hash of team and version (8).
+    /// Rosters: hash of team and version (6).
     Versions,
     /// Rosters that were not the first of their version, and so may be in conflict: team, lane, version.
     Contested,

@@ -31,7 +31,7 @@ impl Tally {
 }
 
 impl Sum for Tally {
-    const STRIDE: u64 = 128;
+    const STRIDE: u64 = 192;
     const TREE: usize = 0;
 
     fn insert(&mut self, id: &FactId) {
