@@ -5,11 +5,10 @@ use std::ops::Deref;
 use super::sign::{consent_message, cosignature_message};
 use super::signature::{self, Claim};
 use super::{Body, Fact, FactId, NetworkId, Purpose};
+use crate::platform::in_parallel;
 
 /// Larger batches gain little, and one forgery makes its whole batch be checked singly.
 const BATCH_FACTS: usize = 512;
-/// A thread is not worth starting for less.
-const MIN_FACTS_PER_THREAD: usize = 64;
 
 /// A fact of the network whose signatures are all good.
 #[derive(Clone, Debug)]
@@ -49,15 +48,7 @@ pub fn verify(network: NetworkId, facts: &[Fact]) -> Vec<Result<Verified, Verify
 
 /// As [`verify`], on up to `threads` threads if there is enough to do.
 pub fn verify_on(threads: usize, network: NetworkId, facts: &[Fact]) -> Vec<Result<Verified, VerifyError>> {
-    let threads = threads.min(facts.len() / MIN_FACTS_PER_THREAD);
-    if threads <= 1 {
-        return verify(network, facts);
-    }
-    std::thread::scope(|scope| {
-        let shares = facts.chunks(facts.len().div_ceil(threads));
-        let workers: Vec<_> = shares.map(|share| scope.spawn(move || verify(network, share))).collect();
-        workers.into_iter().flat_map(|w| w.join().unwrap_or_else(|p| std::panic::resume_unwind(p))).collect()
-    })
+    in_parallel(threads, facts, |share| verify(network, share)).into_iter().flatten().collect()
 }
 
 fn verify_batch(network: NetworkId, facts: &[Fact]) -> Vec<Result<Verified, VerifyError>> {

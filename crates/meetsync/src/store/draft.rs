@@ -4,11 +4,11 @@ use std::ops::Deref;
 
 use parking_lot::MutexGuard;
 
-use super::Store;
 use super::appender::Appender;
 use super::error::{Result, StoreError, damaged};
 use super::log::Record;
 use super::view::View;
+use super::{Lookahead, Store};
 use crate::fact::{Fact, Verified};
 
 pub struct Draft<'a> {
@@ -28,6 +28,14 @@ impl Store {
 }
 
 impl Draft<'_> {
+    /// Spares this commit the lookups that have been done for it.
+    pub fn consult(&mut self, lookahead: Lookahead) {
+        if lookahead.generation == self.generation() {
+            self.view.index.absent = Some(lookahead.absent.into());
+            self.view.looked_up = Some(lookahead.links.into());
+        }
+    }
+
     /// Adds a valid fact that is not held yet. All that it names must be.
     pub fn add(&mut self, fact: &Verified) -> Result<()> {
         self.stage(fact, false)
@@ -73,7 +81,8 @@ impl Draft<'_> {
             }
             result => result,
         }?;
-        let Self { store, appender, view } = self;
+        let Self { store, appender, mut view } = self;
+        (view.index.absent, view.looked_up) = (None, None);
         *store.current.write() = view;
         drop(appender);
         store.changed();

@@ -48,7 +48,7 @@ impl View {
             Body::Roster(roster) => self.roster_entries(roster, &lane)?,
         };
         entries.push(Entry::filed(self.section_of(fact)?, &Path::of(&lane, &fact.id())));
-        entries.push(Entry::of(Table::Ids).bytes(&fact.id().0[..ID_BYTES]));
+        entries.push(id_entry(fact));
         Ok(entries)
     }
 
@@ -82,12 +82,26 @@ impl View {
 
     fn roster_entries(&self, roster: &Roster, lane: &Lane) -> Result<Vec<Entry>> {
         let in_table = |table| Entry::of(table).team(&roster.team).lane(lane).descending(roster.version);
-        let version = blake3::hash(&Entry::of(Table::Versions).team(&roster.team).descending(roster.version));
-        let version = Entry::of(Table::Versions).bytes(&version.as_bytes()[..ID_BYTES]);
+        let version = version_entry(roster);
         let contested = self.index.scan(&version)?.entry().is_some();
         let listing = in_table(Table::Rosters).bytes(&roster.members_hash());
         Ok(vec![listing, if contested { in_table(Table::Contested) } else { version }])
     }
+}
+
+/// The entries that are searched for when `fact` is added.
+pub(super) fn lookups(fact: &Fact) -> impl Iterator<Item = Entry> {
+    let key = fact.as_enrollment().map(|enrollment| Entry::of(Table::Keys).key(&enrollment.key));
+    [id_entry(fact)].into_iter().chain(key).chain(fact.as_roster().map(version_entry))
+}
+
+fn id_entry(fact: &Fact) -> Entry {
+    Entry::of(Table::Ids).bytes(&fact.id().0[..ID_BYTES])
+}
+
+fn version_entry(roster: &Roster) -> Entry {
+    let hash = blake3::hash(&Entry::of(Table::Versions).team(&roster.team).descending(roster.version));
+    Entry::of(Table::Versions).bytes(&hash.as_bytes()[..ID_BYTES])
 }
 
 fn revocation_section(target: Option<&Link>) -> Section {

@@ -1,6 +1,6 @@
 //! A view: the store as it was at one moment. Reading one takes no lock and waits for no commit.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use itertools::Itertools;
@@ -33,6 +33,8 @@ pub struct View {
     pub(super) unsealed: usize,
     /// In a draft, the records that are not in the log yet.
     pub(super) staged: Vec<Record>,
+    /// In a draft, the enrollments that have been looked up already.
+    pub(super) looked_up: Option<Arc<HashMap<FactId, Arc<Link>>>>,
     pub(super) shared: Arc<Shared>,
     links: Arc<Cache<FactId, Arc<Link>>>,
 }
@@ -82,6 +84,7 @@ impl View {
             indexed: 0,
             unsealed: 0,
             staged: Vec::new(),
+            looked_up: None,
             shared: Shared::new(health),
             links: Arc::new(Cache::new(CACHED_LINKS)),
         }
@@ -142,7 +145,8 @@ impl View {
 
     /// A valid enrollment.
     pub fn link(&self, id: &FactId) -> Result<Option<Arc<Link>>> {
-        if let Some(link) = self.links.get(id) {
+        let looked_up = self.looked_up.as_ref().and_then(|links| links.get(id).cloned());
+        if let Some(link) = looked_up.or_else(|| self.links.get(id)) {
             return Ok((link.at < self.end).then_some(link));
         }
         self.get(id)?.map_or(Ok(None), |record| self.link_from(record))

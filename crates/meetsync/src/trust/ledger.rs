@@ -7,6 +7,7 @@ use itertools::Itertools;
 use super::memo::Memos;
 use super::{Intake, Refusal, Trust, validity};
 use crate::fact::{self, Fact, FactId, NetworkId, Verified, VerifyError};
+use crate::platform::MIN_ITEMS_PER_THREAD;
 use crate::store::{Draft, Result, Store, View};
 
 #[derive(Clone, Copy, Debug)]
@@ -156,8 +157,17 @@ enum Verdict {
 }
 
 impl<'a> Admission<'a> {
-    fn begin<'f>(ledger: &'a Ledger, facts: impl Iterator<Item = &'f Verified>, take: Take) -> Result<Self> {
-        let draft = ledger.store.draft()?;
+    fn begin<'f>(
+        ledger: &'a Ledger,
+        facts: impl Iterator<Item = &'f Verified> + Clone,
+        take: Take,
+    ) -> Result<Self> {
+        let threads = ledger.options.verify_threads;
+        let all = facts.clone().map(|fact| (**fact).clone()).collect_vec();
+        let is_large = threads > 1 && all.len() >= 2 * MIN_ITEMS_PER_THREAD;
+        let lookahead = is_large.then(|| ledger.store.view()?.look_ahead(&all, threads)).transpose()?;
+        let mut draft = ledger.store.draft()?;
+        lookahead.into_iter().for_each(|lookahead| draft.consult(lookahead));
         let is_picky = take == Take::RevocationsOfTrustedKeys || ledger.store.is_tight();
         let essential = is_picky.then(|| essential(ledger, &draft, facts)).transpose()?;
         let has_pending = draft.has_waiting()?;

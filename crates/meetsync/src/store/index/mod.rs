@@ -2,6 +2,7 @@
 //!
 //! It holds nothing that cannot be rebuilt from the log. Cloning it is cheap, and a clone never changes.
 
+mod absent;
 mod block;
 pub(super) mod entry;
 mod filter;
@@ -18,6 +19,7 @@ use super::error::Result;
 use super::log::Position;
 use super::sums::Sum;
 use crate::platform::Disk;
+pub(super) use absent::Absent;
 use entry::Entry;
 use filter::Filter;
 use recent::Recent;
@@ -31,11 +33,13 @@ pub(super) struct Index {
     /// Oldest first.
     pub runs: Arc<[Arc<Run>]>,
     recent: Recent,
+    /// In a draft, what has been looked up already.
+    pub absent: Option<Arc<Absent>>,
 }
 
 impl Index {
     pub fn of(runs: impl IntoIterator<Item = Arc<Run>>) -> Self {
-        Self { runs: runs.into_iter().collect(), recent: Recent::default() }
+        Self { runs: runs.into_iter().collect(), ..Self::default() }
     }
 
     pub fn insert(&mut self, entry: Entry, at: Position) {
@@ -56,7 +60,7 @@ impl Index {
 
     /// The part that is in memory.
     pub fn unsealed(&self) -> Self {
-        Self { runs: Arc::default(), recent: self.recent.clone() }
+        Self { recent: self.recent.clone(), ..Self::default() }
     }
 
     /// Writes every entry into one new run. Sealing and merging are both this.
