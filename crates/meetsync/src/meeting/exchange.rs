@@ -9,7 +9,7 @@ use super::transfer::{Inbox, Outbox};
 use super::urgent::Urgent;
 use super::{Failure, Host, Report, Result, Side, rumours};
 use crate::fact::Key;
-use crate::store::{Generation, Position};
+use crate::store::{Generation, Path, Position};
 
 /// Each may take hundreds of bytes, and an honest peer's window never leaves so many to be acknowledged.
 const MAX_UNSENT_MESSAGES: usize = 1024;
@@ -22,6 +22,8 @@ pub struct Table {
     pub inbox: Inbox,
     pub outbox: Outbox,
     pub offers: Offers,
+    /// The lanes that the urgent path left out. A round is likely to want them out too.
+    pub crowded: Vec<Path>,
     pub peer_facts: u64,
     pub conclusion: Option<Conclusion>,
     pub is_done: bool,
@@ -52,6 +54,7 @@ impl Exchange {
             inbox: Inbox::default(),
             outbox: Outbox::default(),
             offers: Offers::default(),
+            crowded: Vec::new(),
             peer_facts: 0,
             conclusion: None,
             is_done: false,
@@ -102,6 +105,7 @@ impl Exchange {
         if !parcels.is_empty() {
             let ack = self.table.inbox.take(host, &parcels)?;
             self.table.outgoing.push(ack);
+            self.table.outbox.push_urgent(self.table.inbox.rebuttals.drain(..))?;
         }
         if self.table.outgoing.len() > MAX_UNSENT_MESSAGES {
             return Err(Failure::Protocol("it sends faster than it listens"));

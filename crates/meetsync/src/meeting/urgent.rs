@@ -54,18 +54,19 @@ impl Urgent {
         let view = host.ledger.store().view()?;
         self.aside = Aside::from_peer(aside)?;
         let selection = Selection::section(Section::Urgent);
-        if let Some(difference) = Difference::decode(&view, &selection, &self.aside, &theirs)? {
+        let estimate = selection.gauge(&view, &self.aside, Gauge::ROUGH)?.backlog(gauge);
+        let is_large = estimate >= CROWDED_DIFFERENCE;
+        let cells = if is_large && self.aside.extend(flood::crowded(&view)?) {
+            2 * FIRST_CELLS
+        } else if let Some(difference) = Difference::decode(&view, &selection, &self.aside, &theirs)? {
             table.outbox.push_urgent(difference.positions())?;
             return self.settle(host, table, difference.theirs);
-        }
-        let estimate = selection.gauge(&view, &self.aside, Gauge::ROUGH)?.difference(gauge);
-        let mut cells = Sketch::cells_for(estimate * 3 / 2).max(theirs.cells() * 3);
-        if estimate >= CROWDED_DIFFERENCE && self.aside.extend(flood::crowded(&view)?) {
-            cells = 2 * FIRST_CELLS;
-        } else if cells > MAX_CELLS && self.attempts == 0 {
+        } else if is_large && self.attempts == 0 {
             // The crowd may be the peer's, and only the peer can name it.
-            cells = FIRST_CELLS;
-        }
+            FIRST_CELLS
+        } else {
+            Sketch::cells_for(estimate * 3 / 2).max(theirs.cells() * 3)
+        };
         if cells > MAX_CELLS || self.attempts == MAX_ATTEMPTS {
             return self.settle(host, table, Vec::new());
         }
@@ -78,6 +79,7 @@ impl Urgent {
         if std::mem::replace(&mut self.is_settled, true) {
             return Err(Failure::Protocol("a message came out of turn"));
         }
+        table.crowded = self.aside.paths().to_vec();
         table.outbox.push_urgent(Difference::find(&host.ledger.store().view()?, ids)?)
     }
 
@@ -112,6 +114,7 @@ impl Urgent {
 
     fn settle(&mut self, host: &Host, table: &mut Table, wanted: Vec<Short>) -> Result<()> {
         self.is_settled = true;
+        table.crowded = self.aside.paths().to_vec();
         table.outgoing.push(Message::UrgentWant(wanted.into_iter().collect()));
         table.offers.begin(host, &mut table.outgoing, self.aside.paths(), Section::Urgent)
     }

@@ -22,7 +22,7 @@ use crate::meeting::{Failure, Host, Result};
 use crate::store::sums::{Sketch, Sum};
 use crate::store::{Path, Position, Section, View};
 
-const MAX_QUESTIONS_IN_FLIGHT: usize = 6;
+const MAX_QUESTIONS_IN_FLIGHT: usize = 12;
 /// An honest tree, taken smallest lane first, never has this many slices waiting.
 const MAX_WAITING_SLICES: usize = 16 * 1024;
 
@@ -79,7 +79,8 @@ impl Descent {
             let size = Size::of(&super::round::gauge_of(&round.view, path)?, theirs);
             for (rank, section) in Section::ALL.into_iter().enumerate() {
                 let selection = Selection::new(&[section], path.clone(), true);
-                descent.waiting.push(Slice::new(selection, section, rank, size, Method::Divide));
+                let slice = Slice::new(selection, section, rank, size, Method::Divide);
+                descent.waiting.push(Slice { suspicion: Suspicion::Cleared, ..slice });
             }
         }
         Ok(descent)
@@ -113,29 +114,26 @@ impl Descent {
         self.drop_what_may_not_cross(host, table)?;
         // A fast link needs thousands of facts in hand. On a slow one, their cells would be sent in vain.
         let enough = ((table.inbox.facts + table.outbox.facts) / 8).clamp(400, 2 * MAX_LISTED as u64);
-        while let Some(next) = self.waiting.peek() {
-            let coming: u64 =
-                self.asked.iter().filter(|s| s.method != Method::Divide).map(|s| s.size.backlog).sum();
-            let in_hand = coming + requests.outstanding(table) + table.outbox.backlog() as u64;
-            let overtakes = self
-                .asked
-                .iter()
-                .any(|asked| asked.method == Method::Divide && asked.priority.0 < next.priority.0);
-            // What a division brings may come before the other large slices, so those wait for it.
-            let is_hasty = next.method == Method::Divide
-                && !next.is_suspect()
-                && self.asked.iter().any(|a| a.method == Method::Divide);
-            if self.asked.len() == MAX_QUESTIONS_IN_FLIGHT
-                || (in_hand >= enough && !next.is_suspect())
-                || overtakes
-                || is_hasty
-            {
-                break;
-            }
-            let Some(slice) = self.waiting.pop() else { break };
+        while self.asked.len() < MAX_QUESTIONS_IN_FLIGHT
+            && let Some(next) = self.waiting.peek()
+            && (next.is_scout()
+                || self.is_due(next, enough, requests.outstanding(table) + table.outbox.backlog() as u64))
+            && let Some(slice) = self.waiting.pop()
+        {
             self.ask(host, table, requests, slice)?;
         }
         Ok(())
+    }
+
+    /// Whether it is time for `next`, with so many facts known to be `in_hand`.
+    fn is_due(&self, next: &Slice, enough: u64, in_hand: u64) -> bool {
+        let (dividing, moving): (Vec<&Slice>, Vec<_>) =
+            self.asked.iter().partition(|asked| asked.method == Method::Divide);
+        // What a division brings may have to go first.
+        let may_precede =
+            |asked: &&Slice| asked.priority.0 < next.priority.0 || next.method == Method::Divide;
+        in_hand + moving.iter().map(|slice| slice.size.backlog).sum::<u64>() < enough
+            && !dividing.iter().any(may_precede)
     }
 
     pub fn handle(
@@ -180,7 +178,7 @@ impl Descent {
         if let Goal::Floods { may_take, may_give, until } = self.goal {
             let in_time = until.is_none_or(|until| host.now < until);
             (take, give) = (take && in_time && may_take > 0, give && in_time && may_give > 0);
-        } else if self.found_floods() && !self.waiting.iter().chain(&self.asked).any(Slice::is_suspect) {
+        } else if self.found_floods() && !self.waiting.iter().chain(&self.asked).any(Slice::is_scout) {
             // Without the floods the rest is likely small, and a new round finds it soonest.
             self.waiting.clear();
         }

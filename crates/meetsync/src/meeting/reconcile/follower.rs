@@ -92,7 +92,7 @@ impl Follower {
     ) -> Result<()> {
         table.peer_facts = theirs.count;
         self.floods_began = None;
-        let (aside, estimate) = choose_aside(host, theirs, proposals)?;
+        let (aside, estimate) = choose_aside(host, theirs, proposals, &table.crowded)?;
         let round = Round::begin(host, table, &aside, caught_up)?;
         let (first, all) = match estimate {
             None => (PIECE_CELLS, BLIND_CELLS),
@@ -141,7 +141,12 @@ impl Follower {
 }
 
 /// Which floods to leave out of a round, and the size of the difference outside them if that can be told.
-fn choose_aside(host: &Host, theirs: &Gauge, proposals: &[Proposal]) -> Result<(Aside, Option<u64>)> {
+fn choose_aside(
+    host: &Host,
+    theirs: &Gauge,
+    proposals: &[Proposal],
+    crowded: &[Path],
+) -> Result<(Aside, Option<u64>)> {
     Aside::from_peer(proposals.iter().map(|proposal| proposal.path.clone()).collect())?;
     let view = host.ledger.store().view()?;
     let (mut mine, mut theirs) = (gauge_of(&view, &Path::default())?, theirs.clone());
@@ -155,8 +160,8 @@ fn choose_aside(host: &Host, theirs: &Gauge, proposals: &[Proposal]) -> Result<(
     }
     let estimate = mine.difference(&theirs);
     let is_new = |path: &Path| proposals.iter().all(|proposal| proposal.path != *path);
-    let adds_own =
-        estimate > MAX_SKETCHED && aside.extend(host.floods.remembered().into_iter().filter(is_new));
+    let adds_own = estimate > MAX_SKETCHED
+        && aside.extend(host.floods.remembered().into_iter().chain(crowded.to_vec()).filter(is_new));
     Ok((aside, (!adds_own).then_some(estimate)))
 }
 

@@ -107,8 +107,10 @@ impl Slice {
         }
     }
 
-    pub fn is_suspect(&self) -> bool {
-        matches!(self.suspicion, Suspicion::Suspect { .. })
+    /// Whether dividing it may find a flood. That is done first and in all sections at once, since each
+    /// step down takes a round trip.
+    pub fn is_scout(&self) -> bool {
+        self.method == Method::Divide && self.suspicion != Suspicion::Cleared
     }
 
     /// Makes slices of the parts that this one was divided into, putting small ones together. A lane
@@ -158,10 +160,10 @@ impl Slice {
     }
 }
 
-/// Reversed, for a heap that gives the lowest priority first.
+/// Reversed, for a heap that gives the scouts first, and then the lowest priority.
 impl Ord for Slice {
     fn cmp(&self, other: &Self) -> Ordering {
-        other.priority.cmp(&self.priority)
+        (!other.is_scout(), other.priority).cmp(&(!self.is_scout(), self.priority))
     }
 }
 
@@ -173,7 +175,7 @@ impl PartialOrd for Slice {
 
 impl PartialEq for Slice {
     fn eq(&self, other: &Self) -> bool {
-        self.priority == other.priority
+        self.cmp(other).is_eq()
     }
 }
 

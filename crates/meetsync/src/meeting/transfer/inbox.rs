@@ -4,15 +4,16 @@ use serde_bytes::ByteBuf;
 
 use super::Recent;
 use super::unpacking::{Groups, Unpacker};
-use crate::fact::{Fact, FactId};
+use crate::fact::{Fact, FactId, Key};
 use crate::meeting::message::{List, MAX_LIST, Message};
 use crate::meeting::{Failure, Host, Result};
-use crate::store::StoreError;
+use crate::store::{Position, StoreError, View};
 use crate::trust::{Delivery, Refusal, Take};
 
 /// What one meeting may bring besides floods. It bounds a peer that sends junk without calling it that.
 const MAX_HONEST_FACTS: u64 = 1_000_000;
 
+const MAX_REBUTTALS: usize = 32;
 /// A packed roster can be hundreds of times smaller than the fact, so what has arrived is no measure.
 const MAX_BATCH_BYTES: usize = 2 << 20;
 
@@ -46,9 +47,12 @@ pub struct Inbox {
     allowance: u64,
     /// Some were not taken, so this meeting cannot be complete.
     pub declined: bool,
+    /// Revocations of keys whose enrollments the peer sent alone. It cannot know of them, and trusts the keys.
+    pub rebuttals: Vec<Position>,
     /// Groups that were asked for again and have not come.
     awaited: usize,
     revocations: Recent<u64>,
+    rebutted: usize,
 }
 
 impl Inbox {
@@ -103,11 +107,33 @@ impl Inbox {
             Err(StoreError::Full) => vec![Delivery::Refused(Refusal::DiskFull); batch.groups.len()],
             deliveries => deliveries?,
         };
+        let view = host.ledger.store().view()?;
         for ((index, group), delivery) in batch.indices.iter().zip(&batch.groups).zip(deliveries) {
             match delivery {
-                Delivery::Held(new) => self.count(group, new),
+                Delivery::Held(new) => {
+                    self.count(group, new);
+                    self.rebut(&view, group)?;
+                }
                 Delivery::Refused(Refusal::DiskFull) => self.declined = true,
                 Delivery::Incomplete | Delivery::Refused(_) => again.push(*index),
+            }
+        }
+        Ok(())
+    }
+
+    fn rebut(&mut self, view: &View, group: &[Fact]) -> Result<()> {
+        let is_told =
+            |key: &Key| group.iter().any(|fact| fact.as_revocation().is_some_and(|r| r.key == *key));
+        for key in
+            group.iter().filter_map(|fact| Some(&fact.as_enrollment()?.key)).filter(|key| !is_told(key))
+        {
+            // More than a few are a backlog, which has a place of its own in the order.
+            if self.rebutted < MAX_REBUTTALS
+                && let Some(revocation) = view.revocations(key)?.next().transpose()?
+                && !self.brought(&revocation.fact.id())
+            {
+                self.rebuttals.push(revocation.at);
+                self.rebutted += 1;
             }
         }
         Ok(())

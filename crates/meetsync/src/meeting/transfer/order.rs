@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use itertools::Itertools;
 
-use crate::fact::Key;
+use crate::fact::{Key, Role};
 use crate::store::{Lane, Position, Result, Section};
 use crate::trust::Trust;
 
@@ -16,8 +16,8 @@ const SPONSOR_SHARE: usize = 192;
 struct Item {
     at: Position,
     lane: Lane,
-    /// Section, then whether it is cut off.
-    class: (Section, bool),
+    /// Section, then whether it is cut off. Then the enrollments of admins and devices, which others need.
+    class: (Section, bool, bool),
     /// For a revocation, the position of the enrollment that it names: keys held longest go first.
     seniority: Position,
 }
@@ -57,7 +57,8 @@ fn describe(trust: &Trust, at: Position, revoked: &mut HashMap<Key, bool>) -> Re
         Some(revocation) => view.named_link(&revocation.enrollment)?.map_or(0, |link| link.at),
         None => at,
     };
-    Ok(Item { at, lane, class: (section, is_cut_off), seniority })
+    let is_leaf = fact.as_enrollment().is_none_or(|enrollment| enrollment.role == Role::Subkey);
+    Ok(Item { at, lane, class: (section, is_cut_off, is_leaf), seniority })
 }
 
 /// Lets the lanes that part at `depth` take turns, and likewise those below them. `items` are sorted by lane.

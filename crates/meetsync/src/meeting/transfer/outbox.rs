@@ -33,6 +33,7 @@ pub struct Outbox {
     sent: Recent<Position>,
     /// The peer seems to lack what arrived here from this position on.
     behind_from: Option<Position>,
+    oldest_urgent: Option<Position>,
     unacknowledged: VecDeque<Parcel>,
     window: Window,
     /// Facts sent, and bytes of them acknowledged.
@@ -80,6 +81,7 @@ impl Outbox {
         for at in positions {
             self.urgent.push_back(at);
             self.urgent_is_sorted = false;
+            self.oldest_urgent = Some(self.oldest_urgent.map_or(at, |oldest| oldest.min(at)));
         }
         self.check_size()
     }
@@ -116,6 +118,8 @@ impl Outbox {
         self.declined |= declined;
         // A peer that has asked for everything twice over is not catching up, and earns no more time.
         let is_useful = self.facts <= 2 * host.ledger.store().view()?.len() + 1024;
+        // One or two that fail are worth any number of bytes. Many are not.
+        let can_splurge = again.len() <= 4;
         let mut again = again.iter().copied().peekable();
         let mut index = 0;
         for _ in 0..messages {
@@ -125,7 +129,7 @@ impl Outbox {
             self.bytes += if is_useful { parcel.bytes as u64 } else { 0 };
             for attempt in parcel.attempts {
                 if again.next_if_eq(&index).is_some() {
-                    self.retry(attempt)?;
+                    self.retry(attempt, can_splurge)?;
                 }
                 index += 1;
             }
@@ -175,10 +179,10 @@ impl Outbox {
         self.window.is_open() && in_flight + 2 * MAX_GROUPS_PER_MESSAGE <= MAX_LIST
     }
 
-    fn retry(&mut self, attempt: Attempt) -> Result<()> {
+    fn retry(&mut self, attempt: Attempt, can_splurge: bool) -> Result<()> {
         let detail = match attempt.detail {
-            Detail::Guess { urgent: false } => Detail::Named,
-            Detail::Guess { urgent: true } | Detail::Named => Detail::Whole,
+            Detail::Guess { urgent } if !(urgent && can_splurge) => Detail::Named,
+            Detail::Guess { .. } | Detail::Named => Detail::Whole,
             Detail::Whole => return Err(Failure::Protocol("it will not take a valid fact")),
         };
         self.retries.push_back(Attempt { detail, ..attempt });
@@ -229,8 +233,9 @@ impl Outbox {
             let is_known_missing = self.queued.contains(&link.at) || attempt.members.contains(&link.at);
             is_known_missing
                 || match attempt.detail {
-                    Detail::Guess { .. } => {
-                        let is_recent = self.behind_from.is_some_and(|from| link.at >= from);
+                    Detail::Guess { urgent } => {
+                        let behind_from = if urgent { self.oldest_urgent } else { self.behind_from };
+                        let is_recent = behind_from.is_some_and(|from| link.at >= from);
                         revoked == Some(link.fact.id()) && is_recent && !self.sent.contains(&link.at)
                     }
                     Detail::Named => {
