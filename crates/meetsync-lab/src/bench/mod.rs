@@ -12,7 +12,6 @@ mod phone;
 mod table;
 mod trust;
 mod usage;
-mod verdicts;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -35,8 +34,6 @@ pub enum Benchmark {
     CatchUp(catch_up::Args),
     /// Revoking, taking one more fact and answering a question, in large stores and under floods
     Trust(trust::Args),
-    /// Verdicts worked out on demand, against verdicts kept current in memory
-    Verdicts(verdicts::Args),
     /// Meetings against the `negentropy` crate on the same stores and link, with a plot
     #[cfg(feature = "peers")]
     Alternatives(peers::alternatives::Args),
@@ -69,7 +66,6 @@ impl Bench {
             Benchmark::Budget(args) => budget::run(self, args)?,
             Benchmark::CatchUp(args) => catch_up::run(self, args)?,
             Benchmark::Trust(args) => trust::run(self, args)?,
-            Benchmark::Verdicts(args) => verdicts::run(self, args)?,
             #[cfg(feature = "peers")]
             Benchmark::Alternatives(args) => peers::alternatives::run(self, args)?,
             #[cfg(feature = "peers")]
