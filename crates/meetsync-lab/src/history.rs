@@ -103,6 +103,11 @@ impl MeetingRecord {
     }
 }
 
+/// The least time in which any protocol could sync two devices.
+pub fn floor_ms(link: Shape, differing: u64) -> f64 {
+    FLOOR_ROUND_TRIPS * link.rtt_ms.unwrap_or(0.0) + link.airtime_ms(FLOOR_BYTES_PER_FACT * differing)
+}
+
 /// To the microsecond.
 /// The least time in which any protocol that proves both keys could sync so many differing facts.
 pub fn floor_ms(link: Shape, differing: u64) -> f64 {

@@ -11,23 +11,38 @@
 //! | [`run`] | plays a script on a fleet, and checks the promises |
 //! | [`history`], [`report`] | what a run saw, and its figures and plots |
 //! | [`bench`](mod@bench) | benchmarks: the phone's budget, catching up, verdicts, and the alternatives |
+//! | [`schedule`] | writes the scenario of a whole fleet, from a model of its camps or from a contact trace |
+//! | [`distributed`] | plays such a scenario on many machines with no master |
+//! | [`review`] | merges the machines' histories, and holds them against the promises and the ideal |
 //! | [`demo`] | a small run, told as it goes |
 
 #[cfg(target_os = "linux")]
 pub mod bench;
 pub mod demo;
+pub mod distributed;
 pub mod fleet;
 pub mod history;
 pub mod ledger;
 pub mod link;
 pub mod progress;
 pub mod report;
+pub mod review;
 pub mod run;
 pub mod scenario;
+pub mod schedule;
 pub mod script;
 pub mod world;
 
 /// A thread's result, or its panic.
 fn join<T>(thread: std::thread::ScopedJoinHandle<T>) -> T {
     thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+/// Does `work` for each item, on all cores.
+fn in_parallel<T: Send, R: Send>(
+    items: impl IntoIterator<Item = T>,
+    work: impl Fn(T) -> anyhow::Result<R> + Send + Sync,
+) -> anyhow::Result<Vec<R>> {
+    use rayon::prelude::*;
+    Vec::from_iter(items).into_par_iter().map(work).collect()
 }

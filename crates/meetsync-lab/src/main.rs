@@ -1,8 +1,9 @@
-use std::fs;
+mod fleet_commands;
+
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::{Args, Parser};
 #[cfg(target_os = "linux")]
 use meetsync_lab::bench;
@@ -25,6 +26,9 @@ enum Command {
         #[command(flatten)]
         machine: Machine,
     },
+    /// Generate, play and check the scenario of a whole fleet, on one machine or many (see docs/fleet.md)
+    #[command(subcommand)]
+    Fleet(fleet_commands::FleetCommand),
     /// Run a scenario file (see docs/scenarios.md)
     Run {
         scenario: PathBuf,
@@ -84,10 +88,9 @@ fn execute(command: Command) -> Result<ExitCode> {
             let options = machine.options(out, 1.0)?;
             Ok(conclude(&demo::run(&options)?, &options))
         }
+        Command::Fleet(command) => fleet_commands::execute(command),
         Command::Run { scenario, out, speed, machine } => {
-            let text = fs::read_to_string(&scenario)
-                .with_context(|| format!("cannot read {}", scenario.display()))?;
-            let (scenario, options) = (Scenario::parse(&text)?, machine.options(out, speed)?);
+            let (scenario, options) = (Scenario::read(&scenario)?, machine.options(out, speed)?);
             let mut bar = None;
             let new_bar = || progress::bar("playing the events", scenario.lines.len());
             let report = run(&scenario, &options, &mut |_| bar.get_or_insert_with(new_bar).inc(1))?;

@@ -1,8 +1,13 @@
 //! Scenario files as they are written. `docs/scenarios.md` describes them.
 
 use std::fmt;
+use std::net::Ipv4Addr;
+use std::path::Path;
+use std::time::Duration;
 
+use anyhow::Context;
 use meetsync::fact::Role;
+use meetsync_cli::Config;
 use serde::{Deserialize, Serialize};
 
 use crate::link::Shape;
@@ -22,6 +27,12 @@ pub struct ScenarioError {
 }
 
 impl Scenario {
+    pub fn read(path: &Path) -> anyhow::Result<Self> {
+        let text =
+            std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        Ok(Self::parse(&text)?)
+    }
+
     pub fn parse(text: &str) -> Result<Self, ScenarioError> {
         let at = |line, error: serde_json::Error| ScenarioError { line, problem: error.to_string() };
         let mut numbered = (1..).zip(text.lines()).filter(|(_, text)| !text.trim().is_empty());
@@ -44,6 +55,23 @@ pub struct Header {
     pub nodes: Nodes,
     pub link: Option<Shape>,
     pub stale_after_s: Option<f64>,
+    pub max_flood_facts: Option<u64>,
+}
+
+impl Header {
+    /// The nodes' settings. They listen on a free port of loopback.
+    pub fn config(&self, speed: f64) -> anyhow::Result<Config> {
+        anyhow::ensure!(speed.is_finite() && speed > 0.0, "the speed must be above 0");
+        let usual = Config::default();
+        let stale_after_s = self.stale_after_s.unwrap_or(usual.stale_after.as_secs_f64());
+        Ok(Config {
+            listen: (Ipv4Addr::LOCALHOST, 0).into(),
+            stale_after: Duration::try_from_secs_f64(stale_after_s / speed)
+                .context("`stale_after_s` is no time")?,
+            max_flood_facts: self.max_flood_facts.unwrap_or(usual.max_flood_facts),
+            ..usual
+        })
+    }
 }
 
 #[derive(Clone, Debug, Deserialize)]

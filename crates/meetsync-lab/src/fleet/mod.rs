@@ -5,6 +5,7 @@ mod disk;
 mod program;
 mod watchdog;
 
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -28,14 +29,28 @@ pub struct Site {
 impl Site {
     /// The nodes' folders go in the cache, since hard links to the world cannot leave its file system.
     pub fn new(program: Program, cache: &Cache, logs: PathBuf) -> Result<Arc<Self>> {
+        let folder = tempfile::Builder::new().prefix("run-").tempdir_in(cache.root())?;
+        let watchdog = Watchdog::start(Some(folder.path()));
+        Self::open(program, folder.keep(), logs, watchdog)
+    }
+
+    /// A site whose folders stay, so that a later run of the lab can take them up again.
+    pub fn lasting(program: Program, folder: PathBuf, logs: PathBuf) -> Result<Arc<Self>> {
+        Self::open(program, folder, logs, Watchdog::start(None))
+    }
+
+    fn open(
+        program: Program,
+        folder: PathBuf,
+        logs: PathBuf,
+        watchdog: io::Result<Watchdog>,
+    ) -> Result<Arc<Self>> {
+        let watchdog = watchdog.context("cannot start `sh`, which cleans up after the lab")?;
         // The lab keeps a connection to every node. If the limit cannot be raised, a small fleet still fits.
         let files = getrlimit(Resource::Nofile);
         setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).ok();
         std::fs::create_dir_all(&logs).with_context(|| format!("cannot make {}", logs.display()))?;
-        let folder = tempfile::Builder::new().prefix("run-").tempdir_in(cache.root())?;
-        let watchdog =
-            Watchdog::start(folder.path()).context("cannot start `sh`, which cleans up after the lab")?;
-        Ok(Arc::new(Self { program, folder: folder.keep(), logs, watchdog }))
+        Ok(Arc::new(Self { program, folder, logs, watchdog }))
     }
 
     /// What is put here goes with the site.

@@ -9,8 +9,7 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
 /// A process that is dying may still make a file, hence the second try.
-const CLEAN_UP: &str =
-    r#"trap '' HUP INT TERM; read _; kill -s KILL -- "-$1"; rm -rf "$2" || { sleep 2; rm -rf "$2"; }"#;
+const CLEAN_UP: &str = r#"trap '' HUP INT TERM; read _; kill -s KILL -- "-$1"; [ -z "$2" ] || rm -rf "$2" || { sleep 2; rm -rf "$2"; }"#;
 
 pub struct Watchdog {
     /// Keeps the group in being while no node runs.
@@ -19,9 +18,9 @@ pub struct Watchdog {
 }
 
 impl Watchdog {
-    pub fn start(folder: &Path) -> io::Result<Self> {
+    pub fn start(folder: Option<&Path>) -> io::Result<Self> {
         let leader = shell("read _").spawn()?;
-        let cleaner = shell(CLEAN_UP).arg(leader.id().to_string()).arg(folder).spawn()?;
+        let cleaner = shell(CLEAN_UP).arg(leader.id().to_string()).args(folder).spawn()?;
         Ok(Self { leader, cleaner })
     }
 

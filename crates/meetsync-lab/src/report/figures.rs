@@ -62,7 +62,7 @@ impl Distribution {
         }
     }
 
-    fn describe(&self, decimals: usize) -> Option<String> {
+    pub fn describe(&self, decimals: usize) -> Option<String> {
         let show = |value: Option<f64>| value.map_or("miss".into(), |value| format!("{value:.decimals$}"));
         let [p50, p99, max] = [self.p50, self.p99, self.max].map(show);
         let Self { samples, misses, .. } = self;

@@ -1,7 +1,7 @@
 //! Sums a history up: as `report.json`, as `report.html`, and in a few lines for the terminal.
 
 mod figures;
-mod page;
+pub(crate) mod page;
 pub(crate) mod plots;
 
 use std::collections::{BTreeMap, HashSet};
@@ -17,7 +17,7 @@ use crate::link::Shape;
 use crate::scenario::Header;
 use crate::world::WorldSpec;
 
-pub use figures::{Distribution, Figures};
+pub use figures::{Distribution, Figures, LARGE_DIFFERENCE};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {

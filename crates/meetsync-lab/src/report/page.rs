@@ -14,42 +14,48 @@ p { margin: .3em 0; color: #57606a }
 .held { background: #e2f5e6 } .broken { background: #fde7e4 }
 table { border-collapse: collapse; width: 100%; margin-top: .5em; font-variant-numeric: tabular-nums }
 th, td { text-align: left; padding: .3em 0; border-top: 1px solid #e3e6ea } th { font-weight: normal; color: #57606a; width: 17em }
+.grid { margin-top: 1.2em } .grid th { width: auto } .held + .held, .held + .broken, .broken + * { margin-top: -.6em }
 svg { max-width: 100%; height: auto }
 ";
 
 pub fn render(report: &Report, meetings: &[&MeetingRecord]) -> Result<String> {
+    let page = html! {
+        (heading(report))
+        (figure(
+            "Revocations spreading",
+            "One line for each revocation: how many of the nodes have come to hold it.",
+            plots::spreading(&report.revocations, report.nodes, report.seconds)?,
+        ))
+        (figure(
+            "Time to revocation",
+            "Of the meetings that carried a revocation, how many had it durable and in force on both sides \
+             by then. The dashed line marks 2 round trips. A miss keeps the curve short of 100%.",
+            plots::time_to_revocation(meetings)?,
+        ))
+        (figure(
+            "Time to sync",
+            "One dot for each meeting. The dashed lines are the floor (2 round trips, and 122 bytes for \
+             each differing fact) and twice that. A red cross is a miss, drawn where its link ended.",
+            plots::time_to_sync(meetings)?,
+        ))
+    };
+    Ok(document(&report.scenario, page))
+}
+
+pub fn document(title: &str, body: Markup) -> String {
     let page = html! {
         (DOCTYPE)
         html lang="en" {
             head {
                 meta charset="utf-8";
                 meta name="viewport" content="width=device-width, initial-scale=1";
-                title { "meetsync: " (report.scenario) }
+                title { "meetsync: " (title) }
                 style { (PreEscaped(STYLE)) }
             }
-            body {
-                (heading(report))
-                (figure(
-                    "Revocations spreading",
-                    "One line for each revocation: how many of the nodes have come to hold it.",
-                    plots::spreading(&report.revocations, report.nodes, report.seconds)?,
-                ))
-                (figure(
-                    "Time to revocation",
-                    "Of the meetings that carried a revocation, how many had it durable and in force on both sides \
-                     by then. The dashed line marks 2 round trips. A miss keeps the curve short of 100%.",
-                    plots::time_to_revocation(meetings)?,
-                ))
-                (figure(
-                    "Time to sync",
-                    "One dot for each meeting. The dashed lines are the floor (2 round trips, and 122 bytes for \
-                     each differing fact) and twice that. A red cross is a miss, drawn where its link ended.",
-                    plots::time_to_sync(meetings)?,
-                ))
-            }
+            body { (body) }
         }
     };
-    Ok(page.into_string())
+    page.into_string()
 }
 
 fn heading(report: &Report) -> Markup {
@@ -72,6 +78,6 @@ fn heading(report: &Report) -> Markup {
     }
 }
 
-fn figure(title: &str, caption: &str, svg: Option<String>) -> Markup {
+pub fn figure(title: &str, caption: &str, svg: Option<String>) -> Markup {
     html! { @if let Some(svg) = svg { h2 { (title) } p { (caption) } (PreEscaped(svg)) } }
 }

@@ -14,15 +14,16 @@ pub const MISS: RGBColor = RGBColor(196, 57, 42);
 pub const GUIDE: RGBColor = RGBColor(110, 118, 128);
 pub const FONT: (&str, u32) = ("sans-serif", 16);
 
-type Chart<'a, 'b> = ChartContext<'a, SVGBackend<'b>, Cartesian2d<RangedCoordf64, RangedCoordf64>>;
+pub type Chart<'a, 'b> = ChartContext<'a, SVGBackend<'b>, Cartesian2d<RangedCoordf64, RangedCoordf64>>;
 
 /// What an axis measures, and its largest value.
-type Axis = (&'static str, f64);
+pub type Axis = (&'static str, f64);
 
-fn plot(x: Axis, y: Axis, draw: impl for<'a> FnOnce(&mut Chart<'a, 'a>) -> Result<()>) -> Result<String> {
+pub fn plot(x: Axis, y: Axis, draw: impl for<'a> FnOnce(&mut Chart<'a, 'a>) -> Result<()>) -> Result<String> {
     let mut svg = String::new();
     {
         let area = SVGBackend::with_string(&mut svg, (860, 360)).into_drawing_area();
+        area.fill(&WHITE)?;
         let mut chart = ChartBuilder::on(&area)
             .margin(12)
             .x_label_area_size(48)
@@ -40,6 +41,30 @@ fn plot(x: Axis, y: Axis, draw: impl for<'a> FnOnce(&mut Chart<'a, 'a>) -> Resul
         area.present()?;
     }
     Ok(svg)
+}
+
+/// Plain lines. Those that have a name are in a legend.
+pub fn lines(x: &'static str, y: &'static str, series: &[(&str, Vec<(f64, f64)>)]) -> Result<String> {
+    const COLOURS: [RGBColor; 4] = [INK, RGBColor(214, 126, 20), RGBColor(46, 139, 87), MISS];
+    let points = || series.iter().flat_map(|(_, points)| points);
+    let [width, height] = [largest(points().map(|p| p.0)), largest(points().map(|p| p.1))];
+    plot((x, width.unwrap_or(0.0)), (y, height.unwrap_or(0.0)), |chart| {
+        for ((name, points), colour) in series.iter().zip(COLOURS.into_iter().cycle()) {
+            let line = chart.draw_series(LineSeries::new(points.iter().copied(), colour.stroke_width(2)))?;
+            line.label(*name)
+                .legend(move |(x, y)| PathElement::new([(x, y), (x + 20, y)], colour.stroke_width(2)));
+        }
+        if series.len() > 1 { legend(chart, SeriesLabelPosition::UpperLeft) } else { Ok(()) }
+    })
+}
+
+pub fn legend<'a>(chart: &mut Chart<'a, 'a>, position: SeriesLabelPosition) -> Result<()> {
+    Ok(chart
+        .configure_series_labels()
+        .position(position)
+        .label_font(FONT)
+        .background_style(WHITE.mix(0.8))
+        .draw()?)
 }
 
 /// A line that climbs by `step` at each of the ascending `values`, and runs on to `end`.

@@ -21,7 +21,7 @@ impl Stage<'_> {
         if let Some(node) = to.map(|node| &self.nodes[node]) {
             let watch = &mut *node.watch();
             for (name, fact) in facts {
-                if self.hand(node, watch, &[*fact])? == Some(1) {
+                if node.hand(watch, &[*fact])? == Some(1) {
                     acknowledged.push(name.clone());
                 }
                 node.catch_up(watch);
@@ -31,28 +31,32 @@ impl Stage<'_> {
     }
 
     pub(super) fn give_in_bulk(&self, shares: &[(NodeRef, FactSet)]) -> Result<Seen> {
-        let give = |(node, share): &(NodeRef, FactSet)| -> Result<(u64, u64)> {
-            let node = &self.nodes[*node];
-            let watch = &mut *node.watch();
-            let facts = self.script.ledger.with_names(share, &watch.disk.held);
-            let mut taken = 0;
-            for batch in &facts.iter().chunks(BATCH_FACTS) {
-                let Some(count) = self.hand(node, watch, &batch.collect_vec())? else { break };
-                taken += count;
-            }
-            node.catch_up(watch);
-            Ok((facts.len(), taken))
-        };
+        let give = |(node, share): &(NodeRef, FactSet)| self.nodes[*node].hand_in_bulk(share);
         let (handed, taken) =
             shares.par_iter().map(give).try_reduce(|| (0, 0), |a, b| Ok((a.0 + b.0, a.1 + b.1)))?;
         Ok(Seen::Bulk { handed, taken })
     }
+}
+
+impl Node<'_> {
+    /// Hands over `share` with whatever it names. Returns how many facts that is, and how many were acknowledged.
+    pub fn hand_in_bulk(&self, share: &FactSet) -> Result<(u64, u64)> {
+        let watch = &mut *self.watch();
+        let facts = self.script.ledger.with_names(share, &watch.disk.held);
+        let mut taken = 0;
+        for batch in &facts.iter().chunks(BATCH_FACTS) {
+            let Some(count) = self.hand(watch, &batch.collect_vec())? else { break };
+            taken += count;
+        }
+        self.catch_up(watch);
+        Ok((facts.len(), taken))
+    }
 
     /// How many of `facts` the node acknowledged, if it answered.
-    fn hand(&self, node: &Node, watch: &mut Watch, facts: &[FactRef]) -> Result<Option<u64>> {
+    pub fn hand(&self, watch: &mut Watch, facts: &[FactRef]) -> Result<Option<u64>> {
         let ledger = &self.script.ledger;
         let bytes = facts.iter().map(|&fact| self.script.bytes(fact)).collect::<Result<Vec<_>>>()?;
-        let Some(results) = node.request(watch, |client| client.add_facts(&bytes)) else { return Ok(None) };
+        let Some(results) = self.request(watch, |client| client.add_facts(&bytes)) else { return Ok(None) };
         let (mut acknowledged, mut complaint) = (0, None);
         for (&fact, result) in facts.iter().zip(results) {
             let is_valid = !ledger.invalid().contains(fact);
@@ -73,7 +77,7 @@ impl Stage<'_> {
             }
             acknowledged += u64::from(result.fate.is_acknowledged());
         }
-        complaint.inspect(|complaint| node.blame(complaint));
+        complaint.inspect(|complaint| self.blame(complaint));
         Ok(Some(acknowledged))
     }
 }

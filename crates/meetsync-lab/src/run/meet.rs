@@ -1,5 +1,6 @@
 //! Holding a meeting, and watching from outside what each side comes to hold, and when.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Sender};
@@ -61,7 +62,7 @@ impl Stage<'_> {
             let call = scope.spawn(move || (call(nodes, meeting), sender.send(News::LinkDown)).0);
             while let Ok(News::Page { side, page, at }) = news.recv() {
                 let new = nodes[side].absorb(&mut watches[side].disk, &page, at);
-                self.confirm_revocations(nodes[side], &mut watches[side], &new, &mut sides[side]);
+                sides[side].not_in_force |= nodes[side].confirm_revocations(&mut watches[side], &new);
                 sides[side].arrivals.push((at, new));
             }
             crate::join(call)
@@ -72,7 +73,7 @@ impl Stage<'_> {
             let seen = watch.disk.held.clone();
             side.was_read = node.catch_up(watch);
             let (at, last) = (Instant::now(), &watch.disk.held - seen);
-            self.confirm_revocations(node, watch, &last, side);
+            side.not_in_force |= node.confirm_revocations(watch, &last);
             side.arrivals.push((at, last));
             side.after = watch.disk.held.clone();
         }
@@ -94,28 +95,33 @@ impl Stage<'_> {
         }
         Ok(record)
     }
+}
 
+impl Node<'_> {
     /// The feed says that a revocation is in force. This sees that it is, and that its bytes are the signer's.
-    fn confirm_revocations(&self, node: &Node, watch: &mut Watch, new: &FactSet, side: &mut Side) {
+    /// Returns those that are not.
+    pub fn confirm_revocations(&self, watch: &mut Watch, new: &FactSet) -> FactSet {
+        let mut not_in_force = FactSet::new();
         let ledger = &self.script.ledger;
         let is_scripted = |fact: &FactRef| self.script.revocations.contains_key(fact);
         for (fact, key) in new.iter().filter(is_scripted).filter_map(|f| Some((f, ledger[f].revoked_key()?)))
         {
             let (name, id) = (ledger.keys.name(key), ledger.stamp(fact).id);
-            let explanation = node.request(watch, |client| client.explain(ledger.keys.public(key), None));
+            let explanation = self.request(watch, |client| client.explain(ledger.keys.public(key), None));
             if explanation
                 .is_some_and(|explanation| explanation.standing != meetsync::trust::Standing::Revoked)
             {
-                node.blame(format_args!(
+                self.blame(format_args!(
                     "holds a revocation of {name}, but does not take that key for revoked"
                 ));
-                side.not_in_force.insert(fact);
+                not_in_force.insert(fact);
             }
-            let stored = node.request(watch, |client| client.fact(id));
+            let stored = self.request(watch, |client| client.fact(id));
             if stored.is_some_and(|stored| stored.is_none_or(|stored| stored.bytes.id() != id)) {
-                node.blame(format_args!("does not give back the revocation of {name} as it was signed"));
+                self.blame(format_args!("does not give back the revocation of {name} as it was signed"));
             }
         }
+        not_in_force
     }
 }
 
@@ -142,6 +148,15 @@ fn call([dialler, peer]: [&Node; 2], meeting: &Meeting) -> Result<Call> {
     let Some(peer_address) = peer.daemon.address().filter(|_| dialler.daemon.is_awake()) else {
         return Ok(Call::default());
     };
+    dial(dialler, peer_address, meeting, || peer.daemon.is_awake())
+}
+
+pub fn dial(
+    dialler: &Node,
+    peer_address: SocketAddr,
+    meeting: &Meeting,
+    is_peer_awake: impl Fn() -> bool,
+) -> Result<Call> {
     let link = Link::new(meeting.link).context("cannot open a link on loopback")?;
     let address = link.address()?;
     let mut client = dialler.daemon.client().with_timeout(meeting.limit + Duration::from_secs(60));
@@ -149,7 +164,7 @@ fn call([dialler, peer]: [&Node; 2], meeting: &Meeting) -> Result<Call> {
         let claim = scope.spawn(move || client.meet(address, None));
         let link = match link.connect(peer_address, || !claim.is_finished()) {
             Ok(connection) => {
-                Some((connection.up, connection.carry(meeting.limit, [true, peer.daemon.is_awake()])?))
+                Some((connection.up, connection.carry(meeting.limit, [true, is_peer_awake()])?))
             }
             Err(_) => None,
         };

@@ -2,21 +2,19 @@
 
 mod control;
 mod give;
-mod meet;
-mod node;
-mod outcome;
-mod questions;
+pub(crate) mod meet;
+pub(crate) mod node;
+pub(crate) mod outcome;
+pub(crate) mod questions;
 mod schedule;
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::net::Ipv4Addr;
 use std::path::PathBuf;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
-use meetsync_cli::Config;
+use anyhow::{Context, Result};
 
 use crate::fleet::{Program, Site};
 use crate::history::{Learnt, Record, Seen, ms};
@@ -40,11 +38,7 @@ pub struct Options {
 /// violations; an error is the lab's own, or the scenario's.
 pub fn run(scenario: &Scenario, options: &Options, observer: &mut dyn FnMut(&Record)) -> Result<Report> {
     let Options { out, speed, program, cache } = options;
-    ensure!(speed.is_finite() && *speed > 0.0, "the speed must be above 0");
-    let mut config = Config { listen: (Ipv4Addr::LOCALHOST, 0).into(), ..Config::default() };
-    let stale_after_s = scenario.header.stale_after_s.unwrap_or(config.stale_after.as_secs_f64());
-    config.stale_after =
-        Duration::try_from_secs_f64(stale_after_s / speed).context("`stale_after_s` is no time")?;
+    let config = scenario.header.config(*speed)?;
 
     let path = out.join("history.jsonl");
     let unwritable = || format!("cannot write {}; choose another --out", path.display());

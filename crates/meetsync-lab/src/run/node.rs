@@ -18,7 +18,7 @@ use crate::progress;
 use crate::script::Script;
 
 pub struct Node<'a> {
-    script: &'a Script,
+    pub script: &'a Script,
     pub key: KeyRef,
     pub daemon: Daemon,
     /// Whether a kill has struck during the present event.
@@ -50,6 +50,12 @@ pub struct Disk {
 }
 
 impl Disk {
+    /// The world, which ends at `cursor` in the node's feed.
+    pub fn of_world(script: &Script, cursor: Position) -> Self {
+        let (held, owed) = (set_of(0..script.world.end), FactSet::new());
+        Self { held, cursor, owed, world_ends: Some(cursor), may_have_caught_up: true }
+    }
+
     pub fn wiped() -> Self {
         let (held, owed) = (FactSet::from([CHARTER]), FactSet::new());
         Self { held, cursor: 0, owed, world_ends: None, may_have_caught_up: false }
@@ -75,7 +81,8 @@ impl<'a> Node<'a> {
         daemons.into_par_iter().map(launch).collect()
     }
 
-    fn launch(script: &'a Script, key: KeyRef, daemon: Daemon) -> Result<Self> {
+    /// Starts a node that holds just the world.
+    pub fn launch(script: &'a Script, key: KeyRef, daemon: Daemon) -> Result<Self> {
         let name = script.ledger.keys.name(key);
         daemon.start()?;
         let mut client = daemon.client();
@@ -87,15 +94,12 @@ impl<'a> Node<'a> {
             "{name} starts with {facts} facts, not the world's {}",
             script.world.end
         );
-        let disk = Disk {
-            held: set_of(0..script.world.end),
-            cursor,
-            owed: FactSet::new(),
-            world_ends: Some(cursor),
-            may_have_caught_up: true,
-        };
-        let watch = Mutex::new(Watch { client, disk, backup: None, refreshed: None });
-        Ok(Self { script, key, daemon, is_struck: false.into(), watch, notes: Mutex::default() })
+        Ok(Self::new(script, key, daemon, Disk::of_world(script, cursor)))
+    }
+
+    pub fn new(script: &'a Script, key: KeyRef, daemon: Daemon, disk: Disk) -> Self {
+        let watch = Mutex::new(Watch { client: daemon.client(), disk, backup: None, refreshed: None });
+        Self { script, key, daemon, is_struck: false.into(), watch, notes: Mutex::default() }
     }
 
     pub fn name(&self) -> &'a str {
@@ -222,7 +226,7 @@ impl<'a> Node<'a> {
     }
 }
 
-fn provision(script: &Script, key: KeyRef, site: &Arc<Site>, config: &Config) -> Result<Daemon> {
+pub fn provision(script: &Script, key: KeyRef, site: &Arc<Site>, config: &Config) -> Result<Daemon> {
     let daemon = site.daemon(script.ledger.keys.name(key));
     let enrollment = script.ledger.enrollments(key).next().filter(|&fact| fact < script.world.end);
     let (secret, credentials) = (script.ledger.keys.secret(key), credentials(script, enrollment)?);

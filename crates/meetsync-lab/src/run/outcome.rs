@@ -24,6 +24,8 @@ pub struct Side {
     pub arrivals: Vec<(Instant, FactSet)>,
     /// Revocations that its feed showed, but that it did not act on.
     pub not_in_force: FactSet,
+    /// Whether nothing but this meeting brought it facts meanwhile.
+    pub was_alone: bool,
     /// Whether its feed could be read to the end. If not, it may hold more than `after`.
     pub was_read: bool,
 }
@@ -37,6 +39,7 @@ impl Side {
             after: FactSet::new(),
             arrivals: Vec::new(),
             not_in_force: FactSet::new(),
+            was_alone: true,
             was_read: false,
         }
     }
@@ -69,6 +72,23 @@ impl<'a> Observation<'a> {
             }
         }
         Self { script, sides, call, flooded, missing }
+    }
+
+    /// For sides that are in other meetings too, or are handed facts meanwhile: this meeting answers only for
+    /// what they held when it began.
+    pub fn among_others(script: &'a Script, mut sides: [Side; 2], call: Call) -> Self {
+        let owed = &sides[0].before | &sides[1].before;
+        let keys = [sides[0].key, sides[1].key];
+        // A peer that is revoked midway is refused, wherever that news came from.
+        let of_peers: FactSet = keys.into_iter().flat_map(|key| script.ledger.revocations(key)).collect();
+        for side in &mut sides {
+            side.after &= &owed | &of_peers;
+            side.arrivals.iter_mut().for_each(|(_, new)| *new &= &owed);
+            side.arrivals.retain(|(_, new)| !new.is_empty());
+        }
+        let mut observation = Self::new(script, sides, call);
+        observation.missing &= owed;
+        observation
     }
 
     pub fn record(&self, link: Shape) -> MeetingRecord {
@@ -135,7 +155,7 @@ impl<'a> Observation<'a> {
             }
         }
         for (side, peer) in [(0, &self.sides[1]), (1, &self.sides[0])] {
-            if self.standing(side, |side| &side.before) == Standing::Revoked {
+            if peer.was_alone && self.standing(side, |side| &side.before) == Standing::Revoked {
                 let own: FactSet = ledger.revocations(peer.key).collect();
                 let news = (&peer.after - &peer.before) & &self.sides[side].before;
                 if let count @ 1.. = (news - ledger.with_names(&own, &FactSet::new())).len() {

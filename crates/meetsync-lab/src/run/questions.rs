@@ -26,7 +26,7 @@ enum Reply<T> {
 }
 
 /// A roster's version and members, and the versions in conflict.
-type RosterSeen = (Option<(u64, Vec<Key>)>, Vec<u64>);
+pub type RosterSeen = (Option<(u64, Vec<Key>)>, Vec<u64>);
 
 impl Stage<'_> {
     pub(super) fn ask(&self, question: &Question, violations: &mut Vec<String>) -> Seen {
@@ -57,13 +57,8 @@ impl Stage<'_> {
     }
 
     pub(super) fn ask_roster(&self, question: &RosterQuestion, violations: &mut Vec<String>) -> Seen {
-        let (node, ledger) = (&self.nodes[question.node], &self.script.ledger);
-        let truth = |verdicts: Verdicts| {
-            let verdict = verdicts.roster(question.team);
-            let keys =
-                |list: ListRef| ledger[list].iter().map(|&key| ledger.keys.public(key)).sorted().collect();
-            (verdict.in_force.map(|(version, members)| (version, keys(members))), verdict.conflicts)
-        };
+        let node = &self.nodes[question.node];
+        let truth = |verdicts: Verdicts| true_roster(verdicts, question.team);
         let relative = |version: &u64| version.wrapping_sub(question.base) as i64;
         let describe = |(roster, conflicts): &RosterSeen| {
             let roster = roster.as_ref().map_or("no roster".into(), |(version, members)| {
@@ -172,7 +167,13 @@ impl Stage<'_> {
     }
 }
 
-fn read_roster(client: &mut Client, team: &Scope) -> Result<RosterSeen, ClientError> {
+pub fn true_roster(verdicts: Verdicts, team: ScopeRef) -> RosterSeen {
+    let (ledger, verdict) = (verdicts.ledger, verdicts.roster(team));
+    let keys = |list: ListRef| ledger[list].iter().map(|&key| ledger.keys.public(key)).sorted().collect();
+    (verdict.in_force.map(|(version, members)| (version, keys(members))), verdict.conflicts)
+}
+
+pub fn read_roster(client: &mut Client, team: &Scope) -> Result<RosterSeen, ClientError> {
     let api::RosterAnswer { roster, conflicts: mut page } = client.roster(team)?;
     let mut conflicts = Vec::new();
     loop {

@@ -8,7 +8,7 @@ mod signing;
 mod spool;
 
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -18,6 +18,7 @@ use crate::link::Shape;
 use crate::scenario::{Answer, Outcome, Scenario, Version};
 use crate::world::{Cache, World};
 
+pub use compile::Compiled;
 pub use floods::Flood;
 use spool::Spool;
 
@@ -114,12 +115,33 @@ pub enum Control {
 impl Script {
     /// `speed` divides `at` and `wait`.
     pub fn prepare(scenario: &Scenario, speed: f64, cache: &Cache) -> Result<Self> {
+        Self::build(scenario, speed, cache, |ledger| Spool::sign(ledger, cache.root()))
+    }
+
+    /// As [`Self::prepare`], but the signed facts stay in the file `facts`, and are not signed a second time.
+    pub fn prepare_lasting(scenario: &Scenario, cache: &Cache, facts: &Path) -> Result<Self> {
+        Self::build(scenario, 1.0, cache, |ledger| Spool::lasting(ledger, facts))
+    }
+
+    /// The steps alone, which takes no signing and no world on disk.
+    pub fn outline(scenario: &Scenario) -> Result<(Ledger, Compiled)> {
+        let (world, mut ledger, filler) = World::plan(scenario.header.world)?;
+        let compiled = compile::compile(scenario, 1.0, &world, &mut ledger, filler)?;
+        Ok((ledger, compiled))
+    }
+
+    fn build(
+        scenario: &Scenario,
+        speed: f64,
+        cache: &Cache,
+        spool: impl FnOnce(&mut Ledger) -> Result<Spool>,
+    ) -> Result<Self> {
         let (world, mut ledger, filler) = World::plan(scenario.header.world)?;
         // A mistake in the scenario should show before the minutes that a new world takes.
         let compiled = compile::compile(scenario, speed, &world, &mut ledger, filler)?;
         let snapshot = cache.snapshot(&world, &mut ledger)?;
-        let spool = Spool::sign(&mut ledger, cache.root())?;
-        let compile::Compiled { nodes, steps, floods, revocations } = compiled;
+        let spool = spool(&mut ledger)?;
+        let Compiled { nodes, steps, floods, revocations } = compiled;
         let floods = floods.into_iter().map(|facts| Flood::new(&ledger, facts, &revocations)).collect();
         Ok(Self { world, snapshot, ledger, nodes, steps, floods, revocations, spool })
     }

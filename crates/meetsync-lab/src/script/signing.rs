@@ -99,8 +99,14 @@ impl Compiler<'_> {
         }
         let dates = self.churn_dates(churn);
         let (teams, random) = (&self.world.teams, &mut self.random);
+        let made = self.filler.churn(self.ledger, teams, random, &dates, churn.roster_changes);
+        if churn.share == Some(1.0) {
+            let mut all: FactSet = made.iter().map(|&(_, fact)| fact).collect();
+            all.optimize();
+            return Ok(Action::Churn(candidates.into_iter().map(|node| (node, all.clone())).collect()));
+        }
         let mut shares: BTreeMap<NodeRef, FactSet> = BTreeMap::new();
-        for (team, fact) in self.filler.churn(self.ledger, teams, random, &dates, churn.roster_changes) {
+        for (team, fact) in made {
             let mut give = |&node: &NodeRef| _ = shares.entry(node).or_default().insert(fact);
             match churn.share {
                 Some(share) => candidates.iter().filter(|_| random.random_bool(share)).for_each(give),

@@ -1,41 +1,82 @@
 //! The bytes of a script's facts, kept on disk: a few floods would fill gigabytes of memory.
 
-use std::fs::File;
-use std::io::Write;
+use std::fs::{self, File};
+use std::io::{self, BufReader, Read, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use meetsync::fact::{Fact, FactId};
 
-use crate::ledger::{FactRef, Ledger};
+use crate::ledger::{FactRef, Ledger, Stamp};
 use crate::progress;
 
+const LENGTH_BYTES: usize = 4;
+
 pub struct Spool {
-    /// Has no name, so that it goes when the lab does.
     file: File,
     first: FactRef,
     offsets: Vec<u64>,
 }
 
 impl Spool {
-    /// Signs all that is unsigned in `ledger`.
+    /// Signs all that is unsigned in `ledger`, into a file that has no name, so that it goes when the lab does.
     pub fn sign(ledger: &mut Ledger, folder: &Path) -> Result<Self> {
-        let failure =
-            || format!("cannot write the scenario's facts in {}; is the disk full?", folder.display());
-        let mut file = tempfile::tempfile_in(folder).with_context(failure)?;
-        let (first, mut offsets, mut size) = (ledger.unsigned().start, Vec::new(), 0);
+        tempfile::tempfile_in(folder)
+            .and_then(|file| Self::fill(ledger, file))
+            .with_context(|| unwritable(folder))
+    }
+
+    /// Signs into `path`, or reads what an earlier run of the same scenario signed there.
+    pub fn lasting(ledger: &mut Ledger, path: &Path) -> Result<Self> {
+        if path.exists() {
+            return Self::reopen(ledger, path)
+                .with_context(|| format!("{} is damaged; delete it", path.display()));
+        }
+        let unfinished = path.with_extension("unfinished");
+        let file = File::options().read(true).write(true).create(true).truncate(true).open(&unfinished);
+        let spool = file.and_then(|file| Self::fill(ledger, file));
+        spool.and_then(|spool| fs::rename(unfinished, path).map(|()| spool)).with_context(|| unwritable(path))
+    }
+
+    /// Writes a fact file.
+    fn fill(ledger: &mut Ledger, mut file: File) -> io::Result<Self> {
+        let first = ledger.unsigned().start;
         let bar = progress::bar("signing the scenario's facts", ledger.unsigned().len());
         while let Some(batch) = ledger.sign_batch(ledger.end()) {
-            for fact in &batch {
-                offsets.push(size);
-                size += fact.len() as u64;
-            }
-            file.write_all(&batch.concat()).with_context(failure)?;
+            file.write_all(&meetsync::fact::file::encode(&batch))?;
             bar.inc(batch.len() as u64);
         }
         // Written back later, it would slow the nodes' own syncs in the middle of a meeting.
-        file.sync_data().with_context(failure)?;
-        Ok(Self { file, first, offsets })
+        file.sync_data()?;
+        Ok(Self::index(ledger, file, first))
+    }
+
+    fn reopen(ledger: &mut Ledger, path: &Path) -> io::Result<Self> {
+        let (mut file, unsigned) = (BufReader::new(File::open(path)?), ledger.unsigned());
+        let (mut length, mut bytes, mut stamps) = ([0; LENGTH_BYTES], Vec::new(), Vec::new());
+        for fact in unsigned.clone() {
+            file.read_exact(&mut length)?;
+            let size = u16::try_from(u32::from_le_bytes(length)).map_err(io::Error::other)?;
+            bytes.resize(size.into(), 0);
+            file.read_exact(&mut bytes)?;
+            if Fact::decode(&bytes).is_err() {
+                ledger.tamper(fact);
+            }
+            stamps.push(Stamp { id: FactId::of(&bytes), size });
+        }
+        ledger.add_stamps(&stamps);
+        Ok(Self::index(ledger, file.into_inner(), unsigned.start))
+    }
+
+    fn index(ledger: &Ledger, file: File, first: FactRef) -> Self {
+        let mut end = 0;
+        let offset = |fact| {
+            let start = end + LENGTH_BYTES as u64;
+            end = start + u64::from(ledger.stamp(fact).size);
+            start
+        };
+        Self { file, first, offsets: (first..ledger.end()).map(offset).collect() }
     }
 
     pub fn read(&self, ledger: &Ledger, fact: FactRef) -> Result<Vec<u8>> {
@@ -44,4 +85,8 @@ impl Spool {
         self.file.read_exact_at(&mut bytes, offset).context("cannot read back the scenario's facts")?;
         Ok(bytes)
     }
+}
+
+fn unwritable(path: &Path) -> String {
+    format!("cannot write the scenario's facts in {}; is the disk full?", path.display())
 }

@@ -1,0 +1,84 @@
+//! When each device could first have had a revocation, if every meeting of at least 10 round trips between
+//! running devices had passed it on.
+
+use crate::ledger::FactRef;
+use crate::schedule::is_long_enough;
+use crate::script::{Action, Control, NodeRef, Step};
+
+/// For each device, the step by which it has `revocation`, if any.
+///
+/// Only `honest` devices pass it on or get it: a stolen one is owed nothing, and owes nothing.
+/// `was_possible` rules out the steps that the world outside the schedule prevented.
+pub fn ideal(
+    steps: &[Step],
+    revocation: FactRef,
+    honest: &[bool],
+    was_possible: impl Fn(usize) -> bool,
+) -> Vec<Option<usize>> {
+    let mut reached = vec![None; honest.len()];
+    let mut running = honest.to_vec();
+    // Those who were handed it, and take it once they can.
+    let mut owed: Vec<NodeRef> = Vec::new();
+    for (number, step) in steps.iter().enumerate() {
+        match &step.action {
+            Action::Control(device, control) => {
+                running[*device] = honest[*device] && *control != Control::Kill
+            }
+            Action::Give { facts, to } if facts.iter().any(|&(_, fact)| fact == revocation) => {
+                owed.extend(to)
+            }
+            Action::Meet(meeting) => {
+                let [a, b] = meeting.sides;
+                if reached[a].is_some() != reached[b].is_some()
+                    && running[a]
+                    && running[b]
+                    && is_long_enough(meeting.limit.as_secs_f64(), meeting.link)
+                    && was_possible(number)
+                {
+                    reached[a].get_or_insert(number);
+                    reached[b].get_or_insert(number);
+                }
+            }
+            _ => {}
+        }
+        for device in owed.extract_if(.., |device| running[*device]) {
+            reached[device].get_or_insert(number);
+        }
+    }
+    reached
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scenario::Scenario;
+    use crate::script::Script;
+
+    const SCENARIO: &str = r#"
+        {"scenario": "t", "world": {"regions": 1, "teams": 1, "team_size": 8, "facts": 0}, "nodes": 6, "link": {"rtt_ms": 100}}
+        {"do": "meet", "a": "d0", "b": "d1", "seconds": 5}
+        {"do": "revoke", "by": "d0", "key": "d5", "to": "d0"}
+        {"do": "meet", "a": "d0", "b": "d1", "seconds": 0.99}
+        {"do": "meet", "a": "d2", "b": "d0", "seconds": 1}
+        {"do": "meet", "a": "d2", "b": "d5", "seconds": 5}
+        {"do": "meet", "a": "d5", "b": "d4", "seconds": 5}
+        {"do": "kill", "node": "d3"}
+        {"do": "meet", "a": "d2", "b": "d3", "seconds": 5}
+        {"do": "start", "node": "d3"}
+        {"do": "meet", "a": "d2", "b": "d3", "seconds": 5}"#;
+
+    #[test]
+    fn only_long_meetings_between_running_honest_devices_pass_it_on() {
+        let (_, script) = Script::outline(&Scenario::parse(SCENARIO).unwrap()).unwrap();
+        let (revocation, honest) =
+            (*script.revocations.keys().next().unwrap(), [true, true, true, true, true, false]);
+        assert_eq!(
+            ideal(&script.steps, revocation, &honest, |_| true),
+            [Some(1), None, Some(3), Some(9), None, None]
+        );
+        assert_eq!(
+            ideal(&script.steps, revocation, &honest, |step| step != 3),
+            [Some(1), None, None, None, None, None]
+        );
+    }
+}

@@ -1,0 +1,142 @@
+//! The backlog, memory and processor time, over the run.
+
+use std::collections::BTreeMap;
+
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use super::merged::{Fate, Merged};
+use super::{Rows, count, rounded};
+use crate::distributed::history::Sample;
+use crate::distributed::{SAMPLE_EVERY, WallMs};
+use crate::ledger::FactSet;
+use crate::report::Distribution;
+use crate::script::Action;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Load {
+    pub most_devices_running: u64,
+    /// All that the devices spent, and all that the links carried, over the meetings held.
+    pub device_cpu_ms_per_side: f64,
+    pub lab_cpu_ms_per_meeting: f64,
+    pub bytes_per_meeting: f64,
+    pub facts_per_meeting: f64,
+    /// A device's own memory: the mean at the end, and the most that any had at any look.
+    pub device_mib: f64,
+    pub largest_device_mib: f64,
+    pub machine_busy_percent: Distribution,
+    pub largest_history_bytes: usize,
+    pub over_time: Vec<Moment>,
+}
+
+/// Means over the machines that were up.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Moment {
+    pub hours: f64,
+    pub devices_running: u64,
+    /// The facts that exist and that a device lacks, floods aside.
+    pub backlog: f64,
+    pub flood_facts: f64,
+    pub device_mib: f64,
+    pub machine_busy_percent: f64,
+}
+
+impl Load {
+    pub fn of(merged: &Merged) -> Self {
+        let histories = || merged.histories.iter().flatten();
+        let samples = || histories().flat_map(|history| &history.samples);
+        let held = merged
+            .meetings()
+            .filter_map(|(.., fate)| if let Fate::Held(held) = fate { Some(held) } else { None });
+        let held = held.collect_vec();
+        let per_meeting = |total: u64| rounded(total as f64 / held.len().max(1) as f64);
+        let over_time = over_time(merged);
+        Self {
+            most_devices_running: over_time.iter().map(|moment| moment.devices_running).max().unwrap_or(0),
+            device_cpu_ms_per_side: per_meeting(
+                samples().map(|sample| sample.devices_cpu_ms).sum::<u64>() / 2,
+            ),
+            lab_cpu_ms_per_meeting: per_meeting(samples().map(|sample| sample.lab_cpu_ms).sum()),
+            bytes_per_meeting: per_meeting(held.iter().map(|held| held.bytes).sum()),
+            facts_per_meeting: per_meeting(held.iter().map(|held| held.facts).sum()),
+            device_mib: over_time.last().map_or(0.0, |moment| moment.device_mib),
+            largest_device_mib: rounded(
+                samples().map(|sample| sample.largest_device_kib).max().unwrap_or(0) as f64 / 1024.0,
+            ),
+            machine_busy_percent: Distribution::of(
+                samples().map(|sample| Some(sample.machine_busy_percent.into())),
+            ),
+            largest_history_bytes: histories()
+                .flat_map(postcard::to_stdvec)
+                .map(|bytes| bytes.len())
+                .max()
+                .unwrap_or(0),
+            over_time,
+        }
+    }
+
+    pub fn rows(&self) -> Rows {
+        let Self {
+            device_cpu_ms_per_side: side,
+            lab_cpu_ms_per_meeting: lab,
+            device_mib,
+            largest_device_mib,
+            ..
+        } = self;
+        let busy = self.machine_busy_percent;
+        let [p50, p99, max] = [busy.p50, busy.p99, busy.max].map(|percent| percent.unwrap_or(0.0));
+        let rows = [
+            ("most device processes at once", count(self.most_devices_running).to_string()),
+            (
+                "a meeting, on average",
+                format!("{:.0} facts in {:.0} bytes", self.facts_per_meeting, self.bytes_per_meeting),
+            ),
+            ("processor time a meeting", format!("{side:.1} ms on each device, {lab:.1} ms in the lab")),
+            (
+                "a device's own memory",
+                format!("{device_mib:.1} MiB on average at the end, {largest_device_mib:.1} at most"),
+            ),
+            ("a machine's processor, over 5 s", format!("p50 {p50}%, p99 {p99}%, max {max}% busy")),
+            ("largest history of a machine", format!("{} bytes", count(self.largest_history_bytes as u64))),
+        ];
+        rows.into_iter().map(|(label, value)| (label.into(), value)).collect()
+    }
+}
+
+fn over_time(merged: &Merged) -> Vec<Moment> {
+    let period = SAMPLE_EVERY.as_millis() as WallMs;
+    let shares = (0..merged.script.nodes.len()).counts_by(|device| merged.timetable.machine_of(device));
+    // One look at each machine in each period.
+    let mut periods = BTreeMap::<WallMs, BTreeMap<usize, Sample>>::new();
+    for history in merged.histories.iter().flatten() {
+        for sample in &history.samples {
+            periods.entry(sample.at / period).or_default().insert(history.machine, *sample);
+        }
+    }
+    let mut steps = merged.script.steps.iter().zip(&merged.timetable.starts).peekable();
+    let mut made = FactSet::new();
+    let moment = |(number, looks): (WallMs, BTreeMap<usize, Sample>)| {
+        while let Some((step, _)) = steps
+            .next_if(|(step, start)| **start <= number * period || !matches!(step.action, Action::Churn(_)))
+        {
+            if let Action::Churn(shares) = &step.action {
+                shares.iter().for_each(|(_, facts)| made |= facts);
+            }
+        }
+        let sum = |value: fn(&Sample) -> u64| looks.values().map(value).sum::<u64>() as f64;
+        let devices =
+            looks.keys().map(|machine| shares.get(machine).unwrap_or(&0)).sum::<usize>().max(1) as f64;
+        let running = sum(|sample| sample.running.into());
+        Moment {
+            hours: rounded(merged.timetable.schedule_s(number * period) / 3600.0),
+            devices_running: running as u64,
+            backlog: rounded((made.len() as f64 - sum(|sample| sample.facts) / devices).max(0.0)),
+            flood_facts: rounded(sum(|sample| sample.flood_facts) / devices),
+            device_mib: rounded(sum(|sample| sample.devices_kib) / 1024.0 / running.max(1.0)),
+            machine_busy_percent: rounded(
+                sum(|sample| sample.machine_busy_percent.into()) / looks.len() as f64,
+            ),
+        }
+    };
+    periods.into_iter().map(moment).collect()
+}

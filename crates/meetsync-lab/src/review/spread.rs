@@ -1,0 +1,217 @@
+//! How each revocation went round, beside the ideal.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use super::ideal::ideal;
+use super::merged::{Fate, Loss, Merged};
+use super::{Rows, Tally, count, rounded};
+use crate::distributed::WallMs;
+use crate::ledger::FactRef;
+use crate::script::{Action, NodeRef};
+
+const POINTS: u32 = 120;
+/// The misses that began a chain are listed one by one, up to this many. All are counted.
+const MISSES_LISTED: usize = 200;
+/// A device's machine may take a meeting to begin this much sooner than the dialler's does.
+const CLOCKS_DIFFER_MS: WallMs = 100;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Spreading {
+    pub honest_devices: usize,
+    /// Of the pairs that the ideal reaches, given the machines that were down and the partition.
+    pub on_time: Tally,
+    /// The same, had nothing failed.
+    pub on_time_by_schedule_alone: Tally,
+    pub misses_by_cause: BTreeMap<Cause, u64>,
+    pub first_misses: Vec<String>,
+    pub revocations: Vec<Revocation>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::Display)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    #[strum(to_string = "the meeting was held with a carrier, and did not pass it on in time")]
+    NotPassedOn,
+    #[strum(to_string = "the meeting was lost for no known reason")]
+    MeetingLost,
+    #[strum(to_string = "the ideal's carrier was late itself")]
+    CarrierWasLate,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Revocation {
+    pub key: String,
+    pub signed_at_hours: f64,
+    pub reached: u64,
+    pub reached_in_ideal: u64,
+    /// Until half of all honest devices had it, in the run and in the ideal.
+    pub hours_to_half: [Option<f64>; 2],
+    /// Hours of the schedule, and the percentage of honest devices that had it by then: in the run, in the ideal,
+    /// and in the ideal had nothing failed.
+    pub curve: Vec<(f64, [f64; 3])>,
+}
+
+struct Tracer<'a> {
+    merged: &'a Merged,
+    honest: Vec<bool>,
+    learnt: HashMap<(NodeRef, FactRef), WallMs>,
+    /// The steps that each device has a place in, in order.
+    agendas: Vec<Vec<usize>>,
+}
+
+impl Spreading {
+    pub fn of(merged: &Merged) -> Self {
+        let tracer = Tracer::new(merged);
+        let mut spreading = Self {
+            honest_devices: tracer.honest.iter().filter(|&&is_honest| is_honest).count(),
+            on_time: Tally::default(),
+            on_time_by_schedule_alone: Tally::default(),
+            misses_by_cause: BTreeMap::new(),
+            first_misses: Vec::new(),
+            revocations: Vec::new(),
+        };
+        for &fact in merged.script.revocations.keys() {
+            let ideals = [
+                tracer.ideal_given_failures(fact),
+                ideal(&merged.script.steps, fact, &tracer.honest, |_| true),
+            ];
+            let revocation = tracer.describe(fact, &ideals, spreading.honest_devices);
+            for (tally, ideal) in
+                [&mut spreading.on_time, &mut spreading.on_time_by_schedule_alone].into_iter().zip(&ideals)
+            {
+                let pairs: Tally =
+                    reached(ideal).map(|(device, step)| tracer.miss(device, fact, step).is_none()).collect();
+                *tally = Tally { hits: tally.hits + pairs.hits, of: tally.of + pairs.of };
+            }
+            for (device, step) in reached(&ideals[0]) {
+                let Some(cause) = tracer.miss(device, fact, step) else { continue };
+                *spreading.misses_by_cause.entry(cause).or_default() += 1;
+                if cause != Cause::CarrierWasLate && spreading.first_misses.len() < MISSES_LISTED {
+                    spreading.first_misses.push(tracer.tell(device, &revocation.key, step, cause));
+                }
+            }
+            spreading.revocations.push(revocation);
+        }
+        spreading
+    }
+
+    pub fn rows(&self) -> Rows {
+        let mut rows = vec![
+            ("no later than the ideal".into(), self.on_time.to_string()),
+            ("the same, had nothing failed".into(), self.on_time_by_schedule_alone.to_string()),
+        ];
+        rows.extend(
+            self.misses_by_cause.iter().map(|(cause, &n)| ("late".into(), format!("{}: {cause}", count(n)))),
+        );
+        rows
+    }
+}
+
+fn reached(ideal: &[Option<usize>]) -> impl Iterator<Item = (NodeRef, usize)> {
+    ideal.iter().enumerate().filter_map(|(device, step)| Some((device, (*step)?)))
+}
+
+impl<'a> Tracer<'a> {
+    fn new(merged: &'a Merged) -> Self {
+        let script = &merged.script;
+        let stolen: HashSet<_> =
+            script.revocations.keys().filter_map(|&fact| merged.ledger[fact].revoked_key()).collect();
+        let mut agendas = vec![Vec::new(); script.nodes.len()];
+        for (number, step) in script.steps.iter().enumerate() {
+            if !matches!(step.action, Action::Churn(_) | Action::Flood { .. }) {
+                step.nodes().into_iter().for_each(|device| agendas[device].push(number));
+            }
+        }
+        let learnt = merged.histories.iter().flatten().flat_map(|history| &history.learnt);
+        Self {
+            merged,
+            honest: script.nodes.iter().map(|key| !stolen.contains(key)).collect(),
+            learnt: learnt.map(|&(device, fact, at)| ((device, fact), at)).into_grouping_map().min(),
+            agendas,
+        }
+    }
+
+    /// The ideal without the meetings that were lost to a failure. If the signer's machine was down when it was
+    /// to be signed, it sets out once that is back.
+    fn ideal_given_failures(&self, fact: FactRef) -> Vec<Option<usize>> {
+        let (merged, steps) = (self.merged, &self.merged.script.steps);
+        let born = self.learnt.iter().filter(|((_, learnt), _)| *learnt == fact).map(|(_, &at)| at).min();
+        let was_possible = |step: usize| match &steps[step].action {
+            Action::Meet(meeting) => {
+                !matches!(merged.fate(step, meeting), Fate::Lost(Loss::MachineDown | Loss::Partition))
+                    && born.is_some_and(|born| born <= merged.during(step, meeting).start)
+            }
+            _ => true,
+        };
+        ideal(steps, fact, &self.honest, was_possible)
+    }
+
+    /// Why `device` did not have `fact` by the end of the ideal's `step`, if it did not.
+    fn miss(&self, device: NodeRef, fact: FactRef, step: usize) -> Option<Cause> {
+        let has_by = |device, time| self.learnt.get(&(device, fact)).is_some_and(|&at| at <= time);
+        let Action::Meet(meeting) = &self.merged.script.steps[step].action else {
+            return (!has_by(device, WallMs::MAX)).then_some(Cause::NotPassedOn);
+        };
+        let during = self.merged.during(step, meeting);
+        let cause = match self.merged.fate(step, meeting) {
+            _ if !meeting.sides.iter().any(|&side| has_by(side, during.start)) => Cause::CarrierWasLate,
+            Fate::Held(_) => Cause::NotPassedOn,
+            Fate::Lost(_) => Cause::MeetingLost,
+        };
+        (!has_by(device, during.end)).then_some(cause)
+    }
+
+    fn tell(&self, device: NodeRef, key: &str, step: usize, cause: Cause) -> String {
+        let (merged, line) = (self.merged, self.merged.script.steps[step].line);
+        let name = merged.ledger.keys.name(merged.script.nodes[device]);
+        let mut text = format!("{name} and the revocation of {key}, line {line}: {cause}");
+        if let Action::Meet(meeting) = &merged.script.steps[step].action
+            && let Fate::Held(held) = merged.fate(step, meeting)
+        {
+            let flood = if held.is_flooded { ", with a flood" } else { "" };
+            text += &format!(" ({} after {} ms on {}{flood})", held.outcome, held.link_ms, meeting.link);
+        }
+        text
+    }
+
+    fn describe(&self, fact: FactRef, ideals: &[Vec<Option<usize>>; 2], fleet: usize) -> Revocation {
+        let merged = self.merged;
+        let in_order = |steps: Vec<usize>| {
+            steps.into_iter().map(|step| merged.hours(step)).sorted_by(f64::total_cmp).collect_vec()
+        };
+        let [ideal, unfailing] =
+            ideals.each_ref().map(|ideal| in_order(ideal.iter().flatten().copied().collect()));
+        let honest = (0..self.honest.len()).filter(|&device| self.honest[device]);
+        let run = in_order(
+            honest.filter_map(|device| self.step_at(device, *self.learnt.get(&(device, fact))?)).collect(),
+        );
+        let (signed, end) =
+            (unfailing.first().copied().unwrap_or(0.0), merged.hours(merged.script.steps.len() - 1));
+        let percent_by = |times: &Vec<f64>, hours| {
+            rounded(100.0 * times.partition_point(|&at| at <= hours) as f64 / fleet as f64)
+        };
+        let point = |point| {
+            let hours = signed + (end - signed) * f64::from(point) / f64::from(POINTS);
+            (rounded(hours), [&run, &ideal, &unfailing].map(|times| percent_by(times, hours)))
+        };
+        Revocation {
+            key: merged.ledger[fact].revoked_key().map_or("", |key| merged.ledger.keys.name(key)).into(),
+            signed_at_hours: rounded(signed),
+            reached: run.len() as u64,
+            reached_in_ideal: ideal.len() as u64,
+            hours_to_half: [&run, &ideal].map(|times| times.get(fleet / 2).map(|at| rounded(at - signed))),
+            curve: (0..=POINTS).map(point).collect(),
+        }
+    }
+
+    /// The last step that `device` had begun at a time.
+    fn step_at(&self, device: NodeRef, at: WallMs) -> Option<usize> {
+        let agenda = &self.agendas[device];
+        let begun =
+            agenda.partition_point(|&step| self.merged.timetable.starts[step] <= at + CLOCKS_DIFFER_MS);
+        agenda.get(begun.saturating_sub(1)).copied()
+    }
+}

@@ -1,0 +1,138 @@
+//! One scenario on several labs at once, each a process of its own on loopback.
+
+use std::fs;
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::process::{Child, Command};
+use std::thread::sleep;
+use std::time::Duration;
+
+use meetsync_lab::distributed::{History, unix_time};
+use meetsync_lab::review::Review;
+use tempfile::TempDir;
+
+const MACHINES: usize = 3;
+const STORY: &str = "--hours 0.6 --facts 2000 --teams 4 --flood 2000";
+
+struct Fleet(TempDir);
+
+impl Fleet {
+    fn new() -> Self {
+        Self(TempDir::new().unwrap())
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn lab(&self, arguments: &str) -> Child {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_meetsync-lab"));
+        command.current_dir(&self.0).env("MEETSYNC_LAB_CACHE", self.path("cache"));
+        command.arg("fleet").args(arguments.split(' ')).spawn().unwrap()
+    }
+
+    fn must(&self, arguments: &str) {
+        assert!(self.lab(arguments).wait().unwrap().success());
+    }
+
+    /// Gets every machine ready, and returns the command that plays one's part.
+    fn prepare(&self) -> impl Fn(usize) -> String {
+        self.must(&format!("generate --devices 48 {STORY} --out scenario"));
+        let free = [(); MACHINES].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        fs::write(self.path("hosts"), free.map(|port| port.local_addr().unwrap().to_string()).join("\n"))
+            .unwrap();
+        let part = |index| {
+            format!("play scenario --hosts hosts --index {index} --out out/{index} --speed 300 --max-rate 4")
+        };
+        (0..MACHINES).for_each(|index| self.must(&part(index)));
+        let start = unix_time().as_secs() + 4;
+        move |index| format!("{} --start {start}", part(index))
+    }
+
+    /// Kills a machine once it has held some meetings.
+    fn crash(&self, index: usize, machine: &mut Child) {
+        let histories = || History::read_all(&self.path(&format!("out/{index}"))).unwrap();
+        while !histories().iter().any(|history| history.meetings.len() >= 5) {
+            assert!(machine.try_wait().unwrap().is_none(), "it ended before it had held a few meetings");
+            sleep(Duration::from_millis(100));
+        }
+        machine.kill().unwrap();
+        machine.wait().unwrap();
+    }
+
+    fn review(&self) -> Review {
+        self.lab("check scenario out --out report").wait().unwrap();
+        serde_json::from_slice(&fs::read(self.path("report/report.json")).unwrap()).unwrap()
+    }
+
+    /// The folders of the devices, on whichever machines they are.
+    fn devices(&self) -> Vec<PathBuf> {
+        let entries =
+            |folder: PathBuf| fs::read_dir(folder).into_iter().flatten().map(|entry| entry.unwrap().path());
+        entries(self.path("cache")).flat_map(|part| entries(part.join("devices"))).collect()
+    }
+}
+
+#[test]
+fn a_machine_that_dies_rejoins_and_one_that_stays_dead_stops_nobody() {
+    let fleet = Fleet::new();
+    let play = fleet.prepare();
+    let mut machines = [0, 1, 2].map(|index| fleet.lab(&play(index)));
+    fleet.crash(2, &mut machines[2]);
+    fleet.crash(1, &mut machines[1]);
+    fleet.must(&play(1));
+    assert!(machines[0].wait().unwrap().success());
+
+    let review = fleet.review();
+    assert_eq!(review.violations, [""; 0]);
+    assert_eq!(
+        (review.failures.machines_that_rejoined, review.failures.machines_that_never_came_back),
+        (1, 1)
+    );
+    assert!(review.answers_checked > 0 && review.meetings.held() > 0);
+    let spreading = review.spreading;
+    assert!(spreading.on_time.of < spreading.on_time_by_schedule_alone.of);
+    assert!(spreading.on_time_by_schedule_alone.hits < spreading.on_time_by_schedule_alone.of);
+    assert!(spreading.revocations.iter().any(|revocation| revocation.reached > 1));
+}
+
+#[test]
+fn a_device_that_comes_back_with_fewer_facts_is_a_broken_promise() {
+    let fleet = Fleet::new();
+    let play = fleet.prepare();
+    let store = fleet.devices().into_iter().find(|folder| folder.ends_with("d3")).unwrap().join("store");
+    let copy = fleet.path("copy");
+    assert!(Command::new("cp").arg("-a").arg(&store).arg(&copy).status().unwrap().success());
+    let mut machines = [0, 1, 2].map(|index| fleet.lab(&play(index)));
+    let gains = || {
+        fs::read_to_string(fleet.path("out/0/journal.jsonl"))
+            .unwrap()
+            .matches(r#"{"Holds":{"device":3,"#)
+            .count()
+    };
+    let before = gains();
+    while gains() == before {
+        assert!(machines[0].try_wait().unwrap().is_none(), "d3 never gained a fact");
+        sleep(Duration::from_millis(100));
+    }
+    fleet.crash(0, &mut machines[0]);
+    fs::rename(&store, fleet.path("lost")).unwrap();
+    fs::rename(copy, store).unwrap();
+    assert_eq!(fleet.lab(&play(0)).wait().unwrap().code(), Some(1));
+    machines.iter_mut().for_each(|machine| _ = machine.wait().unwrap());
+    assert!(fleet.review().violations.iter().any(|what| what.contains("d3 lacks")));
+}
+
+#[test]
+fn a_trace_becomes_a_scenario_and_a_bad_line_is_named() {
+    let fleet = Fleet::new();
+    let contacts: String = (0..360).map(|n| format!("{},16,{},60\n", n * 10, 17 + n % 20)).collect();
+    fs::write(fleet.path("trace"), format!("start_s,a,b,seconds\n{contacts}")).unwrap();
+    fleet.must(&format!("trace trace --longest 2 {STORY} --out scenario"));
+    let scenario = fs::read_to_string(fleet.path("scenario")).unwrap();
+    assert!(scenario.matches(r#""seconds":2.0"#).count() > 300);
+
+    fs::write(fleet.path("trace"), "start_s,a,b,seconds\n0,1,1,20\n").unwrap();
+    let error = meetsync_lab::schedule::read_trace(&fleet.path("trace"), 2.0, 0).unwrap_err();
+    assert!(error.to_string().starts_with("line 2 of"));
+}
