@@ -109,11 +109,6 @@ pub fn floor_ms(link: Shape, differing: u64) -> f64 {
 }
 
 /// To the microsecond.
-/// The least time in which any protocol that proves both keys could sync so many differing facts.
-pub fn floor_ms(link: Shape, differing: u64) -> f64 {
-    FLOOR_ROUND_TRIPS * link.rtt_ms.unwrap_or(0.0) + link.airtime_ms(FLOOR_BYTES_PER_FACT * differing)
-}
-
 pub fn ms(duration: Duration) -> f64 {
     duration.as_micros() as f64 / 1000.0
 }
