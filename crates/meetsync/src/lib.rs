@@ -1,7 +1,90 @@
 //! A grow-only store of signed trust facts that devices sync when they meet.
 //!
-//! An app opens a [`Device`], asks it questions, and runs a [`device::Session`] over any reliable byte
-//! stream when a peer comes near. Each module uses only those listed before it:
+//! An app opens a [`Device`], asks it questions, and runs a [`Session`](device::Session) over any reliable
+//! byte stream when a peer comes near. Verdicts follow from the set of facts alone, so devices that hold the
+//! same facts agree, in whatever order those came.
+//!
+//! # From nothing to a revocation
+//!
+//! Three devices in memory: an admin founds a network, two others join, and one of those is stolen.
+//!
+//! ```
+//! use std::sync::Arc;
+//!
+//! use meetsync::device::WhenStale;
+//! use meetsync::device::events::Event;
+//! use meetsync::fact::{Charter, Consent, Guardians, Role, SecretKey, Signer};
+//! use meetsync::meeting::{Outcome, Side};
+//! use meetsync::platform::{Entropy, MemoryDisk, SystemEntropy};
+//! use meetsync::{Device, Error, Identity, Platform, Settings};
+//!
+//! # fn main() -> Result<(), Box<dyn std::error::Error>> {
+//! // A real app gives a folder to `Platform::system`, and keeps its secret.
+//! let platform = || Platform::on(Arc::new(MemoryDisk::default()));
+//! let new_key = || SystemEntropy.seed().map(|seed| Arc::new(SecretKey::from_seed(seed)));
+//!
+//! // A network is a charter that names its root keys.
+//! let root = new_key()?;
+//! let charter = Charter::new([root.key()], 0).sign(&*root, 0)?;
+//! let identity = Identity { signer: root, charter: charter.clone(), chain: Vec::new() };
+//! let admin = Device::found(platform(), identity, Settings::default())?;
+//!
+//! // To join, a key consents, a sponsor enrolls it, and it gets its chain back.
+//! let join = |signer: Arc<SecretKey>| -> Result<Device, Error> {
+//!     let consent = Consent::sign(&*signer, admin.network(), admin.key(), Guardians::default())?;
+//!     admin.enroll(consent, Role::Device, None, WhenStale::SignAnyway)?;
+//!     let chain = admin.chain(&signer.key())?;
+//!     Device::open(platform(), Identity { signer, charter: charter.clone(), chain }, Settings::default())
+//! };
+//! let (phone, tablet) = (join(new_key()?)?, join(new_key()?)?);
+//!
+//! // A meeting is bytes out and bytes in. A real link would carry them.
+//! let meet = |dialer: &Device, listener: &Device| -> Result<Outcome, Error> {
+//!     let (mut a, mut b) = (dialer.meet(Side::Dialer)?, listener.meet(Side::Listener)?);
+//!     while !(a.is_over() && b.is_over()) {
+//!         while let Some(bytes) = a.transmit() {
+//!             b.receive(&bytes);
+//!         }
+//!         while let Some(bytes) = b.transmit() {
+//!             a.receive(&bytes);
+//!         }
+//!     }
+//!     b.finish();
+//!     Ok(a.finish().outcome)
+//! };
+//!
+//! // A device that has met nobody lately may have missed a revocation, so it refuses to answer.
+//! assert!(matches!(phone.is_trusted(&tablet.key()), Err(Error::Stale(_))));
+//! assert_eq!(meet(&phone, &admin)?, Outcome::Complete);
+//! assert!(phone.is_trusted(&tablet.key())?);
+//!
+//! // The tablet is stolen. The revocation crosses at the next meeting, and the thief is turned away.
+//! let mut watcher = phone.watch();
+//! admin.revoke(&admin.plan_revocation(tablet.key())?, Vec::new())?;
+//! meet(&phone, &admin)?;
+//! assert!(!phone.is_trusted(&tablet.key())?);
+//! assert!(matches!(watcher.poll()?.events[0], Event::KeyRevoked { key, .. } if key == tablet.key()));
+//! assert_eq!(meet(&tablet, &phone)?, Outcome::Refused);
+//! println!("{}", phone.explain(&tablet.key(), None)?.summary);
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! # What the app must do
+//!
+//! - **Treat an error as no answer.** [`Device::is_trusted`], [`Device::is_allowed`] and [`Device::roster`]
+//!   decide. [`Device::explain`] and [`Device::status`] work when stale, and are only for showing.
+//! - **Keep the [`Identity`].** The store can be lost, and is filled again by meetings or by
+//!   [`provision`](device::provision).
+//! - **Carry the bytes** of each [`Session`](device::Session).
+//! - **Run [`Device::maintain`]** in the background. The library starts no thread that outlives a call.
+//!   [`Device::on_change`] says when to look for work, and for [`events`](device::events).
+//!
+//! The crate `meetsync-ffi` does the last of these by itself, for Kotlin, Swift and Python.
+//!
+//! # Layout
+//!
+//! Each module uses only those listed before it:
 //!
 //! | module | what it does |
 //! | --- | --- |

@@ -181,6 +181,29 @@ impl Device {
 
     /// Does one piece of sealing, merging or repair, and says whether there was any. It can take long, and
     /// calls on several threads take different pieces.
+    ///
+    /// ```
+    /// # use std::sync::{Arc, mpsc};
+    /// # use meetsync::fact::{Charter, SecretKey, Signer};
+    /// # use meetsync::{Device, Identity, Platform, Settings, device::WhenStale, platform::MemoryDisk};
+    /// # fn main() -> Result<(), Box<dyn std::error::Error>> {
+    /// # let signer = Arc::new(SecretKey::from_seed([1; 32]));
+    /// # let charter = Charter::new([signer.key()], 0).sign(&*signer, 0)?;
+    /// # let (identity, disk) = (Identity { signer, charter, chain: Vec::new() }, MemoryDisk::default());
+    /// # let settings = Settings { seal_after_facts: 1, ..Settings::default() };
+    /// # let device = Device::found(Platform::on(Arc::new(disk)), identity, settings)?;
+    /// let (wake, woken) = mpsc::sync_channel(1);
+    /// device.on_change(move || _ = wake.try_send(()));
+    /// device.sign_roster("north/team-17".parse()?, None, vec![device.key()], WhenStale::SignAnyway)?;
+    ///
+    /// // A background thread does this in a loop.
+    /// woken.recv()?;
+    /// while device.needs_maintenance() {
+    ///     device.maintain()?;
+    /// }
+    /// # Ok(())
+    /// # }
+    /// ```
     pub fn maintain(&self) -> Result<bool, Error> {
         let was_damaged = self.store().view().is_err();
         let worked = self.store().maintain()?;
