@@ -1,0 +1,110 @@
+//! The threads of one device. They sleep on a bell that the store rings, so an idle device uses no CPU.
+
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex};
+
+use crate::error::{MeetsyncError, Result};
+
+/// Two, so that a long merge does not hold up sealing.
+const MAINTAINERS: usize = 2;
+/// Nothing announces that a full disk has room again, so failed work is tried again on a timer.
+const RETRY_AFTER: Duration = Duration::from_secs(10);
+
+pub struct Background {
+    bell: Arc<Bell>,
+    threads: Mutex<Vec<JoinHandle<()>>>,
+}
+
+#[derive(Default)]
+pub struct Bell {
+    state: Mutex<BellState>,
+    rung: Condvar,
+}
+
+#[derive(Default)]
+struct BellState {
+    rings: u64,
+    is_stopped: bool,
+}
+
+impl Background {
+    pub fn start(device: &meetsync::Device) -> Result<Self> {
+        let background = Self { bell: Arc::default(), threads: Mutex::default() };
+        let bell = background.bell.clone();
+        device.on_change(move || bell.ring());
+        for _ in 0..MAINTAINERS {
+            let device = device.clone();
+            background.spawn("meetsync-store", move |bell| maintain(&device, bell))?;
+        }
+        Ok(background)
+    }
+
+    pub fn bell(&self) -> &Arc<Bell> {
+        &self.bell
+    }
+
+    /// `work` must return once the bell has stopped.
+    pub fn spawn(&self, name: &str, work: impl FnOnce(&Bell) + Send + 'static) -> Result<()> {
+        let (bell, mut threads) = (self.bell.clone(), self.threads.lock());
+        threads.retain(|thread| !thread.is_finished());
+        let thread = thread::Builder::new().name(name.into()).spawn(move || work(&bell));
+        threads.push(thread.map_err(MeetsyncError::no_thread)?);
+        Ok(())
+    }
+
+    /// Waits for every thread but the caller's, which may be a listener's.
+    pub fn stop(&self) {
+        self.bell.state.lock().is_stopped = true;
+        self.bell.ring();
+        let threads = std::mem::take(&mut *self.threads.lock());
+        for other in threads.into_iter().filter(|other| other.thread().id() != thread::current().id()) {
+            if other.join().is_err() {
+                tracing::error!("a background thread had panicked");
+            }
+        }
+    }
+}
+
+impl Drop for Background {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
+impl Bell {
+    pub fn ring(&self) {
+        self.state.lock().rings += 1;
+        self.rung.notify_all();
+    }
+
+    /// How often it has rung, unless it has stopped. Read it before looking for work, so that no ring is lost.
+    pub fn rings(&self) -> Option<u64> {
+        let state = self.state.lock();
+        (!state.is_stopped).then_some(state.rings)
+    }
+
+    /// Sleeps until it has rung more than `rings` times, or `limit` has passed.
+    pub fn wait(&self, rings: u64, limit: Option<Duration>) {
+        let is_quiet = |state: &mut BellState| state.rings == rings;
+        match limit {
+            Some(limit) => drop(self.rung.wait_while_for(&mut self.state.lock(), is_quiet, limit)),
+            None => self.rung.wait_while(&mut self.state.lock(), is_quiet),
+        }
+    }
+}
+
+fn maintain(device: &meetsync::Device, bell: &Bell) {
+    let mut retry_at: Option<Instant> = None;
+    while let Some(rings) = bell.rings() {
+        let is_retry = retry_at.take_if(|at| *at <= Instant::now()).is_some();
+        if !is_retry && !device.needs_maintenance() {
+            bell.wait(rings, retry_at.map(|at| at.saturating_duration_since(Instant::now())));
+        } else if let Err(error) = device.maintain() {
+            tracing::warn!(%error, "maintenance failed, and will be tried again");
+            retry_at = Some(Instant::now() + RETRY_AFTER);
+        }
+    }
+}

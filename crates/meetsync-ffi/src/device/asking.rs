@@ -1,0 +1,66 @@
+//! The privileged questions, the looks that work when stale, and raw facts.
+
+use meetsync::device::{ConflictPage, Explanation, Status};
+use meetsync::fact::{FactId, Key, Scope};
+use meetsync::trust::{ConflictCursor, InForce};
+
+use super::Device;
+use crate::error::Result;
+use crate::{Arrivals, Fact, Intake};
+
+#[uniffi::export]
+impl Device {
+    /// Is this key trusted? A stale device throws `Stale`.
+    pub fn is_trusted(&self, key: Key) -> Result<bool> {
+        Ok(self.inner()?.is_trusted(&key)?)
+    }
+
+    /// May this key act for this team? A stale device throws `Stale`.
+    pub fn is_allowed(&self, key: Key, team: Scope) -> Result<bool> {
+        Ok(self.inner()?.is_allowed(&key, &team)?)
+    }
+
+    /// Which roster is in force? A stale device throws `Stale`.
+    pub fn roster(&self, team: Scope) -> Result<Option<InForce>> {
+        Ok(self.inner()?.roster(&team)?)
+    }
+
+    /// Why a key is trusted or not, and with a team, why it may act for that or not. It works when stale, so
+    /// show it, but never decide by it.
+    #[uniffi::method(default(team = None))]
+    pub fn explain(&self, key: Key, team: Option<Scope>) -> Result<Explanation> {
+        Ok(self.inner()?.explain(&key, team.as_ref())?)
+    }
+
+    pub fn status(&self) -> Result<Status> {
+        Ok(self.inner()?.status()?)
+    }
+
+    /// The roster versions in conflict, of one team or of all. `start` is the `next` of the page before.
+    #[uniffi::method(default(team = None, start = None, limit = 100))]
+    pub fn conflicts(
+        &self,
+        team: Option<Scope>,
+        start: Option<ConflictCursor>,
+        limit: u32,
+    ) -> Result<ConflictPage> {
+        Ok(self.inner()?.conflicts(team.as_ref(), start.as_ref(), limit as usize)?)
+    }
+
+    /// Takes raw facts, in any order, in one commit, and says what became of each.
+    pub fn add_facts(&self, facts: Vec<Vec<u8>>) -> Result<Vec<Intake>> {
+        Ok(self.inner()?.add_facts(&facts)?.into_iter().map(Intake::from).collect())
+    }
+
+    /// A valid fact, if it is held.
+    pub fn fact(&self, id: FactId) -> Result<Option<Fact>> {
+        Ok(self.inner()?.fact(&id)?.map(Fact::from))
+    }
+
+    /// Valid facts in the order in which they came. Zero is the start, and `Status.cursor` the present.
+    #[uniffi::method(default(after = 0, limit = 1000))]
+    pub fn arrivals(&self, after: u64, limit: u32) -> Result<Arrivals> {
+        let arrivals = self.inner()?.arrivals(after, limit as usize)?;
+        Ok(Arrivals { facts: arrivals.facts.into_iter().map(Fact::from).collect(), next: arrivals.next })
+    }
+}

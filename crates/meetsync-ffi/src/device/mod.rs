@@ -1,0 +1,119 @@
+//! The device, as an app sees it.
+
+mod asking;
+mod credentials;
+mod provision;
+mod signing;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use meetsync::fact::{Charter, FactId, Key};
+use meetsync::meeting::Side;
+use meetsync::{Identity, Platform};
+use parking_lot::Mutex;
+
+use crate::background::Background;
+use crate::error::{MeetsyncError, Result};
+use crate::{EventListener, Meeting, Settings, Signer, Subscription};
+pub use provision::{Progress, provision};
+
+/// One key and its store. Any thread may call it, but calls wait for the disk, so keep them off a UI thread.
+#[derive(uniffi::Object)]
+pub struct Device {
+    key: Key,
+    network: FactId,
+    /// Empty once it is shut down.
+    open: Mutex<Option<meetsync::Device>>,
+    background: Background,
+}
+
+#[uniffi::export]
+impl Device {
+    /// Opens the store in `folder`, or makes an empty one. The device is stale until it has met a peer.
+    /// `credentials` are what `Device.credentials` gave for this key, on the sponsor's device or the founder's.
+    #[uniffi::constructor(default(settings = None))]
+    pub fn open(
+        folder: String,
+        signer: Arc<Signer>,
+        credentials: Vec<u8>,
+        settings: Option<Settings>,
+    ) -> Result<Self> {
+        let identity = credentials::identity(&signer, &credentials)?;
+        Self::start(meetsync::Device::open(platform(&folder)?, identity, Settings::resolve(settings))?)
+    }
+
+    /// Founds a network in an empty folder, with this key and `other_roots` as its roots. `quorum` of the
+    /// others may revoke a root. Keep `credentials(key())` at once: the folder cannot be opened without them.
+    #[uniffi::constructor(default(other_roots = [], quorum = 0, settings = None))]
+    pub fn found(
+        folder: String,
+        signer: Arc<Signer>,
+        other_roots: Vec<Key>,
+        quorum: u8,
+        settings: Option<Settings>,
+    ) -> Result<Self> {
+        let platform = platform(&folder)?;
+        if !platform.disk.list().map_err(meetsync::Error::Disk)?.is_empty() {
+            return Err(meetsync::Error::NotEmpty.into());
+        }
+        let charter = Charter::new(other_roots.into_iter().chain([signer.key()]), quorum);
+        let charter = charter.sign(&*signer.0, platform.clock.date())?;
+        let identity = Identity { signer: signer.0.clone(), charter, chain: Vec::new() };
+        Self::start(meetsync::Device::found(platform, identity, Settings::resolve(settings))?)
+    }
+
+    pub fn key(&self) -> Key {
+        self.key
+    }
+
+    /// The id of the network's charter.
+    pub fn network(&self) -> FactId {
+        self.network
+    }
+
+    /// Starts a meeting on a link that has just come up. No packet of it is longer than `packet_bytes`.
+    pub fn meet(&self, side: Side, packet_bytes: u32) -> Result<Meeting> {
+        if packet_bytes == 0 {
+            return Err(MeetsyncError::invalid("a packet must have room for at least one byte"));
+        }
+        Ok(Meeting::new(self.inner()?.meet(side)?, packet_bytes as usize))
+    }
+
+    /// Tells `listener` how the device stands, and then of what changes. With an earlier `Status.cursor` as
+    /// `after`, it first hears of the facts that have come since.
+    #[uniffi::method(default(after = None))]
+    pub fn subscribe(&self, listener: Arc<dyn EventListener>, after: Option<u64>) -> Result<Subscription> {
+        let device = self.inner()?;
+        let watcher = after.map_or_else(|| Ok(device.watch()), |cursor| device.watch_from(cursor))?;
+        Subscription::start(&self.background, watcher, listener)
+    }
+
+    /// Call it when the app wakes. Timers stand still while a phone sleeps, so the `Stale` event can be late
+    /// without it. Answers are refused on time either way.
+    pub fn resumed(&self) {
+        self.background.bell().ring();
+    }
+
+    /// Ends the subscriptions, waits for the maintenance under way, and frees the folder once every meeting
+    /// is finished. No fact is lost if an app is killed without it.
+    pub fn shut_down(&self) {
+        self.open.lock().take();
+        self.background.stop();
+    }
+}
+
+impl Device {
+    fn start(device: meetsync::Device) -> Result<Self> {
+        let background = Background::start(&device)?;
+        Ok(Self { key: device.key(), network: device.network(), open: Mutex::new(Some(device)), background })
+    }
+
+    fn inner(&self) -> Result<meetsync::Device> {
+        self.open.lock().clone().ok_or_else(MeetsyncError::shut_down)
+    }
+}
+
+fn platform(folder: &str) -> Result<Platform> {
+    Platform::system(Path::new(folder)).map_err(|error| MeetsyncError::in_folder(folder, &error))
+}

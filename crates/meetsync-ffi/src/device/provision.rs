@@ -1,0 +1,52 @@
+//! Starting from a snapshot, since millions of facts take hours by radio.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use meetsync::device::Provenance;
+use meetsync::fact::FactId;
+use meetsync::platform::Folder;
+use meetsync::store::Snapshot;
+
+use super::{Device, platform};
+use crate::Settings;
+use crate::error::{AppError, MeetsyncError, Result};
+
+/// Hears how far `provision` has come, on the calling thread.
+#[uniffi::export(with_foreign)]
+pub trait Progress: Send + Sync {
+    fn on_progress(&self, bytes_done: u64, bytes_in_all: u64) -> Result<(), AppError>;
+}
+
+/// Fills the empty `folder` from a snapshot of `network`, verifying every fact. Then open a device on it.
+/// If it fails, delete the folder before trying again.
+#[uniffi::export(default(progress = None, settings = None))]
+pub fn provision(
+    folder: String,
+    snapshot: String,
+    network: FactId,
+    progress: Option<Arc<dyn Progress>>,
+    settings: Option<Settings>,
+) -> Result<()> {
+    let source = Folder::read_only(Path::new(&snapshot));
+    let source = Arc::new(source.map_err(|error| MeetsyncError::in_folder(&snapshot, &error))?);
+    if Snapshot::open(source.clone()).map_err(meetsync::Error::from)?.charter().id() != network {
+        return Err(MeetsyncError::invalid("the snapshot is of another network; take one from this network"));
+    }
+    let mut report = |done, in_all| {
+        if let Some(Err(error)) = progress.as_ref().map(|progress| progress.on_progress(done, in_all)) {
+            tracing::warn!(%error, "a progress listener failed");
+        }
+    };
+    let (disk, settings) = (platform(&folder)?.disk, Settings::resolve(settings));
+    meetsync::device::provision(disk, source, Provenance::Outside, &settings, &mut report)?;
+    Ok(())
+}
+
+#[uniffi::export]
+impl Device {
+    /// Writes a snapshot into an empty folder, for `provision`. It holds no secret key.
+    pub fn snapshot(&self, folder: String) -> Result<()> {
+        Ok(self.inner()?.snapshot(&*platform(&folder)?.disk)?)
+    }
+}

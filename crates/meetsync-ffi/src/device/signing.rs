@@ -1,0 +1,56 @@
+//! Signing with the device's own key. Each fact is durable and in force before it is returned.
+
+use meetsync::device::{RevocationPlan, WhenStale};
+use meetsync::fact::{Consent, Cosignature, Key, Role, Scope};
+
+use super::Device;
+use crate::Fact;
+use crate::error::Result;
+
+#[uniffi::export]
+impl Device {
+    /// Sponsors the key that gave `consent`; then hand it its `credentials`. Without a scope, it gets that of
+    /// this device. `even_if_stale` is for a founder, who has nobody to meet yet.
+    #[uniffi::method(default(scope = None, even_if_stale = false))]
+    pub fn enroll(
+        &self,
+        consent: Consent,
+        role: Role,
+        scope: Option<Scope>,
+        even_if_stale: bool,
+    ) -> Result<Fact> {
+        Ok(self.inner()?.enroll(consent, role, scope, when_stale(even_if_stale))?.into())
+    }
+
+    /// Signs a team's list of members. Without a version, it follows the highest live one.
+    #[uniffi::method(default(version = None, even_if_stale = false))]
+    pub fn sign_roster(
+        &self,
+        team: Scope,
+        members: Vec<Key>,
+        version: Option<u64>,
+        even_if_stale: bool,
+    ) -> Result<Fact> {
+        Ok(self.inner()?.sign_roster(team, version, members, when_stale(even_if_stale))?.into())
+    }
+
+    /// Finds the way for this device to revoke `key` that needs the fewest cosigners. It signs nothing.
+    pub fn plan_revocation(&self, key: Key) -> Result<RevocationPlan> {
+        Ok(self.inner()?.plan_revocation(key)?)
+    }
+
+    /// Agrees, as a guardian, to another device's plan. It cannot be taken back.
+    pub fn cosign(&self, plan: RevocationPlan) -> Result<Cosignature> {
+        Ok(self.inner()?.cosign(&plan)?)
+    }
+
+    /// Revokes a key, for good. It works when stale.
+    #[uniffi::method(default(cosignatures = []))]
+    pub fn revoke(&self, plan: RevocationPlan, cosignatures: Vec<Cosignature>) -> Result<Fact> {
+        Ok(self.inner()?.revoke(&plan, cosignatures)?.into())
+    }
+}
+
+fn when_stale(even_if_stale: bool) -> WhenStale {
+    if even_if_stale { WhenStale::SignAnyway } else { WhenStale::Refuse }
+}

@@ -1,0 +1,104 @@
+//! The errors that cross the boundary, in each direction.
+
+use std::fmt::Display;
+use std::io;
+
+use meetsync::Error;
+use meetsync::device::Staleness;
+use meetsync::fact::SignError;
+
+pub type Result<T, E = MeetsyncError> = std::result::Result<T, E>;
+
+/// Why there is no answer. None of these means yes or no. `reason` says what happened and what to do next.
+#[derive(Debug, thiserror::Error, uniffi::Error)]
+pub enum MeetsyncError {
+    /// The device may have missed a revocation, so it will not answer until it has met a trusted peer.
+    #[error("{reason}")]
+    Stale { why: Staleness, reason: String },
+    /// The store is being mended. It answers again after that, and a meeting.
+    #[error("{reason}")]
+    Damaged { reason: String },
+    #[error("{reason}")]
+    DiskFull { reason: String },
+    /// The folder is open already, in this process or another.
+    #[error("{reason}")]
+    InUse { reason: String },
+    /// The operating system failed to give a file, a thread or randomness.
+    #[error("{reason}")]
+    Platform { reason: String },
+    /// No enrollment of the key is held.
+    #[error("{reason}")]
+    UnknownKey { reason: String },
+    /// This device's key has no right to sign that.
+    #[error("{reason}")]
+    NotEntitled { reason: String },
+    /// The fact would not be valid. `code` is as in `Intake`.
+    #[error("{reason}")]
+    Refused { code: String, reason: String },
+    /// The app's `KeyStore` failed, or gave a wrong signature.
+    #[error("{reason}")]
+    Signing { reason: String },
+    #[error("{reason}")]
+    InvalidArgument { reason: String },
+    #[error("{reason}")]
+    ShutDown { reason: String },
+}
+
+impl MeetsyncError {
+    pub(crate) fn invalid(reason: impl Display) -> Self {
+        Self::InvalidArgument { reason: reason.to_string() }
+    }
+
+    pub(crate) fn shut_down() -> Self {
+        Self::ShutDown { reason: "the device has been shut down; open it again".into() }
+    }
+
+    pub(crate) fn in_folder(folder: &str, error: &io::Error) -> Self {
+        if error.kind() == io::ErrorKind::WouldBlock {
+            let advice = "shut down the device that has it, and finish its meetings";
+            Self::InUse { reason: format!("the folder {folder} is in use; {advice}") }
+        } else {
+            Self::Platform { reason: format!("cannot use the folder {folder}: {error}; check the path") }
+        }
+    }
+
+    pub(crate) fn no_thread(error: io::Error) -> Self {
+        Self::Platform { reason: format!("cannot start a thread: {error}; free some memory and try again") }
+    }
+}
+
+impl From<Error> for MeetsyncError {
+    fn from(error: Error) -> Self {
+        let reason = error.to_string();
+        match error {
+            Error::Stale(why) => Self::Stale { why, reason },
+            Error::Damaged(_) => Self::Damaged { reason },
+            Error::DiskFull => Self::DiskFull { reason },
+            Error::Disk(_) | Error::Entropy(_) => Self::Platform { reason },
+            Error::UnknownKey(_) => Self::UnknownKey { reason },
+            Error::NotEntitled => Self::NotEntitled { reason },
+            Error::Refused(refusal) => Self::Refused { code: refusal.code().into(), reason },
+            Error::Sign(SignError::KeyStore(_)) => Self::Signing { reason },
+            _ => Self::InvalidArgument { reason },
+        }
+    }
+}
+
+impl From<SignError> for MeetsyncError {
+    fn from(error: SignError) -> Self {
+        Error::from(error).into()
+    }
+}
+
+/// What the app's own code may throw when it is called back. Any other exception is taken as this one.
+#[derive(Debug, thiserror::Error, uniffi::Error)]
+pub enum AppError {
+    #[error("{reason}")]
+    Failed { reason: String },
+}
+
+impl From<uniffi::UnexpectedUniFFICallbackError> for AppError {
+    fn from(error: uniffi::UnexpectedUniFFICallbackError) -> Self {
+        Self::Failed { reason: error.reason }
+    }
+}

@@ -1,0 +1,21 @@
+//! meetsync for Kotlin, Swift and Python, by UniFFI. `docs/bindings.md` is the guide.
+//!
+//! The library has no threads and never waits. This crate adds both, so that an app need not: a [`Device`]
+//! maintains its store by itself, calls an [`EventListener`], and gives a [`Meeting`] that deals in packets.
+
+mod background;
+mod device;
+mod error;
+mod meeting;
+mod signer;
+mod subscription;
+mod types;
+
+pub use device::{Device, Progress, provision};
+pub use error::{AppError, MeetsyncError};
+pub use meeting::Meeting;
+pub use signer::{KeyStore, Signer, random_seed};
+pub use subscription::{EventListener, Subscription};
+pub use types::{Arrivals, Content, Fact, Intake, Settings};
+
+uniffi::setup_scaffolding!("meetsync");

@@ -1,0 +1,44 @@
+//! Joining and revoking.
+
+use meetsync::device::RevocationPlan;
+use meetsync::fact::{Consent, Cosignature, FactId, Guardians, Key, Role, Signature};
+
+#[uniffi::remote(Enum)]
+enum Role {
+    Admin,
+    Device,
+    Subkey,
+}
+
+/// Keys of which any `quorum` may revoke an enrolled key without its sponsor.
+#[uniffi::remote(Record)]
+struct Guardians {
+    keys: Vec<Key>,
+    quorum: u8,
+}
+
+/// A guardian's agreement to a revocation that someone else authors.
+#[uniffi::remote(Record)]
+struct Cosignature {
+    signer: Key,
+    signature: Signature,
+}
+
+/// A key's agreement to be enrolled by one sponsor, and to be revocable by these guardians.
+#[uniffi::remote(Record)]
+struct Consent {
+    key: Key,
+    guardians: Guardians,
+    signature: Signature,
+}
+
+/// A revocation that is yet to be signed: what its cosigners agree to.
+#[uniffi::remote(Record)]
+struct RevocationPlan {
+    author: Key,
+    key: Key,
+    enrollment: FactId,
+    guardians: Guardians,
+    /// How many guardians besides the author must cosign.
+    cosignatures_needed: u8,
+}

@@ -1,0 +1,145 @@
+//! The values that cross the boundary. Most are the library's own, declared again for UniFFI in `mirrored`.
+//! Those here have another shape than the library's.
+
+mod mirrored;
+
+use std::time::Duration;
+
+use meetsync::fact::{self, Body, FactId, Guardians, Key, Role, Scope, Signature};
+use meetsync::trust;
+
+use crate::MeetsyncError;
+
+/// Lets a type cross as its text. Bad text is thrown back as `InvalidArgument`.
+macro_rules! as_text {
+    ($name:ident, $what:literal) => {
+        uniffi::custom_type!($name, String, {
+            remote,
+            lower: |value| value.to_string(),
+            try_lift: |text| {
+                text.parse().map_err(|_| MeetsyncError::invalid(format!("{text:?} is not {}", $what)).into())
+            },
+        });
+    };
+}
+
+as_text!(Key, "a key; give 64 hex digits");
+as_text!(FactId, "an id; give 64 hex digits");
+as_text!(Signature, "a signature; give 128 hex digits");
+as_text!(Scope, "a team or scope; give up to 128 of a-z, 0-9 and '-', in segments joined by '/'");
+
+/// What an app may choose. What it leaves out has the library's default. No setting changes a verdict.
+#[derive(Clone, Debug, Default, uniffi::Record)]
+pub struct Settings {
+    /// How long a meeting with a trusted peer keeps the device fresh.
+    #[uniffi(default = None)]
+    pub stale_after: Option<Duration>,
+    /// A meeting in which nothing has moved for this long is given up.
+    #[uniffi(default = None)]
+    pub meeting_patience: Option<Duration>,
+    /// The most facts of floods that the device takes from peers, over all floods.
+    #[uniffi(default = None)]
+    pub max_flood_facts: Option<u64>,
+    /// The most time that one meeting spends on floods.
+    #[uniffi(default = None)]
+    pub max_flood_airtime: Option<Duration>,
+    /// With less free space than this, only revocations are taken.
+    #[uniffi(default = None)]
+    pub disk_reserve_bytes: Option<u64>,
+    /// How many threads may check one large batch of signatures.
+    #[uniffi(default = None)]
+    pub verify_threads: Option<u8>,
+}
+
+impl Settings {
+    pub(crate) fn resolve(chosen: Option<Self>) -> meetsync::Settings {
+        let (chosen, default) = (chosen.unwrap_or_default(), meetsync::Settings::default());
+        meetsync::Settings {
+            stale_after: chosen.stale_after.unwrap_or(default.stale_after),
+            meeting_patience: chosen.meeting_patience.unwrap_or(default.meeting_patience),
+            max_flood_facts: chosen.max_flood_facts.unwrap_or(default.max_flood_facts),
+            max_flood_airtime: chosen.max_flood_airtime.unwrap_or(default.max_flood_airtime),
+            disk_reserve_bytes: chosen.disk_reserve_bytes.unwrap_or(default.disk_reserve_bytes),
+            verify_threads: chosen.verify_threads.map_or(default.verify_threads, |n| n.max(1).into()),
+            ..default
+        }
+    }
+}
+
+/// A valid fact.
+#[derive(Clone, Debug, PartialEq, Eq, uniffi::Record)]
+pub struct Fact {
+    pub id: FactId,
+    pub author: Key,
+    /// Seconds since 1970, as its author claims. No rule reads it.
+    pub date: u32,
+    pub content: Content,
+    /// The fact itself, for `Device.add_facts`.
+    pub encoded: Vec<u8>,
+}
+
+/// What a fact says.
+#[derive(Clone, Debug, PartialEq, Eq, uniffi::Enum)]
+pub enum Content {
+    Charter { roots: Vec<Key>, quorum: u8 },
+    Enrollment { key: Key, role: Role, scope: Scope, guardians: Guardians },
+    Revocation { key: Key, cosigners: Vec<Key> },
+    Roster { team: Scope, version: u64, members: Vec<Key> },
+}
+
+impl From<fact::Fact> for Fact {
+    fn from(fact: fact::Fact) -> Self {
+        let content = match fact.body().clone() {
+            Body::Charter(fact::Charter { roots, quorum }) => Content::Charter { roots, quorum },
+            Body::Enrollment(fact::Enrollment { key, role, scope, guardians, .. }) => {
+                Content::Enrollment { key, role, scope, guardians }
+            }
+            Body::Revocation(fact::Revocation { key, cosignatures, .. }) => {
+                Content::Revocation { key, cosigners: cosignatures.iter().map(|each| each.signer).collect() }
+            }
+            Body::Roster(fact::Roster { team, version, members }) => {
+                Content::Roster { team, version, members }
+            }
+        };
+        Self {
+            id: fact.id(),
+            author: fact.author(),
+            date: fact.date(),
+            content,
+            encoded: fact.bytes().into(),
+        }
+    }
+}
+
+/// Some facts, and the cursor from which to go on.
+#[derive(Clone, Debug, uniffi::Record)]
+pub struct Arrivals {
+    pub facts: Vec<Fact>,
+    pub next: u64,
+}
+
+/// What became of a fact that was handed in.
+#[derive(Clone, Debug, PartialEq, Eq, uniffi::Enum)]
+pub enum Intake {
+    /// It is valid, durable and in force.
+    Stored,
+    AlreadyHeld,
+    /// It is durable, but has no effect until the facts that it names have come.
+    Pending,
+    /// It changed nothing. `code` is a name to match on, such as `badly_signed` or `unauthorised`.
+    Refused {
+        code: String,
+        reason: String,
+    },
+}
+
+impl From<trust::Intake> for Intake {
+    fn from(intake: trust::Intake) -> Self {
+        match intake {
+            trust::Intake::Stored => Self::Stored,
+            trust::Intake::AlreadyHeld => Self::AlreadyHeld,
+            trust::Intake::Pending => Self::Pending,
+            trust::Intake::Refused(why) => Self::Refused { code: why.code().into(), reason: why.to_string() },
+        }
+    }
+}

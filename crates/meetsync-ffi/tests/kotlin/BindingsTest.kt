@@ -1,0 +1,141 @@
+// The bindings, as a Kotlin app uses them. `Link` and `meetOver` come from docs/bindings.md.
+
+import java.io.File
+import java.nio.file.Files
+import java.security.KeyPairGenerator
+import java.util.concurrent.CompletableFuture
+import java.util.concurrent.FutureTask
+import java.util.concurrent.LinkedBlockingQueue
+import java.util.concurrent.TimeUnit
+import kotlin.concurrent.thread
+import org.meetsync.*
+
+/** Only so that a broken build fails instead of hanging. */
+const val GIVE_UP_SECONDS = 120L
+
+fun main() {
+    val tests = listOf(Network::revocationCrosses, Network::guardiansRevoke, Network::keyStoreSigns, Network::errorsAreTyped)
+    for (test in tests) {
+        Network().use(test)
+        println("${test.name} ... ok")
+    }
+    println("kotlin: ${tests.size} passed, 0 failed")
+}
+
+fun Network.revocationCrosses() {
+    val (carrier, phone, tablet) = List(3) { join() }
+    root.signRoster("north/t1", listOf(phone.key(), tablet.key()), evenIfStale = true)
+    check(thrown<MeetsyncException.Stale> { phone.isTrusted(tablet.key()) }.why == Staleness.NotCaughtUp)
+    meet(phone, root)
+    check(phone.isAllowed(tablet.key(), "north/t1"))
+
+    val events = LinkedBlockingQueue<Event>()
+    phone.subscribe(object : EventListener {
+        override fun onEvent(event: Event) = events.put(event)
+    })
+    check(events.poll(GIVE_UP_SECONDS, TimeUnit.SECONDS) is Event.Fresh)
+    val revocation = root.revoke(root.planRevocation(tablet.key()))
+    meet(root, carrier)
+    val reports = meet(carrier, phone)
+    check(reports.all { it.outcome == Outcome.COMPLETE } && reports[1].factsReceived == 1uL) { reports }
+    check(events.poll(GIVE_UP_SECONDS, TimeUnit.SECONDS) == Event.KeyRevoked(tablet.key(), root.key(), revocation.id))
+    check(!phone.isTrusted(tablet.key()) && !phone.isAllowed(tablet.key(), "north/t1"))
+    check(phone.fact(revocation.id)!!.encoded.contentEquals(revocation.encoded))
+    check(meet(tablet, phone)[0].outcome == Outcome.REFUSED)
+    check(tablet.status().standing == Standing.REVOKED)
+}
+
+fun Network.guardiansRevoke() {
+    val (first, second) = List(2) { join() }
+    val admin = join(role = Role.ADMIN, guardians = Guardians(listOf(first.key(), second.key()), 2u))
+    meet(first, root)
+    val plan = first.planRevocation(admin.key())
+    check(thrown<MeetsyncException.Refused> { first.revoke(plan) }.code == "unauthorised")
+    val revocation = first.revoke(plan, listOf(second.cosign(plan)))
+    check(root.addFacts(listOf(revocation.encoded)) == listOf(Intake.Stored))
+    check(root.explain(admin.key()).revocation?.authority == Authority.GUARDIANS)
+}
+
+fun Network.keyStoreSigns() {
+    val store = JvmKey()
+    val admin = join(Signer.fromKeyStore(store), Role.ADMIN)
+    store.isLocked = true
+    check(meet(admin, root).all { it.outcome == Outcome.COMPLETE })
+    check("locked" in thrown<MeetsyncException.Signing> { admin.signRoster("north/t1", listOf()) }.reason)
+    store.isLocked = false
+    val roster = admin.signRoster("north/t1", listOf(admin.key()))
+    meet(root, admin)
+    check(root.roster("north/t1")?.id == roster.id)
+}
+
+fun Network.errorsAreTyped() {
+    thrown<MeetsyncException.InvalidArgument> { root.isTrusted("not hex") }
+    thrown<MeetsyncException.UnknownKey> { root.planRevocation("0".repeat(64)) }
+    root.shutDown()
+    thrown<MeetsyncException.ShutDown> { root.status() }
+}
+
+inline fun <reified E : Exception> thrown(call: () -> Unit): E {
+    val thrown = runCatching(call).exceptionOrNull()
+    return thrown as? E ?: error("expected ${E::class.simpleName}, but got $thrown")
+}
+
+/** A key that the JVM's own provider holds. */
+class JvmKey : KeyStore {
+    private val pair = KeyPairGenerator.getInstance("Ed25519").generateKeyPair()
+    var isLocked = false
+
+    override fun publicKey() = pair.public.encoded.takeLast(32).toByteArray()
+
+    override fun sign(message: ByteArray): ByteArray {
+        check(!isLocked) { "the phone is locked" }
+        return java.security.Signature.getInstance("Ed25519").apply { initSign(pair.private); update(message) }.sign()
+    }
+}
+
+/** A new network, in a temporary folder. */
+class Network : AutoCloseable {
+    private val home = Files.createTempDirectory("meetsync").toFile()
+    val root = Device.found(File(home, "root").path, Signer.fromSeed(randomSeed()))
+    private val devices = mutableListOf(root)
+
+    fun join(signer: Signer = Signer.fromSeed(randomSeed()), role: Role = Role.DEVICE, guardians: Guardians? = null): Device {
+        root.enroll(signer.consent(root.network(), root.key(), guardians), role, "north", evenIfStale = true)
+        return Device.open(File(home, signer.key()).path, signer, root.credentials(signer.key())).also(devices::add)
+    }
+
+    fun meet(dialer: Device, listener: Device): List<Report> {
+        val (a, b) = List(2) { Radio() }
+        a.peer = b
+        b.peer = a
+        val other = FutureTask { listener.meetOver(b, Side.LISTENER) }
+        thread(isDaemon = true, block = other::run)
+        val reports = listOf(dialer.meetOver(a, Side.DIALER), other.get())
+        check(maxOf(a.longestPacket, b.longestPacket) == 185)
+        return reports
+    }
+
+    override fun close() {
+        devices.forEach(Device::shutDown)
+        home.deleteRecursively()
+    }
+}
+
+/** One end of a link in memory. */
+class Radio : Link {
+    lateinit var peer: Radio
+    var longestPacket = 0
+    private val handlers = CompletableFuture<Pair<(ByteArray) -> Unit, () -> Unit>>()
+
+    override fun listen(onPacket: (ByteArray) -> Unit, onClosed: () -> Unit) {
+        handlers.complete(onPacket to onClosed)
+    }
+
+    override fun send(packet: ByteArray): Boolean {
+        longestPacket = maxOf(longestPacket, packet.size)
+        peer.handlers.get().first(packet)
+        return true
+    }
+
+    override fun close() = peer.handlers.get().second()
+}

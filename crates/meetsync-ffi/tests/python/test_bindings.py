@@ -1,0 +1,205 @@
+"""The bindings, as a Python app uses them."""
+
+import sys
+import threading
+import time
+import unittest
+from datetime import timedelta
+from pathlib import Path
+
+from meetsync import (
+    Authority, Device, Event, EventListener, Guardians, Intake, MeetsyncError, Outcome, Progress, Role,
+    Settings, Side, Signer, Staleness, Standing, provision,
+)
+from support import GIVE_UP_SECONDS, Events, NetworkTest, OpenSslKey, new_signer
+
+
+class Meetings(NetworkTest):
+    def test_a_revocation_is_carried_over_185_byte_packets(self):
+        carrier, phone, tablet = self.join(), self.join(), self.join()
+        self.root.sign_roster("north/t1", [phone.key(), tablet.key()], even_if_stale=True)
+        with self.assertRaises(MeetsyncError.Stale) as stale:
+            phone.is_trusted(tablet.key())
+        self.assertIsInstance(stale.exception.why, Staleness.NOT_CAUGHT_UP)
+        self.meet(phone, self.root)
+        self.assertTrue(phone.is_allowed(tablet.key(), "north/t1"))
+
+        events = Events(phone)
+        revocation = self.root.revoke(self.root.plan_revocation(tablet.key()))
+        self.meet(self.root, carrier)
+        reports = self.meet(carrier, phone)
+        self.assertEqual([report.outcome for report in reports], [Outcome.COMPLETE] * 2)
+        self.assertEqual((reports[1].peer, reports[1].facts_received), (carrier.key(), 1))
+        self.assertEqual(events.next(Event.KEY_REVOKED).key, tablet.key())
+        self.assertFalse(phone.is_trusted(tablet.key()) or phone.is_allowed(tablet.key(), "north/t1"))
+        self.assertEqual(phone.fact(revocation.id), revocation)
+        self.assertEqual(phone.explain(tablet.key()).revocation.id, revocation.id)
+        self.assertEqual(self.meet(tablet, phone)[0].outcome, Outcome.REFUSED)
+
+    def test_a_cut_meeting_keeps_what_crossed(self):
+        phone = self.join()
+        for _ in range(300):
+            self.enroll(new_signer())
+        report, _ = self.meet(phone, self.root, cut_after=120)
+        self.assertEqual((report.outcome, report.reason), (Outcome.CUT, "the link went down"))
+        self.assertTrue(0 < report.facts_received < 300, report)
+        rest, _ = self.meet(phone, self.root, packet_bytes=20)
+        self.assertEqual((rest.outcome, rest.facts_received), (Outcome.COMPLETE, 300 - report.facts_received))
+
+    def test_a_silent_peer_is_given_up(self):
+        phone = self.join(settings=Settings(meeting_patience=timedelta(milliseconds=50)))
+        meeting = phone.meet(Side.LISTENER, 185)
+        self.assertIsNone(meeting.next_packet())
+        self.assertEqual(meeting.finish().outcome, Outcome.CUT)
+
+
+class Signing(NetworkTest):
+    def test_guardians_revoke_an_admin(self):
+        first, second = self.join(), self.join()
+        admin = self.join(role=Role.ADMIN, guardians=Guardians(keys=[first.key(), second.key()], quorum=2))
+        self.meet(first, self.root)
+        plan = first.plan_revocation(admin.key())
+        self.assertEqual(plan.cosignatures_needed, 1)
+        with self.assertRaises(MeetsyncError.Refused) as refused:
+            first.revoke(plan)
+        self.assertEqual(refused.exception.code, "unauthorised")
+        first.revoke(plan, [second.cosign(plan)])
+        self.meet(first, self.root)
+        self.assertEqual(self.root.explain(admin.key()).revocation.authority, Authority.GUARDIANS)
+        with self.assertRaises(MeetsyncError.NotEntitled):
+            first.plan_revocation(second.key())
+
+    def test_a_key_store_signs_facts_but_not_meetings(self):
+        store = OpenSslKey(self.folder("key.pem"))
+        admin = self.join(Signer.from_key_store(store), Role.ADMIN)
+        self.meet(admin, self.root)
+        roster = admin.sign_roster("north/t1", [admin.key()])
+        self.meet(self.root, admin)
+        self.assertEqual(self.root.roster("north/t1").id, roster.id)
+        self.assertEqual(store.signatures, 3, "a consent, the opening, and a roster")
+
+        for broken in (lambda message: bytes(64), lambda message: b"short", lambda message: 1 / 0):
+            store.sign = broken
+            with self.assertRaises(MeetsyncError.Signing):
+                admin.sign_roster("north/t1", [])
+
+
+class Stores(NetworkTest):
+    def test_facts_are_taken_in_any_order(self):
+        phone, signer = self.join(), new_signer()
+        enrollment = self.enroll(signer)
+        revocation = self.root.revoke(self.root.plan_revocation(signer.key()))
+        cursor = phone.status().cursor
+        self.assertEqual(phone.add_facts([revocation.encoded]), [Intake.PENDING()])
+        stored, junk = phone.add_facts([enrollment.encoded, b"junk"])
+        self.assertEqual((stored, junk.code), (Intake.STORED(), "malformed"))
+        self.assertEqual(phone.explain(signer.key()).standing, Standing.REVOKED)
+        self.assertEqual(phone.arrivals(cursor).facts, [enrollment, revocation])
+        self.assertEqual(Events(phone, after=cursor).next(Event.KEY_REVOKED).id, revocation.id)
+
+    def test_a_device_is_provisioned_shut_down_and_opened_again(self):
+        class Steps(Progress, list):
+            def on_progress(self, done, in_all):
+                self.append(done / in_all)
+
+        signer, steps = new_signer(), Steps()
+        folder, snapshot = self.folder("new"), self.folder("snapshot")
+        self.enroll(signer)
+        self.enroll(new_signer())
+        self.root.snapshot(snapshot)
+        with self.assertRaises(MeetsyncError.InvalidArgument):
+            provision(folder, snapshot, "0" * 64)
+        provision(folder, snapshot, self.root.network(), steps)
+        self.assertEqual(steps[-1], 1)
+
+        credentials = self.root.credentials(signer.key())
+        device = self.keep(Device.open(folder, signer, credentials))
+        Events(device)
+        with self.assertRaises(MeetsyncError.InUse):
+            Device.open(folder, signer, credentials)
+        device.shut_down()
+        with self.assertRaises(MeetsyncError.ShutDown):
+            device.status()
+        status = self.keep(Device.open(folder, signer, credentials)).status()
+        self.assertEqual((status.facts, status.stale), (3, Staleness.JUST_STARTED()))
+
+    def test_bad_arguments_are_typed_errors(self):
+        root = self.root
+        for call in (
+            lambda: root.is_trusted("not hex"),
+            lambda: root.roster("North Team"),
+            lambda: root.sign_roster("north", ["00"]),
+            lambda: root.meet(Side.DIALER, 0),
+            lambda: root.arrivals(after=1 << 40),
+            lambda: Signer.from_seed(b"short"),
+            lambda: Device.found(str(self.home), new_signer()),
+            lambda: Device.open(self.folder("x"), new_signer(), b"junk"),
+            lambda: Device.open(self.folder("x"), new_signer(), root.credentials(root.key())),
+        ):
+            with self.assertRaises(MeetsyncError.InvalidArgument):
+                call()
+
+
+class Background(NetworkTest):
+    def test_going_stale_is_announced(self):
+        phone = self.join(settings=Settings(stale_after=timedelta(seconds=1)))
+        events = Events(phone)
+        self.assertIsInstance(events.next(Event.STALE).why, Staleness.NOT_CAUGHT_UP)
+        self.meet(phone, self.root)
+        self.assertIsInstance(events.next(Event.STALE).why, Staleness.EXPIRED)
+        with self.assertRaises(MeetsyncError.Stale):
+            phone.roster("north")
+
+    def test_a_listener_may_throw_and_may_shut_the_device_down(self):
+        root, done = self.root, threading.Event()
+
+        class Unruly(EventListener):
+            def on_event(self, event):
+                if not isinstance(event, Event.ROSTER_CONFLICT):
+                    raise RuntimeError("a bug in the app")
+                root.shut_down()
+                done.set()
+
+        root.subscribe(Unruly())
+        for members in ([], [root.key()]):
+            root.sign_roster("north", members, version=1, even_if_stale=True)
+        self.assertTrue(done.wait(GIVE_UP_SECONDS))
+
+    @unittest.skipUnless(sys.platform == "linux", "it reads /proc")
+    def test_the_store_is_maintained_and_then_no_thread_wakes(self):
+        phone = self.join()
+        Events(phone)
+        self.meet(phone, self.root)
+        facts = [self.enroll(new_signer()).encoded for _ in range(1100)]
+        folder = Path(self.folder(phone.key()))
+        self.assertFalse(any(folder.glob("index*")))
+        phone.add_facts(facts)
+        self.eventually(lambda: any(folder.glob("index*")))
+
+        def is_idle():
+            before = thread_activity()
+            time.sleep(2)
+            return len(before) == 5 and thread_activity() == before
+
+        self.eventually(is_idle)
+        phone.shut_down()
+        self.eventually(lambda: len(thread_activity()) == 2)
+
+    def eventually(self, condition):
+        deadline = time.monotonic() + GIVE_UP_SECONDS
+        while not condition():
+            self.assertLess(time.monotonic(), deadline)
+            time.sleep(0.05)
+
+
+def thread_activity():
+    """For each of the library's threads, its state and how often it has been scheduled."""
+    activity = {}
+    for thread in Path("/proc/self/task").iterdir():
+        try:
+            lines = (thread / "status").read_text().splitlines()
+        except OSError:
+            continue
+        if "meetsync-" in lines[0]:
+            activity[thread.name] = [line for line in lines if "ctxt_switches" in line or "State" in line]
+    return activity
