@@ -1,13 +1,13 @@
 //! The meeting, as a state machine with no sockets, threads or clock. `docs/protocol.md` has the messages.
 //!
-//! 1. [`channel`]: a one-round-trip Noise handshake proves both keys.
-//! 2. [`peer`]: each side decides what the other may have.
-//! 3. [`urgent`]: the revocations of admins and devices cross first, by a short path of their own, and
-//!    the latest as [`rumours`] before they are asked for.
-//! 4. [`reconcile`]: the listener finds the rest of the difference, and proves by a digest that none is left.
-//! 5. [`transfer`]: facts cross in groups, each committed whole, so a cut meeting keeps what it got.
+//! 1. `channel`: a one-round-trip Noise handshake proves both keys.
+//! 2. `peer`: each side decides what the other may have.
+//! 3. `urgent`: the revocations of admins and devices cross first, by a short path of their own, and
+//!    the latest as `rumours` before they are asked for.
+//! 4. `reconcile`: the listener finds the rest of the difference, and proves by a digest that none is left.
+//! 5. `transfer`: facts cross in groups, each committed whole, so a cut meeting keeps what it got.
 //!
-//! [`flood`] finds the lanes that must wait until all the others have crossed.
+//! `flood` finds the lanes that must wait until all the others have crossed.
 
 mod channel;
 mod exchange;
