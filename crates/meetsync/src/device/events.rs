@@ -16,13 +16,16 @@ use super::{Device, Error, Staleness};
 use crate::fact::{Fact, FactId, Key, Roster, Scope};
 use crate::meeting::FloodWarning;
 use crate::store::{Generation, Position};
-use crate::trust::{ConflictCursor, Trust};
+use crate::trust::Trust;
 
 /// The most facts that one poll reads.
 const FACTS_PER_POLL: usize = 1024;
 /// The most revocations, and the most rosters, of one author that one poll reports singly. The cap is for
 /// each author, so that a flood cannot crowd out the news from other keys.
 const EVENTS_PER_AUTHOR: usize = 16;
+/// Looking for a conflict costs a step for each admin who signs for the team, and a flood can make any number
+/// of those. With more than this, the watcher does not look.
+const MAX_SIGNERS: usize = 32;
 
 /// Something that a person may want to hear of.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,7 +37,8 @@ pub enum Event {
     KeyRevoked { key: Key, by: Key, id: FactId },
     /// The team has a new live roster, so the one in force may be another now.
     RosterChanged { team: Scope, version: u64, signer: Key, id: FactId },
-    /// Live rosters list different members for this version, so none of them is in force.
+    /// Live rosters list different members for this version, so none of them is in force. In a team with
+    /// more than 32 signers, it comes as `RosterChanged`.
     RosterConflict { team: Scope, version: u64 },
     /// One author's revocations or rosters came too thickly to report each. Ask again about all that matters.
     Burst { author: Key, unreported: u64 },
@@ -205,10 +209,19 @@ fn roster_event(trust: &Trust, fact: &Fact, roster: &Roster) -> Result<Option<Ev
     if !trust.is_live(&chain)? {
         return Ok(None);
     }
-    let conflicts = trust.conflicts(Some(&team), Some(&ConflictCursor { team: team.clone(), version }), 1)?;
-    Ok(Some(if conflicts.iter().any(|conflict| conflict.version == version) {
+    Ok(Some(if has_few_signers(trust, &team)? && trust.is_in_conflict(&team, version)? {
         Event::RosterConflict { team, version }
     } else {
         Event::RosterChanged { team, version, signer, id: fact.id() }
     }))
+}
+
+fn has_few_signers(trust: &Trust, team: &Scope) -> Result<bool, Error> {
+    let mut scan = trust.view().rosters(team)?;
+    for _ in 0..=MAX_SIGNERS {
+        if scan.next_lane()?.is_none() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

@@ -94,6 +94,12 @@ impl Trust<'_> {
         Ok(self.window(self.view.rosters(team)?, u64::MAX, 1, &mut self.new_search())?.into_keys().next())
     }
 
+    /// Whether live rosters list different members for this version.
+    pub fn is_in_conflict(&self, team: &Scope, version: u64) -> Result<bool> {
+        let window = self.window(self.view.rosters(team)?, version, 1, &mut self.new_search())?;
+        Ok(window.get(&version).is_some_and(|listings| listings.len() > 1))
+    }
+
     /// Up to `limit` conflicts of one team or of all: by team, then highest version first.
     pub fn conflicts(
         &self,
