@@ -32,6 +32,10 @@ impl View {
         self.roster_scan(Table::Rosters, team)
     }
 
+    pub fn has_rosters_in(&self, team: &Scope, lane: &Lane) -> Result<bool> {
+        Ok(self.index.scan(&Entry::of(Table::Rosters).team(team).bytes(&lane.path().0))?.entry().is_some())
+    }
+
     /// A scan that has entered `lane`, and has no other to go on to.
     pub fn rosters_by(&self, team: &Scope, lane: &Lane) -> Result<RosterScan<'_>> {
         let lane = Entry::of(Table::Rosters).team(team).lane(lane);

@@ -2,21 +2,20 @@
 //!
 //! Finding the roster in force takes a step or two, unless a thief has put half a million versions in
 //! conflict or signed under thousands of keys. Such a search is kept, in memory only, and brought up to date
-//! from the log. It stands as long as none of the keys that it rests on is revoked.
+//! from the log. It stands as long as no admin with rosters of that team in its lane is revoked.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 
 use quick_cache::sync::Cache;
 
 use super::Trust;
-use crate::fact::{Key, Scope};
+use crate::fact::{Key, Role, Scope};
 use crate::store::{Generation, Listing, Position, Result};
 
 /// A search of fewer steps is cheaper to repeat than to keep.
 const WORTH_KEEPING: usize = 64;
 /// Reading more of the log than this costs about as much as searching again.
-const MAX_LOG_BYTES: u64 = 16 << 20;
-const MAX_KEYS: usize = 16 * 1024;
+const MAX_LOG_BYTES: u64 = 8 << 20;
 const MAX_TEAMS: usize = 8;
 
 pub struct Memos(Cache<Scope, Box<Search>>);
@@ -35,17 +34,7 @@ pub(super) struct Search {
     pub unseen_from: Option<u64>,
     /// The versions above it that may be in force: with their roster if that is known, else to be looked at.
     pub candidates: BTreeMap<u64, Option<Listing>>,
-    /// The keys on the live chains that were looked into. Empty if they were too many.
-    keys: HashSet<Key>,
-    has_many_keys: bool,
     pub steps: usize,
-}
-
-impl Search {
-    pub fn rests_on(&mut self, chain: &[Key]) {
-        self.has_many_keys |= self.keys.len() > MAX_KEYS;
-        if self.has_many_keys { self.keys = HashSet::new() } else { self.keys.extend(chain) }
-    }
 }
 
 impl Trust<'_> {
@@ -70,8 +59,6 @@ impl Trust<'_> {
             as_of: (self.view.generation(), self.view.end()),
             unseen_from: Some(u64::MAX),
             candidates: BTreeMap::new(),
-            keys: HashSet::new(),
-            has_many_keys: false,
             steps: 0,
         }
     }
@@ -90,9 +77,8 @@ impl Trust<'_> {
     fn catch_up(&self, search: &mut Search, team: &Scope) -> Result<bool> {
         for record in self.view.records_from(search.as_of.1) {
             let fact = record?.fact;
-            if fact
-                .as_revocation()
-                .is_some_and(|revocation| search.has_many_keys || search.keys.contains(&revocation.key))
+            if let Some(revocation) = fact.as_revocation()
+                && self.has_rosters_below(&revocation.key, team)?
             {
                 return Ok(false);
             }
@@ -104,5 +90,18 @@ impl Trust<'_> {
             }
         }
         Ok(true)
+    }
+
+    fn has_rosters_below(&self, key: &Key, team: &Scope) -> Result<bool> {
+        for grant in self.distinct_grants(key)? {
+            let grant = grant?;
+            if grant.role != Role::Admin {
+                break;
+            }
+            if self.view.has_rosters_in(team, &grant.lane.child(*key))? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }

@@ -161,7 +161,6 @@ impl Trust<'_> {
                 scan.skip_all_in(&lane[..=checked + cut].iter().copied().collect())?;
                 continue;
             }
-            search.rests_on(&lane[checked..]);
             known_live = lane;
             scan.skip_down_to(highest)?;
             fill(&mut window, &mut scan, size)?;
