@@ -1,8 +1,8 @@
 //! `meetsync-lab fleet`. `docs/fleet.md` describes it.
 
 use std::fs::File;
-use std::io::BufWriter;
-use std::net::{Ipv4Addr, TcpListener};
+use std::io::{BufWriter, Write};
+use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Instant;
@@ -14,6 +14,7 @@ use meetsync_lab::review::{Partition, Review};
 use meetsync_lab::scenario::Scenario;
 use meetsync_lab::schedule::{Story, read_trace};
 use meetsync_lab::script::Script;
+use meetsync_lab::simulation::{Outturn, Question};
 
 use crate::Machine;
 
@@ -77,6 +78,26 @@ pub enum FleetCommand {
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
     },
+    /// Forecast days of a fleet of any size, with the costs of a meeting that a real run measured
+    Simulate {
+        /// That run's `report.json`
+        #[arg(long, value_name = "FILE")]
+        costs: PathBuf,
+        #[command(flatten)]
+        question: Question,
+        /// Gets `.json` and `.svg` added
+        #[arg(long, value_name = "PATH")]
+        out: PathBuf,
+    },
+    /// Hold the simulation's forecast for a scenario against a real run of it
+    Calibrate {
+        scenario: PathBuf,
+        /// The `report.json` of its run
+        report: PathBuf,
+        /// The `report.json` to take the costs from, best of another run
+        #[arg(long, value_name = "FILE")]
+        costs: PathBuf,
+    },
 }
 
 #[derive(Args)]
@@ -110,12 +131,22 @@ pub fn execute(command: FleetCommand) -> Result<ExitCode> {
             let (_, script) = Script::outline(&Scenario::read(&scenario)?)?;
             println!("{}", Timetable::new(&script.steps, script.nodes.len(), machines, pace)?);
         }
+        FleetCommand::Simulate { costs, question, out } => {
+            let forecast = question.answer(&Review::read(&costs)?.meetings.by_link)?;
+            serde_json::to_writer(create(&out.with_added_extension("json"))?, &forecast)?;
+            create(&out.with_added_extension("svg"))?.write_all(forecast.plot()?.as_bytes())?;
+            print!("{}", forecast.summary());
+        }
+        FleetCommand::Calibrate { scenario, report, costs } => {
+            let forecast =
+                Outturn::forecast(&Scenario::read(&scenario)?, &Review::read(&costs)?.meetings.by_link)?;
+            println!("forecast: {forecast}\nmeasured: {}", Outturn::measured(&Review::read(&report)?));
+        }
         FleetCommand::Run(stage) => {
-            let free_port = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?.local_addr()?;
-            let part = stage.part(vec![free_port], 0)?;
+            let part = stage.part(vec![(Ipv4Addr::LOCALHOST, 0).into()], 0)?;
             let loaded = prepare(&part)?;
             // Long enough for the devices to start again.
-            loaded.play(unix_time().as_secs() + 3 + loaded.own_devices().count() as u64 / 100)?;
+            loaded.play(unix_time().as_secs() + 3 + loaded.own_devices().count() as u64 / 40)?;
             return check(&part.scenario, &part.out, None, &part.out);
         }
         FleetCommand::Play { stage, hosts, index, start } => {

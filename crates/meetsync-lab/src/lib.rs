@@ -14,6 +14,7 @@
 //! | [`schedule`] | writes the scenario of a whole fleet, from a model of its camps or from a contact trace |
 //! | [`distributed`] | plays such a scenario on many machines with no master |
 //! | [`review`] | merges the machines' histories, and holds them against the promises and the ideal |
+//! | [`simulation`] | forecasts weeks and larger fleets, with the costs that a real run measured |
 //! | [`demo`] | a small run, told as it goes |
 
 #[cfg(target_os = "linux")]
@@ -31,6 +32,7 @@ pub mod run;
 pub mod scenario;
 pub mod schedule;
 pub mod script;
+pub mod simulation;
 pub mod world;
 
 /// A thread's result, or its panic.

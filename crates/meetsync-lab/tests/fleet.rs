@@ -4,6 +4,7 @@ use std::fs;
 use std::net::TcpListener;
 use std::path::PathBuf;
 use std::process::{Child, Command};
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -38,9 +39,8 @@ impl Fleet {
     /// Gets every machine ready, and returns the command that plays one's part.
     fn prepare(&self) -> impl Fn(usize) -> String {
         self.must(&format!("generate --devices 48 {STORY} --out scenario"));
-        let free = [(); MACHINES].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-        fs::write(self.path("hosts"), free.map(|port| port.local_addr().unwrap().to_string()).join("\n"))
-            .unwrap();
+        let hosts = [(); MACHINES].map(|()| format!("127.0.0.1:{}", free_port()));
+        fs::write(self.path("hosts"), hosts.join("\n")).unwrap();
         let part = |index| {
             format!("play scenario --hosts hosts --index {index} --out out/{index} --speed 300 --max-rate 4")
         };
@@ -71,6 +71,13 @@ impl Fleet {
             |folder: PathBuf| fs::read_dir(folder).into_iter().flatten().map(|entry| entry.unwrap().path());
         entries(self.path("cache")).flat_map(|part| entries(part.join("devices"))).collect()
     }
+}
+
+/// Below the ports that the system hands out, one of which a device could get meanwhile.
+fn free_port() -> u16 {
+    static TRIED: AtomicU16 = AtomicU16::new(0);
+    let next = || 20_000 + (std::process::id() % 10_000) as u16 + TRIED.fetch_add(1, Ordering::Relaxed);
+    std::iter::repeat_with(next).find(|&port| TcpListener::bind(("127.0.0.1", port)).is_ok()).unwrap()
 }
 
 #[test]

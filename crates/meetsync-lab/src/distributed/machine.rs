@@ -26,7 +26,7 @@ pub struct Machine<'a> {
     pub script: &'a Script,
     pub timetable: &'a Timetable,
     pub run: &'a Run,
-    pub hosts: &'a [SocketAddr],
+    pub hosts: Vec<SocketAddr>,
     pub clock: Clock,
     pub journal: &'a Journal,
     pub devices: BTreeMap<NodeRef, Device<'a>>,

@@ -126,10 +126,11 @@ impl Machine<'_> {
     }
 }
 
-/// Goes on trying, since the other machine may be about to rejoin.
+/// Goes on trying, since the other machine may be about to rejoin, or a partition to heal.
 fn connect(host: SocketAddr, deadline: Instant) -> Option<TcpStream> {
     loop {
-        match TcpStream::connect_timeout(&host, deadline.checked_duration_since(Instant::now())?) {
+        let left = deadline.checked_duration_since(Instant::now())?;
+        match TcpStream::connect_timeout(&host, left.min(GRACE)) {
             Ok(line) => return Some(line),
             Err(_) => sleep(Duration::from_millis(500)),
         }

@@ -19,6 +19,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
+use meetsync::STORE_FORMAT;
 use meetsync_cli::Config;
 
 use crate::fleet::{Program, Site};
@@ -69,8 +70,8 @@ impl Part {
         );
         fs::create_dir_all(&self.out).with_context(|| format!("cannot make {}", self.out.display()))?;
         let scenario_hash = hash_of(&self.scenario)?;
-        let identity =
-            format!("{scenario_hash} {} {} {:?}", self.index, self.hosts.len(), self.out.canonicalize()?);
+        let (index, machines, out) = (self.index, self.hosts.len(), self.out.canonicalize()?);
+        let identity = format!("{scenario_hash} {STORE_FORMAT} {index} {machines} {out:?}");
         let folder =
             self.cache.root().join(format!("part-{:.12}", blake3::hash(identity.as_bytes()).to_hex()));
         fs::create_dir_all(&folder)?;
@@ -117,12 +118,16 @@ impl Loaded<'_> {
             disk.held |= &news;
             (device, Node::new(script, script.nodes[device], site.daemon(script.name(device)), disk), news)
         };
-        let machine = self.machine(&run, &journal, self.own_devices().map(resume).collect());
-        crate::in_parallel(machine.devices.values(), Device::start)?;
+        // Before any device can take the port.
         let address = SocketAddr::new(self.listen(0)?.ip(), self.part.hosts[self.part.index].port());
         let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
         // A large fleet's calls come in bursts.
         rustix::net::listen(&listener, 4096)?;
+        let mut hosts = self.part.hosts.clone();
+        hosts[self.part.index].set_port(listener.local_addr()?.port());
+        let machine =
+            Machine { hosts, ..self.machine(&run, &journal, self.own_devices().map(resume).collect()) };
+        crate::in_parallel(machine.devices.values(), Device::start)?;
         machine.play(&listener, &self.part.out)?;
         fs::remove_dir_all(&self.folder)?;
         Ok(journal.history())
@@ -175,7 +180,7 @@ impl Loaded<'_> {
             Action::Give { facts, .. } => &facts[..],
             _ => &[],
         });
-        let (scripted, hosts) = (given.map(|&(_, fact)| fact).collect(), &self.part.hosts);
+        let (scripted, hosts) = (given.map(|&(_, fact)| fact).collect(), self.part.hosts.clone());
         Machine {
             script: &self.script,
             timetable: &self.timetable,

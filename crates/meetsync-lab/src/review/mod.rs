@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::distributed::Pace;
 use crate::world::WorldSpec;
 use load::Load;
+pub use meetings::LinkCosts;
 use meetings::Meetings;
 use merged::Merged;
 pub use merged::Partition;
@@ -86,6 +87,13 @@ impl Review {
             meetings: Meetings::of(&merged),
             load: Load::of(&merged),
         })
+    }
+
+    /// Reads a `report.json`.
+    pub fn read(path: &Path) -> Result<Self> {
+        let text = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+        serde_json::from_slice(&text)
+            .with_context(|| format!("{} is not a fleet's report.json", path.display()))
     }
 
     /// What the run must show, each with whether it does.

@@ -1,6 +1,6 @@
 //! How each revocation went round, beside the ideal.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -117,8 +117,6 @@ fn reached(ideal: &[Option<usize>]) -> impl Iterator<Item = (NodeRef, usize)> {
 impl<'a> Tracer<'a> {
     fn new(merged: &'a Merged) -> Self {
         let script = &merged.script;
-        let stolen: HashSet<_> =
-            script.revocations.keys().filter_map(|&fact| merged.ledger[fact].revoked_key()).collect();
         let mut agendas = vec![Vec::new(); script.nodes.len()];
         for (number, step) in script.steps.iter().enumerate() {
             if !matches!(step.action, Action::Churn(_) | Action::Flood { .. }) {
@@ -128,7 +126,7 @@ impl<'a> Tracer<'a> {
         let learnt = merged.histories.iter().flatten().flat_map(|history| &history.learnt);
         Self {
             merged,
-            honest: script.nodes.iter().map(|key| !stolen.contains(key)).collect(),
+            honest: script.honest_nodes(&merged.ledger),
             learnt: learnt.map(|&(device, fact, at)| ((device, fact), at)).into_grouping_map().min(),
             agendas,
         }

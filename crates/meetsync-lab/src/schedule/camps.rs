@@ -73,12 +73,16 @@ impl Camps {
         times.into_iter().filter_map(contact).collect()
     }
 
-    pub fn is_on(&self, device: DeviceNumber, at_s: f64) -> bool {
+    pub fn takes_days_off(&self, device: DeviceNumber) -> bool {
+        self.days_off[device as usize].1 > 0.0
+    }
+
+    fn is_on(&self, device: DeviceNumber, at_s: f64) -> bool {
         let (phase_s, off_s) = self.days_off[device as usize];
         off_s == 0.0 || (at_s + phase_s).rem_euclid(DAYS_OFF_CYCLE_S) >= off_s
     }
 
-    fn devices(&self) -> u32 {
+    pub fn devices(&self) -> u32 {
         self.activity.len() as u32
     }
 

@@ -26,6 +26,15 @@ pub struct Compiled {
     pub revocations: IndexMap<FactRef, usize>,
 }
 
+impl Compiled {
+    /// For each node, whether no `revoke` event ever names it.
+    pub fn honest_nodes(&self, ledger: &Ledger) -> Vec<bool> {
+        let stolen: HashSet<_> =
+            self.revocations.keys().filter_map(|&fact| ledger[fact].revoked_key()).collect();
+        self.nodes.iter().map(|key| !stolen.contains(key)).collect()
+    }
+}
+
 pub struct Compiler<'a> {
     pub world: &'a World,
     pub ledger: &'a mut Ledger,

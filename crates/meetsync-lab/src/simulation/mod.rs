@@ -1,0 +1,213 @@
+//! Weeks, and fleets, too large to run: the generator's contacts, with a real run's costs for a meeting.
+
+mod model;
+mod replay;
+mod revocations;
+
+use anyhow::{Context, Result, ensure};
+use itertools::Itertools;
+use rayon::prelude::*;
+use serde::Serialize;
+
+use crate::progress;
+use crate::report::plots::lines;
+use crate::review::LinkCosts;
+use crate::schedule::{Camps, Contact, HOUR_S, Radio};
+use model::{Capacity, Holdings};
+pub use replay::Outturn;
+use revocations::{Reach, Revocations};
+
+const PARCELS_PER_HOUR: usize = 24;
+/// A backlog has stopped growing if, over the second half of the time, it grew by less than this share of the
+/// facts that were made.
+const STEADY_GROWTH: f64 = 0.02;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Question {
+    #[arg(long, default_value_t = 40_000)]
+    pub devices: u32,
+    #[arg(long, default_value_t = 7, value_parser = clap::value_parser!(u32).range(2..=365))]
+    pub days: u32,
+    /// The rates of new facts to try, in facts a day
+    #[arg(long, value_delimiter = ',', default_value = "20000")]
+    pub rates: Vec<u32>,
+    /// The links to try them on
+    #[arg(long, value_delimiter = ',', default_value = "mixed")]
+    pub links: Vec<Links>,
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Links {
+    Standard,
+    Weak,
+    /// As in a generated schedule
+    Mixed,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Forecast {
+    pub devices: u32,
+    pub days: u32,
+    pub meetings: u64,
+    pub costs: Vec<LinkCosts>,
+    /// On mixed links.
+    pub reach_among_those_always_on: Reach,
+    pub reach_among_all: Reach,
+    pub backlogs: Vec<Backlog>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Backlog {
+    pub links: Links,
+    pub facts_a_day: u32,
+    pub percent_of_meetings_cut: f64,
+    /// At the end of each day, among the devices that are always on: of the median one, and of the 99th percentile.
+    pub by_day: Vec<[f64; 2]>,
+}
+
+/// One rate on one kind of link.
+struct Trial {
+    backlog: Backlog,
+    holdings: Holdings,
+    cut: u64,
+}
+
+impl Question {
+    pub fn answer(&self, costs: &[LinkCosts]) -> Result<Forecast> {
+        ensure!(
+            self.devices >= 2 && !self.rates.contains(&0),
+            "it takes two devices at least, and rates above 0"
+        );
+        let hours = self.days as usize * 24;
+        let mut camps = Camps::new(self.devices, self.seed);
+        let always_on = (0..self.devices).filter(|&device| !camps.takes_days_off(device)).collect_vec();
+        let trial = |(&links, &facts_a_day)| Trial {
+            backlog: Backlog { links, facts_a_day, percent_of_meetings_cut: 0.0, by_day: Vec::new() },
+            holdings: Holdings::new(
+                self.devices as usize,
+                hours * PARCELS_PER_HOUR,
+                f64::from(facts_a_day) / (24 * PARCELS_PER_HOUR) as f64,
+            ),
+            cut: 0,
+        };
+        let mut trials = self.links.iter().cartesian_product(&self.rates).map(trial).collect_vec();
+        let (mut revocations, mut meetings) = (Revocations::new(&camps, self.days), 0);
+        let bar = progress::bar("simulating hours", hours);
+        for hour in 0..hours {
+            let contacts = camps.contacts(hour as f64 * HOUR_S..(hour + 1) as f64 * HOUR_S, 1.0);
+            for contact in &contacts {
+                revocations.meet(contact, Links::Mixed.capacity(contact, costs)?);
+            }
+            trials.par_iter_mut().try_for_each(|trial| trial.play(hour, &contacts, costs, &always_on))?;
+            meetings += contacts.len() as u64;
+            bar.inc(1);
+        }
+        let [reach_among_those_always_on, reach_among_all] = revocations.reach();
+        let conclude = |Trial { backlog, cut, .. }| Backlog {
+            percent_of_meetings_cut: 100.0 * cut as f64 / meetings as f64,
+            ..backlog
+        };
+        let (backlogs, costs) = (trials.into_iter().map(conclude).collect(), costs.to_vec());
+        Ok(Forecast {
+            devices: self.devices,
+            days: self.days,
+            meetings,
+            costs,
+            reach_among_those_always_on,
+            reach_among_all,
+            backlogs,
+        })
+    }
+}
+
+impl Links {
+    fn capacity(self, contact: &Contact, costs: &[LinkCosts]) -> Result<Capacity> {
+        let radio = match self {
+            Self::Standard => Radio::Standard,
+            Self::Weak => Radio::Weak,
+            Self::Mixed => contact.radio,
+        };
+        Capacity::of(costs, radio.shape(), contact.seconds)
+            .with_context(|| format!("the run did not measure the {radio} link"))
+    }
+}
+
+impl Trial {
+    /// New facts come at even steps through the hour, each to a device that is about to dial.
+    fn play(
+        &mut self,
+        hour: usize,
+        contacts: &[Contact],
+        costs: &[LinkCosts],
+        always_on: &[u32],
+    ) -> Result<()> {
+        let stretches = contacts.chunks(contacts.len().div_ceil(PARCELS_PER_HOUR).max(1));
+        for (parcel, stretch) in (hour * PARCELS_PER_HOUR..).zip(stretches) {
+            self.holdings.give(stretch[0].sides[0] as usize, parcel);
+            for contact in stretch {
+                let capacity = self.backlog.links.capacity(contact, costs)?;
+                self.cut +=
+                    u64::from(!self.holdings.meet(contact.sides.map(|side| side as usize), capacity.facts));
+            }
+        }
+        if hour % 24 == 23 {
+            let backlogs = always_on.iter().map(|&device| self.holdings.backlog(device as usize).round());
+            let backlogs = backlogs.sorted_by(f64::total_cmp).collect_vec();
+            self.backlog.by_day.push([50, 99].map(|percent| backlogs[backlogs.len() * percent / 100]));
+        }
+        Ok(())
+    }
+}
+
+impl Backlog {
+    /// Whether the median device keeps up, and whether the 99th percentile does.
+    pub fn keeps_up(&self) -> [bool; 2] {
+        let later = &self.by_day[(self.by_day.len() - 1) / 2..];
+        let made = f64::from(self.facts_a_day) * (later.len() - 1) as f64;
+        [0, 1].map(|rank| later[later.len() - 1][rank] - later[0][rank] < STEADY_GROWTH * made)
+    }
+}
+
+impl Forecast {
+    pub fn summary(&self) -> String {
+        let mut text = format!("{} devices, {} days, {} meetings\n", self.devices, self.days, self.meetings);
+        for (whom, reach) in
+            [("always on", &self.reach_among_those_always_on), ("in all", &self.reach_among_all)]
+        {
+            text += &format!("hours for a revocation to reach the {} devices {whom}:\n", reach.devices);
+            for (share, hours) in [
+                ("50%", reach.hours_to_half),
+                ("99%", reach.hours_to_99_percent),
+                ("all", reach.hours_to_all),
+            ] {
+                text += &format!("  {share}: {}\n", hours.describe(1).unwrap_or_default());
+            }
+        }
+        text += "backlog at the end, among those always on:\nlinks     facts a day  meetings cut     median device   99th percentile\n";
+        for backlog in &self.backlogs {
+            let Backlog { links, facts_a_day, percent_of_meetings_cut: cut, by_day } = backlog;
+            text += &format!("{links:9} {facts_a_day:11} {cut:12.1}%");
+            for (facts, keeps_up) in by_day[by_day.len() - 1].into_iter().zip(backlog.keeps_up()) {
+                text += &format!(" {facts:9} {:7}", if keeps_up { "steady" } else { "growing" });
+            }
+            text = text.trim_end().to_owned() + "\n";
+        }
+        text
+    }
+
+    pub fn plot(&self) -> Result<String> {
+        let curves = [
+            ("devices always on", &self.reach_among_those_always_on),
+            ("all devices", &self.reach_among_all),
+        ];
+        lines(
+            "hours since the revocation",
+            "% reached, on average",
+            &curves.map(|(name, reach)| (name, reach.curve.clone())),
+        )
+    }
+}
