@@ -1,11 +1,11 @@
-use std::io;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 #[derive(Debug, thiserror::Error)]
 pub enum FolderError {
     #[error("there is no device in {0}; make one with `meetsync found` or `meetsync join`, or give --dir")]
     NoKey(PathBuf),
-    #[error("the device in {0} is in no network yet; finish with `meetsync accept`, or use `meetsync found`")]
+    #[error("the device in {0} is in no network yet; use `meetsync join` or `meetsync found`")]
     NotJoined(PathBuf),
     #[error("{0} holds other files; give the device a new or empty folder")]
     NotEmpty(PathBuf),
@@ -23,10 +23,22 @@ pub enum FolderError {
     BadConfig(PathBuf, #[source] Box<toml::de::Error>),
     #[error("the snapshot in {0} is of another network; get one from a device of this network")]
     ForeignSnapshot(PathBuf),
-    #[error("cannot use {0}: {1}")]
+    #[error("{0} has a mistake; correct the line, or delete it\n{1}")]
+    BadNames(PathBuf, #[source] Box<toml::de::Error>),
+    #[error("cannot use {path}: {error}; {remedy}", path = .0.display(), error = .1, remedy = remedy(.1))]
     Io(PathBuf, #[source] io::Error),
     #[error(transparent)]
     Device(#[from] meetsync::Error),
+}
+
+fn remedy(error: &io::Error) -> &'static str {
+    match error.kind() {
+        ErrorKind::NotFound | ErrorKind::IsADirectory | ErrorKind::NotADirectory => "check the name",
+        ErrorKind::AlreadyExists => "choose another name, or delete it first",
+        ErrorKind::PermissionDenied => "run this as the user who owns it",
+        ErrorKind::StorageFull | ErrorKind::QuotaExceeded => "free some space, and try again",
+        _ => "check the file and its disk, and try again",
+    }
 }
 
 /// Names the file in an I/O error.

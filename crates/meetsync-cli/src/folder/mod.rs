@@ -5,12 +5,15 @@
 //! | `secret.key` | the 32-byte seed, in hex |
 //! | `credentials` | a fact file: the charter, then the device's own chain |
 //! | `config.toml` | see [`Config`]; it may be missing |
+//! | `names.toml` | see [`Names`]; it may be missing |
+//! | `retired-KEY.key` | a secret key that a rescue replaced |
 //! | `store/` | the facts. Without it the device starts again from its key and credentials |
 //! | `api.sock` | the local API, while a daemon runs |
 //! | `lock` | held by the one process that has the store open |
 
 mod credentials;
 mod error;
+mod names;
 mod socket;
 
 use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
@@ -21,19 +24,21 @@ use std::sync::Arc;
 
 use meetsync::Identity;
 use meetsync::device::{Provenance, provision};
-use meetsync::fact::SecretKey;
+use meetsync::fact::{Key, SecretKey, Signer};
 use meetsync::platform::Folder;
 use zeroize::Zeroizing;
 
 use crate::Config;
 pub use credentials::Credentials;
 pub use error::{AtPath, FolderError};
+pub use names::{MIN_PREFIX_DIGITS, Names, Nickname, OWN_NAME, is_key_prefix};
 
 pub const SECRET_KEY: &str = "secret.key";
 pub const CREDENTIALS: &str = "credentials";
 pub const CONFIG: &str = "config.toml";
 pub const STORE: &str = "store";
 pub const SOCKET: &str = "api.sock";
+const NAMES: &str = "names.toml";
 const LOCK: &str = "lock";
 
 /// Far more than any of the small files needs.
@@ -127,14 +132,31 @@ impl DeviceFolder {
     }
 
     pub fn secret(&self) -> Result<SecretKey> {
-        let path = self.path.join(SECRET_KEY);
-        let text =
-            Zeroizing::new(self.read(SECRET_KEY)?.ok_or_else(|| FolderError::NoKey(self.path.clone()))?);
+        self.read_secret(SECRET_KEY)?.ok_or_else(|| FolderError::NoKey(self.path.clone()))
+    }
+
+    /// Gives the device a new key. The old one is put aside, since it may still be someone's guardian.
+    pub fn replace_secret(&self, new: &SecretKey) -> Result<()> {
+        let old = self.secret()?;
+        let write = |name: &str, key: &SecretKey| {
+            self.replace(name, Zeroizing::new(hex::encode(key.seed())).as_bytes())
+        };
+        write(&retired_name(&old.key()), &old)?;
+        write(SECRET_KEY, new)
+    }
+
+    pub fn retired_secret(&self, key: &Key) -> Result<Option<SecretKey>> {
+        self.read_secret(&retired_name(key))
+    }
+
+    fn read_secret(&self, name: &str) -> Result<Option<SecretKey>> {
+        let path = self.path.join(name);
+        let Some(text) = self.read(name)?.map(Zeroizing::new) else { return Ok(None) };
         if fs::metadata(&path).at(&path)?.permissions().mode() & 0o077 != 0 {
             return Err(FolderError::ExposedKey(path));
         }
         let seed = hex::FromHex::from_hex(text.trim_ascii()).map_err(|_| FolderError::BadKey(path))?;
-        Ok(SecretKey::from_seed(seed))
+        Ok(Some(SecretKey::from_seed(seed)))
     }
 
     /// `None` until the device has founded or joined a network.
@@ -160,6 +182,16 @@ impl DeviceFolder {
 
     pub fn write_config(&self, config: &Config) -> Result<()> {
         self.replace(CONFIG, config.to_toml().as_bytes())
+    }
+
+    pub fn names(&self) -> Result<Names> {
+        toml::from_slice(&self.read(NAMES)?.unwrap_or_default())
+            .map_err(|error| FolderError::BadNames(self.path.join(NAMES), Box::new(error)))
+    }
+
+    pub fn write_names(&self, names: &Names) -> Result<()> {
+        let lines: String = names.0.iter().map(|(name, key)| format!("{name} = \"{key}\"\n")).collect();
+        self.replace(NAMES, lines.as_bytes())
     }
 
     fn keep_private(&self) -> Result<()> {
@@ -197,4 +229,8 @@ impl DeviceFolder {
         file.write_all(bytes).and_then(|()| file.as_file().sync_all()).at(&self.path)?;
         Ok(file)
     }
+}
+
+fn retired_name(key: &Key) -> String {
+    format!("retired-{key}.key")
 }

@@ -16,7 +16,7 @@ pub enum Failure {
     /// The command cannot be done as it was given. The text says why, and what to do instead.
     #[error("{0}")]
     Usage(String),
-    #[error("nothing was signed")]
+    #[error("nothing was done; run it again and answer y to go ahead")]
     Declined,
     #[error(transparent)]
     Folder(#[from] FolderError),
@@ -24,7 +24,9 @@ pub enum Failure {
     Client(#[from] ClientError),
     #[error("cannot listen on {0}: {1}; choose another address with --listen, or in config.toml")]
     Listen(SocketAddr, #[source] io::Error),
-    #[error("the system refused something that meetsync needs: {0}")]
+    #[error(
+        "the system refused something that meetsync needs ({0}); check its limits on memory, files and disk, and try again"
+    )]
     System(#[source] io::Error),
 }
 

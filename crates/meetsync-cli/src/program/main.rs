@@ -7,6 +7,7 @@ mod commands;
 mod daemon;
 mod failure;
 mod output;
+mod qr;
 mod ticket;
 
 use std::io::{self, IsTerminal};

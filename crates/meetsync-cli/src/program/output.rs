@@ -1,12 +1,18 @@
 //! What a command prints, and how it exits. Results go to stdout; advice and progress go to stderr.
 
+use std::fs::File;
 use std::io::{self, ErrorKind, IsTerminal, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
 use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use meetsync_cli::folder::AtPath;
 use serde::Serialize;
 
+use crate::args::Carry;
 use crate::failure::{Failure, Result};
+use crate::qr::Qr;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Exit {
@@ -59,20 +65,45 @@ impl Output {
         failure.exit()
     }
 
-    /// Asks before something that cannot be undone, if there is a person to ask.
-    pub fn confirm(self, question: &str) -> Result<()> {
+    /// Prints a result that is to be carried to another device.
+    pub fn ticket(self, value: &impl Serialize, text: &str, carry: &Carry) -> Result<()> {
+        // The text goes out even if the image cannot be made, since something may have been signed.
+        let drawn = self.qr(text, carry);
+        if drawn.is_ok() || !self.json {
+            self.result(value, text)?;
+        }
+        drawn
+    }
+
+    pub fn qr(self, text: &str, carry: &Carry) -> Result<()> {
+        if carry.qr {
+            let mut stderr = io::stderr();
+            let _ = write!(stderr, "{}", Qr::of(text)?.to_text(stderr.is_terminal()));
+        }
+        carry.qr_file.as_ref().map_or(Ok(()), |path| write_new(path, &Qr::of(text)?.to_png()))
+    }
+
+    /// A person's answer, if there is a person to ask.
+    pub fn ask(self, question: &str) -> Result<Option<bool>> {
         if self.json || !io::stdin().is_terminal() {
-            return Ok(());
+            return Ok(None);
         }
         let _ = write!(io::stderr(), "{question} [y/N] ");
         let mut reply = String::new();
         io::stdin().read_line(&mut reply).map_err(Failure::System)?;
-        if matches!(reply.trim().to_lowercase().as_str(), "y" | "yes") {
-            Ok(())
-        } else {
-            Err(Failure::Declined)
-        }
+        Ok(Some(matches!(reply.trim().to_lowercase().as_str(), "y" | "yes")))
     }
+
+    /// Asks before something that cannot be undone.
+    pub fn confirm(self, question: &str) -> Result<()> {
+        if self.ask(question)? == Some(false) { Err(Failure::Declined) } else { Ok(()) }
+    }
+}
+
+/// Never over another file, and for the owner alone: either might be a revocation that is kept for later.
+pub fn write_new(path: &Path, bytes: &[u8]) -> Result<()> {
+    let file = File::options().write(true).create_new(true).mode(0o600).open(path);
+    Ok(file.and_then(|mut file| file.write_all(bytes).and_then(|()| file.sync_all())).at(path)?)
 }
 
 /// A spinner, which becomes a bar once the size of the work is known. It shows only on a terminal.

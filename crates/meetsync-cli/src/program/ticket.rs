@@ -1,5 +1,5 @@
-//! Tickets: short texts that people carry from one device to another, by any means. None is secret, and
-//! none is believed: whatever matters in one is signed.
+//! Tickets: short texts that people carry from one device to another, by any means. None is believed:
+//! whatever matters in one is signed. And none but a [`Paper`] is secret.
 
 use std::fs::File;
 use std::io::{self, Read};
@@ -8,32 +8,51 @@ use std::path::Path;
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use meetsync::device::RevocationPlan;
-use meetsync::fact::{Consent, Cosignature, Key, NetworkId};
-use meetsync_cli::folder::AtPath;
+use meetsync::fact::{Consent, Cosignature, Guardians, Handover, Key, NetworkId};
+use meetsync_cli::folder::{AtPath, Nickname};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::failure::{Failure, Result};
+use crate::qr;
 
 const PREFIX: &str = "meetsync-";
-/// Several times the longest welcome.
-const MAX_BYTES: u64 = 64 << 10;
+/// Room for a photo.
+const MAX_BYTES: u64 = 32 << 20;
 
-/// From a sponsor: the two things that a consent has to name.
+/// From a sponsor, to anyone. With the charter, a device can check its peers from its first meeting on, and so
+/// needs no answer to its request.
 #[derive(Serialize, Deserialize)]
 pub struct Invitation {
-    pub network: NetworkId,
+    pub charter: Vec<u8>,
     pub sponsor: Key,
+    /// A proposal. It is the new key that consents to its guardians.
+    pub guardians: Guardians,
 }
 
-/// From the device that wants to join.
+/// From the device that wants to join, or to be rescued.
 #[derive(Serialize, Deserialize)]
 pub struct Request {
-    pub invitation: Invitation,
+    pub network: NetworkId,
+    pub sponsor: Key,
     pub consent: Consent,
+    pub name: Option<Nickname>,
+    pub handover: Option<Handover>,
 }
 
-/// The sponsor's answer.
+/// A small [bundle](meetsync::fact::bundle).
+#[derive(Serialize, Deserialize)]
+pub struct Bundle {
+    pub bytes: Vec<u8>,
+}
+
+/// A revocation that is kept for later. It is a kind of its own, so that nobody imports one unawares.
+#[derive(Serialize, Deserialize)]
+pub struct Paper {
+    pub bundle: Vec<u8>,
+}
+
+/// The sponsor's answer, for a device that cannot meet it.
 #[derive(Serialize, Deserialize)]
 pub struct Welcome {
     /// As a fact file.
@@ -66,23 +85,23 @@ pub trait Ticket: Serialize + DeserializeOwned {
         format!("{PREFIX}{}:{}", Self::KIND, URL_SAFE_NO_PAD.encode(bytes))
     }
 
-    /// Takes the text itself, the name of a file that holds it, or `-` for standard input.
     fn read(argument: &str) -> Result<Self> {
-        let text = if argument.trim_start().starts_with(PREFIX) && argument.contains(':') {
-            argument.to_owned()
-        } else {
-            read_file(argument).at(Path::new(argument))?
-        };
-        // Messengers and mail wrap long lines.
-        let text: String = text.split_whitespace().collect();
+        Self::parse(&read_text(argument)?)
+    }
+
+    fn is_kind_of(text: &str) -> bool {
+        split(text).is_some_and(|(kind, _)| kind == Self::KIND)
+    }
+
+    fn parse(text: &str) -> Result<Self> {
         let (kind, from) = (Self::KIND, Self::FROM);
-        let Some(body) = text.strip_prefix(&format!("{PREFIX}{kind}:")) else {
-            return Err(Failure::Usage(format!(
-                "this needs the `{PREFIX}{kind}:` text that `meetsync {from}` prints"
-            )));
-        };
-        decode(body)
-            .ok_or_else(|| Failure::Usage(format!("the {kind} is damaged or cut short; copy it again")))
+        let wanted = format!("this needs the `{PREFIX}{kind}:` text that `meetsync {from}` makes");
+        match split(text) {
+            Some((given, body)) if given == kind => decode(body)
+                .ok_or_else(|| Failure::Usage(format!("the {kind} is damaged or cut short; copy it again"))),
+            Some((given, _)) => Err(Failure::Usage(format!("{wanted}, not a `{PREFIX}{given:.20}:` text"))),
+            None => Err(Failure::Usage(wanted)),
+        }
     }
 }
 
@@ -99,6 +118,8 @@ tickets!(
     Invitation: "invitation" from "invite",
     Request: "request" from "join",
     Welcome: "welcome" from "enroll",
+    Bundle: "bundle" from "export --urgent",
+    Paper: "paper" from "revoke --for-later",
     Petition: "petition" from "revoke",
     Cosigned: "cosignature" from "cosign"
 );
@@ -109,9 +130,31 @@ fn decode<T: DeserializeOwned>(body: &str) -> Option<T> {
     (crc32fast::hash(payload).to_le_bytes() == *checksum).then(|| postcard::from_bytes(payload).ok())?
 }
 
-fn read_file(name: &str) -> io::Result<String> {
-    let source: Box<dyn Read> = if name == "-" { Box::new(io::stdin()) } else { Box::new(File::open(name)?) };
+/// The kind and the body.
+fn split(text: &str) -> Option<(&str, &str)> {
+    let (kind, body) = text.strip_prefix(PREFIX)?.split_once(':')?;
+    kind.bytes().all(|byte| byte.is_ascii_lowercase()).then_some((kind, body))
+}
+
+/// Whether an argument is a ticket itself, and not the name of a file.
+pub fn is_text(argument: &str) -> bool {
+    split(argument.trim_start()).is_some()
+}
+
+/// Takes the text itself, the name of a file or image that holds it, or `-` for standard input.
+pub fn read_text(argument: &str) -> Result<String> {
+    let path = Path::new(argument);
+    match argument {
+        "-" => text_in(io::stdin(), path),
+        text if is_text(text) => text_in(text.as_bytes(), path),
+        _ => text_in(File::open(path).at(path)?, path),
+    }
+}
+
+pub fn text_in(source: impl Read, path: &Path) -> Result<String> {
     let mut bytes = Vec::new();
-    source.take(MAX_BYTES).read_to_end(&mut bytes)?;
-    Ok(String::from_utf8_lossy(&bytes).into_owned())
+    source.take(MAX_BYTES).read_to_end(&mut bytes).at(path)?;
+    let text = if qr::is_image(&bytes) { qr::read(&bytes)?.into() } else { String::from_utf8_lossy(&bytes) };
+    // Messengers and mail wrap long lines.
+    Ok(text.split_whitespace().collect())
 }

@@ -1,14 +1,20 @@
 //! Words for what several commands show.
 
+use std::time::{Duration, UNIX_EPOCH};
+
 use indicatif::HumanCount;
 use itertools::Itertools;
-use meetsync::fact::{Body, Role, Scope};
+use meetsync::fact::{Body, Date, Guardians, Key, Role, Scope};
 use meetsync::trust::Standing;
 use meetsync_cli::ClientError;
 use meetsync_cli::api::{Conflicts, ErrorCode};
+use meetsync_cli::folder::Names;
 
 use super::Context;
 use crate::failure::Failure;
+
+/// As many as a person takes in at a glance.
+pub const FEW: usize = 8;
 
 pub fn count(number: u64, noun: &str) -> String {
     format!("{} {noun}{}", HumanCount(number), if number == 1 { "" } else { "s" })
@@ -23,13 +29,43 @@ pub fn standing(standing: Standing) -> &'static str {
     }
 }
 
-pub fn position(role: Role, scope: &Scope) -> String {
-    let role = match role {
+pub fn role(role: Role) -> &'static str {
+    match role {
         Role::Admin => "an admin",
         Role::Device => "a device",
         Role::Subkey => "a subkey",
-    };
-    format!("{role} of {}", if *scope == Scope::ALL { "the whole network" } else { scope.as_str() })
+    }
+}
+
+pub fn position(role: Role, scope: &Scope) -> String {
+    format!(
+        "{} of {}",
+        self::role(role),
+        if *scope == Scope::ALL { "the whole network" } else { scope.as_str() }
+    )
+}
+
+/// The first `most` keys, and how many more there are.
+pub fn some(names: &Names, keys: &[Key], most: usize) -> String {
+    let first = keys.iter().take(most).map(|key| names.label(key)).join(", ");
+    match keys.len().saturating_sub(most) {
+        0 => first,
+        more => format!("{first} and {} more", HumanCount(more as u64)),
+    }
+}
+
+/// Lines to follow a key's description.
+pub fn guardians(names: &Names, Guardians { keys, quorum }: &Guardians) -> String {
+    let listed = keys.iter().map(|key| format!("\n    {}", names.full_label(key))).join("");
+    if keys.is_empty() {
+        listed
+    } else {
+        format!("\n  that any {quorum} of these guardians may revoke:{listed}")
+    }
+}
+
+pub fn day(date: Date) -> String {
+    format!("{:.10}", humantime::format_rfc3339(UNIX_EPOCH + Duration::from_secs(date.into())).to_string())
 }
 
 pub fn body(body: &Body) -> String {

@@ -1,14 +1,14 @@
 //! Adding and getting raw facts.
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Read, Write};
+use std::io::{self, BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use indicatif::HumanCount;
 use itertools::Itertools;
 use meetsync::fact::limits::MAX_FACT_BYTES;
-use meetsync::fact::{FactId, FormatError, file};
+use meetsync::fact::{Fact, FactId, FormatError, Key, file};
 use meetsync_cli::Client;
 use meetsync_cli::api::{FactResult, FactView, Fate};
 use meetsync_cli::folder::AtPath;
@@ -17,7 +17,7 @@ use serde_json::json;
 
 use super::{Context, describe};
 use crate::failure::Result;
-use crate::output::{Exit, Progress};
+use crate::output::{self, Exit, Progress};
 
 /// A file of any size is read this much at a time.
 const BATCH_FACTS: usize = 4096;
@@ -28,12 +28,15 @@ const MAX_REFUSALS_LISTED: usize = 100;
 type Entry = std::result::Result<Vec<u8>, FormatError>;
 
 #[derive(Default, Serialize)]
-struct Tally {
-    stored: u64,
+pub struct Tally {
+    pub stored: u64,
     already_held: u64,
     pending: u64,
     refused: u64,
     refusals: Vec<Refusal>,
+    /// The keys of the revocations that a bundle brought.
+    #[serde(skip)]
+    pub revoked: Vec<Key>,
 }
 
 #[derive(Serialize)]
@@ -71,7 +74,7 @@ pub fn add(context: &Context, files: &[PathBuf], hex: &[String]) -> Result<Exit>
     }
     drop(progress);
     context.output.result(&tally, &tally.to_text())?;
-    Ok(if tally.refused == 0 { Exit::Yes } else { Exit::Error })
+    Ok(tally.exit())
 }
 
 impl Tally {
@@ -81,6 +84,25 @@ impl Tally {
             Ok(_) => results.next(),
             Err(error) => Some(FactResult::unreadable(error)),
         });
+        self.count(results);
+        Ok(())
+    }
+
+    /// Adds one part of a bundle, in one commit.
+    pub fn add_part(&mut self, client: &mut Client, part: &[u8]) -> Result<()> {
+        let results = client.add_file(part)?;
+        let stored = file::entries(part).zip(&results).filter(|(_, result)| result.fate == Fate::Stored);
+        let facts = stored.flat_map(|(entry, _)| Fact::decode(entry?));
+        self.revoked.extend(facts.filter_map(|fact| Some(fact.as_revocation()?.key)));
+        self.count(results);
+        Ok(())
+    }
+
+    pub fn exit(&self) -> Exit {
+        if self.refused == 0 { Exit::Yes } else { Exit::Error }
+    }
+
+    fn count(&mut self, results: impl IntoIterator<Item = FactResult>) {
         for FactResult { id, fate } in results {
             match fate {
                 Fate::Stored => self.stored += 1,
@@ -94,14 +116,13 @@ impl Tally {
                 }
             }
         }
-        Ok(())
     }
 
     fn total(&self) -> u64 {
         self.stored + self.already_held + self.pending + self.refused
     }
 
-    fn to_text(&self) -> String {
+    pub fn to_text(&self) -> String {
         let [stored, held, pending, refused] =
             [self.stored, self.already_held, self.pending, self.refused].map(HumanCount);
         let mut text =
@@ -112,12 +133,15 @@ impl Tally {
         for refusal in &self.refusals {
             text += &format!("Fact {} was refused: {}\n", refusal.index + 1, refusal.message);
         }
+        if self.refused > 0 {
+            text += "The rest is kept. Get the refused facts again, from a device of this network.\n";
+        }
         text
     }
 }
 
 /// The input, and its size if it has one.
-fn open(path: &Path) -> io::Result<(Box<dyn BufRead>, u64)> {
+pub fn open(path: &Path) -> io::Result<(Box<dyn BufRead>, u64)> {
     if path == Path::new("-") {
         return Ok((Box::new(BufReader::new(io::stdin())), 0));
     }
@@ -160,10 +184,7 @@ pub fn get(context: &Context, ids: &[FactId], out: Option<&Path>) -> Result<Exit
         }
     }
     if let Some(out) = out.filter(|_| missing.is_empty()) {
-        let bytes = file::encode(facts.iter().map(|fact| &fact.bytes));
-        File::create_new(out)
-            .and_then(|mut file| file.write_all(&bytes).and_then(|()| file.sync_all()))
-            .at(out)?;
+        output::write_new(out, &file::encode(facts.iter().map(|fact| &fact.bytes)))?;
     }
     let not_held = missing.iter().map(|id| format!("No valid fact {id} is held.\n"));
     let text = facts.iter().map(fact_text).chain(not_held).join("\n");

@@ -1,30 +1,33 @@
-//! Founding a network, and joining one: invite, join, enroll, accept.
+//! Founding a network, and the new device's side of joining one.
+//!
+//! A key must consent to its sponsor, and the sponsor must then sign. So joining takes two steps, and cannot take
+//! fewer: `join` here, and `enroll` there.
 
 use std::sync::Arc;
 
 use itertools::Itertools;
-use meetsync::fact::{Charter, Consent, Fact, Guardians, Key, SecretKey, Signer};
+use meetsync::fact::{self, Charter, Consent, Fact, Guardians, SecretKey, Signer};
 use meetsync::platform::{Clock, Entropy, MemoryDisk, SystemClock, SystemEntropy};
 use meetsync::trust::Standing;
 use meetsync::{Device, Platform, Settings};
-use meetsync_cli::api::EnrollRequest;
-use meetsync_cli::folder::AtPath;
+use meetsync_cli::folder::{AtPath, Nickname};
 use meetsync_cli::{Config, Credentials, DeviceFolder, FolderError};
 use serde_json::json;
 
 use super::{Context, describe};
-use crate::args::Enroll;
+use crate::args::{Carry, ChosenGuardians, Join, KeyName};
 use crate::failure::{Failure, Result};
 use crate::output::Exit;
 use crate::ticket::{Invitation, Request, Ticket, Welcome};
 
-pub fn key(context: &Context) -> Result<Exit> {
+pub fn key(context: &Context, carry: &Carry) -> Result<Exit> {
     let key = own_secret(&context.folder)?.key();
-    context.output.result(&json!({ "key": key }), &key.to_string())?;
+    context.output.ticket(&json!({ "key": key }), &key.to_string(), carry)?;
     Ok(Exit::Yes)
 }
 
-pub fn found(Context { folder, output, .. }: &Context, roots: Vec<Key>, quorum: Option<u8>) -> Result<Exit> {
+pub fn found(context: &Context, roots: &[KeyName], quorum: Option<u8>, carry: &Carry) -> Result<Exit> {
+    let (Context { folder, output, .. }, roots) = (context, context.keys(roots)?);
     let secret = own_secret(folder)?;
     let _lock = folder.lock()?;
     if folder.credentials()?.is_some() {
@@ -49,71 +52,102 @@ pub fn found(Context { folder, output, .. }: &Context, roots: Vec<Key>, quorum: 
             .advise("Next: `meetsync invite` brings in another device, and `meetsync serve` runs this one.");
     } else {
         output.advise(&format!("{summary}\nOn each of the other roots, run `meetsync accept` with this:"));
-        output.result(&value, &welcome)?;
+        output.ticket(&value, &welcome, carry)?;
     }
     Ok(Exit::Yes)
 }
 
-pub fn invite(Context { folder, output, .. }: &Context) -> Result<Exit> {
-    let identity = folder.identity()?;
+pub fn invite(context: &Context, guardians: &ChosenGuardians, carry: &Carry) -> Result<Exit> {
+    let (identity, guardians) = (context.folder.identity()?, resolve(context, guardians)?);
     let (network, sponsor) = (identity.charter.id(), identity.signer.key());
-    let invitation = Invitation { network, sponsor }.to_text();
-    output.advise("On each device that is to join, run `meetsync join` with this:");
-    output
-        .result(&json!({ "network": network, "sponsor": sponsor, "invitation": invitation }), &invitation)?;
+    // A bad choice of guardians is found here, not on each device that joins.
+    Consent::sign(&new_secret()?, network, sponsor, guardians.clone())?;
+    let invitation = Invitation { charter: identity.charter.bytes().to_vec(), sponsor, guardians }.to_text();
+    context
+        .output
+        .advise("On each new device run `meetsync join` with this, and on a cut-off one `meetsync rescue`:");
+    let value = json!({ "network": network, "sponsor": sponsor, "invitation": invitation });
+    context.output.ticket(&value, &invitation, carry)?;
     Ok(Exit::Yes)
 }
 
-pub fn join(context: &Context, invitation: &str, guardians: Vec<Key>, quorum: Option<u8>) -> Result<Exit> {
-    let invitation = Invitation::read(invitation)?;
-    let Invitation { network, sponsor } = invitation;
-    let secret = own_secret(&context.folder)?;
-    if context.folder.credentials()?.is_some_and(|held| held.charter.id() != network) {
-        return Err(in_another_network());
+pub fn join(context: &Context, args: &Join) -> Result<Exit> {
+    let (folder, invitation) = (&context.folder, Invitation::read(&args.invitation)?);
+    let charter = charter_of(&invitation)?;
+    let guardians = choose_guardians(context, args, &invitation)?;
+    let request = request(&own_secret(folder)?, &invitation, guardians, args.name.clone())?;
+    match folder.credentials()? {
+        Some(held) if held.charter == charter => {}
+        // Until a device has a store, a wrong invitation has done no harm.
+        Some(held) if folder.store().exists() || !held.chain.is_empty() => return Err(in_another_network()),
+        _ => {
+            let _lock = folder.lock()?;
+            folder.write_credentials(&Credentials { charter, chain: Vec::new() })?;
+        }
     }
-    let quorum = quorum.unwrap_or(majority(guardians.iter().unique().count()));
-    let consent = Consent::sign(&secret, network, sponsor, Guardians::new(guardians, quorum))?;
+    show(context, &request, &args.carry)
+}
 
-    let (key, request) = (secret.key(), Request { invitation, consent: consent.clone() }.to_text());
+pub fn charter_of(invitation: &Invitation) -> Result<Fact> {
+    let is_good = |fact: &Fact| {
+        fact.as_charter().is_some() && fact::verify(fact.id(), std::slice::from_ref(fact))[0].is_ok()
+    };
+    let charter = Fact::decode(&invitation.charter).ok().filter(is_good);
+    charter.ok_or_else(|| Failure::usage("the invitation's charter is forged; get another from the sponsor"))
+}
+
+/// Those on the command line, or else those that the invitation proposes, if their ward agrees.
+pub fn choose_guardians(context: &Context, args: &Join, invitation: &Invitation) -> Result<Guardians> {
+    if !args.guardians.keys.is_empty() {
+        return resolve(context, &args.guardians);
+    }
+    if !invitation.guardians.keys.is_empty() {
+        let guardians = describe::guardians(&context.names(), &invitation.guardians);
+        context.output.advise(&format!("The invitation is for a key{guardians}"));
+        if !args.yes {
+            context.output.confirm("They cannot be changed later. Agree to them?")?;
+        }
+    }
+    Ok(invitation.guardians.clone())
+}
+
+fn resolve(context: &Context, ChosenGuardians { keys, quorum }: &ChosenGuardians) -> Result<Guardians> {
+    let keys = context.keys(keys)?;
+    let quorum = quorum.unwrap_or(majority(keys.iter().unique().count()));
+    Ok(Guardians::new(keys, quorum))
+}
+
+pub fn request(
+    secret: &SecretKey,
+    to: &Invitation,
+    guardians: Guardians,
+    name: Option<Nickname>,
+) -> Result<Request> {
+    let (network, sponsor) = (charter_of(to)?.id(), to.sponsor);
+    let consent = Consent::sign(secret, network, sponsor, guardians)?;
+    Ok(Request { network, sponsor, consent, name, handover: None })
+}
+
+pub fn show(context: &Context, request: &Request, carry: &Carry) -> Result<Exit> {
+    let (Request { consent, sponsor, .. }, text) = (request, request.to_text());
     context.output.advise(&format!(
-        "This device's key is {key}\nOn the sponsor's device ({sponsor:.8}), run `meetsync enroll` with this:"
+        "This device's key is {}\nOn the sponsor's device, {}, run `meetsync enroll` with this. Then meet that device.",
+        consent.key,
+        context.names().label(sponsor)
     ));
-    context.output.result(&json!({ "key": key, "consent": consent, "request": request }), &request)?;
+    context.output.ticket(
+        &json!({ "key": consent.key, "consent": consent, "request": text }),
+        &text,
+        carry,
+    )?;
     Ok(Exit::Yes)
 }
 
-pub fn enroll(
-    context: &Context,
-    Enroll { request, role, scope, even_if_stale, yes }: Enroll,
-) -> Result<Exit> {
-    let Request { invitation, consent } = Request::read(&request)?;
-    let identity = context.folder.identity()?;
-    if (invitation.network, invitation.sponsor) != (identity.charter.id(), identity.signer.key()) {
-        return Err(Failure::Usage(format!(
-            "the request is for the sponsor {:.8}; take it there, or answer this device's `meetsync invite`",
-            invitation.sponsor
-        )));
-    }
-    let (key, guardians) = (consent.key, &consent.guardians);
-    if !yes {
-        let guardians = guardians.keys.iter().map(|key| format!("\n  with the guardian {key}")).join("");
-        context
-            .output
-            .confirm(&format!("Enroll {key}{guardians}\nIs that the key on the other device's screen?"))?;
-    }
-    let enrolled = context.client()?.enroll(&EnrollRequest { consent, role, scope, even_if_stale });
-    let enrolled = enrolled.map_err(|error| describe::offer_override(context, error))?;
-
-    let welcome = welcome_text(&enrolled.credentials);
-    let summary = describe::body(&enrolled.enrollment.body);
-    context.output.advise(&format!("Signed: {summary}\nOn that device, run `meetsync accept` with this:"));
-    context.output.result(&json!({ "enrollment": enrolled.enrollment, "welcome": welcome }), &welcome)?;
-    Ok(Exit::Yes)
-}
-
-pub fn welcome(context: &Context, key: Key) -> Result<Exit> {
+pub fn welcome(context: &Context, key: &KeyName, carry: &Carry) -> Result<Exit> {
+    let key = context.key(key)?;
     let welcome = welcome_text(&context.client()?.credentials(key)?);
-    context.output.result(&json!({ "welcome": welcome }), &welcome)?;
+    context.output.advise("On that device, run `meetsync accept` with this:");
+    context.output.ticket(&json!({ "welcome": welcome }), &welcome, carry)?;
     Ok(Exit::Yes)
 }
 
@@ -166,10 +200,10 @@ fn vouches_for(credentials: &Credentials, secret: &SecretKey) -> bool {
 }
 
 /// The folder's key. If there is no device there yet, this makes one.
-fn own_secret(folder: &DeviceFolder) -> Result<SecretKey> {
+pub fn own_secret(folder: &DeviceFolder) -> Result<SecretKey> {
     match folder.secret() {
         Err(FolderError::NoKey(_)) => {
-            let secret = SecretKey::from_seed(SystemEntropy.seed().map_err(Failure::System)?);
+            let secret = new_secret()?;
             DeviceFolder::create_unjoined(folder.path(), &secret, &Config::default())?;
             Ok(secret)
         }
@@ -177,7 +211,11 @@ fn own_secret(folder: &DeviceFolder) -> Result<SecretKey> {
     }
 }
 
-fn welcome_text(credentials: &[Fact]) -> String {
+pub fn new_secret() -> Result<SecretKey> {
+    Ok(SecretKey::from_seed(SystemEntropy.seed().map_err(Failure::System)?))
+}
+
+pub fn welcome_text(credentials: &[Fact]) -> String {
     Welcome { credentials: meetsync::fact::file::encode(credentials) }.to_text()
 }
 
@@ -185,6 +223,6 @@ fn majority(of: usize) -> u8 {
     if of == 0 { 0 } else { (of / 2 + 1).try_into().unwrap_or(u8::MAX) }
 }
 
-fn in_another_network() -> Failure {
+pub fn in_another_network() -> Failure {
     Failure::usage("this device is in another network; give --dir a new folder to join this one")
 }

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use indicatif::HumanDuration;
-use meetsync::device::{Chain, Explanation};
 use meetsync::meeting::FloodWarning;
 use meetsync::trust::Standing;
 use meetsync_cli::api::{Answer, Status};
@@ -14,7 +13,8 @@ use crate::failure::Result;
 use crate::output::Exit;
 
 pub fn check(context: &Context, Question { key, team }: &Question) -> Result<Exit> {
-    let answer = context.client()?.check(*key, team.as_ref())?;
+    let key = context.key(key)?;
+    let answer = context.client()?.check(key, team.as_ref())?;
     let word = match answer {
         Answer::Trusted => "trusted",
         Answer::Untrusted => "untrusted",
@@ -26,37 +26,6 @@ pub fn check(context: &Context, Question { key, team }: &Question) -> Result<Exi
         context.output.advise("`meetsync explain`, with the same arguments, says why.");
     }
     Ok(Exit::of(answer.is_yes()))
-}
-
-pub fn explain(context: &Context, Question { key, team }: &Question) -> Result<Exit> {
-    let explanation = context.client()?.explain(*key, team.as_ref())?;
-    let Explanation { summary, chains, standing, team, stale, .. } = &explanation;
-    let text = chains.iter().fold(format!("{summary}\n"), |text, chain| text + "\n" + &draw(chain));
-    context.output.result(&explanation, &text)?;
-    // The same exit as `check`, so that a script which uses this one by mistake is still safe.
-    let is_yes = team.as_ref().map_or(*standing == Standing::Trusted, |team| team.allowed);
-    Ok(if stale.is_some() { Exit::Stale } else { Exit::of(is_yes) })
-}
-
-fn draw(chain: &Chain) -> String {
-    let mut text = String::new();
-    let mut is_cut = false;
-    for (depth, link) in chain.links.iter().enumerate() {
-        let (branch, position) = match depth.checked_sub(1) {
-            None => (String::new(), "a root".to_owned()),
-            Some(indent) => ("   ".repeat(indent) + "└─ ", describe::position(link.role, &link.scope)),
-        };
-        let fate = match &link.revocation {
-            Some(revocation) => {
-                format!("  REVOKED by {:.8} in the fact {}", revocation.author, revocation.id)
-            }
-            None if is_cut => "  cut off".to_owned(),
-            None => String::new(),
-        };
-        is_cut |= link.revocation.is_some();
-        text += &format!("{branch}{:.8}  {position}{fate}\n", link.key);
-    }
-    text
 }
 
 pub fn status(context: &Context) -> Result<Exit> {
@@ -86,6 +55,11 @@ fn status_text(Status { device, listen, conflicts, .. }: &Status) -> String {
         format!("daemon    {daemon}"),
         String::new(),
     ];
+    match device.standing {
+        Standing::Trusted => {}
+        Standing::Unknown => lines.push("Once its request is enrolled, meet the sponsor's device.".into()),
+        _ => lines.push("`meetsync explain self` says why, and `meetsync rescue` is the way back.".into()),
+    }
     if device.disk_full {
         lines.push("The disk is nearly full, so only revocations are taken. Free some space.".into());
     }

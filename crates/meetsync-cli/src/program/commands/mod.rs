@@ -1,10 +1,16 @@
 //! The commands. Those that need the store reach it through a [`Client`], daemon or no daemon.
 
+mod bundles;
+mod consequences;
 mod describe;
+mod enrolling;
+mod explaining;
 mod facts;
 mod joining;
 mod looking;
 mod meeting;
+mod naming;
+mod rescue;
 mod revoking;
 mod rosters;
 mod stores;
@@ -44,27 +50,34 @@ pub fn run(args: Args, output: Output) -> Result<Exit> {
 
 fn dispatch(context: &Context, command: Command) -> Result<Exit> {
     match command {
-        Command::Found { roots, quorum } => joining::found(context, roots, quorum),
-        Command::Key => joining::key(context),
-        Command::Invite => joining::invite(context),
-        Command::Join { invitation, guardians, quorum } => {
-            joining::join(context, &invitation, guardians, quorum)
-        }
-        Command::Enroll(args) => joining::enroll(context, args),
+        Command::Found { roots, quorum, carry } => joining::found(context, &roots, quorum, &carry),
+        Command::Key(carry) => joining::key(context, &carry),
+        Command::Name(args) => naming::name(context, args),
+        Command::Invite { guardians, carry } => joining::invite(context, &guardians, &carry),
+        Command::Join(args) => joining::join(context, &args),
+        Command::Enroll(args) => enrolling::enroll(context, &args),
+        Command::Rescue(args) => rescue::rescue(context, &args),
         Command::Accept { welcome } => joining::accept(context, &welcome),
-        Command::Welcome { key } => joining::welcome(context, key),
+        Command::Welcome { key, carry } => joining::welcome(context, &key, &carry),
         Command::Serve { listen } => meeting::serve(context, listen),
         Command::Meet { address, limit } => meeting::meet(context, &address, limit),
         Command::Check(question) => looking::check(context, &question),
-        Command::Explain(question) => looking::explain(context, &question),
+        Command::Explain(question) => explaining::explain(context, &question),
         Command::Status => looking::status(context),
-        Command::Revoke { key, cosignatures, yes } => revoking::revoke(context, key, &cosignatures, yes),
-        Command::Cosign { petition, yes } => revoking::cosign(context, &petition, yes),
+        Command::Revoke(args) => revoking::revoke(context, &args),
+        Command::Cosign { petition, yes, carry } => revoking::cosign(context, &petition, yes, &carry),
+        Command::Export(args) => bundles::export(context, &args),
+        Command::Import { bundle, yes } => bundles::import(context, &bundle, yes),
         Command::Roster(Roster::Show { team }) => rosters::show(context, &team),
-        Command::Roster(Roster::Sign { team, members, version, even_if_stale, empty: _ }) => rosters::sign(
-            context,
-            &meetsync_cli::api::RosterRequest { team, version, members, even_if_stale },
-        ),
+        Command::Roster(Roster::Sign { team, members, version, even_if_stale, empty: _ }) => {
+            let members = context.keys(&members)?;
+            rosters::sign(
+                context,
+                &meetsync_cli::api::RosterRequest { team, version, members, even_if_stale },
+            )
+        }
+        Command::Roster(Roster::Add(change)) => rosters::add(context, &change),
+        Command::Roster(Roster::Remove(change)) => rosters::remove(context, &change),
         Command::Roster(Roster::Conflicts { team, from, limit }) => {
             rosters::conflicts(context, &meetsync_cli::api::ConflictsQuery { team, from, limit: Some(limit) })
         }
@@ -73,7 +86,15 @@ fn dispatch(context: &Context, command: Command) -> Result<Exit> {
         Command::Snapshot { folder } => stores::snapshot(context, &folder),
         Command::Provision { snapshot, same_machine } => stores::provision(context, &snapshot, same_machine),
         Command::Audit => stores::audit(context),
+        Command::Completions { shell } => completions(context.output, shell),
     }
+}
+
+fn completions(output: Output, shell: clap_complete::Shell) -> Result<Exit> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut <Args as clap::CommandFactory>::command(), "meetsync", &mut script);
+    let script = String::from_utf8_lossy(&script);
+    output.result(&serde_json::json!({ "script": script }), &script).map(|()| Exit::Yes)
 }
 
 fn default_folder() -> Result<PathBuf> {

@@ -1,85 +1,129 @@
-//! Revoking a key: alone, or with guardians who each cosign on their own device.
+//! Revoking a key: alone, or with guardians who each cosign on their own device; now, or on paper for later.
 
 use itertools::Itertools;
-use meetsync::device::RevocationPlan;
-use meetsync::fact::{Key, NetworkId};
-use meetsync_cli::api::RevokeRequest;
+use meetsync::device::{RevocationPlan, UrgentChoice};
+use meetsync::fact::{Key, bundle};
+use meetsync_cli::ClientError;
+use meetsync_cli::api::{ErrorCode, RevokeRequest};
 use serde_json::json;
 
-use super::Context;
+use super::{Context, consequences};
+use crate::args::{Carry, Revoke};
 use crate::failure::{Failure, Result};
-use crate::output::{Exit, Output};
-use crate::ticket::{Cosigned, Petition, Ticket};
+use crate::output::Exit;
+use crate::ticket::{Bundle, Cosigned, Paper, Petition, Ticket};
 
-pub fn revoke(context: &Context, key: Key, cosignatures: &[String], yes: bool) -> Result<Exit> {
-    let cosigned: Vec<_> = cosignatures.iter().map(|text| Cosigned::read(text)).try_collect()?;
-    let identity = context.folder.identity()?;
-    let (network, author) = (identity.charter.id(), identity.signer.key());
-    let mut client = context.client()?;
+pub fn revoke(context: &Context, args: &Revoke) -> Result<Exit> {
+    let key = context.key(&args.key)?;
+    if args.preview {
+        let (preview, text) = consequences::of(context, key)?;
+        context.output.result(&preview, &text)?;
+        return Ok(Exit::Yes);
+    }
+    let cosigned: Vec<_> = args.cosignatures.iter().map(|text| Cosigned::read(text)).try_collect()?;
+    let author = context.folder.identity()?.signer.key();
     let plan = match cosigned.first() {
         Some(first) => first.plan.clone(),
-        None => client.plan_revocation(key)?,
+        None => context.client()?.plan_revocation(key).map_err(|error| say_who_may(context, key, error))?,
     };
     if (plan.key, plan.author) != (key, author) || cosigned.iter().any(|other| other.plan != plan) {
         return Err(Failure::usage("a cosignature answers another petition; use those made for this one"));
     }
+    consequences::show(context, key);
     let cosignatures =
         cosigned.iter().map(|each| each.cosignature).unique_by(|each| each.signer).collect_vec();
     if cosignatures.len() < plan.cosignatures_needed.into() {
         let signed = cosignatures.iter().map(|each| each.signer).collect_vec();
-        return petition(context.output, network, plan, &signed);
+        return petition(context, plan, &signed, &args.carry);
     }
+    let request = RevokeRequest { key, plan: Some(plan), cosignatures };
+    if args.for_later { for_later(context, &request, &args.carry) } else { now(context, &request, args) }
+}
 
-    if !yes {
-        let whose = if key == author { "this device's own key" } else { "the key" };
-        context.output.confirm(&format!(
-            "Revoke {whose} {key}?\nIt cannot be undone, and all that was enrolled or signed under it falls too."
-        ))?;
+fn now(context: &Context, request: &RevokeRequest, args: &Revoke) -> Result<Exit> {
+    let (key, names, mut client) = (request.key, context.names(), context.client()?);
+    if !args.yes {
+        context.output.confirm(&format!("Revoke {}? It cannot be undone.", names.label(&key)))?;
     }
-    let revocation = client.revoke(&RevokeRequest { key, plan: Some(plan), cosignatures })?;
-    let text = format!("Revoked {key}\nThe revocation is the fact {}", revocation.id);
+    let revocation = client.revoke(request)?;
+    let text = format!("Revoked {}\nThe revocation is the fact {}", names.full_label(&key), revocation.id);
     context.output.result(&json!({ "revoked": true, "revocation": revocation }), &text)?;
-    context
-        .output
-        .advise("It is in force here. Other devices learn of it as they meet: meet as many as you can.");
+    context.output.advise(
+        "It is in force here. Other devices learn of it as they meet: meet as many as you can.\n\
+         For those out of range, `meetsync export --urgent` makes a text or a QR code.",
+    );
+    if args.carry.is_qr() {
+        let facts = client.export_urgent(&UrgentChoice { keys: vec![key], ..Default::default() })?.facts;
+        let bytes = bundle::encode(&facts).map_err(Failure::System)?;
+        context.output.qr(&Bundle { bytes }.to_text(), &args.carry)?;
+    }
     Ok(Exit::Yes)
 }
 
-fn petition(output: Output, network: NetworkId, plan: RevocationPlan, signed: &[Key]) -> Result<Exit> {
+fn for_later(context: &Context, request: &RevokeRequest, carry: &Carry) -> Result<Exit> {
+    let facts = context.client()?.revoke_later(request)?;
+    let paper = Paper { bundle: bundle::encode(&facts).map_err(Failure::System)? }.to_text();
+    context.output.advise(&format!(
+        "Nothing is revoked, and nothing was stored. Whoever gives what follows to `meetsync import` revokes {}.\n\
+         It cannot be withdrawn. Print it, lock it up away from that device, and delete every other copy.",
+        context.names().label(&request.key)
+    ));
+    context.output.ticket(&json!({ "revoked": false, "key": request.key, "paper": paper }), &paper, carry)?;
+    Ok(Exit::Yes)
+}
+
+fn petition(context: &Context, plan: RevocationPlan, signed: &[Key], carry: &Carry) -> Result<Exit> {
     let needed = usize::from(plan.cosignatures_needed) - signed.len();
     let guardians = plan.guardians.keys.iter().filter(|key| **key != plan.author && !signed.contains(key));
-    let guardians = guardians.copied().collect_vec();
-    let petition = Petition { network, plan }.to_text();
-    output.advise(&format!(
+    let (guardians, names) = (guardians.copied().collect_vec(), context.names());
+    let petition = Petition { network: context.folder.identity()?.charter.id(), plan }.to_text();
+    context.output.advise(&format!(
         "Not revoked yet: {needed} more of these guardians must agree.\n  {}\n\
          Each runs `meetsync cosign` with the text below. Then run this command again, with --cosignature for \
          each answer.",
-        guardians.iter().join("\n  ")
+        guardians.iter().map(|key| names.full_label(key)).join("\n  ")
     ));
     let value = json!({ "revoked": false, "needed": needed, "guardians": guardians, "petition": petition });
-    output.result(&value, &petition)?;
+    context.output.ticket(&value, &petition, carry)?;
     Ok(Exit::No)
 }
 
-pub fn cosign(context: &Context, petition: &str, yes: bool) -> Result<Exit> {
+/// Turns "you may not" into whom to go to.
+fn say_who_may(context: &Context, key: Key, mut error: ClientError) -> Failure {
+    if let ClientError::Api(error) = &mut error
+        && error.code == ErrorCode::NotEntitled
+        && let Ok(Ok(explanation)) = context.client().map(|mut client| client.explain(key, None))
+    {
+        let names = context.names();
+        let above = explanation.chains.iter().flat_map(|chain| chain.links.iter().rev());
+        error.message = format!(
+            "this device is not above {}, and no guardians can revoke that key; do it on {}",
+            names.label(&key),
+            above.map(|link| link.key).unique().map(|key| names.label(&key)).join(" or ")
+        );
+    }
+    error.into()
+}
+
+pub fn cosign(context: &Context, petition: &str, yes: bool, carry: &Carry) -> Result<Exit> {
     let Petition { network, plan } = Petition::read(petition)?;
     if network != context.folder.identity()?.charter.id() {
         return Err(Failure::usage(
             "the petition is from another network; cosign it on a device of that one",
         ));
     }
-    let RevocationPlan { author, key, .. } = plan;
+    let (RevocationPlan { author, key, .. }, names) = (&plan, context.names());
+    consequences::show(context, *key);
+    let (asker, target) = (names.label(author), names.label(key));
     if !yes {
-        context
-            .output
-            .confirm(&format!("Agree that {author:.8} revokes {key}?\nIt cannot be taken back."))?;
+        context.output.confirm(&format!("Agree that {asker} revokes {target}? It cannot be taken back."))?;
     }
-    let cosignature = Cosigned { cosignature: context.client()?.cosign(&plan)?, plan }.to_text();
+    let cosignature =
+        Cosigned { cosignature: context.client()?.cosign(&plan)?, plan: plan.clone() }.to_text();
     context.output.advise(&format!(
-        "Agreed to revoke {key}\nOn the device that asked ({author:.8}), give this to `meetsync revoke --cosignature`:"
+        "Agreed to revoke {target}.\nOn the device that asked, {asker}, give this to `meetsync revoke --cosignature`:"
     ));
-    context
-        .output
-        .result(&json!({ "key": key, "author": author, "cosignature": cosignature }), &cosignature)?;
+    let value = json!({ "key": key, "author": author, "cosignature": cosignature });
+    context.output.ticket(&value, &cosignature, carry)?;
     Ok(Exit::Yes)
 }

@@ -1,17 +1,22 @@
 //! The command line. The comments here are the help text.
 
+mod admin;
+
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use clap::builder::{PossibleValuesParser, TypedValueParser};
-use clap::{Parser, Subcommand};
-use meetsync::fact::{FactId, Key, Role, Scope};
+use clap::{Parser, Subcommand, ValueHint};
+use meetsync::fact::{FactId, Scope};
 use tracing::level_filters::LevelFilter;
 
+pub use admin::{Carry, ChosenGuardians, Enroll, Export, Join, KeyName, Name, Revoke};
+
 const AFTER_HELP: &str = "\
-An INVITATION, REQUEST, WELCOME, PETITION or COSIGNATURE is the text that another device printed, a file \
-that holds it, or - for standard input.
+A KEY is a nickname, the first 6 or more digits of a key, or `self`.
+
+An INVITATION, REQUEST, WELCOME, PETITION, COSIGNATURE or BUNDLE is the text that another device printed, a \
+file that holds it, an image of its QR code, or - for standard input.
 
 Exit codes: 0 yes or done, 1 no or not done, 2 error, 3 stale.";
 
@@ -37,34 +42,41 @@ pub enum Command {
     /// Found a network, with this device as a root
     Found {
         /// Another root's key, from `meetsync key` on its device. Roots cannot be added later
-        #[arg(long = "root", value_name = "KEY", value_parser = key)]
-        roots: Vec<Key>,
+        #[arg(long = "root", value_name = "KEY")]
+        roots: Vec<KeyName>,
         /// How many of the other roots may revoke one [default: more than half]
         #[arg(long, requires = "roots")]
         quorum: Option<u8>,
+        #[command(flatten)]
+        carry: Carry,
     },
     /// Print this device's key, after making one if it has none
-    Key,
-    /// Print an invitation to join under this device
-    Invite,
-    /// Ask to join: turn an invitation into a request
-    Join {
-        invitation: String,
-        /// A key that may help to revoke this one, if it is stolen and its sponsor is far away
-        #[arg(long = "guardian", value_name = "KEY", value_parser = key)]
-        guardians: Vec<Key>,
-        /// How many guardians must agree [default: more than half]
-        #[arg(long, requires = "guardians")]
-        quorum: Option<u8>,
+    Key(Carry),
+    /// Give a key a nickname on this device, or list the nicknames
+    Name(Name),
+    /// Print an invitation, which any number of devices can use to join under this one
+    Invite {
+        #[command(flatten)]
+        guardians: ChosenGuardians,
+        #[command(flatten)]
+        carry: Carry,
     },
-    /// Enroll the device that made a request, and print its welcome
+    /// Joining, step 1: turn an invitation into a request
+    Join(Join),
+    /// Joining or rescue, step 2: enroll the device that made a request
     Enroll(Enroll),
-    /// Finish joining, with the sponsor's welcome
-    Accept { welcome: String },
+    /// Rescue, step 1: give this cut-off device a fresh key, and turn an invitation into a request
+    Rescue(Join),
+    /// Take a welcome: on a further root, or on a device that cannot meet its sponsor
+    Accept {
+        #[arg(value_hint = ValueHint::FilePath)]
+        welcome: String,
+    },
     /// Print the welcome of an enrolled key again
     Welcome {
-        #[arg(value_parser = key)]
-        key: Key,
+        key: KeyName,
+        #[command(flatten)]
+        carry: Carry,
     },
     /// Run the device: meet whoever calls, and answer the local API
     Serve {
@@ -86,21 +98,25 @@ pub enum Command {
     Explain(Question),
     /// Show this device's standing, freshness, floods and roster conflicts
     Status,
-    /// Revoke a key for good, or petition its guardians to
-    Revoke {
-        #[arg(value_parser = key)]
-        key: Key,
-        /// What a guardian's `meetsync cosign` printed
-        #[arg(long = "cosignature", value_name = "COSIGNATURE")]
-        cosignatures: Vec<String>,
+    /// Show what would fall with a key, and revoke it for good or petition its guardians to
+    Revoke(Revoke),
+    /// Agree, as a guardian, to a petition to revoke a key
+    Cosign {
+        #[arg(value_hint = ValueHint::FilePath)]
+        petition: String,
         /// Do not ask first
         #[arg(long, short)]
         yes: bool,
+        #[command(flatten)]
+        carry: Carry,
     },
-    /// Agree, as a guardian, to a petition to revoke a key
-    Cosign {
-        petition: String,
-        /// Do not ask first
+    /// Make a bundle: all facts for a USB stick, or the urgent revocations for a radio or a QR code
+    Export(Export),
+    /// Verify and take a bundle, or a revocation that was kept on paper. It does not count as a meeting
+    Import {
+        #[arg(value_hint = ValueHint::FilePath)]
+        bundle: String,
+        /// Do not ask before a paper revocation
         #[arg(long, short)]
         yes: bool,
     },
@@ -135,29 +151,13 @@ pub enum Command {
     },
     /// Verify every fact, work out every verdict afresh, and print digests of both
     Audit,
-}
-
-#[derive(clap::Args)]
-pub struct Enroll {
-    pub request: String,
-    /// An admin enrolls anyone and signs rosters, a device enrolls only subkeys, and a subkey nobody
-    #[arg(long, default_value = "device", value_parser = role())]
-    pub role: Role,
-    /// A path such as north/team-17 [default: this device's own]
-    #[arg(long)]
-    pub scope: Option<Scope>,
-    /// Sign although this device may have missed a revocation, as a founder with nobody to meet must
-    #[arg(long)]
-    pub even_if_stale: bool,
-    /// Do not ask first
-    #[arg(long, short)]
-    pub yes: bool,
+    /// Print the script with which a shell completes these commands
+    Completions { shell: clap_complete::Shell },
 }
 
 #[derive(clap::Args)]
 pub struct Question {
-    #[arg(value_parser = key)]
-    pub key: Key,
+    pub key: KeyName,
     /// A path such as north/team-17
     #[arg(long)]
     pub team: Option<Scope>,
@@ -171,8 +171,8 @@ pub enum Roster {
     Sign {
         team: Scope,
         /// Every member, not only the new ones
-        #[arg(value_name = "KEY", required_unless_present = "empty", value_parser = key)]
-        members: Vec<Key>,
+        #[arg(value_name = "KEY", required_unless_present = "empty")]
+        members: Vec<KeyName>,
         /// List nobody
         #[arg(long, conflicts_with = "members")]
         empty: bool,
@@ -183,6 +183,10 @@ pub enum Roster {
         #[arg(long)]
         even_if_stale: bool,
     },
+    /// Sign the next roster: the one in force, and these keys
+    Add(RosterChange),
+    /// Sign the next roster: the one in force, without these keys. A key that must never return is revoked instead
+    Remove(RosterChange),
     /// List the versions that were signed with different members, and who signed them
     Conflicts {
         team: Option<Scope>,
@@ -195,15 +199,16 @@ pub enum Roster {
     },
 }
 
-fn key(text: &str) -> Result<Key, &'static str> {
-    text.parse().map_err(|_| "a key is 64 hex digits, as `meetsync key` prints it")
+#[derive(clap::Args)]
+pub struct RosterChange {
+    pub team: Scope,
+    #[arg(value_name = "KEY", required = true)]
+    pub keys: Vec<KeyName>,
+    /// Sign although this device may have missed a revocation or a newer roster
+    #[arg(long)]
+    pub even_if_stale: bool,
 }
 
 fn fact_id(text: &str) -> Result<FactId, &'static str> {
     text.parse().map_err(|_| "a fact's id is 64 hex digits")
-}
-
-fn role() -> impl TypedValueParser<Value = Role> {
-    PossibleValuesParser::new(["admin", "device", "subkey"])
-        .try_map(|name| serde_json::from_value(name.into()))
 }

@@ -1,0 +1,148 @@
+//! The arguments of an admin's commands. The comments here are the help text.
+
+use std::convert::Infallible;
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use clap::{Args, ValueHint};
+use meetsync::fact::{Role, Scope};
+use meetsync_cli::folder::Nickname;
+
+/// A key as it was typed. What it means depends on the device.
+#[derive(Clone)]
+pub struct KeyName(pub String);
+
+impl FromStr for KeyName {
+    type Err = Infallible;
+
+    fn from_str(text: &str) -> Result<Self, Infallible> {
+        Ok(Self(text.trim().to_owned()))
+    }
+}
+
+#[derive(Args)]
+pub struct Carry {
+    /// Also show it as a QR code
+    #[arg(long, display_order = 50)]
+    pub qr: bool,
+    /// Also write it as a QR code, to a new PNG image
+    #[arg(long, value_name = "FILE", display_order = 50)]
+    pub qr_file: Option<PathBuf>,
+}
+
+impl Carry {
+    pub fn is_qr(&self) -> bool {
+        self.qr || self.qr_file.is_some()
+    }
+}
+
+#[derive(Args)]
+pub struct ChosenGuardians {
+    /// A key that may help to revoke the new one, if it is stolen and its sponsor is far away
+    #[arg(long = "guardian", value_name = "KEY")]
+    pub keys: Vec<KeyName>,
+    /// How many guardians must agree [default: more than half]
+    #[arg(long, requires = "keys")]
+    pub quorum: Option<u8>,
+}
+
+#[derive(Args)]
+pub struct Join {
+    #[arg(value_hint = ValueHint::FilePath)]
+    pub invitation: String,
+    /// The nickname that the sponsor should know this device by
+    #[arg(long)]
+    pub name: Option<Nickname>,
+    #[command(flatten)]
+    pub guardians: ChosenGuardians,
+    /// Do not ask first
+    #[arg(long, short)]
+    pub yes: bool,
+    #[command(flatten)]
+    pub carry: Carry,
+}
+
+#[derive(Args)]
+pub struct Enroll {
+    #[arg(value_hint = ValueHint::FilePath)]
+    pub request: String,
+    /// An admin enrolls anyone and signs rosters, a device enrolls only subkeys, and a subkey nobody [default: device]
+    #[arg(long, value_parser = role())]
+    pub role: Option<Role>,
+    /// A path such as north/team-17 [default: that of a rescued device's old key, or else this device's own]
+    #[arg(long)]
+    pub scope: Option<Scope>,
+    /// Also sign this team's next roster, with the key in it
+    #[arg(long)]
+    pub team: Option<Scope>,
+    /// The key's nickname on this device [default: the one in the request]
+    #[arg(long)]
+    pub name: Option<Nickname>,
+    /// Sign although this device may have missed a revocation, as a founder with nobody to meet must
+    #[arg(long)]
+    pub even_if_stale: bool,
+    /// Rescue a device whose own key was revoked, and that is back in safe hands
+    #[arg(long)]
+    pub even_if_revoked: bool,
+    /// Do not ask first. In a rescue, this signs the successor roster too
+    #[arg(long, short)]
+    pub yes: bool,
+    #[command(flatten)]
+    pub carry: Carry,
+}
+
+#[derive(Args)]
+pub struct Name {
+    pub nickname: Option<Nickname>,
+    /// A key, or a file or image made by `meetsync key`
+    pub key: Option<KeyName>,
+    /// Drop the nickname
+    #[arg(long, requires = "nickname", conflicts_with = "key")]
+    pub forget: bool,
+}
+
+#[derive(Args)]
+pub struct Revoke {
+    pub key: KeyName,
+    /// What a guardian's `meetsync cosign` made
+    #[arg(long = "cosignature", value_name = "COSIGNATURE", value_hint = ValueHint::FilePath)]
+    pub cosignatures: Vec<String>,
+    /// Only show what would fall
+    #[arg(long, conflicts_with_all = ["cosignatures", "for_later", "qr", "qr_file"])]
+    pub preview: bool,
+    /// Sign it but do not store it: print it, to be kept on paper until it is given to `meetsync import`
+    #[arg(long)]
+    pub for_later: bool,
+    /// Do not ask first
+    #[arg(long, short)]
+    pub yes: bool,
+    #[command(flatten)]
+    pub carry: Carry,
+}
+
+#[derive(Args)]
+pub struct Export {
+    /// A new file. Without one, an urgent bundle is printed as text
+    #[arg(required_unless_present = "urgent")]
+    pub file: Option<PathBuf>,
+    /// Only the latest revocations of admins and devices, with the enrollments that they name
+    #[arg(long)]
+    pub urgent: bool,
+    /// Only this key's revocation
+    #[arg(long = "key", value_name = "KEY", requires = "urgent")]
+    pub keys: Vec<KeyName>,
+    /// Leave out the enrollments, so that a revocation fits in one LoRa packet
+    #[arg(long, requires = "urgent")]
+    pub bare: bool,
+    /// The most that the bundle may weigh [default: 1500 as text or a QR code, 1 MiB in a file]
+    #[arg(long, value_name = "N", requires = "urgent")]
+    pub max_bytes: Option<usize>,
+    #[command(flatten)]
+    pub carry: Carry,
+}
+
+fn role() -> impl TypedValueParser<Value = Role> {
+    PossibleValuesParser::new(["admin", "device", "subkey"])
+        .try_map(|name| serde_json::from_value(name.into()))
+}

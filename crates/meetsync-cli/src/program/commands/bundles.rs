@@ -1,0 +1,159 @@
+//! Carrying facts by a side channel: a USB stick, a radio packet, a QR code, a sheet of paper.
+
+use std::fs::File;
+use std::io::{BufRead, Cursor};
+use std::path::Path;
+
+use indicatif::HumanBytes;
+use itertools::Itertools;
+use meetsync::device::UrgentChoice;
+use meetsync::fact::{Fact, bundle, file};
+use meetsync_cli::folder::AtPath;
+use serde_json::json;
+
+use super::describe::{self, FEW, count};
+use super::facts::{self, Tally};
+use super::{Context, consequences};
+use crate::args::Export;
+use crate::failure::{Failure, Result};
+use crate::output::{self, Exit, Progress};
+use crate::ticket::{self, Bundle, Paper, Ticket};
+
+/// As text, this much makes a QR code that a phone still reads from a screen.
+const TICKET_BYTES: usize = 1500;
+
+pub fn export(context: &Context, args: &Export) -> Result<Exit> {
+    match &args.file {
+        _ if !args.urgent && args.carry.is_qr() => {
+            Err(Failure::usage("all facts do not fit in a QR code; add --urgent"))
+        }
+        Some(path) if !args.urgent => export_all(context, path),
+        _ => export_urgent(context, args),
+    }
+}
+
+fn export_all(context: &Context, path: &Path) -> Result<Exit> {
+    let mut client = context.client()?;
+    let (status, progress) = (client.status()?.device, Progress::start("Exporting"));
+    let mut writer = File::create_new(path).and_then(bundle::Writer::new).at(path)?;
+    // These first, so that even the start of the file brings them.
+    writer.part(&client.export_urgent(&UrgentChoice::default())?.facts).at(path)?;
+    let mut next = Some(0);
+    while let Some(after) = next {
+        progress.set(after, status.cursor);
+        let part = client.export(after)?;
+        writer.part(&part.facts).at(path)?;
+        next = part.next;
+    }
+    let bytes = writer.finish().and_then(|file| file.sync_all().and(file.metadata())).at(path)?.len();
+    drop(progress);
+    let facts = status.facts - 1;
+    let text = format!("Wrote {} to {} ({}).", count(facts, "fact"), path.display(), HumanBytes(bytes));
+    context.output.result(&json!({ "facts": facts, "bytes": bytes }), &text)?;
+    context.output.advise("On the other device, run `meetsync import` with that file.");
+    Ok(Exit::Yes)
+}
+
+fn export_urgent(context: &Context, args: &Export) -> Result<Exit> {
+    let is_ticket = args.file.is_none() || args.carry.is_qr();
+    let default_bytes = if is_ticket { TICKET_BYTES } else { UrgentChoice::default().max_bytes };
+    let max_bytes = args.max_bytes.unwrap_or(default_bytes);
+    let choice = UrgentChoice { keys: context.keys(&args.keys)?, bare: args.bare, max_bytes };
+    let export = context.client()?.export_urgent(&choice)?;
+    if export.left_out > 0 && (export.facts.is_empty() || !choice.keys.is_empty()) {
+        return Err(Failure::Usage(format!(
+            "that does not fit in {max_bytes} bytes; add --bare, raise --max-bytes, or write to a file"
+        )));
+    }
+    if export.facts.is_empty() {
+        return Err(Failure::usage("no admin or device is revoked here; name a revoked key with --key"));
+    }
+    let bytes = bundle::encode(&export.facts).map_err(Failure::System)?;
+    let revoked = describe::some(&context.names(), &export.revoked, FEW);
+    let mut summary = format!("This bundle of {} bytes revokes {revoked}.", bytes.len());
+    if export.left_out > 0 {
+        let left_out = count(export.left_out as u64, "more revocation");
+        summary += &format!("\nThere was no room for {left_out}: choose with --key, or raise --max-bytes.");
+    }
+    let mut value = json!({ "revoked": export.revoked, "left_out": export.left_out, "bytes": bytes.len() });
+    if let Some(path) = &args.file {
+        output::write_new(path, &bytes)?;
+    }
+    if is_ticket {
+        let text = Bundle { bytes }.to_text();
+        value["bundle"] = text.as_str().into();
+        context.output.advise(&format!("{summary}\nOn other devices, run `meetsync import` with this:"));
+        context.output.ticket(&value, &text, &args.carry)?;
+    } else {
+        context.output.result(&value, &summary)?;
+    }
+    Ok(Exit::Yes)
+}
+
+pub fn import(context: &Context, argument: &str, yes: bool) -> Result<Exit> {
+    let (source, size) = open(context, argument, yes)?;
+    let (mut client, mut tally, progress) =
+        (context.client()?, Tally::default(), Progress::start("Importing"));
+    let mut done = 0;
+    for part in bundle::Reader::new(source).map_err(|_| not_a_bundle())? {
+        let part = part.map_err(|error| {
+            let stored = count(tally.stored, "new fact");
+            Failure::Usage(format!("{error}. What came before that point is kept: {stored}"))
+        })?;
+        tally.add_part(&mut client, &part)?;
+        done += part.len() as u64;
+        progress.set(done, size.max(done));
+    }
+    drop(progress);
+    let mut text = tally.to_text();
+    if !tally.revoked.is_empty() {
+        text += &format!("Now revoked: {}.", describe::some(&context.names(), &tally.revoked, FEW));
+    }
+    context.output.result(&tally, &text)?;
+    if client.status()?.device.stale.is_some() {
+        context
+            .output
+            .advise("This device is still stale: a bundle can be any age, so only a meeting counts.");
+    }
+    Ok(tally.exit())
+}
+
+/// The bundle's bytes, and their number if it is known.
+fn open(context: &Context, argument: &str, yes: bool) -> Result<(Box<dyn BufRead>, u64)> {
+    let text = if ticket::is_text(argument) {
+        ticket::read_text(argument)?
+    } else {
+        let path = Path::new(argument);
+        let (mut source, size) = facts::open(path).at(path)?;
+        // One byte tells, and a pipe may not have more yet.
+        if source.fill_buf().at(path)?.starts_with(&bundle::MAGIC[..1]) {
+            return Ok((source, size));
+        }
+        ticket::text_in(source, path)?
+    };
+    let bytes = if Paper::is_kind_of(&text) {
+        let Paper { bundle } = Paper::parse(&text)?;
+        confirm_paper(context, &bundle, yes)?;
+        bundle
+    } else if Bundle::is_kind_of(&text) {
+        Bundle::parse(&text)?.bytes
+    } else {
+        return Err(not_a_bundle());
+    };
+    Ok((Box::new(Cursor::new(bytes)), 0))
+}
+
+/// Unlike any other revocation, this one is not in force anywhere yet.
+fn confirm_paper(context: &Context, paper: &[u8], yes: bool) -> Result<()> {
+    let parts = bundle::Reader::new(paper).map_err(|_| not_a_bundle())?.flatten().collect_vec();
+    let facts = parts.iter().flat_map(|part| file::entries(part)).flat_map(|entry| Fact::decode(entry?));
+    let keys = facts.filter_map(|fact| Some(fact.as_revocation()?.key));
+    keys.unique().for_each(|key| consequences::show(context, key));
+    if yes { Ok(()) } else { context.output.confirm("Put this revocation in force? It cannot be undone.") }
+}
+
+fn not_a_bundle() -> Failure {
+    Failure::usage(
+        "this is not what `meetsync export` or `meetsync revoke --for-later` makes; for a fact file, use `meetsync add`",
+    )
+}

@@ -1,0 +1,106 @@
+//! What a revocation would bring down, in words.
+
+use itertools::Itertools;
+use meetsync::fact::Key;
+use meetsync::trust::{Falling, Preview, RosterChange, Standing};
+use meetsync_cli::folder::Names;
+
+use super::Context;
+use super::describe::{self, FEW, count};
+use crate::failure::Result;
+use crate::output::Progress;
+
+pub fn of(context: &Context, key: Key) -> Result<(Preview, String)> {
+    let (mut client, names) = (context.client()?, context.names());
+    let _progress = Progress::start("Working out what would fall");
+    let (preview, explanation) = (client.preview(key)?, client.explain(key, None)?);
+    let mut lines = vec![format!("The key {}", names.full_label(&key))];
+    if let Some([above @ .., own]) = explanation.chains.first().map(|chain| &chain.links[..]) {
+        lines.push(above.last().map_or("is a root.".into(), |sponsor| {
+            format!(
+                "is {}, enrolled by {}.",
+                describe::position(own.role, &own.scope),
+                names.label(&sponsor.key)
+            )
+        }));
+    }
+    if preview.standing == Standing::Trusted {
+        lines.push("If it is revoked:".into());
+        lines.extend(effects(&names, &preview).iter().map(|line| format!("  {line}")));
+        let own = client.status()?.device.key;
+        if falls_with(context, own, key)? {
+            lines.push("  THIS DEVICE loses trust too, and will need `meetsync rescue`.".into());
+        }
+    } else {
+        lines.push(format!(
+            "It is already {}, so no verdict would change.",
+            describe::standing(preview.standing)
+        ));
+    }
+    Ok((preview, lines.join("\n")))
+}
+
+/// Shows them to a person. Not knowing them is never a reason to hold up a revocation.
+pub fn show(context: &Context, key: Key) {
+    if !context.output.json {
+        context.output.advise(&match of(context, key) {
+            Ok((_, text)) => text,
+            Err(why) => {
+                format!("The key {}\nWhat would fall is not known: {why}", context.names().full_label(&key))
+            }
+        });
+    }
+}
+
+fn falls_with(context: &Context, own: Key, revoked: Key) -> Result<bool> {
+    let explanation = context.client()?.explain(own, None)?;
+    let mut live = explanation.chains.iter().filter(|chain| chain.live);
+    Ok(explanation.standing == Standing::Trusted
+        && live.all(|chain| chain.links.iter().any(|link| link.key == revoked)))
+}
+
+fn effects(names: &Names, preview: &Preview) -> Vec<String> {
+    let Falling { admins, devices, subkeys, keys } = &preview.falling;
+    let at_least = if preview.exact { "" } else { "at least " };
+    let counts = [(admins, "admin"), (devices, "device"), (subkeys, "subkey")];
+    let counts = counts.iter().filter(|(n, _)| **n > 0).map(|(n, noun)| count(**n, noun)).join(", ");
+    let mut lines = vec![match counts.as_str() {
+        "" if preview.exact => "No other key is cut off.".into(),
+        "" => "No other key was found that is cut off.".into(),
+        counts => format!("Cut off for good: {at_least}{counts}."),
+    }];
+    if !keys.is_empty() {
+        let which =
+            if keys.len() > FEW || !preview.exact { "Among them are" } else { "Subkeys apart, they are" };
+        lines.push(format!("  {which} {}.", describe::some(names, &keys[..keys.len().min(FEW)], FEW)));
+    }
+    if preview.surviving > 0 {
+        lines.push(format!(
+            "Still trusted, through another sponsor: {at_least}{}.",
+            count(preview.surviving, "key")
+        ));
+    }
+    lines.extend(preview.rosters.iter().take(FEW).flat_map(|change| roster_change(names, change)));
+    match preview.teams.checked_sub(FEW as u64) {
+        Some(more @ 1..) => lines.push(format!("Rosters change in {at_least}{}.", count(more, "more team"))),
+        _ if preview.teams == 0 && preview.exact => lines.push("No roster changes.".into()),
+        _ => {}
+    }
+    if !preview.exact {
+        lines.push(format!("There are {} under it, too many to read now.", count(preview.facts, "fact")));
+    }
+    lines
+}
+
+fn roster_change(names: &Names, change: &RosterChange) -> Vec<String> {
+    let RosterChange { team, before, after, let_in, shut_out } = change;
+    let goes =
+        before.as_ref().map(|roster| format!("version {} goes, and ", roster.version)).unwrap_or_default();
+    let comes = after.as_ref().map_or("none is left, so nobody may act for the team".into(), |roster| {
+        format!("version {}, by {}, comes into force", roster.version, names.label(&roster.signer))
+    });
+    let members =
+        [("LETS IN", let_in), ("shuts out", shut_out)].into_iter().filter(|(_, keys)| !keys.is_empty());
+    let members = members.map(|(verb, keys)| format!("  That {verb} {}.", describe::some(names, keys, FEW)));
+    [format!("Roster of {team}: {goes}{comes}.")].into_iter().chain(members).collect()
+}

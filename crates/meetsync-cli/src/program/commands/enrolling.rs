@@ -1,0 +1,214 @@
+//! The sponsor's side of joining and of rescue.
+
+use std::io::{self, IsTerminal};
+
+use itertools::Itertools;
+use meetsync::device::{ChainLink, SuccessorRoster};
+use meetsync::fact::{Consent, Key, Role, Scope};
+use meetsync::trust::Standing;
+use meetsync_cli::api::{EnrollRequest, FactView, RosterRequest, SuccessorQuery};
+use meetsync_cli::folder::{Names, Nickname};
+use serde_json::json;
+
+use super::{Context, describe, joining, naming, rosters};
+use crate::args::Enroll;
+use crate::failure::{Failure, Result};
+use crate::output::Exit;
+use crate::ticket::{Request, Ticket};
+
+/// What is known here of the key that a device had before it asked to be rescued.
+struct OldKey {
+    key: Key,
+    standing: Standing,
+    enrolled: Option<ChainLink>,
+}
+
+pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
+    let request = Request::read(&args.request)?;
+    let old = check(context, &request, args)?;
+    let (key, mut names) = (request.consent.key, context.folder.names()?);
+    let name = choose_name(context, &names, args, &request, old.as_ref())?;
+
+    // The old enrollment may be a thief's work, so it never makes anyone an admin.
+    let was = old.as_ref().and_then(|old| old.enrolled.as_ref());
+    let role = args.role.unwrap_or(was.map_or(Role::Device, |was| was.role.max(Role::Device)));
+    let own = context.client()?.explain(request.sponsor, None)?.chains;
+    let is_within_own =
+        |scope: &&Scope| own.iter().filter_map(|c| c.links.last()).any(|own| own.scope.holds(scope));
+    let scope = args.scope.as_ref().or(was.map(|was| &was.scope).filter(is_within_own)).cloned();
+    if let Some(old) = &old {
+        context.output.advise(&rescue_notice(&names, old, role));
+    }
+    if !args.yes {
+        context.output.confirm(&question(
+            &context.names(),
+            &request.consent,
+            name.as_ref(),
+            role,
+            scope.as_ref(),
+        ))?;
+    }
+
+    let request = EnrollRequest { consent: request.consent, role, scope, even_if_stale: args.even_if_stale };
+    let enrolled =
+        context.client()?.enroll(&request).map_err(|error| describe::offer_override(context, error))?;
+    context.output.advise(&format!("Signed: {}", describe::body(&enrolled.enrollment.body)));
+    if let Some(name) = name {
+        names.give(name, key);
+        context.folder.write_names(&names)?;
+    }
+    let (successor, roster) = match (&old, &args.team) {
+        (Some(old), _) => offer_successor(context, args, old, key)?,
+        (None, Some(team)) => (None, Some(rosters::change(context, team, &[key], &[], args.even_if_stale)?)),
+        (None, None) => (None, None),
+    };
+    roster
+        .iter()
+        .for_each(|roster| context.output.advise(&format!("Signed: {}", describe::body(&roster.body))));
+
+    let welcome = joining::welcome_text(&enrolled.credentials);
+    let value = json!({ "enrollment": enrolled.enrollment, "welcome": welcome, "successor": successor, "roster": roster });
+    let (output, is_on_screen) = (context.output, io::stdout().is_terminal() && !context.output.json);
+    if role == Role::Subkey {
+        output.advise("A subkey meets nobody, so run `meetsync accept` on its device with this:");
+    } else {
+        output.advise("That is all: the device learns of it when it meets this one.");
+        if is_on_screen && !args.carry.is_qr() {
+            output.advise(&format!("If it cannot, run `meetsync welcome {}`.", spelling(&names, &key)));
+            return Ok(Exit::Yes);
+        }
+        output.advise("If it cannot, give this to `meetsync accept` there:");
+    }
+    output.ticket(&value, &welcome, &args.carry)?;
+    Ok(Exit::Yes)
+}
+
+fn check(context: &Context, request: &Request, args: &Enroll) -> Result<Option<OldKey>> {
+    let identity = context.folder.identity()?;
+    if (request.network, request.sponsor) != (identity.charter.id(), identity.signer.key()) {
+        return Err(Failure::Usage(format!(
+            "the request is for the sponsor {:.8}; take it there, or answer this device's `meetsync invite`",
+            request.sponsor
+        )));
+    }
+    let Some(handover) = request.handover else { return Ok(None) };
+    if !handover.is_to(request.network, request.consent.key) {
+        return Err(Failure::usage(
+            "the request claims an old key that did not sign it; have `meetsync rescue` run again, in your sight",
+        ));
+    }
+    let explanation = context.client()?.explain(handover.old, None)?;
+    if explanation.standing == Standing::Revoked && !args.even_if_revoked {
+        return Err(Failure::Usage(format!(
+            "the request comes from whoever has the revoked key {}, and that may be its thief. If the device is \
+             back in safe hands, and in front of you, add --even-if-revoked",
+            context.names().label(&handover.old)
+        )));
+    }
+    let enrolled = explanation.chains.first().and_then(|chain| chain.links.last()).cloned();
+    Ok(Some(OldKey { key: handover.old, standing: explanation.standing, enrolled }))
+}
+
+/// The admin's choice, or the old key's name, or the one that the request asks for if that is free.
+fn choose_name(
+    context: &Context,
+    names: &Names,
+    args: &Enroll,
+    request: &Request,
+    old: Option<&OldKey>,
+) -> Result<Option<Nickname>> {
+    let (key, inherited) = (request.consent.key, old.and_then(|old| names.of(&old.key)));
+    if let Some(name) = args.name.as_ref().filter(|name| Some(*name) != inherited) {
+        return naming::refuse_if_taken(names, name, key).map(|()| Some(name.clone()));
+    }
+    let asked = || {
+        let name = request.name.as_ref()?;
+        let is_taken = names.0.contains_key(name);
+        if is_taken {
+            context.output.advise(&format!("It calls itself `{name}`, but another key has that name here."));
+        }
+        (!is_taken).then_some(name)
+    };
+    Ok(inherited.or(names.of(&key)).or_else(asked).cloned())
+}
+
+fn rescue_notice(names: &Names, old: &OldKey, role: Role) -> String {
+    let (label, standing) = (names.label(&old.key), describe::standing(old.standing));
+    let mut text = format!("This rescues the device that had the key {label}, which is {standing}.");
+    if let Some(was) = &old.enrolled {
+        text += &format!("\nThat key was enrolled as {}.", describe::position(was.role, &was.scope));
+        if was.role == Role::Admin && role != Role::Admin {
+            text += " The new one will not be an admin, unless you add --role admin.";
+        }
+    }
+    if old.standing == Standing::Trusted {
+        text += "\nIf a key above it was stolen, revoke that. If not, revoke the old key afterwards.";
+    }
+    text + "\nA thief can make up devices and ask for their rescue. Do this only for someone you know, in person."
+}
+
+fn question(
+    names: &Names,
+    consent: &Consent,
+    name: Option<&Nickname>,
+    role: Role,
+    scope: Option<&Scope>,
+) -> String {
+    let called = name.map(|name| format!("\n  called {name}")).unwrap_or_default();
+    let position = scope.map_or_else(
+        || format!("{} in this device's scope", describe::role(role)),
+        |scope| describe::position(role, scope),
+    );
+    let guardians = describe::guardians(names, &consent.guardians);
+    format!(
+        "Enroll {}{called}\n  as {position}{guardians}\nIs that the key on the other device's screen?",
+        consent.key
+    )
+}
+
+/// Shows the roster that gives the new key the old one's place, and signs it if the admin agrees.
+fn offer_successor(
+    context: &Context,
+    args: &Enroll,
+    old: &OldKey,
+    new: Key,
+) -> Result<(Option<SuccessorRoster>, Option<FactView>)> {
+    let (output, names, mut client) = (context.output, context.names(), context.client()?);
+    let team = args.team.clone().or_else(|| Some(old.enrolled.as_ref()?.scope.clone()));
+    let successor = team.map(|team| client.successor_roster(&SuccessorQuery { team, old: old.key, new }));
+    let Some(successor) = successor.transpose()?.filter(|roster| roster.was_listed || args.team.is_some())
+    else {
+        output.advise(&format!(
+            "To put it in a team, run `meetsync roster add TEAM {}`.",
+            spelling(&names, &new)
+        ));
+        return Ok((None, None));
+    };
+    let SuccessorRoster { team, members, not_carried_over, .. } = successor.clone();
+    output.advise(&format!(
+        "The next roster of {team} would list {}.",
+        describe::some(&names, &members, usize::MAX)
+    ));
+    if !not_carried_over.is_empty() {
+        output.advise(&format!(
+            "A fallen roster, which a thief may have signed, also listed {}. If they belong, use `meetsync roster add`.",
+            describe::some(&names, &not_carried_over, describe::FEW)
+        ));
+    }
+    if !(args.yes || args.team.is_some() || output.ask("Sign that roster?")? == Some(true)) {
+        let members = members.iter().map(|key| spelling(&names, key)).join(" ");
+        output
+            .advise(&format!("It is not signed. This would sign it: meetsync roster sign {team} {members}"));
+        return Ok((Some(successor), None));
+    }
+    let roster = rosters::signed(
+        context,
+        &RosterRequest { team, version: None, members, even_if_stale: args.even_if_stale },
+    )?;
+    Ok((Some(successor), Some(roster)))
+}
+
+/// A key as it would be typed.
+fn spelling(names: &Names, key: &Key) -> String {
+    names.of(key).map_or_else(|| format!("{key:.16}"), Nickname::to_string)
+}

@@ -1,0 +1,107 @@
+//! Naming keys: by all their digits, by a nickname, or by as many digits as tell them apart.
+
+use std::path::Path;
+
+use itertools::Itertools;
+use meetsync::fact::{Key, Signer};
+use meetsync_cli::folder::{MIN_PREFIX_DIGITS, Names, Nickname, OWN_NAME, is_key_prefix};
+use serde_json::json;
+
+use super::{Context, joining};
+use crate::args::{KeyName, Name};
+use crate::failure::{Failure, Result};
+use crate::output::Exit;
+use crate::ticket;
+
+impl Context {
+    pub fn key(&self, KeyName(text): &KeyName) -> Result<Key> {
+        if let Ok(key) = text.parse() {
+            return Ok(key);
+        }
+        if text == OWN_NAME {
+            return Ok(self.folder.secret()?.key());
+        }
+        if is_key_prefix(text) {
+            return self.key_beginning(text);
+        }
+        let names = self.folder.names()?;
+        text.parse().ok().and_then(|name| names.0.get(&name).copied()).ok_or_else(|| {
+            Failure::Usage(format!(
+                "no key is called `{text}` here; give a nickname that `meetsync name` lists, or at least the \
+                 first {MIN_PREFIX_DIGITS} digits of the key"
+            ))
+        })
+    }
+
+    pub fn keys(&self, names: &[KeyName]) -> Result<Vec<Key>> {
+        names.iter().map(|name| self.key(name)).collect()
+    }
+
+    /// For showing keys only, so a damaged file of names keeps nobody from revoking.
+    pub fn names(&self) -> Names {
+        let names = self.folder.names().inspect_err(|error| tracing::warn!("{error}")).unwrap_or_default();
+        self.folder.secret().iter().fold(names, |names, own| names.with_own(own.key()))
+    }
+
+    fn key_beginning(&self, digits: &str) -> Result<Key> {
+        let (names, digits) = (self.names(), digits.to_ascii_lowercase());
+        let mut keys =
+            names.0.values().copied().filter(|key| key.to_string().starts_with(&digits)).collect_vec();
+        if self.folder.credentials()?.is_some() {
+            keys.extend(self.client()?.keys(&digits)?);
+        }
+        match &keys.into_iter().unique().collect_vec()[..] {
+            [key] => Ok(*key),
+            [] => Err(Failure::Usage(format!(
+                "no key that is known here begins with {digits}; check the digits, or give all 64"
+            ))),
+            several => Err(Failure::Usage(format!(
+                "several keys begin with {digits}; give more digits\n  {}",
+                several.iter().map(|key| names.full_label(key)).join("\n  ")
+            ))),
+        }
+    }
+}
+
+pub fn name(context: &Context, Name { nickname, key, forget }: Name) -> Result<Exit> {
+    let mut names = context.folder.names()?;
+    match (&nickname, key) {
+        (Some(nickname), Some(key)) => {
+            let key = if Path::new(&key.0).is_file() { key_in_file(&key.0)? } else { context.key(&key)? };
+            refuse_if_taken(&names, nickname, key)?;
+            names.give(nickname.clone(), key);
+            // Guardians and other roots are named before this device is in any network.
+            joining::own_secret(&context.folder)?;
+            context.folder.write_names(&names)?;
+        }
+        (Some(nickname), None) => {
+            context.key(&KeyName(nickname.to_string()))?;
+            if forget {
+                names.0.remove(nickname);
+                context.folder.write_names(&names)?;
+            }
+        }
+        (None, _) => {}
+    }
+    names.0.retain(|name, _| nickname.as_ref().is_none_or(|only| only == name));
+    let text = names.0.iter().map(|(name, key)| format!("{key}  {name}")).join("\n");
+    let nothing =
+        if forget { "Forgotten." } else { "No key has a nickname. `meetsync name NAME KEY` gives one." };
+    context.output.result(&json!({ "names": names }), if text.is_empty() { nothing } else { &text })?;
+    Ok(Exit::Yes)
+}
+
+/// A name never moves in silence, since the next `revoke` by that name would hit another key.
+pub fn refuse_if_taken(names: &Names, name: &Nickname, key: Key) -> Result<()> {
+    match names.0.get(name).filter(|other| **other != key) {
+        Some(other) => Err(Failure::Usage(format!(
+            "`{name}` is the name of {other:.8}; choose another, or run `meetsync name {name} --forget` first"
+        ))),
+        None => Ok(()),
+    }
+}
+
+fn key_in_file(path: &str) -> Result<Key> {
+    let no_key = |_| Failure::Usage(format!("{path} holds no key; give it what `meetsync key` prints"));
+    ticket::read_text(path)?.parse().map_err(no_key)
+}

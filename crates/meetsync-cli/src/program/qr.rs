@@ -1,0 +1,87 @@
+//! QR codes: on the terminal, into an image, and out of one.
+
+use std::io::Cursor;
+
+use image::imageops::{self, FilterType};
+use image::{GrayImage, ImageFormat, Luma};
+use qrcode::render::unicode::Dense1x2;
+use qrcode::{EcLevel, QrCode};
+
+use crate::failure::{Failure, Result};
+
+const PIXELS_PER_MODULE: u32 = 6;
+/// A photo is halved until a code is found in it, but not below this many pixels across.
+const MIN_PIXELS: u32 = 300;
+
+pub struct Qr(QrCode);
+
+impl Qr {
+    /// Paper gets creased, so it has the medium level of error correction if there is room.
+    pub fn of(text: &str) -> Result<Self> {
+        let code = |level| QrCode::with_error_correction_level(text, level);
+        let too_long = |_| Failure::usage("this is too long for a QR code; carry it as text or in a file");
+        code(EcLevel::M).or_else(|_| code(EcLevel::L)).map(Self).map_err(too_long)
+    }
+
+    /// With `colors` it is black on white, whatever the terminal's own are.
+    pub fn to_text(&self, colors: bool) -> String {
+        let (start, end) = if colors { ("\x1b[30;107m", "\x1b[0m") } else { ("", "") };
+        self.0.render::<Dense1x2>().build().lines().map(|line| format!("{start}{line}{end}\n")).collect()
+    }
+
+    pub fn to_png(&self) -> Vec<u8> {
+        let image =
+            self.0.render::<Luma<u8>>().module_dimensions(PIXELS_PER_MODULE, PIXELS_PER_MODULE).build();
+        let mut png = Cursor::new(Vec::new());
+        image.write_to(&mut png, ImageFormat::Png).expect("a small grey image can be written to memory");
+        png.into_inner()
+    }
+}
+
+pub fn is_image(bytes: &[u8]) -> bool {
+    matches!(image::guess_format(bytes), Ok(ImageFormat::Png | ImageFormat::Jpeg))
+}
+
+/// The text of the one QR code in a PNG or JPEG image.
+pub fn read(bytes: &[u8]) -> Result<String> {
+    let unreadable = |error| Failure::Usage(format!("the image cannot be read ({error}); copy it again"));
+    let mut image = image::load_from_memory(bytes).map_err(unreadable)?.into_luma8();
+    loop {
+        match &codes_in(&image)[..] {
+            [text] => return Ok(text.clone()),
+            [_, ..] => return Err(Failure::usage("the image has several QR codes; crop it to one")),
+            [] if image.width().min(image.height()) < 2 * MIN_PIXELS => {
+                return Err(Failure::usage(
+                    "no QR code can be read in the image; take it again, flat and sharp, with its white border",
+                ));
+            }
+            [] => {
+                image = imageops::resize(&image, image.width() / 2, image.height() / 2, FilterType::Triangle)
+            }
+        }
+    }
+}
+
+fn codes_in(image: &GrayImage) -> Vec<String> {
+    let grey = |x, y| image.get_pixel(x as u32, y as u32)[0];
+    let mut prepared =
+        rqrr::PreparedImage::prepare_from_greyscale(image.width() as usize, image.height() as usize, grey);
+    prepared.detect_grids().iter().filter_map(|grid| grid.decode().ok()).map(|(_, text)| text).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use base64::Engine;
+    use meetsync::fact::FactId;
+
+    use super::*;
+
+    #[test]
+    fn images_of_all_sizes_are_read_back() {
+        for ids in (1u8..=60).step_by(4) {
+            let noise: Vec<u8> = (0..ids).flat_map(|n| FactId::of(&[ids, n]).0).collect();
+            let text = base64::engine::general_purpose::URL_SAFE_NO_PAD.encode(noise);
+            assert_eq!(read(&Qr::of(&text).unwrap().to_png()).unwrap(), text);
+        }
+    }
+}
