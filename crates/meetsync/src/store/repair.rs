@@ -8,8 +8,9 @@ use std::sync::atomic::Ordering;
 
 use super::appender::Appender;
 use super::error::Result;
+use super::health::Health;
 use super::index::{Index, RUNS, Run};
-use super::log::{Extent, Log, Position, SEGMENTS};
+use super::log::{Extent, Log, Position, Record, SEGMENTS};
 use super::maintenance::{due_to_merge, numbers};
 use super::manifest::Manifest;
 use super::view::View;
@@ -36,9 +37,11 @@ impl Store {
         self.current.write().index = Index::default();
         manifest.remove_other_runs(disk)?;
 
-        let segments = self.segments()?;
         let acknowledged = head.unwrap_or(0).max(manifest.indexed);
-        segments.last().map_or(Ok(()), |last| self.make_durable(last, acknowledged))?;
+        let segments = self.segments(acknowledged)?;
+        for segment in segments.iter().filter(|segment| segment.end > acknowledged) {
+            self.make_durable(segment, acknowledged)?;
+        }
         let mut mended = Manifest::empty(manifest.network);
         let view = self.reindex(&segments, &mut mended)?;
         let is_whole = manifest.extents().iter().all(|old| covers(&mended.closed, old, acknowledged));
@@ -63,7 +66,7 @@ impl Store {
     }
 
     /// Every segment file that has anything in it, whatever the manifest says.
-    fn segments(&self) -> Result<Vec<Extent>> {
+    fn segments(&self, acknowledged: Position) -> Result<Vec<Extent>> {
         let mut segments: Vec<Extent> = Vec::new();
         for segment in SEGMENTS.list(&*self.disk)? {
             let name = SEGMENTS.name(segment);
@@ -72,12 +75,32 @@ impl Store {
                 self.disk.remove(&name)?;
                 continue;
             }
-            if let Some(last) = segments.last_mut() {
-                last.end = last.end.min(segment);
-            }
             segments.push(Extent { segment, start: segment, end: segment + size });
         }
+        while let Some(index) = segments.array_windows().position(|[a, b]| b.start < a.end) {
+            let end = segments.iter().map(|segment| segment.end).fold(acknowledged, Position::max);
+            let moved = self.move_segment(segments.remove(index + 1), end + 1)?;
+            segments.push(moved);
+        }
         Ok(segments)
+    }
+
+    /// Segments overlap if one is from an old copy with another history. There is no telling which, so the
+    /// later one's records get new positions from `start` on.
+    fn move_segment(&self, old: Extent, start: Position) -> Result<Extent> {
+        let mut records = Log::open(&*self.disk, &[old], Health::silent())?.records(old.start, old.end);
+        let file = self.disk.create(&SEGMENTS.name(start))?;
+        let mut end = start;
+        while let Some(record) = records.salvage() {
+            let mut bytes = Vec::new();
+            Record { at: end, ..record }.write(&mut bytes);
+            file.write_at(&bytes, end - start)?;
+            end += bytes.len() as u64;
+        }
+        file.sync()?;
+        self.disk.sync_names()?;
+        self.disk.remove(&SEGMENTS.name(old.segment))?;
+        Ok(Extent { segment: start, start, end })
     }
 
     /// Records beyond the head are kept too, and they may be in the page cache alone, even marked clean.
