@@ -9,9 +9,11 @@
 //! | [`node`] | a device on its machine, watched after every call |
 //! | [`link`] | a meeting between two nodes, one of which may lie |
 //! | [`fleet`] | draws what happens next; then ends the faults and demands agreement |
+//! | [`fuzzing`] | the bodies of the fuzz targets |
 
 pub mod checks;
 pub mod fleet;
+pub mod fuzzing;
 pub mod link;
 pub mod machine;
 pub mod node;

@@ -1,0 +1,63 @@
+//! Decoders that need no device. Whatever one accepts must encode back to the same.
+
+use meetsync::fact::{self, Fact, Key, Scope, file};
+use meetsync::store::sums::{Digest, Sketch, Sum, Tally, Totals};
+
+use super::fixture::FIXTURE;
+use crate::link::wire;
+use crate::world::cast::CAST;
+
+/// As a fact, as a fact file, and as the text of a scope or a key.
+pub fn fact(input: &[u8]) {
+    if let Ok(entries) = file::entries(input).collect::<Result<Vec<_>, _>>() {
+        assert_eq!(file::encode(&entries), input);
+    }
+    for bytes in file::entries(input).flatten().chain([input]) {
+        let Ok(fact) = Fact::decode(bytes) else { continue };
+        let again = Fact::assemble(fact.statement().clone(), &fact.signature());
+        assert_eq!(again.as_ref().map(Fact::bytes), Ok(bytes), "a fact has a second encoding");
+        let is_genuine = fact == CAST.charter || FIXTURE.notary.find(bytes).is_some();
+        assert_eq!(fact::verify(CAST.charter.id(), &[fact])[0].is_ok(), is_genuine);
+    }
+    if let Ok(text) = str::from_utf8(input) {
+        assert!(text.parse::<Scope>().ok().is_none_or(|scope| scope.as_str() == text));
+        assert!(text.parse::<Key>().ok().is_none_or(|key| key.to_string().eq_ignore_ascii_case(text)));
+    }
+}
+
+pub fn fact_seeds() -> Vec<Vec<u8>> {
+    let facts =
+        FIXTURE.news.iter().chain(&FIXTURE.held).chain([&CAST.charter]).map(|fact| fact.bytes().to_vec());
+    let key = CAST.charter.author().to_string().into_bytes();
+    facts.chain([file::encode(&FIXTURE.held[..3]), b"north/team-17".to_vec(), key]).collect()
+}
+
+pub fn message(input: &[u8]) {
+    if let Some(message) = wire::decode(input) {
+        let bytes = wire::encode(&message);
+        assert!(bytes.len() <= input.len());
+        assert_eq!(wire::decode(&bytes).as_ref().map(wire::encode), Some(bytes));
+    }
+}
+
+pub fn sums(input: &[u8]) {
+    fn decode<S: Sum>(input: &[u8]) -> Option<S> {
+        S::from_bytes(input).inspect(|sum| assert!(input.starts_with(&sum.to_bytes())))
+    }
+    decode::<Tally>(input);
+    decode::<Digest>(input);
+    if let Some(sketch) = decode::<Sketch>(input) {
+        let cells = sketch.cells();
+        assert!(sketch.decode().is_none_or(|ids| ids.len() <= cells));
+    }
+}
+
+pub fn sum_seeds() -> Vec<Vec<u8>> {
+    let mut totals = Totals { sketch: Sketch::empty(64), ..Totals::default() };
+    let mut seeds = Vec::new();
+    for fact in &FIXTURE.held[..12] {
+        totals.insert(&fact.id());
+        seeds.push(totals.sketch.to_bytes());
+    }
+    seeds.into_iter().chain([totals.tally.to_bytes(), totals.digest.to_bytes()]).collect()
+}

@@ -1,0 +1,156 @@
+//! A device in a meeting with a peer that says anything at all.
+//!
+//! After the handshake, an input is one byte that picks the peer, and then messages, each behind a two-byte
+//! length. An empty one lets the device answer, and one that does not decode lets time pass.
+
+use std::time::Duration;
+
+use itertools::Itertools;
+use meetsync::device::Session;
+use meetsync::meeting::wire::{Channel, Message};
+use meetsync::meeting::{Outcome, Side};
+use meetsync::platform::Entropy;
+use meetsync::{Device, Settings};
+
+use super::fixture::{self, FIXTURE, OWNER};
+use crate::link::wire;
+use crate::machine::{Image, Time};
+use crate::world::cast::{CAST, Member};
+use crate::world::pools::TWINS;
+
+/// Trusted, cut off, revoked, and unknown.
+const PEERS: [&str; 4] = ["root-1", "phone-c1", "admin-c", "stranger"];
+/// No message calls for anything near so many answers.
+const MAX_TRANSMISSIONS: usize = 10_000;
+
+/// What is sent in one go: as bytes, and as messages.
+type Flight = (Vec<u8>, Vec<Message>);
+
+/// Bytes from someone without a key.
+pub fn handshake(input: &[u8]) {
+    let device = victim(&Time::default());
+    for side in [Side::Dialer, Side::Listener] {
+        let mut session = device.meet(side).expect("the store is sound");
+        for piece in input.chunks(97) {
+            drain(&mut session);
+            session.receive(piece);
+        }
+        session.finish();
+    }
+    FIXTURE.assert_genuine(&device);
+}
+
+/// `side` is the device's.
+pub fn talk_to(side: Side, input: &[u8]) {
+    let Some((peer, mut rest)) = input.split_first() else { return };
+    let (peer, time) = (usize::from(*peer) % PEERS.len(), Time::default());
+    let device = victim(&time);
+    let mut session = device.meet(side).expect("the store is sound");
+    let mut channel = channel_of(CAST.member(PEERS[peer]), opposite(side));
+    wire::shake_hands(&mut channel, &mut session);
+    while let Some((len, after)) = rest.split_first_chunk() {
+        let bytes;
+        (bytes, rest) = after.split_at(after.len().min(u16::from_le_bytes(*len).into()));
+        match wire::decode(bytes) {
+            Some(message) => session.receive(&channel.write([message].into_iter()).expect("it is connected")),
+            None if bytes.is_empty() => drop(drain(&mut session)),
+            None => time.pass(Duration::from_secs(1)),
+        }
+    }
+    drain(&mut session);
+    time.pass(Settings::default().meeting_patience);
+    assert!(session.is_over(), "a silent peer holds the meeting open");
+    let report = session.finish();
+    let got_nothing = report.facts_sent == 0 && matches!(report.outcome, Outcome::Cut | Outcome::Refused);
+    assert!(peer < 2 || got_nothing, "{} got a meeting: {report:?}", PEERS[peer]);
+    assert!(peer == 0 || device.is_trusted(&device.key()).is_err(), "{} made it fresh", PEERS[peer]);
+    FIXTURE.assert_genuine(&device);
+}
+
+/// What honest peers say, with stores that call for each way of finding the difference.
+pub fn seeds(side: Side) -> Vec<Vec<u8>> {
+    let script = |(peer, flights): (u8, Vec<Flight>)| {
+        let mut input = vec![peer];
+        for (_, messages) in flights {
+            for bytes in messages.iter().map(wire::encode).chain([Vec::new()]) {
+                input.extend((bytes.len() as u16).to_le_bytes());
+                input.extend(bytes);
+            }
+        }
+        input
+    };
+    conversations(side).map(script).collect()
+}
+
+pub fn message_seeds() -> Vec<Vec<u8>> {
+    let flights =
+        conversations(Side::Dialer).chain(conversations(Side::Listener)).flat_map(|(_, flights)| flights);
+    flights.flat_map(|(_, messages)| messages).map(|message| wire::encode(&message)).unique().collect()
+}
+
+pub fn handshake_seeds() -> Vec<Vec<u8>> {
+    let first =
+        |side| conversations(side).take(1).flat_map(|(_, flights)| flights).flat_map(|(bytes, _)| bytes);
+    [Side::Dialer, Side::Listener].map(|side| first(side).collect()).into()
+}
+
+/// Each peer's number, and what it sends.
+fn conversations(side: Side) -> impl Iterator<Item = (u8, Vec<Flight>)> {
+    let (held, news) = (&FIXTURE.held[..], &FIXTURE.news[..]);
+    let other_twin = held.iter().filter(|fact| **fact != TWINS[0].chain[0]).chain(&TWINS[1].chain);
+    let stores =
+        [Vec::new(), held.to_vec(), [held, news].concat(), news.to_vec(), other_twin.cloned().collect()];
+    stores.into_iter().cartesian_product(0..PEERS.len()).map(move |(facts, peer)| {
+        let time = Time::default();
+        let speaker =
+            fixture::open(CAST.member(PEERS[peer]), Image::new(), &time).expect("an empty disk opens");
+        speaker.add_facts(&facts).expect("the disk is sound");
+        let mut ears = channel_of(CAST.member(OWNER), side);
+        ears.write(std::iter::empty()).expect("the handshake is honest");
+        let overhear = |bytes: Vec<u8>| {
+            let mut messages = Vec::new();
+            ears.read(&bytes, &mut messages).expect("the peer is honest");
+            (bytes, messages)
+        };
+        (peer as u8, meet(&victim(&time), side, &speaker).into_iter().map(overhear).collect())
+    })
+}
+
+/// Runs a whole meeting, and returns the flights that `peer` sent.
+pub fn meet(device: &Device, side: Side, peer: &Device) -> Vec<Vec<u8>> {
+    let (Ok(mut own), Ok(mut other)) = (device.meet(side), peer.meet(opposite(side))) else {
+        return Vec::new();
+    };
+    let mut flights = Vec::new();
+    loop {
+        let said = drain(&mut own);
+        other.receive(&said);
+        let heard = drain(&mut other);
+        own.receive(&heard);
+        if said.is_empty() && heard.is_empty() {
+            return flights;
+        }
+        flights.push(heard);
+    }
+}
+
+fn victim(time: &Time) -> Device {
+    fixture::open(CAST.member(OWNER), FIXTURE.store.clone(), time).expect("the fixture opens")
+}
+
+/// With the secrets that a device of the fixture draws for its first meeting.
+fn channel_of(member: &Member, side: Side) -> Channel {
+    let entropy = fixture::entropy();
+    let [link_seed, seed] = [(); 2].map(|()| entropy.seed().expect("it never fails"));
+    wire::channel(member, link_seed, side, seed)
+}
+
+fn drain(session: &mut Session) -> Vec<u8> {
+    let sent = std::iter::from_fn(|| session.transmit()).take(MAX_TRANSMISSIONS).collect_vec();
+    assert!(sent.len() < MAX_TRANSMISSIONS, "it talks without end");
+    sent.concat()
+}
+
+fn opposite(side: Side) -> Side {
+    if side == Side::Dialer { Side::Listener } else { Side::Dialer }
+}

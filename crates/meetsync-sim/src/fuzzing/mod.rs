@@ -1,0 +1,39 @@
+//! The bodies of the fuzz targets in `fuzz/`. They live here so that the ordinary tests run them too.
+//! Each takes any bytes, and panics if the library does or if it breaks a rule.
+
+mod decoders;
+mod fixture;
+mod meeting;
+mod store;
+
+use meetsync::meeting::Side;
+
+pub struct Target {
+    pub name: &'static str,
+    pub run: fn(&[u8]),
+    /// Inputs to start from. They are made afresh, so they follow the formats as those change.
+    pub seeds: fn() -> Vec<Vec<u8>>,
+}
+
+pub static TARGETS: [Target; 8] = [
+    Target { name: "fact", run: decoders::fact, seeds: decoders::fact_seeds },
+    Target { name: "message", run: decoders::message, seeds: meeting::message_seeds },
+    Target { name: "sums", run: decoders::sums, seeds: decoders::sum_seeds },
+    Target { name: "handshake", run: meeting::handshake, seeds: meeting::handshake_seeds },
+    Target {
+        name: "dialer",
+        run: |input| meeting::talk_to(Side::Dialer, input),
+        seeds: || meeting::seeds(Side::Dialer),
+    },
+    Target {
+        name: "listener",
+        run: |input| meeting::talk_to(Side::Listener, input),
+        seeds: || meeting::seeds(Side::Listener),
+    },
+    Target { name: "store", run: store::open, seeds: store::seeds },
+    Target { name: "snapshot", run: store::provision_from_outside, seeds: store::seeds },
+];
+
+pub fn run(target: &str, input: &[u8]) {
+    (TARGETS.iter().find(|known| known.name == target).expect("there is such a target").run)(input);
+}

@@ -1,0 +1,159 @@
+//! Opening a store, or a snapshot from outside, whose files have been edited.
+//!
+//! An input is one byte that says whether the editor sets the checksums right, and then edits of five bytes:
+//! which block, where in it, what to do, and a value.
+
+use std::sync::{Arc, LazyLock};
+
+use itertools::Itertools;
+use meetsync::Device;
+use meetsync::device::{Provenance, provision};
+use meetsync::meeting::Side;
+use meetsync::trust::Standing;
+
+use super::fixture::{self, FIXTURE, OWNER};
+use super::meeting::meet;
+use crate::machine::{Image, Time};
+use crate::world::cast::{CAST, TEAMS, scope};
+
+const MAX_EDITS: usize = 12;
+const MAX_JOBS: usize = 20;
+
+static STORE: LazyLock<Vec<Block>> = LazyLock::new(|| blocks_of(&FIXTURE.store));
+static SNAPSHOT: LazyLock<Vec<Block>> = LazyLock::new(|| blocks_of(&FIXTURE.snapshot));
+static VERDICTS: LazyLock<Vec<Option<Standing>>> =
+    LazyLock::new(|| standings(&open_image(FIXTURE.store.clone()).expect("the fixture opens")));
+
+/// A stretch of a file, and the checksum behind it if it has one.
+#[derive(Clone)]
+struct Block {
+    file: String,
+    bytes: Vec<u8>,
+    checksum: Vec<u8>,
+}
+
+/// Whoever can set checksums can make a store say anything, so then it is only held not to panic or hang.
+pub fn open(input: &[u8]) {
+    let (image, is_forged) = edit(&STORE, input);
+    let Some(device) = open_image(image) else { return };
+    let is_right =
+        standings(&device).iter().zip(&*VERDICTS).all(|(given, right)| given.is_none() || given == right);
+    // Losing the whole log and the manifest is a wipe.
+    let is_wiped = device.status().is_ok_and(|status| !status.caught_up);
+    assert!(is_forged || is_wiped || is_right, "it answered from damage");
+    exercise(&device);
+    let is_idle = (0..MAX_JOBS).any(|_| !device.maintain().unwrap_or(true));
+    exercise(&device);
+    assert!(is_forged || is_idle, "it does not mend itself");
+}
+
+pub fn provision_from_outside(input: &[u8]) {
+    let (disk, snapshot) = (fixture::disk_with(Image::new()), fixture::disk_with(edit(&SNAPSHOT, input).0));
+    let (to, from) = (Arc::new(disk.clone()), Arc::new(snapshot));
+    let charter = provision(to, from, Provenance::Outside, &fixture::settings(), &mut |_, _| {});
+    assert!(charter.ok().is_none_or(|charter| charter == CAST.charter));
+    open_image(disk.image()).inspect(|device| FIXTURE.assert_genuine(device));
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    (0..2)
+        .cartesian_product(0..STORE.len() as u8)
+        .map(|(forges, block)| vec![forges, block, 3, 0, 0, 1])
+        .collect()
+}
+
+fn open_image(image: Image) -> Option<Device> {
+    fixture::open(CAST.member(OWNER), image, &Time::default()).ok()
+}
+
+fn standings(device: &Device) -> Vec<Option<Standing>> {
+    CAST.members.iter().map(|member| device.trust().ok()?.standing(&member.key()).ok()).collect()
+}
+
+/// Any of these may fail.
+fn exercise(device: &Device) {
+    for team in TEAMS.map(scope) {
+        device.trust().map(|trust| trust.is_allowed(&device.key(), &team)).ok();
+    }
+    device.conflicts(None, None, 100).ok();
+    device.status().ok();
+    device.explain(&CAST.member("phone-c1").key(), None).ok();
+    device.arrivals(0, 1000).ok();
+    device.add_facts(&FIXTURE.news[..4]).ok();
+    let peer =
+        fixture::open(CAST.member("root-1"), Image::new(), &Time::default()).expect("an empty disk opens");
+    meet(device, Side::Listener, &peer);
+    FIXTURE.assert_genuine(&peer);
+}
+
+/// The edited files, and whether their checksums were set right.
+fn edit(blocks: &[Block], input: &[u8]) -> (Image, bool) {
+    let (forges, edits) = input.split_first().map_or((false, input), |(first, rest)| (first & 1 == 1, rest));
+    let mut blocks = blocks.to_vec();
+    for &[which, low, high, action, value] in edits.as_chunks().0.iter().take(MAX_EDITS) {
+        let Some(index) = usize::from(which).checked_rem(blocks.len()) else { break };
+        let Block { file, bytes, .. } = &mut blocks[index];
+        let (file, at) = (file.clone(), usize::from(u16::from_le_bytes([low, high])) % (bytes.len() + 1));
+        let run = at..bytes.len().min(at + 1 + usize::from(action >> 4));
+        match action % 8 {
+            0 | 1 => bytes[run].iter_mut().for_each(|byte| *byte ^= value),
+            2 | 3 => bytes[run].fill(value),
+            4 => drop(bytes.splice(at..at, vec![value; 1 + usize::from(action >> 4)])),
+            5 => drop(bytes.drain(run)),
+            6 => drop(blocks.remove(index)),
+            _ => blocks.retain(|block| block.file != file),
+        }
+    }
+    let mut image = Image::new();
+    for Block { file, bytes, checksum } in blocks {
+        let contents = image.entry(file.clone()).or_default();
+        let mut hasher = hasher_at(&file, contents.len());
+        hasher.update(&bytes);
+        contents.extend(bytes);
+        contents.extend(if forges && !checksum.is_empty() {
+            hasher.finalize().to_le_bytes().into()
+        } else {
+            checksum
+        });
+    }
+    (image, forges)
+}
+
+/// Finds the blocks by their checksums, so that little else need be known of the formats.
+fn blocks_of(image: &Image) -> Vec<Block> {
+    let mut blocks: Vec<Block> = Vec::new();
+    for (file, bytes) in image {
+        let (mut start, first) = (0, blocks.len());
+        while start < bytes.len() {
+            let mut hasher = hasher_at(file, start);
+            let is_padding = bytes[start..].starts_with(&[0; 64]);
+            let end = (start + 1..bytes.len()).take_while(|_| !is_padding).find(|end| {
+                hasher.update(&bytes[end - 1..*end]);
+                bytes[*end..].starts_with(&hasher.clone().finalize().to_le_bytes())
+            });
+            let (end, checksum) =
+                end.map_or((start + 1, Vec::new()), |end| (end, bytes[end..end + 4].to_vec()));
+            let block = Block { file: file.clone(), bytes: bytes[start..end].to_vec(), checksum };
+            start = end + block.checksum.len();
+            match blocks[first..].last_mut() {
+                Some(last) if last.checksum.is_empty() && block.checksum.is_empty() => {
+                    last.bytes.extend(block.bytes)
+                }
+                _ => blocks.push(block),
+            }
+        }
+        let is_known = blocks[first..].iter().any(|block| !block.checksum.is_empty());
+        assert!(bytes.is_empty() || is_known, "the checksums of {file} have changed; teach `hasher_at`");
+    }
+    blocks
+}
+
+/// A checksum covers the place of its block.
+fn hasher_at(file: &str, offset: usize) -> crc32fast::Hasher {
+    let (kind, number) = file.split_once('-').unwrap_or_default();
+    let (number, offset) = (u64::from_str_radix(number, 16).unwrap_or(0), offset as u64);
+    let place = if kind == "index" { number.rotate_right(24) ^ offset } else { number + offset };
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&place.to_le_bytes());
+    hasher
+}
