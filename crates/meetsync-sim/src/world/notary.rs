@@ -8,8 +8,9 @@ use parking_lot::Mutex;
 
 use crate::machine::Image;
 
-/// A record's framing lies within this many bytes of its fact.
-const FRAMING_BYTES: usize = 4;
+/// How much of a record lies before its fact, and after it.
+const HEADER_BYTES: usize = 7;
+const CHECKSUM_BYTES: usize = 4;
 
 /// Facts by their last eight bytes. Clones share it.
 #[derive(Clone, Default)]
@@ -41,8 +42,8 @@ impl Notary {
             for (at, tail) in old.array_windows().enumerate() {
                 if let Some(fact) = facts.get(tail) {
                     let end = at + tail.len();
-                    let start = end.saturating_sub(fact.bytes().len() + FRAMING_BYTES);
-                    let record = start..old.len().min(end + FRAMING_BYTES);
+                    let start = end.saturating_sub(fact.bytes().len() + HEADER_BYTES);
+                    let record = start..old.len().min(end + CHECKSUM_BYTES);
                     let is_intact =
                         after.get(name).and_then(|new| new.get(record.clone())) == old.get(record);
                     destroyed.extend((!is_intact).then(|| fact.id()));

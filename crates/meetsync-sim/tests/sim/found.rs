@@ -115,24 +115,28 @@ fn two_crashes_do_not_tear_both_copies_of_the_head() -> Checked {
 }
 
 #[test]
-fn an_old_index_with_a_current_name_is_damage() -> Checked {
+fn a_file_of_the_same_name_and_size_from_another_history_is_damage() -> Checked {
+    ["index", "facts"].into_iter().try_for_each(put_back_from_before_a_wipe)
+}
+
+fn put_back_from_before_a_wipe(kind: &str) -> Checked {
     let mut script = Script::new(0);
     let mut node = script.node("root-0")?;
     let mut images = Vec::new();
-    for version in [1, 2] {
+    for versions in [[1, 2, 3], [2, 1, 3]] {
         node.wipe();
         node.start(Device::open)?;
-        node.add(&[script.roster("root-0", version)])?;
+        node.add(&versions.map(|version| script.roster("root-0", version)))?;
         node.maintain(1)?;
         images.push(node.disk.image());
     }
     node.stop(Failure::Kill);
-    let index = images[0].clone().into_iter().filter(|(name, _)| name.starts_with("index"));
-    node.disk.restore(images[1].clone().into_iter().chain(index).collect());
+    let old = images[0].clone().into_iter().filter(|(name, _)| name.starts_with(kind));
+    node.disk.restore(images[1].clone().into_iter().chain(old).collect());
     node.witness.injured(Injury::OldFile, Default::default());
     node.is_injured = true;
     node.start(Device::open)?;
-    assert!(node.witness.is_blind);
+    assert!(node.witness.is_blind, "old {kind}");
     Ok(())
 }
 

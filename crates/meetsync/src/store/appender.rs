@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use super::error::{Result, damaged};
 use super::files;
-use super::log::{Position, SEGMENTS};
+use super::log::{History, Position, SEGMENTS, history_at};
 use crate::platform::{Disk, File};
 
 const HEAD: &str = "head";
@@ -54,6 +54,10 @@ impl Appender {
 
     pub fn end(&self) -> Position {
         self.end
+    }
+
+    pub fn history(&self) -> Result<History> {
+        history_at(&*self.file, self.end - self.segment)
     }
 
     pub fn append(&mut self, records: &[u8]) -> Result<()> {

@@ -68,10 +68,10 @@ impl Draft<'_> {
         let mut staged = std::mem::take(&mut self.view.staged);
         let Some(last) = staged.last_mut() else { return Ok(()) };
         last.ends_commit = true;
-        let mut bytes = Vec::new();
-        staged.iter().for_each(|record| record.write(&mut bytes));
         self.view.check()?;
         let appender = self.appender.as_mut().ok_or_else(|| damaged("the log is not open"))?;
+        let (mut history, mut bytes) = (self.store.health().watch(appender.history())?, Vec::new());
+        staged.iter().for_each(|record| record.write(&mut history, &mut bytes));
         match appender.append(&bytes) {
             Err(StoreError::Full)
                 if staged.iter().any(|record| record.fact.as_revocation().is_some())

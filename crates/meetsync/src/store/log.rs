@@ -1,7 +1,8 @@
 //! The log: every fact, in the order of arrival, written once and never moved.
 //!
-//! A record is a length, flags, the fact and a checksum. Its **position** is its offset in the log, which
-//! runs on from one segment file to the next. A segment ends only when a snapshot shares it, or at a repair.
+//! A record is a length, flags, the checksum of the record before, the fact and a checksum. Its **position**
+//! is its offset in the log, which runs on from one segment file to the next. A segment ends only when a
+//! snapshot shares it, or at a repair.
 
 use std::sync::Arc;
 
@@ -20,10 +21,12 @@ pub type Position = u64;
 /// Each is numbered by the position of its first byte.
 pub(super) const SEGMENTS: Series = Series("facts");
 
-const HEADER_BYTES: usize = 3;
+const HEADER_BYTES: usize = 3 + CHECKSUM_BYTES;
 const MAX_RECORD_BYTES: usize = HEADER_BYTES + MAX_FACT_BYTES + CHECKSUM_BYTES;
 const PENDING: u8 = 1;
 const ENDS_COMMIT: u8 = 2;
+
+pub(super) type History = [u8; CHECKSUM_BYTES];
 
 #[derive(Clone, Debug)]
 pub struct Record {
@@ -44,12 +47,15 @@ impl Record {
         self.at + (HEADER_BYTES + self.fact.bytes().len() + CHECKSUM_BYTES) as u64
     }
 
-    pub(super) fn write(&self, out: &mut Vec<u8>) {
+    /// `history` is the checksum of the record before, and becomes this one's. So each speaks for all before it.
+    pub(super) fn write(&self, history: &mut History, out: &mut Vec<u8>) {
         let start = out.len();
         out.extend((self.fact.bytes().len() as u16).to_le_bytes());
         out.push((u8::from(self.pending) * PENDING) | (u8::from(self.ends_commit) * ENDS_COMMIT));
+        out.extend(*history);
         out.extend(self.fact.bytes());
-        files::stamp(self.at, out, start);
+        *history = files::checksum(self.at, &out[start..]);
+        out.extend(*history);
     }
 
     fn size(bytes: &[u8]) -> Option<usize> {
@@ -139,6 +145,12 @@ impl Log {
     fn extent_from(&self, at: Position) -> Option<&(Extent, Arc<dyn File>)> {
         self.extents.get(self.extents.partition_point(|(extent, _)| extent.end <= at))
     }
+}
+
+/// The checksum of the record that ends at `offset` in a segment, or zero at its start.
+pub(super) fn history_at(segment: &dyn File, offset: u64) -> Result<History> {
+    let Some(start) = offset.checked_sub(CHECKSUM_BYTES as u64) else { return Ok(History::default()) };
+    Ok(files::read(segment, start, CHECKSUM_BYTES)?.try_into().unwrap_or_default())
 }
 
 fn lost(at: Position) -> super::StoreError {

@@ -99,11 +99,12 @@ impl Store {
         if manifest.indexed != view.indexed {
             return Ok(self.disk.remove(&RUNS.name(run.number))?);
         }
+        let history = self.health().watch(manifest.history_up_to(&*self.disk, view.end))?;
         manifest.update(&*self.disk, |manifest| {
             manifest.runs.push(run.number);
             manifest.fingerprint =
                 manifest.fingerprint.wrapping_add(Run::fingerprint(std::slice::from_ref(&run)));
-            manifest.indexed = view.end;
+            (manifest.indexed, manifest.history) = (view.end, history);
         })?;
         self.swap(|current| current.seal(run, view.end, view.unsealed));
         drop(manifest);

@@ -7,7 +7,7 @@ use super::error::{Result, StoreError, damaged};
 use super::files;
 use super::index::RUNS;
 use super::lane::Path;
-use super::log::{Extent, Position};
+use super::log::{Extent, Position, SEGMENTS, history_at};
 use crate::fact::NetworkId;
 use crate::platform::Disk;
 
@@ -27,6 +27,8 @@ pub struct Manifest {
     pub fingerprint: u64,
     /// The runs cover the log up to here. The rest is indexed afresh at each start.
     pub indexed: Position,
+    /// Tells the log up to there from an old copy that went another way, which the runs would misread.
+    pub history: u32,
     /// The store has held all that a peer held, and lost nothing since.
     pub caught_up: bool,
     /// Damage that was found and is not yet mended, so that a restart does not forget it.
@@ -45,6 +47,7 @@ impl Manifest {
             runs: Vec::new(),
             fingerprint: 0,
             indexed: 0,
+            history: 0,
             caught_up: false,
             damage: None,
             floods: Vec::new(),
@@ -79,6 +82,15 @@ impl Manifest {
 
     pub fn extents(&self) -> Vec<Extent> {
         self.closed.iter().copied().chain([Extent::open_ended(self.segment)]).collect()
+    }
+
+    /// Sums up the log before `end` by the last checksum of each extent.
+    pub fn history_up_to(&self, disk: &dyn Disk, end: Position) -> Result<u32> {
+        self.extents().iter().filter(|extent| extent.start < end).try_fold(0u32, |sum, extent| {
+            let segment = files::open(disk, &SEGMENTS.name(extent.segment))?;
+            let last = history_at(&*segment, extent.end.min(end).saturating_sub(extent.segment))?;
+            Ok(sum.wrapping_add(u32::from_le_bytes(last)))
+        })
     }
 
     /// Removes the runs that an interrupted merge or repair left. Segments are never removed.

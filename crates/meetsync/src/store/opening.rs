@@ -74,10 +74,13 @@ pub(super) fn load(disk: &dyn Disk, manifest: &Manifest, health: &Arc<Health>) -
     if has_facts_from(disk, manifest.segment.saturating_add(1))? {
         return Err(damaged("the manifest is older than the log"));
     }
+    if manifest.history_up_to(disk, manifest.indexed)? != manifest.history {
+        return Err(damaged("the log is not the one that was indexed"));
+    }
     let mut view = View::open(disk, manifest, health.clone())?;
     let acknowledged = Appender::read_head(disk)?.max(manifest.indexed);
     let mut appender = Appender::open(disk, manifest.segment, acknowledged)?;
-    let unacknowledged = whole_commits_from(disk, manifest, acknowledged)?;
+    let unacknowledged = whole_commits_after(disk, manifest, &appender)?;
     if !unacknowledged.is_empty() {
         // They may be in the page cache alone, even marked clean after a failed sync, so write them again.
         appender.overwrite_tail(&unacknowledged)?;
@@ -93,12 +96,12 @@ pub(super) fn load(disk: &dyn Disk, manifest: &Manifest, health: &Arc<Health>) -
 }
 
 /// Commits that reached the log but not the head. Keeping them makes an old copy of the head harmless.
-fn whole_commits_from(disk: &dyn Disk, manifest: &Manifest, start: Position) -> Result<Vec<u8>> {
+fn whole_commits_after(disk: &dyn Disk, manifest: &Manifest, appender: &Appender) -> Result<Vec<u8>> {
     // A torn record is expected here, so this reader reports to nobody.
     let log = Log::open(disk, &manifest.extents(), Health::silent())?;
-    let (mut bytes, mut whole) = (Vec::new(), 0);
-    for record in log.records(start, Position::MAX).map_while(Result::<Record>::ok) {
-        record.write(&mut bytes);
+    let (mut history, mut bytes, mut whole) = (appender.history()?, Vec::new(), 0);
+    for record in log.records(appender.end(), Position::MAX).map_while(Result::<Record>::ok) {
+        record.write(&mut history, &mut bytes);
         whole = if record.ends_commit { bytes.len() } else { whole };
     }
     bytes.truncate(whole);

@@ -10,7 +10,7 @@ use super::appender::Appender;
 use super::error::Result;
 use super::health::Health;
 use super::index::{Index, RUNS, Run};
-use super::log::{Extent, Log, Position, Record, SEGMENTS};
+use super::log::{Extent, History, Log, Position, Record, SEGMENTS};
 use super::maintenance::{due_to_merge, numbers};
 use super::manifest::Manifest;
 use super::view::View;
@@ -28,9 +28,11 @@ impl Store {
         let what = damaged.damage().cloned().unwrap_or_default();
         let head =
             Appender::read_head(disk).ok().map(|head| head.max(appender.as_ref().map_or(0, Appender::end)));
+        let is_same_log =
+            manifest.history_up_to(disk, manifest.indexed).is_ok_and(|history| history == manifest.history);
         manifest.update(disk, |manifest| {
             manifest.damage = Some(what.clone());
-            manifest.caught_up &= head.is_some();
+            manifest.caught_up &= head.is_some() && is_same_log;
             manifest.runs.clear();
         })?;
         // The old index goes first, to make room for the new.
@@ -51,7 +53,7 @@ impl Store {
         mended.floods.clone_from(&manifest.floods);
         (mended.runs, mended.fingerprint) = (numbers(&view.index.runs), Run::fingerprint(&view.index.runs));
         mended.segment = segments.iter().map(|segment| segment.end).fold(acknowledged, Position::max) + 1;
-        mended.indexed = mended.segment;
+        (mended.indexed, mended.history) = (mended.segment, mended.history_up_to(disk, mended.segment)?);
         // Replacing the head erases the evidence of a loss, so that is recorded first.
         manifest.update(disk, |manifest| manifest.caught_up = mended.caught_up)?;
         *manifest = opening::create(disk, mended)?;
@@ -90,10 +92,10 @@ impl Store {
     fn move_segment(&self, old: Extent, start: Position) -> Result<Extent> {
         let mut records = Log::open(&*self.disk, &[old], Health::silent())?.records(old.start, old.end);
         let file = self.disk.create(&SEGMENTS.name(start))?;
-        let mut end = start;
+        let (mut end, mut history) = (start, History::default());
         while let Some(record) = records.salvage() {
             let mut bytes = Vec::new();
-            Record { at: end, ..record }.write(&mut bytes);
+            Record { at: end, ..record }.write(&mut history, &mut bytes);
             file.write_at(&bytes, end - start)?;
             end += bytes.len() as u64;
         }

@@ -47,6 +47,8 @@ fn an_index_that_hides_a_revocation_or_a_roster_is_reported() {
         stolen.enrollment(),
         revocation.clone(),
         roster.clone(),
+        // The last record is left alone, since opening the store would notice that.
+        root.roster("s", 1, &[]),
     ]);
     phone.tidy();
     tamper::substitute(&*phone.disk, &revocation, root.revoke(&stolen).bytes());

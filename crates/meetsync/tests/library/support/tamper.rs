@@ -32,7 +32,7 @@ pub fn locate(disk: &dyn Disk, fact: &Fact) -> (String, usize) {
 
 /// Puts other bytes in the place of `fact`, under a good checksum, as an attacker who knows the format would.
 pub fn substitute(disk: &dyn Disk, fact: &Fact, other: &[u8]) {
-    const HEADER_BYTES: usize = 3;
+    const HEADER_BYTES: usize = 7;
     assert_eq!(other.len(), fact.bytes().len());
     let (name, offset) = locate(disk, fact);
     let start = offset - HEADER_BYTES;
