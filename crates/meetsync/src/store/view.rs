@@ -248,7 +248,7 @@ impl View {
         let mut facts = Vec::new();
         let mut scan = self.index.scan(&Entry::of(Table::Waiting))?;
         while let Some((fields, at)) = scan.rest() {
-            if self.with_id_prefix(fields)?.next().transpose()?.is_none() {
+            if self.with_id_prefix(&fields[..SHORT_BYTES.min(fields.len())])?.next().transpose()?.is_none() {
                 scan.skip_group(SHORT_BYTES)?;
                 continue;
             }
