@@ -46,14 +46,8 @@ def fresh_windows(history):
     windows = defaultdict(list)
 
     def may_count(run, peer, meeting):
-        key = history.keys[peer.device]
-        revoked = run.trust(run.acknowledged_before(meeting.start - history.skew).length).revoked(key)
-        return not revoked and not cut_off_throughout(run, key, meeting) and behind_at[peer] < meeting.end + history.skew
-
-    def cut_off_throughout(run, key, meeting):
-        trust = run.trust(run.acknowledged_before(meeting.start - history.skew).length)
-        chains = [history.catalog.chain(id) for id in history.catalog.enrollments.get(key, ())]
-        return chains and all(any(map(trust.revoked, chain)) for chain in chains)
+        known = run.trust(run.acknowledged_before(meeting.start - history.skew).length)
+        return not known.finished(history.keys[peer.device]) and behind_at[peer] < meeting.end + history.skew
 
     for run in history.runs:
         for meeting in (call for call in run.all_calls if call.op == "meetings" and call.error != "unreachable"):

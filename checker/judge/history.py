@@ -1,7 +1,7 @@
 """Reads history files into each device's runs, and says what a run is known to have held, and when."""
-import gzip
 import json
 import math
+import sys
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from dataclasses import dataclass
@@ -14,9 +14,9 @@ DAMAGE = ("flip", "truncate", "delete")
 
 def read_folder(folder):
     """Yields each file's events. A file found twice, as after two collections, counts once, by its longer copy."""
-    paths = {path.name: path for path in sorted(folder.rglob("*.jsonl*"), key=lambda path: path.stat().st_size)}
+    paths = {path.name: path for path in sorted(folder.rglob("*.jsonl"), key=lambda path: path.stat().st_size)}
     for path in paths.values():
-        with (gzip.open if path.suffix == ".gz" else open)(path, "rt") as lines:
+        with open(path) as lines:
             yield (json.loads(line) for line in lines if line.endswith("\n"))
 
 
@@ -130,7 +130,7 @@ class Run:
 class History:
     def __init__(self, files, skew):
         self.skew = skew
-        self.keys, self.device_at, self.views = {}, {}, {}
+        self.keys, self.device_at, self.views, self.signed_at = {}, {}, {}, {}
         self.timelines = defaultdict(list)  # device: its runs and events, in order
         self.runs, self.couriers, self.boots, self.settled = [], [], [], set()
         for events in files:
@@ -139,6 +139,8 @@ class History:
             for call in run.all_calls:
                 if call.body and call.op in (*SIGNING, "fact"):
                     self.views.setdefault(call.body["id"], call.body)
+                if call.body and call.op in SIGNING:
+                    self.signed_at[call.body["id"]] = min(call.start, self.signed_at.get(call.body["id"], math.inf))
         self.catalog, self.numbering = Catalog(self.views), Numbering()
         self.runs_of = {}
         for device, timeline in self.timelines.items():
@@ -159,6 +161,8 @@ class History:
             elif kind == "reply":
                 call, body = calls.pop(event["n"]), event["body"]
                 call.end, call.free = event["t"], event.get("free")
+                if body and "ids" in body:  # every start lists all its ids again
+                    body["ids"] = list(map(sys.intern, body["ids"]))
                 call.body, call.error = (None, body["error"]["code"]) if body and "error" in body else (body, None)
             elif kind == "start":
                 run = runs[event["run"]] = latest[event["device"]] = Run(event["device"], event["t"])
@@ -201,5 +205,7 @@ def mark_damage(timeline):
     for item in timeline:
         if isinstance(item, Run):
             item.on_damage = damaged
-        elif item.get("kind") in DAMAGE or item["event"] == "examined":
-            damaged = item["event"] == "fault"
+        elif item.get("kind") in DAMAGE:
+            damaged = True
+        elif item["event"] == "examined" or item.get("kind") == "new disk":
+            damaged = False

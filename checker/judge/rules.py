@@ -95,6 +95,11 @@ class Trust:
     def trusted(self, key):
         return self.enrolled(key) and not self.revoked(key)
 
+    def finished(self, key):
+        """Revoked, or cut off under every enrollment of the whole run, so that no later fact can restore it."""
+        chains = [self.catalog.chain(id) for id in self.catalog.enrollments.get(key, ())]
+        return self.revoked(key) or bool(chains) and all(any(map(self.revoked, chain)) for chain in chains)
+
     def roster(self, team):
         """The version in force or None, its members, and the versions in conflict from the highest down."""
         versions = defaultdict(set)

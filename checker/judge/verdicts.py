@@ -5,7 +5,6 @@ request and the end of the first listing after it, and every length in between i
 """
 import math
 
-from .history import Run
 from .rules import Trust
 
 VERDICT, ROSTER, FINAL, AUDIT = "verdicts follow from facts", "highest roster wins", "revocation is final", "audits agree"
@@ -19,7 +18,7 @@ def check(history, findings):
             if listing is None:
                 findings.count("answers just before a crash, judged only for revocations")
                 continue
-            lengths = range(run.acknowledged_before(call.start).length, listing.length + 1)
+            lengths = possible_lengths(history, call, listing)
             right = all(any(part(run.trust(length)) for length in lengths) for part in claims(call))
             if not right and unseen < listing.length:
                 findings.count("answers left undecided by a fact that nobody saw")
@@ -31,6 +30,13 @@ def check(history, findings):
             findings.count("audits")
             findings.require(run.on_damage or not call.body["disagreements"], AUDIT, call, call.body["disagreements"])
     check_finality(history, findings)
+
+
+def possible_lengths(history, call, listing):
+    """A fact that was not yet signed when the answer came cannot have counted, nor can any that arrived after it."""
+    least = call.run.acknowledged_before(call.start).length
+    unsigned = (place for place in range(least, listing.length) if history.signed_at.get(call.run.arrivals[place], 0) > call.end + history.skew)
+    return range(least, next(unsigned, listing.length) + 1)
 
 
 def claims(call):
@@ -48,11 +54,10 @@ def claims(call):
 
 def check_finality(history, findings):
     """Needs no listing after the answer, so it reaches the last answers before a crash too."""
-    for run in (run for timeline in history.timelines.values() for run in timeline if isinstance(run, Run)):
+    for run in history.runs:
         for call in run.answers("trusted", "allowed"):
             mask, key, numbers = run.acknowledged_before(call.start).mask, call.args["key"], history.numbering.numbers
             held = Trust(history.catalog, lambda id: id in numbers and mask >> numbers[id] & 1)
-            chains = [history.catalog.chain(id) for id in history.catalog.enrollments.get(key, ())]
-            if held.revoked(key) or chains and all(any(map(held.revoked, chain)) for chain in chains):
+            if held.finished(key):
                 findings.count("answers about a key known to be revoked or cut off")
                 findings.require(call.body["answer"] in ("untrusted", "denied"), FINAL, call, f"answered {call.body}")

@@ -113,8 +113,8 @@ class Device:
                     raise
             time.sleep(0.1)
         self.stop()
-        self.unexamined.unlink()
         self.note("examined")
+        self.unexamined.unlink()
 
     def inject(self, kind):
         if kind in ("pause", "cut"):
@@ -136,8 +136,8 @@ class Device:
         elif kind in ("flip", "truncate", "delete") and (path := disk.pick_file(self.folder / "store")):
             size = path.stat().st_size
             offset = random.choice([random.randrange(size), max(0, size - random.randint(1, 300))])
-            self.note("fault", kind=kind, file=path.name, size=size, offset=offset)
             self.unexamined.touch()
+            self.note("fault", kind=kind, file=path.name, size=size, offset=offset)
             disk.damage(path, kind, offset)
         else:
             self.note("fault", kind="stop" if kind == "stop" else "kill")

@@ -1,0 +1,20 @@
+"""A short run of real daemons under load and faults. MEETSYNC names the program."""
+import os
+import shutil
+import tempfile
+import unittest
+from pathlib import Path
+
+from ..judge import judge_folder
+from ..record import local
+
+
+class RealRun(unittest.TestCase):
+    def test_the_promises_hold(self):
+        folder = Path(tempfile.mkdtemp(prefix="checker"))
+        history = local.run(os.environ["MEETSYNC"], folder, machines=2, seconds=25, load_options=["--fault-gap=4"])
+        findings = judge_folder(history, skew=0.01)
+        self.assertFalse(findings.violations, f"\n{findings}\nThe run is kept in {folder}")
+        for evidence in "answers judged", "sides of complete meetings judged", "restarts that owed facts", "bad facts offered":
+            self.assertTrue(findings.counts[evidence], f"no {evidence}\n{findings}")
+        shutil.rmtree(folder)

@@ -1,0 +1,68 @@
+# Real faults: an independent check of the promises
+
+## The problem
+
+The simulator runs the library on a disk that we imagined. It cannot show that the daemon, a real file system and real sockets keep [the promises](../docs/promises.md),
+and it shares its authors' reading of them. So the [history checker](../checker/README.md) was written from the documents alone. The code was read only after a violation, to explain it.
+
+## Design
+
+The hard part is judging an answer while facts arrive from meetings that no client sees.
+
+| option | |
+| --- | --- |
+| compare devices only at the end | misses every wrong answer on the way |
+| search for a linearization of the calls | a meeting's reply does not say which facts it brought, so nearly any answer would fit |
+| **keep reading arrivals, and require the rules' answer for a prefix of them** | chosen: exact. Arrivals are themselves held against acknowledgements, meetings and audits |
+
+The recorder signs nothing itself: real devices make every fact, so it needs no cryptography. The machines have no master, and end a run by signing marker rosters and meeting until each holds all of them.
+
+## Runs
+
+10 virtual machines with one core each (43 to 50% busy at the median in the first run), 50 daemons, 8 minutes of load. Both runs had the same schedule of outside faults:
+**61 power losses** that drop unsynced writes, 7 partitions, 5 paused machines, disks filled on six machines (two for over three minutes, through further power losses), and one machine replaced.
+
+| | first run | after the fix |
+| --- | --- | --- |
+| requests | 429,110 | 412,954 |
+| facts | 32,817 | 30,238 |
+| answers judged against the rules | 135,671 | 132,923 |
+| answers just before a crash, judged only for revocations | 123 | 125 |
+| complete meetings | 6,706 | 6,869 |
+| restarts that owed facts | 585 | 558 |
+| kills / wipes / old copies put back, by the recorder | 108 / 35 / 16 | 105 / 39 / 15 |
+| files damaged / repairs | 156 / 116 | 147 / 114 |
+| refusals as stale that were certainly due | 7,580 | 7,166 |
+| requests refused for a full disk | 945 | 839 |
+| devices that ended with the same digests, of those not revoked | 40 of 40 | 40 of 40 |
+| **violations** | **2, of one bug** | **0** |
+
+Not all damage needs a repair: some hits the reserve, or the head's padding or spare copy. Judging a run takes 2.5 minutes on one core. [The checker's README](../checker/README.md#on-several-machines) has the commands.
+
+## What it found
+
+**A repair could leave a pending fact waiting for ever.** A roster was pending; one commit then brought its enrollment and released it; the log was later cut in the middle of that commit.
+The repair kept the enrollment and the pending record, but nothing released the roster again. The device showed version 1 of that team in force where its own facts made a conflict,
+and two of its audits disagreed with its index. The simulator found the same bug in the same quarter of an hour, and its `half_a_commit_does_not_leave_a_pending_fact_waiting` guards the fix.
+On a copy of that very store, a forced repair gives the disagreement without the fix and none with it. The second run is not the evidence for the fix: the bug needs a rare cut.
+
+**The API's document promised the wrong thing.** It said that a mended device has not caught up. After a flipped bit in an index, one said that it had.
+The store does that on purpose when every acknowledged fact is intact, and is stale all the same. The document was corrected. The check was replaced: a device that still claims
+to have caught up after a repair must hold every fact that it ever acknowledged.
+
+**Two limits were stated nowhere**, and are now in the promises. A restored device cannot know it, and still counts as a peer. And a fleet in which no device has caught up stays stale for good:
+the first workload enrolled its devices without a meeting with the founder, and got 3,711 refusals and no answer.
+
+## The check can fail
+
+- 37 single lies in a hand-written history are each held against the right promise (`checker/tests/test_doctored.py`). Its trust rules give the reference model's answers on 300 cases.
+- With `fsync` and `fdatasync` made to do nothing (by `LD_PRELOAD`), one power loss on each of the 10 machines gave 361 violations, 49 of them of durability. So these power losses do lose data.
+
+## Mistakes in the checker
+
+- At first any fact in the next listing could excuse an answer, even one signed after it. A doctored history passed, and that gap was closed before the runs above were judged.
+- Damage done just before a machine was replaced went on excusing the new machine's device. The judge crashed on the second run's history, was made stricter, and judged the same history again.
+
+## Not covered
+
+The workload made no flood that left a meeting `honest`, so that outcome is left to the tests and the simulator. So are lying peers and clocks that are set.
