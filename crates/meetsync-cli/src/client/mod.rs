@@ -21,7 +21,7 @@ use crate::folder::DeviceFolder;
 use http::{Connection, Request};
 
 /// A large load goes in requests of about this size, so that the daemon's memory stays small.
-const BATCH_BYTES: usize = 2 << 20;
+const BATCH_BYTES: usize = 1 << 20;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
