@@ -12,6 +12,10 @@ use serde::Deserialize;
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
     pub listen: SocketAddr,
+    pub find_peers: bool,
+    pub peers: Vec<String>,
+    #[serde(with = "humantime_serde")]
+    pub meet_every: Duration,
     #[serde(with = "humantime_serde")]
     pub stale_after: Duration,
     #[serde(with = "humantime_serde")]
@@ -31,6 +35,9 @@ impl Default for Config {
         let settings = Settings::default();
         Self {
             listen: (Ipv4Addr::UNSPECIFIED, 7420).into(),
+            find_peers: false,
+            peers: Vec::new(),
+            meet_every: Duration::from_secs(300),
             stale_after: settings.stale_after,
             meeting_patience: settings.meeting_patience,
             max_meetings: const { NonZeroUsize::new(64).unwrap() },
@@ -65,15 +72,27 @@ impl Config {
     /// The file, with its comments.
     pub fn to_toml(&self) -> String {
         let Self { listen, max_meetings, max_flood_facts, max_pending_facts, .. } = self;
-        let Self { disk_reserve_bytes, verify_threads, .. } = self;
-        let [stale_after, meeting_patience, max_flood_airtime] =
-            [self.stale_after, self.meeting_patience, self.max_flood_airtime].map(humantime::format_duration);
+        let Self { disk_reserve_bytes, verify_threads, find_peers, .. } = self;
+        let peers = toml::Value::from(self.peers.clone());
+        let [meet_every, stale_after, meeting_patience, max_flood_airtime] =
+            [self.meet_every, self.stale_after, self.meeting_patience, self.max_flood_airtime]
+                .map(humantime::format_duration);
         format!(
             r#"# This device's settings, read when it starts. None of them changes a verdict.
 # Delete a line to get its default. Times are written like "90s", "15m", "12h" or "2days".
 
 # Where `meetsync serve` waits for peers. Port 0 takes any free port.
 listen = "{listen}"
+
+# Whether to announce this device on the local network, under a random name, and meet the devices
+# found there. It is off if this line is missing, and whenever `listen` is on loopback.
+find_peers = {find_peers}
+
+# Addresses to meet without being asked, such as ["192.168.4.1:7420", "base.example:7420"].
+peers = {peers}
+
+# The longest pause between meetings with a peer when nothing is new. A revocation goes at once.
+meet_every = "{meet_every}"
 
 # How long a meeting with a trusted device keeps this one fresh. After that it refuses to say
 # who is trusted, since a revocation may be on its way.
@@ -111,6 +130,9 @@ mod tests {
     fn the_file_reads_back_as_written() {
         let config = Config {
             listen: "[::1]:9".parse().unwrap(),
+            find_peers: true,
+            peers: vec!["[::1]:7".into(), "a\"b:8".into()],
+            meet_every: Duration::from_secs(7),
             stale_after: Duration::from_millis(90_061_001),
             meeting_patience: Duration::from_secs(1),
             max_meetings: NonZeroUsize::MIN,

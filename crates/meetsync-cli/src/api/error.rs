@@ -30,6 +30,7 @@ pub struct ApiError {
 pub enum ErrorCode {
     BadRequest,
     NotEntitled,
+    Forbidden,
     NotFound,
     UnknownKey,
     NoSuchEndpoint,
@@ -48,7 +49,7 @@ impl ErrorCode {
     pub fn http_status(self) -> u16 {
         match self {
             Self::BadRequest => 400,
-            Self::NotEntitled => 403,
+            Self::NotEntitled | Self::Forbidden => 403,
             Self::NotFound | Self::UnknownKey | Self::NoSuchEndpoint => 404,
             Self::NotEmpty => 409,
             Self::UnknownCursor => 410,

@@ -1,8 +1,10 @@
 //! The requests and responses of the local API. `docs/api.md` says what each promises.
 
+mod browsing;
 mod error;
 mod facts;
 mod signing;
+mod watching;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -13,9 +15,11 @@ use meetsync::trust::{Conflict, InForce};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+pub use browsing::{ConsoleLink, ConsoleRequest, Found, KeySummary, SearchQuery, TeamView};
 pub use error::{ApiError, ErrorBody, ErrorCode};
 pub use facts::{Added, Arrivals, ArrivalsQuery, ExportQuery, FactList, FactResult, FactView, Fate};
 pub use signing::{CosignRequest, EnrollRequest, Enrolled, RevokeRequest, RosterRequest, SuccessorQuery};
+pub use watching::{Attempt, EventsQuery, PastMeeting, PastMeetings, Peer, Peers};
 
 /// The largest request body.
 pub const MAX_BODY_BYTES: usize = 16 << 20;

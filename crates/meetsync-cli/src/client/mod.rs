@@ -78,6 +78,24 @@ impl Client {
         self.get("/v1/status", ())
     }
 
+    pub fn past_meetings(&mut self) -> Result<api::PastMeetings> {
+        self.get("/v1/meetings", ())
+    }
+
+    pub fn peers(&mut self) -> Result<api::Peers> {
+        self.get("/v1/peers", ())
+    }
+
+    pub fn search(&mut self, text: &str) -> Result<api::Found> {
+        self.get("/v1/search", api::SearchQuery { text: text.to_owned() })
+    }
+
+    /// Opens the console for that long, or closes it if the time is zero.
+    pub fn console(&mut self, time: Duration) -> Result<api::ConsoleLink> {
+        let for_seconds = millis(time).div_ceil(1000).try_into().unwrap_or(u32::MAX);
+        self.post("/v1/console", api::ConsoleRequest { for_seconds })
+    }
+
     /// The API's OpenAPI description.
     pub fn openapi(&mut self) -> Result<serde_json::Value> {
         self.get("/v1/openapi.json", ())

@@ -114,11 +114,7 @@ impl Device {
     }
 
     pub fn serve(&self) -> Daemon {
-        let mut command = self.command(&["serve", "--json", "--listen", "127.0.0.1:0", "--log", "error"]);
-        let mut process = Process(command.stdout(Stdio::piped()).spawn().unwrap());
-        let line = BufReader::new(process.0.stdout.take().unwrap()).lines().next().unwrap().unwrap();
-        let ready: Ready = serde_json::from_str(&line).unwrap_or_else(|_| panic!("{line}"));
-        Daemon { process, address: ready.listen.to_string() }
+        Daemon::start(self.command(&["serve", "--json", "--listen", "127.0.0.1:0", "--log", "error"]))
     }
 
     #[track_caller]
@@ -151,6 +147,18 @@ pub struct Daemon {
 }
 
 impl Daemon {
+    /// Runs a `serve --json`, and waits until it is ready.
+    pub fn start(mut command: Command) -> Self {
+        let mut process = Process(command.stdout(Stdio::piped()).spawn().unwrap());
+        let line = BufReader::new(process.0.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+        let ready: Ready = serde_json::from_str(&line).unwrap_or_else(|_| panic!("{line}"));
+        Self { process, address: ready.listen.to_string() }
+    }
+
+    pub fn pid(&self) -> u32 {
+        self.process.0.id()
+    }
+
     pub fn signal(mut self, signal: Signal) -> ExitStatus {
         kill_process(Pid::from_child(&self.process.0), signal).unwrap();
         self.process.0.wait().unwrap()

@@ -3,10 +3,14 @@
 mod admin;
 mod api;
 mod bad_input;
+mod console;
 mod daemon;
+mod discovery;
 mod field_guide;
 mod harness;
 mod joining;
 mod openapi;
+mod peers;
 mod revoking;
 mod stores;
+mod watching;

@@ -10,6 +10,7 @@ mod ledger;
 mod memo;
 mod preview;
 mod rosters;
+mod search;
 mod validity;
 mod verdicts;
 

@@ -78,7 +78,7 @@ pub enum Command {
         #[command(flatten)]
         carry: Carry,
     },
-    /// Run the device: meet whoever calls, and answer the local API
+    /// Run the device: find and meet peers, and answer the local API
     Serve {
         /// Where to wait for peers, instead of the address in config.toml. Port 0 takes any free port
         #[arg(long, value_name = "IP:PORT", overrides_with = "listen")]
@@ -98,6 +98,15 @@ pub enum Command {
     Explain(Question),
     /// Show this device's standing, freshness, floods and roster conflicts
     Status,
+    /// Print a link to the running device's console, for a browser on this machine
+    Console {
+        /// How long the link works
+        #[arg(long = "for", value_name = "TIME", default_value = "1h", value_parser = humantime::parse_duration)]
+        time: Duration,
+        /// Close the console now
+        #[arg(long, conflicts_with = "time")]
+        close: bool,
+    },
     /// Show what would fall with a key, and revoke it for good or petition its guardians to
     Revoke(Revoke),
     /// Agree, as a guardian, to a petition to revoke a key

@@ -204,7 +204,11 @@ pub fn own_secret(folder: &DeviceFolder) -> Result<SecretKey> {
     match folder.secret() {
         Err(FolderError::NoKey(_)) => {
             let secret = new_secret()?;
-            DeviceFolder::create_unjoined(folder.path(), &secret, &Config::default())?;
+            DeviceFolder::create_unjoined(
+                folder.path(),
+                &secret,
+                &Config { find_peers: true, ..Config::default() },
+            )?;
             Ok(secret)
         }
         secret => Ok(secret?),

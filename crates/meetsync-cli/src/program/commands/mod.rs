@@ -2,6 +2,7 @@
 
 mod bundles;
 mod consequences;
+mod console;
 mod describe;
 mod enrolling;
 mod explaining;
@@ -63,6 +64,9 @@ fn dispatch(context: &Context, command: Command) -> Result<Exit> {
         Command::Meet { address, limit } => meeting::meet(context, &address, limit),
         Command::Check(question) => looking::check(context, &question),
         Command::Explain(question) => explaining::explain(context, &question),
+        Command::Console { time, close } => {
+            console::console(context, if close { Duration::ZERO } else { time })
+        }
         Command::Status => looking::status(context),
         Command::Revoke(args) => revoking::revoke(context, &args),
         Command::Cosign { petition, yes, carry } => revoking::cosign(context, &petition, yes, &carry),

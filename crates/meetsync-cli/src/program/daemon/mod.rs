@@ -1,14 +1,17 @@
 //! The running device.
 //!
 //! One thread runs the local API and accepts peers. Calls into the library block, so they go to a pool that
-//! is empty when idle, and each meeting has a thread of its own. Nothing ticks: an idle device sleeps in
-//! a single system call.
+//! is empty when idle, and each meeting has a thread of its own. Nothing ticks unless the device is
+//! set to meet [`peers`] by itself: otherwise it sleeps in a single system call.
 
+mod console;
 mod embedded;
 mod maintenance;
 mod meetings;
 mod memory;
+mod metrics;
 mod node;
+mod peers;
 mod routes;
 
 use std::io;
@@ -63,6 +66,7 @@ async fn run(node: Arc<Node>, peers: TcpListener, clients: UnixListener, stop: i
     tokio::spawn(maintenance::run(node.clone()));
     tokio::spawn(memory::release_when_quiet(node.clone()));
     let accepting = tokio::spawn(meetings::accept(node.clone(), peers));
+    let dialing = tokio::spawn(peers::run(node.clone()));
     let api = axum::serve(clients, routes::router(node.clone())).with_graceful_shutdown(node.stopped());
     let api = tokio::spawn(api.into_future());
 
@@ -73,7 +77,7 @@ async fn run(node: Arc<Node>, peers: TcpListener, clients: UnixListener, stop: i
     tracing::info!("stopping");
     accepting.abort();
     node.stop();
-    if tokio::time::timeout(GRACE, api).await.is_err() {
+    if tokio::time::timeout(GRACE, async { tokio::join!(api, dialing) }).await.is_err() {
         tracing::warn!("some requests were left unanswered");
     }
 }

@@ -9,7 +9,10 @@ use meetsync_cli::{Config, Credentials, DeviceFolder, FolderError};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
+use super::console::Console;
 use super::meetings::Meetings;
+use super::metrics::Metrics;
+use super::peers::Peers;
 
 /// An open device, with all that the daemon keeps beside it.
 pub struct Node {
@@ -18,6 +21,9 @@ pub struct Node {
     pub lock: FolderLock,
     pub listen: Option<SocketAddr>,
     pub meetings: Meetings,
+    pub peers: Peers,
+    pub metrics: Metrics,
+    pub console: Console,
     /// How many threads are in [`Device::maintain`].
     pub maintainers: AtomicUsize,
     /// An audit holds the whole store in memory, so they take turns.
@@ -48,6 +54,9 @@ impl Node {
         let node = Self {
             device,
             meetings: Meetings::new(config.max_meetings),
+            peers: Peers::new(&config),
+            metrics: Metrics::default(),
+            console: Console::default(),
             config,
             lock,
             listen: None,
@@ -70,10 +79,11 @@ impl Node {
         self.changes.subscribe()
     }
 
-    /// Cuts every meeting and ends every long poll.
+    /// Cuts every meeting and ends every long poll and stream.
     pub fn stop(&self) {
         self.stopping.send_replace(true);
         self.meetings.cut_all();
+        self.console.close();
     }
 
     pub fn stopped(&self) -> impl Future<Output = ()> + use<> {

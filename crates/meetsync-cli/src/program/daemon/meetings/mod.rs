@@ -3,15 +3,16 @@
 mod link;
 mod room;
 
+use std::collections::VecDeque;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use meetsync::fact::Key;
 use meetsync::meeting::{Report, Side};
-use meetsync_cli::api::{ApiError, ErrorCode, MeetRequest, OpenMeeting};
+use meetsync_cli::api::{ApiError, ErrorCode, MeetRequest, OpenMeeting, PastMeeting};
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, oneshot};
@@ -24,6 +25,7 @@ use room::Room;
 const MAX_STRANGERS: usize = 128;
 const STRANGER_TIME: Duration = Duration::from_secs(10);
 const CONNECT_TIME: Duration = Duration::from_secs(10);
+const MEETINGS_REMEMBERED: usize = 100;
 
 /// Callers who have proved no key are kept apart, so however many come, they end no meeting under way and
 /// stop none that this device dials.
@@ -32,6 +34,8 @@ pub struct Meetings {
     admitted: Mutex<Room<Key, Arc<Link>>>,
     dialed: Mutex<Vec<Arc<Link>>>,
     dial_turns: Semaphore,
+    /// The latest first.
+    past: Mutex<VecDeque<PastMeeting>>,
 }
 
 impl Meetings {
@@ -41,6 +45,7 @@ impl Meetings {
             admitted: Mutex::new(Room::new(max_meetings.get())),
             dialed: Mutex::default(),
             dial_turns: Semaphore::new(max_meetings.get().min(Semaphore::MAX_PERMITS)),
+            past: Mutex::default(),
         }
     }
 
@@ -49,6 +54,18 @@ impl Meetings {
         let mut links = self.dialed.lock().clone();
         links.extend(self.admitted.lock().guests().cloned());
         links.iter().filter_map(|link| link.describe()).collect()
+    }
+
+    pub fn past(&self) -> Vec<PastMeeting> {
+        self.past.lock().clone().into()
+    }
+
+    fn remember(&self, link: &Link, report: Report) {
+        let meeting =
+            OpenMeeting { address: link.address().to_owned(), dialed: link.side() == Side::Dialer, report };
+        let mut past = self.past.lock();
+        past.push_front(PastMeeting { ended: UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(), meeting });
+        past.truncate(MEETINGS_REMEMBERED);
     }
 
     pub fn cut_all(&self) {
@@ -153,6 +170,10 @@ fn hold(
     let report = link.carry(node.device.meet(link.side())?, limit, on_admit);
     if report.facts_received > 0 {
         node.keep_credentials();
+    }
+    node.metrics.count_meeting(link.side(), &report);
+    if report.peer.is_some() {
+        node.meetings.remember(link, report.clone());
     }
     link.hang_up();
     node.worked.notify_one();

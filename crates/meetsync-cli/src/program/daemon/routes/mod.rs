@@ -1,29 +1,33 @@
 //! The local API. `docs/api.md` is its contract.
 
 mod admin;
+mod browsing;
 mod facts;
 mod looking;
 mod openapi;
 mod plumbing;
 mod signing;
+mod watching;
 
 use std::sync::Arc;
 
-use axum::Router;
 use axum::extract::{DefaultBodyLimit, State};
+use axum::{Router, middleware};
 use meetsync::device::Audit;
 use meetsync::meeting::Report;
 use meetsync::platform::Folder;
 use meetsync_cli::api::{self, ErrorCode, MeetRequest, Progress, Snapshot};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use super::{Node, meetings};
+use super::{Node, meetings, metrics};
+pub use plumbing::Rejection;
 use plumbing::{Json, Reply, answer, respond};
 
 type Shared = State<Arc<Node>>;
 
 pub fn router(node: Arc<Node>) -> Router {
     Router::from(endpoints())
+        .route_layer(middleware::from_fn_with_state(node.clone(), metrics::time_request))
         .fallback(no_such_endpoint)
         .method_not_allowed_fallback(no_such_endpoint)
         .layer(DefaultBodyLimit::max(api::MAX_BODY_BYTES))
@@ -56,9 +60,15 @@ fn endpoints() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(admin::export))
         .routes(routes!(admin::export_urgent))
         .routes(routes!(admin::restart))
-        .routes(routes!(meet))
+        .routes(routes!(meet, watching::past_meetings))
         .routes(routes!(audit))
         .routes(routes!(snapshot))
+        .routes(routes!(watching::events))
+        .routes(routes!(watching::peers))
+        .routes(routes!(watching::metrics))
+        .routes(routes!(browsing::search))
+        .routes(routes!(browsing::team))
+        .routes(routes!(browsing::console))
         .routes(routes!(openapi::openapi))
 }
 

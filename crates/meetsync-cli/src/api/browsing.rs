@@ -1,0 +1,54 @@
+//! Looking around, for people: none of it is refused when stale, so none of it is for deciding.
+
+use meetsync::fact::{Key, Role, Scope};
+use meetsync::trust::{Conflict, InForce, Standing};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+#[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct SearchQuery {
+    /// The start of a key, or part of a team's name.
+    pub text: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Found {
+    pub keys: Vec<KeySummary>,
+    pub teams: Vec<Scope>,
+    /// Whether there may be more than is listed.
+    pub more: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct KeySummary {
+    pub key: Key,
+    pub standing: Standing,
+    /// From its best enrollment, if it has one.
+    pub role: Option<Role>,
+    pub scope: Option<Scope>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct TeamView {
+    pub team: Scope,
+    pub roster: Option<InForce>,
+    /// One for each member of the roster.
+    pub members: Vec<KeySummary>,
+    /// The first few, highest version first.
+    pub conflicts: Vec<Conflict>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ConsoleRequest {
+    /// How long the console stays open. Zero closes it.
+    pub for_seconds: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ConsoleLink {
+    /// It holds the secret that lets a browser in. `None` if the console is closed.
+    pub url: Option<String>,
+}

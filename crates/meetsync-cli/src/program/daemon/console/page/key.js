@@ -1,0 +1,46 @@
+// One key: the verdict, and its chains drawn from a root down.
+
+import { get } from "./api.js";
+import {
+  STANDINGS, card, columns, date, el, keyLink, keyLinks, position, short, standingBadge, teamLink, wholeKey,
+} from "./parts.js";
+import { revokeButton } from "./revoke.js";
+
+export async function keyView(key, status) {
+  const { standing, summary, chains } = await get("explain", { key });
+  const own = chains[0]?.links.at(-1);
+  const about = el(
+    "section.card",
+    el("div.title", el("h1", key === status.key ? "This device, " : "Key ", el("span.key", short(key))), standingBadge(standing)),
+    wholeKey(key),
+    el("p", summary),
+    own?.scope && el("p", "Its scope is ", teamLink(own.scope), "."),
+    own && standing !== "revoked" && revokeButton(key),
+  );
+  return columns(about, chains.map((chain, index) => card(index ? "Another chain" : "Chain of trust", drawChain(chain))));
+}
+
+export function drawChain({ links }) {
+  const firstRevoked = links.findIndex((link) => link.revocation);
+  return el("ol.chain", links.map((link, index) => {
+    const isBelowRevoked = firstRevoked >= 0 && index > firstRevoked;
+    const [tone, word] = STANDINGS[link.revocation ? "revoked" : isBelowRevoked ? "cut_off" : "trusted"];
+    const { keys, quorum } = link.guardians;
+    return el(
+      `li.${tone}`,
+      el("div.title", keyLink(link.key), el("strong", index ? position(link) : "Root"), tone !== "good" && el("span.badge", word)),
+      el("small", `${index ? "Enrolled" : "Network founded"} ${date(link.date)}`),
+      keys.length > 0 && el("small", `Guardians (any ${quorum}): `, keyLinks(keys)),
+      link.revocation && el("p.cut", revocation(link.revocation)),
+    );
+  }));
+}
+
+function revocation({ authority, author, cosigners, date: claimed, id }) {
+  const by = {
+    itself: "by itself",
+    above: ["from above, by ", keyLink(author)],
+    guardians: ["by its guardians ", keyLinks([author, ...cosigners])],
+  };
+  return ["Revoked ", by[authority], `, dated ${date(claimed)}. Fact `, el("code", { title: id }, short(id)), "."];
+}

@@ -1,0 +1,81 @@
+// The pieces that the views share. All that comes from the device goes in as text, never as markup.
+
+// `el("p.quiet", {title: "…"}, "text", child)`. Lists are flattened, and false or missing children left out.
+export function el(selector, ...content) {
+  const [tag, ...classes] = selector.split(".");
+  const node = document.createElement(tag);
+  if (classes.length) node.className = classes.join(" ");
+  if (content[0]?.constructor === Object) Object.assign(node, content.shift());
+  node.append(...present(content));
+  return node;
+}
+
+export const present = (content) => content.flat(Infinity).filter(Boolean);
+
+export const card = (title, ...content) => el("section.card", el("h2", title), content);
+
+export const columns = (...sides) => el("div.columns", sides.map((side) => el("div.column", side)));
+
+export const badge = (tone, text) => el(`span.badge.${tone}`, text);
+
+export const banner = (tone, title, ...text) => el(`section.banner.${tone}`, el("h2", title), el("p", text));
+
+// A banner that is the subject of its page.
+export const headline = (tone, title, ...text) => el(`section.banner.${tone}`, el("h1", title), el("p", text));
+
+export const row = (main, detail, side) => el("li", el("div", main, detail && el("small", detail)), side);
+
+export const rows = (items, ifNone) => (items.length ? el("ul.rows", items) : ifNone && el("p.quiet", ifNone));
+
+export const figures = (pairs) =>
+  el("dl.figures", Object.entries(pairs).map(([name, value]) => el("div", el("dt", name), el("dd", value))));
+
+export const short = (key) => key.slice(0, 8);
+
+export const keyLink = (key) => el("a.key", { href: `#/key/${key}`, title: key }, short(key));
+
+export const keyLinks = (keys) => keys.map((key, index) => [index > 0 && ", ", keyLink(key)]);
+
+export const teamLink = (team) => el("a", { href: `#/team/${team}` }, team || "the whole network");
+
+// In groups, for comparing with another screen. Copied, it is still one word.
+export const wholeKey = (key) => el("code.whole-key", key.match(/.{8}/g).map((group) => el("span", group)));
+
+export const staleNote = ({ stale }) =>
+  stale && banner("warn", "This may be out of date", "This device is stale. Let it meet a trusted one.");
+
+export const STANDINGS = {
+  trusted: ["good", "Trusted"],
+  revoked: ["bad", "Revoked"],
+  cut_off: ["warn", "Cut off"],
+  unknown: ["plain", "Unknown"],
+};
+
+export const standingBadge = (standing) => badge(...STANDINGS[standing]);
+
+export const position = ({ role, scope }) => (role ? `${capital(role)} of ${scope || "the whole network"}` : "Not enrolled");
+
+export const keyRow = (summary) => row(keyLink(summary.key), position(summary), standingBadge(summary.standing));
+
+export const capital = (text) => text[0].toUpperCase() + text.slice(1);
+
+// The device's messages put commands in backticks.
+export const sentence = (message) =>
+  capital(message).replace(/[^.]$/, "$&.").split("`").map((part, index) => (index % 2 ? el("code", part) : part));
+
+export const number = (value) => value.toLocaleString("en");
+
+export const count = (value, noun) => `${number(value)} ${noun}${value === 1 ? "" : "s"}`;
+
+export const date = (seconds) => new Date(seconds * 1000).toLocaleDateString("en-GB", { dateStyle: "medium" });
+
+export function duration(seconds) {
+  const units = [["day", 86400], ["hour", 3600], ["minute", 60]];
+  const [unit, size] = units.find(([, size]) => seconds >= 2 * size) ?? ["second", 1];
+  return count(Math.floor(seconds / size), unit);
+}
+
+export function ago(time) {
+  const seconds = Date.now() / 1000 - time;
+  return seconds < 120 ? "just now" : `${duration(seconds)} ago`;
+}

@@ -1,0 +1,141 @@
+//! Metrics for Prometheus. No label holds a key, a team or an address, so a thief cannot make them grow.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use axum::extract::{MatchedPath, Request, State};
+use axum::middleware::Next;
+use axum::response::Response;
+use meetsync::meeting::{Outcome, Report, Side};
+use meetsync::trust::Standing;
+use meetsync_cli::api::{self, ApiError, ErrorCode};
+use prometheus_client::encoding::{EncodeLabelSet, text};
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+use super::{Node, maintenance};
+
+/// What is counted as it happens. The rest is read off the device at each scrape.
+pub struct Metrics {
+    meetings: Family<Meeting, Counter>,
+    meeting_seconds: Histogram,
+    facts: Family<Direction, Counter>,
+    bytes: Family<Direction, Counter>,
+    request_seconds: Family<Answer, Histogram, fn() -> Histogram>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
+struct Meeting {
+    side: &'static str,
+    outcome: &'static str,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
+struct Direction {
+    direction: &'static str,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
+struct Answer {
+    route: String,
+    status: u16,
+}
+
+impl Default for Metrics {
+    fn default() -> Self {
+        Self {
+            meetings: Family::default(),
+            meeting_seconds: Histogram::new(exponential_buckets(0.01, 4.0, 9)),
+            facts: Family::default(),
+            bytes: Family::default(),
+            request_seconds: Family::new_with_constructor(|| {
+                Histogram::new(exponential_buckets(1e-4, 10.0, 6))
+            }),
+        }
+    }
+}
+
+impl Metrics {
+    pub fn count_meeting(&self, side: Side, report: &Report) {
+        let side = if side == Side::Dialer { "dialer" } else { "listener" };
+        let outcome = match report.outcome {
+            Outcome::Complete => "complete",
+            Outcome::Honest => "honest",
+            Outcome::Cut => "cut",
+            Outcome::Refused => "refused",
+        };
+        self.meetings.get_or_create(&Meeting { side, outcome }).inc();
+        self.meeting_seconds.observe(report.millis as f64 / 1e3);
+        for (direction, facts, bytes) in [
+            ("received", report.facts_received, report.bytes_received),
+            ("sent", report.facts_sent, report.bytes_sent),
+        ] {
+            self.facts.get_or_create(&Direction { direction }).inc_by(facts);
+            self.bytes.get_or_create(&Direction { direction }).inc_by(bytes);
+        }
+    }
+
+    pub fn render(&self, node: &Node) -> Result<String, ApiError> {
+        let mut registry = Registry::with_prefix("meetsync");
+        registry.register("meetings", "Meetings that have ended", self.meetings.clone());
+        registry.register("meeting_seconds", "How long meetings took", self.meeting_seconds.clone());
+        registry.register("meeting_facts", "Facts that crossed in meetings", self.facts.clone());
+        registry.register("meeting_bytes", "Bytes that crossed in meetings", self.bytes.clone());
+        registry.register("request_seconds", "How long the API took to answer", self.request_seconds.clone());
+        for (name, help, value) in gauges(node)? {
+            registry.register(name, help, ConstGauge::new(i64::try_from(value).unwrap_or(i64::MAX)));
+        }
+        let mut page = String::new();
+        text::encode(&mut page, &registry).map_err(|error| ErrorCode::Failed.because(error))?;
+        Ok(page)
+    }
+}
+
+type Reading = (&'static str, &'static str, u64);
+
+/// A damaged store is when metrics are wanted most, so it only leaves some out.
+fn gauges(node: &Node) -> Result<Vec<Reading>, ApiError> {
+    let stored = match store_gauges(node) {
+        Err(meetsync::Error::Damaged(_)) => Vec::new(),
+        stored => stored?,
+    };
+    let always = vec![
+        ("damaged", "1 while the store waits to be mended", stored.is_empty().into()),
+        ("maintaining", "1 during sealing, merging or repair", maintenance::is_under_way(node).into()),
+        ("open_meetings", "Meetings under way", node.meetings.open().len() as u64),
+        ("peers", "Addresses that the device dials by itself", node.peers.describe().peers.len() as u64),
+    ];
+    Ok([always, stored].concat())
+}
+
+fn store_gauges(node: &Node) -> Result<Vec<Reading>, meetsync::Error> {
+    let status = node.device.status()?;
+    let conflicts = node.device.conflicts(None, None, api::MAX_CONFLICTS)?.conflicts.len();
+    let floods = status.floods.iter().filter(|flood| !flood.revoked).count();
+    Ok(vec![
+        ("stale", "1 while privileged requests are refused", status.stale.is_some().into()),
+        ("fresh_for_seconds", "Time left until the device is stale", status.fresh_for_seconds),
+        ("trusted", "1 while the device's own key is trusted", (status.standing == Standing::Trusted).into()),
+        ("facts", "Valid facts held", status.facts),
+        ("pending_facts", "Facts that wait for another", status.pending_facts),
+        ("floods", "Flooding keys that are not revoked", floods as u64),
+        ("roster_conflicts", "Roster versions in conflict, up to 1000", conflicts as u64),
+        ("disk_full", "1 while only revocations are taken", status.disk_full.into()),
+    ])
+}
+
+pub async fn time_request(
+    State(node): State<Arc<Node>>,
+    route: MatchedPath,
+    request: Request,
+    next: Next,
+) -> Response {
+    let start = Instant::now();
+    let response = next.run(request).await;
+    let answer = Answer { route: route.as_str().to_owned(), status: response.status().as_u16() };
+    node.metrics.request_seconds.get_or_create(&answer).observe(start.elapsed().as_secs_f64());
+    response
+}

@@ -1,0 +1,221 @@
+//! When to dial whom. It has no clock and no sockets: callers give it the time and what happened.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use meetsync_cli::api::{self, Attempt};
+use tokio::time::Instant;
+
+/// The pause after a meeting in which facts crossed. It doubles after each one in which none did.
+const SHORTEST_PAUSE: Duration = Duration::from_secs(2);
+/// Nothing announces that a listed peer is back in range, and a try that fails costs little.
+const LONGEST_PAUSE_IF_UNREACHABLE: Duration = Duration::from_secs(30);
+/// Anyone can announce any number of addresses.
+const MAX_FOUND: usize = 256;
+/// For proven peers, and again for the others, so that false announcements cannot hold up a revocation.
+const MAX_DIALS: usize = 16;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Source {
+    Listed,
+    /// With the name under which it was announced.
+    Found(String),
+}
+
+pub struct Schedule {
+    peers: BTreeMap<String, Peer>,
+    /// The tries under way, and whether each is to a proven peer. One may outlive its peer's entry.
+    dialing: BTreeMap<String, bool>,
+    longest_pause: Duration,
+}
+
+struct Peer {
+    source: Source,
+    since: Instant,
+    /// `None` during a try, unless news has come since it began.
+    due: Option<Instant>,
+    pause: Duration,
+    last: Option<Attempt>,
+    /// It is listed, or a device of this network has answered there.
+    is_proven: bool,
+}
+
+impl Schedule {
+    pub fn new(longest_pause: Duration) -> Self {
+        Self { peers: BTreeMap::new(), dialing: BTreeMap::new(), longest_pause }
+    }
+
+    /// A peer is dialed at once when it is new, or has started again under a new name.
+    pub fn add(&mut self, address: String, source: Source, now: Instant) {
+        if let Some(peer) = self.peers.get_mut(&address) {
+            if peer.source != source && peer.source != Source::Listed {
+                (peer.source, peer.due, peer.pause) = (source, Some(now), Duration::ZERO);
+            }
+            return;
+        }
+        let found = || self.peers.iter().filter(|(_, peer)| peer.source != Source::Listed);
+        if found().count() >= MAX_FOUND {
+            let worth = |peer: &Peer| (peer.is_proven, peer.since);
+            let least = found().min_by_key(|(_, peer)| worth(peer)).map(|(address, _)| address.clone());
+            self.peers.retain(|address, _| Some(address) != least.as_ref());
+        }
+        let is_proven = source == Source::Listed;
+        let peer = Peer { source, since: now, due: Some(now), pause: Duration::ZERO, last: None, is_proven };
+        self.peers.insert(address, peer);
+    }
+
+    pub fn forget(&mut self, source: &Source) {
+        self.peers.retain(|_, peer| peer.source != *source);
+    }
+
+    /// A revocation has come: everyone is due now, and again after any try that is under way.
+    pub fn hurry(&mut self, now: Instant) {
+        self.bring_forward(now, |_| true);
+    }
+
+    /// Other facts have come. They wait a little, so that a run of them shares a meeting.
+    pub fn nudge(&mut self, now: Instant) {
+        self.bring_forward(now + SHORTEST_PAUSE, |peer| {
+            !matches!(peer.last, Some(Attempt::Refused | Attempt::Unreachable))
+        });
+    }
+
+    fn bring_forward(&mut self, to: Instant, applies: impl Fn(&Peer) -> bool) {
+        for peer in self.peers.values_mut().filter(|peer| applies(peer)) {
+            peer.due = Some(peer.due.map_or(to, |due| due.min(to)));
+        }
+    }
+
+    pub fn next_due(&self) -> Option<Instant> {
+        self.first_in_line().map(|(due, _)| due)
+    }
+
+    /// An address to dial now. [`Self::ended`] must follow.
+    pub fn start(&mut self, now: Instant) -> Option<String> {
+        let address = self.first_in_line().filter(|(due, _)| *due <= now)?.1.clone();
+        let peer = self.peers.get_mut(&address)?;
+        peer.due = None;
+        self.dialing.insert(address.clone(), peer.is_proven);
+        Some(address)
+    }
+
+    fn first_in_line(&self) -> Option<(Instant, &String)> {
+        let proven = self.dialing.values().filter(|is_proven| **is_proven).count();
+        let has_room =
+            |peer: &Peer| (if peer.is_proven { proven } else { self.dialing.len() - proven }) < MAX_DIALS;
+        let idle = self
+            .peers
+            .iter()
+            .filter(|(address, peer)| !self.dialing.contains_key(*address) && has_room(peer));
+        idle.filter_map(|(address, peer)| Some((peer.due?, address))).min()
+    }
+
+    /// `luck`, from 0 to 1, takes up to a quarter off the pause, so that a roomful of devices drifts apart.
+    pub fn ended(&mut self, address: &str, attempt: Attempt, now: Instant, luck: f64) {
+        self.dialing.remove(address);
+        let Some(peer) = self.peers.get_mut(address) else { return };
+        let doubled = peer.pause.saturating_mul(2).max(SHORTEST_PAUSE);
+        let pause = match attempt {
+            Attempt::News => SHORTEST_PAUSE,
+            Attempt::NothingNew | Attempt::Refused => doubled,
+            Attempt::Unreachable => doubled.min(LONGEST_PAUSE_IF_UNREACHABLE),
+        };
+        peer.pause = pause.min(self.longest_pause);
+        let next = now + peer.pause.mul_f64(1.0 - luck / 4.0);
+        peer.due = Some(peer.due.map_or(next, |due| due.min(next)));
+        peer.is_proven |= matches!(attempt, Attempt::News | Attempt::NothingNew);
+        peer.last = Some(attempt);
+    }
+
+    pub fn describe(&self, now: Instant) -> Vec<api::Peer> {
+        let describe = |(address, peer): (&String, &Peer)| api::Peer {
+            address: address.clone(),
+            listed: peer.source == Source::Listed,
+            last: peer.last,
+            next_in_ms: (peer.due.filter(|_| !self.dialing.contains_key(address)))
+                .map(|due| due.saturating_duration_since(now).as_millis() as u64),
+        };
+        self.peers.iter().map(describe).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn with_one_peer() -> (Schedule, Instant) {
+        let (mut schedule, now) = (Schedule::new(Duration::from_secs(100)), Instant::now());
+        schedule.add("peer".into(), Source::Listed, now);
+        (schedule, now)
+    }
+
+    /// Lets the next tries end so, and gives the pause after each, in seconds.
+    fn pauses(schedule: &mut Schedule, attempts: &[Attempt]) -> Vec<u64> {
+        let pause = |attempt: &Attempt| {
+            let now = schedule.next_due().unwrap();
+            let address = schedule.start(now).unwrap();
+            schedule.ended(&address, *attempt, now, 0.0);
+            (schedule.next_due().unwrap() - now).as_secs()
+        };
+        attempts.iter().map(pause).collect()
+    }
+
+    #[test]
+    fn pauses_double_until_there_is_news() {
+        let (mut schedule, _) = with_one_peer();
+        assert_eq!(pauses(&mut schedule, &[Attempt::NothingNew; 8]), [2, 4, 8, 16, 32, 64, 100, 100]);
+        assert_eq!(pauses(&mut schedule, &[Attempt::News, Attempt::Refused]), [2, 4]);
+        assert_eq!(pauses(&mut schedule, &[Attempt::Unreachable; 4]), [8, 16, 30, 30]);
+    }
+
+    #[test]
+    fn a_revocation_goes_at_once_and_other_facts_soon() {
+        let (mut schedule, _) = with_one_peer();
+        pauses(&mut schedule, &[Attempt::NothingNew; 8]);
+        let now = schedule.next_due().unwrap() - Duration::from_secs(50);
+        assert_eq!(schedule.start(now), None);
+        schedule.nudge(now);
+        assert_eq!(schedule.next_due(), Some(now + SHORTEST_PAUSE));
+        schedule.hurry(now);
+        assert!(schedule.start(now).is_some());
+    }
+
+    #[test]
+    fn a_revocation_during_a_meeting_is_owed_another() {
+        let (mut schedule, now) = with_one_peer();
+        schedule.start(now).unwrap();
+        schedule.hurry(now);
+        assert_eq!(schedule.start(now), None, "one try at a time");
+        schedule.ended("peer", Attempt::NothingNew, now, 0.0);
+        assert!(schedule.start(now).is_some());
+    }
+
+    #[test]
+    fn false_announcements_neither_displace_nor_delay_a_proven_peer() {
+        let (mut schedule, now) = (Schedule::new(Duration::from_secs(100)), Instant::now());
+        schedule.add("peer".into(), Source::Found("peer".into()), now);
+        pauses(&mut schedule, &[Attempt::NothingNew]);
+        for number in 0..2 * MAX_FOUND {
+            schedule.add(number.to_string(), Source::Found(number.to_string()), now);
+        }
+        assert_eq!(schedule.describe(now).len(), MAX_FOUND);
+        assert_eq!(std::iter::from_fn(|| schedule.start(now)).count(), MAX_DIALS);
+        schedule.hurry(now);
+        assert_eq!(schedule.start(now).as_deref(), Some("peer"));
+    }
+
+    #[test]
+    fn only_a_new_name_makes_an_announcement_news() {
+        let (mut schedule, now) = (Schedule::new(Duration::from_secs(100)), Instant::now());
+        let named = |name: &str| Source::Found(name.into());
+        schedule.add("peer".into(), named("old"), now);
+        pauses(&mut schedule, &[Attempt::NothingNew]);
+        schedule.add("peer".into(), named("old"), now);
+        assert_eq!(schedule.start(now), None);
+        schedule.add("peer".into(), named("new"), now);
+        schedule.forget(&named("old"));
+        assert_eq!(schedule.next_due(), Some(now));
+        schedule.forget(&named("new"));
+        assert_eq!(schedule.next_due(), None);
+    }
+}

@@ -1,0 +1,73 @@
+//! What the console is made of, and the request that opens it.
+
+use std::time::Duration;
+
+use axum::extract::State;
+use itertools::Itertools;
+use meetsync::Error;
+use meetsync::fact::Key;
+use meetsync::trust::Trust;
+use meetsync_cli::api::{
+    ConsoleLink, ConsoleRequest, ErrorCode, Found, KeySummary, SearchQuery, TeamQuery, TeamView,
+};
+
+use super::Shared;
+use super::plumbing::{Json, Query, Reply, answer, respond};
+
+const MAX_FOUND: usize = 20;
+const CONFLICTS_IN_TEAM: usize = 4;
+
+/// The keys that begin with some text, and the teams that have it in their names.
+#[utoipa::path(get, path = "/v1/search", params(SearchQuery), responses((status = OK, body = Found)))]
+pub async fn search(State(node): Shared, Query(SearchQuery { text }): Query<SearchQuery>) -> Reply {
+    answer(node, move |node| {
+        let (trust, text) = (node.device.trust()?, text.trim().to_lowercase());
+        let mut keys = match text.parse() {
+            Ok(whole) => vec![whole],
+            Err(_) => trust.keys_beginning(&text, MAX_FOUND + 1).map_err(Error::from)?,
+        };
+        let (teams, all_teams) = trust.search_teams(&text, MAX_FOUND).map_err(Error::from)?;
+        let more = keys.len() > MAX_FOUND || !all_teams;
+        keys.truncate(MAX_FOUND);
+        Ok(Found { keys: summaries(&trust, &keys)?, teams, more })
+    })
+    .await
+}
+
+/// A team's roster with the standing of each member. It answers when stale, so never decide by it.
+#[utoipa::path(get, path = "/v1/team", params(TeamQuery), responses((status = OK, body = TeamView)))]
+pub async fn team(State(node): Shared, Query(TeamQuery { team }): Query<TeamQuery>) -> Reply {
+    answer(node, move |node| {
+        let trust = node.device.trust()?;
+        let roster = trust.roster(&team).map_err(Error::from)?;
+        let members = summaries(&trust, roster.as_ref().map_or(&[], |roster| &roster.members))?;
+        let conflicts = trust.conflicts(Some(&team), None, CONFLICTS_IN_TEAM).map_err(Error::from)?;
+        Ok(TeamView { team, roster, members, conflicts })
+    })
+    .await
+}
+
+fn summaries(trust: &Trust, keys: &[Key]) -> Result<Vec<KeySummary>, Error> {
+    let summary = |key: &Key| {
+        let (role, scope) = trust.best_grant(key)?.map(|grant| (grant.role, grant.scope)).unzip();
+        Ok(KeySummary { key: *key, standing: trust.standing(key)?, role, scope })
+    };
+    keys.iter().map(summary).try_collect()
+}
+
+/// Opens the console on loopback for a time, or closes it. Any earlier link stops working.
+#[utoipa::path(
+    post, path = "/v1/console", request_body = ConsoleRequest,
+    responses((status = OK, body = ConsoleLink))
+)]
+pub async fn console(State(node): Shared, Json(request): Json<ConsoleRequest>) -> Reply {
+    node.console.close();
+    if request.for_seconds == 0 {
+        return respond(&ConsoleLink { url: None });
+    }
+    let opened = node.console.open(node.clone(), Duration::from_secs(request.for_seconds.into())).await;
+    let url = opened.map_err(|error| {
+        ErrorCode::Failed.because(format!("cannot open the console: {error}; see that 127.0.0.1 is up"))
+    })?;
+    respond(&ConsoleLink { url: Some(url) })
+}
