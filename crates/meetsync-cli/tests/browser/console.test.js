@@ -1,0 +1,201 @@
+// The console in Chromium, against real daemons. Run it with scripts/test-console.
+// The tests share one network and run in order. With SCREENSHOTS set to a folder, they leave pictures there.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { createServer } from "node:http";
+import { after, before, test } from "node:test";
+
+import Ajv from "ajv/dist/2020.js";
+import axe from "axe-core";
+import { chromium } from "playwright-core";
+
+import { badDay, tearDown } from "./network.js";
+
+const SCREENS = { phone: { width: 360, height: 740 }, desktop: { width: 1200, height: 760 } };
+const description = JSON.parse(readFileSync(new URL("../../../../docs/openapi.json", import.meta.url)));
+const ajv = new Ajv({ strict: false, validateFormats: false });
+
+let browser, day;
+
+before(async () => {
+  browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
+  day = await badDay();
+});
+
+after(() => Promise.all([browser?.close(), tearDown()]));
+
+// Runs `body` on a new link to a device's console. Script errors, breaches of the page's policy, requests to
+// anywhere else, and responses that do not match docs/openapi.json all fail the test.
+async function withConsole(device, body) {
+  const { url } = device.run("console");
+  const page = await browser.newPage({ viewport: SCREENS.desktop, deviceScaleFactor: 2 });
+  const [faults, answers] = [[], []];
+  page.on("pageerror", (error) => faults.push(error.message));
+  page.on("console", (message) => /Content.Security|Trusted/i.test(message.text()) && faults.push(message.text()));
+  page.on("request", (request) => new URL(request.url()).host === new URL(url).host || faults.push(request.url()));
+  page.on("requestfinished", (request) => answers.push(answerTo(request).catch(() => {})));
+  await page.goto(url);
+  await body(page, url);
+  const checked = (await Promise.all(answers)).filter(Boolean);
+  await page.close();
+  assert.ok(checked.length > 0);
+  for (const { path, schema, value } of checked) {
+    assert.ok(ajv.validate({ ...schema, components: description.components }, value), `${path}: ${ajv.errorsText()}`);
+  }
+  assert.deepEqual(faults, []);
+}
+
+async function answerTo(request) {
+  const path = new URL(request.url()).pathname.replace(/[0-9a-f]{64}/, "{id}");
+  if (!path.startsWith("/v1/")) return;
+  const response = await request.response();
+  const value = await response.json();
+  const responses = description.paths[path]?.[request.method().toLowerCase()]?.responses;
+  const schema = responses?.[response.ok() ? 200 : "default"].content["application/json"].schema ?? { not: {} };
+  return { path, schema, value };
+}
+
+// At each size, light and dark: nothing sticks out sideways, and axe finds nothing wrong.
+async function inspect(page, name) {
+  await page.evaluate(axe.source);
+  for (const [screen, size] of Object.entries(SCREENS)) {
+    await page.setViewportSize(size);
+    for (const colorScheme of ["dark", "light"]) {
+      await page.emulateMedia({ colorScheme });
+      if (process.env.SCREENSHOTS) await page.screenshot({ path: `${process.env.SCREENSHOTS}/${name}-${screen}-${colorScheme}.png` });
+      const { violations } = await page.evaluate(() => window.axe.run({ preload: false }));
+      assert.deepEqual(violations.map(({ id, nodes }) => `${id}: ${nodes[0].html}`), [], `${name}, ${screen}, ${colorScheme}`);
+    }
+    const overflows = await page.$$eval("html, dialog", (boxes) => boxes.some((box) => box.scrollWidth > box.clientWidth));
+    assert.ok(!overflows, `${name} is too wide for a ${screen}`);
+  }
+}
+
+const sees = (within, text) => within.getByText(text).first().waitFor();
+const section = (page, title) => page.locator("section", { has: page.getByRole("heading", { name: title }) }).first();
+
+async function open(page, text, link = text) {
+  await page.getByRole("searchbox").fill(text);
+  await sees(page, `Results for “${text}”`);
+  await page.getByRole("link", { name: link }).click();
+}
+
+async function askToRevoke(page, { short }) {
+  await open(page, short);
+  await page.getByRole("button", { name: "Revoke…" }).click();
+  return page.getByRole("dialog");
+}
+
+test("the overview shows freshness, meetings, a conflict and a flood", () =>
+  withConsole(day.root, async (page) => {
+    await page.getByRole("heading", { name: "Fresh" }).waitFor();
+    await sees(section(page, "Recent meetings"), "2,000 facts received");
+    await sees(section(page, "Roster conflicts"), "north/water, version 3");
+    await sees(section(page, "Flood warnings"), `${day.flooder.short} has flooded`);
+    assert.ok(!page.url().includes("token"));
+    await inspect(page, "overview");
+    await page.reload();
+    await sees(page, "Recent meetings");
+  }));
+
+test("a stale device says so, and the page follows when it meets a peer", async () => {
+  await day.spare.serve();
+  await withConsole(day.spare, async (page) => {
+    await sees(page, "It has not caught up yet");
+    await inspect(page, "stale");
+    day.spare.run("meet", day.coordinator.address);
+    await page.getByRole("heading", { name: "Fresh" }).waitFor();
+  });
+});
+
+test("a key is found by its start, and its chain is drawn", () =>
+  withConsole(day.root, async (page) => {
+    const { root, coordinator, admin, members: [member] } = day;
+    await open(page, member.key.slice(0, 5), member.short);
+    await sees(page, "Chain of trust");
+    const drawn = await page.locator(".chain .title a").allTextContents();
+    assert.deepEqual(drawn, [root, coordinator, admin, member].map(({ short }) => short));
+    await page.goBack();
+    await sees(page, "Device of north/water");
+    await inspect(page, "search");
+    await page.getByRole("searchbox").fill("<img src=x onerror=alert(1)>");
+    await sees(page, "Results for “<img src=x onerror=alert(1)>”");
+  }));
+
+test("a team shows its roster, and what its conflict is about", () =>
+  withConsole(day.root, async (page) => {
+    await open(page, "wat", "north/water");
+    await sees(section(page, "Roster in force: version 2"), "5 members");
+    await sees(section(page, "Version 3 is in conflict"), `Not on every list: ${day.members[1].short}`);
+    await inspect(page, "team");
+    day.root.signRoster("north/far", 2n ** 64n - 1n, [day.root]);
+    await open(page, "north/far");
+    await sees(page, "version 18446744073709551615");
+  }));
+
+test("a device that may not revoke alone is told what to do", async () => {
+  day.standby.run("meet", day.root.address);
+  await withConsole(day.standby, async (page) => {
+    const dialog = await askToRevoke(page, day.admin);
+    await sees(dialog, "1 more guardian must agree");
+    await sees(dialog, `meetsync revoke ${day.admin.key}`);
+    await page.keyboard.press("Escape");
+    await sees(await askToRevoke(page, day.coordinator), "This device cannot revoke it");
+    assert.equal(await page.getByRole("button", { name: "Revoke for good" }).count(), 0);
+  });
+});
+
+test("revoking shows what would fall, and signs only when told twice", () =>
+  withConsole(day.root, async (page) => {
+    const revoked = async () => (await day.root.post("audit")).revoked_keys;
+    const dialog = await askToRevoke(page, day.admin);
+    await sees(dialog, "3 other keys would lose trust");
+    await sees(dialog, "Version 2 goes. Version 3 comes into force.");
+    assert.ok(await dialog.getByRole("button", { name: "Revoke for good" }).isDisabled());
+    await dialog.getByRole("checkbox").check();
+    await inspect(page, "revoke");
+    await dialog.getByRole("button", { name: "Cancel" }).click();
+    assert.equal(await revoked(), 0);
+
+    await page.getByRole("button", { name: "Revoke…" }).click();
+    await dialog.getByRole("checkbox").check();
+    await dialog.getByRole("button", { name: "Revoke for good" }).click();
+    await dialog.getByRole("button", { name: "Done" }).click();
+    assert.equal(await revoked(), 1);
+    await sees(page, `Revoked from above, by ${day.root.short}`);
+
+    await open(page, day.members[0].short);
+    await sees(page.locator(".chain li").last(), "Cut off");
+    await inspect(page, "key");
+  }));
+
+test("a closed console, and a page without the secret, say what to do", () =>
+  withConsole(day.root, async (page, url) => {
+    await sees(page, "Recent meetings");
+    const stranger = await browser.newPage();
+    await stranger.goto(new URL(url).origin);
+    await sees(stranger, "secret is missing or wrong");
+    await stranger.close();
+    day.root.run("console", "--close");
+    await sees(page, "The device does not answer");
+  }));
+
+test("another site can neither frame the console nor call it, even with the secret", async () => {
+  const { url } = day.root.run("console");
+  const site = createServer((_, response) => response.setHeader("content-type", "text/html").end(`<iframe src="${url}"></iframe>`));
+  await once(site.listen(0, "127.0.0.1").unref(), "listening");
+  const page = await browser.newPage();
+  await page.goto(`http://127.0.0.1:${site.address().port}/`);
+  assert.equal(await page.frames()[1].getByRole("searchbox").count(), 0);
+
+  const outcome = await page.evaluate(([link, key]) => {
+    const headers = { authorization: `Bearer ${link.split("token=")[1]}` };
+    const sent = fetch(new URL("/v1/revocations", link), { method: "POST", headers, body: JSON.stringify({ key }) });
+    return sent.then(() => "answered", () => "blocked");
+  }, [url, day.spare.key]);
+  assert.equal(outcome, "blocked");
+  assert.equal(day.root.run("check", day.spare.key).answer, "trusted");
+  await page.close();
+});

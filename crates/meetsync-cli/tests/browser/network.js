@@ -1,0 +1,80 @@
+// Real devices in temporary folders, driven through the program and its API.
+
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, rmSync } from "node:fs";
+import { request } from "node:http";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { json } from "node:stream/consumers";
+
+const PROGRAM = process.env.MEETSYNC;
+const scratch = mkdtempSync(join(tmpdir(), "meetsync-"));
+const daemons = [];
+
+export async function tearDown() {
+  await Promise.all(daemons.map((daemon) => daemon.kill() && once(daemon, "exit")));
+  rmSync(scratch, { recursive: true });
+}
+
+export class Device {
+  constructor() {
+    this.dir = mkdtempSync(join(scratch, "d"));
+    this.key = this.run("key").key;
+    this.short = this.key.slice(0, 8);
+  }
+
+  run(...args) {
+    return JSON.parse(execFileSync(PROGRAM, ["--json", "--dir", this.dir, ...args]));
+  }
+
+  sponsor(role, scope, guardians = []) {
+    const device = new Device();
+    const { request } = device.run("join", this.run("invite").invitation, ...guardians.flatMap(({ key }) => ["--guardian", key]));
+    device.run("accept", this.run("enroll", request, "--role", role, "--scope", scope, "--even-if-stale").welcome);
+    return device;
+  }
+
+  signRoster(team, version, members) {
+    this.run("roster", "sign", team, ...members.map(({ key }) => key), "--version", `${version}`, "--even-if-stale");
+  }
+
+  async serve() {
+    const args = ["--json", "--dir", this.dir, "--log", "error", "serve", "--listen", "127.0.0.1:0"];
+    const daemon = spawn(PROGRAM, args, { stdio: ["ignore", "pipe", "inherit"] });
+    daemons.push(daemon);
+    const [line] = await once(createInterface(daemon.stdout), "line");
+    this.address = JSON.parse(line).listen;
+  }
+
+  async post(path, body) {
+    const sent = request({ socketPath: join(this.dir, "api.sock"), method: "POST", path: `/v1/${path}` });
+    const [response] = await once(sent.end(JSON.stringify(body)), "response");
+    return json(response);
+  }
+}
+
+// A region with two teams. One has a conflict, and the other's admin is flooding.
+export async function badDay() {
+  const root = new Device();
+  root.run("found");
+  const coordinator = root.sponsor("admin", "north");
+  const standby = coordinator.sponsor("admin", "north/water");
+  const spare = coordinator.sponsor("device", "north/water");
+  const admin = coordinator.sponsor("admin", "north/water", [standby, spare]);
+  const flooder = coordinator.sponsor("admin", "north/shelter");
+  const members = [1, 2, 3].map(() => admin.sponsor("device", "north/water"));
+  standby.signRoster("north/water", 1, [standby, spare]);
+  admin.signRoster("north/water", 2, [admin, standby, ...members]);
+  admin.signRoster("north/water", 3, [admin, members[0]]);
+  standby.signRoster("north/water", 3, [admin, members[1]]);
+
+  await Promise.all([root, coordinator, standby, flooder].map((device) => device.serve()));
+  for (const device of [coordinator, coordinator, standby, admin, standby, flooder]) device.run("meet", root.address);
+  for (let version = 1; version <= 2000; version++) {
+    await flooder.post("rosters", { team: "north/shelter", version, members: [], even_if_stale: true });
+  }
+  root.run("meet", flooder.address);
+  return { root, coordinator, standby, spare, admin, flooder, members };
+}
