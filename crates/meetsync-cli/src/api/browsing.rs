@@ -1,5 +1,7 @@
 //! Looking around, for people: none of it is refused when stale, so none of it is for deciding.
 
+use std::collections::BTreeMap;
+
 use meetsync::fact::{Key, Role, Scope};
 use meetsync::trust::{Conflict, InForce, Standing};
 use serde::{Deserialize, Serialize};
@@ -9,7 +11,7 @@ use utoipa::{IntoParams, ToSchema};
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 pub struct SearchQuery {
-    /// The start of a key, or part of a team's name.
+    /// The start of a key, or part of a nickname or of a team's name.
     pub text: String,
 }
 
@@ -28,6 +30,11 @@ pub struct KeySummary {
     /// From its best enrollment, if it has one.
     pub role: Option<Role>,
     pub scope: Option<Scope>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Nicknames {
+    pub names: BTreeMap<String, Key>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -15,7 +15,7 @@ use meetsync::trust::{Conflict, InForce};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-pub use browsing::{ConsoleLink, ConsoleRequest, Found, KeySummary, SearchQuery, TeamView};
+pub use browsing::{ConsoleLink, ConsoleRequest, Found, KeySummary, Nicknames, SearchQuery, TeamView};
 pub use error::{ApiError, ErrorBody, ErrorCode};
 pub use facts::{Added, Arrivals, ArrivalsQuery, ExportQuery, FactList, FactResult, FactView, Fate};
 pub use signing::{CosignRequest, EnrollRequest, Enrolled, RevokeRequest, RosterRequest, SuccessorQuery};

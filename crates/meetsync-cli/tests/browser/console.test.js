@@ -110,16 +110,18 @@ test("a stale device says so, and the page follows when it meets a peer", async 
   });
 });
 
-test("a key is found by its start, and its chain is drawn", () =>
+test("a key is found by its start or its nickname, and its chain is drawn", () =>
   withConsole(day.root, async (page) => {
     const { root, coordinator, admin, members: [member] } = day;
     await open(page, member.key.slice(0, 5), member.short);
     await sees(page, "Chain of trust");
     const drawn = await page.locator(".chain .title a").allTextContents();
-    assert.deepEqual(drawn, [root, coordinator, admin, member].map(({ short }) => short));
+    assert.deepEqual(drawn, [`hq ${root.short}`, `north-lead ${coordinator.short}`, `eli ${admin.short}`, `ana ${member.short}`]);
     await page.goBack();
     await sees(page, "Device of north/water");
     await inspect(page, "search");
+    await open(page, "shelter-t", day.flooder.short);
+    await sees(page, "Admin of north/shelter");
     await page.getByRole("searchbox").fill("<img src=x onerror=alert(1)>");
     await sees(page, "Results for “<img src=x onerror=alert(1)>”");
   }));
@@ -128,7 +130,7 @@ test("a team shows its roster, and what its conflict is about", () =>
   withConsole(day.root, async (page) => {
     await open(page, "wat", "north/water");
     await sees(section(page, "Roster in force: version 2"), "5 members");
-    await sees(section(page, "Version 3 is in conflict"), `Not on every list: ${day.members[1].short}`);
+    await sees(section(page, "Version 3 is in conflict"), `Not on every list: ben ${day.members[1].short}`);
     await inspect(page, "team");
     day.root.signRoster("north/far", 2n ** 64n - 1n, [day.root]);
     await open(page, "north/far");
@@ -164,7 +166,7 @@ test("revoking shows what would fall, and signs only when told twice", () =>
     await dialog.getByRole("button", { name: "Revoke for good" }).click();
     await dialog.getByRole("button", { name: "Done" }).click();
     assert.equal(await revoked(), 1);
-    await sees(page, `Revoked from above, by ${day.root.short}`);
+    await sees(page, `Revoked from above, by hq ${day.root.short}`);
 
     await open(page, day.members[0].short);
     await sees(page.locator(".chain li").last(), "Cut off");

@@ -65,6 +65,9 @@ export async function badDay() {
   const admin = coordinator.sponsor("admin", "north/water", [standby, spare]);
   const flooder = coordinator.sponsor("admin", "north/shelter");
   const members = [1, 2, 3].map(() => admin.sponsor("device", "north/water"));
+  const [ana, ben] = members;
+  const named = { hq: root, "north-lead": coordinator, dara: standby, eli: admin, "shelter-tablet": flooder, ana, ben };
+  for (const [name, { key }] of Object.entries(named)) root.run("name", name, key);
   standby.signRoster("north/water", 1, [standby, spare]);
   admin.signRoster("north/water", 2, [admin, standby, ...members]);
   admin.signRoster("north/water", 3, [admin, members[0]]);

@@ -33,7 +33,7 @@ pub struct Node {
     pub worked: Notify,
     /// Whether the daemon is to start again once it has stopped.
     pub restarts: AtomicBool,
-    folder: DeviceFolder,
+    pub folder: DeviceFolder,
     /// What the credentials file holds.
     credentials: Mutex<Credentials>,
     changes: watch::Sender<()>,

@@ -16,6 +16,7 @@ const READS: &[&str] = &[
     "explain",
     "facts",
     "meetings",
+    "names",
     "peers",
     "revocation-plan",
     "revocation-preview",

@@ -8,30 +8,47 @@ use meetsync::Error;
 use meetsync::fact::Key;
 use meetsync::trust::Trust;
 use meetsync_cli::api::{
-    ConsoleLink, ConsoleRequest, ErrorCode, Found, KeySummary, SearchQuery, TeamQuery, TeamView,
+    ApiError, ConsoleLink, ConsoleRequest, ErrorCode, Found, KeySummary, Nicknames, SearchQuery, TeamQuery,
+    TeamView,
 };
 
 use super::Shared;
 use super::plumbing::{Json, Query, Reply, answer, respond};
+use crate::daemon::Node;
 
 const MAX_FOUND: usize = 20;
 const CONFLICTS_IN_TEAM: usize = 4;
 
-/// The keys that begin with some text, and the teams that have it in their names.
+/// The keys that begin with some text, and the keys and teams that have it in their names.
 #[utoipa::path(get, path = "/v1/search", params(SearchQuery), responses((status = OK, body = Found)))]
 pub async fn search(State(node): Shared, Query(SearchQuery { text }): Query<SearchQuery>) -> Reply {
     answer(node, move |node| {
         let (trust, text) = (node.device.trust()?, text.trim().to_lowercase());
-        let mut keys = match text.parse() {
+        let begun = match text.parse() {
             Ok(whole) => vec![whole],
             Err(_) => trust.keys_beginning(&text, MAX_FOUND + 1).map_err(Error::from)?,
         };
+        let named =
+            nicknames(node).into_iter().flat_map(|all| all.names).filter(|(name, _)| name.contains(&text));
+        let mut keys = named.map(|(_, key)| key).chain(begun).unique().collect_vec();
         let (teams, all_teams) = trust.search_teams(&text, MAX_FOUND).map_err(Error::from)?;
         let more = keys.len() > MAX_FOUND || !all_teams;
         keys.truncate(MAX_FOUND);
         Ok(Found { keys: summaries(&trust, &keys)?, teams, more })
     })
     .await
+}
+
+/// The nicknames that `meetsync name` has given on this device.
+#[utoipa::path(get, path = "/v1/names", responses((status = OK, body = Nicknames)))]
+pub async fn names(State(node): Shared) -> Reply {
+    answer(node, nicknames).await
+}
+
+/// Read each time, since commands change the file without telling the daemon.
+fn nicknames(node: &Node) -> Result<Nicknames, ApiError> {
+    let names = node.folder.names().map_err(|error| ErrorCode::Failed.because(error))?;
+    Ok(Nicknames { names: names.0.into_iter().map(|(name, key)| (name.to_string(), key)).collect() })
 }
 
 /// A team's roster with the standing of each member. It answers when stale, so never decide by it.

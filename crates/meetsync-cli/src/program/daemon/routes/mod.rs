@@ -67,6 +67,7 @@ fn endpoints() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(watching::peers))
         .routes(routes!(watching::metrics))
         .routes(routes!(browsing::search))
+        .routes(routes!(browsing::names))
         .routes(routes!(browsing::team))
         .routes(routes!(browsing::console))
         .routes(routes!(openapi::openapi))

@@ -2,7 +2,7 @@
 
 import { get } from "./api.js";
 import {
-  STANDINGS, card, columns, date, el, keyLink, keyLinks, position, short, standingBadge, teamLink, wholeKey,
+  STANDINGS, card, columns, date, el, keyLink, keyLinks, label, position, short, standingBadge, teamLink, wholeKey,
 } from "./parts.js";
 import { revokeButton } from "./revoke.js";
 
@@ -11,7 +11,8 @@ export async function keyView(key, status) {
   const own = chains[0]?.links.at(-1);
   const about = el(
     "section.card",
-    el("div.title", el("h1", key === status.key ? "This device, " : "Key ", el("span.key", short(key))), standingBadge(standing)),
+    el("div.title", el("h1", label(key)), standingBadge(standing)),
+    key === status.key && el("strong", "This is the device that you are using."),
     wholeKey(key),
     el("p", summary),
     own?.scope && el("p", "Its scope is ", teamLink(own.scope), "."),

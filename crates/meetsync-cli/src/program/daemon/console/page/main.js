@@ -3,7 +3,7 @@
 import { follow, get, takeToken } from "./api.js";
 import { keyView } from "./key.js";
 import { allConflicts, overview } from "./overview.js";
-import { badge, headline, present, sentence } from "./parts.js";
+import { badge, headline, present, sentence, useNicknames } from "./parts.js";
 import { search } from "./search.js";
 import { teamView } from "./team.js";
 
@@ -29,7 +29,9 @@ async function render() {
   let state = badge("bad", "No answer");
   isLoading = true;
   try {
-    const status = await get("status");
+    // A slip in the file of nicknames must not stand between an admin and a revocation.
+    const [status, { names }] = await Promise.all([get("status"), get("names").catch(() => ({ names: {} }))]);
+    useNicknames(names);
     state = status.stale ? badge("warn", "Stale") : badge("good", "Fresh");
     const [view, argument] = route();
     content = await view(argument, status);

@@ -3,11 +3,11 @@
 import { get } from "./api.js";
 import {
   ago, badge, banner, card, columns, count, duration, el, figures, headline, keyLink, keyLinks, number, row, rows,
-  sentence, short, standingBadge, teamLink,
+  sentence, short, teamLink,
 } from "./parts.js";
 import { revokeButton } from "./revoke.js";
 
-const MEETINGS_SHOWN = 8;
+const MEETINGS_SHOWN = 6;
 
 const OUTCOMES = {
   complete: ["good", "Complete"],
@@ -22,7 +22,7 @@ export async function overview(_, status) {
     freshness(status),
     troubles(status),
     el("section.card", figures({
-      "This device": el("span.title", keyLink(status.key), standingBadge(status.standing)),
+      "This device": keyLink(status.key),
       Network: el("span.key", { title: status.network }, short(status.network)),
       "Facts held": number(status.facts),
       "Peers in reach": peersInReach(peers),

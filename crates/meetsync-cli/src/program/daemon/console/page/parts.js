@@ -32,7 +32,17 @@ export const figures = (pairs) =>
 
 export const short = (key) => key.slice(0, 8);
 
-export const keyLink = (key) => el("a.key", { href: `#/key/${key}`, title: key }, short(key));
+let nicknames = new Map();
+
+export function useNicknames(names) {
+  nicknames = new Map(Object.entries(names).map(([name, key]) => [key, name]));
+}
+
+// The digits stay, since two devices may use one name for different keys.
+export const label = (key) =>
+  nicknames.has(key) ? [`${nicknames.get(key)} `, el("span.key.aside", short(key))] : el("span.key", short(key));
+
+export const keyLink = (key) => el("a.name", { href: `#/key/${key}`, title: key }, label(key));
 
 export const keyLinks = (keys) => keys.map((key, index) => [index > 0 && ", ", keyLink(key)]);
 

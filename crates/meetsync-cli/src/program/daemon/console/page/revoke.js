@@ -2,7 +2,7 @@
 
 import { get, post } from "./api.js";
 import {
-  banner, count, el, figures, keyLinks, number, present, row, rows, sentence, short, teamLink, wholeKey,
+  banner, count, el, figures, keyLinks, label, number, present, row, rows, sentence, teamLink, wholeKey,
 } from "./parts.js";
 
 const dialog = document.querySelector("dialog");
@@ -19,7 +19,7 @@ async function ask(key) {
   const show = (title, ...content) => {
     if (own === question) dialog.replaceChildren(el("h2", { id: "dialog-title" }, title), wholeKey(key), ...present(content));
   };
-  const title = `Revoke ${short(key)}?`;
+  const title = ["Revoke ", label(key), "?"];
   show(title, el("p.quiet", "Working out what would fall…"), el("div.actions", closeButton("Cancel")));
   dialog.showModal();
   try {
@@ -84,9 +84,9 @@ function decision(plan, show) {
     try {
       await post("revocations", { key: plan.key, plan });
       const next = "Now bring this device near others: each one that it meets carries the revocation on.";
-      show(`${short(plan.key)} is revoked`, banner("good", "It is in force here", next), el("div.actions", closeButton("Done")));
+      show([label(plan.key), " is revoked"], banner("good", "It is in force here", next), el("div.actions", closeButton("Done")));
     } catch (error) {
-      show(`Revoke ${short(plan.key)}?`, failure("The revocation was not confirmed", error));
+      show(["Revoke ", label(plan.key), "?"], failure("The revocation was not confirmed", error));
     }
   }
   return [el("label.consent", agreed, "I understand that this cannot be undone."), el("div.actions", closeButton("Cancel"), confirm)];
