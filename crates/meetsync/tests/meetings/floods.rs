@@ -193,3 +193,26 @@ fn one_honest_teams_large_backlog_all_crosses() {
         assert!(behind.roster(&net.teams[0][0].scope).is_ok());
     });
 }
+
+#[test]
+fn small_floods_of_revocations_do_not_hold_honest_facts_back_but_many_real_revocations_all_go_first() {
+    both_ways(|order| {
+        let net = Network::new();
+        let admin = &net.teams[5][0];
+        let members: Vec<Member> = (0..80).map(|_| net.enroll(admin, Role::Device)).collect();
+        let (holder, other) = net.pair(&members.iter().map(Member::enrollment).collect::<Vec<_>>());
+        let honest = net.filler_in(6..TEAMS, 100);
+        let revoked: Vec<Fact> = members.iter().map(|member| net.revoke(admin, member)).collect();
+        for facts in [revocations(&net, &net.teams[0][0], 400), revocations(&net, &net.teams[1][0], 400)] {
+            give(&holder, &facts);
+        }
+        give(&holder, &[&honest[..], &revoked].concat());
+        let [dialer, listener] = order([&holder, &other]);
+        let meeting = net.meet_until(dialer, listener, 3.0, || {
+            let has_honest = count_held(&other, &honest) == honest.len();
+            assert!(!has_honest || count_held(&other, &revoked) == revoked.len());
+            has_honest
+        });
+        meeting.assert_both(Outcome::Complete).assert_reached_within(16.0);
+    });
+}

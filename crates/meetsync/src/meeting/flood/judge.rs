@@ -51,10 +51,19 @@ impl<'a> Evidence<'a> {
     }
 }
 
-/// Judges the parts of `parent`. `None` if `parent` as a whole is the flood.
-pub fn judge(parent: &Path, suspicion: Suspicion, parts: &[Evidence], least: u64) -> Option<Vec<Suspicion>> {
-    let (backlogs, sizes) =
-        (Siblings::of(parent, parts, |part| part.backlog), Siblings::of(parent, parts, |part| part.size));
+/// Judges the parts of `parent`. `None` if `parent` as a whole is the flood. It has at least so many
+/// `children`: those with nothing in this section are no parts, but they are siblings.
+pub fn judge(
+    parent: &Path,
+    suspicion: Suspicion,
+    parts: &[Evidence],
+    children: usize,
+    least: u64,
+) -> Option<Vec<Suspicion>> {
+    let (backlogs, sizes) = (
+        Siblings::of(parent, parts, children, |part| part.backlog),
+        Siblings::of(parent, parts, children, |part| part.size),
+    );
     let judge_part = |part: &Evidence| {
         let is_outsized = sizes.far_beyond(part.path, part.size).is_some_and(|bar| part.size >= bar);
         let (bar, outsized) = match (backlogs.far_beyond(part.path, part.backlog), suspicion) {
@@ -79,13 +88,20 @@ pub fn judge(parent: &Path, suspicion: Suspicion, parts: &[Evidence], least: u64
     (unexplained.map(|(part, _)| part.excess(outsized)).sum::<u64>() < bar).then_some(judged)
 }
 
+/// How many children of a lane have signed an enrollment or a roster. Zero if they are too many to count.
+pub fn children(view: &View, path: &Path) -> Result<usize> {
+    let Some(lane) = path.as_lane() else { return Ok(0) };
+    let children = Selection::new(&[Section::Rest], lane.path(), true).children(view)?;
+    Ok(children.iter().flatten().filter(|child| !child.is_own()).count())
+}
+
 /// One measure of the child lanes of a lane, largest first.
 struct Siblings(Vec<u64>);
 
 impl Siblings {
-    fn of(parent: &Path, parts: &[Evidence], measure: fn(&Evidence) -> u64) -> Self {
+    fn of(parent: &Path, parts: &[Evidence], children: usize, measure: fn(&Evidence) -> u64) -> Self {
         let lanes = parts.iter().filter(|part| parent.as_lane().is_some() && !part.path.is_own());
-        Self(lanes.map(measure).sorted().rev().collect())
+        Self(lanes.map(measure).sorted().rev().pad_using(children, |_| 0).collect())
     }
 
     /// What would be far beyond the siblings of the part at `path`, whose own measure is `own`, if it has any.
@@ -118,7 +134,7 @@ pub(super) fn held_floods(
         let selection = Selection::new(sections, path.clone(), false);
         let (parts, _) = selection.divide(view, &Aside::default(), false, None)?;
         let counts = parts.iter().map(|(path, gauge)| Evidence::of_held(path, gauge.count)).collect_vec();
-        let Some(judged) = judge(&path, suspicion, &counts, least) else {
+        let Some(judged) = judge(&path, suspicion, &counts, children(view, &path)?, least) else {
             floods.push(path);
             continue;
         };
@@ -153,7 +169,7 @@ mod tests {
         let paths: Vec<Path> = (0..backlogs.len()).map(|i| lane.child(Key([i as u8; 32])).path()).collect();
         let evidence = |(path, &backlog)| Evidence { path, backlog, shared, size: shared + backlog };
         let parts = paths.iter().zip(backlogs).map(evidence).collect_vec();
-        let judged = judge(&lane.path(), parent, &parts, LEAST_FLOOD)?;
+        let judged = judge(&lane.path(), parent, &parts, 0, LEAST_FLOOD)?;
         Some((0..judged.len()).filter(|i| matches!(judged[*i], Suspicion::Suspect { .. })).collect())
     }
 

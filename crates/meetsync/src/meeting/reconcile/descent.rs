@@ -205,7 +205,7 @@ impl Descent {
         }
         let question = match slice.method {
             Method::Divide => {
-                let coarse = !selection.has_few_children(trust.view())?;
+                let coarse = selection.children(trust.view())?.is_none();
                 Message::Survey { selection, coarse, careful: self.is_careful() }
             }
             Method::Sketch => Message::Slice { selection, cells: slice.cells as u16 },
@@ -259,7 +259,9 @@ impl Descent {
         }
         let sizes: Vec<(&Path, Size)> =
             gauges.iter().map(|(path, [mine, theirs])| (path, Size::of(mine, theirs))).collect();
-        let Some(judged) = self.judge(&parent, slice.suspicion, &sizes) else {
+        let children =
+            if slice.section == Section::Rest { 0 } else { flood::children(trust.view(), &parent)? };
+        let Some(judged) = self.judge(&parent, slice.suspicion, &sizes, children) else {
             self.found.push(parent);
             return Ok(());
         };
@@ -285,7 +287,13 @@ impl Descent {
         Ok(())
     }
 
-    fn judge(&self, parent: &Path, suspicion: Suspicion, sizes: &[(&Path, Size)]) -> Option<Vec<Suspicion>> {
+    fn judge(
+        &self,
+        parent: &Path,
+        suspicion: Suspicion,
+        sizes: &[(&Path, Size)],
+        children: usize,
+    ) -> Option<Vec<Suspicion>> {
         let has_room = self.aside.paths().len() + self.found.len() < Aside::MAX_PATHS;
         if matches!(self.goal, Goal::Floods { .. }) || !has_room || self.aside.holds(parent) {
             return Some(vec![Suspicion::Cleared; sizes.len()]);
@@ -296,7 +304,7 @@ impl Descent {
             Goal::Backlog { is_first_catch_up: true, .. } => Evidence::of_held(path, mine.max(theirs)),
             _ => Evidence { path, backlog, shared: mine.min(theirs), size: mine.max(theirs) },
         });
-        flood::judge(parent, suspicion, &evidence.collect::<Vec<_>>(), LEAST_FLOOD)
+        flood::judge(parent, suspicion, &evidence.collect::<Vec<_>>(), children, LEAST_FLOOD)
     }
 
     /// A sketch failed: the estimate was low, or it is jammed. Try a larger one once, then go further down.

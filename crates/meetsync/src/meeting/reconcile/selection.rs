@@ -67,12 +67,9 @@ impl Selection {
         path.0.len() <= (crate::fact::limits::MAX_CHAIN + 2) * 33
     }
 
-    /// Whether its first path can be divided by child here.
-    pub fn has_few_children(&self, view: &View) -> Result<bool> {
-        Ok(self.children(view, &self.paths().next().unwrap_or_default())?.is_some())
-    }
-
-    fn children(&self, view: &View, path: &Path) -> Result<Option<BTreeSet<Path>>> {
+    /// How its first path divides by child, unless there are too many.
+    pub fn children(&self, view: &View) -> Result<Option<BTreeSet<Path>>> {
+        let path = &self.paths().next().unwrap_or_default();
         if path.is_own() {
             return Ok(None);
         }
@@ -148,7 +145,7 @@ impl Selection {
         salt: Option<&[u8; 32]>,
     ) -> Result<(BTreeMap<Path, Gauge>, bool)> {
         let path = self.paths().next().unwrap_or_default();
-        let by_child = if coarse { None } else { self.children(view, &path)? };
+        let by_child = if coarse { None } else { self.children(view)? };
         let is_coarse = by_child.is_none();
         let paths = match by_child {
             Some(paths) => paths,

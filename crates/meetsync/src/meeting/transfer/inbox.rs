@@ -132,7 +132,13 @@ impl Inbox {
                 && let Some(revocation) = view.revocations(key)?.next().transpose()?
                 && !self.brought(&revocation.fact.id())
             {
-                self.rebuttals.push(revocation.at);
+                // The peer is unlikely to hold what this names, and a retry would wait behind a full window.
+                let named = revocation
+                    .fact
+                    .as_revocation()
+                    .map(|body| view.named_link(&body.enrollment))
+                    .transpose()?;
+                self.rebuttals.extend(named.flatten().map(|link| link.at).into_iter().chain([revocation.at]));
                 self.rebutted += 1;
             }
         }

@@ -22,9 +22,15 @@ struct Item {
     seniority: Position,
 }
 
-pub fn sorted(trust: &Trust, batch: Vec<Position>) -> Result<Vec<Position>> {
+/// The facts that are within their lanes' shares, and then the others. `is_missing` says which enrollments the
+/// peer lacks: the revocation of one that it holds is never held back.
+pub fn sorted(
+    trust: &Trust,
+    batch: Vec<Position>,
+    is_missing: impl Fn(Position) -> bool,
+) -> Result<[Vec<Position>; 2]> {
     if batch.len() <= 1 {
-        return Ok(batch);
+        return Ok([batch, Vec::new()]);
     }
     let mut revoked = HashMap::new();
     let mut items =
@@ -33,13 +39,16 @@ pub fn sorted(trust: &Trust, batch: Vec<Position>) -> Result<Vec<Position>> {
     let by_class = items.chunk_by(|a, b| a.class == b.class).flat_map(|class| take_turns(class, 0));
     let (mut by_key, mut by_sponsor) = (HashMap::new(), HashMap::new());
     let (within_share, beyond): (Vec<&Item>, Vec<&Item>) = by_class.partition(|item| {
+        if item.class.0 != Section::Rest && !is_missing(item.seniority) {
+            return true;
+        }
         let own: &mut usize = by_key.entry(&item.lane[..]).or_default();
         let sponsors: &mut usize = by_sponsor.entry(&item.lane[..item.lane.len() - 1]).or_default();
         let is_within = *own < KEY_SHARE && *sponsors < SPONSOR_SHARE;
         (*own, *sponsors) = (*own + usize::from(is_within), *sponsors + usize::from(is_within));
         is_within
     });
-    Ok(within_share.into_iter().chain(beyond).map(|item| item.at).collect())
+    Ok([within_share, beyond].map(|items| items.into_iter().map(|item| item.at).collect()))
 }
 
 fn describe(trust: &Trust, at: Position, revoked: &mut HashMap<Key, bool>) -> Result<Item> {

@@ -148,8 +148,11 @@ impl Outbox {
             return self.pack(host, true, |outbox| outbox.retries.pop_front());
         }
         if !std::mem::replace(&mut self.urgent_is_sorted, true) {
-            self.urgent =
-                order::sorted(&host.ledger.trust()?, std::mem::take(&mut self.urgent).into())?.into();
+            // What is beyond its share is left for the round, which finds it again.
+            let is_missing = |at| self.oldest_urgent.is_some_and(|oldest| at >= oldest);
+            let [first, _] =
+                order::sorted(&host.ledger.trust()?, std::mem::take(&mut self.urgent).into(), is_missing)?;
+            self.urgent = first.into();
         }
         self.pack(host, false, |outbox| first_unsent(&mut outbox.urgent, &outbox.sent, true))
     }
@@ -161,8 +164,11 @@ impl Outbox {
             && let Some(batch) = self.batches.front_mut()
         {
             if !std::mem::replace(&mut batch.is_sorted, true) {
+                let unsorted = std::mem::take(&mut batch.positions).into();
                 batch.positions =
-                    order::sorted(&host.ledger.trust()?, std::mem::take(&mut batch.positions).into())?.into();
+                    order::sorted(&host.ledger.trust()?, unsorted, |at| self.queued.contains(&at))?
+                        .concat()
+                        .into();
             }
             outgoing.extend(self.pack(host, false, |outbox| {
                 first_unsent(&mut outbox.batches.front_mut()?.positions, &outbox.sent, false)
