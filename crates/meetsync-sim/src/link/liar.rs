@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use meetsync::meeting::wire::{Channel, Message, Proposal};
+use meetsync::meeting::wire::{Channel, Message, Open, Proposal};
 use meetsync::store::Lane;
 
 use super::wire;
@@ -174,7 +174,7 @@ impl Liar {
                 opened.gauge.count = false_count(dice);
                 opened.sections.iter_mut().for_each(|gauge| gauge.count = false_count(dice));
             }
-            (0 | 1, Message::Open { gauge, .. } | Message::Urgent { gauge, .. }) => {
+            (0 | 1, Message::Open(Open { gauge, .. }) | Message::Urgent { gauge, .. }) => {
                 gauge.count = false_count(dice)
             }
             (_, Message::Parts { parts, .. }) => {
@@ -192,7 +192,7 @@ impl Liar {
         let path = if self.dice.bool() { lane.path() } else { lane.own_path() };
         let count = false_count(&mut self.dice);
         match message {
-            Message::Open { gauge, floods, .. } if floods.0.is_empty() => {
+            Message::Open(Open { gauge, floods, .. }) if floods.0.is_empty() => {
                 let mut gauge = gauge.clone();
                 gauge.count = count;
                 floods.0.push(Proposal { path, gauge, insist: true });

@@ -63,11 +63,7 @@ pub enum Message {
     Served,
 
     /// Starts a round. This and all that ask something below are the listener's.
-    Open {
-        caught_up: bool,
-        gauge: Gauge,
-        floods: List<Proposal>,
-    },
+    Open(Open),
     Opened(Opened),
     /// Asks for the round's cells from one index up to another.
     MoreCells {
@@ -111,6 +107,19 @@ pub enum Message {
         again: bool,
         allowance: u64,
     },
+    /// In place of `Opened`: the dialer holds exactly what the listener does, and the meeting is over.
+    Agreed {
+        caught_up: bool,
+    },
+}
+
+/// The listener's side of a round. The gauge and the seal are of all that it holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Open {
+    pub caught_up: bool,
+    pub gauge: Gauge,
+    pub floods: List<Proposal>,
+    pub seal: [u8; 16],
 }
 
 /// A flood that the listener would set aside.

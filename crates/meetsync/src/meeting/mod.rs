@@ -41,7 +41,7 @@ pub(crate) use transfer::group;
 #[doc(hidden)]
 pub mod wire {
     pub use super::channel::Channel;
-    pub use super::message::{Message, Proposal};
+    pub use super::message::{Message, Open, Proposal};
     pub use super::transfer::Packed;
 }
 

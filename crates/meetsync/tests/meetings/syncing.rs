@@ -8,14 +8,14 @@ use crate::link::both_ways;
 use crate::network::{Network, count_held, give, held, is_revoked};
 
 #[test]
-fn devices_with_nothing_to_exchange_are_done_in_three_round_trips_and_two_kilobytes() {
+fn devices_with_nothing_to_exchange_are_done_in_two_round_trips_and_two_kilobytes() {
     let net = Network::new();
     let revocations = net.teams[..12].iter().map(|team| net.revoke(&team[0], &team[5]));
     let (a, b) = net.pair(&revocations.chain(net.filler(2000)).collect::<Vec<_>>());
     let meeting = net.meet(&a, &b, 3.0);
     meeting.assert_both(Outcome::Complete);
     assert!(
-        meeting.round_trips <= 3.0 && meeting.bytes <= 2000,
+        meeting.round_trips <= 2.0 && meeting.bytes <= 2000,
         "{} and {}",
         meeting.round_trips,
         meeting.bytes

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use serde_bytes::ByteBuf;
 
-use super::round::{Round, gauge_of};
+use super::round::{Round, agree, gauge_of, whole_seal};
 use super::{Difference, Gauge, MAX_LISTED, MAX_SKETCHED, Selection};
 use crate::fact::FactId;
 use crate::meeting::exchange::Table;
 use crate::meeting::flood::{Aside, LEAST_FLOOD};
-use crate::meeting::message::{List, Message, Opened, Proposal};
+use crate::meeting::message::{List, Message, Open, Opened, Proposal};
 use crate::meeting::transfer::Knowledge;
 use crate::meeting::{Failure, Host, Result};
 use crate::store::sums::{Sketch, Sum};
@@ -25,7 +25,7 @@ const PIECE_CELLS: usize = 48;
 #[derive(Default)]
 pub struct Follower {
     /// An `Open` that waits for the urgent revocations to be settled.
-    opening: Option<(bool, Gauge, Vec<Proposal>)>,
+    opening: Option<Open>,
     round: Option<Round>,
     /// Whether the listener has taken to slices since the round began.
     is_slicing: bool,
@@ -34,8 +34,8 @@ pub struct Follower {
 
 impl Follower {
     pub fn handle(&mut self, host: &Host, table: &mut Table, message: Message) -> Result<()> {
-        if let Message::Open { caught_up, gauge, floods } = message {
-            self.opening = Some((caught_up, gauge, floods.0));
+        if let Message::Open(open) = message {
+            self.opening = Some(open);
             return Ok(());
         }
         let round = self.round.as_ref().ok_or(Failure::Protocol("a message came out of turn"))?;
@@ -76,24 +76,22 @@ impl Follower {
         if self.floods_began.is_some_and(is_overdue) {
             table.outgoing.push(Message::Bye);
             table.is_done = true;
-        } else if let Some((caught_up, gauge, proposals)) = self.opening.take() {
-            self.open(host, table, caught_up, &gauge, &proposals)?;
+        } else if let Some(open) = self.opening.take() {
+            self.open(host, table, &open)?;
         }
         Ok(())
     }
 
-    fn open(
-        &mut self,
-        host: &Host,
-        table: &mut Table,
-        caught_up: bool,
-        theirs: &Gauge,
-        proposals: &[Proposal],
-    ) -> Result<()> {
-        table.peer_facts = theirs.count;
+    fn open(&mut self, host: &Host, table: &mut Table, open: &Open) -> Result<()> {
+        table.peer_facts = open.gauge.count;
+        let view = host.ledger.store().view()?;
+        if whole_seal(&view, table)? == open.seal {
+            table.outgoing.push(Message::Agreed { caught_up: host.ledger.store().is_caught_up() });
+            return agree(host, table, open.caught_up);
+        }
         self.floods_began = None;
-        let (aside, estimate) = choose_aside(host, theirs, proposals, &table.crowded)?;
-        let round = Round::begin(host, table, &aside, caught_up)?;
+        let (aside, estimate) = choose_aside(host, &open.gauge, &open.floods.0, &table.crowded)?;
+        let round = Round::begin(host, table, &aside, open.caught_up)?;
         let (first, all) = match estimate {
             None => (PIECE_CELLS, BLIND_CELLS),
             Some(0) => (0, 0),

@@ -2,11 +2,11 @@
 
 use super::descent::{Descent, Goal};
 use super::requests::Requests;
-use super::round::{Remainder, Round, gauge_of};
+use super::round::{Remainder, Round, agree, gauge_of, whole_seal};
 use super::{Difference, Gauge, MAX_SKETCHED, Selection};
 use crate::meeting::exchange::Table;
 use crate::meeting::flood::Aside;
-use crate::meeting::message::{Message, Opened, Proposal};
+use crate::meeting::message::{Message, Open, Opened, Proposal};
 use crate::meeting::transfer::Knowledge;
 use crate::meeting::{Failure, Host, Result};
 use crate::store::Path;
@@ -76,6 +76,9 @@ impl Leader {
     pub fn handle(&mut self, host: &Host, table: &mut Table, message: Message) -> Result<()> {
         self.phase = match (message, std::mem::replace(&mut self.phase, Phase::Opening)) {
             (Message::Served, phase) if self.requests.served(table) => phase,
+            (Message::Agreed { caught_up }, Phase::Opening) if !table.is_done => {
+                agree(host, table, caught_up).map(|()| Phase::Opening)?
+            }
             (Message::Opened(theirs), Phase::Opening) => {
                 let aside = Aside::from_peer(theirs.floods.0.iter().map(|(path, _)| path.clone()).collect())?;
                 (table.peer_facts, self.pieces) = (theirs.gauge.count, theirs.pieces);
@@ -151,11 +154,12 @@ impl Leader {
             let insist = self.found.paths().iter().any(|found| path.holds(found));
             Ok(Proposal { path: path.clone(), gauge: gauge_of(&view, path)?, insist })
         };
-        table.outgoing.push(Message::Open {
+        table.outgoing.push(Message::Open(Open {
             caught_up: host.ledger.store().is_caught_up(),
             gauge: gauge_of(&view, &Path::default())?,
             floods: floods.paths().iter().map(propose).collect::<Result<_>>()?,
-        });
+            seal: whole_seal(&view, table)?,
+        }));
         Ok(Phase::Opening)
     }
 
@@ -205,7 +209,7 @@ impl Leader {
         Ok(Phase::Descending(Box::new(Descent::of_backlog(&round, &theirs.sections, goal)?)))
     }
 
-    /// The only place where a meeting is found to be complete.
+    /// Only the digests can close a round.
     fn verify(
         &mut self,
         host: &Host,

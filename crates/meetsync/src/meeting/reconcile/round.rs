@@ -93,3 +93,14 @@ impl Round {
 pub fn gauge_of(view: &View, path: &Path) -> store::Result<Gauge> {
     Ok(Gauge::of(&view.sum(&Section::ALL, path, &Tally::default())?, Gauge::FINE))
 }
+
+pub fn whole_seal(view: &View, table: &Table) -> store::Result<[u8; 16]> {
+    Ok(view.sum(&Section::ALL, &Path::default(), &Digest::default())?.seal(&table.salt))
+}
+
+/// Ends a meeting whose two stores had the same digest, floods and all.
+pub fn agree(host: &Host, table: &mut Table, peer_caught_up: bool) -> Result<()> {
+    let round = Round::begin(host, table, &Aside::default(), peer_caught_up)?;
+    table.is_done = true;
+    round.conclude(host, table, &[], &round.remainder(host, table)?)
+}
