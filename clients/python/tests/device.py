@@ -1,0 +1,62 @@
+"""A real device, driven as docs/cli.md and docs/api.md say."""
+
+import http.client
+import json
+import os
+import socket
+import subprocess
+from contextlib import closing, contextmanager
+from urllib.parse import urlencode
+
+from minisync.facts import write_file
+
+
+class Device:
+    def __init__(self, folder):
+        self.folder = folder
+        self.program = [os.environ["MEETSYNC"], "--dir", str(folder), "--json"]
+
+    @classmethod
+    def of(cls, folder, signer, credentials):
+        """A device as it is after a wipe."""
+        folder.mkdir(mode=0o700)
+        for name, data in (("secret.key", signer.seed.hex().encode()), ("credentials", write_file(credentials))):
+            (folder / name).touch(mode=0o600)
+            (folder / name).write_bytes(data)
+        return cls(folder)
+
+    def run(self, *arguments):
+        return json.loads(
+            subprocess.run([*self.program, *map(str, arguments)], stdout=subprocess.PIPE, check=True).stdout
+        )
+
+    @contextmanager
+    def serving(self):
+        with subprocess.Popen([*self.program, "serve", "--listen", "127.0.0.1:0"], stdout=subprocess.PIPE) as daemon:
+            try:
+                self.listen = json.loads(daemon.stdout.readline())["listen"]
+                self.address = "127.0.0.1", int(self.listen.split(":")[1])
+                yield self
+            finally:
+                daemon.terminate()
+
+    def get(self, path, **query):
+        return self._request("GET", f"{path}?{urlencode(query)}", None)
+
+    def post(self, path, **body):
+        return self._request("POST", path, json.dumps(body) if body else None)
+
+    def add(self, encodings):
+        """The result for each, or its code if it is refused."""
+        results = self.post("facts", facts=[data.hex() for data in encodings])["results"]
+        return [result.get("code") or result["result"] for result in results]
+
+    def _request(self, method, path, body):
+        with closing(http.client.HTTPConnection("meetsync")) as connection:
+            connection.sock = socket.socket(socket.AF_UNIX)
+            connection.sock.connect(str(self.folder / "api.sock"))
+            connection.request(method, "/v1/" + path, body, {"Content-Type": "application/json"})
+            response = connection.getresponse()
+            answer = json.load(response)
+        assert response.status == 200, answer
+        return answer

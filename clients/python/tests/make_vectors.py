@@ -1,0 +1,160 @@
+"""Prints docs/vectors.json. From clients/python: PYTHONPATH=. python tests/make_vectors.py"""
+
+import hashlib
+import json
+from dataclasses import replace
+
+from nacl import bindings as sodium
+from world import DATE, World, keys, signer
+
+from minisync import facts, link, sets
+from minisync.facts import ZERO, Enrollment, Quorum, Role
+from minisync.messages import GAUGE, gauge
+from minisync.signatures import IDENTITY, ORDER
+from minisync.store import Store
+
+ORDER_EIGHT = bytes.fromhex("c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a")
+ONE = (1).to_bytes(32, "little")
+NAMES = ["root-a", "root-b", "root-c", "admin", "tablet", "subkey"]
+
+
+def scalar(text):
+    return sodium.crypto_core_ed25519_scalar_reduce(hashlib.sha512(text).digest())
+
+
+def enrollment_of_odd_key(world, key_torsion=IDENTITY, r_torsion=IDENTITY, nonce=None):
+    """Its consent satisfies the cofactored equation, with points that no ordinary signer makes."""
+    root, secret, nonce = world.roots[0], scalar(b"secret"), nonce or scalar(b"nonce")
+
+    def point(number, torsion):
+        product = sodium.crypto_scalarmult_ed25519_base_noclamp(number) if any(number) else IDENTITY
+        return sodium.crypto_core_ed25519_add(product, torsion)
+
+    key, r = point(secret, key_torsion), point(nonce, r_torsion)
+    k = scalar(r + key + facts.consent_message(world.network, key, root.key, Quorum()))
+    s = sodium.crypto_core_ed25519_scalar_add(nonce, sodium.crypto_core_ed25519_scalar_mul(k, secret))
+    return facts.sign(root.signer, world.network, root.via, DATE, Enrollment(key, Role.DEVICE, "", Quorum(), r + s))
+
+
+def bad_encodings(world, enrollment, revocation, roster):
+    def changed(fact, **body):
+        return replace(fact, body=replace(fact.body, **body)).encode()
+
+    data, members = roster.encode(), roster.body.members
+    many = tuple(n.to_bytes(32, "big") for n in range(18))
+    cosignatures = tuple((key, bytes(64)) for key in many)
+    return {
+        "malformed": {
+            "empty": b"",
+            "cut short": data[:-1],
+            "version 2": b"\2" + data[1:],
+            "kind 4": b"\1\4" + data[2:],
+            "role 3": changed(enrollment, role=3),
+            "a capital in a scope": changed(roster, team="North"),
+            "an empty segment": changed(roster, team="north/"),
+            "a quorum above the guardians": changed(enrollment, guardians=Quorum(2, many[:1])),
+            "guardians with a quorum of 0": changed(enrollment, guardians=Quorum(0, many[:1])),
+            "a quorum of all roots": changed(world.charter, roots=Quorum(3, keys(world.roots))),
+            "no roots": changed(world.charter, roots=Quorum()),
+            "a charter by no root": replace(world.charter, author=many[1]).encode(),
+        },
+        "non_canonical": {
+            "a charter with a via": replace(world.charter, via=many[1]).encode(),
+            "a charter with a network": replace(world.charter, network_tag=b"abcd").encode(),
+            "a byte after the signature": data + b"\0",
+            "members descending": changed(roster, members=members[::-1]),
+            "a member twice": changed(roster, members=members[:1] * 2),
+            "a cosigner twice": changed(revocation, cosignatures=cosignatures[:1] * 2),
+        },
+        "oversized": {
+            "a scope of 129 bytes": changed(roster, team="a" * 129),
+            "17 guardians": changed(enrollment, guardians=Quorum(1, many[:17])),
+            "17 cosigners": changed(revocation, cosignatures=cosignatures[:17]),
+        },
+    }
+
+
+def bad_facts(world, enrollment, revocation, roster):
+    def signed(fact, **body):
+        author = next(signer(name) for name in NAMES if signer(name).key == fact.author)
+        return facts.sign(author, world.network, fact.via, DATE, replace(fact.body, **body)).encode()
+
+    s_plus_order = (int.from_bytes(roster.signature[32:], "little") + ORDER).to_bytes(32, "little")
+    cosigner = revocation.body.cosignatures[0][0]
+    return {
+        "foreign": {
+            "another network": replace(roster, network_tag=b"abcd").encode(),
+            "another charter": World(quorum=1).charter.encode(),
+        },
+        "badly_signed": {
+            "another date": replace(roster, date=0).encode(),
+            "S not below the order": replace(roster, signature=roster.signature[:32] + s_plus_order).encode(),
+            "R of order 8": enrollment_of_odd_key(world, r_torsion=ORDER_EIGHT, nonce=ZERO).encode(),
+            "a key of order 8": signed(
+                enrollment, key=ORDER_EIGHT, consent=sodium.crypto_scalarmult_ed25519_base_noclamp(ONE) + ONE
+            ),
+            "consent to other guardians": signed(enrollment, guardians=Quorum()),
+            "a wrong cosignature": signed(revocation, cosignatures=((cosigner, roster.signature),)),
+        },
+        "unauthorised": {
+            "a team outside the scope": signed(roster, team="northern"),
+            "one guardian of two": signed(revocation, cosignatures=()),
+        },
+    }
+
+
+def vectors():
+    world = World()
+    a, b, c = world.roots
+    admin = world.enroll(a, "admin", Role.ADMIN, "north", [b, c], 2)
+    tablet = world.enroll(admin, "tablet", scope="north/team-17")
+    subkey = world.enroll(tablet, "subkey", Role.SUBKEY, "north/team-17")
+    roster = world.roster(admin, "north/team-17", 1, [admin, tablet])
+    world.revoke(tablet, subkey)
+    revocation = world.revoke(b, admin, [c])
+    world.facts += [enrollment_of_odd_key(world, ORDER_EIGHT), enrollment_of_odd_key(world, r_torsion=ORDER_EIGHT)]
+    notes = ["charter", "an admin with guardians", "a device", "a subkey", "roster", "revocation from above"]
+    notes += ["revocation by guardians", "a key of mixed order", "an R of mixed order"]
+    examples = world, world.facts[0], revocation, roster
+    store = Store(world.charter)
+    for fact in world.facts:
+        store.add(fact)
+    ids, handshake_hash = [fact.id for fact in world.facts], bytes(range(32))
+    count, total, counters = sets.tally(ids)
+    return {
+        "keys": {name: {"seed": signer(name).seed, "key": signer(name).key} for name in NAMES},
+        "network": world.network,
+        "valid": [describe(note, fact, store) for note, fact in zip(notes, store.facts.values(), strict=True)],
+        "invalid": [
+            {"note": note, "code": code, "bytes": data}
+            for code, cases in (bad_encodings(*examples) | bad_facts(*examples)).items()
+            for note, data in cases.items()
+        ],
+        "meeting": {
+            "pre_shared_key": link.network_secret(world.network),
+            "handshake_hash": handshake_hash,
+            "salt": link.meeting_salt(handshake_hash),
+        },
+        "set": {
+            "ids": ids,
+            "tally": {"count": count, "sum": str(total), "counters": counters},
+            "gauge": GAUGE.write(gauge(ids)),
+            "sketch": sets.sketch(ids, 32),
+            "digest": sets.digest(ids),
+            "seal": sets.seal(ids, link.meeting_salt(handshake_hash)),
+        },
+    }
+
+
+def describe(note, fact, store):
+    signatures = [dict(zip(("key", "message", "signature"), each)) for each in fact.signatures(store.network)]
+    place = {} if fact is store.charter else {"section": sets.section(store, fact), "path": sets.path(store, fact)}
+    return {"note": note, "id": fact.id, "bytes": fact.encode(), **place, "signatures": signatures}
+
+
+def text():
+    return json.dumps(vectors(), indent=1, default=bytes.hex) + "\n"
+
+
+if __name__ == "__main__":
+    print(text(), end="")

@@ -1,0 +1,80 @@
+"""Facts signed in Python, by keys that have names."""
+
+from collections import namedtuple
+
+from blake3 import blake3
+
+from minisync import facts
+from minisync.facts import ZERO, Charter, Enrollment, Quorum, Revocation, Role, Roster
+from minisync.signatures import Signer
+
+DATE = 1_800_000_000
+
+# A key, with the id of the enrollment under which it acts.
+Actor = namedtuple("Actor", "signer key via")
+
+
+def signer(name):
+    return Signer(blake3(name.encode()).digest())
+
+
+def keys(actors):
+    return tuple(sorted({actor.key for actor in actors}))
+
+
+class World:
+    """Signs whatever it is told to, valid or not, and keeps it in `facts`."""
+
+    def __init__(self, roots=("root-a", "root-b", "root-c"), quorum=2):
+        signers = [signer(name) for name in roots]
+        self.charter = facts.sign(signers[0], ZERO, ZERO, DATE, Charter(Quorum(quorum, keys(signers))))
+        self.network = self.charter.id
+        self.roots = [Actor(root, root.key, self.network) for root in signers]
+        self.facts = []
+
+    def sign(self, author, body):
+        # Dates go both ways, so that packed ones have both signs.
+        self.facts.append(facts.sign(author.signer, self.network, author.via, DATE + len(self.facts) * 37 % 100, body))
+        return self.facts[-1]
+
+    def enroll(self, sponsor, name, role=Role.DEVICE, scope="north", guardians=(), quorum=0):
+        new, guardians = signer(name), Quorum(quorum, keys(guardians))
+        consent = new.sign(facts.consent_message(self.network, new.key, sponsor.key, guardians))
+        return Actor(new, new.key, self.sign(sponsor, Enrollment(new.key, role, scope, guardians, consent)).id)
+
+    def revoke(self, author, target, cosigners=()):
+        signed = facts.cosignature_message(self.network, author.key, target.key, target.via)
+        cosignatures = tuple(sorted((actor.key, actor.signer.sign(signed)) for actor in cosigners))
+        return self.sign(author, Revocation(target.key, target.via, cosignatures))
+
+    def roster(self, author, team, version, members):
+        return self.sign(author, Roster(team, version, keys(members)))
+
+
+def bad_week(world):
+    """Valid facts that use every rule. Returns a device that stays trusted."""
+    a, b, c = world.roots
+    north = world.enroll(a, "north", Role.ADMIN)
+    standby = world.enroll(b, "standby", Role.ADMIN)
+    ana, ben = world.enroll(north, "ana"), world.enroll(north, "ben")
+    stolen = world.enroll(north, "stolen", Role.ADMIN, "north/team-1", [ana, ben], 2)
+    cut_off = world.enroll(stolen, "cut-off", scope="north/team-1")
+    rescued = world.enroll(stolen, "two-sponsors", scope="north/team-1")
+    world.enroll(standby, "two-sponsors")
+    victim = world.enroll(stolen, "victim", scope="north/team-1")
+    world.enroll(standby, "victim")
+    subkey = world.enroll(ana, "ana-1", Role.SUBKEY)
+    world.enroll(cut_off, "cut-off-1", Role.SUBKEY, "north/team-1")
+    world.revoke(ben, world.enroll(ben, "ben-1", Role.SUBKEY))
+    world.roster(north, "north/team-1", 1, [ana, rescued, cut_off, victim, a])
+    world.roster(stolen, "north/team-1", 2, [stolen, cut_off])
+    for version, members in enumerate([[ana, ben, rescued], [ana, ben, rescued], [ana, rescued, subkey], [ana]]):
+        world.roster(north, "north", version, members)
+    world.roster(standby, "north", 2, [ana, rescued, subkey])
+    world.roster(standby, "north", 3, [ben])
+    world.roster(north, "north/team-2", 2**64 - 1, [subkey, signer("stranger")])
+    world.roster(world.enroll(c, "south", Role.ADMIN, "south"), "south", 1, [ana])
+    world.revoke(stolen, victim)
+    world.revoke(ana, stolen, [ben])
+    world.revoke(a, c, [b])
+    return ana
