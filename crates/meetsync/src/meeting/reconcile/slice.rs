@@ -11,6 +11,8 @@ use crate::store::{Path, Section};
 
 /// A short meeting moves a few of these, so little is spent on cells for facts that never cross.
 pub const SKETCHED_FACTS: u64 = 1000;
+/// A slice is put in order before its first fact leaves, and the link waits for that.
+const GROUPED_FACTS: u64 = 2048;
 /// So few ids are cheaper to list than to divide further.
 const FEW: u64 = 24;
 /// A list costs 32 bytes for each fact held, which is little if at least this many times more are missing.
@@ -140,6 +142,7 @@ impl Slice {
                 let is_alike = (method(&group[0]), group[0].is_cut_off) == (method(&part), part.is_cut_off);
                 is_alike
                     && method(&part) != Method::Divide
+                    && size.backlog + part.size.backlog <= GROUPED_FACTS
                     && size.plus(part.size).method(sketches) == method(&part)
             };
             match groups.last_mut().filter(fits) {
