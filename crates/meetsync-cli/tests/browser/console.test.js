@@ -64,11 +64,18 @@ async function inspect(page, name) {
     await page.setViewportSize(size);
     for (const colorScheme of ["dark", "light"]) {
       await page.emulateMedia({ colorScheme });
-      if (process.env.SCREENSHOTS) await page.screenshot({ path: `${process.env.SCREENSHOTS}/${name}-${screen}-${colorScheme}.png` });
+      if (process.env.SCREENSHOTS)
+        await page.screenshot({ path: `${process.env.SCREENSHOTS}/${name}-${screen}-${colorScheme}.png` });
       const { violations } = await page.evaluate(() => window.axe.run({ preload: false }));
-      assert.deepEqual(violations.map(({ id, nodes }) => `${id}: ${nodes[0].html}`), [], `${name}, ${screen}, ${colorScheme}`);
+      assert.deepEqual(
+        violations.map(({ id, nodes }) => `${id}: ${nodes[0].html}`),
+        [],
+        `${name}, ${screen}, ${colorScheme}`,
+      );
     }
-    const overflows = await page.$$eval("html, dialog", (boxes) => boxes.some((box) => box.scrollWidth > box.clientWidth));
+    const overflows = await page.$$eval("html, dialog", (boxes) =>
+      boxes.some((box) => box.scrollWidth > box.clientWidth),
+    );
     assert.ok(!overflows, `${name} is too wide for a ${screen}`);
   }
 }
@@ -112,11 +119,21 @@ test("a stale device says so, and the page follows when it meets a peer", async 
 
 test("a key is found by its start or its nickname, and its chain is drawn", () =>
   withConsole(day.root, async (page) => {
-    const { root, coordinator, admin, members: [member] } = day;
+    const {
+      root,
+      coordinator,
+      admin,
+      members: [member],
+    } = day;
     await open(page, member.key.slice(0, 5), member.short);
     await sees(page, "Chain of trust");
     const drawn = await page.locator(".chain .title a").allTextContents();
-    assert.deepEqual(drawn, [`hq ${root.short}`, `north-lead ${coordinator.short}`, `eli ${admin.short}`, `ana ${member.short}`]);
+    assert.deepEqual(drawn, [
+      `hq ${root.short}`,
+      `north-lead ${coordinator.short}`,
+      `eli ${admin.short}`,
+      `ana ${member.short}`,
+    ]);
     await page.goBack();
     await sees(page, "Device of north/water");
     await inspect(page, "search");
@@ -186,17 +203,25 @@ test("a closed console, and a page without the secret, say what to do", () =>
 
 test("another site can neither frame the console nor call it, even with the secret", async () => {
   const { url } = day.root.run("console");
-  const site = createServer((_, response) => response.setHeader("content-type", "text/html").end(`<iframe src="${url}"></iframe>`));
+  const site = createServer((_, response) =>
+    response.setHeader("content-type", "text/html").end(`<iframe src="${url}"></iframe>`),
+  );
   await once(site.listen(0, "127.0.0.1").unref(), "listening");
   const page = await browser.newPage();
   await page.goto(`http://127.0.0.1:${site.address().port}/`);
   assert.equal(await page.frames()[1].getByRole("searchbox").count(), 0);
 
-  const outcome = await page.evaluate(([link, key]) => {
-    const headers = { authorization: `Bearer ${link.split("token=")[1]}` };
-    const sent = fetch(new URL("/v1/revocations", link), { method: "POST", headers, body: JSON.stringify({ key }) });
-    return sent.then(() => "answered", () => "blocked");
-  }, [url, day.spare.key]);
+  const outcome = await page.evaluate(
+    ([link, key]) => {
+      const headers = { authorization: `Bearer ${link.split("token=")[1]}` };
+      const sent = fetch(new URL("/v1/revocations", link), { method: "POST", headers, body: JSON.stringify({ key }) });
+      return sent.then(
+        () => "answered",
+        () => "blocked",
+      );
+    },
+    [url, day.spare.key],
+  );
   assert.equal(outcome, "blocked");
   assert.equal(day.root.run("check", day.spare.key).answer, "trusted");
   await page.close();

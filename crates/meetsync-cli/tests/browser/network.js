@@ -31,7 +31,11 @@ export class Device {
 
   sponsor(role, scope, guardians = []) {
     const device = new Device();
-    const { request } = device.run("join", this.run("invite").invitation, ...guardians.flatMap(({ key }) => ["--guardian", key]));
+    const { request } = device.run(
+      "join",
+      this.run("invite").invitation,
+      ...guardians.flatMap(({ key }) => ["--guardian", key]),
+    );
     device.run("accept", this.run("enroll", request, "--role", role, "--scope", scope, "--even-if-stale").welcome);
     return device;
   }

@@ -98,11 +98,12 @@ async fn dial_when_due(node: &Arc<Node>) {
 async fn dial(node: Arc<Node>, address: String) {
     let report = meetings::dial(node.clone(), MeetRequest { address: address.clone(), limit_ms: None }).await;
     let attempt = report.as_ref().map_or(Attempt::Unreachable, attempt_of);
+    let proved = report.as_ref().ok().and_then(|report| report.peer);
     if let Err(error) = report {
         tracing::debug!(address, %error, "could not meet a peer");
     }
     let luck = f64::from(getrandom::u32().unwrap_or(0)) / f64::from(u32::MAX);
-    node.peers.reschedule(|schedule, now| schedule.ended(&address, attempt, now, luck));
+    node.peers.reschedule(|schedule, now| schedule.ended(&address, attempt, proved, now, luck));
 }
 
 fn attempt_of(report: &Report) -> Attempt {

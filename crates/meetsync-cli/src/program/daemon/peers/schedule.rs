@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use itertools::Itertools;
+use meetsync::fact::Key;
 use meetsync_cli::api::{self, Attempt};
 use tokio::time::Instant;
 
@@ -12,7 +14,7 @@ const SHORTEST_PAUSE: Duration = Duration::from_secs(2);
 const LONGEST_PAUSE_IF_UNREACHABLE: Duration = Duration::from_secs(30);
 /// Anyone can announce any number of addresses.
 const MAX_FOUND: usize = 256;
-/// For proven peers, and again for the others, so that false announcements cannot hold up a revocation.
+/// For each [`Queue`].
 const MAX_DIALS: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -22,10 +24,18 @@ pub enum Source {
     Found(String),
 }
 
+/// Each has its own places, so that neither false announcements nor peers that have left hold up a revocation.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Queue {
+    Present,
+    Absent,
+    Unproven,
+}
+
 pub struct Schedule {
     peers: BTreeMap<String, Peer>,
-    /// The tries under way, and whether each is to a proven peer. One may outlive its peer's entry.
-    dialing: BTreeMap<String, bool>,
+    /// The tries under way. One may outlive its peer's entry.
+    dialing: BTreeMap<String, Queue>,
     longest_pause: Duration,
 }
 
@@ -36,8 +46,18 @@ struct Peer {
     due: Option<Instant>,
     pause: Duration,
     last: Option<Attempt>,
-    /// It is listed, or a device of this network has answered there.
-    is_proven: bool,
+    /// The key that was admitted there. A key vouches for one address only, since a thief can have many.
+    key: Option<Key>,
+}
+
+impl Peer {
+    fn queue(&self) -> Queue {
+        match self.last {
+            _ if self.key.is_none() && self.source != Source::Listed => Queue::Unproven,
+            Some(Attempt::Refused | Attempt::Unreachable) => Queue::Absent,
+            _ => Queue::Present,
+        }
+    }
 }
 
 impl Schedule {
@@ -55,12 +75,11 @@ impl Schedule {
         }
         let found = || self.peers.iter().filter(|(_, peer)| peer.source != Source::Listed);
         if found().count() >= MAX_FOUND {
-            let worth = |peer: &Peer| (peer.is_proven, peer.since);
+            let worth = |peer: &Peer| (peer.key.is_some(), peer.since);
             let least = found().min_by_key(|(_, peer)| worth(peer)).map(|(address, _)| address.clone());
             self.peers.retain(|address, _| Some(address) != least.as_ref());
         }
-        let is_proven = source == Source::Listed;
-        let peer = Peer { source, since: now, due: Some(now), pause: Duration::ZERO, last: None, is_proven };
+        let peer = Peer { source, since: now, due: Some(now), pause: Duration::ZERO, last: None, key: None };
         self.peers.insert(address, peer);
     }
 
@@ -95,14 +114,13 @@ impl Schedule {
         let address = self.first_in_line().filter(|(due, _)| *due <= now)?.1.clone();
         let peer = self.peers.get_mut(&address)?;
         peer.due = None;
-        self.dialing.insert(address.clone(), peer.is_proven);
+        self.dialing.insert(address.clone(), peer.queue());
         Some(address)
     }
 
     fn first_in_line(&self) -> Option<(Instant, &String)> {
-        let proven = self.dialing.values().filter(|is_proven| **is_proven).count();
-        let has_room =
-            |peer: &Peer| (if peer.is_proven { proven } else { self.dialing.len() - proven }) < MAX_DIALS;
+        let busy = self.dialing.values().counts();
+        let has_room = |peer: &Peer| busy.get(&peer.queue()).is_none_or(|busy| *busy < MAX_DIALS);
         let idle = self
             .peers
             .iter()
@@ -111,8 +129,12 @@ impl Schedule {
     }
 
     /// `luck`, from 0 to 1, takes up to a quarter off the pause, so that a roomful of devices drifts apart.
-    pub fn ended(&mut self, address: &str, attempt: Attempt, now: Instant, luck: f64) {
+    pub fn ended(&mut self, address: &str, attempt: Attempt, proved: Option<Key>, now: Instant, luck: f64) {
         self.dialing.remove(address);
+        let admitted = proved.filter(|_| matches!(attempt, Attempt::News | Attempt::NothingNew));
+        for peer in self.peers.values_mut() {
+            peer.key.take_if(|key| Some(*key) == admitted);
+        }
         let Some(peer) = self.peers.get_mut(address) else { return };
         let doubled = peer.pause.saturating_mul(2).max(SHORTEST_PAUSE);
         let pause = match attempt {
@@ -123,7 +145,7 @@ impl Schedule {
         peer.pause = pause.min(self.longest_pause);
         let next = now + peer.pause.mul_f64(1.0 - luck / 4.0);
         peer.due = Some(peer.due.map_or(next, |due| due.min(next)));
-        peer.is_proven |= matches!(attempt, Attempt::News | Attempt::NothingNew);
+        peer.key = admitted.or(peer.key);
         peer.last = Some(attempt);
     }
 
@@ -143,6 +165,8 @@ impl Schedule {
 mod tests {
     use super::*;
 
+    const KEY: Key = Key([1; 32]);
+
     fn with_one_peer() -> (Schedule, Instant) {
         let (mut schedule, now) = (Schedule::new(Duration::from_secs(100)), Instant::now());
         schedule.add("peer".into(), Source::Listed, now);
@@ -154,7 +178,7 @@ mod tests {
         let pause = |attempt: &Attempt| {
             let now = schedule.next_due().unwrap();
             let address = schedule.start(now).unwrap();
-            schedule.ended(&address, *attempt, now, 0.0);
+            schedule.ended(&address, *attempt, Some(KEY), now, 0.0);
             (schedule.next_due().unwrap() - now).as_secs()
         };
         attempts.iter().map(pause).collect()
@@ -186,7 +210,7 @@ mod tests {
         schedule.start(now).unwrap();
         schedule.hurry(now);
         assert_eq!(schedule.start(now), None, "one try at a time");
-        schedule.ended("peer", Attempt::NothingNew, now, 0.0);
+        schedule.ended("peer", Attempt::NothingNew, Some(KEY), now, 0.0);
         assert!(schedule.start(now).is_some());
     }
 
@@ -202,6 +226,21 @@ mod tests {
         assert_eq!(std::iter::from_fn(|| schedule.start(now)).count(), MAX_DIALS);
         schedule.hurry(now);
         assert_eq!(schedule.start(now).as_deref(), Some("peer"));
+    }
+
+    #[test]
+    fn neither_one_key_at_many_addresses_nor_peers_that_have_left_delay_one_that_is_here() {
+        let (mut schedule, now) = with_one_peer();
+        pauses(&mut schedule, &[Attempt::NothingNew]);
+        for number in 0..2 * MAX_DIALS {
+            let (thief, gone) = (format!("a thief {number}"), format!("gone {number}"));
+            schedule.add(thief.clone(), Source::Found(thief.clone()), now);
+            schedule.ended(&thief, Attempt::NothingNew, Some(Key([2; 32])), now, 0.0);
+            schedule.add(gone.clone(), Source::Listed, now);
+            schedule.ended(&gone, Attempt::Unreachable, None, now, 0.0);
+        }
+        schedule.hurry(now);
+        assert!(std::iter::from_fn(|| schedule.start(now)).any(|address| address == "peer"));
     }
 
     #[test]

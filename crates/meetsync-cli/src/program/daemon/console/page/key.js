@@ -2,7 +2,19 @@
 
 import { get } from "./api.js";
 import {
-  STANDINGS, card, columns, date, el, keyLink, keyLinks, label, position, short, standingBadge, teamLink, wholeKey,
+  STANDINGS,
+  card,
+  columns,
+  date,
+  el,
+  keyLink,
+  keyLinks,
+  label,
+  position,
+  short,
+  standingBadge,
+  teamLink,
+  wholeKey,
 } from "./parts.js";
 import { revokeButton } from "./revoke.js";
 
@@ -18,23 +30,34 @@ export async function keyView(key, status) {
     own?.scope && el("p", "Its scope is ", teamLink(own.scope), "."),
     own && standing !== "revoked" && revokeButton(key),
   );
-  return columns(about, chains.map((chain, index) => card(index ? "Another chain" : "Chain of trust", drawChain(chain))));
+  return columns(
+    about,
+    chains.map((chain, index) => card(index ? "Another chain" : "Chain of trust", drawChain(chain))),
+  );
 }
 
 export function drawChain({ links }) {
   const firstRevoked = links.findIndex((link) => link.revocation);
-  return el("ol.chain", links.map((link, index) => {
-    const isBelowRevoked = firstRevoked >= 0 && index > firstRevoked;
-    const [tone, word] = STANDINGS[link.revocation ? "revoked" : isBelowRevoked ? "cut_off" : "trusted"];
-    const { keys, quorum } = link.guardians;
-    return el(
-      `li.${tone}`,
-      el("div.title", keyLink(link.key), el("strong", index ? position(link) : "Root"), tone !== "good" && el("span.badge", word)),
-      el("small", `${index ? "Enrolled" : "Network founded"} ${date(link.date)}`),
-      keys.length > 0 && el("small", `Guardians (any ${quorum}): `, keyLinks(keys)),
-      link.revocation && el("p.cut", revocation(link.revocation)),
-    );
-  }));
+  return el(
+    "ol.chain",
+    links.map((link, index) => {
+      const isBelowRevoked = firstRevoked >= 0 && index > firstRevoked;
+      const [tone, word] = STANDINGS[link.revocation ? "revoked" : isBelowRevoked ? "cut_off" : "trusted"];
+      const { keys, quorum } = link.guardians;
+      return el(
+        `li.${tone}`,
+        el(
+          "div.title",
+          keyLink(link.key),
+          el("strong", index ? position(link) : "Root"),
+          tone !== "good" && el("span.badge", word),
+        ),
+        el("small", `${index ? "Enrolled" : "Network founded"} ${date(link.date)}`),
+        keys.length > 0 && el("small", `Guardians (any ${quorum}): `, keyLinks(keys)),
+        link.revocation && el("p.cut", revocation(link.revocation)),
+      );
+    }),
+  );
 }
 
 function revocation({ authority, author, cosigners, date: claimed, id }) {

@@ -13,7 +13,9 @@ const REFRESH_MS = 5000;
 // However thickly events come, as in a flood, the page asks no more often than this.
 const SETTLE_MS = 300;
 
-const [main, input, dialog, freshness] = ["main", "input", "dialog", "#freshness"].map((name) => document.querySelector(name));
+const [main, input, dialog, freshness] = ["main", "input", "dialog", "#freshness"].map((name) =>
+  document.querySelector(name),
+);
 
 function route() {
   const [, name, argument] = location.hash.match(/^#\/(\w+)\/(.*)$/) ?? [];
@@ -72,7 +74,11 @@ function navigate() {
 function onTyping() {
   const text = input.value.trim();
   // A whole search is one step back, however many letters it has.
-  history[route()[0] === search ? "replaceState" : "pushState"](null, "", text ? `#/search/${encodeURIComponent(text)}` : "#/");
+  history[route()[0] === search ? "replaceState" : "pushState"](
+    null,
+    "",
+    text ? `#/search/${encodeURIComponent(text)}` : "#/",
+  );
   render();
 }
 

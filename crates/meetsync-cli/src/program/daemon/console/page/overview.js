@@ -2,8 +2,24 @@
 
 import { get } from "./api.js";
 import {
-  ago, badge, banner, card, columns, count, duration, el, figures, headline, keyLink, keyLinks, number, row, rows,
-  sentence, short, teamLink,
+  ago,
+  badge,
+  banner,
+  card,
+  columns,
+  count,
+  duration,
+  el,
+  figures,
+  headline,
+  keyLink,
+  keyLinks,
+  number,
+  row,
+  rows,
+  sentence,
+  short,
+  teamLink,
 } from "./parts.js";
 import { revokeButton } from "./revoke.js";
 
@@ -21,12 +37,15 @@ export async function overview(_, status) {
   return [
     freshness(status),
     troubles(status),
-    el("section.card", figures({
-      "This device": keyLink(status.key),
-      Network: el("span.key", { title: status.network }, short(status.network)),
-      "Facts held": number(status.facts),
-      "Peers in reach": peersInReach(peers),
-    })),
+    el(
+      "section.card",
+      figures({
+        "This device": keyLink(status.key),
+        Network: el("span.key", { title: status.network }, short(status.network)),
+        "Facts held": number(status.facts),
+        "Peers in reach": peersInReach(peers),
+      }),
+    ),
     columns([floods(status.floods), conflicts(status)], meetings(activity.meetings, past.meetings)),
   ];
 }
@@ -34,7 +53,11 @@ export async function overview(_, status) {
 function freshness({ stale, fresh_for_seconds }) {
   if (!stale) {
     const left = duration(fresh_for_seconds);
-    return headline("good", "Fresh", `This device can say who is trusted for another ${left}. Each meeting renews that.`);
+    return headline(
+      "good",
+      "Fresh",
+      `This device can say who is trusted for another ${left}. Each meeting renews that.`,
+    );
   }
   const why = {
     not_caught_up: "It has not caught up yet. Let it finish a meeting with a trusted device that has.",
@@ -47,7 +70,8 @@ function freshness({ stale, fresh_for_seconds }) {
 
 function troubles({ standing, key, disk_full, mended }) {
   return [
-    standing !== "trusted" && banner("bad", "This device is not trusted", "Its key's page says why, and what to do: ", keyLink(key), "."),
+    standing !== "trusted" &&
+      banner("bad", "This device is not trusted", "Its key's page says why, and what to do: ", keyLink(key), "."),
     disk_full && banner("bad", "The disk is full", "Only revocations are taken. Free some space."),
     mended && banner("warn", "The store was mended", sentence(mended), " Peers will bring back what was lost."),
   ];
@@ -60,9 +84,14 @@ function peersInReach({ finding, peers }) {
 
 function floods(warnings) {
   const floodRow = ({ key, facts, revoked, unfinished }) => {
-    const advice = revoked ? "It spreads no further."
+    const advice = revoked
+      ? "It spreads no further."
       : `Its device may be stolen.${unfinished ? " Part of the flood has not crossed yet." : ""}`;
-    return row([keyLink(key), ` has flooded ${count(facts, "fact")}`], advice, revoked ? badge("plain", "Stopped") : revokeButton(key));
+    return row(
+      [keyLink(key), ` has flooded ${count(facts, "fact")}`],
+      advice,
+      revoked ? badge("plain", "Stopped") : revokeButton(key),
+    );
   };
   return card("Flood warnings", rows(warnings.map(floodRow), "No key has been seen to flood."));
 }
@@ -99,9 +128,10 @@ function meetings(open, past) {
 
 function meetingRow({ report, ended }) {
   const { peer, facts_received, facts_sent, outcome, reason } = report;
-  const crossed = facts_received + facts_sent > 0
-    ? `${count(facts_received, "fact")} received, ${number(facts_sent)} sent`
-    : "Nothing crossed";
+  const crossed =
+    facts_received + facts_sent > 0
+      ? `${count(facts_received, "fact")} received, ${number(facts_sent)} sent`
+      : "Nothing crossed";
   return row(
     [keyLink(peer), ended && el("span.quiet", ` · ${ago(ended)}`)],
     [`${crossed}. `, reason && sentence(reason)],

@@ -14,7 +14,11 @@ export const present = (content) => content.flat(Infinity).filter(Boolean);
 
 export const card = (title, ...content) => el("section.card", el("h2", title), content);
 
-export const columns = (...sides) => el("div.columns", sides.map((side) => el("div.column", side)));
+export const columns = (...sides) =>
+  el(
+    "div.columns",
+    sides.map((side) => el("div.column", side)),
+  );
 
 export const badge = (tone, text) => el(`span.badge.${tone}`, text);
 
@@ -28,7 +32,10 @@ export const row = (main, detail, side) => el("li", el("div", main, detail && el
 export const rows = (items, ifNone) => (items.length ? el("ul.rows", items) : ifNone && el("p.quiet", ifNone));
 
 export const figures = (pairs) =>
-  el("dl.figures", Object.entries(pairs).map(([name, value]) => el("div", el("dt", name), el("dd", value))));
+  el(
+    "dl.figures",
+    Object.entries(pairs).map(([name, value]) => el("div", el("dt", name), el("dd", value))),
+  );
 
 export const short = (key) => key.slice(0, 8);
 
@@ -49,7 +56,11 @@ export const keyLinks = (keys) => keys.map((key, index) => [index > 0 && ", ", k
 export const teamLink = (team) => el("a", { href: `#/team/${team}` }, team || "the whole network");
 
 // In groups, for comparing with another screen. Copied, it is still one word.
-export const wholeKey = (key) => el("code.whole-key", key.match(/.{8}/g).map((group) => el("span", group)));
+export const wholeKey = (key) =>
+  el(
+    "code.whole-key",
+    key.match(/.{8}/g).map((group) => el("span", group)),
+  );
 
 export const staleNote = ({ stale }) =>
   stale && banner("warn", "This may be out of date", "This device is stale. Let it meet a trusted one.");
@@ -63,7 +74,8 @@ export const STANDINGS = {
 
 export const standingBadge = (standing) => badge(...STANDINGS[standing]);
 
-export const position = ({ role, scope }) => (role ? `${capital(role)} of ${scope || "the whole network"}` : "Not enrolled");
+export const position = ({ role, scope }) =>
+  role ? `${capital(role)} of ${scope || "the whole network"}` : "Not enrolled";
 
 export const keyRow = (summary) => row(keyLink(summary.key), position(summary), standingBadge(summary.standing));
 
@@ -71,7 +83,10 @@ export const capital = (text) => text[0].toUpperCase() + text.slice(1);
 
 // The device's messages put commands in backticks.
 export const sentence = (message) =>
-  capital(message).replace(/[^.]$/, "$&.").split("`").map((part, index) => (index % 2 ? el("code", part) : part));
+  capital(message)
+    .replace(/[^.]$/, "$&.")
+    .split("`")
+    .map((part, index) => (index % 2 ? el("code", part) : part));
 
 export const number = (value) => value.toLocaleString("en");
 
@@ -80,7 +95,11 @@ export const count = (value, noun) => `${number(value)} ${noun}${value === 1 ? "
 export const date = (seconds) => new Date(seconds * 1000).toLocaleDateString("en-GB", { dateStyle: "medium" });
 
 export function duration(seconds) {
-  const units = [["day", 86400], ["hour", 3600], ["minute", 60]];
+  const units = [
+    ["day", 86400],
+    ["hour", 3600],
+    ["minute", 60],
+  ];
   const [unit, size] = units.find(([, size]) => seconds >= 2 * size) ?? ["second", 1];
   return count(Math.floor(seconds / size), unit);
 }

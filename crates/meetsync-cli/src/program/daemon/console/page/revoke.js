@@ -2,8 +2,22 @@
 
 import { get, post } from "./api.js";
 import {
-  banner, count, el, figures, keyLinks, label, number, present, row, rows, sentence, teamLink, wholeKey,
+  banner,
+  count,
+  el,
+  figures,
+  keyLinks,
+  label,
+  number,
+  present,
+  row,
+  rows,
+  sentence,
+  teamLink,
+  wholeKey,
 } from "./parts.js";
+
+const KEYS_SHOWN = 9;
 
 const dialog = document.querySelector("dialog");
 
@@ -17,7 +31,8 @@ let question;
 async function ask(key) {
   const own = (question = {});
   const show = (title, ...content) => {
-    if (own === question) dialog.replaceChildren(el("h2", { id: "dialog-title" }, title), wholeKey(key), ...present(content));
+    if (own === question)
+      dialog.replaceChildren(el("h2", { id: "dialog-title" }, title), wholeKey(key), ...present(content));
   };
   const title = ["Revoke ", label(key), "?"];
   show(title, el("p.quiet", "Working out what would fall…"), el("div.actions", closeButton("Cancel")));
@@ -31,18 +46,23 @@ async function ask(key) {
   }
 }
 
-const failure = (title, error) => [banner("bad", title, sentence(error.message)), el("div.actions", closeButton("Close"))];
+const failure = (title, error) => [
+  banner("bad", title, sentence(error.message)),
+  el("div.actions", closeButton("Close")),
+];
 
-function warnings({ key, falling, exact }, status) {
+function warnings({ key, facts, falling, exact }, status) {
   return [
-    (key === status.key || falling.keys.includes(status.key)) && banner("bad", "This device would fall too", "It would need a new key."),
+    (key === status.key || falling.keys.includes(status.key)) &&
+      banner("bad", "This device would fall too", "It would need a new key."),
     status.stale && banner("warn", "This device is stale", "It can still revoke, but more may fall than it knows of."),
-    !exact && banner("warn", "There is too much to count", "More may fall than is shown."),
+    !exact && banner("warn", "More may fall than is shown", `Its ${count(facts, "fact")} are too many to read.`),
   ];
 }
 
 function consequences({ falling, surviving, teams, rosters, exact }) {
-  const { admins, devices, subkeys, keys } = falling;
+  const { admins, devices, subkeys } = falling;
+  const keys = falling.keys.slice(0, KEYS_SHOWN);
   const total = admins + devices + subkeys;
   const [atLeast, none] = exact ? ["", "No"] : ["At least ", "As far as was read, no"];
   const andMore = (all, listed) => all > listed && ` and ${number(all - listed)} more`;
@@ -72,7 +92,13 @@ function decision(plan, show) {
   if (plan.cosignatures_needed > 0) {
     const title = `${count(plan.cosignatures_needed, "more guardian")} must agree`;
     return [
-      banner("warn", title, "This command makes a petition to take to ", keyLinks(plan.guardians.keys.filter((key) => key !== plan.author)), "."),
+      banner(
+        "warn",
+        title,
+        "This command makes a petition to take to ",
+        keyLinks(plan.guardians.keys.filter((key) => key !== plan.author)),
+        ".",
+      ),
       el("code.command", `meetsync revoke ${plan.key}`),
       el("div.actions", closeButton("Close")),
     ];
@@ -84,10 +110,17 @@ function decision(plan, show) {
     try {
       await post("revocations", { key: plan.key, plan });
       const next = "Now bring this device near others: each one that it meets carries the revocation on.";
-      show([label(plan.key), " is revoked"], banner("good", "It is in force here", next), el("div.actions", closeButton("Done")));
+      show(
+        [label(plan.key), " is revoked"],
+        banner("good", "It is in force here", next),
+        el("div.actions", closeButton("Done")),
+      );
     } catch (error) {
       show(["Revoke ", label(plan.key), "?"], failure("The revocation was not confirmed", error));
     }
   }
-  return [el("label.consent", agreed, "I understand that this cannot be undone."), el("div.actions", closeButton("Cancel"), confirm)];
+  return [
+    el("label.consent", agreed, "I understand that this cannot be undone."),
+    el("div.actions", closeButton("Cancel"), confirm),
+  ];
 }

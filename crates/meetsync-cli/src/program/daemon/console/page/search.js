@@ -8,7 +8,13 @@ export async function search(text, status) {
     staleNote(status),
     columns(
       card("Keys", rows(keys.map(keyRow), "No key begins like that, and no nickname has it.")),
-      card("Teams", rows(teams.map((team) => row(teamLink(team))), "No team has that in its name.")),
+      card(
+        "Teams",
+        rows(
+          teams.map((team) => row(teamLink(team))),
+          "No team has that in its name.",
+        ),
+      ),
     ),
     more && el("p.quiet", "There may be more. Type more of the key or the name."),
   ];

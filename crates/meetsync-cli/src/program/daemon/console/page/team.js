@@ -14,11 +14,23 @@ export async function teamView(team, status) {
   return [
     el("h1", `Team ${team}`),
     staleNote(status),
-    isFlooded && banner("warn", "This may be out of date", "A flood has only partly crossed, and may hold rosters of this team."),
+    isFlooded &&
+      banner("warn", "This may be out of date", "A flood has only partly crossed, and may hold rosters of this team."),
     columns(
       roster
-        ? card(`Roster in force: version ${roster.version}`, el("p.quiet", count(members.length, "member")), rows(members.map(keyRow)))
-        : card("No roster is in force", el("p", "Nobody may act for this team until one of its admins signs a roster. ", el("a", { href: `#/search/${team}` }, "Look for teams below it."))),
+        ? card(
+            `Roster in force: version ${roster.version}`,
+            el("p.quiet", count(members.length, "member")),
+            rows(members.map(keyRow)),
+          )
+        : card(
+            "No roster is in force",
+            el(
+              "p",
+              "Nobody may act for this team until one of its admins signs a roster. ",
+              el("a", { href: `#/search/${team}` }, "Look for teams below it."),
+            ),
+          ),
       [disputes, signer?.chains[0] && card("Signed by the last key of this chain", drawChain(signer.chains[0]))],
     ),
   ];
@@ -29,11 +41,14 @@ async function dispute({ version, documents }, roster) {
   const sets = lists.map((list) => new Set(list));
   const listRow = ({ signer }, index) => {
     const disputed = lists[index].filter((key) => !sets.every((set) => set.has(key)));
-    const detail = disputed.length ? ["Not on every list: ", keyLinks(disputed)] : "All of them are on the other lists too.";
+    const detail = disputed.length
+      ? ["Not on every list: ", keyLinks(disputed)]
+      : "All of them are on the other lists too.";
     return row([keyLink(signer), ` lists ${count(lists[index].length, "member")}`], detail);
   };
-  const advice = roster && BigInt(roster.version) > BigInt(version)
-    ? "A later version has settled it."
-    : "None of these lists is in force. An admin settles it by signing a later version.";
+  const advice =
+    roster && BigInt(roster.version) > BigInt(version)
+      ? "A later version has settled it."
+      : "None of these lists is in force. An admin settles it by signing a later version.";
   return el("section.card", banner("warn", `Version ${version} is in conflict`, advice), rows(documents.map(listRow)));
 }
