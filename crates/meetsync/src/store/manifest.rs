@@ -34,7 +34,7 @@ pub struct Manifest {
     /// Damage that was found and is not yet mended, so that a restart does not forget it.
     pub damage: Option<String>,
     /// Where meetings found floods. Only a hint, which saves finding them again.
-    pub floods: Vec<Path>,
+    pub floods: Vec<(Path, u64)>,
 }
 
 impl Manifest {

@@ -90,15 +90,15 @@ impl Store {
         Ok(())
     }
 
-    /// Where floods were found before.
-    pub fn floods(&self) -> Vec<Path> {
+    /// Where floods were found before, and how many facts were held there then.
+    pub fn floods(&self) -> Vec<(Path, u64)> {
         self.manifest.lock().floods.clone()
     }
 
-    pub fn remember_floods(&self, paths: Vec<Path>) -> Result<()> {
+    pub fn remember_floods(&self, floods: Vec<(Path, u64)>) -> Result<()> {
         let mut manifest = self.manifest.lock();
         self.view()?;
-        manifest.update(&*self.disk, |manifest| manifest.floods = paths)
+        manifest.update(&*self.disk, |manifest| manifest.floods = floods)
     }
 
     pub fn on_change(&self, listener: Box<dyn Fn() + Send + Sync>) {

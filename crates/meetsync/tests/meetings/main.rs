@@ -3,6 +3,7 @@
 
 mod events;
 mod floods;
+mod liars;
 mod link;
 mod network;
 mod peers;

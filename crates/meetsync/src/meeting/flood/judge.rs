@@ -6,8 +6,9 @@
 use itertools::Itertools;
 
 use super::Aside;
-use crate::meeting::reconcile::Selection;
+use crate::meeting::reconcile::{Gauge, Selection};
 use crate::store::{Path, Result, Section, View};
+use crate::trust::Trust;
 
 /// A smaller backlog crosses in under a second, and is never a flood.
 pub const LEAST_FLOOD: u64 = 512;
@@ -49,6 +50,14 @@ impl<'a> Evidence<'a> {
     fn excess(&self, outsized: bool) -> u64 {
         self.backlog.saturating_sub(if outsized { 0 } else { self.shared / 2 })
     }
+}
+
+/// Whether a path that is only remembered as a flood may be set aside without a fresh judgement. Otherwise
+/// one lie about a whole region would keep every later backlog there from counting as honest.
+pub fn is_plausible(trust: &Trust, path: &Path, mine: &Gauge, theirs: &Gauge) -> Result<bool> {
+    let (backlog, shared) = (mine.difference(theirs), mine.count.min(theirs.count));
+    let is_harmless = path.is_own() || !trust.is_live(&path.split().0)?;
+    Ok(Evidence { path, backlog, shared, size: 0 }.excess(is_harmless) >= LEAST_FLOOD)
 }
 
 /// Judges the parts of `parent`. `None` if `parent` as a whole is the flood. It has at least so many

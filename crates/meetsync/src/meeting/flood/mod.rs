@@ -6,6 +6,6 @@ mod offers;
 mod watch;
 
 pub use aside::Aside;
-pub use judge::{Evidence, LEAST_FLOOD, Suspicion, children, crowded, judge};
+pub use judge::{Evidence, LEAST_FLOOD, Suspicion, children, crowded, is_plausible, judge};
 pub use offers::Offers;
 pub use watch::{FloodWarning, FloodWatch};

@@ -16,7 +16,7 @@ use crate::trust::Trust;
 
 /// A peer's word that a flood is unfinished is believed for this long.
 const CLAIM_LIFE: Duration = Duration::from_secs(24 * 60 * 60);
-/// Once so many of its facts have come, a flood is more than the peer's word.
+/// Once so many of its facts have come, and more in a large lane, a flood is more than the peer's word.
 const EVIDENCE: u64 = 128;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,15 +32,16 @@ pub struct FloodWarning {
     pub unfinished: bool,
 }
 
-/// The floods that meetings have set aside, the most recent first.
+/// The floods that meetings have set aside, the most recent first. A liar can put any lane among them, so
+/// being here is only a hint: see `is_plausible` and [`Flood::taken`].
 pub struct FloodWatch(Mutex<Vec<Flood>>);
 
 #[derive(Clone)]
 struct Flood {
     path: Path,
     claim: Option<Claim>,
-    /// This device has seen it arrive.
-    is_witnessed: bool,
+    /// How many of its facts were held when it was first set aside.
+    held_at_first: u64,
 }
 
 /// A peer said that it has facts of a flood that this device lacks.
@@ -56,7 +57,11 @@ struct Claim {
 impl FloodWatch {
     pub fn new(store: &Store) -> Self {
         Self(Mutex::new(
-            store.floods().into_iter().map(|path| Flood { path, claim: None, is_witnessed: false }).collect(),
+            store
+                .floods()
+                .into_iter()
+                .map(|(path, held_at_first)| Flood { path, claim: None, held_at_first })
+                .collect(),
         ))
     }
 
@@ -77,7 +82,7 @@ impl FloodWatch {
             let mine = Gauge::of(&tally(&view, path)?, Gauge::FINE);
             let known = floods.iter().position(|flood| flood.path == *path);
             let index = known.unwrap_or_else(|| {
-                floods.insert(0, Flood { path: path.clone(), claim: None, is_witnessed: false });
+                floods.insert(0, Flood { path: path.clone(), claim: None, held_at_first: mine.count });
                 0
             });
             if mine.surely_lacks_some_of(theirs) {
@@ -88,11 +93,12 @@ impl FloodWatch {
             }
         }
         // A peer that names floods at random must not push out those that are real.
-        floods.sort_by_key(|flood| !flood.is_witnessed);
+        floods.sort_by_cached_key(|flood| flood.taken(&view).is_ok_and(|taken| taken == 0));
         floods.truncate(Aside::MAX_PATHS);
+        let after: Vec<(Path, u64)> =
+            floods.iter().map(|flood| (flood.path.clone(), flood.held_at_first)).collect();
         drop(floods);
-        let after = self.remembered();
-        if after.iter().any(|path| !before.contains(path))
+        if after.iter().any(|(path, _)| !before.contains(path))
             && let Err(error) = host.ledger.store().remember_floods(after)
         {
             tracing::debug!(%error, "a flood will have to be found again after a restart");
@@ -106,9 +112,8 @@ impl FloodWatch {
         if !store.is_caught_up() {
             return Ok(u64::MAX);
         }
-        let (view, mut floods) = (store.view()?, Aside::default());
-        floods.extend(self.remembered());
-        let held: u64 = floods.paths().iter().map(|path| Ok(tally(&view, path)?.count)).sum::<Result<_>>()?;
+        let (view, floods) = (store.view()?, self.0.lock().clone());
+        let held: u64 = floods.iter().map(|flood| flood.taken(&view)).sum::<Result<_>>()?;
         Ok(if store.is_tight() { 0 } else { host.limits.max_flood_facts.saturating_sub(held) })
     }
 
@@ -133,7 +138,7 @@ impl FloodWatch {
             let (lane, _) = flood.path.split();
             let unfinished = flood.is_unfinished(trust, now)?;
             if let Some(&key) = lane.last()
-                && (unfinished || flood.is_witnessed || flood.stands_out(trust.view())?)
+                && (unfinished || flood.taken(trust.view())? > 0 || flood.stands_out(trust.view())?)
             {
                 let claimed = flood.claim.filter(|_| unfinished).map_or(0, |claim| claim.total);
                 let facts = tally(trust.view(), &flood.path)?.count.max(claimed);
@@ -145,12 +150,17 @@ impl FloodWatch {
 }
 
 impl Flood {
+    /// How much of it this device has taken, or zero while honest growth could explain that.
+    fn taken(&self, view: &View) -> Result<u64> {
+        let taken = tally(view, &self.path)?.count.saturating_sub(self.held_at_first);
+        Ok(if taken >= LEAST_FLOOD.max(self.held_at_first / 2) { taken } else { 0 })
+    }
+
     /// After a round that covered this lane, a claim stands only if it has been borne out and is not yet met.
     fn review(&mut self, view: &View, peer: Key, is_aside: bool) -> Result<()> {
         let Some(claim) = self.claim else { return Ok(()) };
         let held = tally(view, &self.path)?.count;
-        let is_borne_out = held >= claim.held + EVIDENCE;
-        self.is_witnessed |= held >= claim.held + LEAST_FLOOD;
+        let is_borne_out = held >= claim.held + EVIDENCE.max(claim.held / 64);
         if !is_aside && (held >= claim.total || peer == claim.by || !is_borne_out) {
             self.claim = None;
         }

@@ -9,7 +9,7 @@ use super::round::{Round, agree, gauge_of, whole_seal};
 use super::{Difference, Gauge, MAX_LISTED, MAX_SKETCHED, Selection};
 use crate::fact::FactId;
 use crate::meeting::exchange::Table;
-use crate::meeting::flood::{Aside, LEAST_FLOOD};
+use crate::meeting::flood::{Aside, is_plausible};
 use crate::meeting::message::{List, Message, Open, Opened, Proposal};
 use crate::meeting::transfer::Knowledge;
 use crate::meeting::{Failure, Host, Result};
@@ -90,7 +90,13 @@ impl Follower {
             return agree(host, table, open.caught_up);
         }
         self.floods_began = None;
-        let (aside, estimate) = choose_aside(host, &open.gauge, &open.floods.0, &table.crowded)?;
+        // Only in the first round, so that the listener can be rid of them by opening another.
+        let own = if self.round.is_none() {
+            [host.floods.remembered(), table.crowded.clone()].concat()
+        } else {
+            Vec::new()
+        };
+        let (aside, estimate) = choose_aside(host, &open.gauge, &open.floods.0, own)?;
         let round = Round::begin(host, table, &aside, open.caught_up)?;
         let (first, all) = match estimate {
             None => (PIECE_CELLS, BLIND_CELLS),
@@ -143,23 +149,22 @@ fn choose_aside(
     host: &Host,
     theirs: &Gauge,
     proposals: &[Proposal],
-    crowded: &[Path],
+    own: Vec<Path>,
 ) -> Result<(Aside, Option<u64>)> {
     Aside::from_peer(proposals.iter().map(|proposal| proposal.path.clone()).collect())?;
-    let view = host.ledger.store().view()?;
-    let (mut mine, mut theirs) = (gauge_of(&view, &Path::default())?, theirs.clone());
+    let trust = host.ledger.trust()?;
+    let (mut mine, mut theirs) = (gauge_of(trust.view(), &Path::default())?, theirs.clone());
     let mut aside = Aside::default();
     for Proposal { path, gauge, insist } in proposals {
-        let held = gauge_of(&view, path)?;
-        if *insist || held.difference(gauge) >= LEAST_FLOOD {
+        let held = gauge_of(trust.view(), path)?;
+        if *insist || is_plausible(&trust, path, &held, gauge)? {
             (mine, theirs) = (mine.without(&held), theirs.without(gauge));
             aside.extend([path.clone()]);
         }
     }
     let estimate = mine.difference(&theirs);
     let is_new = |path: &Path| proposals.iter().all(|proposal| proposal.path != *path);
-    let adds_own = estimate > MAX_SKETCHED
-        && aside.extend(host.floods.remembered().into_iter().chain(crowded.to_vec()).filter(is_new));
+    let adds_own = estimate > MAX_SKETCHED && aside.extend(own.into_iter().filter(is_new));
     Ok((aside, (!adds_own).then_some(estimate)))
 }
 

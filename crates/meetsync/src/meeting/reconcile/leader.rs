@@ -1,11 +1,15 @@
 //! The listener's part: it runs rounds until one proves that nothing is left.
 
+use std::cmp::Reverse;
+
+use itertools::Itertools;
+
 use super::descent::{Descent, Goal};
 use super::requests::Requests;
 use super::round::{Remainder, Round, agree, gauge_of, whole_seal};
 use super::{Difference, Gauge, MAX_SKETCHED, Selection};
 use crate::meeting::exchange::Table;
-use crate::meeting::flood::Aside;
+use crate::meeting::flood::{Aside, is_plausible};
 use crate::meeting::message::{Message, Open, Opened, Proposal};
 use crate::meeting::transfer::Knowledge;
 use crate::meeting::{Failure, Host, Result};
@@ -21,6 +25,8 @@ pub struct Leader {
     phase: Phase,
     /// The floods found in this meeting.
     found: Aside,
+    /// Those that the first round set aside, some at the dialer's suggestion.
+    suggested: Vec<Path>,
     requests: Requests,
     rounds: u32,
     rounds_for_news: u32,
@@ -62,6 +68,7 @@ impl Leader {
         let mut leader = Self {
             phase: Phase::Opening,
             found: Aside::default(),
+            suggested: Vec::new(),
             requests: Requests::default(),
             rounds: 0,
             rounds_for_news: 0,
@@ -79,15 +86,7 @@ impl Leader {
             (Message::Agreed { caught_up }, Phase::Opening) if !table.is_done => {
                 agree(host, table, caught_up).map(|()| Phase::Opening)?
             }
-            (Message::Opened(theirs), Phase::Opening) => {
-                let aside = Aside::from_peer(theirs.floods.0.iter().map(|(path, _)| path.clone()).collect())?;
-                (table.peer_facts, self.pieces) = (theirs.gauge.count, theirs.pieces);
-                let round = Round::begin(host, table, &aside, theirs.caught_up)?;
-                let estimate = round.gauge()?.difference(&theirs.gauge);
-                let is_of_use = (1..=2 * MAX_SKETCHED).contains(&estimate);
-                let sketch = if is_of_use { round.sum(&Sketch::default())? } else { Sketch::empty(0) };
-                self.decode(host, table, Box::new(Attempt { round, theirs, estimate, sketch }))?
-            }
+            (Message::Opened(theirs), Phase::Opening) => self.on_opened(host, table, theirs)?,
             (Message::Cells(more), Phase::Decoding(mut attempt)) if !more.is_empty() => {
                 self.pieces -= 1;
                 attempt.theirs.cells.extend_from_slice(&more);
@@ -149,9 +148,19 @@ impl Leader {
         }
         let view = host.ledger.store().view()?;
         let mut floods = self.found.clone();
-        floods.extend(host.floods.remembered());
+        for hint in self
+            .suggested
+            .iter()
+            .cloned()
+            .chain(host.floods.remembered())
+            .sorted_by_key(|hint| Reverse(hint.0.len()))
+        {
+            // Narrowest first, and none may swallow another: a wide one is the likelier to be a lie.
+            let swallows = floods.paths().iter().any(|narrower| hint.holds(narrower));
+            floods.extend((!swallows).then_some(hint));
+        }
         let propose = |path: &Path| {
-            let insist = self.found.paths().iter().any(|found| path.holds(found));
+            let insist = self.found.paths().contains(path);
             Ok(Proposal { path: path.clone(), gauge: gauge_of(&view, path)?, insist })
         };
         table.outgoing.push(Message::Open(Open {
@@ -161,6 +170,26 @@ impl Leader {
             seal: whole_seal(&view, table)?,
         }));
         Ok(Phase::Opening)
+    }
+
+    fn on_opened(&mut self, host: &Host, table: &mut Table, theirs: Opened) -> Result<Phase> {
+        let aside = Aside::from_peer(theirs.floods.0.iter().map(|(path, _)| path.clone()).collect())?;
+        (table.peer_facts, self.pieces) = (theirs.gauge.count, theirs.pieces);
+        if self.rounds == 1 {
+            self.suggested = aside.paths().to_vec();
+        }
+        let trust = host.ledger.trust()?;
+        for (path, gauge) in theirs.floods.0.iter().filter(|_| self.rounds == 1) {
+            if !is_plausible(&trust, path, &gauge_of(trust.view(), path)?, gauge)? {
+                // The dialer added it blindly. It sees this side's gauges of all of them in the next round.
+                return self.open(host, table);
+            }
+        }
+        let round = Round::begin(host, table, &aside, theirs.caught_up)?;
+        let estimate = round.gauge()?.difference(&theirs.gauge);
+        let is_of_use = (1..=2 * MAX_SKETCHED).contains(&estimate);
+        let sketch = if is_of_use { round.sum(&Sketch::default())? } else { Sketch::empty(0) };
+        self.decode(host, table, Box::new(Attempt { round, theirs, estimate, sketch }))
     }
 
     fn decode(&mut self, host: &Host, table: &mut Table, attempt: Box<Attempt>) -> Result<Phase> {
