@@ -12,11 +12,12 @@ use super::memo::Memos;
 use super::{Grant, InForce, Standing, Trust};
 use crate::fact::{Key, Role, Scope};
 use crate::store::sums::Tally;
-use crate::store::{Lane, Result, Section};
+use crate::store::{Lane, Path, Result, Section};
 
 const MAX_FACTS_READ: usize = 40_000;
 /// So that one flooding key leaves room for the others.
 const MAX_FACTS_READ_PER_KEY: usize = 8_000;
+const MAX_SIGNERS: usize = 16_000;
 const MAX_TEAMS_READ: usize = 4096;
 const MAX_LISTED: usize = 32;
 
@@ -46,7 +47,7 @@ pub struct Falling {
     pub admins: u64,
     pub devices: u64,
     pub subkeys: u64,
-    /// The first 32 admins and devices, nearest first.
+    /// Up to 32 of the admins and devices.
     pub keys: Vec<Key>,
 }
 
@@ -91,7 +92,10 @@ impl Trust<'_> {
             look.preview.facts += self.view.sum(&Section::ALL, &lane.path(), &Tally::default())?.count;
         }
         look.at_rosters(&grants)?;
-        look.at_keys(lanes)?;
+        // An enrollment is hard to find among a busy sponsor's other facts, so two quicker ways come first.
+        look.at_members()?;
+        look.at_signers(lanes.clone())?;
+        look.at_enrollments(lanes)?;
         Ok(look.preview)
     }
 }
@@ -137,8 +141,42 @@ impl Look<'_> {
         Ok(keys)
     }
 
+    /// Counts the members of the rosters that go, if they fall too.
+    fn at_members(&mut self) -> Result<()> {
+        let rosters = self.preview.rosters.iter().flat_map(|change| &change.before);
+        for key in rosters.flat_map(|roster| roster.members.clone()).take(MAX_SIGNERS).collect_vec() {
+            if self.before.is_trusted(&key)? && !self.after.is_trusted(&key)? {
+                self.count(key)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Counts the keys that have signed anything under an admin in `lanes`. The index lists those.
+    fn at_signers(&mut self, lanes: Vec<Lane>) -> Result<()> {
+        let (mut admins, mut left) = (VecDeque::from(lanes), MAX_SIGNERS);
+        while let Some(path) = admins.pop_front().map(|lane| lane.path()) {
+            let Some(branches) =
+                self.before.view.branches(&Section::ALL, &path, path.bytes_to_next_lane(), left)?
+            else {
+                break;
+            };
+            left -= branches.len();
+            for lane in branches.iter().filter_map(Path::as_lane) {
+                if let Some(key) = lane.last()
+                    && self.before.is_trusted(key)?
+                    && let Some(grant) = self.before.best_grant(key)?
+                {
+                    self.count(*key)?;
+                    admins.extend((grant.role == Role::Admin).then_some(lane));
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Goes down from `lanes`, all admins before any device, so that if it must stop it has left out subkeys.
-    fn at_keys(&mut self, lanes: Vec<Lane>) -> Result<()> {
+    fn at_enrollments(&mut self, lanes: Vec<Lane>) -> Result<()> {
         let view = &self.before.view;
         let mut queued: HashSet<Lane> = lanes.iter().cloned().collect();
         let (mut admins, mut devices) = (VecDeque::from(lanes), VecDeque::new());

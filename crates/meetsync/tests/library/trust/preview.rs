@@ -53,3 +53,18 @@ fn a_flood_is_counted_without_being_read_and_hides_no_other_device() {
     assert_eq!((preview.facts, preview.falling.devices, preview.exact), (9007, 2, false));
     assert_eq!(preview.falling.subkeys, 8005);
 }
+
+#[test]
+fn a_sponsors_own_flood_hides_no_device_that_has_signed_or_is_on_its_roster() {
+    let [root, ..] = roots();
+    let admin = root.enroll("admin", Role::Admin, "n");
+    let devices: Vec<_> = (0..40).map(|n| admin.enroll(&n.to_string(), Role::Device, "n")).collect();
+    let (listed, signers) = devices.split_at(20);
+    let mut facts = [vec![admin.enrollment()], admin.subkeys(16_000)].concat();
+    facts.extend(devices.iter().map(|device| device.enrollment()));
+    facts.extend(signers.iter().flat_map(|device| device.subkeys(1)));
+    facts.push(admin.roster("n", 1, &listed.iter().collect::<Vec<_>>()));
+
+    let preview = Phone::of(&root).holding(&facts).preview(&admin.key()).unwrap();
+    assert_eq!((preview.falling.devices, preview.exact), (40, false));
+}
