@@ -49,7 +49,8 @@ impl Offers {
         section: Section,
     ) -> Result<()> {
         let view = host.ledger.store().view()?;
-        for (lane, _) in floods.iter().map(Path::split) {
+        for path in floods {
+ let (lane, _) = path.split();
             let Some(&flooder) = lane.last().filter(|key| self.begun.insert((**key, section as u8))) else {
                 continue;
             };
@@ -57,7 +58,10 @@ impl Offers {
                 let of_chain = lane.iter().map(|key| view.revocations(key)?.next().transpose()).flatten_ok();
                 self.offer(outgoing, &of_chain.try_collect::<_, Vec<_>, _>()?, true, None);
             }
-            for own in [false, true] {
+            // Lanes below the flooder's own facts are not set aside with them. And their subkeys have long
+// histories, which the descent gets through sooner: it takes the small lanes of a flood first.
+let has_others = section == Section::Urgent && !path.is_own();
+ for own in [false, true].into_iter().filter(|own| *own || has_others) {
                 self.offer_page(host, outgoing, Series { flooder, section, own, page: 0, from: 0 })?;
             }
         }

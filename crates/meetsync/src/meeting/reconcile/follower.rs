@@ -17,7 +17,7 @@ use crate::store::sums::{Sketch, Sum};
 use crate::store::{Path, Section, View};
 
 /// What to send when the size of the difference cannot be told. The listener can ask for more.
-const BLIND_CELLS: usize = 384;
+const BLIND_CELLS: usize = 560;
 /// Cells come in pieces, and the listener goes ahead as soon as it has enough. The spare ones then cross
 /// while its answer is on the way and the link would be idle, so a generous margin costs next to nothing.
 const PIECE_CELLS: usize = 48;

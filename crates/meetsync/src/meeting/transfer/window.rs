@@ -6,9 +6,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-const MIN_BYTES: usize = 16 << 10;
+const MIN_BYTES: usize = 11 << 10;
 const MAX_BYTES: usize = 2 << 20;
-const HORIZON: Duration = Duration::from_millis(200);
+const HORIZON: Duration = Duration::from_millis(160);
 
 #[derive(Default)]
 pub struct Window {
