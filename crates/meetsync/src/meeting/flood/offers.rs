@@ -50,7 +50,7 @@ impl Offers {
     ) -> Result<()> {
         let view = host.ledger.store().view()?;
         for path in floods {
- let (lane, _) = path.split();
+            let (lane, _) = path.split();
             let Some(&flooder) = lane.last().filter(|key| self.begun.insert((**key, section as u8))) else {
                 continue;
             };
@@ -59,9 +59,9 @@ impl Offers {
                 self.offer(outgoing, &of_chain.try_collect::<_, Vec<_>, _>()?, true, None);
             }
             // Lanes below the flooder's own facts are not set aside with them. And their subkeys have long
-// histories, which the descent gets through sooner: it takes the small lanes of a flood first.
-let has_others = section == Section::Urgent && !path.is_own();
- for own in [false, true].into_iter().filter(|own| *own || has_others) {
+            // histories, which the descent gets through sooner: it takes the small lanes of a flood first.
+            let has_others = section == Section::Urgent && !path.is_own();
+            for own in [false, true].into_iter().filter(|own| *own || has_others) {
                 self.offer_page(host, outgoing, Series { flooder, section, own, page: 0, from: 0 })?;
             }
         }

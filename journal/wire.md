@@ -1,0 +1,75 @@
+# Closing in on the wire's floor
+
+## The problem
+
+The floor is 2 round trips and 122 bytes for each differing fact. The baseline sent facts as they are stored, 408 bytes each with
+the cells, and took **2.87 times the floor** at the median. Figures here are single runs of `scenarios/meetings.jsonl` or its
+first 160 meetings, on a busy machine; `results/scenarios.md` has the careful ones.
+
+| step | bytes a fact | median, in floors |
+| --- | --- | --- |
+| baseline | 408 | 2.87 |
+| facts packed (`55f7020`) | 166 | 1.36 |
+| cells in pieces (`0d38808`) | 169 | 1.33 |
+| less in flight, so that the last message is smaller | 170 | 1.27 |
+
+The last two differ by no more than the machine's load did. Of the 170 bytes, about 132 are the packed fact, 25 are cells, 4 are
+requests, and the rest is the handshake and framing.
+
+## Referring to what the receiver holds
+
+A subkey is 168 bytes, a revocation 72 and a roster about 81. An enrollment is named by 4 bytes of its id; the author, the
+scope and the revoked key follow from it. A wrong guess makes a bad signature, and the fact is asked for again.
+
+Rosters were the choice to make, since their 16 keys are most of the store's bytes:
+
+| option | a roster whose members are unchanged | with three replaced | trouble |
+| --- | --- | --- | --- |
+| 4 bytes for each member | 157 | 157 | sixteen lookups |
+| changes from an earlier roster, named by its id | 82 | 102 | the sender must know one that the receiver has, and in a backlog it does not |
+| **changes from an earlier list, named by its hash** | 81 | 101 | any held version with that list will do |
+
+These sizes are counted from the encoding. The first option is kept as the fallback when there is no earlier roster. A
+general-purpose compressor was not tried: the bytes are keys and hashes, and all the redundancy is in the other store.
+
+## Cells
+
+The dialer sizes its cells from an estimate that is off by a sixth, and too few cost a round trip. But after the last needed
+cell the link is idle for half a round trip, while the listener's answer travels. So the cells go in pieces with a generous margin,
+and the listener starts as soon as it can decode. The spare ones use bytes, and hardly any time.
+
+Narrower cells were weighed and not built. With 5-byte ids they would save 7 bytes a fact, 3% of the time, but a colliding pair
+would cost 2^20 signatures instead of 2^32, and each pair forces a careful descent. A salted window of recent facts could use
+them safely, but helps only when the difference is recent, and needs a second index.
+
+## Nothing to exchange
+
+The baseline took 3.5 round trips to hang up, as only the listener compared digests. The listener's digest is now in its first
+flight, and the dialer can agree at once: **2.3 round trips and 1.0 to 1.6 KB**.
+
+## A week's backlog
+
+| step | facts in a cut meeting of 3 s |
+| --- | --- |
+| baseline | 1,118 |
+| facts packed | 2,100 while revocations cross, then 900 |
+| the next slice is asked for before this one ends; parts are named by a few bytes; regions under 1,000 are not divided | 2,500, then 1,500 |
+| honest regions are no longer taken for floods (`floods.md`) | 1,821 at the median |
+
+The link was idle for a third of the time because the listener counted a request as wholly outstanding until it was wholly served.
+What is left is the first half second, in which the tree is descended, and the cells of the slice that the cut falls in.
+
+## Catching up on a fast link: a miss
+
+The aim was 70% of the bare rate of checking signatures. It is far from that (`budget.md`). What was tried, on 140,000 facts:
+
+| step | effect |
+| --- | --- |
+| packed facts, at first | 30 s |
+| a Bloom filter for each run, and small ones in memory; no calls to `memcmp` inside a block | 11 to 17 s |
+| a large commit's lookups done beforehand, on several threads (`7051e04`) | taking a million facts through the API: 50 s, then 22 s. No gain in a meeting |
+
+The profile has no peak left. The receiver spends under a third of its time on signatures. A scattered backlog makes both sides
+walk most of the index, since a team is smaller than the stride of the running sketches; the sender reads each fact twice and looks
+up each key; and one thread does all of that in turn. The next step would be slices that are spans of neighbouring teams, so that the
+running totals apply, and a meeting that hands verification to another thread while it answers.
