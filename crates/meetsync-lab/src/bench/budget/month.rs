@@ -22,8 +22,8 @@ use crate::progress;
 use crate::report::Distribution;
 use crate::world::{DAY_S, SECONDS_PER_FACT};
 
-/// What a store may take on disk, in times its facts' own bytes.
-const DISK: f64 = 1.3;
+/// What a store may take on disk beyond its facts' own bytes.
+const DISK_PERCENT: f64 = 30.0;
 const BETWEEN_QUESTIONS: Duration = Duration::from_millis(2);
 
 struct Timing {
@@ -135,9 +135,10 @@ fn stall_rows(what: &str, sizes: &[Vec<Timing>], table: &mut Table) {
 
 fn disk_row(when: &str, grounds: &[Ground], pairs: &[Pair], table: &mut Table) -> Result<()> {
     let ratio = |(ground, Pair([phone, _])): (&Ground, &Pair)| {
-        Ok(disk_bytes(&phone.daemon.folder.store())? as f64 / ground.bytes_of(&phone.held) as f64)
+        Ok(100.0 * disk_bytes(&phone.daemon.folder.store())? as f64 / ground.bytes_of(&phone.held) as f64
+            - 100.0)
     };
     let ratios = grounds.iter().zip(pairs).map(ratio).collect::<Result<Vec<_>>>()?;
-    table.capped_row(format!("disk {when}: × the facts' bytes"), &ratios, DISK);
+    table.capped_row(format!("disk {when}: % beyond the facts' bytes"), &ratios, DISK_PERCENT);
     Ok(())
 }
