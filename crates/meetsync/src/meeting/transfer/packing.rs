@@ -97,7 +97,7 @@ pub fn nearby<'a>(
 }
 
 /// How far down the sender looks for a roster that the receiver has.
-pub const NEARBY: usize = 0;
+pub const NEARBY: usize = 24;
 
 /// Packs the facts of one message.
 pub struct Packer<'a> {
