@@ -14,7 +14,7 @@ pub const MAX_LIST: usize = 8192;
 /// Facts as a fact file, each after those that it names.
 pub type Bundle = ByteBuf;
 /// The first eight bytes of an id or a key.
-pub type Short = [u8; 5];
+pub type Short = [u8; 8];
 
 #[derive(Clone, Debug, Serialize, Deserialize, strum::IntoStaticStr)]
 pub enum Message {

@@ -336,7 +336,7 @@ impl Descent {
         let (mine, listed): (HashSet<_>, HashSet<_>) =
             (held.iter().map(|(id, _)| id).collect(), theirs.iter().collect());
         let only_mine = held.iter().filter(|(id, _)| !listed.contains(id)).map(|(_, at)| *at);
-        let only_theirs = theirs.iter().filter(|id| !mine.contains(id)).map(|id| std::array::from_fn(|i| id.0[i]));
+        let only_theirs = theirs.iter().filter(|id| !mine.contains(id)).map(|id| id.short().to_be_bytes());
         Ok((only_mine.collect(), only_theirs.collect()))
     }
 

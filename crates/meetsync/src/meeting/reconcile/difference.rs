@@ -44,7 +44,7 @@ impl Difference {
         sketch.subtract(mine);
         let Some(shorts) = sketch.decode() else { return Ok(None) };
         let mut difference = Self::default();
-        for short in shorts.into_iter().map(|short| -> Short { std::array::from_fn(|i| short.to_be_bytes()[i]) }) {
+        for short in shorts.into_iter().map(u64::to_be_bytes) {
             let before = difference.mine.len();
             for record in view.with_id_prefix(&short)?.take(MAX_TWINS) {
                 let record = record?;

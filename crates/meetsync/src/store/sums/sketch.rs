@@ -31,7 +31,7 @@ impl Cell {
 impl Sketch {
     /// How many cells the store keeps: enough for what a short meeting can move.
     pub const MAX_CELLS: usize = 2048;
-    pub const CELL_BYTES: usize = 8;
+    pub const CELL_BYTES: usize = 11;
 
     pub fn empty(cells: usize) -> Self {
         Self(vec![Cell::default(); cells.min(Self::MAX_CELLS)])
@@ -82,9 +82,8 @@ impl Sum for Sketch {
     const TREE: usize = 1;
 
     fn insert(&mut self, id: &FactId) {
-        let short = id.short() & !0xff_ffff;
-        let cell = Cell::of(short);
-        cells_of(short, self.cells()).for_each(|index| self.0[index].toggle(cell));
+        let cell = Cell::of(id.short());
+        cells_of(id.short(), self.cells()).for_each(|index| self.0[index].toggle(cell));
     }
 
     /// `other` may be longer.
@@ -99,7 +98,7 @@ impl Sum for Sketch {
     fn to_bytes(&self) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(self.cells() * Self::CELL_BYTES);
         for cell in &self.0 {
-            bytes.extend(&cell.ids.to_be_bytes()[..5]);
+            bytes.extend(cell.ids.to_be_bytes());
             bytes.extend(&cell.checks.to_be_bytes()[1..]);
         }
         bytes
@@ -107,8 +106,8 @@ impl Sum for Sketch {
 
     fn from_bytes(bytes: &[u8]) -> Option<Self> {
         let (cells, rest) = bytes.as_chunks::<{ Self::CELL_BYTES }>();
-        let cell = |&[v, w, x, y, z, a, b, c]: &[u8; Self::CELL_BYTES]| Cell {
-            ids: u64::from_be_bytes([v, w, x, y, z, 0, 0, 0]),
+        let cell = |&[ids @ .., a, b, c]: &[u8; Self::CELL_BYTES]| Cell {
+            ids: u64::from_be_bytes(ids),
             checks: u32::from_be_bytes([0, a, b, c]),
         };
         (rest.is_empty() && cells.len() <= Self::MAX_CELLS).then(|| Self(cells.iter().map(cell).collect()))
