@@ -23,14 +23,18 @@ scope and the revoked key follow from it. A wrong guess makes a bad signature, a
 
 Rosters were the choice to make, since their 16 keys are most of the store's bytes:
 
-| option | a roster whose members are unchanged | with three replaced | trouble |
-| --- | --- | --- | --- |
-| 4 bytes for each member | 157 | 157 | sixteen lookups |
-| changes from an earlier roster, named by its id | 82 | 102 | the sender must know one that the receiver has, and in a backlog it does not |
-| **changes from an earlier list, named by its hash** | 81 | 101 | any held version with that list will do |
+| option | bytes a fact: members unchanged | three replaced in each version | median in floors: unchanged | replaced |
+| --- | --- | --- | --- | --- |
+| 4 bytes for each member (`d85de80`) | 193 | 194 | 1.50 to 1.55 | 1.50 to 1.57 |
+| **changes from an earlier list, named by its hash** | 169 | 176 | 1.33 to 1.36 | 1.39 to 1.43 |
 
-These sizes are counted from the encoding. The first option is kept as the fallback when there is no earlier roster. A
-general-purpose compressor was not tried: the bytes are keys and hashes, and all the redundancy is in the other store.
+Both were built and run side by side three times, on the first 160 meetings, with 100,000 facts in each store and the machine
+overloaded. So rosters that change cost 7 bytes a fact, and the gain does not rest on their standing still
+(`"roster_changes": 3` on a `churn`). The loser is kept as the fallback for a team's first roster.
+
+Naming the earlier roster by its id was rejected unbuilt: the sender must then know one that the receiver has, and in a backlog
+it does not. With the hash of the list, any held version that has it will do. A general-purpose compressor was not tried: the bytes
+are keys and hashes, and all the redundancy is in the other store.
 
 ## Cells
 
@@ -38,9 +42,17 @@ The dialer sizes its cells from an estimate that is off by a sixth, and too few 
 cell the link is idle for half a round trip, while the listener's answer travels. So the cells go in pieces with a generous margin,
 and the listener starts as soon as it can decode. The spare ones use bytes, and hardly any time.
 
-Narrower cells were weighed and not built. With 5-byte ids they would save 7 bytes a fact, 3% of the time, but a colliding pair
-would cost 2^20 signatures instead of 2^32, and each pair forces a careful descent. A salted window of recent facts could use
-them safely, but helps only when the difference is recent, and needs a second index.
+| cell | bytes a fact | median in floors | slowest 1% | signatures to make a colliding pair |
+| --- | --- | --- | --- | --- |
+| 8 bytes, with 5-byte ids and requests (`070929f`) | 160 | 1.28 to 1.31 | 1.46 to 1.51 | 2^20: a minute |
+| **11 bytes, with 8-byte ids** | 169 | 1.33 to 1.36 | 1.56 to 1.74 | 2^32: days of a core |
+
+The narrow cell is 3% faster, in the same three runs as above. It lost all the same: each colliding pair that two devices hold
+one each of forces a careful descent, which takes seconds, and a thief could make pairs by the thousand.
+
+A salted window of recent facts could use narrow cells safely, for that 3% at most, and only when the difference is recent.
+It needs a second index, in order of time. It was not built: the earlier research had, and found 8.4 KB against the cached
+sketch's 8.2 KB at the same width, and 420 to 650 ms of CPU when the difference was scattered.
 
 ## Nothing to exchange
 
