@@ -11,30 +11,31 @@
 
 mod channel;
 mod exchange;
+mod failure;
 mod flood;
+mod host;
 mod message;
 mod pace;
 mod peer;
 mod reconcile;
 mod report;
 mod rumours;
+mod stages;
 mod transfer;
 mod urgent;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::fact::Key;
-use crate::store::StoreError;
-use crate::trust::Ledger;
 use channel::Channel;
 pub use channel::LinkKey;
-use exchange::Exchange;
+use failure::{Failure, Result};
 pub use flood::{FloodWarning, FloodWatch};
+pub use host::{Host, Limits};
 use message::Message;
 use pace::Pace;
-use peer::Admission;
 pub use report::{Outcome, Proof, Report, Side};
+use stages::Stage;
 pub(crate) use transfer::group;
 
 /// The channel and its messages, for tests that speak the protocol themselves. No part of the stable API.
@@ -48,37 +49,6 @@ pub mod wire {
 /// An honest peer never has this many messages unanswered.
 const MAX_WAITING_MESSAGES: usize = 128;
 
-#[derive(Clone, Copy, Debug)]
-pub struct Limits {
-    pub patience: Duration,
-    pub max_flood_facts: u64,
-    pub max_flood_airtime: Duration,
-}
-
-/// What the device lends to a meeting for the length of one call.
-pub struct Host<'a> {
-    pub ledger: &'a Ledger,
-    pub link_key: &'a LinkKey,
-    pub floods: &'a FloodWatch,
-    pub limits: Limits,
-    pub now: Duration,
-}
-
-#[doc(hidden)]
-#[derive(Debug, thiserror::Error)]
-pub enum Failure {
-    #[error(transparent)]
-    Store(#[from] StoreError),
-    #[error("the link is not secure ({0}); the peer may be of another network or version")]
-    Noise(#[from] snow::Error),
-    #[error("the peer broke the protocol: {0}")]
-    Protocol(&'static str),
-    #[error("{0}")]
-    GaveUp(&'static str),
-}
-
-type Result<T, E = Failure> = std::result::Result<T, E>;
-
 pub struct Meeting {
     channel: Channel,
     side: Side,
@@ -91,15 +61,6 @@ pub struct Meeting {
     pace: Pace,
     report: Report,
     proof: Option<Proof>,
-}
-
-enum Stage {
-    Handshake,
-    AwaitingChain(Key),
-    Exchanging(Box<Exchange>),
-    /// This side has refused the peer, and will take this many more groups of last words.
-    Parting(usize),
-    Over,
 }
 
 impl Meeting {
@@ -233,58 +194,9 @@ impl Meeting {
             }
             (_, Stage::Parting(_)) => {}
             (message, Stage::Exchanging(exchange)) => exchange.handle(host, message)?,
-            _ => return Err(Failure::Protocol("a message came out of turn")),
+            _ => return Err(Failure::OUT_OF_TURN),
         }
         Ok(true)
-    }
-
-    fn consider(&mut self, host: &Host, peer: Key, admission: Admission) -> Result<()> {
-        match admission {
-            Admission::Unknown => {
-                self.outgoing.push_back(Message::ShowChain);
-                self.stage = Stage::AwaitingChain(peer);
-            }
-            Admission::Full => {
-                self.stage =
-                    Stage::Exchanging(Box::new(Exchange::new(host, self.side, peer, self.channel.salt())?));
-            }
-            Admission::Refused { revocation, listening, reason } => {
-                self.take_stock(host)?;
-                self.outgoing.push_back(Message::Refuse { revocation, listening });
-                self.stage = Stage::Parting(if listening { peer::MAX_LAST_WORDS } else { 0 });
-                self.report.outcome = Outcome::Refused;
-                self.report.reason = Some(reason.into());
-            }
-        }
-        self.answer_refusal(host)
-    }
-
-    /// Once the peer has refused this device and this device has judged the peer, only last words are left.
-    fn answer_refusal(&mut self, host: &Host) -> Result<()> {
-        let Some(listening) = self.refused.filter(|_| !matches!(self.stage, Stage::AwaitingChain(_))) else {
-            return Ok(());
-        };
-        if let Stage::Exchanging(_) = self.stage {
-            self.watch_peer(host)?;
-        }
-        if listening && matches!(self.stage, Stage::Exchanging(_)) {
-            self.outgoing.extend(peer::last_words(host)?);
-        }
-        self.outgoing.push_back(Message::Bye);
-        self.end(host)?;
-        self.report.outcome = Outcome::Refused;
-        self.report.reason.get_or_insert_with(|| "the peer does not trust this device".into());
-        Ok(())
-    }
-
-    /// A peer's revocation can arrive at any moment, in this meeting or another. Nothing more may leave then.
-    fn watch_peer(&mut self, host: &Host) -> Result<()> {
-        if let Stage::Exchanging(exchange) = &mut self.stage
-            && let Some(peer) = exchange.revoked_peer(host)?
-        {
-            self.consider(host, peer, peer::by_store(host, &peer)?)?;
-        }
-        Ok(())
     }
 
     /// Brings the report up to date with the exchange, and ends the meeting if that is done.

@@ -77,7 +77,7 @@ impl Urgent {
 
     pub fn on_want(&mut self, host: &Host, table: &mut Table, ids: &[Short]) -> Result<()> {
         if std::mem::replace(&mut self.is_settled, true) {
-            return Err(Failure::Protocol("a message came out of turn"));
+            return Err(Failure::OUT_OF_TURN);
         }
         table.crowded = self.aside.paths().to_vec();
         table.outbox.push_urgent(Difference::find(&host.ledger.store().view()?, ids)?)

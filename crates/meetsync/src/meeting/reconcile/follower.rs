@@ -1,6 +1,5 @@
 //! The dialer's part: it answers what the listener asks, and keeps nothing but the current round.
 
-use std::collections::HashSet;
 use std::time::Duration;
 
 use serde_bytes::ByteBuf;
@@ -38,7 +37,7 @@ impl Follower {
             self.opening = Some(open);
             return Ok(());
         }
-        let round = self.round.as_ref().ok_or(Failure::Protocol("a message came out of turn"))?;
+        let round = self.round.as_ref().ok_or(Failure::OUT_OF_TURN)?;
         let (view, aside) = (host.ledger.store().view()?, &round.aside);
         let answer = match message {
             Message::MoreCells { from, to } => {
@@ -176,7 +175,7 @@ fn survey(
     salt: Option<&[u8; 32]>,
 ) -> Result<Message> {
     let (parts, coarse) = selection.divide(view, aside, coarse, salt)?;
-    let base = selection.paths().next().unwrap_or_default();
+    let base = selection.first_path();
     let parts = parts.into_iter().map(|(path, gauge)| (ByteBuf::from(&path.0[base.0.len()..]), gauge));
     Ok(Message::Parts { parts: parts.collect(), coarse })
 }
@@ -189,10 +188,8 @@ fn swap(
     have: &[FactId],
     most: u16,
 ) -> Result<Message> {
-    let held = selection.list(view, aside, 2 * MAX_LISTED)?;
-    let (mine, theirs): (HashSet<_>, HashSet<_>) =
-        (held.iter().map(|(id, _)| id).collect(), have.iter().collect());
-    let missing = held.iter().filter(|(id, _)| !theirs.contains(id)).map(|(_, at)| *at);
-    table.outbox.push(missing.take(most.into()).collect(), Knowledge::Partial, true)?;
-    Ok(Message::Ids(List(have.iter().filter(|id| !mine.contains(id)).copied().collect())))
+    let (mut missing, lacking) = selection.compare(view, aside, have)?;
+    missing.truncate(most.into());
+    table.outbox.push(missing, Knowledge::Partial, true)?;
+    Ok(Message::Ids(List(lacking)))
 }

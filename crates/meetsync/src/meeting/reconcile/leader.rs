@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use itertools::Itertools;
 
-use super::descent::{Descent, Goal};
+use super::descent::{Budget, Descent, Goal};
 use super::requests::Requests;
 use super::round::{Remainder, Round, agree, gauge_of, whole_seal};
 use super::{Difference, Gauge, MAX_SKETCHED, Selection};
@@ -104,7 +104,7 @@ impl Leader {
                 descent.handle(host, table, &mut self.requests, answer)?;
                 Phase::Descending(descent)
             }
-            _ => return Err(Failure::Protocol("a message came out of turn")),
+            _ => return Err(Failure::OUT_OF_TURN),
         };
         Ok(())
     }
@@ -293,7 +293,8 @@ impl Leader {
         if !remainder.live_floods.is_empty() && !std::mem::replace(&mut self.has_drained, true) {
             let is_first_catch_up = !attempt.theirs.caught_up || !host.ledger.store().is_caught_up();
             let until = (!is_first_catch_up).then(|| host.now.saturating_add(host.limits.max_flood_airtime));
-            let goal = Goal::Floods { may_take: host.floods.allowance(host)?, may_give: allowance, until };
+            let goal =
+                Goal::Floods(Budget { may_take: host.floods.allowance(host)?, may_give: allowance, until });
             let floods =
                 attempt.theirs.floods.0.iter().filter(|(path, _)| remainder.live_floods.contains(path));
             return Ok(Phase::Descending(Box::new(Descent::of_floods(&attempt.round, floods, goal)?)));

@@ -15,7 +15,6 @@ mod leader;
 mod requests;
 mod round;
 mod selection;
-mod slice;
 
 pub use difference::Difference;
 pub use follower::Follower;

@@ -1,9 +1,9 @@
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use super::Gauge;
+use super::{Gauge, MAX_LISTED};
 use crate::fact::{Fact, FactId};
 use crate::meeting::flood::Aside;
 use crate::meeting::message::List;
@@ -46,7 +46,7 @@ impl Selection {
 
     /// The same sections, under some paths that lie below this selection's first.
     pub fn narrowed<'a>(&self, paths: impl IntoIterator<Item = &'a Path>) -> Self {
-        let base = self.paths().next().unwrap_or_default();
+        let base = self.first_path();
         let branches = paths.into_iter().map(|path| path.0[base.0.len()..].to_vec().into()).collect();
         Self { sections: self.sections.clone(), base, branches, with_floods: self.with_floods }
     }
@@ -69,7 +69,7 @@ impl Selection {
 
     /// How its first path divides by child, unless there are too many.
     pub fn children(&self, view: &View) -> Result<Option<BTreeSet<Path>>> {
-        let path = &self.paths().next().unwrap_or_default();
+        let path = &self.first_path();
         if path.is_own() {
             return Ok(None);
         }
@@ -78,6 +78,10 @@ impl Selection {
 
     pub fn paths(&self) -> impl Iterator<Item = Path> {
         self.branches.0.iter().map(|branch| self.base.join(branch))
+    }
+
+    pub fn first_path(&self) -> Path {
+        self.paths().next().unwrap_or_default()
     }
 
     pub fn sum<S: Sum>(&self, view: &View, aside: &Aside, empty: &S) -> Result<S> {
@@ -121,6 +125,20 @@ impl Selection {
         Ok(listed)
     }
 
+    /// Where its facts that are not `listed` are, and the listed ids that are not in it.
+    pub fn compare(
+        &self,
+        view: &View,
+        aside: &Aside,
+        listed: &[FactId],
+    ) -> Result<(Vec<Position>, Vec<FactId>)> {
+        let held = self.list(view, aside, 2 * MAX_LISTED)?;
+        let (mine, theirs): (HashSet<_>, HashSet<_>) =
+            (held.iter().map(|(id, _)| id).collect(), listed.iter().collect());
+        let only_mine = held.iter().filter(|(id, _)| !theirs.contains(id)).map(|(_, at)| *at);
+        Ok((only_mine.collect(), listed.iter().filter(|id| !mine.contains(id)).copied().collect()))
+    }
+
     /// Whether a valid fact is in it.
     pub fn contains(&self, view: &View, aside: &Aside, fact: &Fact) -> Result<bool> {
         let aside = self.excluded(aside);
@@ -144,7 +162,7 @@ impl Selection {
         coarse: bool,
         salt: Option<&[u8; 32]>,
     ) -> Result<(BTreeMap<Path, Gauge>, bool)> {
-        let path = self.paths().next().unwrap_or_default();
+        let path = self.first_path();
         let by_child = if coarse { None } else { self.children(view)? };
         let is_coarse = by_child.is_none();
         let paths = match by_child {

@@ -4,8 +4,8 @@ use std::cmp::Ordering;
 
 use itertools::Itertools;
 
-use super::{Gauge, MAX_LISTED, Selection};
 use crate::meeting::flood::Suspicion;
+use crate::meeting::reconcile::{Gauge, MAX_LISTED, Selection};
 use crate::store::sums::Sketch;
 use crate::store::{Path, Section};
 
@@ -77,6 +77,16 @@ pub struct Part {
     pub is_cut_off: bool,
 }
 
+/// Lowest first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Priority {
+    /// The place of its section in this descent.
+    pub rank: usize,
+    pub is_cut_off: bool,
+    /// Small lanes finish first, as they would if each had an equal share of the link.
+    weight: u64,
+}
+
 #[derive(Clone)]
 pub struct Slice {
     pub selection: Selection,
@@ -84,9 +94,7 @@ pub struct Slice {
     pub size: Size,
     pub method: Method,
     pub suspicion: Suspicion,
-    /// Lowest first: the place of its section, whether it is cut off, and the backlog of its first lane. So small
-    /// lanes finish first, as they would if each had an equal share of the link.
-    pub priority: (usize, bool, u64),
+    pub priority: Priority,
     /// For a sketch, how many cells to ask for, and whether fewer have been tried.
     pub cells: usize,
     pub is_retry: bool,
@@ -96,7 +104,7 @@ impl Slice {
     pub fn new(selection: Selection, section: Section, rank: usize, size: Size, method: Method) -> Self {
         // The estimate of one part is rough.
         let cells = Sketch::cells_for(size.backlog * 9 / 8);
-        let priority = (rank, false, size.backlog);
+        let priority = Priority { rank, is_cut_off: false, weight: size.backlog };
         Self {
             selection,
             section,
@@ -155,7 +163,8 @@ impl Slice {
         }
         let slice = |(size, group): (Size, Vec<Part>)| {
             let selection = self.selection.narrowed(&group.iter().map(name).collect_vec());
-            let priority = (self.priority.0, group[0].is_cut_off, weight(&group[0]));
+            let priority =
+                Priority { is_cut_off: group[0].is_cut_off, weight: weight(&group[0]), ..self.priority };
             let slice = Slice::new(selection, self.section, 0, size, method(&group[0]));
             Slice { suspicion: group[0].suspicion, priority, ..slice }
         };

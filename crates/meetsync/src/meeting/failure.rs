@@ -1,0 +1,20 @@
+use crate::store::StoreError;
+
+/// Why a meeting ended early. It reaches the app only as the reason in a report.
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error("the link is not secure ({0}); the peer may be of another network or version")]
+    Noise(#[from] snow::Error),
+    #[error("the peer broke the protocol: {0}")]
+    Protocol(&'static str),
+    #[error("{0}")]
+    GaveUp(&'static str),
+}
+
+impl Failure {
+    pub const OUT_OF_TURN: Self = Self::Protocol("a message came out of turn");
+}
+
+pub type Result<T, E = Failure> = std::result::Result<T, E>;
