@@ -14,7 +14,7 @@ p { margin: .3em 0; color: #57606a }
 .held { background: #e2f5e6 } .broken { background: #fde7e4 }
 table { border-collapse: collapse; width: 100%; margin-top: .5em; font-variant-numeric: tabular-nums }
 th, td { text-align: left; padding: .3em 0; border-top: 1px solid #e3e6ea } th { font-weight: normal; color: #57606a; width: 17em }
-.grid { margin-top: 1.2em } .grid th { width: auto } .held + .held, .held + .broken, .broken + * { margin-top: -.6em }
+.grid { margin-top: 1.2em } .grid th { width: auto } .grid td { padding-right: 1em } .held + .held, .held + .broken, .broken + * { margin-top: -.6em }
 svg { max-width: 100%; height: auto }
 ";
 

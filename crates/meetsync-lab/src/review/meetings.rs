@@ -1,6 +1,7 @@
 //! How the meetings went.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,8 @@ pub struct Meetings {
     pub scheduled: u64,
     pub outcomes: BTreeMap<Outcome, usize>,
     pub lost: BTreeMap<Loss, usize>,
+    /// Those held in which a side had some of a flood.
+    pub flooded: BTreeMap<Outcome, usize>,
     /// Of those whose link lasted twice the floor, or that were lost for no known reason.
     pub finished_with_twice_the_time: Tally,
     /// Over the meetings that carried a revocation; then over those of at least 10 round trips.
@@ -100,6 +103,12 @@ impl Meetings {
         Self {
             scheduled: (held.len() + lost.len()) as u64,
             outcomes: held.iter().counts_by(|met| met.held.outcome).into_iter().collect(),
+            flooded: held
+                .iter()
+                .filter(|met| met.held.is_flooded)
+                .counts_by(|met| met.held.outcome)
+                .into_iter()
+                .collect(),
             lost: lost.into_iter().counts().into_iter().collect(),
             finished_with_twice_the_time: finished,
             revoked_round_trips_if_long: Distribution::of(long.map(Met::revoked_round_trips)),
@@ -118,16 +127,14 @@ impl Meetings {
     }
 
     pub fn rows(&self) -> Rows {
-        let held =
-            self.outcomes.iter().map(|(outcome, &n)| format!("{} {outcome}", count(n as u64))).join(", ");
-        let lost = self.lost.iter().map(|(loss, &n)| format!("{} {loss}", count(n as u64))).join(", ");
         let rows = [
-            ("meetings held", Some(held)),
-            ("meetings lost", Some(lost).filter(|lost| !lost.is_empty())),
+            ("meetings held", list(&self.outcomes)),
+            ("of those, beside a flood", list(&self.flooded)),
+            ("meetings lost", list(&self.lost)),
             ("to revocation, in round trips", self.revoked_round_trips.describe(2)),
             ("the same, if the link lasted 10", self.revoked_round_trips_if_long.describe(2)),
             ("to sync 100+ facts, in floors", self.synced_over_floor.describe(2)),
-            ("link-up behind the timetable, in ms", self.late_ms.describe(0)),
+            ("link-up late by, in ms", self.late_ms.describe(0)),
         ];
         rows.into_iter().filter_map(|(label, value)| Some((label.into(), value?))).collect()
     }
@@ -173,6 +180,11 @@ impl LinkCosts {
             median_revoked_ms: Distribution::of(revoked).p50,
         }
     }
+}
+
+fn list(counts: &BTreeMap<impl Display, usize>) -> Option<String> {
+    (!counts.is_empty())
+        .then(|| counts.iter().map(|(what, &n)| format!("{} {what}", count(n as u64))).join(", "))
 }
 
 fn finished_with_twice_the_time<'a>(all: impl Iterator<Item = &'a Met<'a>>) -> Tally {

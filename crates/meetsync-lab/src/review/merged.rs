@@ -130,7 +130,7 @@ impl Merged {
         self.script.steps[step].at.unwrap_or_default().as_secs_f64() / 3600.0
     }
 
-    fn was_up(&self, machine: usize, during: &Range<WallMs>) -> bool {
+    pub fn was_up(&self, machine: usize, during: &Range<WallMs>) -> bool {
         let mut spans = self.histories[machine].iter().flat_map(|history| &history.up);
         spans.any(|up| up.start <= during.start && during.end <= up.end)
     }

@@ -17,7 +17,7 @@ pub fn render(review: &Review) -> Result<String> {
         (picture(
             "The share of the fleet that refuses each stolen key",
             "One curve for each theft. In the ideal every meeting of at least 10 round trips passes a revocation on. \
-             The run can be ahead of it, since shorter meetings often do too.",
+             The run can be ahead of it, since shorter meetings often do too. Devices that are off keep both short of 100%.",
             plots::spreading(spreading),
         )?)
         (table(&spreading.rows()))

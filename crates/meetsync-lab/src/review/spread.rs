@@ -136,7 +136,15 @@ impl<'a> Tracer<'a> {
     /// to be signed, it sets out once that is back.
     fn ideal_given_failures(&self, fact: FactRef) -> Vec<Option<usize>> {
         let (merged, steps) = (self.merged, &self.merged.script.steps);
-        let born = self.learnt.iter().filter(|((_, learnt), _)| *learnt == fact).map(|(_, &at)| at).min();
+        let was_delayed = steps.iter().zip(&merged.timetable.starts).any(|(step, &at)| match &step.action {
+            Action::Give { facts, to: Some(device) } if facts.iter().any(|&(_, given)| given == fact) => {
+                !merged.was_up(merged.timetable.machine_of(*device), &(at..at))
+            }
+            _ => false,
+        });
+        let first_held =
+            || self.learnt.iter().filter(|((_, learnt), _)| *learnt == fact).map(|(_, &at)| at).min();
+        let born = if was_delayed { first_held() } else { Some(0) };
         let was_possible = |step: usize| match &steps[step].action {
             Action::Meet(meeting) => {
                 !matches!(merged.fate(step, meeting), Fate::Lost(Loss::MachineDown | Loss::Partition))
