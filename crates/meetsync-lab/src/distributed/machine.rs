@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use itertools::Itertools;
+use rayon::prelude::*;
 
 use super::device::Device;
 use super::history::Sample;
@@ -79,11 +80,9 @@ impl Machine<'_> {
                 });
                 self.sample(out)
             });
-            for device in self.devices.values() {
-                device.examine(&self.scripted, true);
-            }
+            self.devices.par_iter().for_each(|(_, device)| device.examine(&self.scripted, true));
             is_over.store(true, Ordering::Relaxed);
-            self.devices.values().for_each(Device::kill);
+            self.devices.par_iter().for_each(|(_, device)| device.kill());
             self.devices.values().for_each(Device::report_violations);
             // Wakes the thread that accepts.
             TcpStream::connect(listener.local_addr()?)?;
