@@ -1,6 +1,7 @@
 //! Looking rosters up by team. They are filed by lane, so that any number in a dead one take one step to pass.
 
-use super::error::Result;
+use super::error::{Result, damaged};
+use super::health::Health;
 use super::index::Scan;
 use super::index::entry::{self, Entry, Table};
 use super::lane::{Lane, split_lane};
@@ -13,6 +14,7 @@ const VERSION_BYTES: usize = 8;
 /// Moves through a team's rosters: lane by lane, and in each from the highest version down.
 pub struct RosterScan<'a> {
     scan: Scan<'a>,
+    health: &'a Health,
     team: Entry,
     /// The current lane, as the prefix of its entries.
     lane: Entry,
@@ -39,7 +41,12 @@ impl View {
     /// A scan that has entered `lane`, and has no other to go on to.
     pub fn rosters_by(&self, team: &Scope, lane: &Lane) -> Result<RosterScan<'_>> {
         let lane = Entry::of(Table::Rosters).team(team).lane(lane);
-        Ok(RosterScan { scan: self.index.scan(&lane)?, team: lane.clone(), lane })
+        Ok(RosterScan {
+            scan: self.index.scan(&lane)?,
+            health: &self.shared.health,
+            team: lane.clone(),
+            lane,
+        })
     }
 
     /// The rosters that were not the first of their version. Of any two in conflict, one is among them.
@@ -83,7 +90,12 @@ impl View {
 
     fn roster_scan(&self, table: Table, team: &Scope) -> Result<RosterScan<'_>> {
         let team = Entry::of(table).team(team);
-        Ok(RosterScan { scan: self.index.scan(&team)?, lane: team.clone().byte(0), team })
+        Ok(RosterScan {
+            scan: self.index.scan(&team)?,
+            health: &self.shared.health,
+            lane: team.clone().byte(0),
+            team,
+        })
     }
 }
 
@@ -96,8 +108,12 @@ impl RosterScan<'_> {
     /// Leaves the current lane, and enters the next that has rosters.
     pub fn next_lane(&mut self) -> Result<Option<Lane>> {
         self.scan.skip_to(&entry::successor(&self.lane))?;
-        let lane = self.scan.rest().map(|(fields, _)| split_lane(fields).0);
-        Ok(lane.inspect(|lane| self.lane = self.team.clone().lane(lane)))
+        let Some(lane) = self.scan.rest().map(|(fields, _)| split_lane(fields).0) else { return Ok(None) };
+        self.lane = self.team.clone().lane(&lane);
+        // Leaving a lane would never get past an entry that is not in it.
+        let is_in_lane = self.scan.entry().is_some_and(|entry| entry.starts_with(&self.lane));
+        self.health
+            .watch(is_in_lane.then_some(Some(lane)).ok_or_else(|| damaged("an index entry is malformed")))
     }
 
     /// Passes `lane` with all the lanes below it.
