@@ -92,7 +92,8 @@ impl Appender {
 
 fn read_copy(head: &dyn File, offset: u64) -> Option<Position> {
     let stamped = files::read(head, offset, size_of::<Position>() + files::CHECKSUM_BYTES).ok()?;
-    Some(Position::from_le_bytes(files::unstamp(offset, &stamped)?.try_into().ok()?))
+    let end = Position::from_le_bytes(files::unstamp(offset, &stamped)?.try_into().ok()?);
+    files::is_in_range(end).then_some(end)
 }
 
 fn write_head(head: &dyn File, end: Position) -> Result<()> {

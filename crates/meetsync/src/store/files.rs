@@ -66,6 +66,11 @@ pub fn write_whole(disk: &dyn Disk, name: &str, mut bytes: Vec<u8>) -> Result<()
     Ok(disk.sync_names()?)
 }
 
+/// Whether a number that was read can be a position or a file's, and so is safe to add to.
+pub fn is_in_range(number: u64) -> bool {
+    number < 1 << 39
+}
+
 /// Files named by a number, such as `facts-0000000000a1`.
 #[derive(Clone, Copy)]
 pub struct Series(pub &'static str);
@@ -79,7 +84,7 @@ impl Series {
     pub fn list(self, disk: &dyn Disk) -> Result<Vec<u64>> {
         let number = |name: &String| {
             let number = u64::from_str_radix(name.strip_prefix(self.0)?.strip_prefix('-')?, 16).ok()?;
-            (number < 1 << 39 && self.name(number) == *name).then_some(number)
+            (is_in_range(number) && self.name(number) == *name).then_some(number)
         };
         let mut numbers: Vec<u64> = disk.list()?.iter().filter_map(number).collect();
         numbers.sort_unstable();

@@ -63,7 +63,15 @@ impl Manifest {
         if postcard::take_from_bytes::<u32>(&bytes).is_ok_and(|(format, _)| format != STORE_FORMAT) {
             return Err(StoreError::Foreign);
         }
-        postcard::from_bytes(&bytes).map_err(|_| damaged("the manifest is malformed"))
+        postcard::from_bytes(&bytes)
+            .ok()
+            .filter(Self::is_in_range)
+            .ok_or_else(|| damaged("the manifest is malformed"))
+    }
+
+    fn is_in_range(&self) -> bool {
+        let extents = self.closed.iter().flat_map(|extent| [extent.segment, extent.start, extent.end]);
+        extents.chain([self.segment, self.indexed]).chain(self.runs.iter().copied()).all(files::is_in_range)
     }
 
     pub fn write(&self, disk: &dyn Disk) -> Result<()> {
