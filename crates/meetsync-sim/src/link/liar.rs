@@ -202,7 +202,6 @@ impl Liar {
                 gauge.count = count;
                 opened.floods.0.push((path, gauge));
             }
-            // Its own device has been told of no flood, and so does not gauge one.
             Message::Close { floods, .. } => floods.0.iter_mut().for_each(|gauge| gauge.count = count),
             Message::Urgent { aside, .. } if aside.0.is_empty() && self.dice.bool() => aside.0.push(path),
             _ => {}

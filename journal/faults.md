@@ -1,0 +1,58 @@
+# Faults: how we look for bugs, and what we found
+
+[docs/testing.md](../docs/testing.md) says what is simulated and checked. This is why, and what came of it.
+
+## Choices
+
+**Excuse a loss by the bytes.** A checker that forgives everything on a damaged device cannot test repair. So the simulator compares
+the files before and after each injury, and excuses only the facts whose records changed. Bugs 1, 2, 5 and 6 are all losses of *intact* facts.
+
+**Real collisions.** Short ids are 8 bytes. A build with weaker ids could leak into the product through Cargo's shared features, and a
+man in the middle would never put two equal short ids into one index. So we ground a real pair. With the nonce reused, a try is two hashes
+and one multiplication: 2.67 billion tries, 60 CPU-minutes, 6 minutes on 12 cores. That is also what the attack costs a thief. It found bug 8.
+
+**Liars without hooks.** The simulator hands each device its randomness, so it can rebuild both ends' Noise channels, and read and rewrite
+an honest device's messages. The library only exposes its channel and message types, hidden from its documentation.
+
+**A wrong guess.** At first the simulator asked every session for bytes at every step. That hid bug 8 , because a real app asks only after
+something arrives. A scripted test stalled; once the simulator asked as an app does, 137 of 5,000 seeds failed.
+
+## Bugs found
+
+| | bug | found by | fix |
+| --- | --- | --- | --- |
+| 1 | A repair kept records that were only in the page cache, showed them as held, and lost them at the next power loss. | `Durable`, in the first 1,000 seeds | They are written again and synced first. |
+| 2 | A repair kept half of a commit: an enrollment, but not the release of what was pending on it. A pending revocation would have waited for ever. | `Durable`, about 1 seed in 2,000 | Such a store is not caught up, and releases what is overdue. |
+| 3 | An old index file with a current file's name passed all its checksums. **Verdicts were wrong**, and meetings were falsely complete or never agreed. | `Complete`, `Verdicts`, `Convergence`, 3 seeds in 10,000 | The manifest holds a fingerprint of the index. |
+| 4 | The same for a log segment with records of the same sizes: the index led to other facts. | `Durable`, 1 seed in 50,000 | Each record holds the checksum of the one before (4 bytes), and the manifest holds the last. |
+| 5 | An old manifest with an old head hid the newer segments. | `Durable`, 1 seed in 5,000 | A segment beyond the manifest's is damage. |
+| 6 | A stray old segment made a repair cut off the current one where they overlap. | `Durable`, 3 seeds in 20,000 | One of them is moved to the end. |
+| 7 | Two crashes in a row could tear both copies of the head, on a disk that tears within a sector. | `NoFalseDamage`, 2 seeds in 10,000 | A torn copy is written first. |
+| 8 | A meeting **stalled** at the start of the careful descent. One pair of ground ids would have kept two devices from ever completing. | a script with the twins; then `Progress` | The descent asks its first question at once. |
+| 9 | A device with two sponsors showed only one chain. A stranger who knew that one to be cut off refused it, and would have every time. | `Progress`, 1 seed in 10,000 | It shows up to eight. |
+| 10 | A revocation passed on just after a round closed could make the dialer fail a complete meeting. | `Progress`, 5 seeds in 10,000 | The close does not wait for later news. |
+| 11 | A sound snapshot was refused if it had more pending facts than the new device allows. | `Progress`, 2 seeds in 10,000 | The excess is left out. |
+| 12 | A peer that sent without listening held 5.8 MB of acknowledgements. | `tests/endless.rs` | It is dropped after 1,024. |
+| 13 | A malformed roster entry under a good checksum made a question loop for ever. | the `store` fuzz target | It is damage. |
+| 14 | A position near 2^64 in a manifest with a good checksum overflowed in the repair. | the `store` fuzz target | Positions are checked when read. |
+| 15 | A change to id lookups and the fix of bug 2, each right alone, broke that fix when they met. | its script, and seed 321 | The lookup passes the missing id alone. |
+
+Four failures were the simulator's own, and each changed what it excuses:
+
+- A key with no chain to show was expected to be let in, once somebody else had enrolled it.
+- A disk that filled and was freed within one meeting did not count as a fault in it.
+- After a whole rollback, a fact counted as intact if a *failed* commit had left the same bytes in the old copy. Now what was acknowledged since the copy is excused.
+- An old head together with a damaged log. This one is a limit of the store, not a mistake: nothing on the disk tells it from a torn write.
+
+Known and left: a segment from another history that differs only in its unindexed tail, and ends at the very byte that the head names, is taken as it is.
+The verdicts are right for the facts then held, but the loss goes unnoticed, as after a whole rollback. No seed has hit it.
+
+## Planted bugs
+
+`scripts/plant-bugs` applies each patch in `crates/meetsync-sim/planted` and runs seeds from 0, 500 at a time, until one fails.
+
+PLANTED
+
+## The long runs
+
+RUNS
