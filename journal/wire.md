@@ -80,8 +80,8 @@ The aim was 70% of the bare rate of checking signatures. It is far from that (`b
 | packed facts, at first | 30 s |
 | a Bloom filter for each run, and small ones in memory; no calls to `memcmp` inside a block | 11 to 17 s |
 | a large commit's lookups done beforehand, on several threads (`7051e04`) | taking a million facts through the API: 50 s, then 22 s. No gain in a meeting |
+| slices are spans of neighbouring teams, so that the running totals apply | on 60,000 facts, twice each way: signatures go from 24-27% of the CPU to 26-28% |
 
-The profile has no peak left. The receiver spends under a third of its time on signatures. A scattered backlog makes both sides
-walk most of the index, since a team is smaller than the stride of the running sketches; the sender reads each fact twice and looks
-up each key; and one thread does all of that in turn. The next step would be slices that are spans of neighbouring teams, so that the
-running totals apply, and a meeting that hands verification to another thread while it answers.
+The profile has no peak left. Finding a fact, rebuilding it, indexing it and sending it each cost some microseconds of index
+lookups, and one thread on each side does them in turn, so more cores hardly help. Even perfect overlap would leave signatures at
+about 40% of the CPU. Reaching 70% needs a different path for bulk: whole index runs sent with their facts and checked, not rebuilt.

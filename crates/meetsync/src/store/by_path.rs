@@ -15,39 +15,37 @@ use crate::fact::FactId;
 impl View {
     /// The sum over the facts of `sections` under `path`. `empty` says which sum, and of what size.
     pub fn sum<S: Sum>(&self, sections: &[Section], path: &Path, empty: &S) -> Result<S> {
-        let mut sum = empty.clone();
-        self.add_to(&mut sum, sections, path, &[], empty).map(|()| sum)
+        self.sum_except(sections, std::slice::from_ref(path), &[], empty)
     }
 
-    /// Adds the facts of `sections` that are under `path` but none of `except`, which must not overlap.
-    pub fn add_to<S: Sum>(
+    /// The sum over the facts of `sections` that are under `paths` but none of `except`, which must not overlap.
+    pub fn sum_except<S: Sum>(
         &self,
-        sum: &mut S,
         sections: &[Section],
-        path: &Path,
+        paths: &[Path],
         except: &[Path],
         empty: &S,
-    ) -> Result<()> {
-        if except.iter().any(|skipped| skipped.holds(path)) {
-            return Ok(());
-        }
-        if path.0.is_empty() && sections == Section::ALL {
+    ) -> Result<S> {
+        let mut sum = empty.clone();
+        if paths == [Path::default()] && sections == Section::ALL {
             sum.add(S::of(&self.totals));
-            return except
-                .iter()
-                .try_for_each(|skipped| self.sum(sections, skipped, empty).map(|s| sum.subtract(&s)));
+            for skipped in except {
+                sum.subtract(&self.sum(sections, skipped, empty)?);
+            }
+            return Ok(sum);
         }
-        for section in sections {
+        let mut ranges = Vec::new();
+        let paths = paths.iter().filter(|path| !except.iter().any(|skipped| skipped.holds(path))).sorted();
+        for (section, path) in sections.iter().cartesian_product(paths) {
             let whole = Entry::filed(*section, path);
             let mut start = whole.to_vec();
             for skipped in except.iter().filter(|skipped| path.holds(skipped)).sorted() {
                 let skipped = Entry::filed(*section, skipped);
-                self.index.add_to(sum, &start, &skipped, empty)?;
-                start = entry::successor(&skipped);
+                ranges.push(std::mem::replace(&mut start, entry::successor(&skipped))..skipped.0);
             }
-            self.index.add_to(sum, &start, &entry::successor(&whole), empty)?;
+            ranges.push(start..entry::successor(&whole));
         }
-        Ok(())
+        self.index.add_to(&mut sum, &ranges, empty).map(|()| sum)
     }
 
     /// The first facts of `section` that are under `path` but none of `except`, in path order.

@@ -202,8 +202,7 @@ impl View {
         let mut listed = Tally::default();
         self.index.unsealed().add_to(
             &mut listed,
-            &Entry::of(Table::Paths),
-            &Entry::of(Table::Ids),
+            &[Entry::of(Table::Paths).0..Entry::of(Table::Ids).0],
             &Tally::default(),
         )?;
         self.index.runs.iter().try_for_each(|run| run.read_whole(&mut listed))?;

@@ -87,9 +87,9 @@ impl Selection {
     pub fn sum<S: Sum>(&self, view: &View, aside: &Aside, empty: &S) -> Result<S> {
         let aside = self.excluded(aside);
         let sections = &self.sections.0;
-        let mut sum = empty.clone();
-        for path in self.paths() {
-            view.add_to(&mut sum, sections, &path, aside.paths(), empty)?;
+        let paths: Vec<Path> = self.paths().collect();
+        let mut sum = view.sum_except(sections, &paths, aside.paths(), empty)?;
+        for path in paths {
             aside
                 .kept_under(&path)
                 .filter(|kept| sections.contains(&kept.section))

@@ -13,6 +13,7 @@ mod scan;
 mod tests;
 mod tree;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::error::Result;
@@ -51,11 +52,13 @@ impl Index {
         Scan::new(self, prefix)
     }
 
-    /// Adds the facts whose path entries lie from `start` up to `end`.
-    pub fn add_to<S: Sum>(&self, sum: &mut S, start: &[u8], end: &[u8], empty: &S) -> Result<()> {
-        let recent = self.recent.from(start).take_while(|entry| *entry < end);
+    /// Adds the facts whose path entries lie in `ranges`.
+    pub fn add_to<S: Sum>(&self, sum: &mut S, ranges: &[Range<Vec<u8>>], empty: &S) -> Result<()> {
+        let recent = ranges
+            .iter()
+            .flat_map(|range| self.recent.from(&range.start).take_while(|entry| **entry < *range.end));
         recent.filter_map(entry::filed_id).for_each(|id| sum.insert(&id));
-        self.runs.iter().try_for_each(|run| run.add_to(sum, start, end, empty))
+        self.runs.iter().try_for_each(|run| run.add_to(sum, ranges, empty))
     }
 
     /// The part that is in memory.

@@ -2,6 +2,7 @@
 //!
 //! Beside the entries it keeps running totals of each [`Sum`] over the facts in path order.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -94,8 +95,24 @@ impl Run {
         Ok(Totals { tally: self.mark(END)?.1, sketch: self.mark(END)?.1, digest: self.mark(END)?.1 })
     }
 
-    /// Adds the facts whose path entries lie from `start` up to `end`, at a cost that is bounded by the stride.
-    pub fn add_to<S: Sum>(&self, sum: &mut S, start: &[u8], end: &[u8], empty: &S) -> Result<()> {
+    /// Adds the facts whose path entries lie in `ranges`. Those with nothing between them are taken as one.
+    pub fn add_to<S: Sum>(&self, sum: &mut S, ranges: &[Range<Vec<u8>>], empty: &S) -> Result<()> {
+        let mut ranges = ranges.iter().peekable();
+        while let Some(Range { start, end }) = ranges.next() {
+            let mut end = end;
+            while let Some(next) = ranges.peek().filter(|next| *end <= next.start)
+                && self.ids(end, &next.start)?.next().transpose()?.is_none()
+            {
+                end = &next.end;
+                ranges.next();
+            }
+            self.add_range(sum, start, end, empty)?;
+        }
+        Ok(())
+    }
+
+    /// Its cost is bounded by the stride.
+    fn add_range<S: Sum>(&self, sum: &mut S, start: &[u8], end: &[u8], empty: &S) -> Result<()> {
         // Most ranges are short, and the running totals of a sketch are long to read.
         const SHORT: usize = 96;
         let first: Vec<FactId> = self.ids(start, end)?.take(SHORT).collect::<Result<_>>()?;

@@ -131,9 +131,16 @@ impl Slice {
             _ if !part.path.is_own() && part.size.backlog >= least_flood => Method::Divide,
             _ => part.size.method(sketches),
         };
-        // A lane's own facts enroll those below it, so they go first unless there are many.
-        let weight = |part: &Part| {
-            if part.path.is_own() && method(part) != Method::Divide { 0 } else { part.size.backlog }
+        // Ordinary lanes weigh the same, and so stay beside their neighbours: the store sums a span of them
+        // from its running totals. A lane's own facts enroll those below it, so they go first unless they are many.
+        let backlogs =
+            parts.iter().map(|part| part.size.backlog).filter(|backlog| *backlog > 0).sorted().collect_vec();
+        let median = backlogs.get(backlogs.len() / 2).copied().unwrap_or(0);
+        let weight = |part: &Part| match part.size.backlog {
+            backlog if method(part) == Method::Divide => backlog,
+            _ if part.path.is_own() && part.path.split().1.len() == 1 => 0,
+            backlog if (median / 4..=median * 4).contains(&backlog) => median,
+            backlog => backlog,
         };
         // Children are named by no more of their keys than tells them apart, unless they are to be divided.
         let shared =
