@@ -116,17 +116,21 @@ fn two_crashes_do_not_tear_both_copies_of_the_head() -> Checked {
 
 #[test]
 fn a_file_of_the_same_name_and_size_from_another_history_is_damage() -> Checked {
-    ["index", "facts"].into_iter().try_for_each(put_back_from_before_a_wipe)
+    for kind in ["index", "facts"] {
+        put_back_from_before_a_wipe(kind, [&[1], &[2]])?;
+        put_back_from_before_a_wipe(kind, [&[1, 2, 3], &[2, 1, 3]])?;
+    }
+    Ok(())
 }
 
-fn put_back_from_before_a_wipe(kind: &str) -> Checked {
+fn put_back_from_before_a_wipe(kind: &str, histories: [&[u64]; 2]) -> Checked {
     let mut script = Script::new(0);
     let mut node = script.node("root-0")?;
     let mut images = Vec::new();
-    for versions in [[1, 2, 3], [2, 1, 3]] {
+    for versions in histories {
         node.wipe();
         node.start(Device::open)?;
-        node.add(&versions.map(|version| script.roster("root-0", version)))?;
+        node.add(&versions.iter().map(|version| script.roster("root-0", *version)).collect::<Vec<_>>())?;
         node.maintain(1)?;
         images.push(node.disk.image());
     }
