@@ -10,11 +10,11 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use meetsync_lab::distributed::{Loaded, Pace, Part, Timetable, read_hosts, unix_time};
+use meetsync_lab::forecast::{Outturn, Question};
 use meetsync_lab::review::{Partition, Review};
 use meetsync_lab::scenario::Scenario;
 use meetsync_lab::schedule::{Story, read_trace};
 use meetsync_lab::script::Script;
-use meetsync_lab::simulation::{Outturn, Question};
 
 use crate::Machine;
 

@@ -1,30 +1,33 @@
 //! Runs scripted fleets of real `meetsync` devices, and judges and measures them from outside.
 //!
+//! Each module uses only those listed before it:
+//!
 //! | module | what it does |
 //! | --- | --- |
-//! | [`scenario`] | reads scenario files |
+//! | [`link`] | shapes a meeting's link like a radio |
 //! | [`ledger`] | keeps a record of every fact, signs them, and says what the trust rules make of a set of them |
 //! | [`world`] | plans the history that nodes start with, and caches it as a snapshot |
+//! | [`scenario`] | reads scenario files |
 //! | [`script`] | turns a scenario into steps, with all its facts signed beforehand |
-//! | [`link`] | shapes a meeting's link like a radio |
-//! | [`fleet`] | starts, kills, pauses and wipes processes, and leaves none behind |
-//! | [`run`] | plays a script on a fleet, and checks the promises |
+//! | [`processes`] | starts, kills, pauses and wipes devices, and leaves none behind |
 //! | [`history`], [`report`] | what a run saw, and its figures and plots |
-//! | [`bench`](mod@bench) | benchmarks: the phone's budget, catching up, verdicts, and the alternatives |
+//! | [`run`] | plays a script on a fleet, and checks the promises |
 //! | [`schedule`] | writes the scenario of a whole fleet, from a model of its camps or from a contact trace |
 //! | [`distributed`] | plays such a scenario on many machines with no master |
 //! | [`review`] | merges the machines' histories, and holds them against the promises and the ideal |
-//! | [`simulation`] | forecasts weeks and larger fleets, with the costs that a real run measured |
+//! | [`forecast`] | forecasts weeks and larger fleets, with the costs that a real run measured |
+//! | [`bench`](mod@bench) | benchmarks: the phone's budget, catching up, verdicts, and the alternatives |
 //! | [`demo`] | a small run, told as it goes |
 
 #[cfg(target_os = "linux")]
 pub mod bench;
 pub mod demo;
 pub mod distributed;
-pub mod fleet;
+pub mod forecast;
 pub mod history;
 pub mod ledger;
 pub mod link;
+pub mod processes;
 pub mod progress;
 pub mod report;
 pub mod review;
@@ -32,7 +35,6 @@ pub mod run;
 pub mod scenario;
 pub mod schedule;
 pub mod script;
-pub mod simulation;
 pub mod world;
 
 /// A thread's result, or its panic.

@@ -7,7 +7,7 @@ use anyhow::Result;
 use clap::{Args, Parser};
 #[cfg(target_os = "linux")]
 use meetsync_lab::bench;
-use meetsync_lab::fleet::Program;
+use meetsync_lab::processes::Program;
 use meetsync_lab::report::Report;
 use meetsync_lab::run::{Options, run};
 use meetsync_lab::scenario::Scenario;

@@ -11,7 +11,7 @@ use meetsync_cli::Config;
 use serde::{Deserialize, Serialize};
 
 use crate::link::Shape;
-use crate::world::WorldSpec;
+use crate::world::{FloodShape, WorldSpec};
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -187,15 +187,6 @@ pub struct Flood {
     pub shape: FloodShape,
     /// Whom a flood of rosters lists, if not the whole team.
     pub members: Option<Vec<String>>,
-}
-
-#[derive(Clone, Copy, Debug, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum FloodShape {
-    Enrollments,
-    Sybils,
-    Rosters,
-    Revocations,
 }
 
 #[derive(Clone, Debug, Deserialize)]

@@ -9,8 +9,9 @@ use rand::{RngExt, SeedableRng};
 use super::Bench;
 use super::usage::{Cost, timed};
 use crate::ledger::{CHARTER, FactRef, FactSet, Grant, Ledger, ListRef, ScopeRef};
-use crate::scenario::FloodShape;
-use crate::world::{self, Filler, Junk, Member, Random, SECONDS_PER_FACT, START, World, WorldSpec};
+use crate::world::{
+    self, Filler, FloodShape, Junk, Member, Random, SECONDS_PER_FACT, START, World, WorldSpec,
+};
 
 pub struct Ground {
     pub world: World,

@@ -20,7 +20,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use anyhow::Result;
 use clap::Subcommand;
 
-use crate::fleet::{Program, Site};
+use crate::processes::{Program, Site};
 use crate::report::Distribution;
 use crate::world::{Cache, WorldSpec};
 use ground::Ground;

@@ -13,9 +13,9 @@ use meetsync_cli::{Client, Config, DeviceFolder};
 use super::Bench;
 use super::ground::{Batch, Ground};
 use super::usage::Usage;
-use crate::fleet::Daemon;
 use crate::ledger::{CHARTER, FactSet, set_of};
 use crate::link::{Link, Shape, Traffic};
+use crate::processes::Daemon;
 use crate::world::Member;
 
 /// Bluetooth LE at its best.

@@ -14,13 +14,16 @@ use rayon::prelude::*;
 use super::device::Device;
 use super::history::Sample;
 use super::journal::{Entry, Journal};
-use super::meeting::{CONNECT_AHEAD, GRACE};
 use super::timetable::is_setup;
 use super::usage::Meter;
 use super::{Clock, Run, Timetable};
 use crate::ledger::{FactSet, set_of};
 use crate::script::{Action, Control, NodeRef, Script, Step};
 
+/// A first packet between two machines can take seconds, which must not come out of the meeting.
+pub const CONNECT_AHEAD: Duration = Duration::from_secs(12);
+/// A meeting that cannot begin this soon after its time is given up.
+pub const GRACE: Duration = Duration::from_secs(3);
 pub const SAMPLE_EVERY: Duration = Duration::from_secs(5);
 
 pub struct Machine<'a> {

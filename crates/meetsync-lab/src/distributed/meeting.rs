@@ -21,17 +21,13 @@ use serde::{Deserialize, Serialize};
 use super::device::{Gains, Visit};
 use super::history::{Attempt, Held};
 use super::journal::Entry;
-use super::machine::Machine;
+use super::machine::{CONNECT_AHEAD, GRACE, Machine};
 use crate::ledger::{FactSet, set_of};
-use crate::run::meet::dial;
+use crate::run::call::dial;
 use crate::run::node::Disk;
 use crate::run::outcome::{Observation, Side};
 use crate::script::{Action, Meeting, NodeRef};
 
-/// A first packet between two machines can take seconds, which must not come out of the meeting.
-pub const CONNECT_AHEAD: Duration = Duration::from_secs(12);
-/// A meeting that cannot begin this soon after its time is given up.
-pub const GRACE: Duration = Duration::from_secs(3);
 const PATIENCE: Duration = Duration::from_secs(20);
 const MAX_MESSAGE_BYTES: u32 = 16 << 20;
 

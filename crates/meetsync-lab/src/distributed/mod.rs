@@ -22,8 +22,8 @@ use anyhow::{Context, Result, ensure};
 use meetsync::STORE_FORMAT;
 use meetsync_cli::Config;
 
-use crate::fleet::{Program, Site};
 use crate::ledger::FactSet;
+use crate::processes::{Program, Site};
 use crate::run::node::{Disk, Node, provision};
 use crate::scenario::Scenario;
 use crate::script::{Action, NodeRef, Script};

@@ -1,25 +1,23 @@
 //! Holding a meeting, and watching from outside what each side comes to hold, and when.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Sender};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use itertools::Itertools;
-use meetsync::meeting::Report;
 use meetsync::store::Position;
 use meetsync_cli::Client;
 use meetsync_cli::api::Arrivals;
 
 use super::Stage;
+use super::call::{Call, dial};
 use super::node::{Node, Watch};
 use super::outcome::{Observation, Side};
 use crate::history::MeetingRecord;
 use crate::ledger::{FactRef, FactSet};
-use crate::link::{Link, Traffic};
 use crate::script::Meeting;
 
 /// How long a follower may outlive its meeting.
@@ -28,14 +26,6 @@ const LONG_POLL: Duration = Duration::from_secs(1);
 enum News {
     Page { side: usize, page: Arrivals, at: Instant },
     LinkDown,
-}
-
-/// A meeting as the link and the dialler saw it.
-#[derive(Default)]
-pub struct Call {
-    /// When the link came up, and what it carried.
-    pub link: Option<(Instant, Traffic)>,
-    pub claim: Option<Report>,
 }
 
 impl Stage<'_> {
@@ -149,25 +139,4 @@ fn call([dialler, peer]: [&Node; 2], meeting: &Meeting) -> Result<Call> {
         return Ok(Call::default());
     };
     dial(dialler, peer_address, meeting, || peer.daemon.is_awake())
-}
-
-pub fn dial(
-    dialler: &Node,
-    peer_address: SocketAddr,
-    meeting: &Meeting,
-    is_peer_awake: impl Fn() -> bool,
-) -> Result<Call> {
-    let link = Link::new(meeting.link).context("cannot open a link on loopback")?;
-    let address = link.address()?;
-    let mut client = dialler.daemon.client().with_timeout(meeting.limit + Duration::from_secs(60));
-    thread::scope(|scope| {
-        let claim = scope.spawn(move || client.meet(address, None));
-        let link = match link.connect(peer_address, || !claim.is_finished()) {
-            Ok(connection) => {
-                Some((connection.up, connection.carry(meeting.limit, [true, is_peer_awake()])?))
-            }
-            Err(_) => None,
-        };
-        Ok(Call { link, claim: crate::join(claim).ok() })
-    })
 }

@@ -1,8 +1,9 @@
 //! Plays a scenario on real nodes, and holds what they do against the promises.
 
+pub(crate) mod call;
 mod control;
 mod give;
-pub(crate) mod meet;
+mod meet;
 pub(crate) mod node;
 pub(crate) mod outcome;
 pub(crate) mod questions;
@@ -16,9 +17,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 
-use crate::fleet::{Program, Site};
 use crate::history::{Learnt, Record, Seen, ms};
 use crate::ledger::set_of;
+use crate::processes::{Program, Site};
 use crate::report::Report;
 use crate::scenario::Scenario;
 use crate::script::{Action, NodeRef, Script, Step, Strike};

@@ -12,8 +12,8 @@ use meetsync_cli::{Client, ClientError, Config, Credentials, DeviceFolder};
 use parking_lot::{Mutex, MutexGuard};
 use rayon::prelude::*;
 
-use crate::fleet::{Daemon, Site};
 use crate::ledger::{CHARTER, FactRef, FactSet, KeyRef, Verdicts, set_of};
+use crate::processes::{Daemon, Site};
 use crate::progress;
 use crate::script::Script;
 

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use super::meet::Call;
+use super::call::Call;
 use super::node::Disk;
 use crate::history::{MeetingRecord, ms};
 use crate::ledger::{FactSet, KeyRef, Standing, Verdicts};

@@ -4,10 +4,19 @@ use std::ops::Range;
 
 use meetsync::fact::{Date, Role};
 use rand::RngExt;
+use serde::Deserialize;
 
 use super::{DAY_S, Member, Random, World, revoke};
 use crate::ledger::{FactRef, Grant, Ledger, ListRef, Says, ScopeRef};
-use crate::scenario::FloodShape;
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FloodShape {
+    Enrollments,
+    Sybils,
+    Rosters,
+    Revocations,
+}
 
 pub struct Junk {
     pub by: Member,

@@ -14,7 +14,7 @@ use crate::ledger::{CHARTER, Entry, FactRef, Grant, KeyRef, Ledger, ListRef, MAX
 
 pub use cache::Cache;
 pub use filler::{Filler, revoke};
-pub use flood::{Junk, flood};
+pub use flood::{FloodShape, Junk, flood};
 
 /// Portable, so that a seed means the same on every machine.
 pub type Random = rand_chacha::ChaCha8Rng;

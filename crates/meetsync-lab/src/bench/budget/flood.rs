@@ -6,7 +6,7 @@ use super::{memory_rows, pairs};
 use crate::bench::Bench;
 use crate::bench::ground::Ground;
 use crate::bench::table::{Table, Target, number};
-use crate::scenario::FloodShape;
+use crate::world::FloodShape;
 
 pub fn measure(bench: &Bench, grounds: &mut [Ground], count: u32, table: &mut Table) -> Result<()> {
     let mut pairs = pairs(bench, grounds)?;

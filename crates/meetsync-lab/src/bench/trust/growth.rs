@@ -13,8 +13,7 @@ use crate::bench::table::{Table, Target, number};
 use crate::bench::usage::{Cost, timed};
 use crate::bench::{Bench, largest, median};
 use crate::ledger::{Grant, Says};
-use crate::scenario::FloodShape;
-use crate::world::Member;
+use crate::world::{FloodShape, Member};
 
 /// `None` is pairs of conflicting rosters.
 const FLOODS: [(&str, Option<FloodShape>); 5] = [
