@@ -21,7 +21,6 @@ use anyhow::Result;
 use clap::Subcommand;
 
 use crate::processes::{Program, Site};
-use crate::report::Distribution;
 use crate::world::{Cache, WorldSpec};
 use ground::Ground;
 
@@ -97,7 +96,7 @@ impl Bench {
 
 /// Not a number if there are no samples.
 fn median(samples: impl IntoIterator<Item = f64>) -> f64 {
-    Distribution::of(samples.into_iter().map(Some)).p50.unwrap_or(f64::NAN)
+    crate::report::median(samples).unwrap_or(f64::NAN)
 }
 
 fn largest(samples: impl IntoIterator<Item = f64>) -> f64 {

@@ -18,8 +18,6 @@ use crate::link::{Link, Shape, Traffic};
 use crate::processes::Daemon;
 use crate::world::Member;
 
-/// Bluetooth LE at its best.
-pub const STANDARD_LINK: Shape = Shape { kbit: Some(1000.0), rtt_ms: Some(50.0) };
 /// No meeting of a benchmark is meant to be cut.
 pub const PATIENCE: Duration = Duration::from_secs(3600);
 

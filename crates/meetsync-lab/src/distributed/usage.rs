@@ -1,9 +1,9 @@
 //! Processor time and memory, from Linux's `/proc`. Elsewhere they read as 0.
 
 use std::collections::HashMap;
-use std::fs::read_to_string;
 
 use super::history::Sample;
+use system::{cpu_ms, machine_ticks, own_kib};
 
 #[derive(Default)]
 pub struct Meter {
@@ -36,22 +36,48 @@ impl Meter {
     }
 }
 
-fn cpu_ms(pid: u32) -> Option<u64> {
-    let stat = read_to_string(format!("/proc/{pid}/stat")).ok()?;
-    let user_and_system = stat.rsplit_once(") ")?.1.split(' ').skip(11).take(2);
-    let ticks: u64 = user_and_system.map(|field| field.parse::<u64>().ok()).sum::<Option<_>>()?;
-    Some(ticks * 1000 / rustix::param::clock_ticks_per_second())
+#[cfg(target_os = "linux")]
+mod system {
+    use procfs::process::Process;
+    use procfs::{CpuTime, CurrentSI, KernelStats};
+
+    pub fn cpu_ms(pid: u32) -> Option<u64> {
+        let stat = Process::new(pid as i32).ok()?.stat().ok()?;
+        Some((stat.utime + stat.stime) * 1000 / procfs::ticks_per_second())
+    }
+
+    pub fn own_kib(pid: u32) -> Option<u64> {
+        Process::new(pid as i32).ok()?.status().ok()?.rssanon
+    }
+
+    /// Waiting for the disk counts as idle.
+    pub fn machine_ticks() -> Option<(u64, u64)> {
+        let CpuTime { user, nice, system, idle, iowait, irq, softirq, steal, .. } =
+            KernelStats::current().ok()?.total;
+        let idle = idle + iowait.unwrap_or(0);
+        Some((idle, idle + user + nice + system + [irq, softirq, steal].iter().flatten().sum::<u64>()))
+    }
 }
 
-fn own_kib(pid: u32) -> Option<u64> {
-    let status = read_to_string(format!("/proc/{pid}/status")).ok()?;
-    status.split_once("RssAnon:")?.1.split_whitespace().next()?.parse().ok()
+#[cfg(not(target_os = "linux"))]
+mod system {
+    pub fn cpu_ms(_: u32) -> Option<u64> {
+        None
+    }
+
+    pub fn own_kib(_: u32) -> Option<u64> {
+        None
+    }
+
+    pub fn machine_ticks() -> Option<(u64, u64)> {
+        None
+    }
 }
 
-fn machine_ticks() -> Option<(u64, u64)> {
-    let stat = read_to_string("/proc/stat").ok()?;
-    let ticks: Vec<u64> =
-        stat.split_whitespace().skip(1).take(8).map_while(|field| field.parse().ok()).collect();
-    // Idle, and waiting for the disk.
-    Some((ticks.get(3)? + ticks.get(4)?, ticks.iter().sum()))
+#[cfg(all(test, target_os = "linux"))]
+#[test]
+fn this_process_and_machine_can_be_read() {
+    let pid = std::process::id();
+    assert!(cpu_ms(pid).is_some() && own_kib(pid) > Some(0));
+    assert!(machine_ticks().is_some_and(|(idle, total)| idle < total));
 }

@@ -28,6 +28,11 @@ pub struct Shape {
 }
 
 impl Shape {
+    /// Bluetooth LE at its best.
+    pub const STANDARD: Self = Self { kbit: Some(1000.0), rtt_ms: Some(50.0) };
+    /// Bluetooth LE as apps often get it.
+    pub const WEAK: Self = Self { kbit: Some(250.0), rtt_ms: Some(120.0) };
+
     /// This shape, with what it leaves out taken from `other`.
     pub fn or(self, other: Self) -> Self {
         Self { kbit: self.kbit.or(other.kbit), rtt_ms: self.rtt_ms.or(other.rtt_ms) }

@@ -142,8 +142,8 @@ impl Figures {
     }
 }
 
-fn median(values: impl Iterator<Item = f64>) -> Option<f64> {
-    Distribution::of(values.map(Some)).p50
+pub fn median(values: impl IntoIterator<Item = f64>) -> Option<f64> {
+    Distribution::of(values.into_iter().map(Some)).p50
 }
 
 #[cfg(test)]

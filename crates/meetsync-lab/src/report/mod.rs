@@ -17,7 +17,7 @@ use crate::link::Shape;
 use crate::scenario::Header;
 use crate::world::WorldSpec;
 
-pub use figures::{Distribution, Figures, LARGE_DIFFERENCE};
+pub use figures::{Distribution, Figures, LARGE_DIFFERENCE, median};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {

@@ -1,7 +1,7 @@
 //! `report.html`: one file, with no scripts and nothing to fetch.
 
 use anyhow::Result;
-use maud::{DOCTYPE, Markup, PreEscaped, html};
+use maud::{DOCTYPE, Markup, PreEscaped, Render, html};
 
 use super::{Report, plots};
 use crate::history::MeetingRecord;
@@ -73,9 +73,13 @@ fn heading(report: &Report) -> Markup {
         }
         @for link in &report.by_link {
             h2 { "Link: " (link.link) }
-            table { @for (label, value) in link.figures.rows() { tr { th { (label) } td { (value) } } } }
+            (table(&link.figures.rows()))
         }
     }
+}
+
+pub fn table(rows: &[(impl Render, String)]) -> Markup {
+    html! { table { @for (label, value) in rows { tr { th { (label) } td { (value) } } } } }
 }
 
 pub fn figure(title: &str, caption: &str, svg: Option<String>) -> Markup {

@@ -10,7 +10,7 @@ use super::merged::{Fate, Loss, Merged};
 use super::{Rows, Tally, count, rounded};
 use crate::distributed::history::Held;
 use crate::history::floor_ms;
-use crate::report::{Distribution, LARGE_DIFFERENCE};
+use crate::report::{Distribution, LARGE_DIFFERENCE, median};
 use crate::scenario::Outcome;
 use crate::schedule::is_long_enough;
 use crate::script::Meeting;
@@ -154,7 +154,7 @@ impl Class {
             },
             outcomes: these.iter().counts_by(|met| met.held.outcome).into_iter().collect(),
             finished_with_twice_the_time: finished_with_twice_the_time(these.iter().copied()),
-            median_bytes: Distribution::of(plain.map(|met| Some(met.held.bytes as f64))).p50,
+            median_bytes: median(plain.map(|met| met.held.bytes as f64)),
         }
     }
 }

@@ -5,8 +5,8 @@ use maud::{Markup, html};
 
 use super::meetings::Meetings;
 use super::spread::Spreading;
-use super::{Review, Rows, count, plots};
-use crate::report::page::{document, figure};
+use super::{Review, count, plots};
+use crate::report::page::{document, figure, table};
 use crate::scenario::Outcome;
 
 pub fn render(review: &Review) -> Result<String> {
@@ -73,10 +73,6 @@ fn heading(review: &Review) -> Markup {
         @for (held, text) in review.verdicts() { div class=(if held { "held" } else { "broken" }) { (text) "." } }
         @for violation in review.violations.iter().take(100) { p { (violation) } }
     }
-}
-
-fn table(rows: &Rows) -> Markup {
-    html! { table { @for (label, value) in rows { tr { th { (label) } td { (value) } } } } }
 }
 
 fn thefts(spreading: &Spreading) -> Markup {

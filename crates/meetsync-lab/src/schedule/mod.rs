@@ -46,8 +46,8 @@ impl Radio {
 
     pub fn shape(self) -> Shape {
         match self {
-            Self::Standard => Shape { kbit: Some(1000.0), rtt_ms: Some(50.0) },
-            Self::Weak => Shape { kbit: Some(250.0), rtt_ms: Some(120.0) },
+            Self::Standard => Shape::STANDARD,
+            Self::Weak => Shape::WEAK,
         }
     }
 }

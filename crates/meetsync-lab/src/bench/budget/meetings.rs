@@ -7,7 +7,7 @@ use anyhow::Result;
 
 use super::{MEETING_FACTS, in_turns, memory_rows, pairs};
 use crate::bench::ground::{Ground, bare_verification};
-use crate::bench::phone::{Pair, STANDARD_LINK};
+use crate::bench::phone::Pair;
 use crate::bench::table::{Table, Target};
 use crate::bench::{Bench, median};
 use crate::link::Shape;
@@ -25,7 +25,7 @@ struct Sample {
 
 pub fn measure(bench: &Bench, grounds: &mut [Ground], repeats: u32, table: &mut Table) -> Result<()> {
     let mut pairs = pairs(bench, grounds)?;
-    for (link, shape) in [("unshaped", None), ("standard link", Some(STANDARD_LINK))] {
+    for (link, shape) in [("unshaped", None), ("standard link", Some(Shape::STANDARD))] {
         let samples = in_turns(grounds, &mut pairs, repeats, |ground, pair| meet(ground, pair, shape))?;
         let medians = |figure: fn(&Sample) -> f64| -> Vec<f64> {
             samples.iter().map(|samples| median(samples.iter().map(figure))).collect()

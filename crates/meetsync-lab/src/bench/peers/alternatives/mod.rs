@@ -11,7 +11,7 @@ use meetsync::fact::Date;
 use parking_lot::Mutex;
 
 use crate::bench::ground::{Batch, Ground};
-use crate::bench::phone::{PATIENCE, Pair, STANDARD_LINK};
+use crate::bench::phone::{PATIENCE, Pair};
 use crate::bench::table::{Table, Target, number};
 use crate::bench::{Bench, median};
 use crate::link::Shape;
@@ -82,7 +82,7 @@ pub fn run(bench: &Bench, args: &Args) -> Result<Vec<Table>> {
     let work = || -> Result<()> {
         while let Some((case, hands)) = next() {
             let timings =
-                [meetsync(bench, &ground, &hands)?, rival.meet(bench, &ground, &hands, STANDARD_LINK)?];
+                [meetsync(bench, &ground, &hands)?, rival.meet(bench, &ground, &hands, Shape::STANDARD)?];
             results.lock().push((case, timings));
             bar.inc(1);
         }
@@ -102,9 +102,9 @@ pub fn run(bench: &Bench, args: &Args) -> Result<Vec<Table>> {
         Point { age, facts, meetsync, negentropy }
     });
     let points = points.collect_vec();
-    let setting = format!("{} facts in each store; {STANDARD_LINK}", number(args.facts.into()));
+    let setting = format!("{} facts in each store; {}", number(args.facts.into()), Shape::STANDARD);
     std::fs::write(bench.out.join("alternatives.svg"), plot::draw(&points, &setting)?)?;
-    Ok(vec![table(&points, &setting, STANDARD_LINK)])
+    Ok(vec![table(&points, &setting, Shape::STANDARD)])
 }
 
 /// New facts, each on one side only, with dates among those of the facts that both hold.
@@ -122,7 +122,7 @@ fn meetsync(bench: &Bench, ground: &Ground, hands: &[Batch; 2]) -> Result<Timing
     let mut pair = Pair::new(bench, ground)?;
     pair.give(ground, hands)?;
     pair.settle()?;
-    let (call, all) = (pair.0[0].call(&pair.0[1], STANDARD_LINK)?, &hands[0].facts | &hands[1].facts);
+    let (call, all) = (pair.0[0].call(&pair.0[1], Shape::STANDARD)?, &hands[0].facts | &hands[1].facts);
     let (call, synced) = thread::scope(|scope| {
         let followers = pair.0.each_mut().map(|phone| scope.spawn(|| phone.follow(ground, &all, PATIENCE)));
         (call(), followers.map(crate::join))

@@ -7,9 +7,9 @@ use plotters::style::text_anchor::{HPos, Pos, VPos};
 
 use super::{Age, EVERYDAY_FACTS, Point};
 use crate::bench::largest;
-use crate::bench::phone::STANDARD_LINK;
 use crate::bench::table::number;
 use crate::history::floor_ms;
+use crate::link::Shape;
 use crate::report::plots::{FONT, GUIDE, INK, MISS};
 
 /// A logarithmic axis has no zero, so that is drawn here.
@@ -74,7 +74,7 @@ fn draw_panel(
             EmptyElement::at(at) + Text::new(format!("{:.2} s at {}", at.1, at.0), offset, style.clone())
         }))?;
     }
-    let floor = points.iter().map(|point| (x(point), floor_ms(STANDARD_LINK, point.facts.into()) / 1e3));
+    let floor = points.iter().map(|point| (x(point), floor_ms(Shape::STANDARD, point.facts.into()) / 1e3));
     chart
         .draw_series(LineSeries::new(floor, GUIDE.mix(0.7)))?
         .label("floor, with a handshake")
