@@ -154,7 +154,7 @@ pub fn execute(command: FleetCommand) -> Result<ExitCode> {
             let loaded = prepare(&part)?;
             if let Some(history) = start.map(|start| loaded.play(start)).transpose()? {
                 println!(
-                    "dialled {} meetings, saw {} violations",
+                    "dialed {} meetings, saw {} violations",
                     history.meetings.len(),
                     history.violation_count
                 );

@@ -78,7 +78,7 @@ pub struct MeetingRecord {
     pub b: String,
     pub link: Shape,
     pub outcome: Outcome,
-    /// What the dialler said, which decides nothing.
+    /// What the dialer said, which decides nothing.
     pub claimed: Option<String>,
     /// How long the link was up.
     pub link_ms: f64,

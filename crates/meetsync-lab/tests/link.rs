@@ -10,9 +10,9 @@ use meetsync_lab::link::{Link, Shape, Traffic};
 /// Has both ends send `bytes` at once. Returns what each got.
 fn exchange(shape: Shape, limit: Duration, bytes: &[u8]) -> (Traffic, [Vec<u8>; 2]) {
     let (link, peer) = (Link::new(shape).unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
-    let dialler = TcpStream::connect(link.address().unwrap()).unwrap();
+    let dialer = TcpStream::connect(link.address().unwrap()).unwrap();
     let connection = link.connect(peer.local_addr().unwrap(), || true).unwrap();
-    let ends = [peer.accept().unwrap().0, dialler];
+    let ends = [peer.accept().unwrap().0, dialer];
     thread::scope(|scope| {
         let readers = ends.each_ref().map(|mut end| {
             scope.spawn(move || end.write_all(bytes).and_then(|()| end.shutdown(Shutdown::Write)));

@@ -32,7 +32,7 @@ pub struct History {
     pub machine: usize,
     /// When it was playing: more than one span if it died and rejoined.
     pub up: Vec<Range<WallMs>>,
-    /// Those that it dialled, by step.
+    /// Those that it dialed, by step.
     pub meetings: Vec<(u32, Attempt)>,
     /// When each of its devices first had each scripted revocation durable and in force.
     pub learnt: Vec<(NodeRef, FactRef, WallMs)>,

@@ -1,6 +1,6 @@
 //! A meeting between devices on two machines.
 //!
-//! The dialler's machine shapes the link and judges the meeting. Beside the link it keeps a line to the other
+//! The dialer's machine shapes the link and judges the meeting. Beside the link it keeps a line to the other
 //! machine's lab, over which that tells what its device held before, and what arrived when:
 //!
 //! ```text
@@ -52,14 +52,14 @@ impl Account {
 }
 
 impl Machine<'_> {
-    /// Plays the dialler's part, from [`CONNECT_AHEAD`] before the meeting's time.
+    /// Plays the dialer's part, from [`CONNECT_AHEAD`] before the meeting's time.
     pub(super) fn call(&self, step: usize, meeting: &Meeting) -> Result<Attempt> {
-        let [dialler, peer] = meeting.sides;
+        let [dialer, peer] = meeting.sides;
         let (host, time) = (self.hosts[self.timetable.machine_of(peer)], self.time_of(step));
         let Some(mut line) = connect(host, time + GRACE) else { return Ok(Attempt::NoLink) };
         sleep(time.saturating_duration_since(Instant::now()));
 
-        let Some(visit) = self.devices[&dialler].visit() else { return Ok(Attempt::DeviceDown) };
+        let Some(visit) = self.devices[&dialer].visit() else { return Ok(Attempt::DeviceDown) };
         let ask = |line: &mut TcpStream| exchange::<Option<u16>>(line, &(self.run.start, step), GRACE);
         // The other machine may have died and rejoined since the line was made.
         let answer = ask(&mut line).or_else(|error| {
@@ -73,20 +73,20 @@ impl Machine<'_> {
         };
         // The peer's visit began a little earlier than this, so its times can only come out too long.
         let began = [visit.began, Instant::now()];
-        let call = dial(&self.devices[&dialler].node, SocketAddr::new(host.ip(), port), meeting, || true)?;
+        let call = dial(&self.devices[&dialer].node, SocketAddr::new(host.ip(), port), meeting, || true)?;
         let Some((up, _)) = call.link else { return Ok(Attempt::NoLink) };
         let (Some(ours), Ok(Some(theirs))) = (Account::of(visit), exchange(&mut line, &(), PATIENCE)) else {
             return Ok(Attempt::Interrupted);
         };
 
-        let sides = [self.side(dialler, &ours, began[0])?, self.side(peer, &theirs, began[1])?];
+        let sides = [self.side(dialer, &ours, began[0])?, self.side(peer, &theirs, began[1])?];
         let is_flooded =
             self.script.floods.iter().any(|flood| sides.iter().any(|side| flood.has_reached(&side.after)));
         let observation = Observation::among_others(self.script, sides, call);
         for promise in observation.broken_promises() {
             self.journal.add(Entry::Violation(format!("line {}: {promise}", self.script.steps[step].line)));
         }
-        self.devices[&dialler].examine(&self.scripted, false);
+        self.devices[&dialer].examine(&self.scripted, false);
         let late_ms = up.saturating_duration_since(time).as_millis() as u32;
         Ok(Attempt::Held(Held::new(&observation.record(meeting.link), late_ms, is_flooded)))
     }

@@ -40,7 +40,7 @@ impl Revocations {
         }
     }
 
-    /// When one is due, the dialler of the next contact signs it.
+    /// When one is due, the dialer of the next contact signs it.
     pub fn meet(&mut self, contact: &Contact, capacity: Capacity) {
         let ([a, b], signed) = (contact.sides.map(|side| side as usize), self.signed_s.len());
         if signed < REVOCATIONS && contact.at_s >= DAY_S * signed as f64 / REVOCATIONS as f64 {

@@ -54,7 +54,7 @@ impl fmt::Display for Shape {
     }
 }
 
-/// A link that waits to be dialled.
+/// A link that waits to be dialed.
 pub struct Link {
     shape: Shape,
     listener: TcpListener,
@@ -64,7 +64,7 @@ pub struct Link {
 pub struct Connection {
     /// No byte passes before this moment, and the meeting's times count from it.
     pub up: Instant,
-    /// The dialler's end, then the other's.
+    /// The dialer's end, then the other's.
     ends: [TcpStream; 2],
     radio: Radio,
 }
@@ -72,7 +72,7 @@ pub struct Connection {
 /// What a link carried.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Traffic {
-    /// From the dialler, and to it.
+    /// From the dialer, and to it.
     pub bytes: [u64; 2],
     pub lasted: Duration,
     /// Whether time ran out before both had hung up.
@@ -91,18 +91,18 @@ impl Link {
         self.listener.local_addr()
     }
 
-    /// Waits for the dialler, for as long as it is `still_dialling`, and joins it to `peer`.
-    pub fn connect(self, peer: SocketAddr, still_dialling: impl Fn() -> bool) -> io::Result<Connection> {
+    /// Waits for the dialer, for as long as it is `still_dialing`, and joins it to `peer`.
+    pub fn connect(self, peer: SocketAddr, still_dialing: impl Fn() -> bool) -> io::Result<Connection> {
         while wait(&mut [PollFd::new(&self.listener, PollFlags::IN)], Duration::from_millis(20))? == 0 {
-            if !still_dialling() {
+            if !still_dialing() {
                 return Err(ErrorKind::NotConnected.into());
             }
         }
-        let (dialler, _) = self.listener.accept()?;
+        let (dialer, _) = self.listener.accept()?;
         let up = Instant::now();
-        let dialled = socket(self.shape)?;
-        dialled.connect_timeout(&peer.into(), WIND_DOWN)?;
-        let ends = [dialler, dialled.into()];
+        let dialed = socket(self.shape)?;
+        dialed.connect_timeout(&peer.into(), WIND_DOWN)?;
+        let ends = [dialer, dialed.into()];
         for end in &ends {
             end.set_nodelay(true)?;
             end.set_nonblocking(true)?;

@@ -15,7 +15,7 @@ use crate::script::{Action, NodeRef};
 const POINTS: u32 = 120;
 /// The misses that began a chain are listed one by one, up to this many. All are counted.
 const MISSES_LISTED: usize = 200;
-/// A device's machine may take a meeting to begin this much sooner than the dialler's does.
+/// A device's machine may take a meeting to begin this much sooner than the dialer's does.
 const CLOCKS_DIFFER_MS: WallMs = 100;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

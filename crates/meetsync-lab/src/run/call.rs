@@ -11,7 +11,7 @@ use super::node::Node;
 use crate::link::{Link, Traffic};
 use crate::script::Meeting;
 
-/// A meeting as the link and the dialler saw it.
+/// A meeting as the link and the dialer saw it.
 #[derive(Default)]
 pub struct Call {
     /// When the link came up, and what it carried.
@@ -20,14 +20,14 @@ pub struct Call {
 }
 
 pub fn dial(
-    dialler: &Node,
+    dialer: &Node,
     peer_address: SocketAddr,
     meeting: &Meeting,
     is_peer_awake: impl Fn() -> bool,
 ) -> Result<Call> {
     let link = Link::new(meeting.link).context("cannot open a link on loopback")?;
     let address = link.address()?;
-    let mut client = dialler.daemon.client().with_timeout(meeting.limit + Duration::from_secs(60));
+    let mut client = dialer.daemon.client().with_timeout(meeting.limit + Duration::from_secs(60));
     thread::scope(|scope| {
         let claim = scope.spawn(move || client.meet(address, None));
         let link = match link.connect(peer_address, || !claim.is_finished()) {

@@ -134,9 +134,9 @@ fn follow(
 }
 
 /// Has the first node dial the second over a new link, and returns when both are done with it.
-fn call([dialler, peer]: [&Node; 2], meeting: &Meeting) -> Result<Call> {
-    let Some(peer_address) = peer.daemon.address().filter(|_| dialler.daemon.is_awake()) else {
+fn call([dialer, peer]: [&Node; 2], meeting: &Meeting) -> Result<Call> {
+    let Some(peer_address) = peer.daemon.address().filter(|_| dialer.daemon.is_awake()) else {
         return Ok(Call::default());
     };
-    dial(dialler, peer_address, meeting, || peer.daemon.is_awake())
+    dial(dialer, peer_address, meeting, || peer.daemon.is_awake())
 }

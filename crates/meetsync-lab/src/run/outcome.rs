@@ -150,7 +150,7 @@ impl<'a> Observation<'a> {
             let verdicts = Verdicts { ledger, held: &self.sides[0].after };
             if let count @ 1.. = self.missing.iter().filter(|&fact| verdicts.is_live(fact)).count() {
                 broken.push(format!(
-                    "the dialler called it complete, but only one side holds {count} live facts"
+                    "the dialer called it complete, but only one side holds {count} live facts"
                 ));
             }
         }

@@ -24,7 +24,7 @@ pub type DeviceNumber = u32;
 #[derive(Clone, Copy, Debug)]
 pub struct Contact {
     pub at_s: f64,
-    /// The dialler first.
+    /// The dialer first.
     pub sides: [DeviceNumber; 2],
     pub seconds: f64,
     pub radio: Radio,

@@ -75,7 +75,7 @@ pub enum Action {
 }
 
 pub struct Meeting {
-    /// The dialler first.
+    /// The dialer first.
     pub sides: [NodeRef; 2],
     pub limit: Duration,
     pub link: Shape,

@@ -55,7 +55,7 @@ pub fn measure(bench: &Bench, grounds: &mut [Ground], days: u32, table: &mut Tab
     disk_row(&format!("after {days} days"), grounds, &pairs, table)
 }
 
-/// The timings of `count` meetings, and of the questions that were put to their dialler.
+/// The timings of `count` meetings, and of the questions that were put to their dialer.
 fn live(ground: &mut Ground, pair: &mut Pair, count: u32) -> Result<(Vec<Timing>, Vec<Timing>)> {
     // A device answers only once it has met a peer.
     pair.meet()?;

@@ -54,7 +54,7 @@ enum Age {
 /// One way's meeting.
 #[derive(Clone, Copy)]
 struct Timing {
-    /// From link-up until both hold everything durably. With no difference, until the dialler knows that.
+    /// From link-up until both hold everything durably. With no difference, until the dialer knows that.
     seconds: f64,
     kilobytes: f64,
 }

@@ -57,12 +57,12 @@ impl Rival {
         };
         let sides = [side(&hands[0])?, side(&hands[1])?];
         let (link, listener) = (Link::new(shape)?, TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?);
-        let dialler = TcpStream::connect(link.address()?)?;
+        let dialer = TcpStream::connect(link.address()?)?;
         let connection = link.connect(listener.local_addr()?, || true)?;
-        let (up, dialled) = (connection.up, listener.accept()?.0);
+        let (up, dialed) = (connection.up, listener.accept()?.0);
         let (traffic, ends) = thread::scope(|scope| {
             let ends =
-                [scope.spawn(|| sides[0].talk(dialler, true)), scope.spawn(|| sides[1].talk(dialled, false))];
+                [scope.spawn(|| sides[0].talk(dialer, true)), scope.spawn(|| sides[1].talk(dialed, false))];
             (connection.carry(PATIENCE, [true; 2]), ends.map(crate::join))
         });
         let [a, b] = ends;
@@ -98,7 +98,7 @@ fn extend(
 
 impl Side {
     /// Reading, writing and storing each have a thread, so that none waits for another.
-    fn talk(&self, stream: TcpStream, is_dialler: bool) -> Result<Moments> {
+    fn talk(&self, stream: TcpStream, is_dialer: bool) -> Result<Moments> {
         stream.set_nodelay(true)?;
         let ((outbox, to_write), (inbox, to_handle), (facts, to_store)) =
             (mpsc::channel(), mpsc::channel(), mpsc::channel());
@@ -106,26 +106,26 @@ impl Side {
             let reader = scope.spawn(|| read(&stream, inbox, facts));
             let writer = scope.spawn(|| write(&stream, to_write));
             let storer = scope.spawn(|| store(&self.store.device, to_store));
-            let reconciled = self.reconcile(is_dialler, to_handle, outbox);
+            let reconciled = self.reconcile(is_dialer, to_handle, outbox);
             crate::join(reader).and(crate::join(writer))?;
             Ok((reconciled?, crate::join(storer)?))
         })
     }
 
-    /// The dialler stops when it has found the whole difference, and the other when the dialler hangs up.
+    /// The dialer stops when it has found the whole difference, and the other when the dialer hangs up.
     fn reconcile(
         &self,
-        is_dialler: bool,
+        is_dialer: bool,
         inbox: Receiver<Message>,
         outbox: Sender<Message>,
     ) -> Result<Instant> {
         let mut session = Negentropy::borrowed(&self.index, 0)?;
-        if is_dialler {
+        if is_dialer {
             outbox.send(Message::Ranges(session.initiate()?))?;
         }
         for message in inbox {
             match message {
-                Message::Ranges(ranges) if is_dialler => {
+                Message::Ranges(ranges) if is_dialer => {
                     let (mut have, mut need) = (Vec::new(), Vec::new());
                     let next = session.reconcile_with_ids(&ranges, &mut have, &mut need)?;
                     let is_done = next.is_none();
