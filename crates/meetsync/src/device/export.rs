@@ -7,7 +7,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::{Device, Error};
-use crate::fact::{Fact, Key, bundle};
+use crate::fact::{Fact, Key, bundle, file};
 use crate::meeting::group;
 use crate::store::{Position, Record};
 use crate::trust::Trust;
@@ -95,7 +95,7 @@ impl Device {
             let lead = view.read(*at)?;
             let mut group = if choice.bare { vec![lead] } else { group::whole(view, lead)? };
             group.retain(|record| !chosen.contains_key(&record.at));
-            let Some(left) = room.checked_sub(group.iter().map(|r| 4 + r.fact.bytes().len()).sum()) else {
+            let Some(left) = room.checked_sub(group.iter().map(|r| file::entry_bytes(&r.fact)).sum()) else {
                 break;
             };
             room = left;

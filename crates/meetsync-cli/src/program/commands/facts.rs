@@ -1,13 +1,12 @@
 //! Adding and getting raw facts.
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Read};
+use std::io::{self, BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use indicatif::HumanCount;
 use itertools::Itertools;
-use meetsync::fact::limits::MAX_FACT_BYTES;
 use meetsync::fact::{Fact, FactId, FormatError, Key, file};
 use meetsync_cli::Client;
 use meetsync_cli::api::{FactResult, FactView, Fate};
@@ -64,7 +63,7 @@ pub fn add(context: &Context, files: &[PathBuf], hex: &[String]) -> Result<Exit>
         while let batch = read_batch(&mut source).at(path)?
             && !batch.is_empty()
         {
-            done_bytes += batch.iter().flatten().map(|fact| 4 + fact.len() as u64).sum::<u64>();
+            done_bytes += batch.iter().flatten().map(|fact| file::entry_bytes(fact) as u64).sum::<u64>();
             tally.add(&mut client, batch)?;
             if total_bytes > 0 {
                 progress.set(done_bytes, total_bytes);
@@ -151,27 +150,7 @@ pub fn open(path: &Path) -> io::Result<(Box<dyn BufRead>, u64)> {
 }
 
 fn read_batch(source: &mut impl BufRead) -> io::Result<Vec<Entry>> {
-    std::iter::from_fn(|| read_entry(source).transpose()).take(BATCH_FACTS).collect()
-}
-
-/// Never holds more than the largest fact, whatever length the file claims.
-fn read_entry(source: &mut impl BufRead) -> io::Result<Option<Entry>> {
-    const CUT_SHORT: Entry = Err(FormatError::Malformed("the file ends inside a fact"));
-    let mut bytes = Vec::new();
-    source.take(4).read_to_end(&mut bytes)?;
-    let Ok(length) = bytes.as_slice().try_into().map(u32::from_le_bytes) else {
-        return Ok((!bytes.is_empty()).then_some(CUT_SHORT));
-    };
-    let mut entry = source.take(length.into());
-    let result = if length as usize > MAX_FACT_BYTES {
-        io::copy(&mut entry, &mut io::sink())?;
-        Err(FormatError::Oversized("fact"))
-    } else {
-        bytes.clear();
-        entry.read_to_end(&mut bytes)?;
-        Ok(bytes)
-    };
-    Ok(Some(if entry.limit() > 0 { CUT_SHORT } else { result }))
+    std::iter::from_fn(|| file::read_entry(source).transpose()).take(BATCH_FACTS).collect()
 }
 
 pub fn get(context: &Context, ids: &[FactId], out: Option<&Path>) -> Result<Exit> {
