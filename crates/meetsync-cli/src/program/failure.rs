@@ -1,4 +1,4 @@
-//! Why a command did not do its work.
+//! How a command exits, and why it did not do its work.
 
 use std::io;
 use std::net::SocketAddr;
@@ -7,9 +7,22 @@ use meetsync_cli::api::{ApiError, ErrorBody, ErrorCode};
 use meetsync_cli::{ClientError, FolderError};
 use serde_json::{Value, json};
 
-use crate::output::Exit;
-
 pub type Result<T> = std::result::Result<T, Failure>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exit {
+    Yes = 0,
+    No = 1,
+    /// Also what clap gives for a bad command line.
+    Error = 2,
+    Stale = 3,
+}
+
+impl Exit {
+    pub fn of(yes: bool) -> Self {
+        if yes { Self::Yes } else { Self::No }
+    }
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {

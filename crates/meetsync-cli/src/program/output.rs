@@ -1,4 +1,4 @@
-//! What a command prints, and how it exits. Results go to stdout; advice and progress go to stderr.
+//! What a command prints. Results go to stdout; advice and progress go to stderr.
 
 use std::fs::File;
 use std::io::{self, ErrorKind, IsTerminal, Write};
@@ -11,23 +11,8 @@ use meetsync_cli::folder::AtPath;
 use serde::Serialize;
 
 use crate::args::Carry;
-use crate::failure::{Failure, Result};
+use crate::failure::{Exit, Failure, Result};
 use crate::qr::Qr;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Exit {
-    Yes = 0,
-    No = 1,
-    /// Also what clap gives for a bad command line.
-    Error = 2,
-    Stale = 3,
-}
-
-impl Exit {
-    pub fn of(yes: bool) -> Self {
-        if yes { Self::Yes } else { Self::No }
-    }
-}
 
 #[derive(Clone, Copy)]
 pub struct Output {

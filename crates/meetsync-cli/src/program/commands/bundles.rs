@@ -15,8 +15,8 @@ use super::describe::{self, FEW, count};
 use super::facts::{self, Tally};
 use super::{Context, consequences};
 use crate::args::Export;
-use crate::failure::{Failure, Result};
-use crate::output::{self, Exit, Progress};
+use crate::failure::{Exit, Failure, Result};
+use crate::output::{self, Progress};
 use crate::ticket::{self, Bundle, Paper, Ticket};
 
 /// As text, this much makes a QR code that a phone still reads from a screen.

@@ -3,8 +3,7 @@ use std::time::Duration;
 use meetsync_cli::Client;
 
 use super::Context;
-use crate::failure::Result;
-use crate::output::Exit;
+use crate::failure::{Exit, Result};
 
 /// It starts no browser: the link would be on a command line, where other users can read it.
 pub fn console(Context { folder, output, .. }: &Context, time: Duration) -> Result<Exit> {

@@ -12,8 +12,7 @@ use serde_json::json;
 
 use super::{Context, describe, joining, naming, rosters};
 use crate::args::Enroll;
-use crate::failure::{Failure, Result};
-use crate::output::Exit;
+use crate::failure::{Exit, Failure, Result};
 use crate::ticket::{Request, Ticket};
 
 /// What is known here of the key that a device had before it asked to be rescued.

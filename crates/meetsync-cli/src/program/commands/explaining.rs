@@ -8,8 +8,7 @@ use meetsync_cli::folder::Names;
 use super::Context;
 use super::describe::{self, FEW};
 use crate::args::Question;
-use crate::failure::Result;
-use crate::output::Exit;
+use crate::failure::{Exit, Result};
 
 const LINE_WIDTH: usize = 100;
 

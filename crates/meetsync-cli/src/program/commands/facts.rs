@@ -15,8 +15,8 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::{Context, describe};
-use crate::failure::Result;
-use crate::output::{self, Exit, Progress};
+use crate::failure::{Exit, Result};
+use crate::output::{self, Progress};
 
 /// A file of any size is read this much at a time.
 const BATCH_FACTS: usize = 4096;

@@ -16,8 +16,7 @@ use serde_json::json;
 
 use super::{Context, describe};
 use crate::args::{Carry, ChosenGuardians, Join, KeyName};
-use crate::failure::{Failure, Result};
-use crate::output::Exit;
+use crate::failure::{Exit, Failure, Result};
 use crate::ticket::{Invitation, Request, Ticket, Welcome};
 
 pub fn key(context: &Context, carry: &Carry) -> Result<Exit> {

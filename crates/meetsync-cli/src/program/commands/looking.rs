@@ -9,8 +9,7 @@ use meetsync_cli::api::{Answer, Status};
 
 use super::{Context, describe};
 use crate::args::Question;
-use crate::failure::Result;
-use crate::output::Exit;
+use crate::failure::{Exit, Result};
 
 pub fn check(context: &Context, Question { key, team }: &Question) -> Result<Exit> {
     let key = context.key(key)?;

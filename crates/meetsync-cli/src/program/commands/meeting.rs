@@ -7,8 +7,8 @@ use meetsync_cli::api::Activity;
 
 use super::{Context, with_progress};
 use crate::daemon;
-use crate::failure::Result;
-use crate::output::{Exit, Progress};
+use crate::failure::{Exit, Result};
+use crate::output::Progress;
 
 pub fn serve(Context { folder, output, .. }: &Context, listen: Option<SocketAddr>) -> Result<Exit> {
     daemon::serve(folder, listen, |ready| {

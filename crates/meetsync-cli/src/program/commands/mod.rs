@@ -26,8 +26,8 @@ use meetsync_cli::{Client, DeviceFolder, FolderError};
 
 use crate::args::{Args, Command, Roster};
 use crate::daemon::Embedded;
-use crate::failure::{Failure, Result};
-use crate::output::{Exit, Output, Progress};
+use crate::failure::{Exit, Failure, Result};
+use crate::output::{Output, Progress};
 
 /// How long to wait for another command to finish with the folder, or for a daemon to finish starting.
 const FOLDER_WAIT: Duration = Duration::from_secs(10);

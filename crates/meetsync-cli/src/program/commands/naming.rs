@@ -9,8 +9,7 @@ use serde_json::json;
 
 use super::{Context, joining};
 use crate::args::{KeyName, Name};
-use crate::failure::{Failure, Result};
-use crate::output::Exit;
+use crate::failure::{Exit, Failure, Result};
 use crate::ticket;
 
 impl Context {

@@ -8,8 +8,7 @@ use meetsync_cli::Client;
 
 use super::{Context, FOLDER_WAIT, joining};
 use crate::args::Join;
-use crate::failure::{Failure, Result};
-use crate::output::Exit;
+use crate::failure::{Exit, Failure, Result};
 use crate::ticket::{Invitation, Ticket};
 
 pub fn rescue(context: &Context, args: &Join) -> Result<Exit> {

@@ -9,8 +9,7 @@ use serde_json::json;
 
 use super::{Context, consequences};
 use crate::args::{Carry, Revoke};
-use crate::failure::{Failure, Result};
-use crate::output::Exit;
+use crate::failure::{Exit, Failure, Result};
 use crate::ticket::{Bundle, Cosigned, Paper, Petition, Ticket};
 
 pub fn revoke(context: &Context, args: &Revoke) -> Result<Exit> {

@@ -4,8 +4,7 @@ use meetsync_cli::api::{ConflictsQuery, FactView, RosterRequest};
 
 use super::{Context, describe};
 use crate::args::RosterChange;
-use crate::failure::{Failure, Result};
-use crate::output::Exit;
+use crate::failure::{Exit, Failure, Result};
 
 pub fn show(context: &Context, team: &Scope) -> Result<Exit> {
     let (answer, names) = (context.client()?.roster(team)?, context.names());

@@ -17,8 +17,8 @@ use rustix::fs::{CWD, RenameFlags, renameat_with};
 use serde_json::json;
 
 use super::{Context, describe, with_progress};
-use crate::failure::{Failure, Result};
-use crate::output::{Exit, Progress};
+use crate::failure::{Exit, Failure, Result};
+use crate::output::Progress;
 
 /// Where a store is built before it replaces the old one.
 const NEW_STORE: &str = "store.new";
