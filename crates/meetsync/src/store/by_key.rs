@@ -11,7 +11,7 @@ use super::index::entry::{self, Entry, POSITION_BYTES, SHORT_BYTES, Table};
 use super::lane::{Lane, Section};
 use super::log::Record;
 use super::view::{Link, View};
-use crate::fact::Key;
+use crate::fact::{Fact, Key};
 
 impl View {
     /// The valid revocations of `key`, by the first eight bytes of their ids.
@@ -77,7 +77,7 @@ impl View {
     pub fn key_with_prefix(&self, prefix: &[u8]) -> Result<Option<Key>> {
         let prefix = Entry::of(Table::Keys).bytes(&prefix[..prefix.len().min(SHORT_BYTES)]);
         let fact = self.listed(prefix)?.next().transpose()?.map(|record| record.fact);
-        Ok(fact.and_then(|fact| fact.as_enrollment().map(|e| e.key).or(fact.as_revocation().map(|r| r.key))))
+        Ok(fact.as_ref().and_then(subject))
     }
 
     /// The enrolled keys in order, from `start` on. Of keys that were ground to share eight bytes, it has one.
@@ -88,7 +88,7 @@ impl View {
             let Some((_, at)) = scan.rest() else { return Ok(None) };
             scan.skip_group(SHORT_BYTES)?;
             let fact = self.read(at)?.fact;
-            Ok(fact.as_enrollment().map(|e| e.key).or(fact.as_revocation().map(|r| r.key)))
+            Ok(subject(&fact))
         };
         Ok(std::iter::from_fn(move || next().transpose()))
     }
@@ -111,4 +111,9 @@ impl View {
         }
         Ok(keys)
     }
+}
+
+/// The key that a fact enrolls or revokes.
+fn subject(fact: &Fact) -> Option<Key> {
+    fact.as_enrollment().map(|e| e.key).or(fact.as_revocation().map(|r| r.key))
 }

@@ -175,7 +175,7 @@ impl Records {
     /// The next intact record, stepping over whatever is not one.
     pub(super) fn salvage(&mut self) -> Option<Record> {
         const SECTOR: u64 = 512;
-        while self.settle() {
+        while self.skip_gap() {
             match self.parse_here() {
                 Ok(Some(record)) => return Some(record),
                 Ok(None) => self.position += 1,
@@ -186,7 +186,7 @@ impl Records {
     }
 
     /// Moves over a gap between extents, and says whether anything is left.
-    fn settle(&mut self) -> bool {
+    fn skip_gap(&mut self) -> bool {
         let start = self.log.extent_from(self.position).map_or(self.end, |(extent, _)| extent.start);
         self.position = self.position.max(start.min(self.end));
         self.position < self.end
@@ -213,7 +213,7 @@ impl Iterator for Records {
     type Item = Result<Record>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        self.settle().then(|| {
+        self.skip_gap().then(|| {
             let record = self.parse_here().and_then(|record| record.ok_or_else(|| lost(self.position)));
             self.log.health.watch(record).inspect_err(|_| self.end = self.position)
         })

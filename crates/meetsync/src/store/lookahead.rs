@@ -25,7 +25,7 @@ impl View {
     pub fn look_ahead(&self, facts: &[Fact], threads: usize) -> Result<Lookahead> {
         let mut all = Lookahead {
             generation: self.generation(),
-            absent: Absent::from(&self.index),
+            absent: Absent::about(&self.index),
             links: HashMap::new(),
         };
         for share in in_parallel(threads, facts, |share| self.look_up(share)) {

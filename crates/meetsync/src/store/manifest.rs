@@ -101,7 +101,7 @@ impl Manifest {
         })
     }
 
-    /// Removes the runs that an interrupted merge or repair left. Segments are never removed.
+    /// Removes the runs that an interrupted merge or repair left. It removes no segment.
     pub fn remove_other_runs(&self, disk: &dyn Disk) -> Result<()> {
         for number in RUNS.list(disk)?.into_iter().filter(|number| !self.runs.contains(number)) {
             disk.remove(&RUNS.name(number))?;

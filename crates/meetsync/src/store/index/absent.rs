@@ -7,7 +7,7 @@ use crate::store::error::Result;
 /// A table and the first bytes of a hash.
 type Start = [u8; 1 + ID_BYTES];
 
-/// How no entry begins in certain runs.
+/// Prefixes that no entry in certain runs has, so that a commit need not search those runs for them.
 #[derive(Default)]
 pub struct Absent {
     runs: Vec<u64>,
@@ -16,7 +16,7 @@ pub struct Absent {
 
 impl Absent {
     /// Nothing yet, about the runs of `index`.
-    pub fn from(index: &Index) -> Self {
+    pub fn about(index: &Index) -> Self {
         Self { runs: index.runs.iter().map(|run| run.number).collect(), starts: HashSet::new() }
     }
 

@@ -56,7 +56,7 @@ impl Index {
     pub fn add_to<S: Sum>(&self, sum: &mut S, ranges: &[Range<Vec<u8>>], empty: &S) -> Result<()> {
         let recent = ranges
             .iter()
-            .flat_map(|range| self.recent.from(&range.start).take_while(|entry| **entry < *range.end));
+            .flat_map(|range| self.recent.starting_at(&range.start).take_while(|entry| **entry < *range.end));
         recent.filter_map(entry::filed_id).for_each(|id| sum.insert(&id));
         self.runs.iter().try_for_each(|run| run.add_to(sum, ranges, empty))
     }
@@ -70,7 +70,7 @@ impl Index {
     pub fn write_run(&self, disk: &dyn Disk, number: u64, shared: Arc<Shared>) -> Result<Arc<Run>> {
         let write = || {
             let mut filter = Filter::default();
-            self.recent.from(&[]).for_each(|entry| filter.count(entry));
+            self.recent.starting_at(&[]).for_each(|entry| filter.count(entry));
             self.runs.iter().for_each(|run| filter.add(run.filter()));
             let mut writer = RunWriter::create(disk, number, filter)?;
             let mut scan = self.scan(&[])?;

@@ -24,11 +24,11 @@ impl Recent {
     }
 
     /// The entries from `start` on.
-    pub fn from(&self, start: &[u8]) -> RecentIter<'_> {
+    pub fn starting_at(&self, start: &[u8]) -> RecentIter<'_> {
         RecentIter(Box::new(self.0.range((Bound::Included(Probe(head(start), start)), Bound::Unbounded))))
     }
 
-    /// Cheaper than [`Self::from`] where the answer is no.
+    /// Cheaper than [`Self::starting_at`] where the answer is no.
     pub fn has_prefix(&self, prefix: &[u8]) -> bool {
         self.0.get_next(&Probe(head(prefix), prefix)).is_some_and(|slot| slot.1.starts_with(prefix))
     }

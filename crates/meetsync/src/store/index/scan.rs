@@ -20,7 +20,7 @@ enum Source<'a> {
 
 impl<'a> Source<'a> {
     fn recent(index: &'a Index, start: &[u8]) -> Self {
-        let mut rest = index.recent.from(start);
+        let mut rest = index.recent.starting_at(start);
         Self::Recent(rest.next(), rest)
     }
 
