@@ -5,12 +5,13 @@
 //! revocation touches nothing below it.
 
 mod accepted;
+mod admission;
 mod intake;
 mod ledger;
 mod memo;
 mod preview;
 mod rosters;
-mod search;
+mod teams;
 mod validity;
 mod verdicts;
 
