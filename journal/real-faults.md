@@ -29,7 +29,7 @@ The recorder signs nothing itself: real devices make every fact, so it needs no 
 | answers judged against the rules | 135,671 | 132,923 |
 | answers just before a crash, judged only for revocations | 123 | 125 |
 | complete meetings | 6,706 | 6,869 |
-| restarts that owed facts | 585 | 558 |
+| restarts that owed facts | 586 | 560 |
 | kills / wipes / old copies put back, by the recorder | 108 / 35 / 16 | 105 / 39 / 15 |
 | files damaged / repairs | 156 / 116 | 147 / 114 |
 | refusals as stale that were certainly due | 7,580 | 7,166 |
@@ -55,13 +55,20 @@ the first workload enrolled its devices without a meeting with the founder, and 
 
 ## The check can fail
 
-- 37 single lies in a hand-written history are each held against the right promise (`checker/tests/test_doctored.py`). Its trust rules give the reference model's answers on 300 cases.
+- 39 single lies in a hand-written history are each held against the right promise (`checker/tests/test_doctored.py`). Its trust rules give the reference model's answers on 300 cases.
 - With `fsync` and `fdatasync` made to do nothing (by `LD_PRELOAD`), one power loss on each of the 10 machines gave 361 violations, 49 of them of durability. So these power losses do lose data.
 
 ## Mistakes in the checker
 
 - At first any fact in the next listing could excuse an answer, even one signed after it. A doctored history passed, and that gap was closed before the runs above were judged.
 - Damage done just before a machine was replaced went on excusing the new machine's device. The judge crashed on the second run's history, was made stricter, and judged the same history again.
+
+## An independent review of the replaced checks
+
+Someone who wrote none of them read every check that changed after a failure. The rule for a replaced machine is stricter than before. The check of a repair's claim was not: a false
+"caught up" passed if the power went before the audit, or if it was first said at the next start, and nothing held a mended device to being stale. Four doctored histories showed that, and now fail.
+Both runs were judged again, with 22 and 27 repairs held to their claim, and no new violation. In the simulator no seed or limit was changed. One test had lost its first case, which is back.
+Its checks excuse an old copy of the head together with a damaged log, which no store can tell from a torn write; [the promises](../docs/promises.md#6-damage-is-never-answered-from) now state that limit.
 
 ## Not covered
 

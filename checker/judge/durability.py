@@ -1,4 +1,5 @@
 """What a device acknowledged it keeps. Only a wipe, an old copy or damage loses it, and damage is never silent."""
+import math
 from dataclasses import dataclass, field
 
 from .history import DAMAGE, Run
@@ -15,6 +16,8 @@ class Debt:
     pending: set = field(default_factory=set)
     damage: list = field(default_factory=list)
     may_have_mended: bool = False
+    was_linked: bool = False  # since the damage, so a meeting may have caught it up again
+    claims_no_loss: bool = False
 
 
 def check(history, findings):
@@ -38,6 +41,7 @@ def check(history, findings):
 
 def check_run(history, findings, run, debt, following):
     check_health(findings, run)
+    debt.claims_no_loss |= claims_no_loss(run, debt)
     if run.listings:
         check_start(history, findings, run, debt)
     for call in run.calls:
@@ -50,18 +54,26 @@ def check_run(history, findings, run, debt, following):
     check_pending(history, findings, run, debt)
     debt.facts |= run.acks[-1].mask
     if run.on_damage:
-        mended = [call for call in run.statuses() if call.body["mended"]]
-        findings.count("repairs", bool(mended))
-        # A device that has met nobody since its repair, and still says that it has caught up, must have lost nothing.
-        claims_no_loss = not mended or mended[-1].body["caught_up"] and run.linked_at > mended[-1].end
+        mended = any(call.body["mended"] for call in run.statuses())
+        findings.count("repairs", mended)
+        debt.was_linked |= run.linked_at < math.inf
         examined = isinstance(following, dict) and following["event"] == "examined"
-        if not (examined and claims_no_loss):
+        if not debt.claims_no_loss and (mended or not examined):
             debt.may_have_mended, debt.pending = True, set()
+
+
+def claims_no_loss(run, debt):
+    """Whether it says, after a repair and before any meeting could have made up for a loss, that it has caught up."""
+    alone = [call.body for call in run.statuses() if call.end < run.linked_at]
+    if run.on_damage:
+        return any(status["mended"] and status["caught_up"] for status in alone)
+    return debt.may_have_mended and not debt.was_linked and any(status["caught_up"] for status in alone)
 
 
 def check_start(history, findings, run, debt):
     lost = set(history.numbering.members(debt.facts & ~run.listings[0].mask))
-    if not debt.may_have_mended:
+    if not debt.may_have_mended or debt.claims_no_loss:
+        findings.count("repairs held to their claim of no loss", debt.claims_no_loss)
         findings.count("restarts that owed facts", bool(debt.facts))
         findings.require(not lost, DURABLE, run, f"lost {len(lost)} acknowledged facts in silence, such as {sorted(lost)[:3]}")
     elif set(debt.damage) == {"flip"}:
@@ -69,7 +81,8 @@ def check_start(history, findings, run, debt):
         hit = [id for id in lost if id in history.views and not history.catalog.names(id) & lost]
         findings.require(len(hit) <= len(debt.damage), REPAIR, run, f"{len(debt.damage)} flipped bits cost {len(hit)} facts: {hit[:3]}")
     if not run.on_damage:
-        debt.facts, debt.damage, debt.may_have_mended = 0, [], False
+        debt.facts, debt.damage = 0, []
+        debt.may_have_mended = debt.was_linked = debt.claims_no_loss = False
 
 
 def check_pending(history, findings, run, debt):

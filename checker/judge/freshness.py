@@ -20,6 +20,8 @@ def check(history, findings):
         latest_end = [-math.inf]
         for _, end in spans:
             latest_end.append(max(latest_end[-1], end))
+        for call in filter(privileged, run.all_calls):  # also after a repair, which ends all other judging of a run
+            findings.require(not call.body or call.end > run.linked_at, STALE, call, "answered before any link was up")
         for call in filter(privileged, run.calls):
             may_be_fresh = latest_end[bisect_right(spans, (call.end, math.inf))] >= call.start
             if call.body:

@@ -139,6 +139,8 @@ class Story:
     def damage(self):
         self.note("fault", device="b", kind="flip")
         self.start("b", *ALL[:-1], label="on a damaged disk", mended="a fact", caught_up=False)
+        if self.said("the power goes before the audit", False):
+            self.start("b", *ALL[:-1], label="still unexamined", caught_up=False)
         self.note("examined", device="b")
         self.start("b", *ALL[:-1], label="after the repair", caught_up=False)
         self.link("b")

@@ -19,6 +19,7 @@ LIES = (
     (DURABLE, "read back", error("not_found")),
     (DURABLE, "status on a damaged disk", status()),
     (DURABLE, "status on a damaged disk", status(mended="a fact", caught_up=True)),
+    (DURABLE, "status after the repair", status(caught_up=True)),
     (PENDING, "pending comes due", page("ea")),
     (EXACT, "read back", {**REVOCATION, "bytes": "#other"}),
     (VALID, "forgery", {"results": [{"id": "bad", "result": "stored"}]}),
@@ -39,6 +40,7 @@ LIES = (
     (ROSTER, "conflict", in_force(3, "A", conflicts=[3])),
     (ROSTER, "conflict", in_force(2, "B", "C")),
     (STALE, "answer after a crash", TRUSTED),
+    (STALE, "answer on a damaged disk", TRUSTED),
     (STALE, "long after", TRUSTED),
     (STALE, "first meeting", {"outcome": "cut"}),
     (CATCH_UP, "status after a wipe", status(caught_up=True)),
@@ -66,3 +68,10 @@ class Doctored(unittest.TestCase):
         for promise, label, lie in LIES:
             with self.subTest(label=label, lie=lie):
                 self.assertIn(promise, violations({label: lie}))
+
+    def test_a_power_loss_does_not_excuse_a_repair_that_claims_no_loss(self):
+        interrupted = {"the power goes before the audit": True}
+        self.assertEqual(violations(interrupted), {})
+        for label in "status on a damaged disk", "status still unexamined":
+            with self.subTest(label=label):
+                self.assertIn(DURABLE, violations({**interrupted, label: status(mended="a fact", caught_up=True)}))
