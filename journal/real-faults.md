@@ -68,7 +68,7 @@ the first workload enrolled its devices without a meeting with the founder, and 
 Someone who wrote none of them read every check that changed after a failure. The rule for a replaced machine is stricter than before. The check of a repair's claim was not: a false
 "caught up" passed if the power went before the audit, or if it was first said at the next start, and nothing held a mended device to being stale. Four doctored histories showed that, and now fail.
 Both runs were judged again, with 22 and 27 repairs held to their claim, and no new violation. In the simulator no seed or limit was changed. One test had lost its first case, which is back.
-Its checks excuse an old copy of the head together with a damaged log, which no store can tell from a torn write; [the promises](../docs/promises.md#6-damage-is-never-answered-from) now state that limit.
+Of the [four excuses that it gained](faults.md#bugs-found), three stay within the promises. The fourth is an old head with a damaged log; [the promises](../docs/promises.md#6-damage-is-never-answered-from) now state that limit.
 
 ## Not covered
 
