@@ -60,7 +60,7 @@ enum Command {
 #[derive(Args)]
 struct Machine {
     /// The `meetsync` program to run [default: the one beside this program]
-    #[arg(long, global = true, value_name = "FILE")]
+    #[arg(long, global = true, value_name = "FILE", env = "MEETSYNC")]
     meetsync: Option<PathBuf>,
     /// Where worlds are kept and nodes run [default: meetsync-lab in the user's cache folder]
     #[arg(long, global = true, value_name = "DIR", env = "MEETSYNC_LAB_CACHE")]

@@ -38,7 +38,9 @@ impl Program {
 fn build(cargo: &OsStr, manifest: &Path, folder: &Path) -> Result<()> {
     let profile = folder.file_name().filter(|name| *name != "debug").unwrap_or("dev".as_ref());
     let mut command = Command::new(cargo);
-    command.args(["build", "--workspace", "--bin", "meetsync", "--manifest-path"]).arg(manifest);
+    // With the lab selected too, dependencies keep the features that they were just compiled with.
+    command.args(["build", "-p", "meetsync-lab", "-p", "meetsync-cli", "--bin", "meetsync"]);
+    command.arg("--manifest-path").arg(manifest);
     command.arg("--profile").arg(profile).arg("--target-dir").arg(folder.parent().unwrap_or(folder));
     // What `cargo run` tells the lab about its own package would make build scripts look out of date.
     for (name, _) in env::vars_os() {
