@@ -5,7 +5,7 @@ use indicatif::{HumanBytes, HumanCount};
 use meetsync::meeting::{Outcome, Report};
 use meetsync_cli::api::Activity;
 
-use super::{Context, with_progress};
+use super::{Context, describe, with_progress};
 use crate::daemon;
 use crate::failure::{Exit, Result};
 use crate::output::Progress;
@@ -69,8 +69,8 @@ pub fn meet(context: &Context, address: &str, limit: Option<Duration>) -> Result
 fn traffic(report: &Report) -> String {
     let bytes = HumanBytes(report.bytes_received + report.bytes_sent);
     format!(
-        "{} facts received, {} sent, {bytes}",
-        HumanCount(report.facts_received),
+        "{} received, {} sent, {bytes}",
+        describe::count(report.facts_received, "fact"),
         HumanCount(report.facts_sent)
     )
 }
