@@ -133,11 +133,11 @@ fn a_device_that_comes_back_with_fewer_facts_is_a_broken_promise() {
 #[test]
 fn a_trace_becomes_a_scenario_and_a_bad_line_is_named() {
     let fleet = Fleet::new();
-    let contacts: String = (0..360).map(|n| format!("{},16,{},60\n", n * 10, 17 + n % 20)).collect();
+    let contacts: String = (0..360).map(|n| format!("{},16,{},60\n", n * 5, 17 + n % 20)).collect();
     fs::write(fleet.path("trace"), format!("start_s,a,b,seconds\n{contacts}")).unwrap();
     fleet.must(&format!("trace trace --longest 2 {STORY} --out scenario"));
     let scenario = fs::read_to_string(fleet.path("scenario")).unwrap();
-    assert!(scenario.matches(r#""seconds":2.0"#).count() > 300);
+    assert_eq!(scenario.matches(r#""seconds":2.0"#).count(), 360);
 
     fs::write(fleet.path("trace"), "start_s,a,b,seconds\n0,1,1,20\n").unwrap();
     let error = meetsync_lab::schedule::read_trace(&fleet.path("trace"), 2.0, 0).unwrap_err();
