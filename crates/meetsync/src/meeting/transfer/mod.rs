@@ -40,6 +40,12 @@ impl<T: Eq + Hash> Recent<T> {
         self.0[0].insert(item);
     }
 
+    fn remove(&mut self, item: &T) {
+        self.0.iter_mut().for_each(|half| {
+            half.remove(item);
+        });
+    }
+
     fn contains(&self, item: &T) -> bool {
         self.0.iter().any(|half| half.contains(item))
     }

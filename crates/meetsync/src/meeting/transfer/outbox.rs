@@ -210,7 +210,14 @@ impl Outbox {
             && let Some(mut attempt) = next(self)
         {
             let group = self.gather(&view, &attempt)?;
-            attempt.members = group.iter().map(|record| record.at).collect();
+            let earlier =
+                std::mem::replace(&mut attempt.members, group.iter().map(|record| record.at).collect());
+            // A key's revocation goes along with its enrollment, and another may have taken its place since the
+            // last attempt. The first still counts as sent, so the round would close without it.
+            for at in earlier.into_iter().filter(|at| !attempt.members.contains(at)) {
+                self.sent.remove(&at);
+                self.urgent.push_back(at);
+            }
             for at in &attempt.members {
                 self.facts += u64::from(!self.sent.contains(at));
                 self.queued.remove(at);
