@@ -17,7 +17,11 @@ impl View {
     /// Indexes the record that comes next in the log.
     pub(super) fn file(&mut self, record: &Record) -> Result<()> {
         let fact = &record.fact;
-        let missing = self.missing(fact)?;
+        let mut missing = self.missing(fact)?;
+        if record.pending && missing.is_empty() {
+            // An old segment has brought back what it lacked. It must be filed, to be found overdue.
+            missing.extend(fact.names().find(|id| *id != self.network));
+        }
         let entries = if record.pending || !missing.is_empty() {
             missing.iter().map(|missing| Entry::of(Table::Waiting).id(missing).id(&fact.id())).collect()
         } else {
