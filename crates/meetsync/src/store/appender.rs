@@ -97,15 +97,16 @@ fn read_copy(head: &dyn File, offset: u64) -> Option<Position> {
 }
 
 fn write_head(head: &dyn File, end: Position) -> Result<()> {
-    let mut offsets = HEAD_OFFSETS;
-    // A copy that was torn last time goes first, or a second crash could tear the only good one.
-    if read_copy(head, offsets[1]).is_none() {
-        offsets.reverse();
+    // A copy that was torn last time is made safe first, or a second crash could tear the only good one.
+    let (good, torn): (Vec<u64>, Vec<u64>) =
+        HEAD_OFFSETS.into_iter().partition(|offset| read_copy(head, *offset).is_some());
+    for offsets in [torn, good].into_iter().filter(|offsets| !offsets.is_empty()) {
+        for offset in offsets {
+            let mut bytes = end.to_le_bytes().to_vec();
+            files::stamp(offset, &mut bytes, 0);
+            head.write_at(&bytes, offset)?;
+        }
+        head.sync()?;
     }
-    for offset in offsets {
-        let mut bytes = end.to_le_bytes().to_vec();
-        files::stamp(offset, &mut bytes, 0);
-        head.write_at(&bytes, offset)?;
-    }
-    Ok(head.sync()?)
+    Ok(())
 }
