@@ -70,6 +70,9 @@ impl View {
         for run in view.index.runs.iter() {
             Arc::make_mut(&mut view.totals).add(&run.totals()?);
         }
+        if view.len() > manifest.indexed {
+            return Err(damaged("the index counts more facts than the log has room for"));
+        }
         (view.indexed, view.end) = (manifest.indexed, manifest.indexed);
         Ok(view)
     }
