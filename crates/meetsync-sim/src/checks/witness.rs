@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use meetsync::fact::{Fact, FactId};
+use meetsync::fact::{Fact, FactId, Key};
 use meetsync::trust::{Intake, Refusal};
 use meetsync::{Device, Error};
 
@@ -34,6 +34,8 @@ pub struct Witness {
     pub may_be_caught_up: bool,
     /// The latest that it can have heard from a peer that counts.
     pub met_at: Option<Duration>,
+    /// A peer with which the last call finished a meeting. That same call may have stored its chain.
+    pub just_met: Option<(Key, Duration)>,
     /// How often the model has changed, and how often by losing facts.
     pub changes: u64,
     pub losses: u64,
@@ -51,6 +53,7 @@ impl Witness {
             is_blind: true,
             may_be_caught_up,
             met_at: None,
+            just_met: None,
             changes: 0,
             losses: 0,
         }
@@ -65,6 +68,15 @@ impl Witness {
 
     pub fn read_through_next(&mut self) {
         self.cursor = None;
+    }
+
+    /// Counts the peer just met, if it is trusted, or might be for all that can be seen.
+    pub fn count_peer(&mut self) {
+        if let Some((_, at)) =
+            self.just_met.filter(|(key, _)| self.is_blind || self.model.is_trusted_peer(*key))
+        {
+            (self.met_at, self.may_be_caught_up) = (self.met_at.max(Some(at)), true);
+        }
     }
 
     pub fn promised(&self) -> BTreeSet<FactId> {

@@ -78,11 +78,10 @@ impl Link {
         };
         let is_enough =
             outcome == Outcome::Complete || (outcome == Outcome::Honest && witness.may_be_caught_up);
-        if is_enough && witness.model.is_trusted_peer(peer_key) && (peer.was_caught_up || !self.is_truthful())
-        {
+        if is_enough && (peer.was_caught_up || !self.is_truthful()) {
             let heard = if self.is_truthful() { peer.last_sent } else { self.stage.time.now() };
-            witness.met_at = witness.met_at.max(Some(heard + node.settings.meeting_patience));
-            witness.may_be_caught_up = true;
+            witness.just_met = Some((peer_key, heard + node.settings.meeting_patience));
+            witness.count_peer();
         }
     }
 

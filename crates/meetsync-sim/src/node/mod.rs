@@ -120,11 +120,15 @@ impl Node {
         if let Some(how) = self.disk.halted() {
             self.event("died in a call", "");
             self.stop(how);
+            self.witness.count_peer();
+            self.witness.just_met = None;
         }
         let Some(device) = &self.device else { return Ok(false) };
         let (was_blind, losses) = (self.witness.is_blind, self.witness.losses);
         let observed = self.witness.observe(device, &self.stage.notary);
         self.arrived = self.blame(observed)?;
+        self.witness.count_peer();
+        self.witness.just_met = None;
         if let Err(error) = device.trust() {
             let has_cause = self.is_injured || self.disk.errors() > 0;
             demand!(NoFalseDamage, has_cause, "{} was never harmed, but says: {error}", self.name());

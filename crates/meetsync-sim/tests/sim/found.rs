@@ -101,12 +101,12 @@ fn half_a_commit_does_not_leave_a_pending_fact_waiting() -> Checked {
 
 #[test]
 fn two_crashes_do_not_tear_both_copies_of_the_head() -> Checked {
-    for seed in 0..100 {
+    for (seed, failure) in itertools::iproduct!(0..2000, [Failure::Kill, Failure::PowerLoss]) {
         let mut script = Script::new(seed);
         let mut node = script.node("north")?;
-        node.disk.fail_after(3, Failure::Kill);
+        node.disk.fail_after(script.dice.usize(2..4), failure);
         node.add(&[script.roster("north", 1)])?;
-        node.disk.fail_after(script.dice.usize(..4), Failure::Kill);
+        node.disk.fail_after(script.dice.usize(..5), failure);
         node.stop(Failure::Kill);
         node.start(Device::open)?;
         node.start(Device::open)?;
@@ -167,6 +167,24 @@ fn news_that_must_be_sent_again_does_not_spoil_a_closing_round() -> Checked {
         let news = script.revocation("admin-c", CAST.member("phone-c1"));
         let mut steps = 0..seed % 8;
         script.meet(&mut nodes, |nodes| if steps.next().is_none() { nodes[1].add(&news) } else { Ok(()) })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_revocation_that_drops_out_of_a_retried_group_is_still_sent() -> Checked {
+    for seed in 0..400 {
+        let mut script = Script::new(seed);
+        let mut nodes = [script.node("root-0")?, script.node("root-1")?];
+        let admin = CAST.member("admin-a");
+        let mut revocations = ["north", "admin-a"].map(|author| script.revocation(author, admin));
+        script.dice.shuffle(&mut revocations);
+        nodes[1].add(&revocations[0])?;
+        nodes[1].add(&script.revocation("admin-a", CAST.member("phone-a1")))?;
+        let mut steps = 0..seed % 10;
+        script.meet(&mut nodes, |nodes| {
+            if steps.next().is_none() { nodes[1].add(&revocations[1]) } else { Ok(()) }
+        })?;
     }
     Ok(())
 }
