@@ -71,11 +71,7 @@ impl Link {
         let peer_key = nodes[peer.node].member.key();
         let node = &mut nodes[end.node];
         let witness = &mut node.witness;
-        let outcome = match end.report.outcome {
-            // The last call may handle a closed round and then a refusal, and report only that.
-            Outcome::Refused if end.was_admitted && end.session.is_none() => Outcome::Complete,
-            outcome => outcome,
-        };
+        let outcome = end.report.outcome;
         let is_enough =
             outcome == Outcome::Complete || (outcome == Outcome::Honest && witness.may_be_caught_up);
         if is_enough && (peer.was_caught_up || !self.is_truthful()) {

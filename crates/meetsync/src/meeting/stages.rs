@@ -52,6 +52,8 @@ impl Meeting {
         self.end(host)?;
         self.report.outcome = Outcome::Refused;
         self.report.reason.get_or_insert_with(|| "the peer does not trust this device".into());
+        // A round that closed just now would refresh the device by a meeting that only ever showed as refused.
+        self.proof = None;
         Ok(())
     }
 
