@@ -1,10 +1,13 @@
 //! Runs the shipped device code for a small fleet, on disks, links, clocks and peers that all go wrong, and
 //! holds it to its promises. One seed decides everything, so any failure can be replayed.
 //!
+//! Each module uses only those listed before it:
+//!
 //! | module | what it does |
 //! | --- | --- |
-//! | [`world`] | the network's keys, and the facts that they sign, good and bad |
 //! | [`machine`] | the disk, clock and randomness that a device is handed |
+//! | [`world`] | the network's keys, and the facts that they sign, good and bad |
+//! | [`record`] | counts what happens in a run, and prints it when tracing |
 //! | [`checks`] | the trust rules from scratch, and what each device has promised |
 //! | [`node`] | a device on its machine, watched after every call |
 //! | [`link`] | a meeting between two nodes, one of which may lie |

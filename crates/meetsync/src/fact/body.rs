@@ -63,6 +63,21 @@ impl Role {
     pub fn from_byte(byte: u8) -> Option<Self> {
         [Self::Admin, Self::Device, Self::Subkey].into_iter().find(|role| *role as u8 == byte)
     }
+
+    /// As in "an admin".
+    pub fn in_words(self) -> &'static str {
+        match self {
+            Self::Admin => "an admin",
+            Self::Device => "a device",
+            Self::Subkey => "a subkey",
+        }
+    }
+
+    /// As in "an admin of north".
+    pub fn in_words_of(self, scope: &Scope) -> String {
+        let scope = if *scope == Scope::ALL { "the whole network" } else { scope.as_str() };
+        format!("{} of {scope}", self.in_words())
+    }
 }
 
 /// Keys of which any `quorum` may revoke an enrolled key without its sponsor. The default is none.

@@ -17,11 +17,7 @@ pub fn of(context: &Context, key: Key) -> Result<(Preview, String)> {
     let mut lines = vec![format!("The key {}", names.full_label(&key))];
     if let Some([above @ .., own]) = explanation.chains.first().map(|chain| &chain.links[..]) {
         lines.push(above.last().map_or("is a root.".into(), |sponsor| {
-            format!(
-                "is {}, enrolled by {}.",
-                describe::position(own.role, &own.scope),
-                names.label(&sponsor.key)
-            )
+            format!("is {}, enrolled by {}.", own.role.in_words_of(&own.scope), names.label(&sponsor.key))
         }));
     }
     if preview.standing == Standing::Trusted {

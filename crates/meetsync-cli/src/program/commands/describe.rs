@@ -4,7 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use indicatif::HumanCount;
 use itertools::Itertools;
-use meetsync::fact::{Body, Date, Guardians, Key, Role, Scope};
+use meetsync::fact::{Body, Date, Guardians, Key, Scope};
 use meetsync::trust::Standing;
 use meetsync_cli::ClientError;
 use meetsync_cli::api::{Conflicts, ErrorCode};
@@ -27,22 +27,6 @@ pub fn standing(standing: Standing) -> &'static str {
         Standing::CutOff => "cut off, because a key above it is revoked",
         Standing::Unknown => "not enrolled",
     }
-}
-
-pub fn role(role: Role) -> &'static str {
-    match role {
-        Role::Admin => "an admin",
-        Role::Device => "a device",
-        Role::Subkey => "a subkey",
-    }
-}
-
-pub fn position(role: Role, scope: &Scope) -> String {
-    format!(
-        "{} of {}",
-        self::role(role),
-        if *scope == Scope::ALL { "the whole network" } else { scope.as_str() }
-    )
 }
 
 /// The first `most` keys, and how many more there are.
@@ -76,7 +60,7 @@ pub fn body(body: &Body) -> String {
                 (_, 0) => String::new(),
                 (quorum, all) => format!(", and {quorum} of {} may revoke it", count(all as u64, "guardian")),
             };
-            format!("{} is {}{guardians}", enrollment.key, position(enrollment.role, &enrollment.scope))
+            format!("{} is {}{guardians}", enrollment.key, enrollment.role.in_words_of(&enrollment.scope))
         }
         Body::Revocation(revocation) => format!("{} is revoked", revocation.key),
         Body::Roster(roster) => {

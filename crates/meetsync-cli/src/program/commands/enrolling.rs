@@ -135,7 +135,7 @@ fn rescue_notice(names: &Names, old: &OldKey, role: Role) -> String {
     let (label, standing) = (names.label(&old.key), describe::standing(old.standing));
     let mut text = format!("This rescues the device that had the key {label}, which is {standing}.");
     if let Some(was) = &old.enrolled {
-        text += &format!("\nThat key was enrolled as {}.", describe::position(was.role, &was.scope));
+        text += &format!("\nThat key was enrolled as {}.", was.role.in_words_of(&was.scope));
         if was.role == Role::Admin && role != Role::Admin {
             text += " The new one will not be an admin, unless you add --role admin.";
         }
@@ -155,8 +155,8 @@ fn question(
 ) -> String {
     let called = name.map(|name| format!("\n  called {name}")).unwrap_or_default();
     let position = scope.map_or_else(
-        || format!("{} in this device's scope", describe::role(role)),
-        |scope| describe::position(role, scope),
+        || format!("{} in this device's scope", role.in_words()),
+        |scope| role.in_words_of(scope),
     );
     let guardians = describe::guardians(names, &consent.guardians);
     format!(

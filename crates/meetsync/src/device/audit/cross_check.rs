@@ -1,8 +1,6 @@
 //! Comparing the index, and the verdicts that are read from it, with the audit's own.
 
 use std::fmt::{Debug, Display};
-use std::panic::resume_unwind;
-use std::thread;
 
 use itertools::Itertools;
 
@@ -11,6 +9,7 @@ use super::numbering::Number;
 use super::valid_set::{Says, ValidSet};
 use super::verdicts::Verdicts;
 use crate::fact::Role;
+use crate::platform::in_parallel;
 use crate::store::sums::{Digest, Sketch, Sum, Tally, Totals};
 use crate::store::{Path, Result, Section, View};
 use crate::trust::{Standing, Trust};
@@ -31,7 +30,7 @@ pub fn index(view: &View, set: &ValidSet, threads: usize) -> Result<Vec<String>>
         ids.iter().for_each(|id| totals.insert(id));
         totals
     };
-    in_shares(threads, ids, sum_share).iter().for_each(|share| totals.add(share));
+    in_parallel(threads, ids, sum_share).iter().for_each(|share| totals.add(share));
 
     let mut found = Findings::default();
     found.compare("the number of valid facts", view.len(), totals.tally.count);
@@ -127,15 +126,5 @@ fn check_each<T: Sync>(
         let mut found = Findings::default();
         share.iter().try_for_each(|item| check(item, &mut found)).map(|()| found.0)
     };
-    in_shares(threads, items, check_share).into_iter().flatten_ok().collect()
-}
-
-/// Splits `items` among up to `threads` threads.
-fn in_shares<T: Sync, R: Send>(threads: usize, items: &[T], work: impl Fn(&[T]) -> R + Sync) -> Vec<R> {
-    const MIN_SHARE: usize = 64;
-    thread::scope(|scope| {
-        let shares = items.chunks(items.len().div_ceil(threads).max(MIN_SHARE));
-        let workers = shares.map(|share| scope.spawn(|| work(share))).collect_vec();
-        workers.into_iter().map(|worker| worker.join().unwrap_or_else(|panic| resume_unwind(panic))).collect()
-    })
+    in_parallel(threads, items, check_share).into_iter().flatten_ok().collect()
 }

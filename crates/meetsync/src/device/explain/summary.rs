@@ -46,7 +46,7 @@ impl Words<'_> {
             (Standing::Trusted, _, [.., sponsor, own]) => format!(
                 "Key {key} is trusted: {} enrolled it as {}, and nobody above it is revoked.",
                 name(&sponsor.key),
-                position(own)
+                own.role.in_words_of(&own.scope)
             ),
             _ => format!(
                 "Key {key} is not trusted: this device holds no enrollment of it. Meet a device that knows the \
@@ -111,17 +111,5 @@ impl Words<'_> {
             conflict.version,
             conflict.documents.iter().map(|document| &document.signer).unique().map(self.name).join(" and ")
         ))
-    }
-}
-
-fn position(link: &ChainLink) -> String {
-    let role = match link.role {
-        Role::Admin => "an admin",
-        Role::Device => "a device",
-        Role::Subkey => "a subkey",
-    };
-    match link.scope.as_str() {
-        "" => format!("{role} of the whole network"),
-        scope => format!("{role} of {scope}"),
     }
 }
