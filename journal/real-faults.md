@@ -69,6 +69,7 @@ Someone who wrote none of them read every check that changed after a failure. Th
 "caught up" passed if the power went before the audit, or if it was first said at the next start, and nothing held a mended device to being stale. Four doctored histories showed that, and now fail.
 Both runs were judged again, with 22 and 27 repairs held to their claim, and no new violation. In the simulator no seed or limit was changed. One test had lost its first case, which is back.
 Of the [four excuses that it gained](faults.md#bugs-found), three stay within the promises. The fourth is an old head with a damaged log; [the promises](../docs/promises.md#6-damage-is-never-answered-from) now state that limit.
+A later excuse, for a call that the simulator cannot see, also covered peers known to be revoked, and no longer does.
 
 ## Not covered
 

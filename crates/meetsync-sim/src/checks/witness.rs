@@ -72,9 +72,10 @@ impl Witness {
 
     /// Counts the peer just met, if it is trusted, or might be for all that can be seen.
     pub fn count_peer(&mut self) {
-        if let Some((_, at)) =
-            self.just_met.filter(|(key, _)| self.is_blind || self.model.is_trusted_peer(*key))
-        {
+        // An unseen call may have stored a chain, but cannot have taken a revocation back.
+        let may_count =
+            |key| self.model.is_trusted_peer(key) || self.is_blind && !self.model.revoked.contains(&key);
+        if let Some((_, at)) = self.just_met.filter(|(key, _)| may_count(*key)) {
             (self.met_at, self.may_be_caught_up) = (self.met_at.max(Some(at)), true);
         }
     }
