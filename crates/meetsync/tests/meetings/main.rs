@@ -8,3 +8,4 @@ mod link;
 mod network;
 mod peers;
 mod syncing;
+mod thieves;

@@ -11,7 +11,7 @@ use crate::fact::{Key, Scope};
 use crate::meeting::Host;
 use crate::meeting::reconcile::Gauge;
 use crate::store::sums::Tally;
-use crate::store::{Path, Result, Section, Store, View};
+use crate::store::{Lane, Path, Result, Section, Store, View};
 use crate::trust::Trust;
 
 /// A peer's word that a flood is unfinished is believed for this long.
@@ -45,11 +45,15 @@ struct Flood {
 }
 
 /// A peer said that it has facts of a flood that this device lacks.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Claim {
-    by: Key,
-    /// How many this device held at the time, and the least that it will hold when it has all.
+    /// The peer's chain, down to its own key. The claim falls with any of them.
+    by: Lane,
+    /// The part of the flood's lane that the first to claim it could fill by itself, if not the whole.
+    suspect: Option<Path>,
+    /// How many facts this device held at the time, outside that part.
     held: u64,
+    /// The least that it will hold when it has all.
     total: u64,
     until: Duration,
 }
@@ -71,12 +75,17 @@ impl FloodWatch {
 
     /// Takes note of a round that ended with these floods set aside, each with the peer's gauge of it.
     pub(in crate::meeting) fn record(&self, host: &Host, peer: Key, aside: &[(Path, Gauge)]) -> Result<()> {
-        let view = host.ledger.store().view()?;
+        let trust = host.ledger.trust()?;
+        let view = trust.view().clone();
+        // A peer that is cut off may be a revoked admin's spare key. Its word neither makes nor ends a claim.
+        let witness = trust.live_grants(&peer)?.next().transpose()?.map(|grant| grant.lane.child(peer));
         let before = self.remembered();
         let mut floods = self.0.lock();
-        for flood in floods.iter_mut() {
-            let is_aside = aside.iter().any(|(path, _)| path.holds(&flood.path) || flood.path.holds(path));
-            flood.review(&view, peer, is_aside)?;
+        for flood in floods.iter_mut().filter(|_| witness.is_some()) {
+            // A narrower flood is no excuse: some are set aside for ever, and each has a claim of its own.
+            if !aside.iter().any(|(path, _)| path.holds(&flood.path)) {
+                flood.review(&view, peer)?;
+            }
         }
         for (path, theirs) in aside {
             let mine = Gauge::of(&tally(&view, path)?, Gauge::FINE);
@@ -85,11 +94,8 @@ impl FloodWatch {
                 floods.insert(0, Flood { path: path.clone(), claim: None, held_at_first: mine.count });
                 0
             });
-            if mine.surely_lacks_some_of(theirs) {
-                let earlier = floods[index].claim.filter(|claim| claim.until > host.now);
-                let total = theirs.count.max(mine.count + 1).max(earlier.map_or(0, |claim| claim.total));
-                let held = earlier.map_or(mine.count, |claim| claim.held);
-                floods[index].claim = Some(Claim { by: peer, held, total, until: host.now + CLAIM_LIFE });
+            if let Some(by) = witness.clone().filter(|_| mine.surely_lacks_some_of(theirs)) {
+                floods[index].claim(&view, by, theirs.count.max(mine.count + 1), host.now)?;
             }
         }
         // A peer that names floods at random must not push out those that are real.
@@ -140,7 +146,7 @@ impl FloodWatch {
             if let Some(&key) = lane.last()
                 && (unfinished || flood.taken(trust.view())? > 0 || flood.stands_out(trust.view())?)
             {
-                let claimed = flood.claim.filter(|_| unfinished).map_or(0, |claim| claim.total);
+                let claimed = flood.claim.as_ref().filter(|_| unfinished).map_or(0, |claim| claim.total);
                 let facts = tally(trust.view(), &flood.path)?.count.max(claimed);
                 warnings.push(FloodWarning { key, facts, revoked: !trust.is_live(&lane)?, unfinished });
             }
@@ -156,20 +162,38 @@ impl Flood {
         Ok(if taken >= LEAST_FLOOD.max(self.held_at_first / 2) { taken } else { 0 })
     }
 
+    fn claim(&mut self, view: &View, by: Lane, total: u64, now: Duration) -> Result<()> {
+        let until = now + CLAIM_LIFE;
+        self.claim = Some(match self.claim.take().filter(|earlier| earlier.until > now) {
+            Some(earlier) => Claim { by, total: total.max(earlier.total), until, ..earlier },
+            None => {
+                let branch: Lane = by.iter().copied().take(self.path.split().0.len() + 1).collect();
+                let suspect = Some(branch.path()).filter(|path| *path != self.path && self.path.holds(path));
+                Claim { by, held: self.held_outside(view, suspect.as_ref())?, suspect, total, until }
+            }
+        });
+        Ok(())
+    }
+
     /// After a round that covered this lane, a claim stands only if it has been borne out and is not yet met.
-    fn review(&mut self, view: &View, peer: Key, is_aside: bool) -> Result<()> {
-        let Some(claim) = self.claim else { return Ok(()) };
-        let held = tally(view, &self.path)?.count;
-        let is_borne_out = held >= claim.held + EVIDENCE.max(claim.held / 64);
-        if !is_aside && (held >= claim.total || peer == claim.by || !is_borne_out) {
+    fn review(&mut self, view: &View, peer: Key) -> Result<()> {
+        let Some(claim) = &self.claim else { return Ok(()) };
+        let is_borne_out =
+            self.held_outside(view, claim.suspect.as_ref())? >= claim.held + EVIDENCE.max(claim.held / 64);
+        if !is_borne_out || claim.by.last() == Some(&peer) || tally(view, &self.path)?.count >= claim.total {
             self.claim = None;
         }
         Ok(())
     }
 
+    fn held_outside(&self, view: &View, part: Option<&Path>) -> Result<u64> {
+        let within = part.map(|part| tally(view, part)).transpose()?.map_or(0, |tally| tally.count);
+        Ok(tally(view, &self.path)?.count.saturating_sub(within))
+    }
+
     fn is_unfinished(&self, trust: &Trust, now: Duration) -> Result<bool> {
-        let Some(claim) = self.claim.filter(|claim| claim.until > now) else { return Ok(false) };
-        Ok(trust.is_live(&self.path.split().0)? && !trust.is_revoked(&claim.by)?)
+        let Some(claim) = self.claim.as_ref().filter(|claim| claim.until > now) else { return Ok(false) };
+        Ok(trust.is_live(&self.path.split().0)? && trust.is_live(&claim.by)?)
     }
 
     /// Whether it is far beyond its siblings even in what is held here.

@@ -1,0 +1,24 @@
+//! What a thief with the source would try. `journal/attacks.md` tells each story.
+
+mod claims;
+
+use meetsync::Device;
+use meetsync::meeting::wire::{Channel, Message};
+use meetsync::meeting::{LinkKey, Report, Side};
+
+use crate::network::{Member, Network};
+pub use claims::cry_flood;
+
+/// `victim` dials `thief`, who says each of `flights` in turn and ignores the answers.
+pub fn tell(net: &Network, thief: &Member, victim: &Device, flights: Vec<Vec<Message>>) -> Report {
+    let link_key = LinkKey::new(&thief.secret, net.charter.id(), [7; 32]).unwrap();
+    let mut channel = Channel::new(&link_key, net.charter.id(), Side::Listener, [8; 32]);
+    let mut session = victim.meet(Side::Dialer).unwrap();
+    for says in flights.into_iter().chain([vec![]]) {
+        while let Some(bytes) = session.transmit() {
+            channel.read(&bytes, &mut Vec::new()).unwrap();
+        }
+        session.receive(&channel.write(says.into_iter()).unwrap());
+    }
+    session.finish()
+}
