@@ -109,11 +109,14 @@ pub fn own_chain(host: &Host) -> Result<Message> {
 }
 
 /// Stores the revocation that a peer gave as its reason for refusing. Returns how many facts were new.
+///
+/// Nothing may come with it that it does not need: a revoked admin would add new keys, and so get meetings.
 pub fn take_own_revocation(host: &Host, revocation: &[u8]) -> Result<u64> {
     let owner = host.link_key.owner();
-    let revokes_owner = |fact: &Fact| fact.as_revocation().is_some_and(|revocation| revocation.key == owner);
-    match unbundle(revocation).filter(|facts| facts.iter().any(revokes_owner)) {
-        Some(facts) if !host.ledger.trust()?.is_revoked(&owner)? => deliver(host, facts, Take::All),
+    match unbundle(revocation).filter(|facts| !facts.is_empty()) {
+        Some(facts) if !host.ledger.trust()?.is_revoked(&owner)? => {
+            deliver(host, facts, Take::RevocationsOf(owner))
+        }
         _ => Ok(0),
     }
 }

@@ -4,10 +4,10 @@ use std::collections::{HashMap, HashSet};
 
 use itertools::Itertools;
 
-use super::{Delivery, Intake, Ledger, Refusal, Take, validity};
+use super::{Delivery, Intake, Ledger, Refusal, Take, Trust, validity};
 use crate::fact::{Fact, FactId, Verified};
 use crate::platform::MIN_ITEMS_PER_THREAD;
-use crate::store::{Draft, Result, View};
+use crate::store::{Draft, Result};
 
 /// One commit's worth of admitting.
 pub(super) struct Admission<'a> {
@@ -39,10 +39,11 @@ impl<'a> Admission<'a> {
         let all = facts.clone().map(|fact| (**fact).clone()).collect_vec();
         let is_large = threads > 1 && all.len() >= 2 * MIN_ITEMS_PER_THREAD;
         let lookahead = is_large.then(|| ledger.store().view()?.look_ahead(&all, threads)).transpose()?;
+        // Before the lock: a thief can give one key any number of dead enrollments, and then ask about it.
+        let is_picky = take != Take::All || ledger.store().is_tight();
+        let essential = is_picky.then(|| essential(&ledger.trust()?, facts, take)).transpose()?;
         let mut draft = ledger.store().draft()?;
         lookahead.into_iter().for_each(|lookahead| draft.consult(lookahead));
-        let is_picky = take == Take::RevocationsOfTrustedKeys || ledger.store().is_tight();
-        let essential = is_picky.then(|| essential(ledger, &draft, facts)).transpose()?;
         let has_pending = draft.has_waiting()?;
         Ok(Self { ledger, draft, essential, parked: HashMap::new(), has_pending, pending_count: None })
     }
@@ -156,19 +157,22 @@ fn admit(
     }
 }
 
-/// Among `facts`, the revocations of keys that are trusted here, with all that they need.
+/// Among `facts`, the revocations of the key that `take` names or else of trusted keys, with all that they need.
 fn essential<'f>(
-    ledger: &Ledger,
-    view: &View,
+    trust: &Trust,
     facts: impl Iterator<Item = &'f Verified>,
+    take: Take,
 ) -> Result<HashSet<FactId>> {
-    let trust = ledger.trust_at(view.clone());
     let facts: HashMap<FactId, &Verified> = facts.map(|fact| (fact.id(), fact)).collect();
     let revocations =
         facts.values().filter_map(|fact| Some((fact.as_revocation()?.key, fact.id()))).into_group_map();
     let mut needed = Vec::new();
     for (key, ids) in &revocations {
-        if trust.is_trusted(key)? {
+        let is_wanted = match take {
+            Take::RevocationsOf(wanted) => *key == wanted,
+            Take::All | Take::RevocationsOfTrustedKeys => trust.is_trusted(key)?,
+        };
+        if is_wanted {
             needed.extend(ids);
         }
     }

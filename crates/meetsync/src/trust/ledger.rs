@@ -5,7 +5,7 @@ use itertools::Itertools;
 use super::admission::Admission;
 use super::memo::Memos;
 use super::{Intake, Refusal, Trust, validity};
-use crate::fact::{self, Fact, NetworkId, Verified, VerifyError};
+use crate::fact::{self, Fact, Key, NetworkId, Verified, VerifyError};
 use crate::store::{Result, Store, View};
 
 #[derive(Clone, Copy, Debug)]
@@ -27,6 +27,7 @@ pub struct Ledger {
 pub enum Take {
     All,
     RevocationsOfTrustedKeys,
+    RevocationsOf(Key),
 }
 
 /// What became of a group of facts from a peer.

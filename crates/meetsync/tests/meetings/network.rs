@@ -9,7 +9,7 @@ use meetsync::fact::{
     Author, Body, Charter, Consent, Cosignature, Enrollment, Fact, FactId, Guardians, Key, Revocation, Role,
     Roster, Scope, SecretKey, Signer,
 };
-use meetsync::platform::{Clock, MemoryDisk};
+use meetsync::platform::{Clock, Disk, MemoryDisk};
 use meetsync::trust::Intake;
 use meetsync::{Device, Identity, Platform, Settings};
 
@@ -182,7 +182,15 @@ impl Network {
     }
 
     pub fn device_with(&self, member: &Member, history: &[Fact], settings: Settings) -> Device {
-        let device = Device::found(self.platform(), self.identity(member), settings).unwrap();
+        self.found(self.platform(), member, history, settings)
+    }
+
+    pub fn device_on(&self, disk: Arc<dyn Disk>, member: &Member, history: &[Fact]) -> Device {
+        self.found(Platform { disk, ..self.platform() }, member, history, settings())
+    }
+
+    fn found(&self, platform: Platform, member: &Member, history: &[Fact], settings: Settings) -> Device {
+        let device = Device::found(platform, self.identity(member), settings).unwrap();
         give(&device, &self.enrollments());
         give(&device, history);
         device

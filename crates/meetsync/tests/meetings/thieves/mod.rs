@@ -1,6 +1,8 @@
 //! What a thief with the source would try. `journal/attacks.md` tells each story.
 
 mod claims;
+mod parting;
+mod spy;
 
 use meetsync::Device;
 use meetsync::meeting::wire::{Channel, Message};

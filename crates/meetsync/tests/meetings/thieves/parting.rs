@@ -1,0 +1,55 @@
+//! What a peer that is refused may still hand over.
+
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use meetsync::fact::{Role, file};
+use meetsync::meeting::wire::Message;
+
+use super::spy::SpyDisk;
+use super::tell;
+use crate::network::{Network, count_held, is_revoked};
+
+#[test]
+fn a_revoked_admin_cannot_slip_a_new_key_in_beside_a_members_revocation() {
+    let net = Network::new();
+    let [thief, .., member] = &net.teams[3][..] else { unreachable!() };
+    let victim = net.device(member, &[net.depose(3)]);
+    let (new_key, revocation) = (net.enroll(thief, Role::Device), net.revoke(thief, member));
+    let refuse = |facts: &[_]| {
+        let refusal = Message::Refuse { revocation: file::encode(facts).into(), listening: false };
+        tell(&net, thief, &victim, vec![vec![refusal]])
+    };
+
+    refuse(&[new_key.enrollment(), revocation.clone()]);
+    assert_eq!(count_held(&victim, &[new_key.enrollment()]), 0, "once held, it would earn meetings");
+
+    refuse(&[revocation]);
+    assert!(is_revoked(&victim, member), "its revocations still count");
+}
+
+#[test]
+fn last_words_about_a_key_with_very_many_sponsors_hold_up_no_commit() {
+    let net = Network::new();
+    let (thief, disk) = (&net.teams[3][0], Arc::<SpyDisk>::default());
+    let decoy = net.enroll(thief, Role::Device);
+    let sponsored = |_| {
+        let sybil = net.enroll(thief, Role::Admin);
+        let (secret, scope) = (decoy.secret.clone(), decoy.scope.clone());
+        let again = net.enroll_key(&sybil, secret, Role::Device, scope, Default::default());
+        [sybil.enrollment(), again.enrollment()]
+    };
+    let junk: Vec<_> = (0..1000).flat_map(sponsored).chain([decoy.enrollment(), net.depose(3)]).collect();
+    let victim = net.device_on(disk.clone(), &net.teams[20][4], &junk);
+
+    let (device, news, (outcome, committed)) = (victim.clone(), net.depose(4), mpsc::channel());
+    disk.after_reads(500, move || {
+        let (done, is_done) = mpsc::channel();
+        std::thread::spawn(move || done.send(device.add_facts(&[news]).is_ok()));
+        // Only so that a commit which waits for this very read fails the test instead of hanging it.
+        outcome.send(is_done.recv_timeout(Duration::from_secs(60))).unwrap();
+    });
+    let words = Message::LastWords(file::encode([&net.revoke(thief, &decoy)]).into());
+    tell(&net, thief, &victim, vec![vec![words]]);
+    assert_eq!(committed.try_recv(), Ok(Ok(true)));
+}
