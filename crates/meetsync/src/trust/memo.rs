@@ -9,27 +9,35 @@ use std::collections::BTreeMap;
 use quick_cache::sync::Cache;
 
 use super::Trust;
+use super::accepted::Accepted;
 use crate::fact::{Key, Role, Scope};
-use crate::store::{Generation, Listing, Position, Result};
+use crate::store::{Generation, Lane, Listing, Position, Result};
 
 /// A search of fewer steps is cheaper to repeat than to keep.
-const WORTH_KEEPING: usize = 64;
+pub(super) const WORTH_KEEPING: usize = 64;
 /// Reading more of the log than this costs about as much as searching again.
 const MAX_LOG_BYTES: u64 = 8 << 20;
 const MAX_TEAMS: usize = 8;
+const MAX_DEAD_LANES: usize = 64;
 
-pub struct Memos(Cache<Scope, Box<Search>>);
+/// A store, and where its log ended.
+pub(super) type Moment = (Generation, Position);
+
+pub struct Memos {
+    rosters: Cache<Scope, Box<Search>>,
+    pub(super) accepted: Cache<Lane, Accepted>,
+}
 
 impl Default for Memos {
     fn default() -> Self {
-        Self(Cache::new(MAX_TEAMS))
+        Self { rosters: Cache::new(MAX_TEAMS), accepted: Cache::new(MAX_DEAD_LANES) }
     }
 }
 
 /// How far the search for one team's roster has come.
 #[derive(Clone)]
 pub(super) struct Search {
-    as_of: (Generation, Position),
+    as_of: Moment,
     /// This version and those below it have not been looked at.
     pub unseen_from: Option<u64>,
     /// The versions above it that may be in force: with their roster if that is known, else to be looked at.
@@ -38,14 +46,20 @@ pub(super) struct Search {
 }
 
 impl Trust<'_> {
+    pub(super) fn moment(&self) -> Moment {
+        (self.view.generation(), self.view.end())
+    }
+
+    /// Whether what was found then is worth bringing up to date.
+    pub(super) fn is_soon_after(&self, (generation, end): Moment) -> bool {
+        generation == self.view.generation() && (end..=end + MAX_LOG_BYTES).contains(&self.view.end())
+    }
+
     /// The kept search for `team`, if it still stands, or else a new one.
     pub(super) fn resume_search(&self, team: &Scope) -> Result<Box<Search>> {
-        let now = (self.view.generation(), self.view.end());
-        let is_near = |(generation, end): (Generation, Position)| {
-            generation == now.0 && (end..=end + MAX_LOG_BYTES).contains(&now.1)
-        };
-        if let Some((_, mut search)) = self.memos.0.remove_if(team, |search| search.as_of <= now)
-            && is_near(search.as_of)
+        let now = self.moment();
+        if let Some((_, mut search)) = self.memos.rosters.remove_if(team, |search| search.as_of <= now)
+            && self.is_soon_after(search.as_of)
             && self.catch_up(&mut search, team)?
         {
             search.as_of = now;
@@ -55,12 +69,7 @@ impl Trust<'_> {
     }
 
     pub(super) fn new_search(&self) -> Search {
-        Search {
-            as_of: (self.view.generation(), self.view.end()),
-            unseen_from: Some(u64::MAX),
-            candidates: BTreeMap::new(),
-            steps: 0,
-        }
+        Search { as_of: self.moment(), unseen_from: Some(u64::MAX), candidates: BTreeMap::new(), steps: 0 }
     }
 
     pub(super) fn keep_search(&self, team: &Scope, mut search: Box<Search>) {
@@ -69,7 +78,7 @@ impl Trust<'_> {
             search.unseen_from = search.candidates.pop_first().map(|(version, _)| version);
         }
         if search.steps >= WORTH_KEEPING {
-            self.memos.0.insert(team.clone(), search);
+            self.memos.rosters.insert(team.clone(), search);
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod claims;
 mod parting;
+mod shared_keys;
 mod spy;
 
 use meetsync::Device;

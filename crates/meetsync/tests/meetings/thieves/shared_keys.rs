@@ -1,0 +1,87 @@
+//! Keys that two floods have in common, to make the search for accepted revocations long.
+
+use std::sync::Arc;
+
+use meetsync::fact::{Fact, Role};
+use meetsync::meeting::Outcome;
+use meetsync::{Device, Settings};
+
+use super::spy::SpyDisk;
+use crate::link::both_ways;
+use crate::network::{Member, Network, give, is_revoked, settings};
+
+const KEYS: usize = 2000;
+
+fn enroll_again(net: &Network, by: &Member, key: &Member, role: Role) -> Member {
+    net.enroll_key(by, key.secret.clone(), role, by.scope.clone(), Default::default())
+}
+
+/// One thief enrolls and revokes keys. Another enrolls as many, or the very same.
+fn floods(net: &Network, are_shared: bool) -> Vec<Fact> {
+    let (first, second) = (&net.teams[0][2], &net.teams[1][2]);
+    let three_facts = |_| {
+        let key = net.enroll(first, Role::Subkey);
+        let own = net.enroll(second, Role::Subkey);
+        let other = if are_shared { enroll_again(net, second, &key, Role::Subkey) } else { own };
+        [key.enrollment(), net.revoke(first, &key), other.enrollment()]
+    };
+    (0..KEYS).flat_map(three_facts).collect()
+}
+
+fn revocations_of_thieves(net: &Network) -> Vec<Fact> {
+    net.teams[..2].iter().map(|team| net.revoke(&team[0], &team[2])).collect()
+}
+
+/// Setting any flood aside costs some reads, so a second meeting is compared with one in which no key is shared.
+fn assert_sharing_costs_nothing(history: fn(&Network) -> Vec<Fact>, outcome: Outcome) {
+    both_ways(|order| {
+        let [apart, shared] = [false, true].map(|are_shared| {
+            let (net, disk) = (Network::new(), Arc::<SpyDisk>::default());
+            let (history, takes_none) = (history(&net), Settings { max_flood_facts: 0, ..settings() });
+            let holder = net.device_on(disk.clone(), &net.teams[20][4], &history);
+            let other = net.device_with(&net.teams[21][4], &history, takes_none);
+            give(&holder, &floods(&net, are_shared));
+            let [dialer, listener] = order([&holder, &other]);
+            let meet = || _ = net.meet(dialer, listener, 10.0).assert_both(outcome);
+            meet();
+            give(&other, &net.filler_in(2..20, 20));
+            disk.reads_during(meet)
+        });
+        assert!(shared < apart + KEYS / 2, "{shared} reads, and {apart} with no key shared");
+    });
+}
+
+#[test]
+fn keys_shared_between_two_revoked_floods_are_not_gone_through_in_every_meeting() {
+    assert_sharing_costs_nothing(revocations_of_thieves, Outcome::Complete);
+}
+
+#[test]
+fn keys_shared_between_two_live_floods_are_not_gone_through_in_every_meeting() {
+    assert_sharing_costs_nothing(|_| Vec::new(), Outcome::Honest);
+}
+
+#[test]
+fn a_kept_search_misses_no_revocation_that_is_accepted_later() {
+    both_ways(|order| {
+        let net = Network::new();
+        let (thief, (holder, other)) = (&net.teams[0][2], net.pair(&revocations_of_thieves(&net)));
+        let [late, later] = [(); 2].map(|()| net.enroll(thief, Role::Subkey));
+        give(&holder, &[late.enrollment(), later.enrollment(), net.revoke(thief, &late)]);
+        give(&holder, &floods(&net, true));
+        let meet = |peer: &Device| {
+            let [dialer, listener] = order([&holder, peer]);
+            net.meet(dialer, listener, 10.0).assert_both(Outcome::Complete);
+            [&late, &later].map(|key| is_revoked(peer, key))
+        };
+        assert_eq!(meet(&other), [false, false]);
+
+        for key in [&late, &later] {
+            give(&other, &[enroll_again(&net, &net.teams[2][0], key, Role::Device).enrollment()]);
+        }
+        assert_eq!(meet(&other), [true, false]);
+        give(&holder, &[net.revoke(thief, &later)]);
+        assert_eq!(meet(&other), [true, true]);
+        assert_eq!(meet(&net.device(&net.teams[22][4], &revocations_of_thieves(&net))), [true, true]);
+    });
+}
