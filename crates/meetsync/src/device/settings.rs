@@ -9,7 +9,8 @@ pub struct Settings {
     pub stale_after: Duration,
     /// A meeting in which nothing has moved for this long is given up.
     pub meeting_patience: Duration,
-    /// The most facts of floods that the device takes from peers, over all floods.
+    /// The most facts of floods that the device takes from peers, over all floods. A roster counts once more
+    /// for each 2 KiB of it.
     pub max_flood_facts: u64,
     /// The most time that one meeting spends on floods.
     pub max_flood_airtime: Duration,

@@ -59,7 +59,7 @@ impl Exchange {
             conclusion: None,
             is_done: false,
         };
-        table.inbox.limit_to(host, u64::MAX);
+        table.inbox.limit_to(host, None);
         let mut urgent = Urgent::new(&view);
         let role = match side {
             Side::Dialer => Role::Follower(Box::default()),

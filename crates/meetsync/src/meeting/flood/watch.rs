@@ -1,5 +1,6 @@
 //! What a device knows of floods between meetings.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -34,7 +35,11 @@ pub struct FloodWarning {
 
 /// The floods that meetings have set aside, the most recent first. A liar can put any lane among them, so
 /// being here is only a hint: see `is_plausible` and [`Flood::taken`].
-pub struct FloodWatch(Mutex<Vec<Flood>>);
+pub struct FloodWatch {
+    floods: Mutex<Vec<Flood>>,
+    /// How many more facts the large ones among them count as. The index has no sizes, so a restart forgets it.
+    surcharges: AtomicU64,
+}
 
 #[derive(Clone)]
 struct Flood {
@@ -60,17 +65,16 @@ struct Claim {
 
 impl FloodWatch {
     pub fn new(store: &Store) -> Self {
-        Self(Mutex::new(
-            store
-                .floods()
-                .into_iter()
-                .map(|(path, held_at_first)| Flood { path, claim: None, held_at_first })
-                .collect(),
-        ))
+        let flood = |(path, held_at_first)| Flood { path, claim: None, held_at_first };
+        Self { floods: Mutex::new(store.floods().into_iter().map(flood).collect()), surcharges: 0.into() }
+    }
+
+    pub(in crate::meeting) fn surcharge(&self, facts: u64) {
+        self.surcharges.fetch_add(facts, Relaxed);
     }
 
     pub(in crate::meeting) fn remembered(&self) -> Vec<Path> {
-        self.0.lock().iter().map(|flood| flood.path.clone()).collect()
+        self.floods.lock().iter().map(|flood| flood.path.clone()).collect()
     }
 
     /// Takes note of a round that ended with these floods set aside, each with the peer's gauge of it.
@@ -80,7 +84,7 @@ impl FloodWatch {
         // A peer that is cut off may be a revoked admin's spare key. Its word neither makes nor ends a claim.
         let witness = trust.live_grants(&peer)?.next().transpose()?.map(|grant| grant.lane.child(peer));
         let before = self.remembered();
-        let mut floods = self.0.lock();
+        let mut floods = self.floods.lock();
         for flood in floods.iter_mut().filter(|_| witness.is_some()) {
             // A narrower flood is no excuse: some are set aside for ever, and each has a claim of its own.
             if !aside.iter().any(|(path, _)| path.holds(&flood.path)) {
@@ -118,15 +122,16 @@ impl FloodWatch {
         if !store.is_caught_up() {
             return Ok(u64::MAX);
         }
-        let (view, floods) = (store.view()?, self.0.lock().clone());
+        let (view, floods) = (store.view()?, self.floods.lock().clone());
         let held: u64 = floods.iter().map(|flood| flood.taken(&view)).sum::<Result<_>>()?;
-        Ok(if store.is_tight() { 0 } else { host.limits.max_flood_facts.saturating_sub(held) })
+        let left = host.limits.max_flood_facts.saturating_sub(held + self.surcharges.load(Relaxed));
+        Ok(if store.is_tight() { 0 } else { left })
     }
 
     /// The admin, if any, whose unfinished flood could change the answer for `team`.
     pub fn unfinished_over(&self, trust: &Trust, team: &Scope, now: Duration) -> Result<Option<Key>> {
         let claimed: Vec<Flood> =
-            self.0.lock().iter().filter(|flood| flood.claim.is_some()).cloned().collect();
+            self.floods.lock().iter().filter(|flood| flood.claim.is_some()).cloned().collect();
         for flood in claimed {
             let (lane, _) = flood.path.split();
             if flood.is_unfinished(trust, now)? && trust.governs(&lane, team)? {
@@ -138,7 +143,7 @@ impl FloodWatch {
 
     /// The floods that there is reason to believe in. One that a peer only named is not held against a key.
     pub fn warnings(&self, trust: &Trust, now: Duration) -> Result<Vec<FloodWarning>> {
-        let floods = self.0.lock().clone();
+        let floods = self.floods.lock().clone();
         let mut warnings = Vec::new();
         for flood in floods {
             let (lane, _) = flood.path.split();

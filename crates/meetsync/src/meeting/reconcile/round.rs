@@ -37,7 +37,7 @@ impl Round {
     pub fn begin(host: &Host, table: &mut Table, aside: &Aside, peer_caught_up: bool) -> Result<Self> {
         let trust = host.ledger.trust()?;
         table.offers.begin(host, &mut table.outgoing, aside.paths(), Section::Urgent)?;
-        table.inbox.limit_to(host, u64::MAX);
+        table.inbox.limit_to(host, None);
         let aside = aside.keeping_accepted(&trust)?;
         Ok(Self { view: trust.view().clone(), aside, peer_caught_up, received: table.inbox.facts })
     }
@@ -77,7 +77,7 @@ impl Round {
         host.floods.record(host, table.peer, &floods)?;
         if !remainder.live_floods.is_empty() {
             // The slack is for honest facts that are still on their way.
-            table.inbox.limit_to(host, host.floods.allowance(host)?.saturating_add(LEAST_FLOOD));
+            table.inbox.limit_to(host, Some(host.floods.allowance(host)?.saturating_add(LEAST_FLOOD)));
         }
         let outcome = if remainder.live_floods.is_empty() { Outcome::Complete } else { Outcome::Honest };
         table.conclusion = Some(Conclusion {

@@ -13,6 +13,10 @@ use crate::trust::{Delivery, Refusal, Take};
 /// What one meeting may bring besides floods. It bounds a peer that sends junk without calling it that.
 const MAX_HONEST_FACTS: u64 = 1_000_000;
 
+/// Against every cap, a fact counts once more for each so many of its bytes. Only rosters are so large: the
+/// largest can be packed into under a hundred bytes, and take 33 KB of disk.
+const BYTES_PER_SURCHARGE: usize = 2048;
+
 const MAX_REBUTTALS: usize = 32;
 /// A packed roster can be hundreds of times smaller than the fact, so what has arrived is no measure.
 const MAX_BATCH_BYTES: usize = 2 << 20;
@@ -22,17 +26,18 @@ struct Batch {
     unpacker: Unpacker,
     indices: Vec<u32>,
     groups: Vec<Vec<Fact>>,
-    facts: u64,
+    /// How many facts it counts as.
+    cost: u64,
 }
 
 impl Batch {
     fn new(host: &Host) -> Result<Self> {
         let unpacker = Unpacker::new(host.ledger.store().view()?);
-        Ok(Self { unpacker, indices: Vec::new(), groups: Vec::new(), facts: 0 })
+        Ok(Self { unpacker, indices: Vec::new(), groups: Vec::new(), cost: 0 })
     }
 
     fn push(&mut self, index: u32, group: Vec<Fact>) {
-        self.facts += group.len() as u64;
+        self.cost += group.iter().map(|fact| 1 + surcharge(fact)).sum::<u64>();
         self.indices.push(index);
         self.groups.push(group);
     }
@@ -45,6 +50,9 @@ pub struct Inbox {
     pub bytes: u64,
     /// How many more will be taken.
     allowance: u64,
+    surcharges: u64,
+    /// What comes now is taken for floods.
+    is_draining: bool,
     /// Some were not taken, so this meeting cannot be complete.
     pub declined: bool,
     /// Revocations of keys whose enrollments the peer sent alone. It cannot know of them, and trusts the keys.
@@ -56,12 +64,13 @@ pub struct Inbox {
 }
 
 impl Inbox {
-    /// Takes at most so many more facts, and never more than one meeting may bring.
-    pub fn limit_to(&mut self, host: &Host, more: u64) {
+    /// Takes no more than one meeting may bring and, if floods are to cross now, at most so many more facts.
+    pub fn limit_to(&mut self, host: &Host, of_floods: Option<u64>) {
         let in_all = host.limits.max_flood_facts.saturating_add(MAX_HONEST_FACTS);
         let is_first_catch_up = !host.ledger.store().is_caught_up();
-        self.allowance =
-            if is_first_catch_up { u64::MAX } else { more.min(in_all.saturating_sub(self.facts)) };
+        let left = in_all.saturating_sub(self.facts + self.surcharges).min(of_floods.unwrap_or(u64::MAX));
+        self.allowance = if is_first_catch_up { u64::MAX } else { left };
+        self.is_draining = of_floods.is_some();
     }
 
     pub fn is_settled(&self) -> bool {
@@ -82,7 +91,7 @@ impl Inbox {
             while !groups.is_empty() {
                 match batch.unpacker.group(&mut groups)? {
                     None => again.push(index),
-                    Some(_) if batch.facts >= self.allowance => self.declined = true,
+                    Some(_) if batch.cost >= self.allowance => self.declined = true,
                     Some(group) => batch.push(index, group),
                 }
                 self.awaited = self.awaited.saturating_sub((*retry).into());
@@ -111,7 +120,7 @@ impl Inbox {
         for ((index, group), delivery) in batch.indices.iter().zip(&batch.groups).zip(deliveries) {
             match delivery {
                 Delivery::Held(new) => {
-                    self.count(group, new);
+                    self.count(host, group, new);
                     self.rebut(&view, group)?;
                 }
                 Delivery::Refused(Refusal::DiskFull) => self.declined = true,
@@ -145,12 +154,21 @@ impl Inbox {
         Ok(())
     }
 
-    fn count(&mut self, group: &[Fact], new: usize) {
+    fn count(&mut self, host: &Host, group: &[Fact], new: usize) {
         self.facts += new as u64;
-        self.allowance = self.allowance.saturating_sub(new as u64);
+        let surcharges: u64 = group.iter().rev().take(new).map(surcharge).sum();
+        self.surcharges += surcharges;
+        self.allowance = self.allowance.saturating_sub(new as u64 + surcharges);
+        if self.is_draining {
+            host.floods.surcharge(surcharges);
+        }
         self.bytes += group.iter().rev().take(new).map(|fact| fact.bytes().len() as u64).sum::<u64>();
         for revocation in group.iter().filter(|fact| fact.as_revocation().is_some()) {
             self.revocations.insert(revocation.id().short());
         }
     }
+}
+
+fn surcharge(fact: &Fact) -> u64 {
+    (fact.bytes().len() / BYTES_PER_SURCHARGE) as u64
 }

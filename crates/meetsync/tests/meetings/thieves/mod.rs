@@ -1,6 +1,7 @@
 //! What a thief with the source would try. `journal/attacks.md` tells each story.
 
 mod claims;
+mod large_rosters;
 mod parting;
 mod shared_keys;
 mod spy;
