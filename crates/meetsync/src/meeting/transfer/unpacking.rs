@@ -11,7 +11,10 @@ use crate::fact::{
     Body, Date, Enrollment, Fact, FactId, Guardians, Key, Revocation, Role, Roster, Scope, Statement,
 };
 use crate::meeting::{Failure, Result};
-use crate::store::View;
+use crate::store::{Record, View};
+
+/// How many facts with one prefix are looked at.
+const MAX_TWINS: usize = 16;
 
 /// Rebuilds the facts of one commit, which may refer to each other.
 pub struct Unpacker {
@@ -161,13 +164,15 @@ impl Unpacker {
         Ok((via.id(), body(&via)?.key, body_of_fact))
     }
 
-    /// An enrollment whose id begins so. If there are several, the signature will tell whether it is the one.
+    /// An enrollment whose id begins so. Of several it is the one held longest, since a thief can grind
+    /// twins only of those that exist. The signature will tell whether it is the one.
     fn enrollment(&mut self, prefix: Prefix) -> Result<Fact, Unbuilt> {
         if let Some(fact) = self.enrollments.get(&prefix) {
             return Ok(fact.clone());
         }
-        for record in self.view.with_id_prefix(&prefix)?.take(4) {
-            if let Some(link) = self.view.link_from(record?)? {
+        let twins: Vec<Record> = self.view.with_id_prefix(&prefix)?.take(MAX_TWINS).try_collect()?;
+        for record in twins.into_iter().sorted_by_key(|record| record.at) {
+            if let Some(link) = self.view.link_from(record)? {
                 self.enrollments.insert(prefix, link.fact.clone());
                 return Ok(link.fact.clone());
             }

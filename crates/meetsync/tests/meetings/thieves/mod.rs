@@ -5,6 +5,7 @@ mod large_rosters;
 mod parting;
 mod shared_keys;
 mod spy;
+mod twins;
 
 use meetsync::Device;
 use meetsync::meeting::wire::{Channel, Message};

@@ -1,0 +1,45 @@
+//! Ids ground to share the four bytes by which a packed fact names an enrollment.
+
+use std::collections::HashMap;
+
+use meetsync::fact::{Fact, Role};
+
+use crate::link::both_ways;
+use crate::network::{Member, Network, give, is_revoked};
+
+/// An enrollment by each of two admins, whose ids begin with the same four bytes. The thief's is the lower.
+fn twins(net: &Network, honest: &Member, thief: &Member) -> (Member, Fact) {
+    let [device, sybil] = [honest, thief].map(|by| net.enroll(by, Role::Device));
+    let mut seen: [HashMap<[u8; 4], Fact>; 2] = Default::default();
+    loop {
+        for (side, (by, key)) in [(honest, &device), (thief, &sybil)].into_iter().enumerate() {
+            let fact = net.sign(by, key.enrollment().body().clone());
+            let prefix = *fact.id().0.first_chunk().unwrap();
+            seen[side].insert(prefix, fact);
+            if let [Some(real), Some(twin)] = seen.each_ref().map(|seen| seen.get(&prefix))
+                && twin.id() < real.id()
+            {
+                let chain = honest.chain.iter().chain([real]).cloned().collect();
+                return (Member { via: real.id(), chain, ..device.clone() }, twin.clone());
+            }
+        }
+    }
+}
+
+#[test]
+fn an_id_ground_to_begin_like_an_honest_one_does_not_slow_that_keys_revocation() {
+    let net = Network::new();
+    let admin = &net.teams[1][0];
+    let (stolen, twin) = twins(&net, admin, &net.teams[0][0]);
+    both_ways(|order| {
+        let round_trips = |history: &[Fact]| {
+            let (carrier, other) = net.pair(history);
+            give(&carrier, &[net.revoke(admin, &stolen)]);
+            let [dialer, listener] = order([&carrier, &other]);
+            net.meet_until(dialer, listener, 3.0, || is_revoked(&other, &stolen)).reached.unwrap()
+        };
+        let usual = round_trips(&[stolen.enrollment()]);
+        let shadowed = round_trips(&[stolen.enrollment(), twin.clone()]);
+        assert!(shadowed < usual + 0.25, "{shadowed} round trips, and {usual} without the twin");
+    });
+}
