@@ -4,6 +4,7 @@ mod admin;
 mod api;
 mod bad_input;
 mod console;
+mod crowding;
 mod daemon;
 mod discovery;
 mod field_guide;

@@ -74,9 +74,9 @@ impl Meetings {
         self.dialed.lock().iter().for_each(|link| link.cut());
     }
 
-    fn admit(&self, link: &Arc<Link>, key: Key) {
+    fn admit(&self, link: &Arc<Link>, chain: Vec<Key>) {
         self.strangers.lock().leave(link);
-        if let Some(displaced) = self.admitted.lock().enter(key, link.clone()) {
+        if let Some(displaced) = self.admitted.lock().enter(chain, link.clone()) {
             tracing::warn!(address = displaced.address(), "too many meetings at once; cutting one");
             displaced.cut();
         }
@@ -112,14 +112,16 @@ pub async fn accept(node: Arc<Node>, listener: TcpListener) {
 
 fn answer(node: &Arc<Node>, stream: TcpStream, from: SocketAddr) -> io::Result<()> {
     let link = Arc::new(Link::new(stream.into_std()?, from.to_string(), Side::Listener));
-    if let Some(displaced) = node.meetings.strangers.lock().enter(from.ip(), link.clone()) {
+    if let Some(displaced) = node.meetings.strangers.lock().enter(vec![from.ip()], link.clone()) {
         displaced.cut();
     }
     let seat = Seat { node: node.clone(), link };
     spawn(move || {
         let Seat { node, link } = &seat;
         let admit = |key| {
-            node.meetings.admit(link, key);
+            let grant = node.device.trust().ok().and_then(|trust| trust.best_grant(&key).ok().flatten());
+            let sponsors = grant.map(|grant| grant.lane).unwrap_or_default();
+            node.meetings.admit(link, sponsors.child(key).to_vec());
             None
         };
         if let Err(error) = hold(node, link, Some(STRANGER_TIME), admit) {

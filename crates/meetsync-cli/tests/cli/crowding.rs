@@ -1,0 +1,55 @@
+//! A stolen admin has as many keys as it cares to make.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use meetsync::fact::{
+    Author, Body, Consent, Enrollment, Fact, Guardians, NetworkId, Role, SecretKey, Signer,
+};
+use meetsync::meeting::wire::{Channel, Message};
+use meetsync::meeting::{LinkKey, Side};
+
+use crate::harness::{Daemon, Device, eventually};
+
+/// Gets `secret` admitted, and leaves its meeting open.
+fn call(hub: &Daemon, network: NetworkId, secret: &SecretKey) -> TcpStream {
+    let link_key = LinkKey::new(secret, network, [7; 32]).unwrap();
+    let mut channel = Channel::new(&link_key, network, Side::Dialer, [8; 32]);
+    let mut stream = TcpStream::connect(&hub.address).unwrap();
+    stream.write_all(&channel.write([].into_iter()).unwrap()).unwrap();
+    while channel.peer().is_none() {
+        let mut byte = [0];
+        stream.read_exact(&mut byte).unwrap();
+        channel.read(&byte, &mut Vec::new()).unwrap();
+    }
+    stream.write_all(&channel.write([Message::ShowChain].into_iter()).unwrap()).unwrap();
+    stream
+}
+
+#[test]
+fn a_thief_who_calls_with_many_keys_cuts_only_its_own_meetings() {
+    let root = Device::founder();
+    root.configure(meetsync_cli::Config { max_meetings: 3.try_into().unwrap(), ..Default::default() });
+    let network = root.folder().identity().unwrap().charter.id();
+    let [honest, thief, sybils @ ..] = [1, 2, 3, 4, 5, 6, 7].map(|seed| SecretKey::from_seed([seed; 32]));
+    let stolen = root.forge_enrollment(&thief, Role::Admin);
+    let enroll = |sybil: &SecretKey| {
+        let consent = Consent::sign(sybil, network, thief.key(), Guardians::default()).unwrap();
+        let body = Body::Enrollment(Enrollment::new(consent, Role::Device, Default::default()));
+        Author { signer: &thief, network, via: stolen.id() }.sign(0, body).unwrap()
+    };
+    let mut facts: Vec<Fact> = sybils.iter().map(enroll).collect();
+    facts.extend([stolen, root.forge_enrollment(&honest, Role::Device)]);
+    let hub = root.serve();
+    root.client().add_facts(&facts).unwrap();
+
+    let is_meeting = |secret: &SecretKey| {
+        root.client().activity().unwrap().meetings.iter().any(|open| open.report.peer == Some(secret.key()))
+    };
+    let mut calls = Vec::new();
+    for caller in [&honest].into_iter().chain(&sybils) {
+        calls.push(call(&hub, network, caller));
+        eventually(|| is_meeting(caller));
+    }
+    assert!(is_meeting(&honest));
+}
