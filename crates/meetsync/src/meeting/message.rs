@@ -145,6 +145,11 @@ pub struct Opened {
 }
 
 impl Message {
+    /// Its encoded size.
+    pub fn size(&self) -> usize {
+        postcard::serialize_with_flavor(self, postcard::ser_flavors::Size::default()).unwrap_or(0)
+    }
+
     /// Whether it is about who may meet, not part of the exchange.
     pub fn is_about_peer(&self) -> bool {
         matches!(
@@ -158,7 +163,7 @@ impl Message {
 impl std::fmt::Display for Message {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         let name: &str = self.into();
-        write!(f, "{name} ({} bytes)", postcard::to_stdvec(self).map_or(0, |bytes| bytes.len()))
+        write!(f, "{name} ({} bytes)", self.size())
     }
 }
 

@@ -146,8 +146,10 @@ impl Meeting {
         if let Stage::Exchanging(exchange) = &mut self.stage {
             messages = exchange.take_transfers(host, messages)?;
         }
-        let is_parting = matches!(self.stage, Stage::Parting(_));
-        self.waiting.extend(messages.into_iter().filter(|message| !is_parting || message.is_about_peer()));
+        self.waiting.extend(messages);
+        if !matches!(self.stage, Stage::Exchanging(_)) {
+            peer::limit_waiting(&mut self.waiting, matches!(self.stage, Stage::Parting(_)))?;
+        }
         if self.waiting.len() > MAX_WAITING_MESSAGES {
             return Err(Failure::Protocol("it asks faster than it listens"));
         }

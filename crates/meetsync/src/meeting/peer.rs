@@ -10,11 +10,13 @@
 //! A revoked or cut-off peer that is refused may still hand over revocations. Otherwise a thief could silence
 //! an admin's guardians by revoking them first.
 
+use std::collections::VecDeque;
+
 use itertools::Itertools;
 
 use super::message::{Bundle, Message};
 use super::transfer::group;
-use super::{Host, Result};
+use super::{Failure, Host, Result};
 use crate::fact::{Fact, Key, Role, file};
 use crate::store::Section;
 use crate::trust::{Delivery, Grant, Take, Trust};
@@ -23,6 +25,10 @@ use crate::trust::{Delivery, Grant, Take, Trust};
 pub const MAX_LAST_WORDS: usize = 32;
 /// The most sponsors that a device shows to a stranger.
 const MAX_CHAINS: usize = 8;
+/// A listener that has admitted this device says three things before it is admitted in turn.
+const MAX_EARLY_MESSAGES: usize = 4;
+/// Room for the largest bundle, twice.
+const MAX_WAITING_BYTES: usize = 512 << 10;
 
 pub enum Admission {
     Full,
@@ -84,6 +90,21 @@ pub fn by_chain(host: &Host, peer: &Key, shown: &[u8]) -> Result<Admission> {
         Admission::Unknown => Admission::Full,
         admission => admission,
     })
+}
+
+/// Keeps little of what a peer that is not admitted has said, since anyone can open many such meetings.
+pub fn limit_waiting(waiting: &mut VecDeque<Message>, is_refused: bool) -> Result<()> {
+    waiting.retain(|message| !is_refused || message.is_about_peer());
+    if waiting.iter().filter(|message| !message.is_about_peer()).count() > MAX_EARLY_MESSAGES {
+        return Err(Failure::Protocol("it says too much before it has shown its chain"));
+    }
+    // The excess is only dropped: a thief can make a guardian's later last words large, and the first matter most.
+    let mut bytes = 0;
+    waiting.retain(|message| {
+        bytes += message.size();
+        bytes <= MAX_WAITING_BYTES
+    });
+    Ok(())
 }
 
 /// Whether meeting this peer says anything about how much of the network's news this device has.

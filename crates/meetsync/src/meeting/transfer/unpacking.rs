@@ -77,7 +77,7 @@ impl Unpacker {
     /// The next group, or `None` if any of it cannot be rebuilt.
     pub fn group(&mut self, groups: &mut Groups) -> Result<Option<Vec<Fact>>> {
         let items = match groups.item()? {
-            Packed::Group(len) if usize::from(len) <= MAX_FACTS => {
+            Packed::Group(len) if (1..=MAX_FACTS).contains(&len.into()) => {
                 (0..len).map(|_| groups.item()).try_collect()?
             }
             single => vec![single],

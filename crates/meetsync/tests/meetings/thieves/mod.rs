@@ -2,6 +2,7 @@
 
 mod claims;
 mod large_rosters;
+mod memory;
 mod parting;
 mod shared_keys;
 mod spy;
@@ -16,14 +17,24 @@ pub use claims::cry_flood;
 
 /// `victim` dials `thief`, who says each of `flights` in turn and ignores the answers.
 pub fn tell(net: &Network, thief: &Member, victim: &Device, flights: Vec<Vec<Message>>) -> Report {
+    answers_to(net, thief, victim, flights).0
+}
+
+fn answers_to(
+    net: &Network,
+    thief: &Member,
+    victim: &Device,
+    flights: Vec<Vec<Message>>,
+) -> (Report, Vec<Message>) {
+    let mut answers = Vec::new();
     let link_key = LinkKey::new(&thief.secret, net.charter.id(), [7; 32]).unwrap();
     let mut channel = Channel::new(&link_key, net.charter.id(), Side::Listener, [8; 32]);
     let mut session = victim.meet(Side::Dialer).unwrap();
     for says in flights.into_iter().chain([vec![]]) {
         while let Some(bytes) = session.transmit() {
-            channel.read(&bytes, &mut Vec::new()).unwrap();
+            channel.read(&bytes, &mut answers).unwrap();
         }
         session.receive(&channel.write(says.into_iter()).unwrap());
     }
-    session.finish()
+    (session.finish(), answers)
 }
