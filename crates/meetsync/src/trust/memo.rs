@@ -6,10 +6,12 @@
 
 use std::collections::BTreeMap;
 
+use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 
 use super::Trust;
 use super::accepted::Accepted;
+use super::quiet::Quiet;
 use crate::fact::{Key, Role, Scope};
 use crate::store::{Generation, Lane, Listing, Position, Result};
 
@@ -26,11 +28,12 @@ pub(super) type Moment = (Generation, Position);
 pub struct Memos {
     rosters: Cache<Scope, Box<Search>>,
     pub(super) accepted: Cache<Lane, Accepted>,
+    pub(super) quiet: Mutex<Option<Quiet>>,
 }
 
 impl Default for Memos {
     fn default() -> Self {
-        Self { rosters: Cache::new(MAX_TEAMS), accepted: Cache::new(MAX_DEAD_LANES) }
+        Self { rosters: Cache::new(MAX_TEAMS), accepted: Cache::new(MAX_DEAD_LANES), quiet: Mutex::default() }
     }
 }
 

@@ -10,6 +10,7 @@ mod intake;
 mod ledger;
 mod memo;
 mod preview;
+mod quiet;
 mod rosters;
 mod teams;
 mod validity;

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Trust;
 use super::memo::Search;
+use super::quiet::Visit;
 use crate::fact::{FactId, Key, Scope};
 use crate::store::{Lane, Listing, Result, RosterScan};
 
@@ -109,14 +110,19 @@ impl Trust<'_> {
     ) -> Result<Vec<Conflict>> {
         let first = only.max(from.map(|from| &from.team)).cloned().unwrap_or_default();
         let mut conflicts = Vec::new();
-        for team in self.view.contested_teams(&first)? {
-            let team = team?;
-            if conflicts.len() >= limit || only.is_some_and(|only| *only != team) {
-                break;
+        self.visit_contested(&first, |team| {
+            let before = conflicts.len();
+            if before >= limit || only.is_some_and(|only| only != team) {
+                return Ok(Visit::Enough);
             }
-            let highest = from.filter(|from| from.team == team).map_or(u64::MAX, |from| from.version);
-            self.add_conflicts(&team, highest, limit, &mut conflicts)?;
-        }
+            let highest = from.filter(|from| from.team == *team).map_or(u64::MAX, |from| from.version);
+            self.add_conflicts(team, highest, limit, &mut conflicts)?;
+            Ok(if conflicts.len() == before && highest == u64::MAX {
+                Visit::Quiet
+            } else {
+                Visit::MayBeInConflict
+            })
+        })?;
         Ok(conflicts)
     }
 

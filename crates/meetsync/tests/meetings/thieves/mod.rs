@@ -1,6 +1,7 @@
 //! What a thief with the source would try. `journal/attacks.md` tells each story.
 
 mod claims;
+mod conflicts;
 mod large_rosters;
 mod memory;
 mod parting;
