@@ -19,6 +19,8 @@ use crate::store::{Generation, Lane, Listing, Position, Result};
 pub(super) const WORTH_KEEPING: usize = 64;
 /// Reading more of the log than this costs about as much as searching again.
 const MAX_LOG_BYTES: u64 = 8 << 20;
+/// A key with more admin enrollments than this is taken to have rosters below it, unseen.
+const MAX_GRANTS: usize = 8;
 const MAX_TEAMS: usize = 8;
 const MAX_DEAD_LANES: usize = 64;
 
@@ -90,7 +92,7 @@ impl Trust<'_> {
         for record in self.view.records_from(search.as_of.1) {
             let fact = record?.fact;
             if let Some(revocation) = fact.as_revocation()
-                && self.has_rosters_below(&revocation.key, team)?
+                && self.may_have_rosters_below(&revocation.key, team)?
             {
                 return Ok(false);
             }
@@ -104,13 +106,13 @@ impl Trust<'_> {
         Ok(true)
     }
 
-    fn has_rosters_below(&self, key: &Key, team: &Scope) -> Result<bool> {
-        for grant in self.distinct_grants(key)? {
+    fn may_have_rosters_below(&self, key: &Key, team: &Scope) -> Result<bool> {
+        for (seen, grant) in self.distinct_grants(key)?.enumerate() {
             let grant = grant?;
             if grant.role != Role::Admin {
                 break;
             }
-            if self.view.has_rosters_in(team, &grant.lane.child(*key))? {
+            if seen == MAX_GRANTS || self.view.has_rosters_in(team, &grant.lane.child(*key))? {
                 return Ok(true);
             }
         }

@@ -5,6 +5,7 @@ mod conflicts;
 mod large_rosters;
 mod memory;
 mod parting;
+mod roster_search;
 mod shared_keys;
 mod spy;
 mod twins;
