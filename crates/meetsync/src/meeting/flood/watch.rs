@@ -34,7 +34,7 @@ pub struct FloodWarning {
 }
 
 /// The floods that meetings have set aside, the most recent first. A liar can put any lane among them, so
-/// being here is only a hint: see `is_plausible` and [`Flood::taken`].
+/// being here is only a hint: see `is_plausible` and `Flood::taken`.
 pub struct FloodWatch {
     floods: Mutex<Vec<Flood>>,
     /// How many more facts the large ones among them count as. The index has no sizes, so a restart forgets it.
