@@ -48,4 +48,6 @@ after the others' share. The hard parts were telling the end of an honest catchi
 - A trusted peer can claim an unfinished flood, and so make a device refuse that admin's team questions until its next meeting
   with someone else. The device cannot tell that from a real flood whose first fact has not come yet.
 - An honest backlog of more than half a lane's history, in one lane alone, is called a flood. It crosses last, but it crosses.
+- Pieces of a flood that crossed before the flooder was revoked are too small to be floods, so they travel on as cut-off facts do.
+  In a run of 2,000 devices the average one ended with 955 of the million.
 - Only 32 floods are set aside at once. Any more get their fair share of airtime.

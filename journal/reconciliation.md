@@ -54,7 +54,7 @@ the tree** (`storage.md`). Everything else is a choice of range.
 
 - A lane where one side had next to nothing was sent whole without being divided, so floods of under 8,192 facts were never
   recognised. Found by the first flood tests. Any lane that could hold a flood is now divided.
-- All of a refused peer's last words shared one Noise frame, so the one that mattered took 11 round trips instead of 3. Only
+- All of a refused peer's last words shared one Noise frame, so the one that mattered took 11 round trips instead of under 5. Only
   small messages share a frame now.
 - Both sides waited for ever when the last queued facts had already crossed inside other groups: the outbox emptied without
   sending anything, and nothing woke the leader. Found because the test link fails when both sides wait.

@@ -31,7 +31,7 @@ topological order, so rebuilding the index is one pass.
 tables). Sealing and merging are the same function: write out what a scan yields. Entries never change, so there are no
 tombstones and no versions, and a reader's view is a handful of reference counts.
 
-**Running totals in each run.** Facts are filed by their chain of keys, so a lane is one range. Every 128, 1,024 and 4,096
+**Running totals in each run.** Facts are filed by their chain of keys, so a lane is one range. Every few hundred or thousand
 facts a run stores the total so far of a tally, a digest and a sketch. The sum over any range is the difference of two
 totals plus two short edges. This costs about 10 bytes a fact, and is what makes floods cheap to leave out.
 
@@ -53,6 +53,18 @@ in the same commit as the log.
 
 **`pread`, not `mmap`.** A mapped file that is cut short kills the process, and a simulated disk cannot be mapped.
 The research measured 6.5 µs against 2.4 µs for a lookup.
+
+## What measuring changed
+
+| problem | change | effect |
+| --- | --- | --- |
+| A new fact was looked for in each of about ten runs, twice | a Bloom filter for each run, read by the line, or held in memory if small | a million facts through the API: 118 s, then 50 s (a busy machine) |
+| The store was 1.34 times its facts, against a budget of 1.3 | 5-byte positions, 6 bytes of an id, 20 of a members' hash, no length for an absent value, sparser totals (`c85c34d`) | the index went from 116 to 99 bytes a fact: 1.29 times |
+| Summing "a section without its flood" read two long edges in each run | the ranges around the flood are summed instead, and they are short | it was 45 ms of a flooded device's first answer |
+
+The strides are now 192, 2,048 and 4,096 facts. Two changes of format were once given the same number, and a store of one kind
+read as damaged under the other: safe, but it cost everyone a rebuild. The simulator added a fingerprint of the runs and a chain of
+checksums to the manifest, after it put old files back under current names (`faults.md`).
 
 ## Limits
 
