@@ -74,10 +74,11 @@ fn draw_panel(
             EmptyElement::at(at) + Text::new(format!("{:.2} s at {}", at.1, at.0), offset, style.clone())
         }))?;
     }
-    let floor = points.iter().map(|point| (x(point), floor_ms(Shape::STANDARD, point.facts.into()) / 1e3));
-    chart
-        .draw_series(LineSeries::new(floor, GUIDE.mix(0.7)))?
-        .label("floor, with a handshake")
-        .legend(key(GUIDE));
+    // The floor is the time to carry facts across. With none to carry, the dialler knows a round trip sooner.
+    let floor = points
+        .iter()
+        .filter(|point| point.facts > 0)
+        .map(|point| (x(point), floor_ms(Shape::STANDARD, point.facts.into()) / 1e3));
+    chart.draw_series(LineSeries::new(floor, GUIDE.mix(0.7)))?.label("the floor").legend(key(GUIDE));
     Ok(chart.configure_series_labels().position(SeriesLabelPosition::UpperLeft).label_font(FONT).draw()?)
 }
