@@ -17,13 +17,15 @@ use meetsync_sim::world::pools::TWINS;
 struct Script {
     stage: Stage,
     dice: Rng,
+    /// It differs by seed, and so does the order of ids.
+    date: u32,
 }
 
 impl Script {
     fn new(seed: u64) -> Self {
         let stage = Stage::new(Record::new(false));
         stage.notary.register(CAST.members.iter().chain(&*TWINS).flat_map(|member| &member.chain));
-        Self { stage, dice: Rng::with_seed(seed) }
+        Self { stage, dice: Rng::with_seed(seed), date: seed as u32 }
     }
 
     fn node(&mut self, name: &str) -> Checked<Node> {
@@ -34,7 +36,7 @@ impl Script {
     }
 
     fn sign(&self, author: &str, body: Body) -> Fact {
-        let fact = CAST.member(author).sign(0, body);
+        let fact = CAST.member(author).sign(self.date, body);
         self.stage.notary.register([&fact]);
         fact
     }
@@ -177,13 +179,15 @@ fn a_revocation_that_drops_out_of_a_retried_group_is_still_sent() -> Checked {
         let mut script = Script::new(seed);
         let mut nodes = [script.node("root-0")?, script.node("root-1")?];
         let admin = CAST.member("admin-a");
-        let mut revocations = ["north", "admin-a"].map(|author| script.revocation(author, admin));
+        let mut revocations = ["root-0", "north", "admin-a"].map(|author| script.revocation(author, admin));
         script.dice.shuffle(&mut revocations);
-        nodes[1].add(&revocations[0])?;
-        nodes[1].add(&script.revocation("admin-a", CAST.member("phone-a1")))?;
+        // It makes the admin's enrollment look recent, so that the first attempt has that but not its sponsor's.
+        nodes[1].add(&CAST.member("north").chain)?;
+        nodes[1].add(&script.revocation("root-1", CAST.member("south")))?;
+        nodes[1].add(&revocations[1..].concat())?;
         let mut steps = 0..seed % 10;
         script.meet(&mut nodes, |nodes| {
-            if steps.next().is_none() { nodes[1].add(&revocations[1]) } else { Ok(()) }
+            if steps.next().is_none() { nodes[1].add(&revocations[0]) } else { Ok(()) }
         })?;
     }
     Ok(())
