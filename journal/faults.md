@@ -5,7 +5,7 @@
 ## Choices
 
 **Excuse a loss by the bytes.** A checker that forgives everything on a damaged device cannot test repair. So the simulator compares
-the files before and after each injury, and excuses only the facts whose records changed. Bugs 1, 2, 5 and 6 are all losses of *intact* facts.
+the files before and after each injury, and excuses only the facts whose records changed. Bugs 1, 2, 5, 6 and 17 are all losses of *intact* facts.
 
 **Real collisions.** Short ids are 8 bytes. A build with weaker ids could leak into the product through Cargo's shared features, and a
 man in the middle would never put two equal short ids into one index. So we ground a real pair. With the nonce reused, a try is two hashes
@@ -24,7 +24,7 @@ something arrives. A scripted test stalled; once the simulator asked as an app d
 | 1 | A repair kept records that were only in the page cache, showed them as held, and lost them at the next power loss. | `Durable`, in the first 1,000 seeds | They are written again and synced first. |
 | 2 | A repair kept half of a commit: an enrollment, but not the release of what was pending on it. A pending revocation would have waited for ever. | `Durable`, about 1 seed in 2,000 | Such a store is not caught up, and releases what is overdue. |
 | 3 | An old index file with a current file's name passed all its checksums. **Verdicts were wrong**, and meetings were falsely complete or never agreed. | `Complete`, `Verdicts`, `Convergence`, 3 seeds in 10,000 | The manifest holds a fingerprint of the index. |
-| 4 | The same for a log segment with records of the same sizes: the index led to other facts. | `Durable`, 1 seed in 50,000 | Each record holds the checksum of the one before (4 bytes), and the manifest holds the last. |
+| 4 | The same for a log segment with records of the same sizes: the index led to other facts. | reading the code after bug 3; a script | Each record holds the checksum of the one before (4 bytes), and the manifest holds the last. |
 | 5 | An old manifest with an old head hid the newer segments. | `Durable`, 1 seed in 5,000 | A segment beyond the manifest's is damage. |
 | 6 | A stray old segment made a repair cut off the current one where they overlap. | `Durable`, 3 seeds in 20,000 | One of them is moved to the end. |
 | 7 | Two crashes in a row could tear both copies of the head, on a disk that tears within a sector. | `NoFalseDamage`, 2 seeds in 10,000 | A torn copy is written first. |
@@ -36,6 +36,11 @@ something arrives. A scripted test stalled; once the simulator asked as an app d
 | 13 | A malformed roster entry under a good checksum made a question loop for ever. | the `store` fuzz target | It is damage. |
 | 14 | A position near 2^64 in a manifest with a good checksum overflowed in the repair. | the `store` fuzz target | Positions are checked when read. |
 | 15 | A change to id lookups and the fix of bug 2, each right alone, broke that fix when they met. | its script, and seed 321 | The lookup passes the missing id alone. |
+| 16 | A meeting ended **complete without a revocation**. It had gone along in a group that failed, and by the retry another revocation of that key had taken its place. | `Complete`, 2 seeds in 100,000 | What drops out of a group is queued again. |
+| 17 | A pending fact was forgotten when an old segment brought back what it lacked. | `Durable`, 3 seeds in 100,000 | It stays filed as waiting. |
+| 18 | The fix of bug 7 was half of one: a power loss can land the two writes in either order. | `NoFalseDamage`, 2 seeds in 100,000 | The mended copy is synced first. |
+| 19 | A liar that closed a round and refused in one breath left a device fresh by a meeting that showed only as refused. | `Freshness`, 2 seeds in 100,000 | That round does not count. |
+| 20 | A count near 2^64 in an index with good checksums overflowed in a meeting. | the `store` fuzz target | It is damage. |
 
 Four failures were the simulator's own, and each changed what it excuses:
 
@@ -44,6 +49,11 @@ Four failures were the simulator's own, and each changed what it excuses:
 - After a whole rollback, a fact counted as intact if a *failed* commit had left the same bytes in the old copy. Now what was acknowledged since the copy is excused.
 - An old head together with a damaged log. This one is a limit of the store, not a mistake: nothing on the disk tells it from a torn write.
 
+Two changes went with bug 19. The checker now counts a peer whose chain is stored by the very call that ends the meeting (or that
+may have been, if the device dies or finds damage in that call), and it no longer lets any refused meeting refresh a device.
+
+Bugs 1 to 4, 7 to 10, 16 and 18 have scripts, and the fuzzer's inputs are kept. Bugs 5, 6, 11, 17 and 19 are guarded only by the long run.
+
 Known and left: a segment from another history that differs only in its unindexed tail, and ends at the very byte that the head names, is taken as it is.
 The verdicts are right for the facts then held, but the loss goes unnoticed, as after a whole rollback. No seed has hit it.
 
@@ -51,8 +61,50 @@ The verdicts are right for the facts then held, but the loss goes unnoticed, as 
 
 `scripts/plant-bugs` applies each patch in `crates/meetsync-sim/planted` and runs seeds from 0, 500 at a time, until one fails.
 
-PLANTED
+| planted bug | seeds run | checks that failed (in how many seeds) |
+| --- | --- | --- |
+| A peer's facts are acknowledged though their commit failed. | 500 | Complete (27) |
+| Records and index blocks are used whatever their checksum. | 500 | OnlyValid (68), LossNoticed (4), Complete (3) |
+| A round closes on the sketch alone. | 500 | Complete (29) |
+| An enrollment travels without its key's revocation. | 500 | RevokedOnArrival (132) |
+| Of two rosters at one version, one is put in force. | 500 | Rosters (122) |
+| A device that had caught up starts fresh. | 500 | Freshness (489) |
+| A meeting that was slept through counts from its end. | 500 | Bounded (34), Freshness (2) |
+| A commit does not sync the head. | 500 | NoFalseDamage (19), Durable (17), LossNoticed (8) |
+| Facts are shown as held before they are written. | 500 | Durable (5), NoFalseDamage (1) |
+| A commit does not sync the log. | 500 | NoFalseDamage (283), Durable (215) |
+| A log that is shorter than the head says is taken for a torn write. | 500 | Durable (36), LossNoticed (13) |
+| A new manifest's name is not synced. | 500 | Progress (95), NoFalseDamage (73) |
+| A revoked key gets a full meeting. | 500 | Admission (113) |
+| A revocation stops counting once its author is revoked. | 500 | RevocationFinal (93), Verdicts (4), Rosters (3) |
+| A batch with a bad signature is taken whole. | 500 | OnlyValid (336) |
+| Any message keeps a meeting open. | 500 | Bounded (10) |
 
 ## The long runs
 
-RUNS
+Seeds 0 to 99,999, with overflow checks on. The first such run had 9 failures: bugs 16 to 19. After their fixes the same seeds had
+**none**, in 87 CPU-minutes (9 minutes on 12 cores).
+
+| in that run | |
+| --- | --- |
+| meetings | 1,358,531 |
+| with a lying peer; recordings played back | 74,682; 114,643 |
+| power losses; deaths in the middle of a call | 1,131,997; 163,810 |
+| injuries; repairs; times that facts were lost to them | 478,002; 166,210; 108,728 |
+| commits in the middle of a job | 117,485 |
+| steps of a descent, and of a careful one, that were overheard | 5,549; 54,918 |
+| fleets that ended with two or more trusted devices, one caught up, and so had to answer | 52,137 |
+
+Each fuzz target ran for 10 CPU-minutes with no finding. Only `store` had any before that (bugs 13, 14 and 20), and its count was started again after
+each fix. It is also by far the slowest, since each input opens a store, mends it and holds two meetings, so it is the likeliest to have more.
+
+| target | inputs | edges covered |
+| --- | --- | --- |
+| `fact` | 5,164,315 | 4,468 |
+| `message` | 70,493,149 | 829 |
+| `sums` | 33,554,432 | 167 |
+| `handshake` | 336,440 | 4,592 |
+| `dialer` | 158,808 | 9,950 |
+| `listener` | 162,468 | 10,548 |
+| `snapshot` | 255,808 | 4,109 |
+| `store` (two processes of 5 minutes) | 27,386 | 11,336 |
