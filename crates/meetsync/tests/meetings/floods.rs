@@ -1,5 +1,7 @@
 //! Floods, at a size that is quick to sign. The scenarios have them at a million facts.
 
+use std::time::Duration;
+
 use meetsync::fact::{Fact, Role};
 use meetsync::meeting::Outcome;
 use meetsync::{Error, Settings};
@@ -178,6 +180,20 @@ fn a_device_takes_no_more_of_floods_than_its_cap_but_still_gives() {
         }
         let third = net.device(&net.teams[22][4], &[]);
         net.meet(&third, &capped, 120.0).assert_both(Outcome::Complete);
+    });
+}
+
+#[test]
+fn either_side_ends_a_meeting_that_has_spent_its_airtime_on_floods() {
+    both_ways(|order| {
+        let net = Network::new();
+        let junk = enrollments(&net, &net.teams[0][2], JUNK);
+        let holder = net.device(&net.teams[20][4], &junk);
+        let brief = Settings { max_flood_airtime: Duration::from_secs(1), ..settings() };
+        let sparing = net.device_with(&net.teams[21][4], &[], brief);
+        let [dialer, listener] = order([&holder, &sparing]);
+        net.meet(dialer, listener, 120.0).assert_both(Outcome::Honest);
+        assert!((1..JUNK).contains(&count_held(&sparing, &junk)), "{}", count_held(&sparing, &junk));
     });
 }
 
