@@ -17,7 +17,7 @@ fn enroll_again(net: &Network, by: &Member, key: &Member, role: Role) -> Member 
 }
 
 /// One thief enrolls and revokes keys. Another enrolls as many, or the very same.
-fn floods(net: &Network, are_shared: bool) -> Vec<Fact> {
+fn floods(net: &Network, keys: usize, are_shared: bool) -> Vec<Fact> {
     let (first, second) = (&net.teams[0][2], &net.teams[1][2]);
     let three_facts = |_| {
         let key = net.enroll(first, Role::Subkey);
@@ -25,7 +25,7 @@ fn floods(net: &Network, are_shared: bool) -> Vec<Fact> {
         let other = if are_shared { enroll_again(net, second, &key, Role::Subkey) } else { own };
         [key.enrollment(), net.revoke(first, &key), other.enrollment()]
     };
-    (0..KEYS).flat_map(three_facts).collect()
+    (0..keys).flat_map(three_facts).collect()
 }
 
 fn revocations_of_thieves(net: &Network) -> Vec<Fact> {
@@ -33,21 +33,24 @@ fn revocations_of_thieves(net: &Network) -> Vec<Fact> {
 }
 
 /// Setting any flood aside costs some reads, so a second meeting is compared with one in which no key is shared.
+/// Work for every key of a flood would be in both, so it is also compared with one whose floods are larger.
 fn assert_sharing_costs_nothing(history: fn(&Network) -> Vec<Fact>, outcome: Outcome) {
     both_ways(|order| {
-        let [apart, shared] = [false, true].map(|are_shared| {
+        let cases = [(KEYS, false), (KEYS, true), (4 * KEYS, true)];
+        let [apart, shared, larger] = cases.map(|(keys, are_shared)| {
             let (net, disk) = (Network::new(), Arc::<SpyDisk>::default());
             let (history, takes_none) = (history(&net), Settings { max_flood_facts: 0, ..settings() });
             let holder = net.device_on(disk.clone(), &net.teams[20][4], &history);
             let other = net.device_with(&net.teams[21][4], &history, takes_none);
-            give(&holder, &floods(&net, are_shared));
+            give(&holder, &floods(&net, keys, are_shared));
             let [dialer, listener] = order([&holder, &other]);
             let meet = || _ = net.meet(dialer, listener, 10.0).assert_both(outcome);
             meet();
             give(&other, &net.filler_in(2..20, 20));
             disk.reads_during(meet)
         });
-        assert!(shared < apart + KEYS / 2, "{shared} reads, and {apart} with no key shared");
+        assert!(shared < apart + KEYS / 10, "{shared} reads, and {apart} with no key shared");
+        assert!(larger < shared + 3 * KEYS / 2, "{shared} reads, and {larger} with four times the keys");
     });
 }
 
@@ -68,7 +71,7 @@ fn a_kept_search_misses_no_revocation_that_is_accepted_later() {
         let (thief, (holder, other)) = (&net.teams[0][2], net.pair(&revocations_of_thieves(&net)));
         let [late, later] = [(); 2].map(|()| net.enroll(thief, Role::Subkey));
         give(&holder, &[late.enrollment(), later.enrollment(), net.revoke(thief, &late)]);
-        give(&holder, &floods(&net, true));
+        give(&holder, &floods(&net, KEYS, true));
         let meet = |peer: &Device| {
             let [dialer, listener] = order([&holder, peer]);
             net.meet(dialer, listener, 10.0).assert_both(Outcome::Complete);
