@@ -78,11 +78,10 @@ impl<'a> Observation<'a> {
     /// what they held when it began.
     pub fn among_others(script: &'a Script, mut sides: [Side; 2], call: Call) -> Self {
         let owed = &sides[0].before | &sides[1].before;
-        let keys = [sides[0].key, sides[1].key];
-        // A peer that is revoked midway is refused, wherever that news came from.
-        let of_peers: FactSet = keys.into_iter().flat_map(|key| script.ledger.revocations(key)).collect();
+        // Wherever it came from, a revocation that arrives midway makes a peer refused, or a flood left behind.
+        let revocations: FactSet = script.revocations.keys().collect();
         for side in &mut sides {
-            side.after &= &owed | &of_peers;
+            side.after &= &owed | &revocations;
             side.arrivals.iter_mut().for_each(|(_, new)| *new &= &owed);
             side.arrivals.retain(|(_, new)| !new.is_empty());
         }
