@@ -79,7 +79,11 @@ impl<'a> Observation<'a> {
     pub fn among_others(script: &'a Script, mut sides: [Side; 2], call: Call) -> Self {
         let owed = &sides[0].before | &sides[1].before;
         // Wherever it came from, a revocation that arrives midway makes a peer refused, or a flood left behind.
-        let revocations: FactSet = script.revocations.keys().collect();
+        // No other one excuses anything.
+        let ledger = &script.ledger;
+        let above_floods = script.floods.iter().flat_map(|flood| ledger.path(flood.facts.start));
+        let keys = above_floods.map(|fact| ledger[fact].author).chain(sides.iter().map(|side| side.key));
+        let revocations: FactSet = keys.flat_map(|key| ledger.revocations(key)).collect();
         for side in &mut sides {
             side.after &= &owed | &revocations;
             side.arrivals.iter_mut().for_each(|(_, new)| *new &= &owed);
