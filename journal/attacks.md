@@ -24,7 +24,9 @@ Work is counted in reads of the disk. Sizes beyond those of the tests are arithm
 | any admitted key | Send a megabyte of empty groups, which no cap counted | half a million were held for one commit | They are malformed |
 
 The first bound in the test of shared keys was a guess: under 1,000 reads for the whole meeting. After the fix it took 1,129 and 2,042, and tracing
-the reads showed the range sums that any flood costs. The test now allows those 1,000 over a meeting with the same floods and no key shared. It fails on the old code.
+the reads showed the range sums that any flood costs. The test was changed to allow those 1,000 over a meeting with the same floods and no key shared, which fails on the old code.
+An independent review found that weaker: a planted walk over every key of a flood (25,540 reads) was in the control too, and passed. The test now allows 200 over the control
+(43 at most were measured), and half a read for each further key when the floods are four times as large (0.16 at most). The planted walk fails it.
 
 ## What was read, and held
 
