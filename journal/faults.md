@@ -108,3 +108,14 @@ each fix. It is also by far the slowest, since each input opens a store, mends i
 | `listener` | 162,468 | 10,548 |
 | `snapshot` | 255,808 | 4,109 |
 | `store` (two processes of 5 minutes) | 27,386 | 11,336 |
+
+### Again, after the last fixes
+
+An independent check repeated both on commit `e0214ae`, once each. **None of seeds 0 to 99,999 failed** (89 CPU-minutes, 1,358,491 meetings, 1,131,998 power losses).
+Each fuzz target ran for 10 CPU-minutes from fresh first inputs, with **no finding**:
+
+| `fact` | `message` | `sums` | `handshake` | `dialer` | `listener` | `snapshot` | `store` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 4,467,398 | 58,978,397 | 39,241,056 | 292,814 | 150,147 | 144,072 | 213,934 | 27,777 |
+
+Those are the inputs tried by the fuzzer's last report.

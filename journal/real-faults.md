@@ -71,6 +71,22 @@ Both runs were judged again, with 22 and 27 repairs held to their claim, and no 
 Of the [four excuses that it gained](faults.md#bugs-found), three stay within the promises. The fourth is an old head with a damaged log; [the promises](../docs/promises.md#6-damage-is-never-answered-from) now state that limit.
 A later excuse, for a call that the simulator cannot see, also covered peers known to be revoked, and no longer does.
 
+A second review, after the last fixes, read the checks that had changed since:
+
+| change | finding |
+| --- | --- |
+| A [bound on reads](attacks.md) became relative to a control | Weaker: work for every key of a flood passed. Tightened |
+| The fleet's judge heeds revocations that arrive midway from another meeting | Right for a flooder's, but it heeded every one, which excused missing facts below any stolen key. Now only those of the two sides and of a flood's chain. The runs on many machines were not judged again with this |
+| The audit's test has a further record, and a longer header | They follow the log's format, and no assertion changed |
+| The script of the simulator's bug 16 was rewritten | It fails with that fix taken out. The simulator gained no excuse |
+
+The lab's judge calls a `complete` meeting a broken promise only if *live* facts are missing. The history checker and the simulator also require the cut-off ones.
+
+## After the last fixes
+
+On commit `e0214ae`, one run of `python3 -m checker local /tmp/run --seconds 120 --fault-gap 4` gave **0 violations**: 139,834 requests, 33,116 answers judged, 1,762 complete meetings,
+84 kills, 26 wipes, 21 old copies, 102 damaged files and 76 repairs. The 12 devices that were not revoked ended with the same digests.
+
 ## Not covered
 
 The workload made no flood that left a meeting `honest`, so that outcome is left to the tests and the simulator. So are lying peers and clocks that are set.
