@@ -37,6 +37,10 @@ pub enum Cause {
     NotPassedOn,
     #[strum(to_string = "the meeting was lost for no known reason")]
     MeetingLost,
+    #[strum(to_string = "the device's machine died within seconds, before its history could tell")]
+    HistoryEnds,
+    #[strum(to_string = "the meeting that was to bring the carrier the news was still under way")]
+    Overtaken,
     #[strum(to_string = "the ideal's carrier was late itself")]
     CarrierWasLate,
 }
@@ -88,6 +92,14 @@ impl Spreading {
             }
             for (device, step) in reached(&ideals[0]) {
                 let Some(cause) = tracer.miss(device, fact, step) else { continue };
+                let (cause, step) = match (cause, tracer.carriers_step(device, step, &ideals[0])) {
+                    (Cause::CarrierWasLate, Some((carrier, earlier)))
+                        if tracer.miss(carrier, fact, earlier).is_none() =>
+                    {
+                        (Cause::Overtaken, earlier)
+                    }
+                    _ => (cause, step),
+                };
                 *spreading.misses_by_cause.entry(cause).or_default() += 1;
                 if cause != Cause::CarrierWasLate && spreading.first_misses.len() < MISSES_LISTED {
                     spreading.first_misses.push(tracer.tell(device, &revocation.key, step, cause));
@@ -164,10 +176,24 @@ impl<'a> Tracer<'a> {
         let during = self.merged.during(step, meeting);
         let cause = match self.merged.fate(step, meeting) {
             _ if !meeting.sides.iter().any(|&side| has_by(side, during.start)) => Cause::CarrierWasLate,
+            Fate::Held(_) if !self.merged.was_up(self.merged.timetable.machine_of(device), &during) => {
+                Cause::HistoryEnds
+            }
             Fate::Held(_) => Cause::NotPassedOn,
             Fate::Lost(_) => Cause::MeetingLost,
         };
         (!has_by(device, during.end)).then_some(cause)
+    }
+
+    /// Whom `device` meets at `step`, and the step at which the ideal reached that one.
+    fn carriers_step(
+        &self,
+        device: NodeRef,
+        step: usize,
+        ideal: &[Option<usize>],
+    ) -> Option<(NodeRef, usize)> {
+        let carrier = self.merged.script.steps[step].nodes().into_iter().find(|&side| side != device)?;
+        Some((carrier, ideal[carrier]?))
     }
 
     fn tell(&self, device: NodeRef, key: &str, step: usize, cause: Cause) -> String {
@@ -178,7 +204,10 @@ impl<'a> Tracer<'a> {
             && let Fate::Held(held) = merged.fate(step, meeting)
         {
             let flood = if held.is_flooded { ", with a flood" } else { "" };
-            text += &format!(" ({} after {} ms on {}{flood})", held.outcome, held.link_ms, meeting.link);
+            text += &format!(
+                " (up {} ms late, {} after {} ms on {}{flood})",
+                held.late_ms, held.outcome, held.link_ms, meeting.link
+            );
         }
         text
     }
