@@ -19,23 +19,23 @@ The recorder signs nothing itself: real devices make every fact, so it needs no 
 
 ## Runs
 
-10 virtual machines with one core each (43 to 50% busy at the median in the first run), 50 daemons, 8 minutes of load. Both runs had the same schedule of outside faults:
+10 virtual machines with one core each (43 to 50% busy at the median in the first run), 50 daemons, 8 minutes of load. All three runs had the same schedule of outside faults:
 **61 power losses** that drop unsynced writes, 7 partitions, 5 paused machines, disks filled on six machines (two for over three minutes, through further power losses), and one machine replaced.
 
-| | first run | after the fix |
-| --- | --- | --- |
-| requests | 429,110 | 412,954 |
-| facts | 32,817 | 30,238 |
-| answers judged against the rules | 135,671 | 132,923 |
-| answers just before a crash, judged only for revocations | 123 | 125 |
-| complete meetings | 6,706 | 6,869 |
-| restarts that owed facts | 586 | 560 |
-| kills / wipes / old copies put back, by the recorder | 108 / 35 / 16 | 105 / 39 / 15 |
-| files damaged / repairs | 156 / 116 | 147 / 114 |
-| refusals as stale that were certainly due | 7,580 | 7,166 |
-| requests refused for a full disk | 945 | 839 |
-| devices that ended with the same digests, of those not revoked | 40 of 40 | 40 of 40 |
-| **violations** | **2, of one bug** | **0** |
+| | first run | after the fix | commit `e0214ae` |
+| --- | --- | --- | --- |
+| requests | 429,110 | 412,954 | 448,514 |
+| facts | 32,817 | 30,238 | 31,561 |
+| answers judged against the rules | 135,671 | 132,923 | 149,280 |
+| answers just before a crash, judged only for revocations | 123 | 125 | 143 |
+| complete meetings | 6,706 | 6,869 | 7,650 |
+| restarts that owed facts | 586 | 560 | 594 |
+| kills / wipes / old copies put back, by the recorder | 108 / 35 / 16 | 105 / 39 / 15 | 103 / 37 / 22 |
+| files damaged / repairs | 156 / 116 | 147 / 114 | 163 / 131 |
+| refusals as stale that were certainly due | 7,580 | 7,166 | 6,601 |
+| requests refused for a full disk | 945 | 839 | 902 |
+| devices that ended with the same digests, of those not revoked | 40 of 40 | 40 of 40 | 40 of 40 |
+| **violations** | **2, of one bug** | **0** | **0** |
 
 Not all damage needs a repair: some hits the reserve, or the head's padding or spare copy. Judging a run takes 2.5 minutes on one core. [The checker's README](../checker/README.md#on-several-machines) has the commands.
 
@@ -67,7 +67,7 @@ the first workload enrolled its devices without a meeting with the founder, and 
 
 Someone who wrote none of them read every check that changed after a failure. The rule for a replaced machine is stricter than before. The check of a repair's claim was not: a false
 "caught up" passed if the power went before the audit, or if it was first said at the next start, and nothing held a mended device to being stale. Four doctored histories showed that, and now fail.
-Both runs were judged again, with 22 and 27 repairs held to their claim, and no new violation. In the simulator no seed or limit was changed. One test had lost its first case, which is back.
+The first two runs were judged again, with 22 and 27 repairs held to their claim, and no new violation. In the simulator no seed or limit was changed. One test had lost its first case, which is back.
 Of the [four excuses that it gained](faults.md#bugs-found), three stay within the promises. The fourth is an old head with a damaged log; [the promises](../docs/promises.md#6-damage-is-never-answered-from) now state that limit.
 A later excuse, for a call that the simulator cannot see, also covered peers known to be revoked, and no longer does.
 
@@ -84,7 +84,7 @@ The lab's judge calls a `complete` meeting a broken promise only if *live* facts
 
 ## After the last fixes
 
-On commit `e0214ae`, one run of `python3 -m checker local /tmp/run --seconds 120 --fault-gap 4` gave **0 violations**: 139,834 requests, 33,116 answers judged, 1,762 complete meetings,
+The third run above is on commit `e0214ae`, and was made once. On the same commit, one run of `python3 -m checker local /tmp/run --seconds 120 --fault-gap 4` gave **0 violations**: 139,834 requests, 33,116 answers judged, 1,762 complete meetings,
 84 kills, 26 wipes, 21 old copies, 102 damaged files and 76 repairs. The 12 devices that were not revoked ended with the same digests.
 
 ## Not covered
