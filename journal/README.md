@@ -1,0 +1,33 @@
+# Journal
+
+One entry for each key decision: the problem, the options with their numbers, the choice, and what failed.
+
+| entry | the decision |
+| --- | --- |
+| [trust-rules](trust-rules.md) | why these rules, and how we know that the code follows them |
+| [verdicts](verdicts.md) | worked out on demand, not kept in memory |
+| [signatures](signatures.md) | one rule for single and batch checks |
+| [storage](storage.md) | one log, and an index that can add up any lane |
+| [reconciliation](reconciliation.md) | a cached sketch as a shortcut, a descent as the fallback, a digest as the proof |
+| [revocation-first](revocation-first.md) | the handshake, and a revocation in under two round trips |
+| [floods](floods.md) | naming a flood, and not mistaking a backlog for one |
+| [wire](wire.md) | packed facts, the width of cells, and the miss on fast links |
+| [budget](budget.md) | memory, CPU and disk on a phone's budget |
+| [fleet](fleet.md) | running a whole fleet with no master |
+| [faults](faults.md), [real-faults](real-faults.md), [attacks](attacks.md) | every bug that the simulator, real power losses and a thief found |
+| [admin-tools](admin-tools.md), [peers-and-console](peers-and-console.md) | joining, rescue, bundles; finding peers, guarding the console |
+
+## The baseline
+
+The first whole version is commit **`ecab15c`**. It sends facts as they are stored. All speed work is reported against it.
+On `scenarios/meetings.jsonl`, with 3 million facts in each store, as the median of three runs on an idle machine:
+
+| | baseline |
+| --- | --- |
+| meetings complete | 429 of 430 |
+| time to revocation, median and slowest 1% | 2.35 and 2.66 round trips |
+| time to sync, median and slowest 1% | 2.78 and 3.17 times the floor |
+| bytes on the link for each fact | 408 |
+| a meeting with nothing to exchange | 1,263 bytes, 3.27 round trips |
+
+[`results/scenarios.md`](../results/scenarios.md) has every run, beside the later version's.
