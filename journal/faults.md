@@ -111,7 +111,7 @@ each fix. It is also by far the slowest, since each input opens a store, mends i
 
 ### Again, after the last fixes
 
-An independent check repeated both on commit `e0214ae`, once each. **None of seeds 0 to 99,999 failed** (89 CPU-minutes, 1,358,491 meetings, 1,131,998 power losses).
+An independent check repeated both on commit `a6682ac`, once each. **None of seeds 0 to 99,999 failed** (89 CPU-minutes, 1,358,491 meetings, 1,131,998 power losses).
 Each fuzz target ran for 10 CPU-minutes from fresh first inputs, with **no finding**:
 
 | `fact` | `message` | `sums` | `handshake` | `dialer` | `listener` | `snapshot` | `store` |

@@ -22,7 +22,7 @@ The recorder signs nothing itself: real devices make every fact, so it needs no 
 10 virtual machines with one core each (43 to 50% busy at the median in the first run), 50 daemons, 8 minutes of load. All three runs had the same schedule of outside faults:
 **61 power losses** that drop unsynced writes, 7 partitions, 5 paused machines, disks filled on six machines (two for over three minutes, through further power losses), and one machine replaced.
 
-| | first run | after the fix | commit `e0214ae` |
+| | first run | after the fix | commit `a6682ac` |
 | --- | --- | --- | --- |
 | requests | 429,110 | 412,954 | 448,514 |
 | facts | 32,817 | 30,238 | 31,561 |
@@ -84,7 +84,7 @@ The lab's judge calls a `complete` meeting a broken promise only if *live* facts
 
 ## After the last fixes
 
-The third run above is on commit `e0214ae`, and was made once. On the same commit, one run of `python3 -m checker local /tmp/run --seconds 120 --fault-gap 4` gave **0 violations**: 139,834 requests, 33,116 answers judged, 1,762 complete meetings,
+The third run above is on commit `a6682ac`, and was made once. On the same commit, one run of `python3 -m checker local /tmp/run --seconds 120 --fault-gap 4` gave **0 violations**: 139,834 requests, 33,116 answers judged, 1,762 complete meetings,
 84 kills, 26 wipes, 21 old copies, 102 damaged files and 76 repairs. The 12 devices that were not revoked ended with the same digests.
 
 ## Not covered

@@ -25,7 +25,7 @@ Rosters were the choice to make, since their 16 keys are most of the store's byt
 
 | option | bytes a fact: members unchanged | three replaced in each version | median in floors: unchanged | replaced |
 | --- | --- | --- | --- | --- |
-| 4 bytes for each member (`d85de80`) | 193 | 194 | 1.50 to 1.55 | 1.50 to 1.57 |
+| 4 bytes for each member (`ca2a7ae`) | 193 | 194 | 1.50 to 1.55 | 1.50 to 1.57 |
 | **changes from an earlier list, named by its hash** | 169 | 176 | 1.33 to 1.36 | 1.39 to 1.43 |
 
 Both were built and run side by side three times, on the first 160 meetings, with 100,000 facts in each store and the machine
@@ -44,7 +44,7 @@ and the listener starts as soon as it can decode. The spare ones use bytes, and 
 
 | cell | bytes a fact | median in floors | slowest 1% | signatures to make a colliding pair |
 | --- | --- | --- | --- | --- |
-| 8 bytes, with 5-byte ids and requests (`070929f`) | 160 | 1.28 to 1.31 | 1.46 to 1.51 | 2^20: a minute |
+| 8 bytes, with 5-byte ids and requests (`fdfd363`) | 160 | 1.28 to 1.31 | 1.46 to 1.51 | 2^20: a minute |
 | **11 bytes, with 8-byte ids** | 169 | 1.33 to 1.36 | 1.56 to 1.74 | 2^32: days of a core |
 
 The narrow cell is 3% faster, in the same three runs as above. It lost all the same: each colliding pair that two devices hold
