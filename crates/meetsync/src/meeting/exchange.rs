@@ -2,32 +2,18 @@
 
 use std::collections::VecDeque;
 
-use super::flood::Offers;
 use super::message::Message;
-use super::reconcile::{Conclusion, Follower, Leader};
-use super::transfer::{Inbox, Outbox};
+use super::offers::Offers;
+use super::reconcile::{Follower, Leader};
+use super::report::Conclusion;
+use super::table::Table;
 use super::urgent::Urgent;
 use super::{Failure, Host, Report, Result, Side, rumours};
 use crate::fact::Key;
-use crate::store::{Generation, Path, Position};
+use crate::store::{Generation, Position};
 
 /// Each may take hundreds of bytes, and an honest peer's window never leaves so many to be acknowledged.
 const MAX_UNSENT_MESSAGES: usize = 1024;
-
-/// What the parts of an exchange share.
-pub struct Table {
-    pub peer: Key,
-    pub salt: [u8; 32],
-    pub outgoing: Vec<Message>,
-    pub inbox: Inbox,
-    pub outbox: Outbox,
-    pub offers: Offers,
-    /// The lanes that the urgent path left out. A round is likely to want them out too.
-    pub crowded: Vec<Path>,
-    pub peer_facts: u64,
-    pub conclusion: Option<Conclusion>,
-    pub is_done: bool,
-}
 
 pub struct Exchange {
     table: Table,
@@ -47,19 +33,7 @@ enum Role {
 impl Exchange {
     pub fn new(host: &Host, side: Side, peer: Key, salt: [u8; 32]) -> Result<Self> {
         let view = host.ledger.store().view()?;
-        let mut table = Table {
-            peer,
-            salt,
-            outgoing: Vec::new(),
-            inbox: Inbox::default(),
-            outbox: Outbox::default(),
-            offers: Offers::default(),
-            crowded: Vec::new(),
-            peer_facts: 0,
-            conclusion: None,
-            is_done: false,
-        };
-        table.inbox.limit_to(host, None);
+        let mut table = Table::new(host, peer, salt);
         let mut urgent = Urgent::new(&view);
         let role = match side {
             Side::Dialer => Role::Follower(Box::default()),
@@ -142,21 +116,25 @@ impl Exchange {
         if !outgoing.is_empty() || !is_idle || !self.urgent.is_settled() {
             return Ok(());
         }
-        self.advance(host, outgoing)?;
-        if outgoing.is_empty() {
-            self.table.outbox.next(host, outgoing)?;
-        }
-        // The outbox may have found that all it held was sent already, and nothing else would tell the role.
-        if outgoing.is_empty() { self.advance(host, outgoing) } else { Ok(()) }
+        self.work(host)?;
+        self.flush(outgoing);
+        Ok(())
     }
 
-    fn advance(&mut self, host: &Host, outgoing: &mut VecDeque<Message>) -> Result<()> {
-        match &mut self.role {
-            _ if self.table.is_done => {}
-            Role::Leader(leader) => leader.advance(host, &mut self.table)?,
-            Role::Follower(follower) => follower.advance(host, &mut self.table)?,
+    /// The role and the outbox each make room for the other, and either may take a step that sends nothing.
+    /// No message would come to wake them after that, so they take turns until one sends or neither can move.
+    fn work(&mut self, host: &Host) -> Result<()> {
+        let table = &mut self.table;
+        while table.outgoing.is_empty() {
+            match &mut self.role {
+                _ if table.is_done => {}
+                Role::Leader(leader) => leader.advance(host, table)?,
+                Role::Follower(follower) => follower.advance(host, table)?,
+            }
+            if table.outgoing.is_empty() && !table.outbox.next(host, &mut table.outgoing)? {
+                break;
+            }
         }
-        self.flush(outgoing);
         Ok(())
     }
 
@@ -169,7 +147,7 @@ impl Exchange {
         let Table { inbox, outbox, peer_facts, .. } = &self.table;
         (report.facts_received, report.facts_sent) = (inbox.facts, outbox.facts);
         report.peer_facts = *peer_facts;
-        if inbox.declined || outbox.declined {
+        if self.table.has_declined() {
             report
                 .reason
                 .get_or_insert_with(|| "facts were declined, for a full disk or a cap on floods".into());

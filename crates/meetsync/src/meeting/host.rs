@@ -1,6 +1,8 @@
 use std::time::Duration;
 
-use super::{FloodWatch, LinkKey};
+use super::channel::LinkKey;
+use super::flood::FloodWatch;
+use crate::store;
 use crate::trust::Ledger;
 
 #[derive(Clone, Copy, Debug)]
@@ -17,4 +19,11 @@ pub struct Host<'a> {
     pub floods: &'a FloodWatch,
     pub limits: Limits,
     pub now: Duration,
+}
+
+impl Host<'_> {
+    /// How many more facts of floods the device will take.
+    pub(super) fn flood_allowance(&self) -> store::Result<u64> {
+        self.floods.allowance(self.ledger.store(), self.limits.max_flood_facts)
+    }
 }

@@ -1,20 +1,16 @@
 //! All that can be said in a meeting. Messages are encoded with postcard, so the order of variants and of
 //! fields is part of the protocol.
 
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use super::reconcile::{Gauge, Selection};
+use super::list::{List, Short};
+use super::sets::{Gauge, Selection};
 use crate::fact::FactId;
 use crate::store::{Path, Section};
 
-/// The most items in any list.
-pub const MAX_LIST: usize = 8192;
-
 /// Facts as a fact file, each after those that it names.
 pub type Bundle = ByteBuf;
-/// The first eight bytes of an id or a key.
-pub type Short = [u8; 8];
 
 #[derive(Clone, Debug, Serialize, Deserialize, strum::IntoStaticStr)]
 pub enum Message {
@@ -164,41 +160,5 @@ impl std::fmt::Display for Message {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         let name: &str = self.into();
         write!(f, "{name} ({} bytes)", self.size())
-    }
-}
-
-/// A list that is refused as soon as it proves longer than [`MAX_LIST`].
-#[derive(Clone, Debug, Serialize)]
-pub struct List<T>(pub Vec<T>);
-
-impl<T> FromIterator<T> for List<T> {
-    fn from_iter<I: IntoIterator<Item = T>>(items: I) -> Self {
-        Self(items.into_iter().collect())
-    }
-}
-
-impl<'de, T: Deserialize<'de>> Deserialize<'de> for List<T> {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        struct Capped<T>(Vec<T>);
-
-        impl<'de, T: Deserialize<'de>> serde::de::Visitor<'de> for Capped<T> {
-            type Value = List<T>;
-
-            fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-                write!(f, "at most {MAX_LIST} items")
-            }
-
-            fn visit_seq<A: serde::de::SeqAccess<'de>>(mut self, mut items: A) -> Result<List<T>, A::Error> {
-                while let Some(item) = items.next_element()? {
-                    if self.0.len() == MAX_LIST {
-                        return Err(serde::de::Error::invalid_length(MAX_LIST + 1, &self));
-                    }
-                    self.0.push(item);
-                }
-                Ok(List(self.0))
-            }
-        }
-
-        deserializer.deserialize_seq(Capped(Vec::new()))
     }
 }

@@ -7,20 +7,28 @@
 //! 4. `reconcile`: the listener finds the rest of the difference, and proves by a digest that none is left.
 //! 5. `transfer`: facts cross in groups, each committed whole, so a cut meeting keeps what it got.
 //!
-//! `flood` finds the lanes that must wait until all the others have crossed.
+//! `flood` finds the lanes that must wait until all the others have crossed, and `offers` gets the
+//! revocations that matter out of them.
+//!
+//! Each part uses only those before it here: `list`, `sets`, `message`, `channel`, `flood`, `host`, `transfer`,
+//! `offers`, `table`, `rumours`, `urgent`, `reconcile`, `exchange`, `peer`, `stages`.
 
 mod channel;
 mod exchange;
 mod failure;
 mod flood;
 mod host;
+mod list;
 mod message;
+mod offers;
 mod pace;
 mod peer;
 mod reconcile;
 mod report;
 mod rumours;
+mod sets;
 mod stages;
+mod table;
 mod transfer;
 mod urgent;
 
@@ -42,7 +50,7 @@ pub(crate) use transfer::group;
 #[doc(hidden)]
 pub mod wire {
     pub use super::channel::Channel;
-    pub use super::message::{Message, Open, Proposal};
+    pub use super::message::{Message, Open, Opened, Proposal};
     pub use super::transfer::Packed;
 }
 

@@ -47,6 +47,13 @@ pub struct Report {
     pub millis: u64,
 }
 
+/// A round whose digests agreed.
+pub struct Conclusion {
+    pub outcome: Outcome,
+    pub peer_caught_up: bool,
+    pub generation: Generation,
+}
+
 /// Evidence that this device holds what a trusted, caught-up peer held.
 #[derive(Clone, Copy, Debug)]
 pub struct Proof {

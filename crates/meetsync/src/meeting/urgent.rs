@@ -4,11 +4,11 @@
 //! cannot get in their way. If it does not decode, the other side tries with more cells or with crowded lanes
 //! left out, and so on by turns. It need not find everything: the rounds that follow cover these facts too.
 
-use super::exchange::Table;
-use super::flood::{self, Aside};
-use super::message::{Message, Short};
-use super::reconcile::{Difference, Gauge, Selection};
-use super::{Failure, Host, Result};
+use super::list::Short;
+use super::message::Message;
+use super::sets::{Aside, Difference, Gauge, Selection};
+use super::table::Table;
+use super::{Failure, Host, Result, flood};
 use crate::store::sums::{Sketch, Sum};
 use crate::store::{Path, Position, Section, View};
 

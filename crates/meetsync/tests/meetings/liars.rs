@@ -1,6 +1,7 @@
 //! Lies whose harm could outlast the liar's own meeting. The simulator tells many more.
 
-use meetsync::meeting::Outcome;
+use meetsync::meeting::wire::{Channel, Message, Opened};
+use meetsync::meeting::{LinkKey, Outcome, Side};
 
 use crate::link::both_ways;
 use crate::network::{Network, count_held, give, held};
@@ -25,4 +26,40 @@ fn a_false_cry_of_flood_does_not_keep_a_later_backlog_from_crossing_in_order() {
         assert_eq!(held(&victim), held(&honest));
         assert_eq!((victim.status().unwrap().floods, honest.status().unwrap().floods), (vec![], vec![]));
     });
+}
+
+/// An empty piece once counted as one of those promised, and the next took the count below zero.
+#[test]
+fn an_empty_piece_of_a_sketch_ends_the_meeting() {
+    let net = Network::new();
+    let victim = net.device(&net.teams[20][4], &[]);
+    let link_key = LinkKey::new(&net.teams[3][3].secret, net.charter.id(), [7; 32]).unwrap();
+    let mut liar = Channel::new(&link_key, net.charter.id(), Side::Dialer, [8; 32]);
+    let mut session = victim.meet(Side::Listener).unwrap();
+    let mut say = |messages: Vec<Message>| {
+        let mut answers = Vec::new();
+        session.receive(&liar.write(messages.into_iter()).unwrap());
+        while let Some(bytes) = session.transmit() {
+            liar.read(&bytes, &mut answers).unwrap();
+        }
+        answers
+    };
+    let Some(Message::Open(open)) = say(vec![]).into_iter().find(|said| matches!(said, Message::Open(_)))
+    else {
+        panic!("the listener opened no round");
+    };
+    let mut gauge = open.gauge;
+    gauge.count += 20;
+    let opened = Opened {
+        caught_up: true,
+        floods: [].into_iter().collect(),
+        sections: std::array::from_fn(|_| gauge.clone()),
+        gauge,
+        seal: [0; 16],
+        cells: vec![1; 11].into(),
+        pieces: 1,
+    };
+    let pieces = [vec![], vec![1; 11]].map(|cells| Message::Cells(cells.into()));
+    say([Message::Opened(opened)].into_iter().chain(pieces).collect());
+    assert!(session.finish().reason.unwrap().contains("no cells where some are due"));
 }

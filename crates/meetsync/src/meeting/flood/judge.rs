@@ -5,8 +5,7 @@
 
 use itertools::Itertools;
 
-use super::Aside;
-use crate::meeting::reconcile::{Gauge, Selection};
+use crate::meeting::sets::{Aside, Gauge, Selection};
 use crate::store::{Path, Result, Section, View};
 use crate::trust::Trust;
 

@@ -6,14 +6,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::judge::held_floods;
-use super::{Aside, LEAST_FLOOD};
+use super::judge::{LEAST_FLOOD, held_floods};
 use crate::fact::{Key, Scope};
-use crate::meeting::Host;
-use crate::meeting::reconcile::Gauge;
-use crate::store::sums::Tally;
+use crate::meeting::sets::{Aside, Gauge};
 use crate::store::{Lane, Path, Result, Section, Store, View};
-use crate::trust::Trust;
+use crate::trust::{Ledger, Trust};
 
 /// A peer's word that a flood is unfinished is believed for this long.
 const CLAIM_LIFE: Duration = Duration::from_secs(24 * 60 * 60);
@@ -78,8 +75,14 @@ impl FloodWatch {
     }
 
     /// Takes note of a round that ended with these floods set aside, each with the peer's gauge of it.
-    pub(in crate::meeting) fn record(&self, host: &Host, peer: Key, aside: &[(Path, Gauge)]) -> Result<()> {
-        let trust = host.ledger.trust()?;
+    pub(in crate::meeting) fn record(
+        &self,
+        ledger: &Ledger,
+        peer: Key,
+        aside: &[(Path, Gauge)],
+        now: Duration,
+    ) -> Result<()> {
+        let trust = ledger.trust()?;
         let view = trust.view().clone();
         // A peer that is cut off may be a revoked admin's spare key. Its word neither makes nor ends a claim.
         let witness = trust.live_grants(&peer)?.next().transpose()?.map(|grant| grant.lane.child(peer));
@@ -92,14 +95,14 @@ impl FloodWatch {
             }
         }
         for (path, theirs) in aside {
-            let mine = Gauge::of(&tally(&view, path)?, Gauge::FINE);
+            let mine = Gauge::under(&view, path)?;
             let known = floods.iter().position(|flood| flood.path == *path);
             let index = known.unwrap_or_else(|| {
                 floods.insert(0, Flood { path: path.clone(), claim: None, held_at_first: mine.count });
                 0
             });
             if let Some(by) = witness.clone().filter(|_| mine.surely_lacks_some_of(theirs)) {
-                floods[index].claim(&view, by, theirs.count.max(mine.count + 1), host.now)?;
+                floods[index].claim(&view, by, theirs.count.max(mine.count + 1), now)?;
             }
         }
         // A peer that names floods at random must not push out those that are real.
@@ -109,22 +112,21 @@ impl FloodWatch {
             floods.iter().map(|flood| (flood.path.clone(), flood.held_at_first)).collect();
         drop(floods);
         if after.iter().any(|(path, _)| !before.contains(path))
-            && let Err(error) = host.ledger.store().remember_floods(after)
+            && let Err(error) = ledger.store().remember_floods(after)
         {
             tracing::debug!(%error, "a flood will have to be found again after a restart");
         }
         Ok(())
     }
 
-    /// How many more facts of floods this device will take.
-    pub(in crate::meeting) fn allowance(&self, host: &Host) -> Result<u64> {
-        let store = host.ledger.store();
+    /// How many more facts of floods this device will take, of `most` in all.
+    pub(in crate::meeting) fn allowance(&self, store: &Store, most: u64) -> Result<u64> {
         if !store.is_caught_up() {
             return Ok(u64::MAX);
         }
         let (view, floods) = (store.view()?, self.floods.lock().clone());
-        let held: u64 = floods.iter().map(|flood| flood.taken(&view)).sum::<Result<_>>()?;
-        let left = host.limits.max_flood_facts.saturating_sub(held + self.surcharges.load(Relaxed));
+        let taken: u64 = floods.iter().map(|flood| flood.taken(&view)).sum::<Result<_>>()?;
+        let left = most.saturating_sub(taken + self.surcharges.load(Relaxed));
         Ok(if store.is_tight() { 0 } else { left })
     }
 
@@ -152,7 +154,7 @@ impl FloodWatch {
                 && (unfinished || flood.taken(trust.view())? > 0 || flood.stands_out(trust.view())?)
             {
                 let claimed = flood.claim.as_ref().filter(|_| unfinished).map_or(0, |claim| claim.total);
-                let facts = tally(trust.view(), &flood.path)?.count.max(claimed);
+                let facts = held(trust.view(), &flood.path)?.max(claimed);
                 warnings.push(FloodWarning { key, facts, revoked: !trust.is_live(&lane)?, unfinished });
             }
         }
@@ -163,7 +165,7 @@ impl FloodWatch {
 impl Flood {
     /// How much of it this device has taken, or zero while honest growth could explain that.
     fn taken(&self, view: &View) -> Result<u64> {
-        let taken = tally(view, &self.path)?.count.saturating_sub(self.held_at_first);
+        let taken = held(view, &self.path)?.saturating_sub(self.held_at_first);
         Ok(if taken >= LEAST_FLOOD.max(self.held_at_first / 2) { taken } else { 0 })
     }
 
@@ -185,15 +187,15 @@ impl Flood {
         let Some(claim) = &self.claim else { return Ok(()) };
         let is_borne_out =
             self.held_outside(view, claim.suspect.as_ref())? >= claim.held + EVIDENCE.max(claim.held / 64);
-        if !is_borne_out || claim.by.last() == Some(&peer) || tally(view, &self.path)?.count >= claim.total {
+        if !is_borne_out || claim.by.last() == Some(&peer) || held(view, &self.path)? >= claim.total {
             self.claim = None;
         }
         Ok(())
     }
 
     fn held_outside(&self, view: &View, part: Option<&Path>) -> Result<u64> {
-        let within = part.map(|part| tally(view, part)).transpose()?.map_or(0, |tally| tally.count);
-        Ok(tally(view, &self.path)?.count.saturating_sub(within))
+        let within = part.map_or(Ok(0), |part| held(view, part))?;
+        Ok(held(view, &self.path)?.saturating_sub(within))
     }
 
     fn is_unfinished(&self, trust: &Trust, now: Duration) -> Result<bool> {
@@ -208,6 +210,6 @@ impl Flood {
     }
 }
 
-fn tally(view: &View, path: &Path) -> Result<Tally> {
-    view.sum(&Section::ALL, path, &Tally::default())
+fn held(view: &View, path: &Path) -> Result<u64> {
+    Ok(Gauge::under(view, path)?.count)
 }

@@ -4,12 +4,14 @@ use std::time::Duration;
 
 use serde_bytes::ByteBuf;
 
-use super::round::{Round, agree, gauge_of, whole_seal};
-use super::{Difference, Gauge, MAX_LISTED, MAX_SKETCHED, Selection};
+use super::MAX_SKETCHED;
+use super::round::{Round, agree, whole_seal};
 use crate::fact::FactId;
-use crate::meeting::exchange::Table;
-use crate::meeting::flood::{Aside, is_plausible};
-use crate::meeting::message::{List, Message, Open, Opened, Proposal};
+use crate::meeting::flood::is_plausible;
+use crate::meeting::list::{List, MAX_LIST};
+use crate::meeting::message::{Message, Open, Opened, Proposal};
+use crate::meeting::sets::{Aside, Difference, Gauge, Selection};
+use crate::meeting::table::Table;
 use crate::meeting::transfer::Knowledge;
 use crate::meeting::{Failure, Host, Result};
 use crate::store::sums::{Sketch, Sum};
@@ -53,9 +55,9 @@ impl Follower {
             Message::Survey { selection, coarse, careful } if selection.is_modest() => {
                 survey(&view, aside, &selection, coarse, careful.then_some(&table.salt))?
             }
-            Message::ListIds(selection) if selection.is_modest() => Message::Ids(
-                selection.list(&view, aside, MAX_LISTED)?.into_iter().map(|(id, _)| id).collect(),
-            ),
+            Message::ListIds(selection) if selection.is_modest() => {
+                Message::Ids(selection.list(&view, aside, MAX_LIST)?.into_iter().map(|(id, _)| id).collect())
+            }
             Message::Swap { selection, have, most } if selection.is_modest() => {
                 swap(&view, aside, table, &selection, &have.0, most)?
             }
@@ -73,8 +75,7 @@ impl Follower {
     pub fn advance(&mut self, host: &Host, table: &mut Table) -> Result<()> {
         let is_overdue = |began: Duration| host.now.saturating_sub(began) > host.limits.max_flood_airtime;
         if self.floods_began.is_some_and(is_overdue) {
-            table.outgoing.push(Message::Bye);
-            table.is_done = true;
+            table.hang_up();
         } else if let Some(open) = self.opening.take() {
             self.open(host, table, &open)?;
         }
@@ -106,7 +107,7 @@ impl Follower {
         let cells = round.sum(&Sketch::empty(all))?.to_bytes();
         let (first, pieces) = cells.split_at(cells.len().min(first * Sketch::CELL_BYTES));
         let pieces = pieces.chunks(PIECE_CELLS.max(all / 12) * Sketch::CELL_BYTES);
-        let floods = aside.paths().iter().map(|path| Ok((path.clone(), gauge_of(&round.view, path)?)));
+        let floods = aside.paths().iter().map(|path| Ok((path.clone(), Gauge::under(&round.view, path)?)));
         let [a, b, c] = Section::ALL
             .map(|section| Selection::section(section).gauge(&round.view, &round.aside, Gauge::ROUGH));
         table.outgoing.push(Message::Opened(Opened {
@@ -133,7 +134,7 @@ impl Follower {
         if !remainder.is_outdated {
             round.conclude(host, table, floods, &remainder)?;
         }
-        let allowance = host.floods.allowance(host)?;
+        let allowance = host.flood_allowance()?;
         if !remainder.live_floods.is_empty() {
             self.floods_began = host.ledger.store().is_caught_up().then_some(host.now);
         }
@@ -152,10 +153,10 @@ fn choose_aside(
 ) -> Result<(Aside, Option<u64>)> {
     Aside::from_peer(proposals.iter().map(|proposal| proposal.path.clone()).collect())?;
     let trust = host.ledger.trust()?;
-    let (mut mine, mut theirs) = (gauge_of(trust.view(), &Path::default())?, theirs.clone());
+    let (mut mine, mut theirs) = (Gauge::under(trust.view(), &Path::default())?, theirs.clone());
     let mut aside = Aside::default();
     for Proposal { path, gauge, insist } in proposals {
-        let held = gauge_of(trust.view(), path)?;
+        let held = Gauge::under(trust.view(), path)?;
         if *insist || is_plausible(&trust, path, &held, gauge)? {
             (mine, theirs) = (mine.without(&held), theirs.without(gauge));
             aside.extend([path.clone()]);

@@ -8,22 +8,13 @@
 //! also finds the floods. If ground ids defeat the cheap sums, the descent compares digests and lists ids.
 
 mod descent;
-mod difference;
 mod follower;
-mod gauge;
 mod leader;
 mod requests;
 mod round;
-mod selection;
 
-pub use difference::Difference;
 pub use follower::Follower;
-pub use gauge::Gauge;
 pub use leader::Leader;
-pub use round::Conclusion;
-pub use selection::Selection;
 
 /// The largest difference that one sketch is trusted with.
 const MAX_SKETCHED: u64 = 1200;
-/// The most ids that are listed, and the most facts that are asked for, at once.
-const MAX_LISTED: usize = super::message::MAX_LIST;

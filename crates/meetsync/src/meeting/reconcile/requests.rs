@@ -1,7 +1,8 @@
 use std::collections::VecDeque;
 
-use crate::meeting::exchange::Table;
-use crate::meeting::message::{Message, Short};
+use crate::meeting::list::Short;
+use crate::meeting::message::Message;
+use crate::meeting::table::Table;
 
 /// Each `Want` and `Swap` that the dialer has yet to serve.
 #[derive(Default)]

@@ -1,18 +1,12 @@
 //! What both sides keep of a round.
 
-use super::{Gauge, Selection};
-use crate::meeting::exchange::Table;
-use crate::meeting::flood::{Aside, LEAST_FLOOD};
+use crate::meeting::flood::LEAST_FLOOD;
+use crate::meeting::report::Conclusion;
+use crate::meeting::sets::{Aside, Gauge, Selection};
+use crate::meeting::table::Table;
 use crate::meeting::{Host, Outcome, Result};
-use crate::store::sums::{Digest, Sum, Tally};
-use crate::store::{self, Generation, Path, Section, View};
-
-/// A round whose digests agreed.
-pub struct Conclusion {
-    pub outcome: Outcome,
-    pub peer_caught_up: bool,
-    pub generation: Generation,
-}
+use crate::store::sums::{Digest, Sum};
+use crate::store::{self, Path, Section, View};
 
 pub struct Round {
     /// The store as it was when the round began.
@@ -56,10 +50,11 @@ impl Round {
 
     pub fn remainder(&self, host: &Host, table: &Table) -> Result<Remainder> {
         let trust = host.ledger.trust()?;
+        let arrived = trust.view().len().saturating_sub(self.view.len());
         Ok(Remainder {
             live_floods: self.aside.live(&trust)?,
-            has_news: trust.view().len() - self.view.len() > table.inbox.facts - self.received,
-            is_outdated: !self.aside.keeping_accepted(&trust)?.keeps_the_same_as(&self.aside),
+            has_news: arrived > table.inbox.facts - self.received,
+            is_outdated: arrived > 0 && !self.aside.keeping_accepted(&trust)?.keeps_the_same_as(&self.aside),
         })
     }
 
@@ -74,10 +69,10 @@ impl Round {
         self.view.check()?;
         let floods: Vec<_> = self.aside.paths().iter().cloned().zip(theirs.iter().cloned()).collect();
         // First, so that the device is never fresh without knowing which teams it cannot answer for.
-        host.floods.record(host, table.peer, &floods)?;
+        host.floods.record(host.ledger, table.peer, &floods, host.now)?;
         if !remainder.live_floods.is_empty() {
             // The slack is for honest facts that are still on their way.
-            table.inbox.limit_to(host, Some(host.floods.allowance(host)?.saturating_add(LEAST_FLOOD)));
+            table.inbox.limit_to(host, Some(host.flood_allowance()?.saturating_add(LEAST_FLOOD)));
         }
         let outcome = if remainder.live_floods.is_empty() { Outcome::Complete } else { Outcome::Honest };
         table.conclusion = Some(Conclusion {
@@ -87,11 +82,6 @@ impl Round {
         });
         table.offers.begin(host, &mut table.outgoing, &remainder.live_floods, Section::SubkeyRevocations)
     }
-}
-
-/// Gauges all the facts under a path.
-pub fn gauge_of(view: &View, path: &Path) -> store::Result<Gauge> {
-    Ok(Gauge::of(&view.sum(&Section::ALL, path, &Tally::default())?, Gauge::FINE))
 }
 
 pub fn whole_seal(view: &View, table: &Table) -> store::Result<[u8; 16]> {

@@ -6,7 +6,8 @@ use std::time::Duration;
 use super::packing::{Packer, Style};
 use super::window::Window;
 use super::{Recent, group, order};
-use crate::meeting::message::{MAX_LIST, Message};
+use crate::meeting::list::MAX_LIST;
+use crate::meeting::message::Message;
 use crate::meeting::{Failure, Host, Result};
 use crate::store::{Link, Position, Record, View};
 
@@ -92,6 +93,9 @@ impl Outbox {
         knowledge: Knowledge,
         was_requested: bool,
     ) -> Result<()> {
+        if positions.is_empty() && !was_requested {
+            return Ok(());
+        }
         if knowledge == Knowledge::Partial {
             self.behind_from = self.behind_from.into_iter().chain(positions.iter().copied()).min();
         }
@@ -157,26 +161,22 @@ impl Outbox {
         self.pack(host, false, |outbox| first_unsent(&mut outbox.urgent, &outbox.sent, true))
     }
 
-    /// The next of the other facts, if the window has room.
-    pub fn next(&mut self, host: &Host, outgoing: &mut VecDeque<Message>) -> Result<()> {
-        while outgoing.is_empty()
-            && self.has_room()
-            && let Some(batch) = self.batches.front_mut()
-        {
-            if !std::mem::replace(&mut batch.is_sorted, true) {
-                let unsorted = std::mem::take(&mut batch.positions).into();
-                batch.positions =
-                    order::sorted(&host.ledger.trust()?, unsorted, |at| self.queued.contains(&at))?
-                        .concat()
-                        .into();
-            }
-            outgoing.extend(self.pack(host, false, |outbox| {
-                first_unsent(&mut outbox.batches.front_mut()?.positions, &outbox.sent, false)
-            })?);
-            let finished = self.batches.pop_front_if(|batch| batch.positions.is_empty());
-            outgoing.extend(finished.filter(|batch| batch.was_requested).map(|_| Message::Served));
+    /// Works on the oldest batch of the other facts, and says whether there was one and room for it.
+    /// It may have nothing to send, if all that was left of it went along with earlier facts.
+    pub fn next(&mut self, host: &Host, outgoing: &mut Vec<Message>) -> Result<bool> {
+        let has_room = self.has_room();
+        let Some(batch) = self.batches.front_mut().filter(|_| has_room) else { return Ok(false) };
+        if !std::mem::replace(&mut batch.is_sorted, true) {
+            let unsorted = std::mem::take(&mut batch.positions).into();
+            let sorted = order::sorted(&host.ledger.trust()?, unsorted, |at| self.queued.contains(&at))?;
+            batch.positions = sorted.concat().into();
         }
-        Ok(())
+        outgoing.extend(self.pack(host, false, |outbox| {
+            first_unsent(&mut outbox.batches.front_mut()?.positions, &outbox.sent, false)
+        })?);
+        let finished = self.batches.pop_front_if(|batch| batch.positions.is_empty());
+        outgoing.extend(finished.filter(|batch| batch.was_requested).map(|_| Message::Served));
+        Ok(true)
     }
 
     /// The peer must be able to ask for all that is in flight again, in one list.

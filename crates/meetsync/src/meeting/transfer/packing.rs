@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::fact::{Body, Cosignature, Date, Fact, Guardians, Key, Role, Roster, Scope, Signature};
-use crate::meeting::message::List;
+use crate::meeting::list::List;
 use crate::store::{Lane, Listing, Position, Result, View};
 
 /// The first bytes of an id or a key. Among three million facts, one in 1,400 is ambiguous.

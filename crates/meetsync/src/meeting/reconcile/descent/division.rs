@@ -6,9 +6,8 @@ use serde_bytes::ByteBuf;
 
 use super::Descent;
 use super::slice::{Part, SKETCHED_FACTS, Size, Slice};
-use crate::meeting::flood::{self, Aside, Evidence, LEAST_FLOOD, Suspicion};
-use crate::meeting::reconcile::selection::MAX_PARTS;
-use crate::meeting::reconcile::{Gauge, Selection};
+use crate::meeting::flood::{self, Evidence, LEAST_FLOOD, Suspicion};
+use crate::meeting::sets::{Aside, Gauge, MAX_PARTS, Selection};
 use crate::meeting::{Failure, Result};
 use crate::store::{self, Path, Section, View};
 use crate::trust::Trust;

@@ -10,11 +10,12 @@ mod slice;
 use std::collections::{BinaryHeap, VecDeque};
 
 use super::requests::Requests;
-use super::round::{Round, gauge_of};
-use super::{Difference, Gauge, MAX_LISTED, Selection};
-use crate::meeting::exchange::Table;
-use crate::meeting::flood::{Aside, Suspicion};
-use crate::meeting::message::{Message, Short};
+use super::round::Round;
+use crate::meeting::flood::Suspicion;
+use crate::meeting::list::{MAX_LIST, Short};
+use crate::meeting::message::Message;
+use crate::meeting::sets::{Aside, Difference, Gauge, Selection};
+use crate::meeting::table::Table;
 use crate::meeting::transfer::Knowledge;
 use crate::meeting::{Failure, Host, Result};
 use crate::store::sums::{Sketch, Sum};
@@ -68,7 +69,7 @@ impl Descent {
     ) -> Result<Self> {
         let mut descent = Self::new(round, goal);
         for (path, theirs) in floods {
-            let size = Size::of(&gauge_of(&round.view, path)?, theirs);
+            let size = Size::of(&Gauge::under(&round.view, path)?, theirs);
             for (rank, section) in Section::ALL.into_iter().enumerate() {
                 let selection = Selection::new(&[section], path.clone(), true);
                 let slice = Slice::new(selection, section, rank, size, Method::Divide);
@@ -105,7 +106,7 @@ impl Descent {
     pub fn advance(&mut self, host: &Host, table: &mut Table, requests: &mut Requests) -> Result<()> {
         self.drop_what_may_not_cross(host, table)?;
         // A fast link needs thousands of facts in hand. On a slow one, their cells would be sent in vain.
-        let enough = ((table.inbox.facts + table.outbox.facts) / 8).clamp(400, 2 * MAX_LISTED as u64);
+        let enough = ((table.inbox.facts + table.outbox.facts) / 8).clamp(400, 2 * MAX_LIST as u64);
         while self.asked.len() < MAX_QUESTIONS_IN_FLIGHT
             && let Some(next) = self.waiting.peek()
             && (next.is_scout()
@@ -202,13 +203,13 @@ impl Descent {
             Method::Sketch => Message::Slice { selection, cells: slice.cells as u16 },
             Method::List => Message::ListIds(selection),
             Method::Swap => {
-                let have = selection.list(trust.view(), &self.aside, MAX_LISTED)?;
+                let have = selection.list(trust.view(), &self.aside, MAX_LIST)?;
                 // What came along with earlier slices may have left little to ask for.
                 if have.len() as u64 > 2 * slice.size.mine + 64 {
                     self.divide_each(&slice);
                     return Ok(());
                 }
-                let most = self.goal.take(slice.size.backlog).min(2 * MAX_LISTED as u64);
+                let most = self.goal.take(slice.size.backlog).min(2 * MAX_LIST as u64);
                 requests.expect(table, slice.size.backlog);
                 Message::Swap {
                     selection,
@@ -250,6 +251,6 @@ impl Descent {
         mine.truncate(self.goal.give(mine.len() as u64).try_into().unwrap_or(usize::MAX));
         theirs.truncate(self.goal.take(theirs.len() as u64).try_into().unwrap_or(usize::MAX));
         requests.want(table, theirs);
-        if mine.is_empty() { Ok(()) } else { table.outbox.push(mine, Knowledge::Partial, false) }
+        table.outbox.push(mine, Knowledge::Partial, false)
     }
 }

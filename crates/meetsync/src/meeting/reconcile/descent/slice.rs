@@ -5,7 +5,8 @@ use std::cmp::Ordering;
 use itertools::Itertools;
 
 use crate::meeting::flood::Suspicion;
-use crate::meeting::reconcile::{Gauge, MAX_LISTED, Selection};
+use crate::meeting::list::MAX_LIST;
+use crate::meeting::sets::{Gauge, Selection};
 use crate::store::sums::Sketch;
 use crate::store::{Path, Section};
 
@@ -46,7 +47,7 @@ impl Size {
     pub fn method(&self, sketches: bool) -> Method {
         let Self { mine, theirs, backlog } = *self;
         let can_list = |own: u64| {
-            mine.max(theirs) <= MAX_LISTED as u64
+            mine.max(theirs) <= MAX_LIST as u64
                 && own <= (backlog / LOPSIDED).max(if sketches { 0 } else { FEW })
         };
         if can_list(mine) && mine <= theirs {

@@ -2,6 +2,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::store::sums::{Sum, Tally};
+use crate::store::{Path, Result, Section, View};
 
 /// A tally as it is sent: enough to tell whether two sets seem to differ, and by about how much.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +29,11 @@ impl Gauge {
                 .collect::<Vec<_>>()
                 .into(),
         }
+    }
+
+    /// Of all the facts under a path, floods included.
+    pub fn under(view: &View, path: &Path) -> Result<Self> {
+        Ok(Self::of(&view.sum(&Section::ALL, path, &Tally::default())?, Self::FINE))
     }
 
     /// The gauge of this set without a part of it.

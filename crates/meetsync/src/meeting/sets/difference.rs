@@ -1,12 +1,11 @@
-use super::Selection;
+use super::{Aside, Selection};
 use crate::fact::FactId;
-use crate::meeting::flood::Aside;
-use crate::meeting::message::Short;
+use crate::meeting::list::Short;
 use crate::store::sums::{Sketch, Sum};
 use crate::store::{Position, Result, View};
 
 /// More facts than this with one short id would take 2^48 tries to make.
-const MAX_TWINS: usize = 4;
+const MAX_PER_SHORT_ID: usize = 4;
 
 /// What a sketch says that two sets differ by.
 #[derive(Default)]
@@ -46,7 +45,7 @@ impl Difference {
         let mut difference = Self::default();
         for short in shorts.into_iter().map(u64::to_be_bytes) {
             let before = difference.mine.len();
-            for record in view.with_id_prefix(&short)?.take(MAX_TWINS) {
+            for record in view.with_id_prefix(&short)?.take(MAX_PER_SHORT_ID) {
                 let record = record?;
                 difference.mine.extend(
                     selection.contains(view, aside, &record.fact)?.then_some((record.fact.id(), record.at)),
@@ -75,7 +74,7 @@ impl Difference {
     pub fn find(view: &View, shorts: &[Short]) -> Result<Vec<Position>> {
         let mut found = Vec::new();
         for short in shorts {
-            for record in view.with_id_prefix(short)?.take(MAX_TWINS) {
+            for record in view.with_id_prefix(short)?.take(MAX_PER_SHORT_ID) {
                 found.push(record?.at);
             }
         }

@@ -8,10 +8,11 @@ use std::collections::{HashSet, VecDeque};
 
 use itertools::Itertools;
 
+use super::list::Short;
+use super::message::Message;
+use super::transfer::{Knowledge, Outbox};
+use super::{Failure, Host, Result};
 use crate::fact::Key;
-use crate::meeting::message::{Message, Short};
-use crate::meeting::transfer::{Knowledge, Outbox};
-use crate::meeting::{Failure, Host, Result};
 use crate::store::{Path, Position, Record, Section};
 
 /// Keys in each page of one series. It starts small, since the first pages go ahead of everything.

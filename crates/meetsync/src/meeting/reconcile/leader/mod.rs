@@ -1,26 +1,29 @@
 //! The listener's part: it runs rounds until one proves that nothing is left.
 
+mod attempt;
+
 use std::cmp::Reverse;
 
 use itertools::Itertools;
 
 use super::descent::{Budget, Descent, Goal};
 use super::requests::Requests;
-use super::round::{Remainder, Round, agree, gauge_of, whole_seal};
-use super::{Difference, Gauge, MAX_SKETCHED, Selection};
-use crate::meeting::exchange::Table;
-use crate::meeting::flood::{Aside, is_plausible};
+use super::round::{Remainder, Round, agree, whole_seal};
+use crate::meeting::flood::is_plausible;
 use crate::meeting::message::{Message, Open, Opened, Proposal};
+use crate::meeting::sets::{Aside, Difference, Gauge};
+use crate::meeting::table::Table;
 use crate::meeting::transfer::Knowledge;
 use crate::meeting::{Failure, Host, Result};
 use crate::store::Path;
-use crate::store::sums::{Digest, Sketch, Sum};
+use attempt::{Attempt, Decoding};
 
 /// Honest devices need a handful, even with several floods between them.
 const MAX_ROUNDS: u32 = 24;
 /// News that keeps coming is left for the next meeting.
 const MAX_ROUNDS_FOR_NEWS: u32 = 3;
 
+#[derive(Default)]
 pub struct Leader {
     phase: Phase,
     /// The floods found in this meeting.
@@ -37,7 +40,9 @@ pub struct Leader {
     pieces: u8,
 }
 
+#[derive(Default)]
 enum Phase {
+    /// The dialer has yet to answer an `Open`.
     Opening,
     /// More cells are on their way.
     Decoding(Box<Attempt>),
@@ -52,42 +57,29 @@ enum Phase {
         remainder: Remainder,
         last: bool,
     },
-}
-
-/// A round, with the dialer's side of it.
-struct Attempt {
-    round: Round,
-    theirs: Opened,
-    /// About how many facts differ, and this side's sketch, if it is of any use.
-    estimate: u64,
-    sketch: Sketch,
+    /// Nothing more is expected, also after a step that failed.
+    #[default]
+    Done,
 }
 
 impl Leader {
     pub fn begin(host: &Host, table: &mut Table) -> Result<Self> {
-        let mut leader = Self {
-            phase: Phase::Opening,
-            found: Aside::default(),
-            suggested: Vec::new(),
-            requests: Requests::default(),
-            rounds: 0,
-            rounds_for_news: 0,
-            misled: 0,
-            has_drained: false,
-            pieces: 0,
-        };
+        let mut leader = Self::default();
         leader.phase = leader.open(host, table)?;
         Ok(leader)
     }
 
     pub fn handle(&mut self, host: &Host, table: &mut Table, message: Message) -> Result<()> {
-        self.phase = match (message, std::mem::replace(&mut self.phase, Phase::Opening)) {
+        self.phase = match (message, std::mem::take(&mut self.phase)) {
             (Message::Served, phase) if self.requests.served(table) => phase,
-            (Message::Agreed { caught_up }, Phase::Opening) if !table.is_done => {
-                agree(host, table, caught_up).map(|()| Phase::Opening)?
+            (Message::Agreed { caught_up }, Phase::Opening) => {
+                agree(host, table, caught_up).map(|()| Phase::Done)?
             }
             (Message::Opened(theirs), Phase::Opening) => self.on_opened(host, table, theirs)?,
-            (Message::Cells(more), Phase::Decoding(mut attempt)) if !more.is_empty() => {
+            (Message::Cells(more), Phase::Decoding(mut attempt)) => {
+                if more.is_empty() {
+                    return Err(Failure::Protocol("it sends no cells where some are due"));
+                }
                 self.pieces -= 1;
                 attempt.theirs.cells.extend_from_slice(&more);
                 self.decode(host, table, attempt)?
@@ -109,29 +101,20 @@ impl Leader {
         Ok(())
     }
 
-    /// Takes whatever step the transfers have made room for.
+    /// Takes all the steps that the transfers have made room for.
     pub fn advance(&mut self, host: &Host, table: &mut Table) -> Result<()> {
-        let was_settling = matches!(self.phase, Phase::Settling { .. });
-        self.phase = match std::mem::replace(&mut self.phase, Phase::Opening) {
+        self.phase = match std::mem::take(&mut self.phase) {
             Phase::Settling { attempt, difference } if self.is_settled(table) => {
                 self.verify(host, table, attempt, &difference)?
             }
-            Phase::Descending(mut descent) => {
-                descent.advance(host, table, &mut self.requests)?;
-                if descent.is_finished() && (descent.found_floods() || self.is_settled(table)) {
-                    self.after_descent(host, table, *descent)?
-                } else {
-                    Phase::Descending(descent)
-                }
-            }
             phase => phase,
         };
-        // A descent that has only just begun has asked nothing yet, so no answer would come to wake it.
-        if was_settling && matches!(self.phase, Phase::Descending(_)) {
-            self.advance(host, table)
-        } else {
-            Ok(())
-        }
+        // That may have begun a descent, which has asked nothing yet.
+        self.phase = match std::mem::take(&mut self.phase) {
+            Phase::Descending(descent) => self.advance_descent(host, table, descent)?,
+            phase => phase,
+        };
+        Ok(())
     }
 
     fn is_settled(&self, table: &Table) -> bool {
@@ -161,11 +144,11 @@ impl Leader {
         }
         let propose = |path: &Path| {
             let insist = self.found.paths().contains(path);
-            Ok(Proposal { path: path.clone(), gauge: gauge_of(&view, path)?, insist })
+            Ok(Proposal { path: path.clone(), gauge: Gauge::under(&view, path)?, insist })
         };
         table.outgoing.push(Message::Open(Open {
             caught_up: host.ledger.store().is_caught_up(),
-            gauge: gauge_of(&view, &Path::default())?,
+            gauge: Gauge::under(&view, &Path::default())?,
             floods: floods.paths().iter().map(propose).collect::<Result<_>>()?,
             seal: whole_seal(&view, table)?,
         }));
@@ -180,62 +163,31 @@ impl Leader {
         }
         let trust = host.ledger.trust()?;
         for (path, gauge) in theirs.floods.0.iter().filter(|_| self.rounds == 1) {
-            if !is_plausible(&trust, path, &gauge_of(trust.view(), path)?, gauge)? {
+            if !is_plausible(&trust, path, &Gauge::under(trust.view(), path)?, gauge)? {
                 // The dialer added it blindly. It sees this side's gauges of all of them in the next round.
                 return self.open(host, table);
             }
         }
         let round = Round::begin(host, table, &aside, theirs.caught_up)?;
-        let estimate = round.gauge()?.difference(&theirs.gauge);
-        let is_of_use = (1..=2 * MAX_SKETCHED).contains(&estimate);
-        let sketch = if is_of_use { round.sum(&Sketch::default())? } else { Sketch::empty(0) };
-        self.decode(host, table, Box::new(Attempt { round, theirs, estimate, sketch }))
+        self.decode(host, table, Box::new(Attempt::new(round, theirs)?))
     }
 
     fn decode(&mut self, host: &Host, table: &mut Table, attempt: Box<Attempt>) -> Result<Phase> {
-        let Attempt { ref round, ref theirs, estimate, .. } = *attempt;
-        if estimate == 0 {
-            return Ok(Phase::Settling { attempt, difference: Difference::default() });
+        match attempt.decode()? {
+            Decoding::Found(difference) => {
+                let (Round { view, aside, .. }, now) = (&attempt.round, host.ledger.store().view()?);
+                table.outbox.push(difference.positions(), Knowledge::Exact, false)?;
+                self.requests.want(table, difference.to_want(view, aside, &now)?);
+                Ok(Phase::Settling { attempt, difference })
+            }
+            Decoding::Incomplete if self.pieces > 0 => Ok(Phase::Decoding(attempt)),
+            Decoding::Incomplete if let Some((from, to)) = attempt.more_cells() => {
+                table.outgoing.push(Message::MoreCells { from, to });
+                self.pieces = 1;
+                Ok(Phase::Decoding(attempt))
+            }
+            Decoding::Incomplete | Decoding::Hopeless => descend(host, &attempt, false),
         }
-        if estimate > 2 * MAX_SKETCHED {
-            return self.descend(host, *attempt, false);
-        }
-        let sketch = Sketch::from_bytes(&theirs.cells).ok_or(Failure::Protocol("a sketch is malformed"))?;
-        if let Some(difference) = Difference::between(
-            &round.view,
-            &Selection::everything(),
-            &round.aside,
-            &attempt.sketch,
-            &sketch,
-        )? {
-            table.outbox.push(difference.positions(), Knowledge::Exact, false)?;
-            self.requests
-                .want(table, difference.to_want(&round.view, &round.aside, &host.ledger.store().view()?)?);
-            return Ok(Phase::Settling { attempt, difference });
-        }
-        if self.pieces > 0 {
-            return Ok(Phase::Decoding(attempt));
-        }
-        let advised = Sketch::cells_for(estimate * 5 / 4);
-        // Far more cells than the estimate calls for mean that it was fooled, or that the sketch is jammed.
-        if estimate > MAX_SKETCHED || sketch.cells() >= Sketch::MAX_CELLS.min(2 * advised + 64) {
-            return self.descend(host, *attempt, false);
-        }
-        let to = advised.max(sketch.cells() * 3 / 2 + 32).min(Sketch::MAX_CELLS);
-        table.outgoing.push(Message::MoreCells { from: sketch.cells() as u16, to: to as u16 });
-        self.pieces = 1;
-        Ok(Phase::Decoding(attempt))
-    }
-
-    fn descend(
-        &mut self,
-        host: &Host,
-        Attempt { round, theirs, .. }: Attempt,
-        careful: bool,
-    ) -> Result<Phase> {
-        let is_first_catch_up = !theirs.caught_up || !host.ledger.store().is_caught_up();
-        let goal = Goal::Backlog { careful, is_first_catch_up };
-        Ok(Phase::Descending(Box::new(Descent::of_backlog(&round, &theirs.sections, goal)?)))
     }
 
     /// Only the digests can close a round.
@@ -246,34 +198,24 @@ impl Leader {
         attempt: Box<Attempt>,
         difference: &Difference,
     ) -> Result<Phase> {
-        if table.inbox.declined || table.outbox.declined {
+        if table.has_declined() {
             return Ok(hang_up(table));
         }
         let view = host.ledger.store().view()?;
-        let (mut digest, mut pushed) = (attempt.round.digest()?, Digest::default());
-        difference.mine.iter().for_each(|(id, _)| pushed.insert(id));
-        digest.subtract(&pushed);
-        for short in &difference.theirs {
-            view.with_id_prefix(short)?
-                .next()
-                .transpose()?
-                .inspect(|record| digest.insert(&record.fact.id()));
-        }
-        if digest.seal(&table.salt) != attempt.theirs.seal {
+        if !attempt.is_explained_by(difference, &view, &table.salt)? {
             self.misled += 1;
             // Once may be chance, or a collision that has been resolved by what crossed.
-            return if self.misled > 1 { self.descend(host, *attempt, true) } else { self.open(host, table) };
+            return if self.misled > 1 { descend(host, &attempt, true) } else { self.open(host, table) };
         }
         self.misled = 0;
         let remainder = attempt.round.remainder(host, table)?;
         if remainder.is_outdated {
             return self.open(host, table);
         }
-        let floods = attempt.round.aside.paths().iter().map(|path| gauge_of(&view, path));
+        let floods = attempt.round.aside.paths().iter().map(|path| Gauge::under(&view, path));
         let last = !remainder.has_news && (remainder.live_floods.is_empty() || self.has_drained);
         table.outgoing.push(Message::Close { floods: floods.collect::<Result<_, _>>()?, last });
-        let theirs: Vec<Gauge> = attempt.theirs.floods.0.iter().map(|(_, gauge)| gauge.clone()).collect();
-        attempt.round.conclude(host, table, &theirs, &remainder)?;
+        attempt.round.conclude(host, table, &attempt.their_floods(), &remainder)?;
         Ok(Phase::Closing { attempt, remainder, last })
     }
 
@@ -288,13 +230,12 @@ impl Leader {
         allowance: u64,
     ) -> Result<Phase> {
         if table.is_done {
-            return Ok(Phase::Opening);
+            return Ok(Phase::Done);
         }
         if !remainder.live_floods.is_empty() && !std::mem::replace(&mut self.has_drained, true) {
-            let is_first_catch_up = !attempt.theirs.caught_up || !host.ledger.store().is_caught_up();
-            let until = (!is_first_catch_up).then(|| host.now.saturating_add(host.limits.max_flood_airtime));
-            let goal =
-                Goal::Floods(Budget { may_take: host.floods.allowance(host)?, may_give: allowance, until });
+            let until = (!attempt.is_first_catch_up(host))
+                .then(|| host.now.saturating_add(host.limits.max_flood_airtime));
+            let goal = Goal::Floods(Budget { may_take: host.flood_allowance()?, may_give: allowance, until });
             let floods =
                 attempt.theirs.floods.0.iter().filter(|(path, _)| remainder.live_floods.contains(path));
             return Ok(Phase::Descending(Box::new(Descent::of_floods(&attempt.round, floods, goal)?)));
@@ -304,8 +245,17 @@ impl Leader {
         if has_news { self.open(host, table) } else { Ok(hang_up(table)) }
     }
 
-    fn after_descent(&mut self, host: &Host, table: &mut Table, descent: Descent) -> Result<Phase> {
-        if table.inbox.declined || table.outbox.declined {
+    fn advance_descent(
+        &mut self,
+        host: &Host,
+        table: &mut Table,
+        mut descent: Box<Descent>,
+    ) -> Result<Phase> {
+        descent.advance(host, table, &mut self.requests)?;
+        if !descent.is_finished() || !(descent.found_floods() || self.is_settled(table)) {
+            return Ok(Phase::Descending(descent));
+        }
+        if table.has_declined() {
             return Ok(hang_up(table));
         }
         match descent.into_floods() {
@@ -317,8 +267,12 @@ impl Leader {
     }
 }
 
+fn descend(host: &Host, attempt: &Attempt, careful: bool) -> Result<Phase> {
+    let goal = Goal::Backlog { careful, is_first_catch_up: attempt.is_first_catch_up(host) };
+    Ok(Phase::Descending(Box::new(Descent::of_backlog(&attempt.round, &attempt.theirs.sections, goal)?)))
+}
+
 fn hang_up(table: &mut Table) -> Phase {
-    table.outgoing.push(Message::Bye);
-    table.is_done = true;
-    Phase::Opening
+    table.hang_up();
+    Phase::Done
 }

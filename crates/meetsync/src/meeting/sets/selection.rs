@@ -3,10 +3,9 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use super::{Gauge, MAX_LISTED};
+use super::{Aside, Gauge};
 use crate::fact::{Fact, FactId};
-use crate::meeting::flood::Aside;
-use crate::meeting::message::List;
+use crate::meeting::list::{List, MAX_LIST};
 use crate::store::sums::{Digest, Sum, Tally};
 use crate::store::{Path, Position, Result, Section, View};
 
@@ -132,7 +131,7 @@ impl Selection {
         aside: &Aside,
         listed: &[FactId],
     ) -> Result<(Vec<Position>, Vec<FactId>)> {
-        let held = self.list(view, aside, 2 * MAX_LISTED)?;
+        let held = self.list(view, aside, 2 * MAX_LIST)?;
         let (mine, theirs): (HashSet<_>, HashSet<_>) =
             (held.iter().map(|(id, _)| id).collect(), listed.iter().collect());
         let only_mine = held.iter().filter(|(id, _)| !theirs.contains(id)).map(|(_, at)| *at);

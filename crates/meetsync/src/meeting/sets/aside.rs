@@ -27,7 +27,7 @@ pub struct Kept {
 impl Aside {
     pub const MAX_PATHS: usize = 32;
 
-    pub(in crate::meeting) fn from_peer(paths: Vec<Path>) -> Result<Self> {
+    pub fn from_peer(paths: Vec<Path>) -> Result<Self> {
         let is_sound = |path: &Path| {
             let (lane, rest) = path.split();
             (1..=MAX_CHAIN + 1).contains(&lane.len()) && rest.len() <= 33
