@@ -141,6 +141,12 @@ pub struct Opened {
 }
 
 impl Message {
+    /// Whether it only leads to more ordinary facts. Those in hand leave first, or the peer would stand idle
+    /// while these are looked up.
+    pub fn can_wait(&self) -> bool {
+        matches!(self, Self::Cells(_) | Self::Want(_))
+    }
+
     /// Its encoded size.
     pub fn size(&self) -> usize {
         postcard::serialize_with_flavor(self, postcard::ser_flavors::Size::default()).unwrap_or(0)

@@ -169,7 +169,8 @@ impl Meeting {
         self.watch_peer(host)?;
         loop {
             if let Stage::Exchanging(exchange) = &mut self.stage {
-                exchange.poll(host, &mut self.outgoing, self.waiting.is_empty())?;
+                let is_idle = self.waiting.iter().all(Message::can_wait);
+                exchange.poll(host, &mut self.outgoing, is_idle)?;
             }
             if !self.outgoing.is_empty() || !self.handle_next(host)? {
                 return Ok(());
