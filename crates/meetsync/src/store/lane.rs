@@ -30,7 +30,12 @@ impl Lane {
 
     /// All that is in this lane.
     pub fn path(&self) -> Path {
-        Path(self.iter().flat_map(|key| [BELOW].into_iter().chain(key.0)).collect())
+        let mut bytes = Vec::with_capacity(self.len() * STEP_BYTES);
+        for key in self.iter() {
+            bytes.push(BELOW);
+            bytes.extend(key.0);
+        }
+        Path(bytes)
     }
 
     /// What the last key signed itself.

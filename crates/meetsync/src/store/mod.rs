@@ -8,6 +8,7 @@ mod appender;
 mod by_key;
 mod by_path;
 mod by_team;
+mod cache;
 mod draft;
 mod error;
 mod files;

@@ -4,8 +4,10 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use itertools::Itertools;
+use quick_cache::UnitWeighter;
 use quick_cache::sync::Cache;
 
+use super::cache;
 use super::error::{Result, damaged};
 use super::health::{Generation, Health};
 use super::index::entry::{Entry, ID_BYTES, SHORT_BYTES, Table};
@@ -89,7 +91,7 @@ impl View {
             staged: Vec::new(),
             looked_up: None,
             shared: Shared::new(health),
-            links: Arc::new(Cache::new(CACHED_LINKS)),
+            links: Arc::new(cache::new(CACHED_LINKS, CACHED_LINKS as u64, UnitWeighter)),
         }
     }
 
@@ -134,7 +136,8 @@ impl View {
 
     /// A valid fact.
     pub fn get(&self, id: &FactId) -> Result<Option<Record>> {
-        self.with_id_prefix(&id.0)?.next().transpose()
+        let confirm = |at| Ok(Some(self.read(at)?).filter(|record| record.fact.id() == *id));
+        self.index.find(&Entry::of(Table::Ids).bytes(&id.0[..ID_BYTES]), confirm)
     }
 
     /// The valid facts whose ids begin so.

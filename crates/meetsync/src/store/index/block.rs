@@ -1,6 +1,5 @@
 //! A block: sorted keys with values, each key stored as what it does not share with the one before.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use crate::store::error::{Result, damaged};
@@ -38,15 +37,16 @@ fn shared_len(a: &[u8], b: &[u8]) -> usize {
 
 pub struct BlockReader {
     block: Arc<Vec<u8>>,
+    /// Where the current entry ends, with its value.
     offset: usize,
     key: Vec<u8>,
-    value: Range<usize>,
+    value_len: usize,
 }
 
 impl BlockReader {
     /// It stands before the first entry.
     pub fn new(block: Arc<Vec<u8>>) -> Self {
-        Self { block, offset: 0, key: Vec::new(), value: 0..0 }
+        Self { block, offset: 0, key: Vec::new(), value_len: 0 }
     }
 
     pub fn key(&self) -> &[u8] {
@@ -54,68 +54,72 @@ impl BlockReader {
     }
 
     pub fn value(&self) -> &[u8] {
-        &self.block[self.value.clone()]
+        &self.block[self.offset - self.value_len..self.offset]
     }
 
     /// Moves on to the next entry whose key is at least `target`, and says whether there is one.
     pub fn advance_to(&mut self, target: &[u8]) -> Result<bool> {
-        if self.offset > 0 && self.key.as_slice() >= target {
-            let Some((shared, suffix)) = self.next_entry()? else { return Ok(false) };
-            self.key.truncate(shared);
-            self.key.extend_from_slice(&self.block[suffix]);
-            return Ok(true);
-        }
+        self.try_advance_to(target).ok_or_else(|| damaged("an index block is malformed"))
+    }
+
+    fn try_advance_to(&mut self, target: &[u8]) -> Option<bool> {
+        let is_past = self.offset > 0 && self.key.as_slice() >= target;
         // While keys are below the target, only how much they share with it matters: most are passed over
         // without being compared, and none is put together.
         let mut matched = shared_len(&self.key, target);
-        while let Some((shared, suffix)) = self.next_entry()? {
-            if shared > matched {
+        let mut rest = &self.block[self.offset..];
+        while !rest.is_empty() {
+            let Stored { shared, suffix, value } = Stored::take(&mut rest)?;
+            if is_past {
+                self.key.truncate(shared);
+            } else if shared > matched {
                 continue;
-            }
-            let (suffix, rest) = (&self.block[suffix], &target[shared..]);
-            let more = shared_len(suffix, rest);
-            if suffix.get(more) >= rest.get(more) {
+            } else {
+                let more = shared_len(suffix, &target[shared..]);
+                if suffix.get(more) < target.get(shared + more) {
+                    matched = shared + more;
+                    continue;
+                }
                 self.key.clear();
                 self.key.reserve(shared + suffix.len());
                 self.key.extend_from_slice(&target[..shared]);
-                self.key.extend_from_slice(suffix);
-                return Ok(true);
             }
-            matched = shared + more;
+            self.key.extend_from_slice(suffix);
+            self.offset = self.block.len() - rest.len();
+            self.value_len = value.len();
+            return Some(true);
         }
-        Ok(false)
+        self.offset = self.block.len();
+        Some(false)
     }
+}
 
-    #[inline]
-    fn next_entry(&mut self) -> Result<Option<(usize, Range<usize>)>> {
-        if self.offset == self.block.len() {
-            return Ok(None);
-        }
-        self.step().map(Some).ok_or_else(|| damaged("an index block is malformed"))
-    }
+/// An entry as it lies in a block.
+struct Stored<'a> {
+    /// How much of its key is that of the entry before.
+    shared: usize,
+    suffix: &'a [u8],
+    value: &'a [u8],
+}
 
-    /// Passes one entry, and returns how much of its key is shared and where the rest is.
+impl<'a> Stored<'a> {
     #[inline]
-    fn step(&mut self) -> Option<(usize, Range<usize>)> {
-        let (shared, suffix_and_flag) = (self.length()?, self.length()?);
-        let value_len = if suffix_and_flag & 1 == 1 { self.length()? } else { 0 };
-        let suffix = self.offset..self.offset + (suffix_and_flag >> 1);
-        self.offset = suffix.end + value_len;
-        (self.offset <= self.block.len()).then(|| {
-            self.value = suffix.end..self.offset;
-            (shared, suffix)
+    fn take(bytes: &mut &'a [u8]) -> Option<Self> {
+        let (shared, suffix_and_flag) = (take_length(bytes)?, take_length(bytes)?);
+        let value_len = if suffix_and_flag & 1 == 1 { take_length(bytes)? } else { 0 };
+        Some(Self {
+            shared,
+            suffix: bytes.split_off(..suffix_and_flag >> 1)?,
+            value: bytes.split_off(..value_len)?,
         })
     }
+}
 
-    #[inline]
-    fn length(&mut self) -> Option<usize> {
-        let first = usize::from(*self.block.get(self.offset)?);
-        self.offset += 1;
-        if first < 0x80 {
-            return Some(first);
-        }
-        let second = usize::from(*self.block.get(self.offset)?);
-        self.offset += 1;
-        Some((first & 0x7f) << 8 | second)
+#[inline]
+fn take_length(bytes: &mut &[u8]) -> Option<usize> {
+    let first = usize::from(*bytes.split_off_first()?);
+    if first < 0x80 {
+        return Some(first);
     }
+    Some((first & 0x7f) << 8 | usize::from(*bytes.split_off_first()?))
 }

@@ -27,6 +27,7 @@ use recent::Recent;
 use run::RunWriter;
 pub(super) use run::{RUNS, Run};
 pub(super) use scan::Scan;
+use tree::Cursor;
 pub(super) use tree::Shared;
 
 #[derive(Clone, Default)]
@@ -50,6 +51,41 @@ impl Index {
     /// The entries that begin with `prefix`, in order.
     pub fn scan(&self, prefix: &[u8]) -> Result<Scan<'_>> {
         Scan::new(self, prefix)
+    }
+
+    /// What `confirm` makes of the first position that it takes, among the entries that begin with `prefix`.
+    /// Unlike a scan it keeps no order, and so can stop early: it tries memory, and then the largest run first.
+    pub fn find<T>(
+        &self,
+        prefix: &[u8],
+        confirm: impl Fn(Position) -> Result<Option<T>>,
+    ) -> Result<Option<T>> {
+        for entry in self.recent.with_prefix(prefix) {
+            if let Some(found) = confirm(entry::split(entry).1)? {
+                return Ok(Some(found));
+            }
+        }
+        for cursor in self.seek_each(prefix) {
+            let mut cursor = cursor?;
+            while let Some(entry) = cursor.key().filter(|entry| entry.starts_with(prefix)) {
+                if let Some(found) = confirm(entry::split(entry).1)? {
+                    return Ok(Some(found));
+                }
+                cursor.advance()?;
+            }
+        }
+        Ok(None)
+    }
+
+    /// A cursor at `prefix` in each run that may have entries that begin so, oldest first.
+    fn seek_each<'a>(&'a self, prefix: &[u8]) -> impl Iterator<Item = Result<Cursor<'a>>> {
+        let passed_over = self.absent.as_ref().map_or(&[][..], |absent| absent.runs_without(prefix));
+        let seek = |run: &'a Arc<Run>| run.may_hold(prefix)?.then(|| run.seek(prefix)).transpose();
+        self.runs
+            .iter()
+            .filter(|run| !passed_over.contains(&run.number))
+            .map(seek)
+            .filter_map(Result::transpose)
     }
 
     /// Adds the facts whose path entries lie in `ranges`.

@@ -28,6 +28,11 @@ impl Recent {
         RecentIter(Box::new(self.0.range((Bound::Included(Probe(head(start), start)), Bound::Unbounded))))
     }
 
+    pub fn with_prefix(&self, prefix: &[u8]) -> impl Iterator<Item = &[u8]> {
+        let entries = self.has_prefix(prefix).then(|| self.starting_at(prefix));
+        entries.into_iter().flatten().take_while(|entry| entry.starts_with(prefix))
+    }
+
     /// Cheaper than [`Self::starting_at`] where the answer is no.
     pub fn has_prefix(&self, prefix: &[u8]) -> bool {
         self.0.get_next(&Probe(head(prefix), prefix)).is_some_and(|slot| slot.1.starts_with(prefix))

@@ -38,11 +38,8 @@ impl<'a> Scan<'a> {
         if index.recent.has_prefix(prefix) {
             scan.keep(Source::recent(index, prefix));
         }
-        let passed_over = index.absent.as_ref().map_or(&[][..], |absent| absent.runs_without(prefix));
-        for run in index.runs.iter().filter(|run| !passed_over.contains(&run.number)) {
-            if run.may_hold(prefix)? {
-                scan.keep(Source::Run(run.seek(prefix)?));
-            }
+        for cursor in index.seek_each(prefix) {
+            scan.keep(Source::Run(cursor?));
         }
         Ok(scan)
     }

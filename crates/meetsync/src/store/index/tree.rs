@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use super::block::{BlockReader, BlockWriter};
 use crate::platform::File;
 use crate::store::error::{Result, damaged};
-use crate::store::files;
 use crate::store::health::Health;
+use crate::store::{cache, files};
 
 const LEAF_BYTES: usize = 2048;
 const BRANCH_BYTES: usize = 1024;
@@ -150,7 +150,7 @@ pub struct Shared {
 impl Shared {
     pub fn new(health: Arc<Health>) -> Arc<Self> {
         const CACHE_BYTES: u64 = 3 << 20;
-        Arc::new(Self { health, branches: Cache::with_weighter(128, CACHE_BYTES, ByLength) })
+        Arc::new(Self { health, branches: cache::new(128, CACHE_BYTES, ByLength) })
     }
 }
 
