@@ -118,7 +118,10 @@ impl Device {
 
     /// Revokes a key. It works when stale, and when this device is itself cut off or revoked.
     pub fn revoke(&self, plan: &RevocationPlan, cosignatures: Vec<Cosignature>) -> Result<Fact, Error> {
-        let via = self.trust()?.best_grant(&self.key())?.ok_or(Error::NotEntitled)?;
+        let trust = self.trust()?;
+        let via = trust.best_grant(&self.key())?.ok_or(Error::NotEntitled)?;
+        // Without it the revocation would be left pending, and the caller would take the key for revoked.
+        trust.fact(&plan.enrollment)?.ok_or(Error::UnknownKey(plan.key))?;
         self.sign(via.id, Body::Revocation(Revocation::new(plan.key, plan.enrollment, cosignatures)))
     }
 

@@ -50,3 +50,14 @@ fn a_device_signs_under_an_enrollment_that_is_live_and_wide_enough() {
     assert!(matches!(sign("s"), Err(Error::NotEntitled)));
     assert!(matches!(phone.plan_revocation(key("stranger")), Err(Error::UnknownKey(_))));
 }
+
+#[test]
+fn a_revocation_that_could_only_wait_is_an_error() {
+    let [root, ..] = roots();
+    let tablet = root.enroll("tablet", Role::Device, "n");
+    let plan = Phone::of(&root).holding(&[tablet.enrollment()]).plan_revocation(tablet.key()).unwrap();
+    let wiped = Phone::of(&root);
+
+    assert!(matches!(wiped.revoke(&plan, Vec::new()), Err(Error::UnknownKey(_))));
+    assert_eq!(wiped.status().unwrap().pending_facts, 0);
+}

@@ -108,10 +108,6 @@ fn checked_plan(device: &Device, request: &RevokeRequest) -> Result<RevocationPl
     if (plan.key, plan.author) != (request.key, device.key()) {
         return Err(bad_request("body", "the plan is for another key or another author"));
     }
-    // Such a revocation would be left pending, and the caller would take the key for revoked.
-    if device.fact(&plan.enrollment)?.is_none() {
-        return Err(Error::UnknownKey(plan.key).into());
-    }
     Ok(plan)
 }
 
