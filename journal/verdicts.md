@@ -56,7 +56,7 @@ it is paid again after a restart. Once the flooder is revoked, the slowest quest
 
 ## Beside Keyline
 
-`meetsync-lab bench keyline`, built with `--features peers`: a root, an admin and its 50,000 members. Medians of 5, by the clock.
+`meetsync-lab bench keyline`, built with `--features rivals`: a root, an admin and its 50,000 members. Medians of 5, by the clock.
 
 | ms | meetsync | `keyline_memory` 0.2.0 |
 | --- | --- | --- |

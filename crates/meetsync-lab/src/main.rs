@@ -41,7 +41,7 @@ enum Command {
         #[command(flatten)]
         machine: Machine,
     },
-    /// Run a benchmark, and print its table. Those against other projects need `--features peers`
+    /// Run a benchmark, and print its table. Those against other projects need `--features rivals`
     #[cfg(target_os = "linux")]
     Bench {
         #[command(subcommand)]

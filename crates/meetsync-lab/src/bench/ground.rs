@@ -60,7 +60,7 @@ impl Ground {
     }
 
     /// Everyday facts that name none of those made before, so that a device with only the world can take them.
-    #[cfg(feature = "peers")]
+    #[cfg(feature = "rivals")]
     pub fn churn_apart(&mut self, dates: &[Date]) -> Batch {
         self.filler.forget_new_subkeys();
         self.churn_on(dates)

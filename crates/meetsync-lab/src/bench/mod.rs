@@ -6,9 +6,9 @@ mod budget;
 mod catch_up;
 mod embedded;
 mod ground;
-#[cfg(feature = "peers")]
-mod peers;
 mod phone;
+#[cfg(feature = "rivals")]
+mod rivals;
 mod table;
 mod trust;
 mod usage;
@@ -34,11 +34,11 @@ pub enum Benchmark {
     /// Revoking, taking one more fact and answering a question, in large stores and under floods
     Trust(trust::Args),
     /// Meetings against the `negentropy` crate on the same stores and link, with a plot
-    #[cfg(feature = "peers")]
-    Alternatives(peers::alternatives::Args),
+    #[cfg(feature = "rivals")]
+    Alternatives(rivals::alternatives::Args),
     /// Verdicts against the `keyline_memory` crate on the same members
-    #[cfg(feature = "peers")]
-    Keyline(peers::keyline::Args),
+    #[cfg(feature = "rivals")]
+    Keyline(rivals::keyline::Args),
 }
 
 /// What every benchmark works with.
@@ -65,10 +65,10 @@ impl Bench {
             Benchmark::Budget(args) => budget::run(self, args)?,
             Benchmark::CatchUp(args) => catch_up::run(self, args)?,
             Benchmark::Trust(args) => trust::run(self, args)?,
-            #[cfg(feature = "peers")]
-            Benchmark::Alternatives(args) => peers::alternatives::run(self, args)?,
-            #[cfg(feature = "peers")]
-            Benchmark::Keyline(args) => peers::keyline::run(self, args)?,
+            #[cfg(feature = "rivals")]
+            Benchmark::Alternatives(args) => rivals::alternatives::run(self, args)?,
+            #[cfg(feature = "rivals")]
+            Benchmark::Keyline(args) => rivals::keyline::run(self, args)?,
         };
         let name: &str = benchmark.into();
         let mut text = format!(

@@ -134,7 +134,7 @@ impl Phone {
 }
 
 /// A meeting over a shaped link.
-#[cfg_attr(not(feature = "peers"), expect(dead_code, reason = "only the comparison times its calls"))]
+#[cfg_attr(not(feature = "rivals"), expect(dead_code, reason = "only the comparison times its calls"))]
 pub struct Call {
     pub up: Instant,
     pub traffic: Traffic,

@@ -1,0 +1,4 @@
+//! Other projects' crates on the same work. Built only with `--features rivals`.
+
+pub mod alternatives;
+pub mod keyline;
