@@ -14,7 +14,7 @@ and one multiplication: 2.67 billion tries, 60 CPU-minutes, 6 minutes on 12 core
 **Liars without hooks.** The simulator hands each device its randomness, so it can rebuild both ends' Noise channels, and read and rewrite
 an honest device's messages. The library only exposes its channel and message types, hidden from its documentation.
 
-**A wrong guess.** At first the simulator asked every session for bytes at every step. That hid bug 8 , because a real app asks only after
+**A wrong guess.** At first the simulator asked every session for bytes at every step. That hid bug 8, because a real app asks only after
 something arrives. A scripted test stalled; once the simulator asked as an app does, 137 of 5,000 seeds failed.
 
 ## Bugs found

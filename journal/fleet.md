@@ -42,6 +42,18 @@ first two, over 100 machines). Copying the world from one machine to ten at once
 A meeting is a step number and ten small integers, since the scenario says the rest. With the samples and the times of revocations that
 came to 36 KB on the busiest of 100 machines, with no compression. The history is rewritten every 5 s, so a machine that dies for good takes its last seconds with it.
 
+## The client of the local API
+
+The lab keeps two connections to each device, through the program's own client, which frames HTTP in 80 lines over `httparse`. Two crates were considered in its place.
+
+| client | open files a connection | the caller's CPU for a request, and on a new connection | |
+| --- | --- | --- | --- |
+| **ours** | 1 | 16 µs, 37 µs | |
+| `hyper`, with a runtime on the caller's thread | 6 | 26 µs, 130 µs | 48 lines. 2,000 devices would need 24,000 files, where the limit was 20,000 |
+| `ureq` | | | not built: a Unix socket needs a connector, a resolver and a transport of our own, on an API outside its semver |
+
+The times are medians of three runs of 3,000 requests, on a busy machine. They would not show in a meeting's time; the files decided it.
+
 ## Simulation
 
 The simulator of `meetsync-sim` runs the real library, but a meeting costs some 30 ms of processor and a week has 25 million. The forecast uses bit

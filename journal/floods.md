@@ -34,7 +34,7 @@ Single runs on a busy machine, of `scenarios/floods.jsonl`, `scenarios/harder-fl
 | Junk revocations used up their sponsor's share, and honest rosters of that region went last | 1,146 ms | a key and its sponsor have separate shares, and the revocation of a key that the peer holds is never held back |
 | **A liar's flood was remembered.** One trusted peer named every region; later backlogs there were then set aside as floods, used up the cap, and the hint spread | found by reading; `tests/meetings/liars.rs` shows 0 facts moved | a remembered lane is set aside only if its backlog is again beyond its history, and counts against the cap only once it has grown so (`ad5d2a7`) |
 
-My wrong guess was that the threshold would be the hard part. It hardly matters: under it, a flood crosses in a second or two,
+Our wrong guess was that the threshold would be the hard part. It hardly matters: under it, a flood crosses in a second or two,
 after the others' share. The hard parts were telling the end of an honest catching up from a flood, and not believing peers.
 
 ## Where this departs from the design

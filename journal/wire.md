@@ -44,8 +44,8 @@ and the listener starts as soon as it can decode. The spare ones use bytes, and 
 
 | cell | bytes a fact | median in floors | slowest 1% | signatures to make a colliding pair |
 | --- | --- | --- | --- | --- |
-| 8 bytes, with 5-byte ids and requests (`fdfd363`) | 160 | 1.28 to 1.31 | 1.46 to 1.51 | 2^20: a minute |
-| **11 bytes, with 8-byte ids** | 169 | 1.33 to 1.36 | 1.56 to 1.74 | 2^32: days of a core |
+| 8 bytes, with 5-byte ids and requests (`fdfd363`) | 160 | 1.28 to 1.31 | 1.46 to 1.51 | 2^20: seconds |
+| **11 bytes, with 8-byte ids** | 169 | 1.33 to 1.36 | 1.56 to 1.74 | 2^32: an hour of a core, [as we ground one](faults.md#choices) |
 
 The narrow cell is 3% faster, in the same three runs as above. It lost all the same: each colliding pair that two devices hold
 one each of forces a careful descent, which takes seconds, and a thief could make pairs by the thousand.
