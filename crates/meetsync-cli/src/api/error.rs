@@ -83,7 +83,7 @@ impl From<Error> for ApiError {
             Error::NotRevoked(_) => ErrorCode::NotFound,
             Error::UnknownKey(_) => ErrorCode::UnknownKey,
             Error::NotEntitled => ErrorCode::NotEntitled,
-            Error::Sign(meetsync::fact::SignError::Format(_)) => ErrorCode::BadRequest,
+            Error::NoNextVersion | Error::Sign(meetsync::fact::SignError::Format(_)) => ErrorCode::BadRequest,
             _ => ErrorCode::Failed,
         };
         code.because(error)

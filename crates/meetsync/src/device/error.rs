@@ -30,6 +30,10 @@ pub enum Error {
     NotRevoked(Key),
     #[error("this device's key has no enrollment that lets it sign that; ask an admin above it")]
     NotEntitled,
+    #[error(
+        "a live roster of that team has the last version there is; revoke its signer if that key is stolen, or name a version"
+    )]
+    NoNextVersion,
     #[error("the fact was refused, and nothing changed ({0}); check what was given, and sign again")]
     Refused(#[from] Refusal),
     #[error(transparent)]

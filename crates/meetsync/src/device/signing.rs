@@ -66,7 +66,7 @@ impl Device {
         let via = self.own_grant(&trust, |grant| grant.may_sign_roster(&team))?;
         let version = match version {
             Some(version) => version,
-            None => trust.highest_version(&team)?.map_or(1, |highest| highest.saturating_add(1)),
+            None => trust.highest_version(&team)?.unwrap_or(0).checked_add(1).ok_or(Error::NoNextVersion)?,
         };
         self.sign(via.id, Body::Roster(Roster::new(team, version, members)))
     }

@@ -51,6 +51,19 @@ fn a_device_signs_under_an_enrollment_that_is_live_and_wide_enough() {
     assert!(matches!(phone.plan_revocation(key("stranger")), Err(Error::UnknownKey(_))));
 }
 
+/// It would conflict with the thief's, and outlive it as a version that nothing can follow.
+#[test]
+fn no_roster_follows_the_last_version_unasked() {
+    let [root, ..] = roots();
+    let thief = root.enroll("thief", Role::Admin, "n");
+    let phone = Phone::of(&root).holding(&[thief.enrollment(), thief.roster("n", u64::MAX, &[])]);
+    let sign = || phone.sign_roster(scope("n"), None, vec![root.key()], SignAnyway);
+
+    assert!(matches!(sign(), Err(Error::NoNextVersion)));
+    phone.add(&[root.revoke(&thief)]);
+    assert_eq!(sign().unwrap().as_roster().unwrap().version, 1);
+}
+
 #[test]
 fn a_revocation_that_could_only_wait_is_an_error() {
     let [root, ..] = roots();
