@@ -160,8 +160,15 @@ test("a device that may not revoke alone is told what to do", async () => {
     const dialog = await askToRevoke(page, day.admin);
     await sees(dialog, "1 more guardian must agree");
     await sees(dialog, `meetsync revoke ${day.admin.key}`);
+    assert.equal(await dialog.getByText("This device would fall too").count(), 0);
     await page.keyboard.press("Escape");
+    // As when more keys fall than a preview lists.
+    await page.route(/revocation-preview/, async (route) => {
+      const preview = await (await route.fetch()).json();
+      await route.fulfill({ json: { ...preview, falling: { ...preview.falling, keys: [] } } });
+    });
     await sees(await askToRevoke(page, day.coordinator), "This device cannot revoke it");
+    await sees(dialog, "This device would fall too");
     assert.equal(await page.getByRole("button", { name: "Revoke for good" }).count(), 0);
   });
 });

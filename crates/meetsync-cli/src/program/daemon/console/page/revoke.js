@@ -40,7 +40,8 @@ async function ask(key) {
   try {
     const plan = get("revocation-plan", { key }).catch((error) => ({ error }));
     const [preview, status] = await Promise.all([get("revocation-preview", { key }), get("status")]);
-    show(title, warnings(preview, status), consequences(preview), decision(await plan, show));
+    const self = await get("explain", { key: status.key });
+    show(title, warnings(preview, status, self), consequences(preview), decision(await plan, show));
   } catch (error) {
     show(title, failure("There is no preview", error));
   }
@@ -51,10 +52,13 @@ const failure = (title, error) => [
   el("div.actions", closeButton("Close")),
 ];
 
-function warnings({ key, facts, falling, exact }, status) {
+// By its chains, since a preview lists only a few of the keys that fall.
+const fallsWith = (revoked, { standing, chains }) =>
+  standing === "trusted" && chains.every(({ live, links }) => !live || links.some(({ key }) => key === revoked));
+
+function warnings({ key, facts, exact }, status, self) {
   return [
-    (key === status.key || falling.keys.includes(status.key)) &&
-      banner("bad", "This device would fall too", "It would need a new key."),
+    fallsWith(key, self) && banner("bad", "This device would fall too", "It would need a new key."),
     status.stale && banner("warn", "This device is stale", "It can still revoke, but more may fall than it knows of."),
     !exact && banner("warn", "More may fall than is shown", `Its ${count(facts, "fact")} are too many to read.`),
   ];
