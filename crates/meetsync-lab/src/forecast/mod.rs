@@ -145,10 +145,10 @@ impl Trial {
         costs: &[LinkCosts],
         always_on: &[u32],
     ) -> Result<()> {
-        let stretches = contacts.chunks(contacts.len().div_ceil(PARCELS_PER_HOUR).max(1));
-        for (parcel, stretch) in (hour * PARCELS_PER_HOUR..).zip(stretches) {
-            self.holdings.give(stretch[0].sides[0] as usize, parcel);
-            for contact in stretch {
+        let start = |parcel| contacts.len() * parcel / PARCELS_PER_HOUR;
+        for parcel in 0..PARCELS_PER_HOUR {
+            self.holdings.give(contacts[start(parcel)].sides[0] as usize, hour * PARCELS_PER_HOUR + parcel);
+            for contact in &contacts[start(parcel)..start(parcel + 1)] {
                 let capacity = self.backlog.links.capacity(contact, costs)?;
                 self.cut +=
                     u64::from(!self.holdings.meet(contact.sides.map(|side| side as usize), capacity.facts));
@@ -209,5 +209,21 @@ impl Forecast {
             "% reached, on average",
             &curves.map(|(name, reach)| (name, reach.curve.clone())),
         )
+    }
+}
+
+#[cfg(test)]
+#[test]
+fn a_small_fleet_keeps_up_with_a_trickle_of_facts() {
+    let costs = [Radio::Standard, Radio::Weak].map(|radio| LinkCosts {
+        link: radio.shape(),
+        fixed_ms: 100.0,
+        ms_per_fact: 1.0,
+        median_revoked_ms: Some(100.0),
+    });
+    for devices in [2, 40] {
+        let question =
+            Question { devices, days: 6, rates: vec![1000], links: vec![Links::Standard], seed: 1 };
+        assert!(question.answer(&costs).unwrap().backlogs[0].keeps_up()[0], "{devices} devices");
     }
 }
