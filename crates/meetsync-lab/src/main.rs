@@ -89,8 +89,11 @@ fn execute(command: Command) -> Result<ExitCode> {
             Ok(conclude(&demo::run(&options)?, &options))
         }
         Command::Fleet(command) => fleet_commands::execute(command),
-        Command::Run { scenario, out, speed, machine } => {
-            let (scenario, options) = (Scenario::read(&scenario)?, machine.options(out, speed)?);
+        Command::Run { scenario: path, out, speed, machine } => {
+            let (scenario, options) = (Scenario::read(&path)?, machine.options(out, speed)?);
+            for (line, field) in scenario.unknown_fields(&std::fs::read_to_string(path)?) {
+                eprintln!("warning: line {line}: `{field}` is unknown, and is ignored; check its spelling");
+            }
             let mut bar = None;
             let new_bar = || progress::bar("playing the events", scenario.lines.len());
             let report = run(&scenario, &options, &mut |_| bar.get_or_insert_with(new_bar).inc(1))?;

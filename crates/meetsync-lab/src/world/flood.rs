@@ -4,12 +4,12 @@ use std::ops::Range;
 
 use meetsync::fact::{Date, Role};
 use rand::RngExt;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use super::{DAY_S, Member, Random, World, revoke};
 use crate::ledger::{FactRef, Grant, Ledger, ListRef, Says, ScopeRef};
 
-#[derive(Clone, Copy, Debug, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum FloodShape {
     Enrollments,
