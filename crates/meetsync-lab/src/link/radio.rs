@@ -163,12 +163,10 @@ impl Direction {
 mod tests {
     use super::*;
 
-    const STANDARD: Shape = Shape { kbit: Some(1000.0), rtt_ms: Some(50.0) };
-
     /// The bytes carried each way in one second, if these sides always have more to send.
     fn saturate(senders: &[usize], is_read: bool) -> [u64; 2] {
         let start = Instant::now();
-        let mut radio = Radio::new(STANDARD, start);
+        let mut radio = Radio::new(Shape::STANDARD, start);
         for now in (0..=1000).map(|ms| start + Duration::from_millis(ms)) {
             radio.advance(now);
             for &from in senders {
@@ -184,7 +182,7 @@ mod tests {
     #[test]
     fn a_message_takes_its_airtime_and_half_a_round_trip() {
         let start = Instant::now();
-        let mut radio = Radio::new(STANDARD, start);
+        let mut radio = Radio::new(Shape::STANDARD, start);
         radio.send(0, &[7; 125], start);
         radio.advance(start + Duration::from_micros(25_999));
         assert_eq!(radio.arrived(0), [0; 0]);

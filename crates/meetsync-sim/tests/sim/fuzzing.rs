@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use fastrand::Rng;
-use meetsync_sim::fuzzing::TARGETS;
+use meetsync_sim::fuzzing::{TARGETS, run};
 use meetsync_sim::machine::pick;
 use rayon::prelude::*;
 
@@ -26,10 +26,10 @@ fn every_target_survives_its_seeds_and_some_mutants() {
 
 #[test]
 fn old_findings_stay_fixed() {
-    for target in &TARGETS {
-        let found = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../fuzz/found").join(target.name);
-        for input in fs::read_dir(found).into_iter().flatten() {
-            (target.run)(&fs::read(input.unwrap().path()).unwrap());
+    let entries = |folder: &Path| fs::read_dir(folder).unwrap().map(Result::unwrap);
+    for target in entries(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../fuzz/found")) {
+        for input in entries(&target.path()) {
+            run(target.file_name().to_str().unwrap(), &fs::read(input.path()).unwrap());
         }
     }
 }
