@@ -40,7 +40,7 @@ impl Exchange {
             Side::Listener => {
                 urgent.begin(host, &mut table)?;
                 let leader = Leader::begin(host, &mut table)?;
-                table.outgoing.extend(rumours::tell(host)?);
+                table.outgoing.extend(rumours::tell(host, rumours::FEW)?);
                 Role::Leader(Box::new(leader))
             }
         };

@@ -34,7 +34,7 @@ pub enum Message {
     },
     /// The last word on that: the ids that the sender lacks, if it could tell.
     UrgentWant(List<Short>),
-    /// The listener's latest urgent revocations, packed. They are not acknowledged.
+    /// The sender's latest urgent revocations, packed. They are not acknowledged.
     Rumours(ByteBuf),
     /// Keys whose revocations lie in a flood.
     Offer(List<Short>),

@@ -1,25 +1,30 @@
-//! The listener's latest revocations, sent on the chance that the dialer lacks them.
+//! A device's latest revocations, sent on the chance that the peer lacks them.
 //!
-//! The dialer has the listener's sketch after one round trip, so its own revocations are across in one and a
-//! half. The listener's would take two, since they must be asked for. But what a peer lacks is nearly always
-//! what came last, a packed revocation is 72 bytes, and the link is idle at that moment.
+//! Asking for a revocation costs half a round trip or a whole one. But what a peer lacks is nearly always what
+//! came last, a packed revocation is 72 bytes, and the link is idle at first. So the listener tells a few in its
+//! first flight. The dialer tells its own only if it cannot decode the listener's sketch.
 
 use super::message::Message;
 use super::transfer::{Groups, Packer, Style, Unpacker};
 use super::{Failure, Host, Result};
 use crate::trust::{Delivery, Take};
 
-/// About eight revocations. With them, a meeting in which nothing differs stays under 2 KB.
-const MAX_BYTES: usize = 560;
-const MAX_RUMOURS: usize = 8;
+/// With so many, a meeting in which nothing differs stays under 2 KB.
+pub const FEW: u64 = 8;
+/// So many that are no news delay the sketch behind them by about a round trip.
+const MOST: u64 = 64;
+/// Room for one by a sponsor, less a little, so that larger ones cannot add up to much.
+const BYTES_EACH: usize = 70;
 
-pub fn tell(host: &Host) -> Result<Option<Message>> {
+/// About `count` of the latest, and at least a few.
+pub fn tell(host: &Host, count: u64) -> Result<Option<Message>> {
+    let count = count.clamp(FEW, MOST) as usize;
     let view = host.ledger.store().view()?;
     let mut packer = Packer::new(&view);
-    for record in view.latest_urgent()?.take(MAX_RUMOURS) {
+    for record in view.latest_urgent()?.take(count) {
         let before = packer.bytes.len();
         packer.group(&[&record?.fact], &Style::Plain)?;
-        if packer.bytes.len() > MAX_BYTES {
+        if packer.bytes.len() > count * BYTES_EACH {
             packer.bytes.truncate(before);
             break;
         }
@@ -29,7 +34,7 @@ pub fn tell(host: &Host) -> Result<Option<Message>> {
 
 /// Takes those that revoke a key trusted here, so that no junk spreads this way. Returns how many.
 pub fn hear(host: &Host, packed: &[u8]) -> Result<u64> {
-    if packed.len() > MAX_BYTES {
+    if packed.len() > MOST as usize * BYTES_EACH {
         return Err(Failure::Protocol("it tells too many rumours"));
     }
     let trust = host.ledger.trust()?;

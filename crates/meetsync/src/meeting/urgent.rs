@@ -8,7 +8,7 @@ use super::list::Short;
 use super::message::Message;
 use super::sets::{Aside, Difference, Gauge, Selection};
 use super::table::Table;
-use super::{Failure, Host, Result, flood};
+use super::{Failure, Host, Result, flood, rumours};
 use crate::store::sums::{Sketch, Sum};
 use crate::store::{Path, Position, Section, View};
 
@@ -54,23 +54,30 @@ impl Urgent {
         let view = host.ledger.store().view()?;
         self.aside = Aside::from_peer(aside)?;
         let selection = Selection::section(Section::Urgent);
-        let estimate = selection.gauge(&view, &self.aside, Gauge::ROUGH)?.backlog(gauge);
-        let is_large = estimate >= CROWDED_DIFFERENCE;
-        let cells = if is_large && self.aside.extend(flood::crowded(&view)?) {
-            2 * FIRST_CELLS
-        } else if let Some(difference) = Difference::decode(&view, &selection, &self.aside, &theirs)? {
+        let mine = selection.gauge(&view, &self.aside, Gauge::ROUGH)?;
+        let estimate = mine.backlog(gauge);
+        let is_crowded = estimate >= CROWDED_DIFFERENCE && self.aside.extend(flood::crowded(&view)?);
+        if !is_crowded && let Some(difference) = Difference::decode(&view, &selection, &self.aside, &theirs)?
+        {
             table.outbox.push_urgent(difference.positions())?;
             return self.settle(host, table, difference.theirs);
-        } else if is_large && self.attempts == 0 {
+        }
+        // The listener's first attempt was blind, so this is only ever the dialer's.
+        let is_first_answer = self.attempts == 0;
+        if is_first_answer {
+            // A quarter more, since some revocations are large.
+            let surplus = if is_crowded { 0 } else { mine.count.saturating_sub(gauge.count) };
+            table.outgoing.extend(rumours::tell(host, surplus + surplus / 4)?);
+        }
+        let cells = match Sketch::cells_for(estimate * 3 / 2).max(theirs.cells() * 3) {
+            _ if is_crowded => 2 * FIRST_CELLS,
             // The crowd may be the peer's, and only the peer can name it.
-            FIRST_CELLS
-        } else {
-            Sketch::cells_for(estimate * 3 / 2).max(theirs.cells() * 3)
+            cells if cells > MAX_CELLS && is_first_answer => FIRST_CELLS,
+            cells => cells,
         };
         if cells > MAX_CELLS || self.attempts == MAX_ATTEMPTS {
             return self.settle(host, table, Vec::new());
         }
-        self.attempts += 1;
         self.attempt(&view, table, cells)?;
         table.offers.begin(host, &mut table.outgoing, self.aside.paths(), Section::Urgent)
     }
@@ -102,7 +109,8 @@ impl Urgent {
         table.outbox.push_urgent(if news.len() > MAX_NEWS_AT_ONCE { Vec::new() } else { news })
     }
 
-    fn attempt(&self, view: &View, table: &mut Table, cells: usize) -> Result<()> {
+    fn attempt(&mut self, view: &View, table: &mut Table, cells: usize) -> Result<()> {
+        self.attempts += 1;
         let selection = Selection::section(Section::Urgent);
         table.outgoing.push(Message::Urgent {
             aside: self.aside.paths().iter().cloned().collect(),

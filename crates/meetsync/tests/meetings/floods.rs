@@ -107,6 +107,19 @@ fn a_flood_of_rosters() {
 }
 
 #[test]
+fn a_flood_of_revocations_does_not_delay_the_latest_real_one() {
+    both_ways(|order| {
+        let net = Network::new();
+        let (holder, other) = net.pair(&[]);
+        let stolen = &net.teams[3][3];
+        give(&holder, &revocations(&net, &net.teams[0][0], JUNK));
+        give(&holder, &[net.revoke(&net.teams[3][0], stolen)]);
+        let [dialer, listener] = order([&holder, &other]);
+        net.meet_until(dialer, listener, 0.5, || is_revoked(&other, stolen)).assert_reached_within(2.0);
+    });
+}
+
+#[test]
 fn equal_counts_and_several_flooders_hide_nothing() {
     let net = Network::new();
     let (a, b) = net.pair(&net.filler(1000));

@@ -56,6 +56,32 @@ fn a_revocation_goes_ahead_of_any_backlog() {
 }
 
 #[test]
+fn dozens_of_revocations_need_no_more_turns_than_one() {
+    both_ways(|order| {
+        let net = Network::new();
+        let (carrier, other) = net.pair(&[]);
+        let pairs: Vec<_> =
+            net.teams.iter().flat_map(|team| [(&team[0], &team[1]), (&team[0], &team[2])]).collect();
+        give(&carrier, &pairs.iter().map(|(admin, stolen)| net.revoke(admin, stolen)).collect::<Vec<_>>());
+        let [dialer, listener] = order([&carrier, &other]);
+        net.meet_until(dialer, listener, 1.0, || pairs.iter().all(|(_, stolen)| is_revoked(&other, stolen)))
+            .assert_reached_within(3.2);
+    });
+}
+
+#[test]
+fn the_revocation_of_a_new_key_brings_its_enrollment_unasked() {
+    both_ways(|order| {
+        let net = Network::new();
+        let (carrier, other) = net.pair(&[]);
+        let stolen = net.enroll(&net.teams[3][0], Role::Device);
+        give(&carrier, &[stolen.enrollment(), net.revoke(&net.teams[3][0], &stolen)]);
+        let [dialer, listener] = order([&carrier, &other]);
+        net.meet_until(dialer, listener, 1.0, || is_revoked(&other, &stolen)).assert_reached_within(2.4);
+    });
+}
+
+#[test]
 fn many_revocations_by_unknown_admins_still_go_first() {
     both_ways(|order| {
         let net = Network::new();

@@ -14,6 +14,8 @@ use crate::store::{Link, Position, Record, View};
 /// An honest peer asks for far less at a time.
 const MAX_QUEUED: usize = 64 * 1024;
 const MAX_GROUPS_PER_MESSAGE: usize = 512;
+/// So many facts are worth any number of bytes to get across at once. More are not.
+const FEW: usize = 4;
 
 /// How well the sender knows what the peer lacks.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -122,8 +124,7 @@ impl Outbox {
         self.declined |= declined;
         // A peer that has asked for everything twice over is not catching up, and earns no more time.
         let is_useful = self.facts <= 2 * host.ledger.store().view()?.len() + 1024;
-        // One or two that fail are worth any number of bytes. Many are not.
-        let can_splurge = again.len() <= 4;
+        let can_splurge = again.len() <= FEW;
         let mut again = again.iter().copied().peekable();
         let mut index = 0;
         for _ in 0..messages {
@@ -247,7 +248,7 @@ impl Outbox {
             is_known_missing
                 || match attempt.detail {
                     Detail::Guess { urgent } => {
-                        let behind_from = if urgent { self.oldest_urgent } else { self.behind_from };
+                        let behind_from = if urgent { self.urgently_behind_from() } else { self.behind_from };
                         let is_recent = behind_from.is_some_and(|from| link.at >= from);
                         revoked == Some(link.fact.id()) && is_recent && !self.sent.contains(&link.at)
                     }
@@ -258,6 +259,14 @@ impl Outbox {
                 }
         };
         Ok(group::around(view, view.read(attempt.lead)?, is_needed)?)
+    }
+
+    /// A peer that lacks a revocation may well lack what arrived just before it. For a few, the bytes of that
+    /// guess cost less than the round trip that it may save.
+    fn urgently_behind_from(&self) -> Option<Position> {
+        const ONE_MEETINGS_WORTH: Position = 128 << 10;
+        let doubt = if self.urgent.len() < FEW { ONE_MEETINGS_WORTH } else { 0 };
+        self.oldest_urgent.map(|at| at.saturating_sub(doubt))
     }
 
     fn check_size(&self) -> Result<()> {
