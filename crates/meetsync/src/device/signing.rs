@@ -8,7 +8,7 @@ use crate::fact::{
     Scope,
 };
 use crate::meeting::group;
-use crate::store::Record;
+use crate::store::{Position, Record};
 use crate::trust::{Grant, Intake, Preview, Standing, Trust, may_revoke};
 
 /// What a privileged signature does on a stale device.
@@ -80,29 +80,24 @@ impl Device {
     /// Finds the way for this device to revoke `key` that needs the fewest cosigners.
     pub fn plan_revocation(&self, key: Key) -> Result<RevocationPlan, Error> {
         let author = self.key();
-        let targets = self.trust()?.grants(&key)?;
-        if targets.is_empty() {
-            return Err(Error::UnknownKey(key));
+        let trust = self.trust()?;
+        let mut best = None;
+        // All its sponsors: an accomplice can give a key any number of them, to hide the one that matters.
+        for target in trust.distinct_grants(&key)?.chain(trust.grants(&key)?.into_iter().map(Ok)) {
+            let target = target?;
+            let Some(needed) = cosignatures_needed(&target, &author) else { continue };
+            let rank = (needed, target.role == Role::Subkey, rank_as_named(&trust, &target)?);
+            if best.as_ref().is_none_or(|(best, _)| rank < *best) {
+                best = Some((rank, target));
+            }
         }
-        let plans = targets.into_iter().filter_map(|target| {
-            let cosignatures_needed = if may_revoke(&target, &author, &[]) {
-                0
-            } else {
-                target
-                    .guardians
-                    .quorum
-                    .checked_sub(target.guardians.keys.contains(&author).into())
-                    .filter(|n| *n > 0)?
-            };
-            Some(RevocationPlan {
-                author,
-                key,
-                enrollment: target.id,
-                guardians: target.guardians,
-                cosignatures_needed,
-            })
-        });
-        plans.min_by_key(|plan| plan.cosignatures_needed).ok_or(Error::NotEntitled)
+        match best {
+            Some(((cosignatures_needed, ..), Grant { id: enrollment, guardians, .. })) => {
+                Ok(RevocationPlan { author, key, enrollment, guardians, cosignatures_needed })
+            }
+            None if trust.standing(&key)? == Standing::Unknown => Err(Error::UnknownKey(key)),
+            None => Err(Error::NotEntitled),
+        }
     }
 
     /// Agrees, as a guardian, to another device's plan.
@@ -119,10 +114,10 @@ impl Device {
     /// Revokes a key. It works when stale, and when this device is itself cut off or revoked.
     pub fn revoke(&self, plan: &RevocationPlan, cosignatures: Vec<Cosignature>) -> Result<Fact, Error> {
         let trust = self.trust()?;
-        let via = trust.best_grant(&self.key())?.ok_or(Error::NotEntitled)?;
+        let via = self.via_to_revoke(&trust)?;
         // Without it the revocation would be left pending, and the caller would take the key for revoked.
         trust.fact(&plan.enrollment)?.ok_or(Error::UnknownKey(plan.key))?;
-        self.sign(via.id, Body::Revocation(Revocation::new(plan.key, plan.enrollment, cosignatures)))
+        self.sign(via, Body::Revocation(Revocation::new(plan.key, plan.enrollment, cosignatures)))
     }
 
     /// Signs and checks a revocation, but does not store it. Whoever is given the facts that this returns can
@@ -133,10 +128,10 @@ impl Device {
         cosignatures: Vec<Cosignature>,
     ) -> Result<Vec<Fact>, Error> {
         let trust = self.trust()?;
-        let via = trust.best_grant(&self.key())?.ok_or(Error::NotEntitled)?;
+        let via = self.via_to_revoke(&trust)?;
         trust.fact(&plan.enrollment)?.ok_or(Error::UnknownKey(plan.key))?;
         let body = Body::Revocation(Revocation::new(plan.key, plan.enrollment, cosignatures));
-        let fact = self.author(via.id).sign(self.0.platform.clock.date(), body)?;
+        let fact = self.author(via).sign(self.0.platform.clock.date(), body)?;
         self.0.ledger.check(trust.view(), &fact)??;
         let unstored = Record::supposed(fact, trust.view().end());
         Ok(group::whole(trust.view(), unstored)?.into_iter().map(|record| record.fact).collect())
@@ -168,6 +163,13 @@ impl Device {
         Err(Error::NotEntitled)
     }
 
+    /// Any enrollment will do, whatever its role.
+    fn via_to_revoke(&self, trust: &Trust) -> Result<FactId, Error> {
+        let rank = |grant: &Grant| Ok((rank_as_named(trust, grant)?, grant.id));
+        let ranked = trust.grants(&self.key())?.iter().map(rank).collect::<Result<Vec<_>, Error>>()?;
+        ranked.into_iter().min().map(|(_, id)| id).ok_or(Error::NotEntitled)
+    }
+
     fn author(&self, via: FactId) -> Author<'_> {
         Author { signer: &*self.0.identity.signer, network: self.network(), via }
     }
@@ -180,4 +182,17 @@ impl Device {
             None => Err(Error::NotEntitled),
         }
     }
+}
+
+/// How many guardians besides `author` must sign to revoke `target`, if that can be done at all.
+fn cosignatures_needed(target: &Grant, author: &Key) -> Option<u8> {
+    let Guardians { keys, quorum } = &target.guardians;
+    let others = quorum.checked_sub(keys.contains(author).into()).filter(|others| *others > 0);
+    if may_revoke(target, author, &[]) { Some(0) } else { others }
+}
+
+/// The lower, the better for a revocation to name: a live enrollment, and then the one held longest. A thief can
+/// add one that no peer has, and the revocation would have to wait for it in every meeting.
+fn rank_as_named(trust: &Trust, grant: &Grant) -> Result<(bool, Option<Position>), Error> {
+    Ok((!trust.is_live(&grant.lane)?, trust.view().link(&grant.id)?.map(|link| link.at)))
 }

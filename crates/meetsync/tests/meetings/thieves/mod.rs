@@ -2,6 +2,7 @@
 
 mod claims;
 mod conflicts;
+mod decoys;
 mod large_rosters;
 mod memory;
 mod parting;
