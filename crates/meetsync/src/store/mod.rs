@@ -43,6 +43,7 @@ pub use log::{Position, Record, Records};
 pub use lookahead::Lookahead;
 use maintenance::Jobs;
 use manifest::Manifest;
+pub use reserve::Reserve;
 pub use snapshot::Snapshot;
 pub use view::{Link, View};
 

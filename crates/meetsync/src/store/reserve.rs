@@ -10,10 +10,31 @@ const RESERVE: &str = "reserve";
 /// About a thousand revocations.
 const MAX_RESERVE_BYTES: u64 = 256 << 10;
 
+/// How much of the room for revocations has gone, to this store or to another program, and how much is left.
+pub struct Reserve {
+    pub used: u64,
+    /// The file of zeros is counted.
+    pub left: u64,
+}
+
 impl Store {
     /// Whether there is room for revocations only.
     pub fn is_tight(&self) -> bool {
         !self.has_room_for(0)
+    }
+
+    /// Whether a commit of so many bytes would reach well into that room. It may reach a little way, so that
+    /// a disk which refuses facts of the usual size is also one that says that it is full.
+    pub fn needs_reserve_for(&self, bytes: u64) -> bool {
+        !self.has_room_for(bytes.saturating_sub(self.options.reserve_bytes / 16))
+    }
+
+    pub fn reserve(&self) -> Reserve {
+        let free = self.disk.free_bytes().unwrap_or(u64::MAX);
+        Reserve {
+            used: self.options.reserve_bytes.saturating_sub(free),
+            left: free.saturating_add(self.held_back()),
+        }
     }
 
     pub(super) fn has_room_for(&self, bytes: u64) -> bool {
@@ -23,18 +44,21 @@ impl Store {
     /// Takes the reserve, if it is not held and there is room.
     pub(super) fn keep_reserve(&self) {
         let size = self.options.reserve_bytes.min(MAX_RESERVE_BYTES);
-        let is_held = self.disk.open(RESERVE).and_then(|file| file.size()).is_ok_and(|held| held >= size);
         let take = || -> Result<()> {
             let file = self.disk.create(RESERVE)?;
             file.write_at(&vec![0; size as usize], 0)?;
             Ok(file.sync()?)
         };
-        if !is_held
+        if self.held_back() < size
             && self.has_room_for(size)
             && let Err(error) = take()
         {
             tracing::warn!(%error, "could not keep room back for revocations");
         }
+    }
+
+    fn held_back(&self) -> u64 {
+        self.disk.open(RESERVE).and_then(|file| file.size()).unwrap_or(0)
     }
 
     /// Says whether there was anything to give up.

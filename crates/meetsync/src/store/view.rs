@@ -220,6 +220,11 @@ impl View {
         self.log.records(start, self.end)
     }
 
+    /// Where the records that no run covers yet begin.
+    pub fn unsealed_from(&self) -> Position {
+        self.indexed
+    }
+
     /// Valid facts in the order of arrival, and where to go on. `None` if no record starts at `after`.
     pub fn arrivals(&self, after: Position, limit: usize) -> Result<Option<(Vec<Fact>, Position)>> {
         if after > self.end || (![0, self.end].contains(&after) && !self.log.is_boundary(after)) {

@@ -4,7 +4,9 @@ use std::collections::{HashMap, HashSet};
 
 use itertools::Itertools;
 
-use super::{Delivery, Intake, Ledger, Refusal, Take, Trust, validity};
+use super::essential::Essentials;
+use super::shares::{Debts, Shares};
+use super::{Delivery, Intake, Ledger, Refusal, Take, validity};
 use crate::fact::{Fact, FactId, Verified};
 use crate::platform::MIN_ITEMS_PER_THREAD;
 use crate::store::{Draft, Result};
@@ -32,17 +34,14 @@ enum Attempt {
 impl<'a> Admission<'a> {
     pub fn begin<'f>(
         ledger: &'a Ledger,
-        facts: impl Iterator<Item = &'f Verified> + Clone,
+        facts: impl Iterator<Item = &'f Verified>,
         take: Take,
     ) -> Result<Self> {
         let threads = ledger.options.verify_threads;
-        let all = facts.clone().map(|fact| (**fact).clone()).collect_vec();
+        let all = facts.map(|fact| (**fact).clone()).collect_vec();
         let is_large = threads > 1 && all.len() >= 2 * MIN_ITEMS_PER_THREAD;
         let lookahead = is_large.then(|| ledger.store().view()?.look_ahead(&all, threads)).transpose()?;
-        // Before the lock: a thief can give one key any number of dead enrollments, and then ask about it.
-        let is_picky = take != Take::All || ledger.store().is_tight();
-        let essential = is_picky.then(|| essential(&ledger.trust()?, facts, take)).transpose()?;
-        let mut draft = ledger.store().draft()?;
+        let (mut draft, essential) = draft_for(ledger, &all, take)?;
         lookahead.into_iter().for_each(|lookahead| draft.consult(lookahead));
         let has_pending = draft.has_waiting()?;
         Ok(Self { ledger, draft, essential, parked: HashMap::new(), has_pending, pending_count: None })
@@ -136,6 +135,35 @@ impl<'a> Admission<'a> {
     }
 }
 
+/// Starts a commit, and says which of `facts` it may take, if not all.
+fn draft_for<'a>(
+    ledger: &'a Ledger,
+    facts: &[Fact],
+    take: Take,
+) -> Result<(Draft<'a>, Option<HashSet<FactId>>)> {
+    let store = ledger.store();
+    // Room is judged under the lock, or many meetings at once would all find the same room.
+    let needs_reserve = || store.needs_reserve_for(facts.iter().map(|fact| fact.bytes().len() as u64).sum());
+    if take == Take::All {
+        let draft = store.draft()?;
+        if !needs_reserve() {
+            *ledger.memos.debts.lock() = None;
+            return Ok((draft, None));
+        }
+    }
+    // Without the lock: a thief can give one key any number of dead enrollments, and then ask about it.
+    let essentials = Essentials::among(&ledger.trust()?, facts, take)?;
+    let draft = store.draft()?;
+    let mut kept = ledger.memos.debts.lock();
+    let mut shares = None;
+    if needs_reserve() {
+        let reserve = store.reserve();
+        shares = Some(Shares::new(Debts::update(&mut kept, &draft, &reserve)?, reserve.left));
+    }
+    let chosen = essentials.choose(shares);
+    Ok((draft, Some(chosen)))
+}
+
 fn admit(
     draft: &mut Draft,
     charter: &Fact,
@@ -155,33 +183,4 @@ fn admit(
         Ok(()) => draft.add(fact).map(|()| Attempt::New),
         Err(unauthorised) => Ok(Attempt::Refused(unauthorised.into())),
     }
-}
-
-/// Among `facts`, the revocations of the key that `take` names or else of trusted keys, with all that they need.
-fn essential<'f>(
-    trust: &Trust,
-    facts: impl Iterator<Item = &'f Verified>,
-    take: Take,
-) -> Result<HashSet<FactId>> {
-    let facts: HashMap<FactId, &Verified> = facts.map(|fact| (fact.id(), fact)).collect();
-    let revocations =
-        facts.values().filter_map(|fact| Some((fact.as_revocation()?.key, fact.id()))).into_group_map();
-    let mut needed = Vec::new();
-    for (key, ids) in &revocations {
-        let is_wanted = match take {
-            Take::RevocationsOf(wanted) => *key == wanted,
-            Take::All | Take::RevocationsOfTrustedKeys => trust.is_trusted(key)?,
-        };
-        if is_wanted {
-            needed.extend(ids);
-        }
-    }
-    let mut essential = HashSet::new();
-    while let Some(id) = needed.pop() {
-        if let Some(fact) = facts.get(&id).filter(|_| essential.insert(id)) {
-            needed.extend(fact.names());
-            needed.extend(fact.as_enrollment().and_then(|e| revocations.get(&e.key)).into_iter().flatten());
-        }
-    }
-    Ok(essential)
 }

@@ -23,7 +23,7 @@ pub enum Refusal {
     Unauthorised(#[from] Unauthorised),
     #[error("it names a fact that is not held, and too many are waiting already; add what it names first")]
     TooManyPending,
-    #[error("the disk has room for revocations only; free some space and try again")]
+    #[error("the disk has room only for a fair share of revocations; free some space and try again")]
     DiskFull,
 }
 

@@ -19,7 +19,7 @@ pub struct Ledger {
     store: Store,
     pub(super) charter: Fact,
     pub(super) options: Options,
-    memos: Memos,
+    pub(super) memos: Memos,
 }
 
 /// Which valid facts to take. A nearly full disk narrows it to revocations in any case.

@@ -12,6 +12,7 @@ use quick_cache::sync::Cache;
 use super::Trust;
 use super::accepted::Accepted;
 use super::quiet::Quiet;
+use super::shares::Debts;
 use crate::fact::{Key, Role, Scope};
 use crate::store::{Generation, Lane, Listing, Position, Result};
 
@@ -31,11 +32,17 @@ pub struct Memos {
     rosters: Cache<Scope, Box<Search>>,
     pub(super) accepted: Cache<Lane, Accepted>,
     pub(super) quiet: Mutex<Option<Quiet>>,
+    pub(super) debts: Mutex<Option<Debts>>,
 }
 
 impl Default for Memos {
     fn default() -> Self {
-        Self { rosters: Cache::new(MAX_TEAMS), accepted: Cache::new(MAX_DEAD_LANES), quiet: Mutex::default() }
+        Self {
+            rosters: Cache::new(MAX_TEAMS),
+            accepted: Cache::new(MAX_DEAD_LANES),
+            quiet: Mutex::default(),
+            debts: Mutex::default(),
+        }
     }
 }
 

@@ -6,12 +6,14 @@
 
 mod accepted;
 mod admission;
+mod essential;
 mod intake;
 mod ledger;
 mod memo;
 mod preview;
 mod quiet;
 mod rosters;
+mod shares;
 mod teams;
 mod validity;
 mod verdicts;

@@ -201,6 +201,11 @@ impl Network {
         Device::open(self.platform(), self.identity(member), settings()).unwrap()
     }
 
+    /// Starts a device again on the disk that it had.
+    pub fn restart(&self, disk: Arc<dyn Disk>, member: &Member, settings: Settings) -> Device {
+        Device::open(Platform { disk, ..self.platform() }, self.identity(member), settings).unwrap()
+    }
+
     /// Two devices of different teams, with the same history.
     pub fn pair(&self, history: &[Fact]) -> (Device, Device) {
         (self.device(&self.teams[20][4], history), self.device(&self.teams[21][4], history))

@@ -3,6 +3,7 @@
 mod claims;
 mod conflicts;
 mod decoys;
+mod full_disk;
 mod large_rosters;
 mod memory;
 mod parting;

@@ -1,6 +1,6 @@
-//! A disk that counts reads, as a measure of work that no machine's speed changes.
+//! A disk that counts reads, as a measure of work that no machine's speed changes, and that can fill up.
 
-use std::io::Result;
+use std::io::{ErrorKind, Result};
 use std::sync::Arc;
 
 use meetsync::platform::{Disk, File, MemoryDisk};
@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 
 #[derive(Default)]
 pub struct SpyDisk {
-    disk: MemoryDisk,
+    space: Arc<Space>,
     reads: Arc<Mutex<Reads>>,
 }
 
@@ -18,9 +18,29 @@ struct Reads {
     alarm: Option<(usize, Box<dyn FnOnce() + Send>)>,
 }
 
-struct SpyFile(Arc<dyn File>, Arc<Mutex<Reads>>);
+#[derive(Default)]
+struct Space {
+    disk: MemoryDisk,
+    size: Mutex<Option<u64>>,
+}
+
+impl Space {
+    fn used(&self) -> u64 {
+        self.disk.list().unwrap().iter().flat_map(|name| self.disk.open(name)?.size()).sum()
+    }
+
+    fn free(&self) -> u64 {
+        self.size.lock().map_or(u64::MAX, |size| size.saturating_sub(self.used()))
+    }
+}
+
+struct SpyFile(Arc<dyn File>, Arc<Mutex<Reads>>, Arc<Space>);
 
 impl SpyDisk {
+    pub fn leave_free(&self, bytes: u64) {
+        *self.space.size.lock() = Some(self.space.used() + bytes);
+    }
+
     pub fn reads_during(&self, work: impl FnOnce()) -> usize {
         let before = self.reads.lock().count;
         work();
@@ -36,31 +56,31 @@ impl SpyDisk {
 
 impl Disk for SpyDisk {
     fn open(&self, name: &str) -> Result<Arc<dyn File>> {
-        Ok(Arc::new(SpyFile(self.disk.open(name)?, self.reads.clone())))
+        Ok(Arc::new(SpyFile(self.space.disk.open(name)?, self.reads.clone(), self.space.clone())))
     }
 
     fn create(&self, name: &str) -> Result<Arc<dyn File>> {
-        self.disk.create(name).and_then(|_| self.open(name))
+        self.space.disk.create(name).and_then(|_| self.open(name))
     }
 
     fn remove(&self, name: &str) -> Result<()> {
-        self.disk.remove(name)
+        self.space.disk.remove(name)
     }
 
     fn rename(&self, from: &str, to: &str) -> Result<()> {
-        self.disk.rename(from, to)
+        self.space.disk.rename(from, to)
     }
 
     fn list(&self) -> Result<Vec<String>> {
-        self.disk.list()
+        self.space.disk.list()
     }
 
     fn sync_names(&self) -> Result<()> {
-        self.disk.sync_names()
+        self.space.disk.sync_names()
     }
 
     fn free_bytes(&self) -> Result<u64> {
-        self.disk.free_bytes()
+        Ok(self.space.free())
     }
 }
 
@@ -78,6 +98,9 @@ impl File for SpyFile {
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> Result<()> {
+        if (offset + bytes.len() as u64).saturating_sub(self.size()?) > self.2.free() {
+            return Err(ErrorKind::StorageFull.into());
+        }
         self.0.write_at(bytes, offset)
     }
 

@@ -1,0 +1,169 @@
+//! A thief fills a device's disk, and then goes for the room that is kept back for revocations.
+
+use std::sync::Arc;
+
+use meetsync::fact::{Fact, Role};
+use meetsync::meeting::Outcome;
+use meetsync::meeting::wire::{Message, Packed};
+use meetsync::platform::Disk;
+use meetsync::trust::Intake;
+use meetsync::{Device, Settings};
+
+use super::spy::SpyDisk;
+use super::tell;
+use crate::link::both_ways;
+use crate::network::{Member, Network, count_held, give, is_revoked, settings};
+
+const RESERVE: u64 = 64 << 10;
+/// With the file of zeros.
+const ROOM: u64 = 2 * RESERVE;
+/// Their revocations would fill that twice over.
+const JUNK: usize = 1200;
+
+struct Victim<'a> {
+    net: &'a Network,
+    disk: Arc<SpyDisk>,
+    device: Device,
+}
+
+impl<'a> Victim<'a> {
+    /// It holds `history`, and is down to its reserve.
+    fn new(net: &'a Network, history: &[Fact]) -> Self {
+        let disk = Arc::<SpyDisk>::default();
+        let victim = Self { net, device: net.device_on(disk.clone(), &net.teams[20][4], history), disk };
+        victim.disk.remove("reserve").unwrap();
+        let victim = victim.restarted();
+        victim.disk.leave_free(RESERVE - 1);
+        victim
+    }
+
+    fn restarted(self) -> Self {
+        let Self { net, disk, device } = self;
+        drop(device);
+        let settings = Settings { disk_reserve_bytes: RESERVE, ..settings() };
+        Self { net, device: net.restart(disk.clone(), &net.teams[20][4], settings), disk }
+    }
+
+    /// `thief` hands over facts, so many in each meeting.
+    fn is_given(&self, thief: &Member, facts: &[Fact], at_once: usize) {
+        let pack = |fact: &Fact| postcard::to_stdvec(&Packed::Raw(fact.bytes().to_vec().into())).unwrap();
+        for facts in facts.chunks(at_once) {
+            let groups = facts.iter().flat_map(pack).collect::<Vec<u8>>().into();
+            tell(self.net, thief, &self.device, vec![vec![Message::Facts { groups, retry: false }]]);
+        }
+    }
+
+    /// Whether a short meeting with an honest carrier of `news` leaves `key` revoked here.
+    fn hears(&self, news: &[Fact], key: &Member) -> bool {
+        self.net.meet(&self.net.device(&self.net.teams[21][4], news), &self.device, 0.5);
+        is_revoked(&self.device, key)
+    }
+}
+
+/// The enrollments and the revocations of new keys, which `sponsors` take turns to sign.
+fn junk(net: &Network, sponsors: &[Member], role: Role) -> (Vec<Fact>, Vec<Fact>) {
+    let both = |sponsor| {
+        let key = net.enroll(sponsor, role);
+        (key.enrollment(), net.revoke(sponsor, &key))
+    };
+    sponsors.iter().cycle().take(JUNK).map(both).unzip()
+}
+
+#[test]
+fn a_thiefs_revocations_of_its_own_keys_leave_room_for_its_own_and_its_neighbours() {
+    let net = Network::new();
+    let ([admin, _, device, ..], neighbour) = (&net.teams[3][..], &net.teams[6]) else { unreachable!() };
+    let sybils: Vec<Member> = (0..200).map(|_| net.enroll(admin, Role::Admin)).collect();
+    let cases = [
+        (device, vec![device.clone()], Role::Subkey),
+        (admin, vec![admin.clone()], Role::Device),
+        (admin, sybils.clone(), Role::Device),
+    ];
+    for (thief, sponsors, role) in cases {
+        let (keys, revocations) = junk(&net, &sponsors, role);
+        let mut victim = Victim::new(&net, &[sybils.iter().map(Member::enrollment).collect(), keys].concat());
+        for _ in 0..12 {
+            victim.is_given(thief, &revocations, 100);
+            victim = victim.restarted();
+        }
+        victim.is_given(thief, &revocations, 1);
+
+        assert!(victim.hears(&[net.revoke(&neighbour[0], &neighbour[3])], &neighbour[3]));
+        assert!(victim.hears(&[net.revoke(&net.coordinators[0], thief)], thief));
+    }
+}
+
+#[test]
+fn a_thiefs_revocation_fits_when_another_program_has_filled_what_it_left() {
+    let net = Network::new();
+    let thief = &net.teams[3][0];
+    let (keys, revocations) = junk(&net, &net.teams[3][..1], Role::Device);
+    let victim = Victim::new(&net, &keys);
+    victim.is_given(thief, &revocations, 1);
+    victim.disk.leave_free(0);
+    assert!(victim.hears(&[net.depose(6)], &net.teams[6][0]));
+    assert!(victim.hears(&[net.depose(3)], thief));
+}
+
+#[test]
+fn a_thief_cannot_fill_the_reserve_with_its_own_revocation() {
+    let net = Network::new();
+    let [admin, thief, stolen, ..] = &net.teams[3][..] else { unreachable!() };
+    let victim = Victim::new(&net, &[]);
+    let copies: Vec<Fact> = (0..JUNK).map(|_| net.revoke(thief, thief)).collect();
+    for count in (1..=12).rev().map(|step| step * 45) {
+        // As the local API would take them from a bundle.
+        victim.device.add_facts(&copies[..count]).ok();
+    }
+    let taken = count_held(&victim.device, &copies) * copies[0].bytes().len();
+    assert!(taken as u64 <= ROOM / 4, "a device is at depth 4, and its share is a fifth");
+    assert!(victim.hears(&[net.revoke(admin, stolen)], stolen));
+}
+
+#[test]
+fn one_large_commit_does_not_run_on_into_the_reserve() {
+    let net = Network::new();
+    let (thief, victim) = (&net.teams[3][0], Victim::new(&net, &[]));
+    victim.disk.leave_free(RESERVE + 1000);
+    let rosters: Vec<Fact> = (0..150).map(|version| net.roster(thief, version, &net.teams[3])).collect();
+    victim.is_given(thief, &rosters, rosters.len());
+    assert!(victim.disk.free_bytes().unwrap() > RESERVE * 7 / 8);
+}
+
+#[test]
+fn a_full_device_still_shuts_out_a_revoked_key_that_it_did_not_trust() {
+    let net = Network::new();
+    let (spare, unheard_of) =
+        (net.enroll(&net.teams[3][0], Role::Device), net.enroll(&net.teams[4][0], Role::Device));
+    both_ways(|order| {
+        for key in [&spare, &unheard_of] {
+            let victim = Victim::new(&net, &[spare.enrollment(), net.depose(3)]);
+            assert!(victim.hears(&[key.enrollment(), net.revoke(&net.root, key)], key));
+            let thief = net.new_device(key);
+            let [dialer, listener] = order([&thief, &victim.device]);
+            net.meet(dialer, listener, 3.0).assert_both(Outcome::Refused);
+        }
+    });
+}
+
+#[test]
+fn revocations_of_subkeys_leave_room_for_those_of_devices() {
+    let net = Network::new();
+    let [admin, device, stolen, ..] = &net.teams[3][..] else { unreachable!() };
+    let (keys, revocations) = junk(&net, &net.teams[3], Role::Subkey);
+    let victim = Victim::new(&net, &keys);
+    let intakes: Vec<Intake> =
+        revocations.iter().flat_map(|fact| victim.device.add_facts(&[fact])).flatten().collect();
+    assert_eq!(intakes[0], Intake::Stored);
+    give(&victim.device, &[net.revoke(admin, device), net.revoke(admin, stolen)]);
+}
+
+#[test]
+fn a_disk_that_another_program_filled_is_held_against_nobody() {
+    let net = Network::new();
+    let (victim, team) = (Victim::new(&net, &[]), &net.teams[3]);
+    victim.disk.leave_free(u64::MAX / 2);
+    victim.device.add_facts(&net.filler_in(3..4, 150)).unwrap();
+    victim.disk.leave_free(0);
+    assert!(victim.hears(&[net.revoke(&team[0], &team[3])], &team[3]));
+}
