@@ -94,7 +94,7 @@ impl Exchange {
                 self.urgent.on_attempt(host, table, aside.0, &gauge, &cells)
             }
             (Message::UrgentWant(ids), _) => self.urgent.on_want(host, table, &ids.0),
-            (Message::Rumours(packed), _) => rumours::hear(host, &packed).map(|new| table.inbox.facts += new),
+            (Message::Rumours(packed), _) => rumours::hear(host, &mut table.inbox, &packed),
             (Message::Offer(keys), _) => {
                 Offers::answer(host, &keys.0).map(|answer| table.outgoing.push(answer))
             }

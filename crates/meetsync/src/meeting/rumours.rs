@@ -5,7 +5,7 @@
 //! first flight. The dialer tells its own only if it cannot decode the listener's sketch.
 
 use super::message::Message;
-use super::transfer::{Groups, Packer, Style, Unpacker};
+use super::transfer::{Groups, Inbox, Packer, Style, Unpacker};
 use super::{Failure, Host, Result};
 use crate::trust::{Delivery, Take};
 
@@ -32,8 +32,8 @@ pub fn tell(host: &Host, count: u64) -> Result<Option<Message>> {
     Ok((!packer.bytes.is_empty()).then(|| Message::Rumours(packer.bytes.into())))
 }
 
-/// Takes those that revoke a key trusted here, so that no junk spreads this way. Returns how many.
-pub fn hear(host: &Host, packed: &[u8]) -> Result<u64> {
+/// Takes those that revoke a key trusted here, so that no junk spreads this way.
+pub fn hear(host: &Host, inbox: &mut Inbox, packed: &[u8]) -> Result<()> {
     if packed.len() > MOST as usize * BYTES_EACH {
         return Err(Failure::Protocol("it tells too many rumours"));
     }
@@ -48,8 +48,13 @@ pub fn hear(host: &Host, packed: &[u8]) -> Result<u64> {
         }
     }
     if news.is_empty() {
-        return Ok(0);
+        return Ok(());
     }
     let deliveries = host.ledger.deliver(&news, Take::RevocationsOfTrustedKeys)?;
-    Ok(deliveries.iter().filter(|delivery| **delivery == Delivery::Held(1)).count() as u64)
+    for (group, delivery) in news.iter().zip(deliveries) {
+        if let Delivery::Held(new) = delivery {
+            inbox.count(host, group, new);
+        }
+    }
+    Ok(())
 }

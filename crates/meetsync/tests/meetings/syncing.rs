@@ -56,6 +56,19 @@ fn a_revocation_goes_ahead_of_any_backlog() {
 }
 
 #[test]
+fn a_revocation_is_not_sent_back_to_its_carrier() {
+    both_ways(|order| {
+        let net = Network::new();
+        let (carrier, other) = net.pair(&[]);
+        give(&carrier, &[net.revoke(&net.teams[3][0], &net.teams[3][3])]);
+        let [dialer, listener] = order([&carrier, &other]);
+        let reports = net.meet(dialer, listener, 1.0).reports;
+        let receiver = reports.iter().find(|report| report.facts_received > 0).unwrap();
+        assert_eq!((receiver.facts_received, receiver.facts_sent), (1, 0));
+    });
+}
+
+#[test]
 fn dozens_of_revocations_need_no_more_turns_than_one() {
     both_ways(|order| {
         let net = Network::new();

@@ -155,7 +155,8 @@ impl Inbox {
         Ok(())
     }
 
-    fn count(&mut self, host: &Host, group: &[Fact], new: usize) {
+    /// Notes a group from the peer that is now held, of which `new` facts were not before.
+    pub fn count(&mut self, host: &Host, group: &[Fact], new: usize) {
         self.facts += new as u64;
         let surcharges: u64 = group.iter().rev().take(new).map(surcharge).sum();
         self.surcharges += surcharges;
