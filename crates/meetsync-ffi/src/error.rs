@@ -6,6 +6,7 @@ use std::io;
 use meetsync::Error;
 use meetsync::device::Staleness;
 use meetsync::fact::SignError;
+use meetsync::ticket::TicketError;
 
 pub type Result<T, E = MeetsyncError> = std::result::Result<T, E>;
 
@@ -87,6 +88,12 @@ impl From<Error> for MeetsyncError {
 impl From<SignError> for MeetsyncError {
     fn from(error: SignError) -> Self {
         Error::from(error).into()
+    }
+}
+
+impl From<TicketError> for MeetsyncError {
+    fn from(error: TicketError) -> Self {
+        Self::invalid(error)
     }
 }
 

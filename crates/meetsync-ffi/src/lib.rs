@@ -9,6 +9,7 @@ mod error;
 mod meeting;
 mod signer;
 mod subscription;
+mod tickets;
 mod types;
 
 pub use device::{Device, Progress, provision};
@@ -16,6 +17,7 @@ pub use error::{AppError, MeetsyncError};
 pub use meeting::Meeting;
 pub use signer::{KeyStore, Signer, random_seed};
 pub use subscription::{EventListener, Subscription};
+pub use tickets::{Invitation, Request, read_bundle, read_cosignature, read_paper};
 pub use types::{Arrivals, Content, Fact, Intake, Settings};
 
 uniffi::setup_scaffolding!("meetsync");

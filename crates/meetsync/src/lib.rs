@@ -94,12 +94,14 @@
 //! | [`trust`] | decides which facts are valid, and what follows from them |
 //! | [`meeting`] | syncs two stores, as a state machine with no sockets, threads or clock |
 //! | [`device`] | ties them together: identity, freshness, the questions |
+//! | [`ticket`] | the short texts by which people join devices and gather cosignatures, with no link |
 
 pub mod device;
 pub mod fact;
 pub mod meeting;
 pub mod platform;
 pub mod store;
+pub mod ticket;
 pub mod trust;
 
 pub use device::{Device, Error, Identity, Settings};

@@ -11,7 +11,6 @@
 //! | `api.sock` | the local API, while a daemon runs |
 //! | `lock` | held by the one process that has the store open |
 
-mod credentials;
 mod error;
 mod names;
 mod socket;
@@ -29,9 +28,9 @@ use meetsync::platform::Folder;
 use zeroize::Zeroizing;
 
 use crate::Config;
-pub use credentials::Credentials;
 pub use error::{AtPath, FolderError};
-pub use names::{MIN_PREFIX_DIGITS, Names, Nickname, OWN_NAME, is_key_prefix};
+pub use meetsync::device::Credentials;
+pub use names::Names;
 
 pub const SECRET_KEY: &str = "secret.key";
 pub const CREDENTIALS: &str = "credentials";
@@ -172,7 +171,7 @@ impl DeviceFolder {
     pub fn identity(&self) -> Result<Identity> {
         let secret = self.secret()?;
         let credentials = self.credentials()?.ok_or_else(|| FolderError::NotJoined(self.path.clone()))?;
-        Ok(credentials.identity(secret))
+        Ok(credentials.identity(Arc::new(secret)))
     }
 
     pub fn config(&self) -> Result<Config> {

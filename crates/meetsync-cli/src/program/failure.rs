@@ -81,3 +81,9 @@ impl From<meetsync::fact::SignError> for Failure {
         meetsync::Error::from(error).into()
     }
 }
+
+impl From<meetsync::ticket::TicketError> for Failure {
+    fn from(error: meetsync::ticket::TicketError) -> Self {
+        Self::Usage(error.to_string())
+    }
+}

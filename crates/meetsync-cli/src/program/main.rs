@@ -6,9 +6,9 @@ mod args;
 mod commands;
 mod daemon;
 mod failure;
+mod input;
 mod output;
 mod qr;
-mod ticket;
 
 use std::io::{self, IsTerminal};
 use std::process::ExitCode;

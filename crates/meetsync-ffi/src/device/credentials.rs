@@ -1,7 +1,8 @@
 //! Credentials are a fact file: the charter, and then the enrollments from a root down to one key.
 
 use meetsync::Identity;
-use meetsync::fact::{Fact, Key, file};
+use meetsync::device::Credentials;
+use meetsync::fact::{Fact, Key};
 
 use super::Device;
 use crate::Signer;
@@ -12,21 +13,18 @@ impl Device {
     /// What the device with `key` needs for `Device.open`: the charter, and its chain. They are not secret.
     pub fn credentials(&self, key: Key) -> Result<Vec<u8>> {
         let device = self.inner()?;
-        Ok(file::encode([device.charter()].into_iter().chain(&device.chain(&key)?)))
+        Ok(Credentials { charter: device.charter().clone(), chain: device.chain(&key)? }.encode())
     }
 }
 
 pub(super) fn identity(signer: &Signer, credentials: &[u8]) -> Result<Identity> {
     let advice = "ask the sponsor for this key's credentials";
-    let facts = file::entries(credentials).map(|entry| entry.and_then(Fact::decode));
-    let facts = facts.collect::<Result<Vec<_>, _>>();
-    let facts =
-        facts.map_err(|error| MeetsyncError::invalid(format!("bad credentials ({error}); {advice}")))?;
-    match facts.split_first() {
-        Some((charter, chain)) if facts.last().is_some_and(|last| enrolls(last, signer.key())) => {
-            Ok(Identity { signer: signer.0.clone(), charter: charter.clone(), chain: chain.to_vec() })
+    match Credentials::decode(credentials) {
+        Some(held) if enrolls(held.chain.last().unwrap_or(&held.charter), signer.key()) => {
+            Ok(held.identity(signer.0.clone()))
         }
-        _ => Err(MeetsyncError::invalid(format!("the credentials do not enroll this key; {advice}"))),
+        Some(_) => Err(MeetsyncError::invalid(format!("the credentials do not enroll this key; {advice}"))),
+        None => Err(MeetsyncError::invalid(format!("the credentials are damaged; {advice}"))),
     }
 }
 

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 
 use crate::background::Background;
 use crate::error::{MeetsyncError, Result};
-use crate::{EventListener, Meeting, Settings, Signer, Subscription};
+use crate::{EventListener, Invitation, Meeting, Settings, Signer, Subscription};
 pub use provision::{Progress, provision};
 
 /// One key and its store. Any thread may call it, but calls wait for the disk, so keep them off a UI thread.
@@ -40,6 +40,20 @@ impl Device {
         settings: Option<Settings>,
     ) -> Result<Self> {
         let identity = credentials::identity(&signer, &credentials)?;
+        Self::start(meetsync::Device::open(platform(&folder)?, identity, Settings::resolve(settings))?)
+    }
+
+    /// As `open`, for a key that has answered `invitation` and has no credentials yet. It learns of its
+    /// enrollment when it meets its sponsor: keep `credentials(key())` then. After a rescue, give the old folder.
+    #[uniffi::constructor(default(settings = None))]
+    pub fn open_invited(
+        folder: String,
+        signer: Arc<Signer>,
+        invitation: Arc<Invitation>,
+        settings: Option<Settings>,
+    ) -> Result<Self> {
+        let identity =
+            Identity { signer: signer.0.clone(), charter: invitation.charter.clone(), chain: Vec::new() };
         Self::start(meetsync::Device::open(platform(&folder)?, identity, Settings::resolve(settings))?)
     }
 
@@ -109,7 +123,7 @@ impl Device {
         Ok(Self { key: device.key(), network: device.network(), open: Mutex::new(Some(device)), background })
     }
 
-    fn inner(&self) -> Result<meetsync::Device> {
+    pub(crate) fn inner(&self) -> Result<meetsync::Device> {
         self.open.lock().clone().ok_or_else(MeetsyncError::shut_down)
     }
 }

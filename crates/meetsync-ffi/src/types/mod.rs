@@ -66,7 +66,7 @@ impl Settings {
     }
 }
 
-/// A valid fact.
+/// A fact. Those that a `Device` gives are valid.
 #[derive(Clone, Debug, PartialEq, Eq, uniffi::Record)]
 pub struct Fact {
     pub id: FactId,

@@ -4,6 +4,7 @@
 //! that outlive a call: the app runs [`Device::maintain`] in the background and drives each [`Session`].
 
 mod audit;
+mod credentials;
 mod error;
 pub mod events;
 mod explain;
@@ -28,6 +29,7 @@ use crate::store::{Position, Store};
 use crate::trust::{Conflict, ConflictCursor, InForce, Intake, Ledger, Trust};
 
 pub use audit::Audit;
+pub use credentials::Credentials;
 pub use error::Error;
 pub use explain::{Authority, Chain, ChainLink, Explanation, RevocationDetails, TeamExplanation};
 pub use export::{ExportPart, UrgentChoice, UrgentExport};

@@ -117,7 +117,7 @@ fn check(statement: &Statement) -> Result<(), FormatError> {
     }
 }
 
-pub(super) fn check_guardians(guardians: &Guardians) -> Result<(), FormatError> {
+pub(crate) fn check_guardians(guardians: &Guardians) -> Result<(), FormatError> {
     check_keys(guardians.keys.iter(), MAX_GUARDIANS, "list of guardians")?;
     check_quorum(guardians.quorum, guardians.keys.len())
 }

@@ -23,6 +23,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 pub use body::{Body, Charter, Cosignature, Enrollment, Guardians, Kind, Revocation, Role, Roster};
 pub use encoding::FormatError;
+pub(crate) use encoding::check_guardians;
 pub use key::{FactId, Key, NetworkId, SecretKey, SignError, Signature, Signer};
 pub use scope::Scope;
 pub(crate) use sign::Purpose;

@@ -7,7 +7,7 @@ use std::str::FromStr;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, ValueHint};
 use meetsync::fact::{Role, Scope};
-use meetsync_cli::folder::Nickname;
+use meetsync::ticket::Nickname;
 
 /// A key as it was typed. What it means depends on the device.
 #[derive(Clone)]

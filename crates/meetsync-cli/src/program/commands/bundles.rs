@@ -8,6 +8,7 @@ use indicatif::HumanBytes;
 use itertools::Itertools;
 use meetsync::device::UrgentChoice;
 use meetsync::fact::{Fact, bundle, file};
+use meetsync::ticket::{self, Bundle, Paper, Ticket};
 use meetsync_cli::folder::AtPath;
 use serde_json::json;
 
@@ -16,8 +17,8 @@ use super::facts::{self, Tally};
 use super::{Context, consequences};
 use crate::args::Export;
 use crate::failure::{Exit, Failure, Result};
+use crate::input;
 use crate::output::{self, Progress};
-use crate::ticket::{self, Bundle, Paper, Ticket};
 
 /// As text, this much makes a QR code that a phone still reads from a screen.
 const TICKET_BYTES: usize = 1500;
@@ -120,8 +121,8 @@ pub fn import(context: &Context, argument: &str, yes: bool) -> Result<Exit> {
 
 /// The bundle's bytes, and their number if it is known.
 fn open(context: &Context, argument: &str, yes: bool) -> Result<(Box<dyn BufRead>, u64)> {
-    let text = if ticket::is_text(argument) {
-        ticket::read_text(argument)?
+    let text = if ticket::kind(argument).is_some() {
+        input::text(argument)?
     } else {
         let path = Path::new(argument);
         let (mut source, size) = facts::open(path).at(path)?;
@@ -129,13 +130,13 @@ fn open(context: &Context, argument: &str, yes: bool) -> Result<(Box<dyn BufRead
         if source.fill_buf().at(path)?.starts_with(&bundle::MAGIC[..1]) {
             return Ok((source, size));
         }
-        ticket::text_in(source, path)?
+        input::text_in(source, path)?
     };
-    let bytes = if Paper::is_kind_of(&text) {
+    let bytes = if ticket::kind(&text) == Some(Paper::KIND) {
         let Paper { bundle } = Paper::parse(&text)?;
         confirm_paper(context, &bundle, yes)?;
         bundle
-    } else if Bundle::is_kind_of(&text) {
+    } else if ticket::kind(&text) == Some(Bundle::KIND) {
         Bundle::parse(&text)?.bytes
     } else {
         return Err(not_a_bundle());

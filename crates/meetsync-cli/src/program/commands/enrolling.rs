@@ -5,15 +5,16 @@ use std::io::{self, IsTerminal};
 use itertools::Itertools;
 use meetsync::device::{ChainLink, SuccessorRoster};
 use meetsync::fact::{Consent, Key, Role, Scope};
+use meetsync::ticket::{Nickname, Request};
 use meetsync::trust::Standing;
 use meetsync_cli::api::{EnrollRequest, FactView, RosterRequest, SuccessorQuery};
-use meetsync_cli::folder::{Names, Nickname};
+use meetsync_cli::folder::Names;
 use serde_json::json;
 
 use super::{Context, describe, joining, naming, rosters};
 use crate::args::Enroll;
 use crate::failure::{Exit, Failure, Result};
-use crate::ticket::{Request, Ticket};
+use crate::input;
 
 /// What is known here of the key that a device had before it asked to be rescued.
 struct OldKey {
@@ -23,7 +24,7 @@ struct OldKey {
 }
 
 pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
-    let request = Request::read(&args.request)?;
+    let request = input::ticket::<Request>(&args.request)?;
     let old = check(context, &request, args)?;
     let (key, mut names) = (request.consent.key, context.folder.names()?);
     let name = choose_name(context, &names, args, &request, old.as_ref())?;
@@ -84,28 +85,17 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
 
 fn check(context: &Context, request: &Request, args: &Enroll) -> Result<Option<OldKey>> {
     let identity = context.folder.identity()?;
-    if (request.network, request.sponsor) != (identity.charter.id(), identity.signer.key()) {
-        return Err(Failure::Usage(format!(
-            "the request is for the sponsor {:.8}; take it there, or answer this device's `meetsync invite`",
-            request.sponsor
-        )));
-    }
-    let Some(handover) = request.handover else { return Ok(None) };
-    if !handover.is_to(request.network, request.consent.key) {
-        return Err(Failure::usage(
-            "the request claims an old key that did not sign it; have `meetsync rescue` run again, in your sight",
-        ));
-    }
-    let explanation = context.client()?.explain(handover.old, None)?;
+    let Some(old) = request.check(identity.charter.id(), identity.signer.key())? else { return Ok(None) };
+    let explanation = context.client()?.explain(old, None)?;
     if explanation.standing == Standing::Revoked && !args.even_if_revoked {
         return Err(Failure::Usage(format!(
             "the request comes from whoever has the revoked key {}, and that may be its thief. If the device is \
              back in safe hands, and in front of you, add --even-if-revoked",
-            context.names().label(&handover.old)
+            context.names().label(&old)
         )));
     }
     let enrolled = explanation.chains.first().and_then(|chain| chain.links.last()).cloned();
-    Ok(Some(OldKey { key: handover.old, standing: explanation.standing, enrolled }))
+    Ok(Some(OldKey { key: old, standing: explanation.standing, enrolled }))
 }
 
 /// The admin's choice, or the old key's name, or the one that the request asks for if that is free.

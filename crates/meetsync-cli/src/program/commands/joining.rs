@@ -6,18 +6,19 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use meetsync::fact::{self, Charter, Consent, Fact, Guardians, SecretKey, Signer};
-use meetsync::platform::{Clock, Entropy, MemoryDisk, SystemClock, SystemEntropy};
+use meetsync::fact::{Charter, Consent, Fact, Guardians, SecretKey, Signer};
+use meetsync::platform::{Clock, Entropy, SystemClock, SystemEntropy};
+use meetsync::ticket::{Invitation, Nickname, Request, Ticket, Welcome};
 use meetsync::trust::Standing;
-use meetsync::{Device, Platform, Settings};
-use meetsync_cli::folder::{AtPath, Nickname};
+use meetsync::{Device, Platform};
+use meetsync_cli::folder::AtPath;
 use meetsync_cli::{Config, Credentials, DeviceFolder, FolderError};
 use serde_json::json;
 
 use super::{Context, describe};
 use crate::args::{Carry, ChosenGuardians, Join, KeyName};
 use crate::failure::{Exit, Failure, Result};
-use crate::ticket::{Invitation, Request, Ticket, Welcome};
+use crate::input;
 
 pub fn key(context: &Context, carry: &Carry) -> Result<Exit> {
     let key = own_secret(&context.folder)?.key();
@@ -38,7 +39,7 @@ pub fn found(context: &Context, roots: &[KeyName], quorum: Option<u8>, carry: &C
     let credentials = Credentials { charter: charter.sign(&secret, SystemClock.date())?, chain: Vec::new() };
     // The store first: credentials without it would make a founder who waits for ever to catch up.
     let platform = Platform::system(&folder.store()).at(&folder.store())?;
-    Device::found(platform, credentials.clone().identity(secret), folder.config()?.settings())?;
+    Device::found(platform, credentials.clone().identity(Arc::new(secret)), folder.config()?.settings())?;
     folder.write_credentials(&credentials)?;
 
     let network = credentials.charter.id();
@@ -59,9 +60,7 @@ pub fn found(context: &Context, roots: &[KeyName], quorum: Option<u8>, carry: &C
 pub fn invite(context: &Context, guardians: &ChosenGuardians, carry: &Carry) -> Result<Exit> {
     let (identity, guardians) = (context.folder.identity()?, resolve(context, guardians)?);
     let (network, sponsor) = (identity.charter.id(), identity.signer.key());
-    // A bad choice of guardians is found here, not on each device that joins.
-    Consent::sign(&new_secret()?, network, sponsor, guardians.clone())?;
-    let invitation = Invitation { charter: identity.charter.bytes().to_vec(), sponsor, guardians }.to_text();
+    let invitation = Invitation::new(&identity.charter, sponsor, guardians)?.to_text();
     context
         .output
         .advise("On each new device run `meetsync join` with this, and on a cut-off one `meetsync rescue`:");
@@ -71,8 +70,8 @@ pub fn invite(context: &Context, guardians: &ChosenGuardians, carry: &Carry) -> 
 }
 
 pub fn join(context: &Context, args: &Join) -> Result<Exit> {
-    let (folder, invitation) = (&context.folder, Invitation::read(&args.invitation)?);
-    let charter = charter_of(&invitation)?;
+    let (folder, invitation) = (&context.folder, input::ticket::<Invitation>(&args.invitation)?);
+    let charter = invitation.charter()?;
     let guardians = choose_guardians(context, args, &invitation)?;
     let request = request(&own_secret(folder)?, &invitation, guardians, args.name.clone())?;
     match folder.credentials()? {
@@ -85,14 +84,6 @@ pub fn join(context: &Context, args: &Join) -> Result<Exit> {
         }
     }
     show(context, &request, &args.carry)
-}
-
-pub fn charter_of(invitation: &Invitation) -> Result<Fact> {
-    let is_good = |fact: &Fact| {
-        fact.as_charter().is_some() && fact::verify(fact.id(), std::slice::from_ref(fact))[0].is_ok()
-    };
-    let charter = Fact::decode(&invitation.charter).ok().filter(is_good);
-    charter.ok_or_else(|| Failure::usage("the invitation's charter is forged; get another from the sponsor"))
 }
 
 /// Those on the command line, or else those that the invitation proposes, if their ward agrees.
@@ -122,7 +113,7 @@ pub fn request(
     guardians: Guardians,
     name: Option<Nickname>,
 ) -> Result<Request> {
-    let (network, sponsor) = (charter_of(to)?.id(), to.sponsor);
+    let (network, sponsor) = (to.charter()?.id(), to.sponsor);
     let consent = Consent::sign(secret, network, sponsor, guardians)?;
     Ok(Request { network, sponsor, consent, name, handover: None })
 }
@@ -152,14 +143,8 @@ pub fn welcome(context: &Context, key: &KeyName, carry: &Carry) -> Result<Exit> 
 
 pub fn accept(context: &Context, welcome: &str) -> Result<Exit> {
     let folder = &context.folder;
-    let (welcome, secret) = (Welcome::read(welcome)?, folder.secret()?);
-    let credentials = Credentials::decode(&welcome.credentials)
-        .filter(|credentials| vouches_for(credentials, &secret))
-        .ok_or_else(|| {
-            Failure::usage(
-                "this welcome does not enroll this device's key; ask for the one made from its request",
-            )
-        })?;
+    let (welcome, secret) = (input::ticket::<Welcome>(welcome)?, folder.secret()?);
+    let credentials = welcome.credentials_for(Arc::new(secret))?;
     match folder.credentials()? {
         Some(held) if held.charter != credentials.charter => return Err(in_another_network()),
         Some(_) => {}
@@ -184,18 +169,6 @@ pub fn accept(context: &Context, welcome: &str) -> Result<Exit> {
         context.output.advise("Next: run `meetsync serve`, and catch up with `meetsync meet HOST:PORT`.");
     }
     Ok(Exit::of(standing == Standing::Trusted))
-}
-
-/// Whether a device with nothing but these credentials would trust its own key. It is tried on one in memory,
-/// so that a bad welcome leaves no trace.
-fn vouches_for(credentials: &Credentials, secret: &SecretKey) -> bool {
-    let platform = Platform::on(Arc::new(MemoryDisk::default()));
-    Device::open(platform, credentials.clone().identity(secret.clone()), Settings::default()).is_ok_and(
-        |device| {
-            device.status().is_ok_and(|status| status.standing == Standing::Trusted)
-                && credentials.chain.iter().all(|fact| matches!(device.fact(&fact.id()), Ok(Some(_))))
-        },
-    )
 }
 
 /// The folder's key. If there is no device there yet, this makes one.

@@ -4,13 +4,14 @@ use std::path::Path;
 
 use itertools::Itertools;
 use meetsync::fact::{Key, Signer};
-use meetsync_cli::folder::{MIN_PREFIX_DIGITS, Names, Nickname, OWN_NAME, is_key_prefix};
+use meetsync::ticket::{MIN_PREFIX_DIGITS, Nickname, OWN_NAME, is_key_prefix};
+use meetsync_cli::folder::Names;
 use serde_json::json;
 
 use super::{Context, joining};
 use crate::args::{KeyName, Name};
 use crate::failure::{Exit, Failure, Result};
-use crate::ticket;
+use crate::input;
 
 impl Context {
     pub fn key(&self, KeyName(text): &KeyName) -> Result<Key> {
@@ -102,5 +103,5 @@ pub fn refuse_if_taken(names: &Names, name: &Nickname, key: Key) -> Result<()> {
 
 fn key_in_file(path: &str) -> Result<Key> {
     let no_key = |_| Failure::Usage(format!("{path} holds no key; give it what `meetsync key` prints"));
-    ticket::read_text(path)?.parse().map_err(no_key)
+    input::text(path)?.parse().map_err(no_key)
 }

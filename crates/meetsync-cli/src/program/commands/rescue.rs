@@ -3,18 +3,19 @@
 use std::time::{Duration, Instant};
 
 use meetsync::fact::{Handover, Key, SecretKey, Signer};
+use meetsync::ticket::Invitation;
 use meetsync::trust::Standing;
 use meetsync_cli::Client;
 
 use super::{Context, FOLDER_WAIT, joining};
 use crate::args::Join;
 use crate::failure::{Exit, Failure, Result};
-use crate::ticket::{Invitation, Ticket};
+use crate::input;
 
 pub fn rescue(context: &Context, args: &Join) -> Result<Exit> {
-    let invitation = Invitation::read(&args.invitation)?;
+    let invitation = input::ticket::<Invitation>(&args.invitation)?;
     let status = context.client()?.status()?.device;
-    if joining::charter_of(&invitation)?.id() != status.network {
+    if invitation.charter()?.id() != status.network {
         return Err(joining::in_another_network());
     }
     let sponsor = context.client()?.explain(invitation.sponsor, None)?.standing;

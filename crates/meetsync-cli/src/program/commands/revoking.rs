@@ -3,6 +3,7 @@
 use itertools::Itertools;
 use meetsync::device::{RevocationPlan, UrgentChoice};
 use meetsync::fact::{Key, bundle};
+use meetsync::ticket::{Bundle, Cosigned, Paper, Petition, Ticket};
 use meetsync_cli::ClientError;
 use meetsync_cli::api::{ErrorCode, RevokeRequest};
 use serde_json::json;
@@ -10,7 +11,7 @@ use serde_json::json;
 use super::{Context, consequences};
 use crate::args::{Carry, Revoke};
 use crate::failure::{Exit, Failure, Result};
-use crate::ticket::{Bundle, Cosigned, Paper, Petition, Ticket};
+use crate::input;
 
 pub fn revoke(context: &Context, args: &Revoke) -> Result<Exit> {
     let key = context.key(&args.key)?;
@@ -19,7 +20,8 @@ pub fn revoke(context: &Context, args: &Revoke) -> Result<Exit> {
         context.output.result(&preview, &text)?;
         return Ok(Exit::Yes);
     }
-    let cosigned: Vec<_> = args.cosignatures.iter().map(|text| Cosigned::read(text)).try_collect()?;
+    let cosigned: Vec<_> =
+        args.cosignatures.iter().map(|text| input::ticket::<Cosigned>(text)).try_collect()?;
     let author = context.folder.identity()?.signer.key();
     let plan = match cosigned.first() {
         Some(first) => first.plan.clone(),
@@ -105,12 +107,7 @@ fn say_who_may(context: &Context, key: Key, mut error: ClientError) -> Failure {
 }
 
 pub fn cosign(context: &Context, petition: &str, yes: bool, carry: &Carry) -> Result<Exit> {
-    let Petition { network, plan } = Petition::read(petition)?;
-    if network != context.folder.identity()?.charter.id() {
-        return Err(Failure::usage(
-            "the petition is from another network; cosign it on a device of that one",
-        ));
-    }
+    let plan = input::ticket::<Petition>(petition)?.plan_in(context.folder.identity()?.charter.id())?;
     let (RevocationPlan { author, key, .. }, names) = (&plan, context.names());
     consequences::show(context, *key);
     let (asker, target) = (names.label(author), names.label(key));

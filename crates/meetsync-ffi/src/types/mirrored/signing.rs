@@ -2,6 +2,7 @@
 
 use meetsync::device::RevocationPlan;
 use meetsync::fact::{Consent, Cosignature, FactId, Guardians, Key, Role, Signature};
+use meetsync::ticket::Cosigned;
 
 #[uniffi::remote(Enum)]
 enum Role {
@@ -41,4 +42,11 @@ struct RevocationPlan {
     guardians: Guardians,
     /// How many guardians besides the author must cosign.
     cosignatures_needed: u8,
+}
+
+/// A guardian's answer to a petition, with the plan that it agrees to.
+#[uniffi::remote(Record)]
+struct Cosigned {
+    plan: RevocationPlan,
+    cosignature: Cosignature,
 }

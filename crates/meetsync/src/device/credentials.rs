@@ -1,7 +1,9 @@
 use std::sync::Arc;
 
-use meetsync::Identity;
-use meetsync::fact::{Fact, SecretKey, file};
+use super::{Device, Identity, Settings};
+use crate::fact::{Fact, Signer, file};
+use crate::platform::{MemoryDisk, Platform};
+use crate::trust::Standing;
 
 /// What shows that a key belongs to a network. With the key, it is all that survives a wipe.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,7 +32,17 @@ impl Credentials {
         file::encode([&self.charter].into_iter().chain(&self.chain))
     }
 
-    pub fn identity(self, secret: SecretKey) -> Identity {
-        Identity { signer: Arc::new(secret), charter: self.charter, chain: self.chain }
+    pub fn identity(self, signer: Arc<dyn Signer>) -> Identity {
+        Identity { signer, charter: self.charter, chain: self.chain }
+    }
+
+    /// Whether a device with nothing but these would trust its own key. It is tried on one in memory, so that
+    /// bad ones leave no trace.
+    pub fn vouch_for(&self, signer: Arc<dyn Signer>) -> bool {
+        let platform = Platform::on(Arc::new(MemoryDisk::default()));
+        Device::open(platform, self.clone().identity(signer), Settings::default()).is_ok_and(|device| {
+            device.status().is_ok_and(|status| status.standing == Standing::Trusted)
+                && self.chain.iter().all(|fact| matches!(device.fact(&fact.id()), Ok(Some(_))))
+        })
     }
 }

@@ -1,0 +1,108 @@
+//! Invitations, requests and welcomes.
+
+use std::sync::Arc;
+
+use meetsync::fact::{Consent, Fact, FactId, Guardians, Handover, Key};
+use meetsync::ticket::{self, Ticket, Welcome};
+use meetsync::trust::Standing;
+
+use crate::error::{MeetsyncError, Result};
+use crate::{Device, Signer};
+
+/// A sponsor's offer to enroll. Nothing proves who made it, so show the user what it says.
+#[derive(uniffi::Object)]
+pub struct Invitation {
+    pub(crate) charter: Fact,
+    sponsor: Key,
+    guardians: Guardians,
+}
+
+/// What a device asks of its sponsor. Compare `consent.key` with its screen, then call `Device.enroll`.
+#[derive(uniffi::Record)]
+pub struct Request {
+    pub consent: Consent,
+    /// What it would like to be called. Nothing signs this.
+    pub name: Option<String>,
+    /// In a rescue, the key that it had before, which has signed the new one.
+    pub old_key: Option<Key>,
+}
+
+#[uniffi::export]
+impl Invitation {
+    #[uniffi::constructor]
+    pub fn read(text: String) -> Result<Self> {
+        let read = ticket::Invitation::parse(&text)?;
+        Ok(Self { charter: read.charter()?, sponsor: read.sponsor, guardians: read.guardians })
+    }
+
+    pub fn network(&self) -> FactId {
+        self.charter.id()
+    }
+
+    pub fn sponsor(&self) -> Key {
+        self.sponsor
+    }
+
+    /// Only a proposal. If the user agrees to it, pass it to `Signer.request`.
+    pub fn guardians(&self) -> Guardians {
+        self.guardians.clone()
+    }
+}
+
+#[uniffi::export]
+impl Signer {
+    /// Answers an invitation, agreeing for good to `guardians`. For a rescue, call it on a new key, with the
+    /// device's `old` one.
+    #[uniffi::method(default(guardians = None, name = None, old = None))]
+    pub fn request(
+        &self,
+        invitation: Arc<Invitation>,
+        guardians: Option<Guardians>,
+        name: Option<String>,
+        old: Option<Arc<Signer>>,
+    ) -> Result<String> {
+        let (network, sponsor) = (invitation.network(), invitation.sponsor);
+        let name = name.map(TryInto::try_into).transpose().map_err(MeetsyncError::invalid)?;
+        let consent = self.consent(network, sponsor, guardians)?;
+        let handover = old.map(|old| Handover::sign(&*old.0, network, self.key())).transpose()?;
+        Ok(ticket::Request { network, sponsor, consent, name, handover }.to_text())
+    }
+
+    /// Checks that a welcome enrolls this key, and gives the credentials in it, for `Device.open`.
+    pub fn accept(&self, welcome: String) -> Result<Vec<u8>> {
+        Ok(Welcome::parse(&welcome)?.credentials_for(self.0.clone())?.encode())
+    }
+}
+
+#[uniffi::export]
+impl Device {
+    /// An invitation to join under this key, good for any number of devices. It may propose guardians.
+    #[uniffi::method(default(guardians = None))]
+    pub fn invite(&self, guardians: Option<Guardians>) -> Result<String> {
+        let Guardians { keys, quorum } = guardians.unwrap_or_default();
+        let guardians = Guardians::new(keys, quorum);
+        Ok(ticket::Invitation::new(self.inner()?.charter(), self.key(), guardians)?.to_text())
+    }
+
+    /// Checks that a request is meant for this device, and signs nothing. It refuses the rescue of a revoked
+    /// key, which its thief may ask for, unless `even_if_revoked`.
+    #[uniffi::method(default(even_if_revoked = false))]
+    pub fn read_request(&self, text: String, even_if_revoked: bool) -> Result<Request> {
+        let request = ticket::Request::parse(&text)?;
+        let old_key = request.check(self.network(), self.key())?;
+        if let Some(old) = old_key.filter(|_| !even_if_revoked)
+            && self.explain(old, None)?.standing == Standing::Revoked
+        {
+            return Err(MeetsyncError::invalid(format!(
+                "the request comes from whoever has the revoked key {old:.8}, and that may be its thief; go on \
+                 only if the device is back in safe hands, and in front of you"
+            )));
+        }
+        Ok(Request { consent: request.consent, name: request.name.map(|name| name.to_string()), old_key })
+    }
+
+    /// The credentials of `key` as a text: for a further root, a subkey, or a device that cannot meet this one.
+    pub fn welcome(&self, key: Key) -> Result<String> {
+        Ok(Welcome { credentials: self.credentials(key)? }.to_text())
+    }
+}

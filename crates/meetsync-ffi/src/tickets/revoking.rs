@@ -1,0 +1,76 @@
+//! Petitions, cosignatures, bundles and papers.
+
+use meetsync::device::{RevocationPlan, UrgentChoice};
+use meetsync::fact::{self, Cosignature, Key, bundle, file};
+use meetsync::ticket::{Bundle, Cosigned, Paper, Petition, Ticket};
+
+use crate::error::{MeetsyncError, Result};
+use crate::{Device, Fact};
+
+#[uniffi::export]
+impl Device {
+    /// Asks the guardians to agree to a plan of this device's.
+    pub fn petition(&self, plan: RevocationPlan) -> String {
+        Petition { network: self.network(), plan }.to_text()
+    }
+
+    /// The plan to show to a guardian. It signs nothing.
+    pub fn read_petition(&self, text: String) -> Result<RevocationPlan> {
+        Ok(Petition::parse(&text)?.plan_in(self.network())?)
+    }
+
+    /// As `cosign`, but as a text for the device that asked.
+    pub fn answer_petition(&self, plan: RevocationPlan) -> Result<String> {
+        Ok(Cosigned { cosignature: self.cosign(plan.clone())?, plan }.to_text())
+    }
+
+    /// The revocations of `keys`, with all that a device needs to put them in force.
+    pub fn bundle(&self, keys: Vec<Key>) -> Result<String> {
+        let export =
+            self.inner()?.export_urgent(&UrgentChoice { keys: keys.clone(), ..Default::default() })?;
+        if keys.is_empty() || export.left_out > 0 {
+            return Err(MeetsyncError::invalid(
+                "name at least one revoked key, and no more than fit in 1 MiB",
+            ));
+        }
+        Ok(Bundle { bytes: encode(&export.facts)? }.to_text())
+    }
+
+    /// As `revoke`, but it stores nothing. Whoever has the text can revoke the key, so it is a secret.
+    #[uniffi::method(default(cosignatures = []))]
+    pub fn paper(&self, plan: RevocationPlan, cosignatures: Vec<Cosignature>) -> Result<String> {
+        Ok(Paper { bundle: encode(&self.inner()?.revoke_later(&plan, cosignatures)?)? }.to_text())
+    }
+}
+
+/// A guardian's answer, for `Device.revoke`.
+#[uniffi::export]
+pub fn read_cosignature(text: String) -> Result<Cosigned> {
+    Ok(Cosigned::parse(&text)?)
+}
+
+/// The facts of a bundle, not yet verified. Give them to `Device.add_facts`, all in one call.
+#[uniffi::export]
+pub fn read_bundle(text: String) -> Result<Vec<Fact>> {
+    decode(&Bundle::parse(&text)?.bytes)
+}
+
+/// As `read_bundle`. A paper's revocation is in force nowhere yet, so ask the user before adding it.
+#[uniffi::export]
+pub fn read_paper(text: String) -> Result<Vec<Fact>> {
+    decode(&Paper::parse(&text)?.bundle)
+}
+
+fn encode(facts: &[fact::Fact]) -> Result<Vec<u8>> {
+    bundle::encode(facts).map_err(MeetsyncError::invalid)
+}
+
+fn decode(bytes: &[u8]) -> Result<Vec<Fact>> {
+    let mut facts = Vec::new();
+    for part in bundle::Reader::new(bytes).map_err(MeetsyncError::invalid)? {
+        for entry in file::entries(&part.map_err(MeetsyncError::invalid)?) {
+            facts.push(entry.and_then(fact::Fact::decode).map_err(MeetsyncError::invalid)?.into());
+        }
+    }
+    Ok(facts)
+}

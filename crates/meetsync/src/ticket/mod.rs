@@ -1,0 +1,198 @@
+//! Tickets: short texts that people carry from one device to another, by any means. None is believed:
+//! whatever matters in one is signed. And none but a [`Paper`] is secret.
+//!
+//! A ticket is `meetsync-KIND:` and then, in URL-safe Base64 without padding, the value in
+//! [postcard](https://postcard.jamesmunns.com/wire-format) and its CRC-32.
+
+mod nickname;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::device::{Credentials, RevocationPlan};
+use crate::fact::{self, Consent, Cosignature, Fact, Guardians, Handover, Key, NetworkId, Signer};
+pub use nickname::{BadNickname, MIN_PREFIX_DIGITS, Nickname, OWN_NAME, is_key_prefix};
+
+const PREFIX: &str = "meetsync-";
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TicketError {
+    #[error(
+        "this needs the `{PREFIX}{kind}:` text that `meetsync {from}` makes{}",
+        given.as_ref().map(|given| format!(", not a `{PREFIX}{given:.20}:` text")).unwrap_or_default()
+    )]
+    WrongKind { kind: &'static str, from: &'static str, given: Option<String> },
+    #[error("the {0} is damaged or cut short; copy it again")]
+    Damaged(&'static str),
+    #[error("the invitation's charter is forged; get another from the sponsor")]
+    ForgedCharter,
+    #[error("the request is for the sponsor {0:.8}; take it there, or answer an invitation from this device")]
+    OtherSponsor(Key),
+    #[error("the request claims an old key that did not sign it; have the rescue begun again, in your sight")]
+    ForgedHandover,
+    #[error("this welcome does not enroll this device's key; ask for the one made from its request")]
+    NotWelcome,
+    #[error("the petition is from another network; cosign it on a device of that one")]
+    ForeignPetition,
+}
+
+/// From a sponsor, to anyone. With the charter, a device can check its peers from its first meeting on, and so
+/// needs no answer to its request.
+#[derive(Serialize, Deserialize)]
+pub struct Invitation {
+    charter: Vec<u8>,
+    pub sponsor: Key,
+    /// A proposal. It is the new key that consents to its guardians.
+    pub guardians: Guardians,
+}
+
+impl Invitation {
+    /// A bad choice of guardians is found here, not on each device that joins.
+    pub fn new(charter: &Fact, sponsor: Key, guardians: Guardians) -> Result<Self, fact::SignError> {
+        fact::check_guardians(&guardians)?;
+        Ok(Self { charter: charter.bytes().to_vec(), sponsor, guardians })
+    }
+
+    pub fn charter(&self) -> Result<Fact, TicketError> {
+        let is_good = |fact: &Fact| {
+            fact.as_charter().is_some() && fact::verify(fact.id(), std::slice::from_ref(fact))[0].is_ok()
+        };
+        Fact::decode(&self.charter).ok().filter(is_good).ok_or(TicketError::ForgedCharter)
+    }
+}
+
+/// From the device that wants to join, or to be rescued.
+#[derive(Serialize, Deserialize)]
+pub struct Request {
+    pub network: NetworkId,
+    pub sponsor: Key,
+    pub consent: Consent,
+    pub name: Option<Nickname>,
+    pub handover: Option<Handover>,
+}
+
+impl Request {
+    /// Checks that it is meant for this sponsor. If it asks for a rescue, this gives the device's old key.
+    pub fn check(&self, network: NetworkId, sponsor: Key) -> Result<Option<Key>, TicketError> {
+        match self.handover {
+            _ if (self.network, self.sponsor) != (network, sponsor) => {
+                Err(TicketError::OtherSponsor(self.sponsor))
+            }
+            Some(handover) if !handover.is_to(network, self.consent.key) => Err(TicketError::ForgedHandover),
+            handover => Ok(handover.map(|handover| handover.old)),
+        }
+    }
+}
+
+/// The sponsor's answer, for a device that cannot meet it.
+#[derive(Serialize, Deserialize)]
+pub struct Welcome {
+    /// As a fact file.
+    pub credentials: Vec<u8>,
+}
+
+impl Welcome {
+    pub fn credentials_for(&self, signer: Arc<dyn Signer>) -> Result<Credentials, TicketError> {
+        let credentials = Credentials::decode(&self.credentials);
+        credentials.filter(|credentials| credentials.vouch_for(signer)).ok_or(TicketError::NotWelcome)
+    }
+}
+
+/// A small [bundle](fact::bundle).
+#[derive(Serialize, Deserialize)]
+pub struct Bundle {
+    pub bytes: Vec<u8>,
+}
+
+/// A revocation that is kept for later. It is a kind of its own, so that nobody imports one unawares.
+#[derive(Serialize, Deserialize)]
+pub struct Paper {
+    pub bundle: Vec<u8>,
+}
+
+/// From whoever wants a key revoked, to its guardians.
+#[derive(Serialize, Deserialize)]
+pub struct Petition {
+    pub network: NetworkId,
+    pub plan: RevocationPlan,
+}
+
+impl Petition {
+    pub fn plan_in(self, network: NetworkId) -> Result<RevocationPlan, TicketError> {
+        if self.network == network { Ok(self.plan) } else { Err(TicketError::ForeignPetition) }
+    }
+}
+
+/// A guardian's answer. It repeats the plan, so the author need remember nothing meanwhile.
+#[derive(Serialize, Deserialize)]
+pub struct Cosigned {
+    pub plan: RevocationPlan,
+    pub cosignature: Cosignature,
+}
+
+pub trait Ticket: Serialize + DeserializeOwned {
+    const KIND: &'static str;
+    /// The command of the `meetsync` program that prints one.
+    const FROM: &'static str;
+
+    fn to_text(&self) -> String {
+        let mut bytes = postcard::to_stdvec(self).expect("tickets hold only plain data");
+        // Tells a slip in copying from a forgery.
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        format!("{PREFIX}{}:{}", Self::KIND, URL_SAFE_NO_PAD.encode(bytes))
+    }
+
+    fn parse(text: &str) -> Result<Self, TicketError> {
+        // Messengers and mail wrap long lines.
+        let text: String = text.split_whitespace().collect();
+        match split(&text) {
+            Some((kind, body)) if kind == Self::KIND => decode(body).ok_or(TicketError::Damaged(Self::KIND)),
+            other => {
+                let given = other.map(|(kind, _)| kind.into());
+                Err(TicketError::WrongKind { kind: Self::KIND, from: Self::FROM, given })
+            }
+        }
+    }
+}
+
+macro_rules! tickets {
+    ($($ticket:ty: $kind:literal from $from:literal),*) => {$(
+        impl Ticket for $ticket {
+            const KIND: &'static str = $kind;
+            const FROM: &'static str = $from;
+        }
+    )*};
+}
+
+tickets!(
+    Invitation: "invitation" from "invite",
+    Request: "request" from "join",
+    Welcome: "welcome" from "enroll",
+    Bundle: "bundle" from "export --urgent",
+    Paper: "paper" from "revoke --for-later",
+    Petition: "petition" from "revoke",
+    Cosigned: "cosignature" from "cosign"
+);
+
+/// The kind of ticket that a text says it is.
+pub fn kind(text: &str) -> Option<&str> {
+    split(text.trim_start()).map(|(kind, _)| kind)
+}
+
+fn decode<T: DeserializeOwned>(body: &str) -> Option<T> {
+    let bytes = URL_SAFE_NO_PAD.decode(body).ok()?;
+    let (payload, checksum) = bytes.split_last_chunk()?;
+    (crc32fast::hash(payload).to_le_bytes() == *checksum).then(|| postcard::from_bytes(payload).ok())?
+}
+
+/// The kind and the body.
+fn split(text: &str) -> Option<(&str, &str)> {
+    let (kind, body) = text.strip_prefix(PREFIX)?.split_once(':')?;
+    kind.bytes().all(|byte| byte.is_ascii_lowercase()).then_some((kind, body))
+}
