@@ -48,6 +48,8 @@ enum Part {
     Meetings,
     Flood,
     Month,
+    /// The month again, with pauses to follow its memory
+    Ageing,
 }
 
 pub fn run(bench: &Bench, args: &Args) -> Result<Vec<Table>> {
@@ -65,6 +67,7 @@ pub fn run(bench: &Bench, args: &Args) -> Result<Vec<Table>> {
             Part::Meetings => meetings::measure(bench, &mut grounds, args.repeats, &mut table)?,
             Part::Flood => flood::measure(bench, &mut grounds, args.flood, &mut table)?,
             Part::Month => month::measure(bench, &mut grounds, args.days, &mut table)?,
+            Part::Ageing => month::age(bench, &mut grounds, args.days, &mut table)?,
         }
     }
     Ok(vec![table])

@@ -42,10 +42,9 @@ struct Question {
 pub fn measure(bench: &Bench, grounds: &mut [Ground], days: u32, table: &mut Table) -> Result<()> {
     let mut pairs = pairs(bench, grounds)?;
     disk_row("at first", grounds, &pairs, table)?;
-    let count = (f64::from(days) * DAY_S / SECONDS_PER_FACT) as u32 / MEETING_FACTS;
     let (mut meetings, mut questions) = (Vec::new(), Vec::new());
     for (ground, pair) in grounds.iter_mut().zip(&mut pairs) {
-        let (met, asked) = live(ground, pair, count)?;
+        let (met, asked) = live(ground, pair, meetings_in(days))?;
         meetings.push(met);
         questions.push(asked);
     }
@@ -53,6 +52,23 @@ pub fn measure(bench: &Bench, grounds: &mut [Ground], days: u32, table: &mut Tab
     stall_rows("questions", &questions, table);
     memory_rows(&mut pairs, &format!("{days} days with their merges"), table)?;
     disk_row(&format!("after {days} days"), grounds, &pairs, table)
+}
+
+/// Memory each time that the number of meetings has doubled. Caches level off in such a series, and a leak does not.
+pub fn age(bench: &Bench, grounds: &mut [Ground], days: u32, table: &mut Table) -> Result<()> {
+    let (mut pairs, all, mut done) = (pairs(bench, grounds)?, meetings_in(days), 0);
+    for due in (0..10).rev().map(|halvings| all >> halvings).filter(|due| *due > 0) {
+        for (ground, pair) in grounds.iter_mut().zip(&mut pairs) {
+            live(ground, pair, due - done)?;
+        }
+        done = due;
+        memory_rows(&mut pairs, &format!("{due} meetings"), table)?;
+    }
+    Ok(())
+}
+
+fn meetings_in(days: u32) -> u32 {
+    (f64::from(days) * DAY_S / SECONDS_PER_FACT) as u32 / MEETING_FACTS
 }
 
 /// The timings of `count` meetings, and of the questions that were put to their dialer.

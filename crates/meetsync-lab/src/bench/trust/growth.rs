@@ -3,6 +3,7 @@
 //! Each question follows a new fact, so that no remembered answer can serve. All stores take turns.
 
 use anyhow::{Result, ensure};
+use clap::ValueEnum;
 use meetsync::fact::{Role, Scope};
 use rand::seq::IndexedRandom;
 
@@ -15,14 +16,20 @@ use crate::bench::{Bench, largest, median};
 use crate::ledger::{Grant, Says};
 use crate::world::{FloodShape, Member};
 
-/// `None` is pairs of conflicting rosters.
-const FLOODS: [(&str, Option<FloodShape>); 5] = [
-    ("enrollments", Some(FloodShape::Enrollments)),
-    ("sybils", Some(FloodShape::Sybils)),
-    ("revocations", Some(FloodShape::Revocations)),
-    ("rosters", Some(FloodShape::Rosters)),
-    ("conflicting rosters", None),
-];
+#[derive(Clone, Copy, Debug, ValueEnum, strum::Display)]
+#[strum(serialize_all = "kebab-case")]
+pub enum Flood {
+    Enrollments,
+    Sybils,
+    Revocations,
+    Rosters,
+    /// Two rosters of each version
+    ConflictingRosters,
+    /// Admins who each sign one roster
+    Signers,
+    /// Likewise, and two sign each version
+    ConflictingSigners,
+}
 
 struct Subject {
     store: Embedded,
@@ -39,7 +46,7 @@ pub fn measure(bench: &Bench, small: &mut Ground, large: &mut Ground, args: &Arg
              turns with it:\nthe small one, or the large one without the flood of {}.",
             number(args.flood.into())
         ),
-        ["store", "fact", "by the clock", "question", "slowest", "fact ×", "question ×"],
+        ["store", "fact", "by the clock", "question", "first", "slowest later", "fact ×", "question ×"],
     );
     let (mut little, mut plain) = (Subject::new(bench, small)?, Subject::new(bench, large)?);
     for turn in 0..args.repeats {
@@ -49,12 +56,12 @@ pub fn measure(bench: &Bench, small: &mut Ground, large: &mut Ground, args: &Arg
     little.row(format!("{} facts", number(args.small.into())), None, &mut table);
     plain.row(format!("{} facts", number(args.facts.into())), Some(&little), &mut table);
 
-    for (name, shape) in FLOODS {
-        eprintln!("measuring: a flood of {name}");
+    for &kind in &args.floods {
+        eprintln!("measuring: a flood of {kind}");
         let (mut plain, mut flooded) = (Subject::new(bench, large)?, Subject::new(bench, large)?);
-        let (flooder, enrollment) = standby_admin(large, name);
+        let (flooder, enrollment) = standby_admin(large, &kind.to_string());
         flooded.store.commit(&enrollment)?;
-        flooded.store.load(&flood(large, flooder, shape, args.flood))?;
+        flooded.store.load(&flood(large, flooder, kind, args.flood))?;
         for is_revoked in [false, true] {
             if is_revoked {
                 flooded.store.commit(&large.revocation(flooder))?;
@@ -65,7 +72,7 @@ pub fn measure(bench: &Bench, small: &mut Ground, large: &mut Ground, args: &Arg
             }
             flooded.check_roster(large)?;
             flooded.row(
-                format!("+ {name}{}", if is_revoked { ", revoked" } else { "" }),
+                format!("+ {kind}{}", if is_revoked { ", revoked" } else { "" }),
                 Some(&plain),
                 &mut table,
             );
@@ -84,16 +91,40 @@ fn standby_admin(ground: &mut Ground, name: &str) -> (Member, Batch) {
     (coordinator.enrolls(ledger, enrollment.date, grant), ground.sign())
 }
 
-fn flood(ground: &mut Ground, by: Member, shape: Option<FloodShape>, count: u32) -> Batch {
-    if let Some(shape) = shape {
-        return ground.flood(by, shape, count, None);
+fn flood(ground: &mut Ground, by: Member, kind: Flood, count: u32) -> Batch {
+    match kind {
+        Flood::Enrollments => ground.flood(by, FloodShape::Enrollments, count, None),
+        Flood::Sybils => ground.flood(by, FloodShape::Sybils, count, None),
+        Flood::Revocations => ground.flood(by, FloodShape::Revocations, count, None),
+        Flood::Rosters => ground.flood(by, FloodShape::Rosters, count, None),
+        Flood::ConflictingRosters => conflicting_rosters(ground, by, count / 2),
+        Flood::Signers => signers(ground, by, count / 2, 1),
+        Flood::ConflictingSigners => signers(ground, by, count / 2, 2),
     }
-    let mut pairs = ground.flood(by, FloodShape::Rosters, count / 2, None);
+}
+
+fn conflicting_rosters(ground: &mut Ground, by: Member, versions: u32) -> Batch {
+    let mut pairs = ground.flood(by, FloodShape::Rosters, versions, None);
     let alone = ground.ledger.list([by.key]);
-    let rivals = ground.flood(by, FloodShape::Rosters, count / 2, Some(alone));
+    let rivals = ground.flood(by, FloodShape::Rosters, versions, Some(alone));
     pairs.facts |= rivals.facts;
     pairs.bytes.extend(rivals.bytes);
     pairs
+}
+
+/// The first signer of each version lists the whole team, and a second lists only `by`.
+fn signers(ground: &mut Ground, by: Member, count: u32, per_version: u32) -> Batch {
+    let date = ground.tick();
+    let (team, ledger) = (&ground.world.teams[0], &mut ground.ledger);
+    let lists = [team.everyone, ledger.list([by.key])];
+    for number in 0..count {
+        let grant = Grant::unguarded(ledger.new_key(), Role::Admin, team.scope);
+        let signer = by.enrolls(ledger, date, grant);
+        let version = team.last_version + 1 + u64::from(number / per_version);
+        let members = lists[(number % per_version) as usize];
+        ledger.push(signer.signs(date, Says::Roster { team: team.scope, version, members }));
+    }
+    ground.sign()
 }
 
 impl Subject {
@@ -145,9 +176,10 @@ impl Subject {
         let ratios =
             beside.map_or([f64::NAN; 2], |easy| [fact / cpu(&easy.facts), question / cpu(&easy.questions)]);
         let clock = median(self.facts.iter().map(|cost| cost.wall_ms * 1e3));
-        let slowest = largest(self.questions.iter().map(|cost| cost.cpu_ms * 1e3));
+        let mut questions = self.questions.iter().map(|cost| cost.cpu_ms * 1e3);
+        let (first, slowest) = (questions.next().unwrap_or(f64::NAN), largest(questions));
         let target = beside.map_or(Target::None, |_| Target::at_most(GROWTH, &ratios));
-        table.row(name, &[fact, clock, question, slowest, ratios[0], ratios[1]], target);
+        table.row(name, &[fact, clock, question, first, slowest, ratios[0], ratios[1]], target);
     }
 }
 

@@ -7,6 +7,7 @@ mod growth;
 mod revoking;
 
 use anyhow::Result;
+use clap::ValueEnum;
 
 use super::Bench;
 use super::table::Table;
@@ -25,6 +26,9 @@ pub struct Args {
     /// The size of each flood
     #[arg(long, default_value_t = 1_000_000)]
     flood: u32,
+    /// The kinds of flood
+    #[arg(long, value_delimiter = ',', default_values_t = growth::Flood::value_variants().to_vec())]
+    floods: Vec<growth::Flood>,
     /// Facts and questions for each median. Revocations get a tenth as many, each on a fresh store
     #[arg(long, default_value_t = 210)]
     repeats: u32,
