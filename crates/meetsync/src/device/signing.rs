@@ -48,7 +48,7 @@ impl Device {
         let fits = |grant: &Grant| grant.may_enroll(role, scope.as_ref().unwrap_or(&grant.scope));
         let via = self.own_grant(&self.trust_to_sign(when_stale)?, fits)?;
         let enrollment = Enrollment::new(consent, role, scope.unwrap_or(via.scope));
-        self.sign(via.id, Body::Enrollment(enrollment))
+        self.keep(self.sign(via.id, Body::Enrollment(enrollment))?)
     }
 
     /// Signs a roster. Without a version, it follows the highest live one.
@@ -68,7 +68,7 @@ impl Device {
             Some(version) => version,
             None => trust.highest_version(&team)?.unwrap_or(0).checked_add(1).ok_or(Error::NoNextVersion)?,
         };
-        self.sign(via.id, Body::Roster(Roster::new(team, version, members)))
+        self.keep(self.sign(via.id, Body::Roster(Roster::new(team, version, members)))?)
     }
 
     /// What revoking `key` would change. This is only a look, so it works when stale.
@@ -113,11 +113,7 @@ impl Device {
 
     /// Revokes a key. It works when stale, and when this device is itself cut off or revoked.
     pub fn revoke(&self, plan: &RevocationPlan, cosignatures: Vec<Cosignature>) -> Result<Fact, Error> {
-        let trust = self.trust()?;
-        let via = self.via_to_revoke(&trust)?;
-        // Without it the revocation would be left pending, and the caller would take the key for revoked.
-        trust.fact(&plan.enrollment)?.ok_or(Error::UnknownKey(plan.key))?;
-        self.sign(via, Body::Revocation(Revocation::new(plan.key, plan.enrollment, cosignatures)))
+        self.keep(self.sign_revocation(&self.trust()?, plan, cosignatures)?)
     }
 
     /// Signs and checks a revocation, but does not store it. Whoever is given the facts that this returns can
@@ -128,10 +124,7 @@ impl Device {
         cosignatures: Vec<Cosignature>,
     ) -> Result<Vec<Fact>, Error> {
         let trust = self.trust()?;
-        let via = self.via_to_revoke(&trust)?;
-        trust.fact(&plan.enrollment)?.ok_or(Error::UnknownKey(plan.key))?;
-        let body = Body::Revocation(Revocation::new(plan.key, plan.enrollment, cosignatures));
-        let fact = self.author(via).sign(self.0.platform.clock.date(), body)?;
+        let fact = self.sign_revocation(&trust, plan, cosignatures)?;
         self.0.ledger.check(trust.view(), &fact)??;
         let unstored = Record::supposed(fact, trust.view().end());
         Ok(group::whole(trust.view(), unstored)?.into_iter().map(|record| record.fact).collect())
@@ -170,16 +163,32 @@ impl Device {
         ranked.into_iter().min().map(|(_, id)| id).ok_or(Error::NotEntitled)
     }
 
-    fn author(&self, via: FactId) -> Author<'_> {
-        Author { signer: &*self.0.identity.signer, network: self.network(), via }
+    fn sign_revocation(
+        &self,
+        trust: &Trust,
+        plan: &RevocationPlan,
+        cosignatures: Vec<Cosignature>,
+    ) -> Result<Fact, Error> {
+        let via = self.via_to_revoke(trust)?;
+        // Without it the revocation would be left pending, and the caller would take the key for revoked.
+        trust.fact(&plan.enrollment)?.ok_or(Error::UnknownKey(plan.key))?;
+        self.sign(via, Body::Revocation(Revocation::new(plan.key, plan.enrollment, cosignatures)))
     }
 
     fn sign(&self, via: FactId, body: Body) -> Result<Fact, Error> {
-        let fact = self.author(via).sign(self.0.platform.clock.date(), body)?;
+        let author = Author { signer: &*self.0.identity.signer, network: self.network(), via };
+        Ok(author.sign(self.0.platform.clock.date(), body)?)
+    }
+
+    /// Stores a fact of this device's own. Success means that it is in force.
+    fn keep(&self, fact: Fact) -> Result<Fact, Error> {
         match self.add_facts(&[&fact])?.pop() {
-            Some(Intake::Stored | Intake::AlreadyHeld | Intake::Pending) => Ok(fact),
+            Some(Intake::Stored | Intake::AlreadyHeld) => Ok(fact),
             Some(Intake::Refused(refusal)) => Err(refusal.into()),
-            None => Err(Error::NotEntitled),
+            // What it names was held a moment ago.
+            Some(Intake::Pending) | None => {
+                Err(Error::Damaged("a repair lost a fact that this one names".into()))
+            }
         }
     }
 }
