@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::fact::{Fact, FactId, Key, NetworkId, Scope, Signer};
 use crate::meeting::{FloodWatch, LinkKey};
-use crate::platform::Platform;
+use crate::platform::{Disk, Platform};
 use crate::store::{Position, Store};
 use crate::trust::{Conflict, ConflictCursor, InForce, Intake, Ledger, Trust};
 
@@ -176,7 +176,8 @@ impl Device {
         self.store().on_change(Box::new(listener));
     }
 
-    /// Whether a call of [`Device::maintain`] would find work that no other call has taken.
+    /// Whether a call of [`Device::maintain`] would find work that no other call has taken. After that has
+    /// failed, this says no until a fact is stored, so that a loop does not spin: call it again after a while.
     pub fn needs_maintenance(&self) -> bool {
         self.store().needs_maintenance()
     }
@@ -207,16 +208,18 @@ impl Device {
     /// # }
     /// ```
     pub fn maintain(&self) -> Result<bool, Error> {
-        let was_damaged = self.store().view().is_err();
+        let generation = || self.store().view().map(|view| view.generation()).ok();
+        let before = generation();
         let worked = self.store().maintain()?;
-        if was_damaged {
+        // Not "if it was damaged": another thread may find the damage just after that has been asked.
+        if generation().is_some_and(|now| Some(now) != before) {
             self.fill_gaps();
         }
         Ok(worked)
     }
 
     /// Writes a snapshot to an empty disk, sharing files with it where that is possible.
-    pub fn snapshot(&self, to: &dyn crate::platform::Disk) -> Result<(), Error> {
+    pub fn snapshot(&self, to: &dyn Disk) -> Result<(), Error> {
         Ok(self.store().snapshot(to, self.charter())?)
     }
 

@@ -126,7 +126,7 @@ impl Device {
         let trust = self.trust()?;
         let fact = self.sign_revocation(&trust, plan, cosignatures)?;
         self.0.ledger.check(trust.view(), &fact)??;
-        let unstored = Record::supposed(fact, trust.view().end());
+        let unstored = Record::valid(fact, trust.view().end());
         Ok(group::whole(trust.view(), unstored)?.into_iter().map(|record| record.fact).collect())
     }
 

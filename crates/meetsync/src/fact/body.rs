@@ -48,6 +48,11 @@ impl Charter {
     pub fn new(roots: impl IntoIterator<Item = Key>, quorum: u8) -> Self {
         Self { roots: sorted_distinct(roots), quorum }
     }
+
+    /// A root's guardians are the other roots.
+    pub fn guardians_of(&self, root: &Key) -> Guardians {
+        Guardians::new(self.roots.iter().copied().filter(|other| other != root), self.quorum)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

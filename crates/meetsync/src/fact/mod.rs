@@ -121,6 +121,11 @@ impl Fact {
         if let Body::Roster(roster) = self.body() { Some(roster) } else { None }
     }
 
+    /// The key that it enrolls or revokes.
+    pub fn subject(&self) -> Option<Key> {
+        self.as_enrollment().map(|e| e.key).or(self.as_revocation().map(|r| r.key))
+    }
+
     /// The facts on which this one's validity depends. The charter is among them where a root is involved.
     pub fn names(&self) -> impl Iterator<Item = FactId> + use<> {
         let via = self.as_charter().is_none().then(|| self.via());

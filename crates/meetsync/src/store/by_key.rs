@@ -77,7 +77,7 @@ impl View {
     pub fn key_with_prefix(&self, prefix: &[u8]) -> Result<Option<Key>> {
         let prefix = Entry::of(Table::Keys).bytes(&prefix[..prefix.len().min(SHORT_BYTES)]);
         let fact = self.listed(prefix)?.next().transpose()?.map(|record| record.fact);
-        Ok(fact.as_ref().and_then(subject))
+        Ok(fact.as_ref().and_then(Fact::subject))
     }
 
     /// The enrolled keys in order, from `start` on. Of keys that were ground to share eight bytes, it has one.
@@ -87,8 +87,7 @@ impl View {
         let mut next = move || {
             let Some((_, at)) = scan.rest() else { return Ok(None) };
             scan.skip_group(SHORT_BYTES)?;
-            let fact = self.read(at)?.fact;
-            Ok(subject(&fact))
+            Ok(self.read(at)?.fact.subject())
         };
         Ok(std::iter::from_fn(move || next().transpose()))
     }
@@ -111,9 +110,4 @@ impl View {
         }
         Ok(keys)
     }
-}
-
-/// The key that a fact enrolls or revokes.
-fn subject(fact: &Fact) -> Option<Key> {
-    fact.as_enrollment().map(|e| e.key).or(fact.as_revocation().map(|r| r.key))
 }

@@ -1,13 +1,14 @@
 //! Looking rosters up by team. They are filed by lane, so that any number in a dead one take one step to pass.
 
 use super::error::{Result, damaged};
+use super::filing::version_entry;
 use super::health::Health;
 use super::index::Scan;
 use super::index::entry::{self, Entry, Table};
 use super::lane::{Lane, split_lane};
-use super::log::Position;
+use super::log::{Position, Record};
 use super::view::View;
-use crate::fact::Scope;
+use crate::fact::{Roster, Scope};
 
 const VERSION_BYTES: usize = 8;
 
@@ -52,6 +53,13 @@ impl View {
     /// The rosters that were not the first of their version. Of any two in conflict, one is among them.
     pub fn contested_rosters(&self, team: &Scope) -> Result<RosterScan<'_>> {
         self.roster_scan(Table::Contested, team)
+    }
+
+    /// The first valid roster that came with the team and version of `roster`, unless a hash was ground to hide it.
+    pub fn first_of_version(&self, roster: &Roster) -> Result<Option<Record>> {
+        let is_same = |first: &Roster| (&first.team, first.version) == (&roster.team, roster.version);
+        let first = self.listed(version_entry(roster))?.next().transpose()?;
+        Ok(first.filter(|first| first.fact.as_roster().is_some_and(is_same)))
     }
 
     /// The teams that have contested rosters, by name, from `first` on.

@@ -103,7 +103,7 @@ fn id_entry(fact: &Fact) -> Entry {
     Entry::of(Table::Ids).bytes(&fact.id().0[..ID_BYTES])
 }
 
-fn version_entry(roster: &Roster) -> Entry {
+pub(super) fn version_entry(roster: &Roster) -> Entry {
     let hash = blake3::hash(&Entry::of(Table::Versions).team(&roster.team).descending(roster.version));
     Entry::of(Table::Versions).bytes(&hash.as_bytes()[..ID_BYTES])
 }

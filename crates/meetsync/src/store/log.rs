@@ -38,8 +38,8 @@ pub struct Record {
 }
 
 impl Record {
-    /// A fact that is in no log, as it would be if it came at `at`.
-    pub(crate) fn supposed(fact: Fact, at: Position) -> Self {
+    /// A valid fact that lies at `at`, or is supposed to.
+    pub(crate) fn valid(fact: Fact, at: Position) -> Self {
         Self { fact, at, pending: false, ends_commit: false }
     }
 

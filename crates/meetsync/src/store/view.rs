@@ -54,7 +54,7 @@ impl Link {
     }
 
     pub fn record(&self) -> Record {
-        Record { fact: self.fact.clone(), at: self.at, pending: false, ends_commit: false }
+        Record::valid(self.fact.clone(), self.at)
     }
 }
 

@@ -3,22 +3,15 @@
 //! An accepted revocation in a dead lane is of a root or of a key with a live enrollment, which must lie
 //! outside. So only keys that the lane shares with the outside need a look, however much junk there is.
 //! Two thieves can share any number, and their floods are set aside in every round for ever. So a long
-//! search is kept, in memory only, and brought up to date from the log.
+//! search is kept, in memory only, and brought up to date from the log. Enrollments do not come back to life, and
+//! a key's lowest revocation only gets lower, so no key joins those found without a new fact about it.
 
 use std::collections::BTreeSet;
 
 use super::Trust;
-use super::memo::{Moment, WORTH_KEEPING};
+use super::memo::{Accepted, Moment, WORTH_KEEPING};
 use crate::fact::Key;
 use crate::store::{Lane, Record, Result};
-
-/// The keys whose accepted revocations lay in a dead lane. Enrollments do not come back to life, and the
-/// lowest revocation only gets lower, so no other key joins them without a new fact about it.
-#[derive(Clone)]
-pub(super) struct Accepted {
-    as_of: Moment,
-    keys: BTreeSet<Key>,
-}
 
 impl Trust<'_> {
     /// The accepted revocations in the lanes of the first revoked keys of `lanes`. With what they name, and
@@ -36,7 +29,7 @@ impl Trust<'_> {
     }
 
     fn add_accepted(&self, lane: &Lane, accepted: &mut Vec<Record>) -> Result<()> {
-        let kept = self.memos.accepted.get(lane).filter(|kept| self.is_soon_after(kept.as_of));
+        let kept = self.memos.accepted.get(lane).filter(|kept| kept.as_of.is_shortly_before(&self.view));
         let mut suspects = match &kept {
             Some(kept) => &self.keys_spoken_of_since(kept.as_of)? | &kept.keys,
             None => self.view.keys_shared_by(lane)?,
@@ -53,16 +46,15 @@ impl Trust<'_> {
             }
         }
         if kept.is_some() || steps >= WORTH_KEEPING {
-            self.memos.accepted.insert(lane.clone(), Accepted { as_of: self.moment(), keys });
+            self.memos.accepted.insert(lane.clone(), Accepted { as_of: Moment::of(&self.view), keys });
         }
         Ok(())
     }
 
-    fn keys_spoken_of_since(&self, (_, start): Moment) -> Result<BTreeSet<Key>> {
+    fn keys_spoken_of_since(&self, then: Moment) -> Result<BTreeSet<Key>> {
         let mut keys = BTreeSet::new();
-        for record in self.view.records_from(start) {
-            let fact = record?.fact;
-            keys.extend(fact.as_enrollment().map(|e| e.key).or(fact.as_revocation().map(|r| r.key)));
+        for record in self.view.records_from(then.end) {
+            keys.extend(record?.fact.subject());
         }
         Ok(keys)
     }

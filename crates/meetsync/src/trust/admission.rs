@@ -147,14 +147,14 @@ fn draft_for<'a>(
     if take == Take::All {
         let draft = store.draft()?;
         if !needs_reserve() {
-            *ledger.memos.debts.lock() = None;
+            *ledger.debts.lock() = None;
             return Ok((draft, None));
         }
     }
     // Without the lock: a thief can give one key any number of dead enrollments, and then ask about it.
     let essentials = Essentials::among(&ledger.trust()?, facts, take)?;
     let draft = store.draft()?;
-    let mut kept = ledger.memos.debts.lock();
+    let mut kept = ledger.debts.lock();
     let mut shares = None;
     if needs_reserve() {
         let reserve = store.reserve();

@@ -1,9 +1,11 @@
 //! The only way into the store: verify, check validity, commit.
 
 use itertools::Itertools;
+use parking_lot::Mutex;
 
 use super::admission::Admission;
 use super::memo::Memos;
+use super::shares::Debts;
 use super::{Intake, Refusal, Trust, validity};
 use crate::fact::{self, Fact, Key, NetworkId, Verified, VerifyError};
 use crate::store::{Result, Store, View};
@@ -19,7 +21,8 @@ pub struct Ledger {
     store: Store,
     pub(super) charter: Fact,
     pub(super) options: Options,
-    pub(super) memos: Memos,
+    pub(super) debts: Mutex<Option<Debts>>,
+    memos: Memos,
 }
 
 /// Which valid facts to take. A nearly full disk narrows it to revocations in any case.
@@ -45,7 +48,7 @@ impl Ledger {
     pub fn new(store: Store, charter: Fact, options: Options) -> Option<Self> {
         charter.as_charter()?;
         fact::verify(charter.id(), std::slice::from_ref(&charter)).pop()?.ok()?;
-        Some(Self { store, charter, options, memos: Memos::default() })
+        Some(Self { store, charter, options, debts: Mutex::default(), memos: Memos::default() })
     }
 
     pub fn store(&self) -> &Store {

@@ -1,55 +1,60 @@
-//! A memory of hard roster questions.
+//! What is remembered of searches that a thief has made long.
 //!
-//! Finding the roster in force takes a step or two, unless a thief has put half a million versions in
-//! conflict or signed under thousands of keys. Such a search is kept, in memory only, and brought up to date
-//! from the log. It stands as long as no admin with rosters of that team in its lane is revoked.
+//! It is in memory only, and each piece is brought up to date from the log before it is used. `search.rs`,
+//! `accepted.rs` and `quiet.rs` do that, and say why it is sound.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 
-use super::Trust;
-use super::accepted::Accepted;
-use super::quiet::Quiet;
-use super::shares::Debts;
-use crate::fact::{Key, Role, Scope};
-use crate::store::{Generation, Lane, Listing, Position, Result};
+use crate::fact::{Key, Scope};
+use crate::store::{Generation, Lane, Listing, Position, View};
 
 /// A search of fewer steps is cheaper to repeat than to keep.
-pub(super) const WORTH_KEEPING: usize = 64;
+pub const WORTH_KEEPING: usize = 64;
 /// Reading more of the log than this costs about as much as searching again.
 const MAX_LOG_BYTES: u64 = 8 << 20;
-/// A key with more admin enrollments than this is taken to have rosters below it, unseen.
-const MAX_GRANTS: usize = 8;
-const MAX_TEAMS: usize = 8;
+/// A flood that is spread over more teams than this is small in each.
+const MAX_TEAMS: usize = 128;
 const MAX_DEAD_LANES: usize = 64;
 
-/// A store, and where its log ended.
-pub(super) type Moment = (Generation, Position);
-
 pub struct Memos {
-    rosters: Cache<Scope, Box<Search>>,
-    pub(super) accepted: Cache<Lane, Accepted>,
-    pub(super) quiet: Mutex<Option<Quiet>>,
-    pub(super) debts: Mutex<Option<Debts>>,
+    pub rosters: Cache<Scope, Box<Search>>,
+    pub accepted: Cache<Lane, Accepted>,
+    pub quiet: Mutex<Option<Quiet>>,
 }
 
 impl Default for Memos {
     fn default() -> Self {
-        Self {
-            rosters: Cache::new(MAX_TEAMS),
-            accepted: Cache::new(MAX_DEAD_LANES),
-            quiet: Mutex::default(),
-            debts: Mutex::default(),
-        }
+        Self { rosters: Cache::new(MAX_TEAMS), accepted: Cache::new(MAX_DEAD_LANES), quiet: Mutex::default() }
+    }
+}
+
+/// A store, and where its log ended.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Moment {
+    pub generation: Generation,
+    pub end: Position,
+}
+
+impl Moment {
+    pub fn of(view: &View) -> Self {
+        Self { generation: view.generation(), end: view.end() }
+    }
+
+    /// Whether what was found then is worth bringing up to `view`.
+    pub fn is_shortly_before(self, view: &View) -> bool {
+        self.generation == view.generation() && (self.end..=self.end + MAX_LOG_BYTES).contains(&view.end())
     }
 }
 
 /// How far the search for one team's roster has come.
 #[derive(Clone)]
-pub(super) struct Search {
-    as_of: Moment,
+pub struct Search {
+    /// It holds for every view from the first of these moments to the second.
+    pub since: Moment,
+    pub as_of: Moment,
     /// This version and those below it have not been looked at.
     pub unseen_from: Option<u64>,
     /// The versions above it that may be in force: with their roster if that is known, else to be looked at.
@@ -57,72 +62,22 @@ pub(super) struct Search {
     pub steps: usize,
 }
 
-impl Trust<'_> {
-    pub(super) fn moment(&self) -> Moment {
-        (self.view.generation(), self.view.end())
+impl Search {
+    pub fn new(now: Moment) -> Self {
+        Self { since: now, as_of: now, unseen_from: Some(u64::MAX), candidates: BTreeMap::new(), steps: 0 }
     }
+}
 
-    /// Whether what was found then is worth bringing up to date.
-    pub(super) fn is_soon_after(&self, (generation, end): Moment) -> bool {
-        generation == self.view.generation() && (end..=end + MAX_LOG_BYTES).contains(&self.view.end())
-    }
+/// The keys whose accepted revocations lay in a dead lane.
+#[derive(Clone)]
+pub struct Accepted {
+    pub as_of: Moment,
+    pub keys: BTreeSet<Key>,
+}
 
-    /// The kept search for `team`, if it still stands, or else a new one.
-    pub(super) fn resume_search(&self, team: &Scope) -> Result<Box<Search>> {
-        let now = self.moment();
-        if let Some((_, mut search)) = self.memos.rosters.remove_if(team, |search| search.as_of <= now)
-            && self.is_soon_after(search.as_of)
-            && self.catch_up(&mut search, team)?
-        {
-            search.as_of = now;
-            return Ok(search);
-        }
-        Ok(Box::new(self.new_search()))
-    }
-
-    pub(super) fn new_search(&self) -> Search {
-        Search { as_of: self.moment(), unseen_from: Some(u64::MAX), candidates: BTreeMap::new(), steps: 0 }
-    }
-
-    pub(super) fn keep_search(&self, team: &Scope, mut search: Box<Search>) {
-        // Only the highest candidates matter. The others can be found again.
-        while search.candidates.len() > WORTH_KEEPING {
-            search.unseen_from = search.candidates.pop_first().map(|(version, _)| version);
-        }
-        if search.steps >= WORTH_KEEPING {
-            self.memos.rosters.insert(team.clone(), search);
-        }
-    }
-
-    /// Applies what has arrived since, and says whether the search still stands.
-    fn catch_up(&self, search: &mut Search, team: &Scope) -> Result<bool> {
-        for record in self.view.records_from(search.as_of.1) {
-            let fact = record?.fact;
-            if let Some(revocation) = fact.as_revocation()
-                && self.may_have_rosters_below(&revocation.key, team)?
-            {
-                return Ok(false);
-            }
-            if let Some(roster) = fact
-                .as_roster()
-                .filter(|roster| roster.team == *team && Some(roster.version) > search.unseen_from)
-            {
-                search.candidates.insert(roster.version, None);
-            }
-        }
-        Ok(true)
-    }
-
-    fn may_have_rosters_below(&self, key: &Key, team: &Scope) -> Result<bool> {
-        for (seen, grant) in self.distinct_grants(key)?.enumerate() {
-            let grant = grant?;
-            if grant.role != Role::Admin {
-                break;
-            }
-            if seen == MAX_GRANTS || self.view.has_rosters_in(team, &grant.lane.child(*key))? {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
+#[derive(Clone)]
+pub struct Quiet {
+    pub as_of: Moment,
+    /// No team strictly between a key and its value is in conflict. They do not overlap.
+    pub stretches: BTreeMap<Scope, Scope>,
 }

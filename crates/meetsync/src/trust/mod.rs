@@ -13,10 +13,12 @@ mod memo;
 mod preview;
 mod quiet;
 mod rosters;
+mod search;
 mod shares;
 mod teams;
 mod validity;
 mod verdicts;
+mod window;
 
 pub use intake::{Intake, Refusal};
 pub use ledger::{Delivery, Ledger, Options, Take};

@@ -133,7 +133,7 @@ impl Look<'_> {
     }
 
     fn only_in(&self, one: &Option<InForce>, other: &Option<InForce>) -> Result<Vec<Key>> {
-        let is_in_other = |key| other.as_ref().is_some_and(|other| other.members.binary_search(key).is_ok());
+        let is_in_other = |key| other.as_ref().is_some_and(|other| other.lists(key));
         let mut keys = Vec::new();
         for key in one.iter().flat_map(|one| &one.members).filter(|key| !is_in_other(key)) {
             keys.extend(self.after.is_trusted(key)?.then_some(*key));

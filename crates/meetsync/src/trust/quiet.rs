@@ -7,16 +7,9 @@
 use std::collections::BTreeMap;
 
 use super::Trust;
-use super::memo::{Moment, WORTH_KEEPING};
+use super::memo::{Moment, Quiet, WORTH_KEEPING};
 use crate::fact::Scope;
 use crate::store::Result;
-
-#[derive(Clone)]
-pub(super) struct Quiet {
-    as_of: Moment,
-    /// No team strictly between a key and its value is in conflict. They do not overlap.
-    stretches: BTreeMap<Scope, Scope>,
-}
 
 impl Quiet {
     /// Where the stretch ends that follows `team` directly.
@@ -81,13 +74,14 @@ impl Trust<'_> {
     }
 
     fn recall_quiet(&self) -> Result<Quiet> {
-        let kept = self.memos.quiet.lock().clone().filter(|kept| self.is_soon_after(kept.as_of));
-        let mut quiet = kept.unwrap_or_else(|| Quiet { as_of: self.moment(), stretches: BTreeMap::new() });
-        for record in self.view.records_from(quiet.as_of.1) {
+        let kept = self.memos.quiet.lock().clone().filter(|kept| kept.as_of.is_shortly_before(&self.view));
+        let mut quiet =
+            kept.unwrap_or_else(|| Quiet { as_of: Moment::of(&self.view), stretches: BTreeMap::new() });
+        for record in self.view.records_from(quiet.as_of.end) {
             if let Some(roster) = record?.fact.as_roster() {
                 quiet.split_at(&roster.team);
             }
         }
-        Ok(Quiet { as_of: self.moment(), ..quiet })
+        Ok(Quiet { as_of: Moment::of(&self.view), ..quiet })
     }
 }

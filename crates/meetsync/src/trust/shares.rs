@@ -37,13 +37,18 @@ pub(super) struct Shares<'a> {
 impl Debts {
     /// Brings those that were kept up to date. The caller holds the commit lock.
     pub fn update<'a>(kept: &'a mut Option<Self>, view: &View, reserve: &Reserve) -> Result<&'a Self> {
-        let mut debts = kept.take().filter(|kept| kept.as_of.0 == view.generation()).unwrap_or_else(|| {
-            // Nothing is sealed while the disk is tight, so all that lies in the reserve is unsealed.
-            let left = reserve.left.saturating_add(reserve.used);
-            Self { as_of: (view.generation(), view.unsealed_from()), left, by_key: HashMap::new() }
-        });
-        let start = debts.as_of.1.max(view.end().saturating_sub(reserve.used));
-        for record in view.records_from(debts.as_of.1) {
+        let mut debts =
+            kept.take().filter(|kept| kept.as_of.generation == view.generation()).unwrap_or_else(|| {
+                // Nothing is sealed while the disk is tight, so all that lies in the reserve is unsealed.
+                let left = reserve.left.saturating_add(reserve.used);
+                Self {
+                    as_of: Moment { end: view.unsealed_from(), ..Moment::of(view) },
+                    left,
+                    by_key: HashMap::new(),
+                }
+            });
+        let start = debts.as_of.end.max(view.end().saturating_sub(reserve.used));
+        for record in view.records_from(debts.as_of.end) {
             let Record { fact, at, pending, .. } = record?;
             if fact.as_roster().is_some() {
                 // The reserve takes no roster, so there was still room then.
@@ -53,7 +58,7 @@ impl Debts {
                 charge(&mut debts.by_key, &cost);
             }
         }
-        debts.as_of.1 = view.end();
+        debts.as_of.end = view.end();
         debts.left = debts.left.saturating_sub(view.end() - start);
         debts.scale_to(reserve.left);
         Ok(kept.insert(debts))

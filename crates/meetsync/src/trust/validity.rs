@@ -38,9 +38,7 @@ pub enum Unauthorised {
 
 impl Grant {
     pub(super) fn of_root(charter: &Fact, key: &Key) -> Option<Self> {
-        let roots = charter.as_charter().filter(|charter| charter.roots.contains(key))?;
-        let keys = roots.roots.iter().copied().filter(|root| root != key).collect();
-        let guardians = Guardians { keys, quorum: roots.quorum };
+        let guardians = charter.as_charter().filter(|charter| charter.roots.contains(key))?.guardians_of(key);
         Some(Self {
             id: charter.id(),
             key: *key,

@@ -84,7 +84,7 @@ impl Trust<'_> {
     /// Whether `key` may act for `team`.
     pub fn is_allowed(&self, key: &Key, team: &Scope) -> Result<bool> {
         let Some(roster) = self.roster(team)? else { return Ok(false) };
-        let lists = |member: &Key| roster.members.binary_search(member).is_ok();
+        let lists = |member: &Key| roster.lists(member);
         let lets_in = |grant: Grant| match grant.role {
             Role::Admin | Role::Device => lists(key),
             Role::Subkey => grant.lane.last().is_some_and(lists),

@@ -123,16 +123,8 @@ fn chain(trust: &Trust, charter: &Fact, grant: &Grant) -> Result<Chain> {
         Ok(ChainLink { key, role, scope, guardians, enrollment: fact.id(), date: fact.date(), revocation })
     };
     let root = grant.lane.first().copied().unwrap_or(grant.key);
-    let others = |body: &crate::fact::Charter| {
-        Guardians::new(body.roots.iter().copied().filter(|key| *key != root), body.quorum)
-    };
-    let mut links = vec![link(
-        charter,
-        root,
-        Role::Admin,
-        Scope::ALL,
-        charter.as_charter().map(others).unwrap_or_default(),
-    )?];
+    let guardians = charter.as_charter().map(|charter| charter.guardians_of(&root)).unwrap_or_default();
+    let mut links = vec![link(charter, root, Role::Admin, Scope::ALL, guardians)?];
     for fact in trust.ancestry(&grant.id)? {
         if let Some(body) = fact.as_enrollment().cloned() {
             links.push(link(&fact, body.key, body.role, body.scope, body.guardians)?);
@@ -158,8 +150,7 @@ fn revocation(trust: &Trust, key: &Key) -> Result<Option<RevocationDetails>> {
 
 fn explain_team(trust: &Trust, key: &Key, team: &Scope) -> Result<TeamExplanation> {
     let (allowed, roster) = (trust.is_allowed(key, team)?, trust.roster(team)?);
-    let is_listed =
-        |member: &Key| allowed && roster.as_ref().is_some_and(|roster| roster.members.contains(member));
+    let is_listed = |member: &Key| allowed && roster.as_ref().is_some_and(|roster| roster.lists(member));
     let stands_for =
         |grant: Grant| if grant.role == Role::Subkey { grant.lane.last().copied() } else { Some(*key) };
     let through =

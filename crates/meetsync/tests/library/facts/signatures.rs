@@ -124,19 +124,9 @@ fn no_non_canonical_point_is_a_key_or_a_nonce() {
 }
 
 /// Other people's vectors are not kept here. `docs/trust.md` says where to get them.
-fn vectors(name: &str) -> Option<Vec<Value>> {
-    if let Some(folder) = std::env::var_os("MEETSYNC_VECTORS") {
-        return Some(
-            serde_json::from_slice(&std::fs::read(PathBuf::from(folder).join(name)).unwrap()).unwrap(),
-        );
-    }
-    let above = PathBuf::from(env!("CARGO_MANIFEST_DIR"));
-    let found =
-        above.ancestors().find_map(|folder| std::fs::read(folder.join("shared/vectors").join(name)).ok());
-    if found.is_none() {
-        eprintln!("skipped: set MEETSYNC_VECTORS to a folder that holds {name}");
-    }
-    found.map(|bytes| serde_json::from_slice(&bytes).unwrap())
+fn vectors(name: &str) -> Vec<Value> {
+    let folder = std::env::var_os("MEETSYNC_VECTORS").expect("set MEETSYNC_VECTORS to the vectors' folder");
+    serde_json::from_slice(&std::fs::read(PathBuf::from(folder).join(name)).unwrap()).unwrap()
 }
 
 fn claim(key: &Value, signature: &Value, message: Vec<u8>) -> Claim {
@@ -148,8 +138,9 @@ fn claim(key: &Value, signature: &Value, message: Vec<u8>) -> Claim {
 }
 
 #[test]
-fn cctv_vectors_hold_unless_a_point_is_weak_when_present() {
-    let Some(vectors) = vectors("ed25519-cctv.json") else { return };
+#[ignore = "needs MEETSYNC_VECTORS: see docs/trust.md"]
+fn cctv_vectors_hold_unless_a_point_is_weak() {
+    let vectors = vectors("ed25519-cctv.json");
     assert!(vectors.len() >= 900);
     for vector in vectors {
         let weak = ["low_order_R", "low_order_A", "non_canonical_R", "non_canonical_A"];
@@ -161,8 +152,9 @@ fn cctv_vectors_hold_unless_a_point_is_weak_when_present() {
 }
 
 #[test]
-fn speccheck_vectors_hold_only_with_mixed_order_points_when_present() {
-    let Some(vectors) = vectors("ed25519-speccheck.json") else { return };
+#[ignore = "needs MEETSYNC_VECTORS: see docs/trust.md"]
+fn speccheck_vectors_hold_only_with_mixed_order_points() {
+    let vectors = vectors("ed25519-speccheck.json");
     let holds = |vector: &Value| {
         let message = hex::decode(vector["message"].as_str().unwrap()).unwrap();
         verdict(&claim(&vector["pub_key"], &vector["signature"], message), 50)

@@ -99,3 +99,30 @@ proptest! {
         }
     }
 }
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
+    /// Few versions, so that they are signed again and again, in dead lanes too. Older views are asked as well.
+    #[test]
+    fn a_remembered_search_follows_batches_and_serves_older_views(
+        later in prop::collection::vec((0..4usize, 0..2usize, 160..176u64, 0..2usize), 60),
+        dead_from_the_start in prop_oneof![Just(0u8), Just(1), Just(2)],
+        batch in 1..5usize,
+    ) {
+        let pairs = (100..170).flat_map(|version| [(3, 0, version, 0), (3, 0, version, 1)]).collect_vec();
+        let mut facts = history(&pairs, dead_from_the_start);
+        let phone = Phone::of(&roots()[0]).holding(&facts);
+        let rest = history(&later, 0).into_iter().filter(|fact| !facts.contains(fact)).collect_vec();
+        let mut views = Vec::new();
+        for batch in rest.chunks(batch) {
+            phone.add(batch);
+            facts.extend_from_slice(batch);
+            views.push((phone.trust().unwrap(), Reference::of(&facts).team(TEAMS[0]).in_force));
+            for (trust, expected) in views.iter().rev().take(3) {
+                let found = trust.roster(&scope(TEAMS[0])).unwrap();
+                prop_assert_eq!(&found.map(|roster| (roster.version, roster.members)), expected);
+            }
+        }
+    }
+}

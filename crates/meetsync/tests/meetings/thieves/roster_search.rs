@@ -1,11 +1,15 @@
-//! Facts shaped to make a kept search for a roster far dearer than a new one.
+//! Facts shaped to make the search for a roster long, and to make a device repeat it.
 
 use std::sync::Arc;
 
+use meetsync::Device;
 use meetsync::fact::{Fact, Role};
+use meetsync::trust::Trust;
 
 use super::spy::SpyDisk;
 use crate::network::{Network, give};
+
+const SIGNERS: usize = 300;
 
 #[test]
 fn many_revocations_of_a_key_with_many_sponsors_cost_no_more_than_their_sum() {
@@ -27,4 +31,51 @@ fn many_revocations_of_a_key_with_many_sponsors_cost_no_more_than_their_sum() {
     give(&victim, &(0..EACH).map(|_| net.revoke(thief, &decoy)).collect::<Vec<_>>());
     let reads = disk.reads_during(|| assert_eq!(version(), before));
     assert!(reads < EACH * EACH / 10, "{reads} reads");
+}
+
+/// A device that holds a roster by each of 300 made-up admins, two for each version, and has searched them once.
+fn searched(net: &Network, disk: &Arc<SpyDisk>) -> Device {
+    let signed = |number: usize| {
+        let sybil = net.enroll(&net.teams[0][0], Role::Admin);
+        [sybil.enrollment(), net.roster(&sybil, 10 + number as u64 / 2, &net.teams[number % 2])]
+    };
+    let honest = net.roster(&net.teams[0][0], 1, &[]);
+    let facts: Vec<Fact> = (0..SIGNERS).flat_map(signed).chain([honest]).collect();
+    let victim = net.device_on(disk.clone(), &net.teams[20][4], &facts);
+    assert!(disk.reads_during(|| assert_eq!(version(net, &victim.trust().unwrap()), 1)) >= SIGNERS);
+    victim
+}
+
+fn version(net: &Network, trust: &Trust) -> u64 {
+    trust.roster(&net.teams[0][0].scope).unwrap().unwrap().version
+}
+
+#[test]
+fn a_new_roster_does_not_cost_a_step_for_each_made_up_admin() {
+    let (net, disk) = (Network::new(), Arc::default());
+    let victim = searched(&net, &disk);
+    for (signed, members, in_force) in [(2, 0, 2), (20, 0, 2), (900, 0, 900), (900, 0, 900), (900, 1, 2)] {
+        give(&victim, &[net.roster(&net.teams[0][0], signed, &net.teams[members])]);
+        let reads = disk.reads_during(|| assert_eq!(version(&net, &victim.trust().unwrap()), in_force));
+        assert!(reads < SIGNERS / 10, "{reads} reads after version {signed}");
+    }
+}
+
+#[test]
+fn questions_that_overlap_share_the_kept_search() {
+    let (net, disk) = (Arc::new(Network::new()), Arc::default());
+    let victim = searched(&net, &disk);
+    let earlier = victim.trust().unwrap();
+    give(&victim, &net.filler_in(1..2, 1));
+
+    // One is asked in the middle of another, and then one from before the last commit.
+    let (reads_within, within) = std::sync::mpsc::channel();
+    disk.after_reads(0, {
+        let (net, disk, victim) = (net.clone(), disk.clone(), victim.clone());
+        let ask = move || disk.reads_during(|| assert_eq!(version(&net, &victim.trust().unwrap()), 1));
+        move || reads_within.send(ask()).unwrap()
+    });
+    assert_eq!(version(&net, &victim.trust().unwrap()), 1);
+    let reads = [within.recv().unwrap(), disk.reads_during(|| assert_eq!(version(&net, &earlier), 1))];
+    assert!(reads.iter().all(|reads| *reads < SIGNERS / 10), "{reads:?} reads");
 }
