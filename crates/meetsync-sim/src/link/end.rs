@@ -24,7 +24,7 @@ pub struct End {
     pub last_sent: Duration,
     /// It had nothing to send, and nothing has arrived since. An app would not ask it again.
     pub is_waiting: bool,
-    /// Its node may have been caught up at some moment of the meeting.
+    /// Its node may have been caught up at some moment before this meeting could have done that.
     pub was_caught_up: bool,
     pub was_admitted: bool,
     /// How often this meeting has changed what its node holds.

@@ -42,7 +42,7 @@ impl Link {
         let Some(session) = &end.session else { return Ok(None) };
         let (node, outcome) = (end.node, end.report.outcome);
         end.was_admitted |= session.is_admitted();
-        end.was_caught_up |= nodes[node].witness.may_be_caught_up;
+        end.was_caught_up |= outcome == Outcome::Cut && nodes[node].witness.may_be_caught_up;
         let (result, report) = call(&mut end.session);
         end.report = report.unwrap_or_default();
         // Before the node is looked at, since it may already be answering on the strength of this.

@@ -184,7 +184,7 @@ fn events_of(trust: &Trust, facts: &[Fact]) -> Result<Vec<Event>, Error> {
     };
     let mut events = Vec::new();
     let revocations = facts.iter().filter_map(|fact| Some((fact, fact.as_revocation()?.key)));
-    for (fact, key) in revocations.unique_by(|(_, key)| *key).filter(|(fact, _)| fits(fact)) {
+    for (fact, key) in revocations.filter(|(fact, _)| fits(fact)).unique_by(|(_, key)| *key) {
         events.push(Event::KeyRevoked { key, by: fact.author(), id: fact.id() });
     }
     let rosters = facts.iter().filter_map(|fact| Some((fact, fact.as_roster()?)));

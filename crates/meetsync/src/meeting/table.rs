@@ -19,6 +19,7 @@ pub struct Table {
     pub peer_facts: u64,
     pub conclusion: Option<Conclusion>,
     pub is_done: bool,
+    was_caught_up: bool,
 }
 
 impl Table {
@@ -36,7 +37,14 @@ impl Table {
             peer_facts: 0,
             conclusion: None,
             is_done: false,
+            was_caught_up: host.ledger.store().is_caught_up(),
         }
+    }
+
+    /// Whether to tell the peer that this device has caught up. Not if it did so in this meeting: the peer would
+    /// become fresh on the echo of its own facts.
+    pub fn can_vouch(&self, host: &Host) -> bool {
+        self.was_caught_up && host.ledger.store().is_caught_up()
     }
 
     /// Whether either side has declined facts. No digests can agree after that.

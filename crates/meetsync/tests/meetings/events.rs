@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use meetsync::device::Staleness;
 use meetsync::device::events::{Event, Watcher};
-use meetsync::fact::Fact;
+use meetsync::fact::{Fact, Role};
 use meetsync::platform::{Clock, Disk, MemoryDisk};
 use meetsync::{Device, Error, Identity, Platform, Settings};
 
@@ -76,6 +76,21 @@ fn a_meeting_without_news_wakes_the_watcher_which_knows_when_freshness_ends() {
     net.clock.set(deadline * 2);
     assert_eq!(watcher.poll().unwrap().wake_in, None);
     assert_eq!(drain(&mut watcher), []);
+}
+
+#[test]
+fn a_burst_does_not_hide_another_authors_revocation_of_the_same_key() {
+    let net = Network::new();
+    let (device, _) = net.pair(&[]);
+    let (thief, stolen) = (&net.teams[0][0], &net.teams[0][3]);
+    let mut watcher = watch(&device);
+    let junk: Vec<_> = (0..20).map(|_| net.enroll(thief, Role::Device)).collect();
+    for key in junk.iter().chain([stolen]) {
+        give(&device, &[key.enrollment(), net.revoke(thief, key)]);
+    }
+    give(&device, &[net.revoke(stolen, stolen)]);
+    let is_told = |event: &Event| matches!(event, Event::KeyRevoked { key, .. } if *key == stolen.key());
+    assert!(drain(&mut watcher).iter().any(is_told));
 }
 
 #[test]

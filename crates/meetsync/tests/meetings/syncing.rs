@@ -193,6 +193,24 @@ fn a_new_device_catches_up_before_it_answers_or_counts() {
 }
 
 #[test]
+fn a_new_device_does_not_count_in_a_later_round_of_the_meeting_that_catches_it_up() {
+    both_ways(|order| {
+        let net = Network::new();
+        let (new, old) = (net.new_device(&net.teams[5][1]), net.device(&net.teams[7][2], &net.filler(1000)));
+        let ([dialer, listener], mut calls) = (order([&new, &old]), 0);
+        let meeting = net.meet_until(dialer, listener, 120.0, || {
+            calls += 1;
+            if calls % 10 == 0 {
+                give(&old, &net.filler(1));
+            }
+            false
+        });
+        meeting.assert_both(Outcome::Complete);
+        assert!(matches!(old.is_trusted(&new.key()), Err(Error::Stale(_))));
+    });
+}
+
+#[test]
 fn a_meeting_completes_while_facts_keep_arriving_and_passes_a_new_revocation_on_at_once() {
     both_ways(|order| {
         let net = Network::new();

@@ -86,7 +86,7 @@ impl Follower {
         table.peer_facts = open.gauge.count;
         let view = host.ledger.store().view()?;
         if whole_seal(&view, table)? == open.seal {
-            table.outgoing.push(Message::Agreed { caught_up: host.ledger.store().is_caught_up() });
+            table.outgoing.push(Message::Agreed { caught_up: table.can_vouch(host) });
             return agree(host, table, open.caught_up);
         }
         self.floods_began = None;
@@ -111,7 +111,7 @@ impl Follower {
         let [a, b, c] = Section::ALL
             .map(|section| Selection::section(section).gauge(&round.view, &round.aside, Gauge::ROUGH));
         table.outgoing.push(Message::Opened(Opened {
-            caught_up: host.ledger.store().is_caught_up(),
+            caught_up: table.can_vouch(host),
             floods: floods.collect::<Result<_>>()?,
             gauge: round.gauge()?,
             sections: [a?, b?, c?],

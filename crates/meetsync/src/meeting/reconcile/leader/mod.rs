@@ -147,7 +147,7 @@ impl Leader {
             Ok(Proposal { path: path.clone(), gauge: Gauge::under(&view, path)?, insist })
         };
         table.outgoing.push(Message::Open(Open {
-            caught_up: host.ledger.store().is_caught_up(),
+            caught_up: table.can_vouch(host),
             gauge: Gauge::under(&view, &Path::default())?,
             floods: floods.paths().iter().map(propose).collect::<Result<_>>()?,
             seal: whole_seal(&view, table)?,
