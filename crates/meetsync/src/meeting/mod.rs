@@ -66,6 +66,8 @@ pub struct Meeting {
     outgoing: VecDeque<Message>,
     /// The peer has refused this device, and whether it will listen to its last words.
     refused: Option<bool>,
+    /// How much more the peer may send, if it has never been admitted.
+    strangers_bytes: Option<usize>,
     pace: Pace,
     report: Report,
     proof: Option<Proof>,
@@ -80,6 +82,7 @@ impl Meeting {
             waiting: VecDeque::new(),
             outgoing: VecDeque::new(),
             refused: None,
+            strangers_bytes: Some(peer::MAX_STRANGERS_BYTES),
             pace: Pace::new(host.now),
             report: Report::default(),
             proof: None,
@@ -88,7 +91,16 @@ impl Meeting {
 
     pub fn receive(&mut self, host: &Host, bytes: &[u8]) {
         self.report.bytes_received += bytes.len() as u64;
-        self.guarded(host, |meeting| meeting.take_in(host, bytes));
+        let (allowed, excess) = bytes.split_at(bytes.len().min(self.strangers_bytes.unwrap_or(usize::MAX)));
+        self.strangers_bytes = self.strangers_bytes.map(|left| left - allowed.len());
+        self.guarded(host, |meeting| meeting.take_in(host, allowed));
+        if !excess.is_empty() && self.strangers_bytes.is_some() {
+            // A thief can make a guardian's later last words large, and the first must still count.
+            self.wind_up(host);
+            self.guarded(host, |_| Err(Failure::Protocol("it says too much without being admitted")));
+        } else if !excess.is_empty() {
+            self.guarded(host, |meeting| meeting.take_in(host, excess));
+        }
     }
 
     pub fn transmit(&mut self, host: &Host) -> Option<Vec<u8>> {

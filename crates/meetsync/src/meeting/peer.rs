@@ -17,12 +17,15 @@ use itertools::Itertools;
 use super::message::{Bundle, Message};
 use super::transfer::group;
 use super::{Failure, Host, Result};
-use crate::fact::{Fact, Key, Role, file};
+use crate::fact::limits::MAX_CHAIN;
+use crate::fact::{Fact, Key, Revocation, Role, file};
 use crate::store::Section;
-use crate::trust::{Delivery, Grant, Take, Trust};
+use crate::trust::{Delivery, Grant, Take, Trust, may_revoke};
 
 /// The most groups of facts that a refused peer may hand over.
 pub const MAX_LAST_WORDS: usize = 32;
+/// All that a peer may send unless it is admitted. The largest chain fits, and anyone can open many meetings.
+pub const MAX_STRANGERS_BYTES: usize = 256 << 10;
 /// The most sponsors that a device shows to a stranger.
 const MAX_CHAINS: usize = 8;
 /// A listener that has admitted this device says three things before it is admitted in turn.
@@ -66,21 +69,22 @@ pub fn by_store(host: &Host, peer: &Key) -> Result<Admission> {
 pub fn by_chain(host: &Host, peer: &Key, shown: &[u8]) -> Result<Admission> {
     const STRANGER: &str = "the peer is not an admin or a device of this network";
     let trust = host.ledger.trust()?;
-    let shown = unbundle(shown).filter(|facts| host.ledger.verify(facts).iter().all(|fact| fact.is_ok()));
-    let shown = shown.unwrap_or_default();
+    let shown = unbundle(shown).unwrap_or_default();
     let admits_to = |key: &Key| shown.iter().any(|fact| fact.as_revocation().is_some_and(|r| r.key == *key));
-    let (mut live_chain, mut is_known) = (None, false);
+    let mut best = None;
     for chain in chains_to(peer, &shown) {
         if let Some(grant) = trust.shown_grant(&chain).filter(may_meet) {
-            is_known = true;
-            if trust.is_live(&grant.lane)? && !grant.lane.iter().chain([peer]).any(admits_to) {
-                live_chain.get_or_insert(chain);
+            let is_live = trust.is_live(&grant.lane)? && !grant.lane.iter().chain([peer]).any(admits_to);
+            best = Some((chain, is_live));
+            if is_live {
+                break;
             }
         }
     }
-    match live_chain {
-        Some(chain) => host.ledger.deliver(&[chain], Take::All)?,
-        None if is_known => {
+    // Only the chain that decides is verified, or any stranger could have thousands of signatures checked.
+    match best.filter(|(chain, _)| is_well_signed(host, chain)) {
+        Some((chain, true)) => host.ledger.deliver(&[chain], Take::All)?,
+        Some((_, false)) => {
             return Ok(Admission::nothing(true, "the peer is cut off or revoked, and was not known before"));
         }
         None => return Ok(Admission::nothing(false, STRANGER)),
@@ -133,17 +137,14 @@ pub fn own_chain(host: &Host) -> Result<Message> {
 ///
 /// Nothing may come with it that it does not need: a revoked admin would add new keys, and so get meetings.
 pub fn take_own_revocation(host: &Host, revocation: &[u8]) -> Result<u64> {
-    let owner = host.link_key.owner();
-    match unbundle(revocation).filter(|facts| !facts.is_empty()) {
-        Some(facts) if !host.ledger.trust()?.is_revoked(&owner)? => {
-            deliver(host, facts, Take::RevocationsOf(owner))
-        }
-        _ => Ok(0),
-    }
+    let (trust, owner) = (host.ledger.trust()?, host.link_key.owner());
+    let is_wanted = |key: &Key| Ok(*key == owner && !trust.is_revoked(key)?);
+    take_revocation(host, revocation, is_wanted, Take::RevocationsOf(owner))
 }
 
 pub fn take_last_words(host: &Host, group: &[u8]) -> Result<u64> {
-    unbundle(group).map_or(Ok(0), |facts| deliver(host, facts, Take::RevocationsOfTrustedKeys))
+    let trust = host.ledger.trust()?;
+    take_revocation(host, group, |key| Ok(trust.is_trusted(key)?), Take::RevocationsOfTrustedKeys)
 }
 
 /// The revocations that a peer who refuses this device most needs: those of whoever revoked it, those of
@@ -176,17 +177,58 @@ fn chains_to(key: &Key, facts: &[Fact]) -> impl Iterator<Item = Vec<Fact>> {
     let lasts =
         facts.iter().filter(|fact| fact.as_enrollment().is_some_and(|enrollment| enrollment.key == *key));
     lasts.map(move |last| {
-        let mut chain = std::iter::successors(Some(last), above).cloned().collect_vec();
+        let mut chain = std::iter::successors(Some(last), above).take(MAX_CHAIN).cloned().collect_vec();
         chain.reverse();
         chain
     })
 }
 
-fn deliver(host: &Host, facts: Vec<Fact>, take: Take) -> Result<u64> {
-    Ok(match host.ledger.deliver(&[facts], take)?.pop() {
-        Some(Delivery::Held(new)) => new as u64,
-        _ => 0,
-    })
+/// Stores a bundle from a peer that may be anyone. It can hold two thousand signatures, so they are checked only
+/// once its first wanted revocation has proved to be by keys that have the right.
+fn take_revocation(
+    host: &Host,
+    bundle: &[u8],
+    is_wanted: impl Fn(&Key) -> Result<bool>,
+    take: Take,
+) -> Result<u64> {
+    let facts = unbundle(bundle).unwrap_or_default();
+    let revocations = facts.iter().filter_map(|fact| Some((fact, fact.as_revocation()?)));
+    for (fact, revocation) in revocations.unique_by(|(_, revocation)| revocation.key) {
+        if is_wanted(&revocation.key)? {
+            if !is_entitled(host, fact, revocation, &facts)? {
+                break;
+            }
+            let delivery = host.ledger.deliver(std::slice::from_ref(&facts), take)?.pop();
+            return Ok(if let Some(Delivery::Held(new)) = delivery { new as u64 } else { 0 });
+        }
+    }
+    Ok(0)
+}
+
+/// Whether those who signed `fact` may revoke the enrollment that it names, which is held or among `shown`.
+fn is_entitled(host: &Host, fact: &Fact, revocation: &Revocation, shown: &[Fact]) -> Result<bool> {
+    let trust = host.ledger.trust()?;
+    let (mut unverified, mut named) = (vec![fact.clone()], revocation.enrollment);
+    let mut target = trust.grant(&named, &revocation.key)?;
+    if target.is_none() {
+        let mut chain = Vec::new();
+        while let Some(next) =
+            shown.iter().find(|fact| fact.id() == named).filter(|_| chain.len() < MAX_CHAIN)
+        {
+            named = next.via();
+            chain.insert(0, next.clone());
+        }
+        unverified.extend(chain.iter().cloned());
+        let held = if trust.view().link(&named)?.is_some() { trust.ancestry(&named)? } else { Vec::new() };
+        target = trust.shown_grant(&[held, chain].concat());
+    }
+    Ok(target.is_some_and(|target| {
+        target.key == revocation.key && may_revoke(&target, &fact.author(), &revocation.cosignatures)
+    }) && is_well_signed(host, &unverified))
+}
+
+fn is_well_signed(host: &Host, facts: &[Fact]) -> bool {
+    host.ledger.verify(facts).iter().all(|fact| fact.is_ok())
 }
 
 fn bundle(group: &[crate::store::Record]) -> Bundle {

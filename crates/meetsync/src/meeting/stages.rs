@@ -23,6 +23,7 @@ impl Meeting {
                 self.stage = Stage::AwaitingChain(peer);
             }
             Admission::Full => {
+                self.strangers_bytes = None;
                 self.stage =
                     Stage::Exchanging(Box::new(Exchange::new(host, self.side, peer, self.channel.salt())?));
             }

@@ -66,7 +66,7 @@ impl Grant {
         Self::of_enrollment(&link.fact, link.lane.clone())
     }
 
-    /// What a chain grants its last key, judged from the charter alone. Its signatures must have been checked.
+    /// What a chain grants its last key, judged from the charter alone. It counts only if its signatures are good.
     pub(super) fn of_chain(charter: &Fact, chain: &[Fact]) -> Option<Self> {
         chain.iter().try_fold(Self::of_root(charter, &chain.first()?.author())?, |author, fact| {
             let follows = (fact.via(), fact.author()) == (author.id, author.key);

@@ -3,8 +3,8 @@
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::Grant;
 use super::memo::Memos;
+use super::{Grant, validity};
 use crate::fact::{Fact, FactId, Key, Role, Scope};
 use crate::store::{Lane, Result, View};
 
@@ -139,7 +139,12 @@ impl Trust<'_> {
         self.charter.as_charter().map_or(&[], |charter| &charter.roots)
     }
 
-    /// What a stranger's chain would grant it, without storing any of it. Its signatures must have been checked.
+    /// What the valid enrollment `id` grants, if it enrolls `key`.
+    pub(crate) fn grant(&self, id: &FactId, key: &Key) -> Result<Option<Grant>> {
+        validity::grant(&self.view, self.charter, id, key)
+    }
+
+    /// What a stranger's chain would grant it, without storing any of it. It counts only if its signatures are good.
     pub(crate) fn shown_grant(&self, chain: &[Fact]) -> Option<Grant> {
         Grant::of_chain(self.charter, chain)
     }

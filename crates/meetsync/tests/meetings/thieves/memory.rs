@@ -19,6 +19,14 @@ fn a_stranger_cannot_leave_messages_waiting_for_a_chain_that_never_comes() {
 }
 
 #[test]
+fn a_peer_that_is_never_admitted_can_send_no_more_than_the_largest_chain() {
+    let net = Network::new();
+    let (stranger, victim) = (net.enroll(&net.teams[3][0], Role::Device), net.device(&net.teams[20][4], &[]));
+    let report = tell(&net, &stranger, &victim, vec![vec![Message::Cells(vec![0; 300_000].into())]]);
+    assert!(report.reason.is_some_and(|reason| reason.contains("broke the protocol")));
+}
+
+#[test]
 fn a_refused_peer_cannot_pile_up_bundles() {
     let net = Network::new();
     let (thief, victim) = (&net.teams[3][0], net.device(&net.teams[20][4], &[net.depose(3)]));

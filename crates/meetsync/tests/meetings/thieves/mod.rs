@@ -9,6 +9,7 @@ mod memory;
 mod parting;
 mod roster_search;
 mod shared_keys;
+mod signatures;
 mod spy;
 mod twins;
 
