@@ -99,7 +99,7 @@ impl Presence {
                 node.peers.reschedule(|schedule, now| schedule.add(address.to_string(), source, now));
             }
             ServiceEvent::ServiceRemoved(_, name) => {
-                node.peers.reschedule(|schedule, _| schedule.forget(&Source::Found(name)));
+                node.peers.reschedule(|schedule, now| schedule.forget(&Source::Found(name), now));
             }
             _ => {}
         }

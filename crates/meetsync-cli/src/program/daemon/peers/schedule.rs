@@ -48,6 +48,8 @@ struct Peer {
     last: Option<Attempt>,
     /// The key that was admitted there. A key vouches for one address only, since a thief can have many.
     key: Option<Key>,
+    /// Anyone can say goodbye in its name, so it is forgotten only when a try fails too.
+    said_goodbye: bool,
 }
 
 impl Peer {
@@ -68,6 +70,7 @@ impl Schedule {
     /// A peer is dialed at once when it is new, or has started again under a new name.
     pub fn add(&mut self, address: String, source: Source, now: Instant) {
         if let Some(peer) = self.peers.get_mut(&address) {
+            peer.said_goodbye = false;
             if peer.source != source && peer.source != Source::Listed {
                 (peer.source, peer.due, peer.pause) = (source, Some(now), Duration::ZERO);
             }
@@ -79,12 +82,24 @@ impl Schedule {
             let least = found().min_by_key(|(_, peer)| worth(peer)).map(|(address, _)| address.clone());
             self.peers.retain(|address, _| Some(address) != least.as_ref());
         }
-        let peer = Peer { source, since: now, due: Some(now), pause: Duration::ZERO, last: None, key: None };
+        let peer = Peer {
+            source,
+            since: now,
+            due: Some(now),
+            pause: Duration::ZERO,
+            last: None,
+            key: None,
+            said_goodbye: false,
+        };
         self.peers.insert(address, peer);
     }
 
-    pub fn forget(&mut self, source: &Source) {
-        self.peers.retain(|_, peer| peer.source != *source);
+    /// An announcement was withdrawn. A peer that has been met there is tried once more, to see if that is so.
+    pub fn forget(&mut self, source: &Source, now: Instant) {
+        self.peers.retain(|_, peer| peer.source != *source || peer.key.is_some());
+        for peer in self.peers.values_mut().filter(|peer| peer.source == *source) {
+            (peer.said_goodbye, peer.due) = (true, Some(now));
+        }
     }
 
     /// A revocation has come: everyone is due now, and again after any try that is under way.
@@ -131,9 +146,15 @@ impl Schedule {
     /// `luck`, from 0 to 1, takes up to a quarter off the pause, so that a roomful of devices drifts apart.
     pub fn ended(&mut self, address: &str, attempt: Attempt, proved: Option<Key>, now: Instant, luck: f64) {
         self.dialing.remove(address);
-        let admitted = proved.filter(|_| matches!(attempt, Attempt::News | Attempt::NothingNew));
-        for peer in self.peers.values_mut() {
-            peer.key.take_if(|key| Some(*key) == admitted);
+        self.peers
+            .retain(|at, peer| !(at == address && peer.said_goodbye && attempt == Attempt::Unreachable));
+        let mut admitted = proved.filter(|_| matches!(attempt, Attempt::News | Attempt::NothingNew));
+        // A key stays with an address that still answers. Anyone can pass its meetings on from another.
+        for (_, other) in self.peers.iter_mut().filter(|(at, _)| *at != address) {
+            if other.key == admitted && other.queue() == Queue::Present {
+                admitted = None;
+            }
+            other.key.take_if(|key| Some(*key) == admitted);
         }
         let Some(peer) = self.peers.get_mut(address) else { return };
         let doubled = peer.pause.saturating_mul(2).max(SHORTEST_PAUSE);
@@ -244,6 +265,22 @@ mod tests {
     }
 
     #[test]
+    fn neither_a_forged_goodbye_nor_a_relay_displaces_a_proven_peer() {
+        let (mut schedule, now) = (Schedule::new(Duration::from_secs(100)), Instant::now());
+        for address in ["peer", "a relay to it"] {
+            schedule.add(address.into(), Source::Found(address.into()), now);
+            schedule.ended(address, Attempt::NothingNew, Some(KEY), now, 0.0);
+        }
+        schedule.forget(&Source::Found("peer".into()), now);
+        let later = now + Duration::from_secs(1);
+        for number in 0..2 * MAX_FOUND {
+            schedule.add(number.to_string(), Source::Found(number.to_string()), later);
+        }
+        schedule.hurry(later);
+        assert!(std::iter::from_fn(|| schedule.start(later)).any(|address| address == "peer"));
+    }
+
+    #[test]
     fn only_a_new_name_makes_an_announcement_news() {
         let (mut schedule, now) = (Schedule::new(Duration::from_secs(100)), Instant::now());
         let named = |name: &str| Source::Found(name.into());
@@ -252,9 +289,11 @@ mod tests {
         schedule.add("peer".into(), named("old"), now);
         assert_eq!(schedule.start(now), None);
         schedule.add("peer".into(), named("new"), now);
-        schedule.forget(&named("old"));
+        schedule.forget(&named("old"), now);
         assert_eq!(schedule.next_due(), Some(now));
-        schedule.forget(&named("new"));
+        schedule.forget(&named("new"), now);
+        schedule.start(now).unwrap();
+        schedule.ended("peer", Attempt::Unreachable, None, now, 0.0);
         assert_eq!(schedule.next_due(), None);
     }
 }
