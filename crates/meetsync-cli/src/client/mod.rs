@@ -118,6 +118,11 @@ impl Client {
         self.get("/v1/roster", api::TeamQuery { team: team.clone() })
     }
 
+    /// The roster with each member's standing. It works when stale, so never decide by it.
+    pub fn team(&mut self, team: &Scope) -> Result<api::TeamView> {
+        self.get("/v1/team", api::TeamQuery { team: team.clone() })
+    }
+
     pub fn conflicts(&mut self, query: &api::ConflictsQuery) -> Result<api::Conflicts> {
         self.get("/v1/conflicts", query)
     }

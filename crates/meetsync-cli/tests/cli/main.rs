@@ -1,6 +1,7 @@
 //! The real program, driven as a user drives it.
 
 mod admin;
+mod advice;
 mod api;
 mod bad_input;
 mod console;

@@ -15,7 +15,7 @@ use crate::trust::Trust;
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(tag = "reason", rename_all = "snake_case")]
 pub enum Staleness {
-    #[error("it has not caught up yet; finish a meeting with a trusted device that has")]
+    #[error("it has not caught up yet; finish a meeting with a trusted device that has caught up")]
     NotCaughtUp,
     #[error("it has met no trusted device since it started; meet one")]
     JustStarted,

@@ -86,6 +86,7 @@ pub enum Command {
     },
     /// Meet another device and swap facts
     Meet {
+        /// An IP address alone means port 7420
         #[arg(value_name = "HOST:PORT")]
         address: String,
         /// Cut the meeting after this long, such as 3s. What crossed is kept
@@ -175,7 +176,12 @@ pub struct Question {
 #[derive(Subcommand)]
 pub enum Roster {
     /// Which roster is in force?
-    Show { team: Scope },
+    Show {
+        team: Scope,
+        /// Show it on a stale device too, as when looking for a key to revoke. It still exits 3
+        #[arg(long)]
+        even_if_stale: bool,
+    },
     /// Sign the team's next roster
     Sign {
         team: Scope,

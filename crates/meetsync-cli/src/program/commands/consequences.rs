@@ -32,6 +32,10 @@ pub fn of(context: &Context, key: Key) -> Result<(Preview, String)> {
             "It is already {}, so no verdict would change.",
             describe::standing(preview.standing)
         ));
+        // A nickname follows a rescue only on the device that enrolled the new key.
+        lines.push(
+            "If its device was rescued since, it has a NEW KEY: see `meetsync roster show TEAM`.".into(),
+        );
     }
     Ok((preview, lines.join("\n")))
 }
@@ -67,7 +71,7 @@ fn effects(names: &Names, preview: &Preview) -> Vec<String> {
     }];
     if !keys.is_empty() {
         let which =
-            if keys.len() > FEW || !preview.exact { "Among them are" } else { "Subkeys apart, they are" };
+            if keys.len() > FEW || !preview.exact || *subkeys > 0 { "Among them are" } else { "They are" };
         lines.push(format!("  {which} {}.", describe::some(names, &keys[..keys.len().min(FEW)], FEW)));
     }
     if preview.surviving > 0 {

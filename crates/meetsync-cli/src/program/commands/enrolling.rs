@@ -72,7 +72,7 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
     if role == Role::Subkey {
         output.advise("A subkey meets nobody, so run `meetsync accept` on its device with this:");
     } else {
-        output.advise("That is all: the device learns of it when it meets this one.");
+        output.advise("The device learns of it when it meets this one.");
         if is_on_screen && !args.carry.is_qr() {
             output.advise(&format!("If it cannot, run `meetsync welcome {}`.", spelling(&names, &key)));
             return Ok(Exit::Yes);

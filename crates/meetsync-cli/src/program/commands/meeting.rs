@@ -1,11 +1,17 @@
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use indicatif::{HumanBytes, HumanCount};
+use itertools::Itertools;
+use meetsync::device::Status;
 use meetsync::meeting::{Outcome, Report};
+use meetsync::trust::Standing;
 use meetsync_cli::api::Activity;
+use meetsync_cli::folder::Names;
+use meetsync_cli::{Client, Config};
 
-use super::{Context, describe, with_progress};
+use super::describe::{self, FEW};
+use super::{Context, with_progress};
 use crate::daemon;
 use crate::failure::{Exit, Result};
 use crate::output::Progress;
@@ -27,14 +33,16 @@ pub fn serve(Context { folder, output, .. }: &Context, listen: Option<SocketAddr
 
 pub fn meet(context: &Context, address: &str, limit: Option<Duration>) -> Result<Exit> {
     let mut client = context.client()?;
-    let held = if context.output.json { None } else { Some(client.status()?.device.facts) };
+    let with_usual_port = |ip: IpAddr| SocketAddr::new(ip, Config::default().listen.port()).to_string();
+    let address = &*address.parse().map_or_else(|_| address.to_owned(), with_usual_port);
+    let before = if context.output.json { None } else { Some(client.status()?.device) };
     let show = |progress: &Progress, activity: Activity| {
         let Some(meeting) = activity.meetings.iter().find(|open| open.dialed && open.address == address)
         else {
             return;
         };
         // The gap between the two counts is the least that has to cross, and nearly all of a long meeting.
-        let gap = held.map_or(0, |held| held.abs_diff(meeting.report.peer_facts));
+        let gap = before.as_ref().map_or(0, |before| before.facts.abs_diff(meeting.report.peer_facts));
         let crossed = meeting.report.facts_received + meeting.report.facts_sent;
         if crossed > 0 && gap > 0 {
             progress.set(crossed, gap.max(crossed));
@@ -50,20 +58,49 @@ pub fn meet(context: &Context, address: &str, limit: Option<Duration>) -> Result
         Outcome::Refused => "Refused",
     };
     let reason = report.reason.as_ref().map(|reason| format!(": {reason}")).unwrap_or_default();
-    let peer = report.peer.map(|peer| format!("Met {peer:.8}: ")).unwrap_or_default();
-    let text = format!("{outcome}{reason}.\n{peer}{} in {} ms.", traffic(&report), report.millis);
+    let names = context.names();
+    let peer = report.peer.map(|peer| format!("Met {}: ", names.label(&peer))).unwrap_or_default();
+    let mut text = format!("{outcome}{reason}.\n{peer}{} in {} ms.", traffic(&report), report.millis);
+    text.extend(before.as_ref().and_then(|before| revoked_since(&mut client, &names, before)));
     context.output.result(&report, &text)?;
-    if report.outcome == Outcome::Cut {
-        context.output.advise("What crossed is kept. Meet again to go on from there.");
-    }
-    if report.outcome == Outcome::Complete && !context.output.json && client.status()?.device.stale.is_some()
-    {
-        context.output.advise(
-            "This device is still stale: a peer counts only if it is trusted, and had caught up before the \
-             meeting. If this was the peer's first, meet it once more.",
-        );
+    if before.is_some() {
+        next_steps(&report, &client.status()?.device).for_each(|step| context.output.advise(step));
     }
     Ok(Exit::of(matches!(report.outcome, Outcome::Complete | Outcome::Honest)))
+}
+
+/// Revocations cross first, so the first part of what arrived is enough to look at.
+fn revoked_since(client: &mut Client, names: &Names, before: &Status) -> Option<String> {
+    let arrived = client.export(before.cursor).ok()?;
+    let keys = arrived.facts.iter().filter_map(|fact| Some(fact.as_revocation()?.key)).unique().collect_vec();
+    let perhaps_more = if arrived.next.is_some() { ", and perhaps others" } else { "" };
+    (!keys.is_empty()).then(|| format!("\nNow revoked: {}{perhaps_more}.", describe::some(names, &keys, FEW)))
+}
+
+fn next_steps(report: &Report, now: &Status) -> impl Iterator<Item = &'static str> {
+    let for_meeting = match report.outcome {
+        // A device of another network is told nothing, not even that.
+        Outcome::Cut if report.bytes_received == 0 => Some(
+            "The other end said nothing. It may be busy, or belong to another network: compare the first line of \
+             `meetsync status` on both.",
+        ),
+        Outcome::Cut => Some("What crossed is kept. Meet again to go on from there."),
+        Outcome::Complete if now.stale.is_some() => Some(
+            "This device is still stale: a peer counts only if it is trusted, and had caught up before the \
+             meeting. If this was the peer's first, meet it once more.",
+        ),
+        _ => None,
+    };
+    let for_device = match now.standing {
+        Standing::Trusted => None,
+        Standing::Unknown => Some(
+            "This device is not enrolled yet. Once its sponsor has run `meetsync enroll`, meet the sponsor.",
+        ),
+        Standing::Revoked | Standing::CutOff => Some(
+            "THIS DEVICE is not trusted. `meetsync explain self` says why, and `meetsync rescue` is the way back.",
+        ),
+    };
+    for_meeting.into_iter().chain(for_device)
 }
 
 fn traffic(report: &Report) -> String {

@@ -72,7 +72,7 @@ fn dispatch(context: &Context, command: Command) -> Result<Exit> {
         Command::Cosign { petition, yes, carry } => revoking::cosign(context, &petition, yes, &carry),
         Command::Export(args) => bundles::export(context, &args),
         Command::Import { bundle, yes } => bundles::import(context, &bundle, yes),
-        Command::Roster(Roster::Show { team }) => rosters::show(context, &team),
+        Command::Roster(Roster::Show { team, even_if_stale }) => rosters::show(context, &team, even_if_stale),
         Command::Roster(Roster::Sign { team, members, version, even_if_stale, empty: _ }) => {
             let members = context.keys(&members)?;
             rosters::sign(

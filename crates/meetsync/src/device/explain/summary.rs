@@ -65,7 +65,7 @@ impl Words<'_> {
         let by = match revocation.authority {
             Authority::Itself => "with its own signature".to_owned(),
             Authority::Above => format!("from above, by {}", (self.name)(&revocation.author)),
-            Authority::Guardians => format!("by its guardians, signed {}", signers.join(" and ")),
+            Authority::Guardians => format!("by its guardians {}", signers.join(" and ")),
         };
         format!("revoked {by} (fact {:.8})", revocation.id)
     }

@@ -54,7 +54,7 @@ fn a_cut_off_key_is_shown_its_chain_and_the_revocation_above_it() {
         (revocation.id(), Authority::Guardians, vec![third.key()])
     );
     let signed = format!(
-        "under {:.8}, which was revoked by its guardians, signed {:.8} and {:.8} (",
+        "under {:.8}, which was revoked by its guardians {:.8} and {:.8} (",
         admin.key(),
         second.key(),
         third.key()

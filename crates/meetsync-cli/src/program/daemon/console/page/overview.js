@@ -60,7 +60,7 @@ function freshness({ stale, fresh_for_seconds }) {
     );
   }
   const why = {
-    not_caught_up: "It has not caught up yet. Let it finish a meeting with a trusted device that has.",
+    not_caught_up: "It has not caught up yet. Let it finish a meeting with a trusted device that has caught up.",
     just_started: "It has met no trusted device since it started. Bring it near one.",
     expired: `It last met a trusted device ${duration(stale.seconds)} ago. Bring it near one.`,
   };
