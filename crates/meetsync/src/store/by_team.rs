@@ -5,7 +5,7 @@ use super::filing::version_entry;
 use super::health::Health;
 use super::index::Scan;
 use super::index::entry::{self, Entry, Table};
-use super::lane::{Lane, split_lane};
+use super::lane::{Lane, own_lane};
 use super::log::{Position, Record};
 use super::view::View;
 use crate::fact::{Roster, Scope};
@@ -116,12 +116,13 @@ impl RosterScan<'_> {
     /// Leaves the current lane, and enters the next that has rosters.
     pub fn next_lane(&mut self) -> Result<Option<Lane>> {
         self.scan.skip_to(&entry::successor(&self.lane))?;
-        let Some(lane) = self.scan.rest().map(|(fields, _)| split_lane(fields).0) else { return Ok(None) };
-        self.lane = self.team.clone().lane(&lane);
+        let Some((fields, _)) = self.scan.rest() else { return Ok(None) };
         // Leaving a lane would never get past an entry that is not in it.
-        let is_in_lane = self.scan.entry().is_some_and(|entry| entry.starts_with(&self.lane));
-        self.health
-            .watch(is_in_lane.then_some(Some(lane)).ok_or_else(|| damaged("an index entry is malformed")))
+        let (lane, own_path) =
+            self.health.watch(own_lane(fields).ok_or_else(|| damaged("an index entry is malformed")))?;
+        self.lane.0.truncate(self.team.len());
+        self.lane.0.extend(own_path);
+        Ok(Some(lane))
     }
 
     /// Passes `lane` with all the lanes below it.
@@ -131,23 +132,33 @@ impl RosterScan<'_> {
 
     /// Passes the current lane's versions above `version`.
     pub fn skip_down_to(&mut self, version: u64) -> Result<()> {
-        self.scan.skip_to(&self.lane.clone().descending(version))
+        match self.listing() {
+            Some(listing) if listing.version > version => {
+                self.scan.skip_to(&self.lane.clone().descending(version))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// The current lane's next listing. Repeats of the same members under the same version are passed over.
     pub fn next_listing(&mut self) -> Result<Option<Listing>> {
-        let Some((fields, at)) = self.scan.entry().map(entry::split) else { return Ok(None) };
-        let Some((version, members)) =
-            fields.strip_prefix(&*self.lane).and_then(<[u8]>::split_first_chunk::<VERSION_BYTES>)
-        else {
-            return Ok(None);
-        };
-        let listing = Listing {
+        let Some(listing) = self.listing() else { return Ok(None) };
+        // A step is cheaper than a skip, and nearly always enough.
+        self.scan.advance()?;
+        let is_repeat = |next: Listing| (next.version, next.members) == (listing.version, listing.members);
+        if let Some((fields, _)) = self.scan.rest().filter(|_| self.listing().is_some_and(is_repeat)) {
+            self.scan.skip_group(fields.len())?;
+        }
+        Ok(Some(listing))
+    }
+
+    fn listing(&self) -> Option<Listing> {
+        let (fields, at) = entry::split(self.scan.entry()?);
+        let (version, members) = fields.strip_prefix(&*self.lane)?.split_first_chunk::<VERSION_BYTES>()?;
+        Some(Listing {
             version: !u64::from_be_bytes(*version),
             members: members.try_into().unwrap_or_default(),
             at,
-        };
-        self.scan.skip_group(fields.len() - self.team.len())?;
-        Ok(Some(listing))
+        })
     }
 }

@@ -104,7 +104,13 @@ impl Path {
     }
 }
 
-pub(super) fn split_lane(mut bytes: &[u8]) -> (Lane, &[u8]) {
+/// The lane among whose own facts `bytes` lie, and the part of them that says so.
+pub(super) fn own_lane(bytes: &[u8]) -> Option<(Lane, &[u8])> {
+    let (lane, rest) = split_lane(bytes);
+    (rest.first() == Some(&OWN)).then(|| (lane, &bytes[..=bytes.len() - rest.len()]))
+}
+
+fn split_lane(mut bytes: &[u8]) -> (Lane, &[u8]) {
     let mut keys = Vec::new();
     while let Some(([BELOW, key @ ..], rest)) = bytes.split_first_chunk::<STEP_BYTES>() {
         keys.push(Key(*key));
