@@ -71,10 +71,10 @@ class Meeting:
     def on_rumours(self, _packed):
         """Only a head start: the same revocations come again."""
 
-    def on_open(self, _caught_up, _gauge, floods, their_seal):
+    def on_open(self, _caught_up, _gauge, floods, their_imprint):
         self.view = self._ids()
-        seal = sets.seal(self.view, self.link.salt)
-        if seal == their_seal:
+        imprint = sets.imprint(self.view, self.link.salt)
+        if imprint == their_imprint:
             self._send("Agreed", self.caught_up)
             self.outcome = "complete"
             return
@@ -82,7 +82,7 @@ class Meeting:
             self._give_up("this client cannot set floods aside")
         sections = [gauge(self._ids(section), 8) for section in range(3)]
         cells = sets.sketch(self.view, FIRST_CELLS)
-        self._send("Opened", self.caught_up, [], gauge(self.view), sections, seal, cells, 0)
+        self._send("Opened", self.caught_up, [], gauge(self.view), sections, imprint, cells, 0)
 
     def on_morecells(self, start, end):
         self._send("Cells", sets.sketch(self.view, min(end, sets.MAX_CELLS))[start * sets.CELL_BYTES :])
@@ -95,7 +95,7 @@ class Meeting:
         gauges = {step: gauge(ids, 8) for step, ids in parts.items()}
         if careful:
             for step, ids in parts.items():
-                gauges[step][1] = sets.seal(ids, self.link.salt)[:4]
+                gauges[step][1] = sets.imprint(ids, self.link.salt)[:4]
         self._send("Parts", sorted(gauges.items()), coarse or sets.is_within_own(prefix))
 
     def on_slice(self, selection, cells):

@@ -74,7 +74,7 @@ def digest(ids):
     return struct.pack("<1024H", *lanes)
 
 
-def seal(ids, salt):
+def imprint(ids, salt):
     return blake3(digest(ids), key=salt).digest(16)
 
 

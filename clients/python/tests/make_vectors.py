@@ -141,7 +141,7 @@ def vectors():
             "gauge": GAUGE.write(gauge(ids)),
             "sketch": sets.sketch(ids, 32),
             "digest": sets.digest(ids),
-            "seal": sets.seal(ids, link.meeting_salt(handshake_hash)),
+            "imprint": sets.imprint(ids, link.meeting_salt(handshake_hash)),
         },
     }
 

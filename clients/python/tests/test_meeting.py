@@ -58,9 +58,9 @@ def test_the_device_counts_an_agreed_meeting(device, me, store):
     assert device.get("trusted", key=me.key.hex()) == {"answer": "trusted"}
 
 
-def test_a_wrong_seal_does_not_close(device, me, store, monkeypatch):
+def test_a_wrong_imprint_does_not_close(device, me, store, monkeypatch):
     """So `complete` in the other tests means that the device agrees with our digest."""
-    monkeypatch.setattr(sets, "seal", lambda *_: bytes(16))
+    monkeypatch.setattr(sets, "imprint", lambda *_: bytes(16))
     with pytest.raises(MeetingFailed, match="hung up"):
         meet(device.address, me.signer, store)
 

@@ -54,7 +54,7 @@ def test_the_equation_without_the_eight_fails_on_mixed_order(case):
 
 
 def test_a_device_agrees_with_the_sums_of_the_set(device, store, monkeypatch):
-    """It must find the two facts that it lacks from the sketch alone, and closes only on the digest's seal."""
+    """It must find the two facts that it lacks from the sketch alone, and closes only on the digest's imprint."""
     expected = VECTORS["set"]
     monkeypatch.setattr(sets, "digest", lambda _: bytes.fromhex(expected["digest"]))
     monkeypatch.setattr(sets, "sketch", lambda *_: bytes.fromhex(expected["sketch"]))

@@ -168,7 +168,7 @@ impl Liar {
     fn falsify_sums(&mut self, message: &mut Message) {
         let dice = &mut self.dice;
         match (dice.u8(..4), &mut *message) {
-            (0, Message::Opened(opened)) => dice.fill(&mut opened.seal),
+            (0, Message::Opened(opened)) => dice.fill(&mut opened.imprint),
             (1, Message::Opened(opened)) => {
                 opened.caught_up = true;
                 opened.gauge.count = false_count(dice);

@@ -109,13 +109,13 @@ pub enum Message {
     },
 }
 
-/// The listener's side of a round. The gauge and the seal are of all that it holds.
+/// The listener's side of a round. The gauge and the imprint are of all that it holds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Open {
     pub caught_up: bool,
     pub gauge: Gauge,
     pub floods: List<Proposal>,
-    pub seal: [u8; 16],
+    pub imprint: [u8; 16],
 }
 
 /// A flood that the listener would set aside.
@@ -134,7 +134,7 @@ pub struct Opened {
     pub floods: List<(Path, Gauge)>,
     pub gauge: Gauge,
     pub sections: [Gauge; Section::ALL.len()],
-    pub seal: [u8; 16],
+    pub imprint: [u8; 16],
     pub cells: ByteBuf,
     /// How many more `Cells` messages follow unasked.
     pub pieces: u8,

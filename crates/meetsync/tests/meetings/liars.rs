@@ -55,7 +55,7 @@ fn an_empty_piece_of_a_sketch_ends_the_meeting() {
         floods: [].into_iter().collect(),
         sections: std::array::from_fn(|_| gauge.clone()),
         gauge,
-        seal: [0; 16],
+        imprint: [0; 16],
         cells: vec![1; 11].into(),
         pieces: 1,
     };

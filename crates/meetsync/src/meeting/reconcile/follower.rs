@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde_bytes::ByteBuf;
 
 use super::MAX_SKETCHED;
-use super::round::{Round, agree, whole_seal};
+use super::round::{Round, agree, whole_imprint};
 use crate::fact::FactId;
 use crate::meeting::flood::is_plausible;
 use crate::meeting::list::{List, MAX_LIST};
@@ -85,7 +85,7 @@ impl Follower {
     fn open(&mut self, host: &Host, table: &mut Table, open: &Open) -> Result<()> {
         table.peer_facts = open.gauge.count;
         let view = host.ledger.store().view()?;
-        if whole_seal(&view, table)? == open.seal {
+        if whole_imprint(&view, table)? == open.imprint {
             table.outgoing.push(Message::Agreed { caught_up: table.can_vouch(host) });
             return agree(host, table, open.caught_up);
         }
@@ -115,7 +115,7 @@ impl Follower {
             floods: floods.collect::<Result<_>>()?,
             gauge: round.gauge()?,
             sections: [a?, b?, c?],
-            seal: round.digest()?.seal(&table.salt),
+            imprint: round.digest()?.imprint(&table.salt),
             cells: first.to_vec().into(),
             pieces: pieces.len() as u8,
         }));

@@ -84,8 +84,8 @@ impl Round {
     }
 }
 
-pub fn whole_seal(view: &View, table: &Table) -> store::Result<[u8; 16]> {
-    Ok(view.sum(&Section::ALL, &Path::default(), &Digest::default())?.seal(&table.salt))
+pub fn whole_imprint(view: &View, table: &Table) -> store::Result<[u8; 16]> {
+    Ok(view.sum(&Section::ALL, &Path::default(), &Digest::default())?.imprint(&table.salt))
 }
 
 /// Ends a meeting whose two stores had the same digest, floods and all.

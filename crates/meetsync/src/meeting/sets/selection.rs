@@ -105,7 +105,7 @@ impl Selection {
     fn part_gauge(&self, view: &View, aside: &Aside, salt: Option<&[u8; 32]>) -> Result<Gauge> {
         let mut gauge = self.gauge(view, aside, Gauge::ROUGH)?;
         if let Some(salt) = salt.filter(|_| gauge.count > 0) {
-            gauge.fingerprint.copy_from_slice(&self.sum(view, aside, &Digest::default())?.seal(salt)[..4]);
+            gauge.fingerprint.copy_from_slice(&self.sum(view, aside, &Digest::default())?.imprint(salt)[..4]);
         }
         Ok(gauge)
     }

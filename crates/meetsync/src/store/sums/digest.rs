@@ -9,7 +9,7 @@ pub struct Digest(Box<LtHash>);
 
 impl Digest {
     /// Stands for the digest on the wire. The salt keeps anyone from searching for a collision beforehand.
-    pub fn seal(&self, salt: &[u8; 32]) -> [u8; 16] {
+    pub fn imprint(&self, salt: &[u8; 32]) -> [u8; 16] {
         let hash = blake3::keyed_hash(salt, &self.to_bytes());
         std::array::from_fn(|i| hash.as_bytes()[i])
     }

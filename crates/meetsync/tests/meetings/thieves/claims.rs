@@ -19,7 +19,7 @@ pub fn cry_flood(net: &Network, liar: &Member, victim: &Device, accused: &[Membe
         proposal
     };
     let floods = accused.iter().map(propose).collect();
-    let open = Open { caught_up: true, gauge: Default::default(), floods, seal: [0; 16] };
+    let open = Open { caught_up: true, gauge: Default::default(), floods, imprint: [0; 16] };
     let close = Message::Close {
         floods: open.floods.0.iter().map(|flood| flood.gauge.clone()).collect(),
         last: true,

@@ -65,7 +65,7 @@ impl Attempt {
                 digest.insert(&record.fact.id());
             }
         }
-        Ok(digest.seal(salt) == self.theirs.seal)
+        Ok(digest.imprint(salt) == self.theirs.imprint)
     }
 
     /// The dialer's gauge of each flood that is set aside.

@@ -8,7 +8,7 @@ use itertools::Itertools;
 
 use super::descent::{Budget, Descent, Goal};
 use super::requests::Requests;
-use super::round::{Remainder, Round, agree, whole_seal};
+use super::round::{Remainder, Round, agree, whole_imprint};
 use crate::meeting::flood::is_plausible;
 use crate::meeting::message::{Message, Open, Opened, Proposal};
 use crate::meeting::sets::{Aside, Difference, Gauge};
@@ -150,7 +150,7 @@ impl Leader {
             caught_up: table.can_vouch(host),
             gauge: Gauge::under(&view, &Path::default())?,
             floods: floods.paths().iter().map(propose).collect::<Result<_>>()?,
-            seal: whole_seal(&view, table)?,
+            imprint: whole_imprint(&view, table)?,
         }));
         Ok(Phase::Opening)
     }
