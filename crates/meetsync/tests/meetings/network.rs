@@ -3,57 +3,18 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
-use meetsync::fact::{
-    Author, Body, Charter, Consent, Cosignature, Enrollment, Fact, FactId, Guardians, Key, Revocation, Role,
-    Roster, Scope, SecretKey, Signer,
-};
-use meetsync::platform::{Clock, Disk, MemoryDisk};
+use meetsync::fact::{Body, Fact, FactId, Guardians, Role, Roster, Scope, SecretKey, Signer};
+use meetsync::platform::{Disk, MemoryDisk};
 use meetsync::trust::Intake;
-use meetsync::{Device, Identity, Platform, Settings};
+use meetsync::{Device, Platform, Settings};
+
+pub use crate::common::Member;
+use crate::common::VirtualClock;
 
 pub const REGIONS: usize = 3;
 pub const TEAMS: usize = 24;
 pub const TEAM_SIZE: usize = 6;
-
-#[derive(Default)]
-pub struct VirtualClock(AtomicU64);
-
-impl VirtualClock {
-    pub fn set(&self, now: Duration) {
-        self.0.store(now.as_nanos() as u64, Ordering::Relaxed);
-    }
-}
-
-impl Clock for VirtualClock {
-    fn uptime(&self) -> Duration {
-        Duration::from_nanos(self.0.load(Ordering::Relaxed))
-    }
-
-    fn date(&self) -> u32 {
-        0
-    }
-}
-
-/// A key with one of its enrollments.
-#[derive(Clone)]
-pub struct Member {
-    pub secret: SecretKey,
-    pub via: FactId,
-    pub scope: Scope,
-    pub chain: Vec<Fact>,
-}
-
-impl Member {
-    pub fn key(&self) -> Key {
-        self.secret.key()
-    }
-
-    pub fn enrollment(&self) -> Fact {
-        self.chain.last().expect("not a root").clone()
-    }
-}
 
 pub struct Network {
     pub clock: Arc<VirtualClock>,
@@ -67,12 +28,10 @@ pub struct Network {
 
 impl Network {
     pub fn new() -> Self {
-        let secret = SecretKey::from_seed([1; 32]);
-        let charter = Charter::new([secret.key()], 0).sign(&secret, 0).unwrap();
-        let root = Member { secret, via: charter.id(), scope: Scope::ALL, chain: Vec::new() };
+        let root = Member::found(SecretKey::from_seed([1; 32]));
         let mut net = Self {
             clock: Arc::default(),
-            charter,
+            charter: root.charter.clone(),
             root,
             coordinators: Vec::new(),
             teams: Vec::new(),
@@ -108,9 +67,7 @@ impl Network {
     }
 
     pub fn sign(&self, by: &Member, body: Body) -> Fact {
-        Author { signer: &by.secret, network: self.charter.id(), via: by.via }
-            .sign(self.next() as u32, body)
-            .unwrap()
+        by.author().sign(self.next() as u32, body).unwrap()
     }
 
     pub fn enroll_key(
@@ -121,9 +78,7 @@ impl Network {
         scope: Scope,
         guardians: Guardians,
     ) -> Member {
-        let consent = Consent::sign(&secret, self.charter.id(), by.key(), guardians).unwrap();
-        let fact = self.sign(by, Body::Enrollment(Enrollment::new(consent, role, scope.clone())));
-        Member { secret, via: fact.id(), scope, chain: by.chain.iter().cloned().chain([fact]).collect() }
+        by.enroll_on(self.next() as u32, secret, role, scope, guardians)
     }
 
     pub fn enroll(&self, by: &Member, role: Role) -> Member {
@@ -135,15 +90,13 @@ impl Network {
     }
 
     pub fn revoke(&self, by: &Member, target: &Member) -> Fact {
-        self.sign(by, Body::Revocation(Revocation::new(target.key(), target.via, [])))
+        self.sign(by, by.revocation(target, &[]))
     }
 
     /// The guardians of a team's admin revoke it.
     pub fn depose(&self, team: usize) -> Fact {
         let [admin, author, cosigner, ..] = &self.teams[team][..] else { unreachable!() };
-        let cosignature =
-            Cosignature::sign(&cosigner.secret, self.charter.id(), author.key(), admin.key(), admin.via);
-        self.sign(author, Body::Revocation(Revocation::new(admin.key(), admin.via, [cosignature.unwrap()])))
+        self.sign(author, author.revocation(admin, &[cosigner]))
     }
 
     pub fn roster(&self, by: &Member, version: u64, members: &[Member]) -> Fact {
@@ -190,7 +143,7 @@ impl Network {
     }
 
     fn found(&self, platform: Platform, member: &Member, history: &[Fact], settings: Settings) -> Device {
-        let device = Device::found(platform, self.identity(member), settings).unwrap();
+        let device = Device::found(platform, member.identity(), settings).unwrap();
         give(&device, &self.enrollments());
         give(&device, history);
         device
@@ -198,25 +151,17 @@ impl Network {
 
     /// A device with nothing but its own chain.
     pub fn new_device(&self, member: &Member) -> Device {
-        Device::open(self.platform(), self.identity(member), settings()).unwrap()
+        Device::open(self.platform(), member.identity(), settings()).unwrap()
     }
 
     /// Starts a device again on the disk that it had.
     pub fn restart(&self, disk: Arc<dyn Disk>, member: &Member, settings: Settings) -> Device {
-        Device::open(Platform { disk, ..self.platform() }, self.identity(member), settings).unwrap()
+        Device::open(Platform { disk, ..self.platform() }, member.identity(), settings).unwrap()
     }
 
     /// Two devices of different teams, with the same history.
     pub fn pair(&self, history: &[Fact]) -> (Device, Device) {
         (self.device(&self.teams[20][4], history), self.device(&self.teams[21][4], history))
-    }
-
-    fn identity(&self, member: &Member) -> Identity {
-        Identity {
-            signer: Arc::new(member.secret.clone()),
-            charter: self.charter.clone(),
-            chain: member.chain.clone(),
-        }
     }
 
     fn platform(&self) -> Platform {

@@ -1,19 +1,13 @@
 //! What the tests share: people who sign facts, and phones that hold them.
 
-mod member;
 mod phone;
 pub mod tamper;
 
-pub use member::{Member, key, roots, secret};
+pub use crate::common::{Member, key, roots, scope, secret};
 pub use phone::{Phone, meet, settings};
 
-use meetsync::fact::Scope;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-
-pub fn scope(path: &str) -> Scope {
-    path.parse().unwrap()
-}
 
 /// Randomness that is the same on every run.
 pub fn rng(seed: u64) -> ChaCha8Rng {

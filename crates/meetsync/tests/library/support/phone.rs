@@ -10,32 +10,18 @@ use meetsync::meeting::{Report, Side};
 use meetsync::platform::{Clock, Disk, MemoryDisk};
 use meetsync::trust::{Intake, Standing};
 use meetsync::{Device, Identity, Platform, Settings};
-use parking_lot::Mutex;
 
-use super::Member;
+use crate::common::{Member, VirtualClock};
 
 /// It seals early, so that even a small test reads from runs on disk.
 pub fn settings() -> Settings {
     Settings { seal_after_facts: 4, verify_threads: 2, disk_reserve_bytes: 4096, ..Settings::default() }
 }
 
-#[derive(Default)]
-struct FakeClock(Mutex<Duration>);
-
-impl Clock for FakeClock {
-    fn uptime(&self) -> Duration {
-        *self.0.lock()
-    }
-
-    fn date(&self) -> u32 {
-        self.uptime().as_secs() as u32
-    }
-}
-
 pub struct Phone {
     pub disk: Arc<dyn Disk>,
     device: Device,
-    clock: Arc<FakeClock>,
+    clock: Arc<VirtualClock>,
     identity: Identity,
     settings: Settings,
 }
@@ -61,7 +47,7 @@ impl Phone {
         Self::on(disk, owner, settings())
     }
 
-    fn open(disk: Arc<dyn Disk>, clock: Arc<FakeClock>, identity: Identity, settings: Settings) -> Self {
+    fn open(disk: Arc<dyn Disk>, clock: Arc<VirtualClock>, identity: Identity, settings: Settings) -> Self {
         let platform = Platform { clock: clock.clone(), ..Platform::on(disk.clone()) };
         let device = Device::open(platform, identity.clone(), settings.clone()).unwrap();
         Self { disk, device, clock, identity, settings }
@@ -85,7 +71,7 @@ impl Phone {
     }
 
     pub fn wait(&self, time: Duration) {
-        *self.clock.0.lock() += time;
+        self.clock.set(self.clock.uptime() + time);
     }
 
     /// Does all the sealing, merging and mending that is due.

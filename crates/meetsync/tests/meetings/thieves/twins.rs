@@ -20,7 +20,7 @@ fn twins(net: &Network, honest: &Member, thief: &Member) -> (Member, Fact) {
                 && twin.id() < real.id()
             {
                 let chain = honest.chain.iter().chain([real]).cloned().collect();
-                return (Member { via: real.id(), chain, ..device.clone() }, twin.clone());
+                return (Member { chain, ..device.clone() }, twin.clone());
             }
         }
     }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use meetsync::Identity;
 use meetsync::fact::{
-    Author, Body, Charter, Consent, Cosignature, Enrollment, Fact, FactId, Guardians, Key, Revocation, Role,
-    Roster, SecretKey, Signer,
+    Author, Body, Charter, Consent, Cosignature, Date, Enrollment, Fact, FactId, Guardians, Key, Revocation,
+    Role, Roster, Scope, SecretKey, Signer,
 };
 
 use super::scope;
@@ -23,7 +23,7 @@ pub fn key(name: &str) -> Key {
 pub fn roots() -> [Member; 3] {
     let secrets = ["root0", "root1", "root2"].map(secret);
     let charter = Charter::new(secrets.iter().map(Signer::key), 2).sign(&secrets[0], 0).unwrap();
-    secrets.map(|secret| Member { secret, charter: charter.clone(), chain: Vec::new() })
+    secrets.map(|secret| Member::root(secret, &charter))
 }
 
 /// A key, acting under one enrollment.
@@ -32,13 +32,22 @@ pub struct Member {
     pub secret: SecretKey,
     pub charter: Fact,
     pub chain: Vec<Fact>,
+    pub scope: Scope,
 }
 
 impl Member {
     /// The only root of a network of its own.
     pub fn founder(name: &str) -> Self {
-        let charter = Charter::new([key(name)], 0).sign(&secret(name), 0).unwrap();
-        Self { secret: secret(name), charter, chain: Vec::new() }
+        Self::found(secret(name))
+    }
+
+    pub fn found(secret: SecretKey) -> Self {
+        let charter = Charter::new([secret.key()], 0).sign(&secret, 0).unwrap();
+        Self::root(secret, &charter)
+    }
+
+    fn root(secret: SecretKey, charter: &Fact) -> Self {
+        Self { secret, charter: charter.clone(), chain: Vec::new(), scope: Scope::ALL }
     }
 
     pub fn key(&self) -> Key {
@@ -62,9 +71,8 @@ impl Member {
         Author { signer: &self.secret, network: self.network(), via: self.enrollment().id() }
     }
 
-    /// The date is the length of the chain, so that tests can tell one link's from another's.
     pub fn sign(&self, body: Body) -> Fact {
-        self.author().sign(self.chain.len() as u32 + 1, body).unwrap()
+        self.author().sign(self.date(), body).unwrap()
     }
 
     pub fn enroll(&self, name: &str, role: Role, path: &str) -> Self {
@@ -72,10 +80,21 @@ impl Member {
     }
 
     pub fn enroll_guarded(&self, name: &str, role: Role, path: &str, guardians: Guardians) -> Self {
-        let secret = secret(name);
+        self.enroll_on(self.date(), secret(name), role, scope(path), guardians)
+    }
+
+    pub fn enroll_on(
+        &self,
+        date: Date,
+        secret: SecretKey,
+        role: Role,
+        scope: Scope,
+        guardians: Guardians,
+    ) -> Self {
         let consent = Consent::sign(&secret, self.network(), self.key(), guardians).unwrap();
-        let enrollment = self.sign(Body::Enrollment(Enrollment::new(consent, role, scope(path))));
-        Self { secret, charter: self.charter.clone(), chain: [&self.chain[..], &[enrollment]].concat() }
+        let body = Body::Enrollment(Enrollment::new(consent, role, scope.clone()));
+        let chain = [&self.chain[..], &[self.author().sign(date, body).unwrap()]].concat();
+        Self { secret, charter: self.charter.clone(), chain, scope }
     }
 
     pub fn revoke(&self, target: &Member) -> Fact {
@@ -83,11 +102,15 @@ impl Member {
     }
 
     pub fn revoke_with(&self, target: &Member, cosigners: &[&Member]) -> Fact {
+        self.sign(self.revocation(target, cosigners))
+    }
+
+    pub fn revocation(&self, target: &Member, cosigners: &[&Member]) -> Body {
         let (key, enrollment) = (target.key(), target.enrollment().id());
         let cosign = |by: &&Member| {
             Cosignature::sign(&by.secret, self.network(), self.key(), key, enrollment).unwrap()
         };
-        self.sign(Body::Revocation(Revocation::new(key, enrollment, cosigners.iter().map(cosign))))
+        Body::Revocation(Revocation::new(key, enrollment, cosigners.iter().map(cosign)))
     }
 
     pub fn roster(&self, team: &str, version: u64, members: &[&Member]) -> Fact {
@@ -96,11 +119,15 @@ impl Member {
 
     /// `count` enrollments of new subkeys.
     pub fn subkeys(&self, count: usize) -> Vec<Fact> {
-        let enrollment = self.enrollment();
-        let path = enrollment.as_enrollment().map_or("", |own| own.scope.as_str());
+        let path = self.scope.as_str();
         (0..count)
             .map(|n| self.enroll(&format!("{}/{n}", self.key()), Role::Subkey, path).enrollment())
             .collect()
+    }
+
+    /// The length of the chain, so that tests can tell one link's date from another's.
+    fn date(&self) -> Date {
+        self.chain.len() as Date + 1
     }
 
     fn network(&self) -> FactId {
