@@ -107,9 +107,9 @@ def test_a_new_device_catches_up(world, device, me):
         if fact.id in (world.facts[0].id, me.via):
             store.add(fact)
     meeting = complete(device, me, store)
-    assert set(meeting.items) == {"raw", "subkey", "enrollment", "plain_revocation", "roster"}
-    # Only the first, urgent facts come before what they name. Any other retry would be our misreading.
-    assert sum(message[2] for message in meeting.heard if message[0] == "Facts") == 1
+    assert set(meeting.items) == {"raw", "subkey", "enrollment", "plain_revocation", "revocation", "roster"}
+    # Even the first, urgent facts bring what they name. Any retry would be our misreading.
+    assert sum(message[2] for message in meeting.heard if message[0] == "Facts") == 0
 
 
 def test_a_stranger_shows_its_chain(world, device, store):
