@@ -152,6 +152,24 @@ impl Message {
         postcard::serialize_with_flavor(self, postcard::ser_flavors::Size::default()).unwrap_or(0)
     }
 
+    /// About how much memory it takes. An empty path or gauge is a byte or a few on the air, and far more here.
+    pub fn room(&self) -> usize {
+        const BYTES_PER_PIECE: usize = 128;
+        let pieces = match self {
+            Self::Urgent { aside, .. } => aside.0.len(),
+            Self::Open(open) => open.floods.0.len(),
+            Self::Opened(opened) => opened.floods.0.len(),
+            Self::Close { floods, .. } => floods.0.len(),
+            Self::Parts { parts, .. } => parts.0.len(),
+            Self::Slice { selection, .. }
+            | Self::Survey { selection, .. }
+            | Self::Swap { selection, .. }
+            | Self::ListIds(selection) => selection.branch_count(),
+            _ => 0,
+        };
+        self.size() + pieces * BYTES_PER_PIECE
+    }
+
     /// Whether it is about who may meet, not part of the exchange.
     pub fn is_about_peer(&self) -> bool {
         matches!(

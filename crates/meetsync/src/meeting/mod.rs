@@ -56,6 +56,8 @@ pub mod wire {
 
 /// An honest peer never has this many messages unanswered.
 const MAX_WAITING_MESSAGES: usize = 128;
+/// Nor so much in them: it is more than a full list of ids for each question that may be in flight.
+const MAX_WAITING_ROOM: usize = 5 << 20;
 
 pub struct Meeting {
     channel: Channel,
@@ -166,11 +168,13 @@ impl Meeting {
         if let Stage::Exchanging(exchange) = &mut self.stage {
             messages = exchange.take_transfers(host, messages)?;
         }
+        let has_grown = !messages.is_empty();
         self.waiting.extend(messages);
         if !matches!(self.stage, Stage::Exchanging(_)) {
             peer::limit_waiting(&mut self.waiting, matches!(self.stage, Stage::Parting(_)))?;
         }
-        if self.waiting.len() > MAX_WAITING_MESSAGES {
+        let room = || self.waiting.iter().map(Message::room).sum::<usize>();
+        if self.waiting.len() > MAX_WAITING_MESSAGES || (has_grown && room() > MAX_WAITING_ROOM) {
             return Err(Failure::Protocol("it asks faster than it listens"));
         }
         read

@@ -105,7 +105,7 @@ pub fn limit_waiting(waiting: &mut VecDeque<Message>, is_refused: bool) -> Resul
     // The excess is only dropped: a thief can make a guardian's later last words large, and the first matter most.
     let mut bytes = 0;
     waiting.retain(|message| {
-        bytes += message.size();
+        bytes += message.room();
         bytes <= MAX_WAITING_BYTES
     });
     Ok(())

@@ -55,6 +55,10 @@ impl Selection {
         self.paths().map(|path| Self::new(&self.sections.0, path, self.with_floods))
     }
 
+    pub fn branch_count(&self) -> usize {
+        self.branches.0.len()
+    }
+
     /// Whether a peer's selection is within the bounds that an honest one keeps.
     pub fn is_modest(&self) -> bool {
         let is_few = self.sections.0.is_sorted_by(|a, b| a < b) && self.branches.0.len() <= MAX_PARTS;

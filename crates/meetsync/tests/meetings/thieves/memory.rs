@@ -37,6 +37,21 @@ fn a_refused_peer_cannot_pile_up_bundles() {
 }
 
 #[test]
+fn an_admitted_peer_cannot_leave_megabytes_waiting() {
+    let net = Network::new();
+    let victim = net.device(&net.teams[20][4], &[]);
+    let aside = vec![Path::default(); 8192].into_iter().collect();
+    let large_once_decoded = Message::Urgent { aside, gauge: Default::default(), cells: Default::default() };
+    for message in [Message::Cells(vec![0; 100_000].into()), large_once_decoded] {
+        let report = tell(&net, &net.teams[3][3], &victim, vec![vec![], vec![message; 100]]);
+        assert!(
+            report.reason.as_ref().is_some_and(|why| why.contains("faster than it listens")),
+            "{report:?}"
+        );
+    }
+}
+
+#[test]
 fn empty_groups_are_malformed() {
     let net = Network::new();
     let victim = net.device(&net.teams[20][4], &[]);
