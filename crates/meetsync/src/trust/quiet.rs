@@ -11,6 +11,9 @@ use super::memo::{Moment, Quiet, WORTH_KEEPING};
 use crate::fact::Scope;
 use crate::store::Result;
 
+/// Each roster of a new team can split one, and a thief can make up any number of teams.
+const MAX_STRETCHES: usize = 8192;
+
 impl Quiet {
     /// Where the stretch ends that follows `team` directly.
     fn end_after(&self, team: &Scope) -> Option<Scope> {
@@ -22,6 +25,14 @@ impl Quiet {
         {
             let end = std::mem::replace(end, team.clone());
             self.stretches.insert(team.clone(), end);
+        }
+    }
+
+    /// Allows for a new roster of `team`. Forgetting is always sound: it only costs a search.
+    fn disturb(&mut self, team: &Scope) {
+        self.split_at(team);
+        if self.stretches.len() > MAX_STRETCHES {
+            self.stretches.clear();
         }
     }
 
@@ -67,8 +78,9 @@ impl Trust<'_> {
                 teams = self.view.contested_teams(&end)?;
             }
         }
-        if !quiet.stretches.is_empty() {
-            *self.memos.quiet.lock() = Some(quiet);
+        let mut kept = self.memos.quiet.lock();
+        if kept.as_ref().is_none_or(|kept| kept.as_of <= quiet.as_of) {
+            *kept = Some(quiet).filter(|quiet| !quiet.stretches.is_empty());
         }
         Ok(())
     }
@@ -79,9 +91,25 @@ impl Trust<'_> {
             kept.unwrap_or_else(|| Quiet { as_of: Moment::of(&self.view), stretches: BTreeMap::new() });
         for record in self.view.records_from(quiet.as_of.end) {
             if let Some(roster) = record?.fact.as_roster() {
-                quiet.split_at(&roster.team);
+                quiet.disturb(&roster.team);
             }
         }
         Ok(Quiet { as_of: Moment::of(&self.view), ..quiet })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn made_up_teams_cannot_split_a_stretch_without_end() {
+        let team = |name: &str| name.parse::<Scope>().unwrap();
+        let mut quiet = Quiet { as_of: Moment { generation: 0, end: 0 }, stretches: BTreeMap::new() };
+        quiet.add(&team("a"), &team("z"));
+        for number in 0..2 * MAX_STRETCHES {
+            quiet.disturb(&team(&format!("m{number}")));
+            assert!(quiet.stretches.len() <= MAX_STRETCHES);
+        }
     }
 }
