@@ -21,6 +21,7 @@ mod lookahead;
 mod maintenance;
 mod manifest;
 mod opening;
+mod pending;
 mod repair;
 mod reserve;
 mod snapshot;
