@@ -38,6 +38,7 @@ MESSAGE = one_of(
     Close=[list_of(GAUGE), BOOL],
     Closed=[BOOL, VARINT],
     Agreed=[BOOL],
+    Withheld=[list_of(BYTES)],
 )
 
 PREFIX, KEY, SIGNATURE = fixed(4), fixed(32), fixed(64)

@@ -107,6 +107,8 @@ pub enum Message {
     Agreed {
         caught_up: bool,
     },
+    /// The floods in the round's `Want`. The dialer serves all but these, and a new round can set them aside.
+    Withheld(List<Path>),
 }
 
 /// The listener's side of a round. The gauge and the imprint are of all that it holds.

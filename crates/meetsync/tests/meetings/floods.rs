@@ -119,6 +119,25 @@ fn a_flood_of_revocations_does_not_delay_the_latest_real_one() {
     });
 }
 
+/// Such a flood once crossed as part of the difference, so that no round closed and both devices stayed stale.
+#[test]
+fn a_flood_small_enough_for_a_sketch_is_set_aside_too() {
+    for shape in [enrollments, revocations, sybils, rosters] {
+        both_ways(|order| {
+            let net = Network::new();
+            let (holder, other) = net.pair(&net.filler(1000));
+            give(&holder, &shape(&net, &net.teams[0][0], 860));
+            give(&holder, &net.filler_in(1..TEAMS, 50));
+            give(&other, &net.filler_in(1..TEAMS, 50));
+            let [dialer, listener] = order([&holder, &other]);
+            net.meet(dialer, listener, 0.65).assert_both(Outcome::Honest);
+            assert!(other.is_trusted(&net.teams[5][3].key()).unwrap());
+            net.meet(dialer, listener, 10.0).assert_both(Outcome::Complete);
+            assert_eq!(held(&holder), held(&other));
+        });
+    }
+}
+
 #[test]
 fn equal_counts_and_several_flooders_hide_nothing() {
     let net = Network::new();

@@ -5,7 +5,7 @@
 
 use itertools::Itertools;
 
-use crate::meeting::sets::{Aside, Gauge, Selection};
+use crate::meeting::sets::{Gauge, Selection};
 use crate::store::{Path, Result, Section, View};
 use crate::trust::Trust;
 
@@ -119,44 +119,6 @@ impl Siblings {
         let is_above = !path.is_own() && self.0.get(rank).is_some_and(|typical| own >= *typical);
         self.0.get(rank + usize::from(is_above)).map(|typical| typical.saturating_mul(FAR_BEYOND))
     }
-}
-
-/// The lanes that hold a flood of urgent revocations here. Honest lanes have so few that no peer is needed
-/// to tell, which spares the round trips of a search.
-pub fn crowded(view: &View) -> Result<Vec<Path>> {
-    held_floods(view, &[Section::Urgent], 64, |_| true)
-}
-
-/// The floods that `view` would be to a device that held nothing, looking only into paths of interest.
-pub(super) fn held_floods(
-    view: &View,
-    sections: &[Section],
-    least: u64,
-    is_of_interest: impl Fn(&Path) -> bool,
-) -> Result<Vec<Path>> {
-    const MAX_DIVISIONS: usize = 48;
-    let mut floods = Vec::new();
-    let mut open = vec![(0, Path::default(), Suspicion::Unjudged)];
-    for _ in 0..MAX_DIVISIONS {
-        let Some((_, path, suspicion)) = open.pop() else { break };
-        let selection = Selection::new(sections, path.clone(), false);
-        let (parts, _) = selection.divide(view, &Aside::default(), false, None)?;
-        let counts = parts.iter().map(|(path, gauge)| Evidence::of_held(path, gauge.count)).collect_vec();
-        let Some(judged) = judge(&path, suspicion, &counts, children(view, &path)?, least) else {
-            floods.push(path);
-            continue;
-        };
-        for (Evidence { path, size, .. }, suspicion) in counts.into_iter().zip(judged) {
-            match suspicion {
-                _ if size < least || !is_of_interest(path) => {}
-                Suspicion::Flood => floods.push(path.clone()),
-                _ if path.is_own() => {}
-                _ => open.push((size, path.clone(), suspicion)),
-            }
-        }
-        open.sort_by_key(|(count, ..)| *count);
-    }
-    Ok(floods)
 }
 
 #[cfg(test)]

@@ -6,10 +6,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::judge::{LEAST_FLOOD, held_floods};
+use super::judge::LEAST_FLOOD;
+use super::search::stands_out;
 use crate::fact::{Key, Scope};
 use crate::meeting::sets::{Aside, Gauge};
-use crate::store::{Lane, Path, Result, Section, Store, View};
+use crate::store::{Lane, Path, Result, Store, View};
 use crate::trust::{Ledger, Trust};
 
 /// A peer's word that a flood is unfinished is believed for this long.
@@ -151,7 +152,7 @@ impl FloodWatch {
             let (lane, _) = flood.path.split();
             let unfinished = flood.is_unfinished(trust, now)?;
             if let Some(&key) = lane.last()
-                && (unfinished || flood.taken(trust.view())? > 0 || flood.stands_out(trust.view())?)
+                && (unfinished || flood.taken(trust.view())? > 0 || stands_out(trust.view(), &flood.path)?)
             {
                 let claimed = flood.claim.as_ref().filter(|_| unfinished).map_or(0, |claim| claim.total);
                 let facts = held(trust.view(), &flood.path)?.max(claimed);
@@ -201,12 +202,6 @@ impl Flood {
     fn is_unfinished(&self, trust: &Trust, now: Duration) -> Result<bool> {
         let Some(claim) = self.claim.as_ref().filter(|claim| claim.until > now) else { return Ok(false) };
         Ok(trust.is_live(&self.path.split().0)? && trust.is_live(&claim.by)?)
-    }
-
-    /// Whether it is far beyond its siblings even in what is held here.
-    fn stands_out(&self, view: &View) -> Result<bool> {
-        let overlaps = |path: &Path| path.holds(&self.path) || self.path.holds(path);
-        Ok(!held_floods(view, &Section::ALL, LEAST_FLOOD, overlaps)?.is_empty())
     }
 }
 

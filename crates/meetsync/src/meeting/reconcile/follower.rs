@@ -28,7 +28,7 @@ pub struct Follower {
     /// An `Open` that waits for the urgent revocations to be settled.
     opening: Option<Open>,
     round: Option<Round>,
-    /// Whether the listener has taken to slices since the round began.
+    /// Whether the listener has gone beyond the round's own sketch.
     is_slicing: bool,
     floods_began: Option<Duration>,
 }
@@ -41,6 +41,7 @@ impl Follower {
         }
         let round = self.round.as_ref().ok_or(Failure::OUT_OF_TURN)?;
         let (view, aside) = (host.ledger.store().view()?, &round.aside);
+        self.is_slicing |= !matches!(message, Message::MoreCells { .. } | Message::Want(_));
         let answer = match message {
             Message::MoreCells { from, to } => {
                 let cells = round.sum(&Sketch::empty(to.into()))?.to_bytes();
@@ -49,7 +50,6 @@ impl Follower {
                 )
             }
             Message::Slice { selection, cells } if selection.is_modest() => {
-                self.is_slicing = true;
                 Message::Cells(selection.sum(&view, aside, &Sketch::empty(cells.into()))?.to_bytes().into())
             }
             Message::Survey { selection, coarse, careful } if selection.is_modest() => {
@@ -62,8 +62,13 @@ impl Follower {
                 swap(&view, aside, table, &selection, &have.0, most)?
             }
             Message::Want(ids) => {
-                let knowledge = if self.is_slicing { Knowledge::Partial } else { Knowledge::Exact };
-                return table.outbox.push(Difference::find(&view, &ids.0)?, knowledge, true);
+                let mut wanted = Difference::find(&view, &ids.0)?;
+                if self.is_slicing {
+                    return table.outbox.push(wanted, Knowledge::Partial, true);
+                }
+                let floods = round.sift(host, &mut wanted)?;
+                table.outgoing.extend((!floods.is_empty()).then_some(Message::Withheld(List(floods))));
+                return table.outbox.push(wanted, Knowledge::Exact, true);
             }
             Message::Close { floods, last } => self.close(host, table, &floods.0, last)?,
             _ => return Err(Failure::Protocol("a message is oversized or out of turn")),

@@ -1,12 +1,12 @@
 //! What both sides keep of a round.
 
-use crate::meeting::flood::LEAST_FLOOD;
+use crate::meeting::flood::{self, LEAST_FLOOD};
 use crate::meeting::report::Conclusion;
 use crate::meeting::sets::{Aside, Gauge, Selection};
 use crate::meeting::table::Table;
 use crate::meeting::{Host, Outcome, Result};
 use crate::store::sums::{Digest, Sum};
-use crate::store::{self, Path, Section, View};
+use crate::store::{self, Path, Position, Section, View};
 
 pub struct Round {
     /// The store as it was when the round began.
@@ -46,6 +46,19 @@ impl Round {
 
     pub fn digest(&self) -> store::Result<Digest> {
         self.sum(&Digest::default())
+    }
+
+    /// A device that is catching up for the first time needs everything, floods or not.
+    pub fn is_first_catch_up(&self, host: &Host) -> bool {
+        !self.peer_caught_up || !host.ledger.store().is_caught_up()
+    }
+
+    /// Takes any new floods out of the facts that the peer is `missing`, unless no round could set them aside.
+    pub fn sift(&self, host: &Host, missing: &mut Vec<Position>) -> Result<Vec<Path>> {
+        if self.is_first_catch_up(host) {
+            return Ok(Vec::new());
+        }
+        Ok(flood::sift(&host.ledger.store().view()?, &self.aside, missing)?)
     }
 
     pub fn remainder(&self, host: &Host, table: &Table) -> Result<Remainder> {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde_bytes::ByteBuf;
 
 use super::Descent;
-use super::slice::{Part, SKETCHED_FACTS, Size, Slice};
+use super::slice::{Part, Size, Slice};
 use crate::meeting::flood::{self, Evidence, LEAST_FLOOD, Suspicion};
 use crate::meeting::sets::{Aside, Gauge, MAX_PARTS, Selection};
 use crate::meeting::{Failure, Result};
@@ -45,7 +45,7 @@ impl Descent {
             parts.push(Part { path, size, suspicion, is_cut_off });
         }
         let looks_for_small_floods = !self.goal.is_floods() && !self.goal.is_first_catch_up();
-        let least_flood = if looks_for_small_floods { SKETCHED_FACTS } else { u64::MAX };
+        let least_flood = if looks_for_small_floods { LEAST_FLOOD } else { u64::MAX };
         self.waiting.extend(slice.regroup(parts, !self.goal.is_careful(), least_flood));
         Ok(())
     }

@@ -11,7 +11,7 @@ use std::collections::{BinaryHeap, VecDeque};
 
 use super::requests::Requests;
 use super::round::Round;
-use crate::meeting::flood::Suspicion;
+use crate::meeting::flood::{LEAST_FLOOD, Suspicion};
 use crate::meeting::list::{MAX_LIST, Short};
 use crate::meeting::message::Message;
 use crate::meeting::sets::{Aside, Difference, Gauge, Selection};
@@ -22,7 +22,7 @@ use crate::store::sums::{Sketch, Sum};
 use crate::store::{Path, Position, Section};
 use division::Survey;
 pub use goal::{Budget, Goal};
-use slice::{Method, SKETCHED_FACTS, Size, Slice};
+use slice::{Method, Size, Slice};
 
 const MAX_QUESTIONS_IN_FLIGHT: usize = 12;
 /// An honest tree, taken smallest lane first, never has this many slices waiting.
@@ -50,7 +50,7 @@ impl Descent {
                 &selection.gauge(&round.view, &round.aside, Gauge::ROUGH)?,
                 &theirs[section as usize],
             );
-            let method = if descent.goal.is_careful() || size.backlog >= SKETCHED_FACTS {
+            let method = if descent.goal.is_careful() || size.backlog >= LEAST_FLOOD {
                 Method::Divide
             } else {
                 size.method(true)

@@ -11,7 +11,7 @@ use crate::store::sums::Sketch;
 use crate::store::{Path, Section};
 
 /// A short meeting moves a few of these, so little is spent on cells for facts that never cross.
-pub const SKETCHED_FACTS: u64 = 1000;
+const SKETCHED_FACTS: u64 = 1000;
 /// A slice is put in order before its first fact leaves, and the link waits for that.
 const GROUPED_FACTS: u64 = 2048;
 /// So few ids are cheaper to list than to divide further.

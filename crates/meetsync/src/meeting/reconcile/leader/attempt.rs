@@ -4,7 +4,7 @@ use crate::meeting::message::Opened;
 use crate::meeting::reconcile::MAX_SKETCHED;
 use crate::meeting::reconcile::round::Round;
 use crate::meeting::sets::{Difference, Gauge, Selection};
-use crate::meeting::{Failure, Host, Result};
+use crate::meeting::{Failure, Result};
 use crate::store::View;
 use crate::store::sums::{Digest, Sketch, Sum};
 
@@ -71,9 +71,5 @@ impl Attempt {
     /// The dialer's gauge of each flood that is set aside.
     pub fn their_floods(&self) -> Vec<Gauge> {
         self.theirs.floods.0.iter().map(|(_, gauge)| gauge.clone()).collect()
-    }
-
-    pub fn is_first_catch_up(&self, host: &Host) -> bool {
-        !self.theirs.caught_up || !host.ledger.store().is_caught_up()
     }
 }

@@ -51,6 +51,8 @@ enum Phase {
         attempt: Box<Attempt>,
         difference: Difference,
     },
+    /// The difference is crossing but for floods that were found in it, which a new round will set aside.
+    Sifted,
     Descending(Box<Descent>),
     Closing {
         attempt: Box<Attempt>,
@@ -88,6 +90,10 @@ impl Leader {
                 self.pieces -= 1;
                 phase
             }
+            (Message::Withheld(floods), Phase::Settling { .. } | Phase::Sifted) => {
+                self.found.extend(Aside::from_peer(floods.0)?.paths().iter().cloned());
+                Phase::Sifted
+            }
             (Message::Closed { again, allowance }, Phase::Closing { attempt, remainder, last }) => {
                 table.is_done = last && !again;
                 self.go_on(host, table, *attempt, remainder, again, allowance)?
@@ -107,6 +113,7 @@ impl Leader {
             Phase::Settling { attempt, difference } if self.is_settled(table) => {
                 self.verify(host, table, attempt, &difference)?
             }
+            Phase::Sifted if self.is_settled(table) => self.open(host, table)?,
             phase => phase,
         };
         // That may have begun a descent, which has asked nothing yet.
@@ -174,12 +181,7 @@ impl Leader {
 
     fn decode(&mut self, host: &Host, table: &mut Table, attempt: Box<Attempt>) -> Result<Phase> {
         match attempt.decode()? {
-            Decoding::Found(difference) => {
-                let (Round { view, aside, .. }, now) = (&attempt.round, host.ledger.store().view()?);
-                table.outbox.push(difference.positions(), Knowledge::Exact, false)?;
-                self.requests.want(table, difference.to_want(view, aside, &now)?);
-                Ok(Phase::Settling { attempt, difference })
-            }
+            Decoding::Found(difference) => self.settle(host, table, attempt, difference),
             Decoding::Incomplete if self.pieces > 0 => Ok(Phase::Decoding(attempt)),
             Decoding::Incomplete if let Some((from, to)) = attempt.more_cells() => {
                 table.outgoing.push(Message::MoreCells { from, to });
@@ -188,6 +190,25 @@ impl Leader {
             }
             Decoding::Incomplete | Decoding::Hopeless => descend(host, &attempt, false),
         }
+    }
+
+    fn settle(
+        &mut self,
+        host: &Host,
+        table: &mut Table,
+        attempt: Box<Attempt>,
+        difference: Difference,
+    ) -> Result<Phase> {
+        let (round, now) = (&attempt.round, host.ledger.store().view()?);
+        self.requests.want(table, difference.to_want(&round.view, &round.aside, &now)?);
+        let mut missing = difference.positions();
+        let floods = round.sift(host, &mut missing)?;
+        table.outbox.push(missing, Knowledge::Exact, false)?;
+        if floods.is_empty() {
+            return Ok(Phase::Settling { attempt, difference });
+        }
+        self.found.extend(floods);
+        Ok(Phase::Sifted)
     }
 
     /// Only the digests can close a round.
@@ -233,7 +254,7 @@ impl Leader {
             return Ok(Phase::Done);
         }
         if !remainder.live_floods.is_empty() && !std::mem::replace(&mut self.has_drained, true) {
-            let until = (!attempt.is_first_catch_up(host))
+            let until = (!attempt.round.is_first_catch_up(host))
                 .then(|| host.now.saturating_add(host.limits.max_flood_airtime));
             let goal = Goal::Floods(Budget { may_take: host.flood_allowance()?, may_give: allowance, until });
             let floods =
@@ -268,7 +289,7 @@ impl Leader {
 }
 
 fn descend(host: &Host, attempt: &Attempt, careful: bool) -> Result<Phase> {
-    let goal = Goal::Backlog { careful, is_first_catch_up: attempt.is_first_catch_up(host) };
+    let goal = Goal::Backlog { careful, is_first_catch_up: attempt.round.is_first_catch_up(host) };
     Ok(Phase::Descending(Box::new(Descent::of_backlog(&attempt.round, &attempt.theirs.sections, goal)?)))
 }
 
