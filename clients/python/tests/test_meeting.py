@@ -89,6 +89,15 @@ def test_a_packed_revocation_arrives(world, device, me, store, item):
     assert Verdicts(store).standing(tablet.key) == "revoked"
 
 
+def test_revocations_that_come_before_their_enrollments_are_asked_for_again(world, device, me, store):
+    start = len(world.facts)
+    admin = world.enroll(world.roots[0], "admin", Role.ADMIN)
+    for tablet in [world.enroll(admin, f"tablet-{n}") for n in range(10)]:
+        world.revoke(admin, tablet)
+    give(device, world.facts[start:])
+    assert any(message[2] for message in complete(device, me, store).heard if message[0] == "Facts")
+
+
 def test_facts_cross_both_ways(world, device, me, store):
     root = world.roots[0]
     tablet = world.enroll(root, "tablet")

@@ -70,6 +70,8 @@ pub struct Meeting {
     refused: Option<bool>,
     /// How much more the peer may send, if it has never been admitted.
     strangers_bytes: Option<usize>,
+    /// Facts that came with a refusal or as last words, and so outside the exchange.
+    taken_on_parting: u64,
     pace: Pace,
     report: Report,
     proof: Option<Proof>,
@@ -84,6 +86,7 @@ impl Meeting {
             waiting: VecDeque::new(),
             outgoing: VecDeque::new(),
             refused: None,
+            taken_on_parting: 0,
             strangers_bytes: Some(peer::MAX_STRANGERS_BYTES),
             pace: Pace::new(host.now),
             report: Report::default(),
@@ -136,7 +139,11 @@ impl Meeting {
     }
 
     pub fn report(&self, host: &Host) -> Report {
-        Report { millis: self.pace.elapsed(host.now).as_millis() as u64, ..self.report.clone() }
+        Report {
+            millis: self.pace.elapsed(host.now).as_millis() as u64,
+            facts_received: self.report.facts_received + self.taken_on_parting,
+            ..self.report.clone()
+        }
     }
 
     pub fn take_proof(&mut self) -> Option<Proof> {
@@ -211,13 +218,13 @@ impl Meeting {
                 self.consider(host, peer, peer::by_chain(host, &peer, &chain)?)?;
             }
             (Message::Refuse { revocation, listening }, _) => {
-                self.report.facts_received += peer::take_own_revocation(host, &revocation)?;
+                self.taken_on_parting += peer::take_own_revocation(host, &revocation)?;
                 self.refused = Some(listening);
                 self.answer_refusal(host)?;
             }
             (Message::LastWords(group), Stage::Parting(left @ 1..)) => {
                 *left -= 1;
-                self.report.facts_received += peer::take_last_words(host, &group)?;
+                self.taken_on_parting += peer::take_last_words(host, &group)?;
             }
             (_, Stage::Parting(_)) => {}
             (message, Stage::Exchanging(exchange)) => exchange.handle(host, message)?,

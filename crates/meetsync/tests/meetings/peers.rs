@@ -22,7 +22,9 @@ fn a_revoked_peer_gets_its_revocation_and_nothing_more() {
         give(&thief, &junk);
         let before = held(&thief).len();
         let [dialer, listener] = order([&honest, &thief]);
-        net.meet(dialer, listener, 3.0).assert_both(Outcome::Refused);
+        let meeting = net.meet(dialer, listener, 3.0);
+        meeting.assert_both(Outcome::Refused);
+        assert_eq!(meeting.reports.iter().map(|report| report.facts_received).sum::<u64>(), 1);
         assert!(is_revoked(&thief, &net.teams[21][4]));
         assert_eq!((held(&thief).len(), count_held(&honest, &junk)), (before + 1, 0));
         assert!(is_stale(&honest) && is_stale(&thief));
