@@ -5,6 +5,7 @@ use std::time::Duration;
 use meetsync::fact::{Fact, Role};
 use meetsync::meeting::Outcome;
 use meetsync::{Error, Settings};
+use proptest::prelude::*;
 
 use crate::link::both_ways;
 use crate::network::{Member, Network, TEAMS, count_held, give, held, is_revoked, settings};
@@ -263,4 +264,44 @@ fn small_floods_of_revocations_do_not_hold_honest_facts_back_but_many_real_revoc
         });
         meeting.assert_both(Outcome::Complete).assert_reached_within(16.0);
     });
+}
+
+/// A flood's shape, its size, which sides hold it, and whether its maker is revoked.
+type SmallFlood = (usize, usize, usize, bool);
+
+fn small_floods() -> impl Strategy<Value = Vec<SmallFlood>> {
+    prop::collection::vec((0..4usize, 400..1400usize, 0..3usize, prop::bool::weighted(0.3)), 1..4)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 12, ..ProptestConfig::default() })]
+
+    /// Around these sizes a flood may be found by a sketch, by a descent, or not at all.
+    #[test]
+    fn any_mix_of_small_floods_ends_complete(floods in small_floods(), honest in 0..500usize) {
+        let net = Network::new();
+        let (dialer, listener) = net.pair(&net.filler(600));
+        let mut must_cross = Vec::new();
+        for (team, (shape, count, holders, is_revoked)) in floods.into_iter().enumerate() {
+            let shape: Shape = [enrollments, revocations, sybils, rosters][shape];
+            for holder in [&[&dialer][..], &[&listener], &[&dialer, &listener]][holders] {
+                let junk = shape(&net, &net.teams[team][0], count);
+                give(holder, &junk);
+                must_cross.extend(junk.into_iter().filter(|_| !is_revoked));
+            }
+            if is_revoked {
+                must_cross.push(net.depose(team));
+                give([&dialer, &listener][count % 2], &must_cross[must_cross.len() - 1..]);
+            }
+        }
+        for device in [&dialer, &listener] {
+            let news = net.filler_in(4..TEAMS, honest);
+            give(device, &news);
+            must_cross.extend(news);
+        }
+        net.meet(&dialer, &listener, 60.0).assert_both(Outcome::Complete);
+        for device in [&dialer, &listener] {
+            assert_eq!(count_held(device, &must_cross), must_cross.len());
+        }
+    }
 }
