@@ -37,7 +37,7 @@ fn revocations_of_thieves(net: &Network) -> Vec<Fact> {
 fn assert_sharing_costs_nothing(history: fn(&Network) -> Vec<Fact>, outcome: Outcome) {
     both_ways(|order| {
         let cases = [(KEYS, false), (KEYS, true), (4 * KEYS, true)];
-        let [apart, shared, larger] = cases.map(|(keys, are_shared)| {
+        let [(apart, _), (shared, log_bytes), (larger, more_log_bytes)] = cases.map(|(keys, are_shared)| {
             let (net, disk) = (Network::new(), Arc::<SpyDisk>::default());
             let (history, takes_none) = (history(&net), Settings { max_flood_facts: 0, ..settings() });
             let holder = net.device_on(disk.clone(), &net.teams[20][4], &history);
@@ -47,10 +47,16 @@ fn assert_sharing_costs_nothing(history: fn(&Network) -> Vec<Fact>, outcome: Out
             let meet = || _ = net.meet(dialer, listener, 10.0).assert_both(outcome);
             meet();
             give(&other, &net.filler_in(2..20, 20));
-            disk.reads_during(meet)
+            let before = disk.log_bytes_read();
+            (disk.reads_during(meet), disk.log_bytes_read() - before)
         });
         assert!(shared < apart + KEYS / 10, "{shared} reads, and {apart} with no key shared");
         assert!(larger < shared + 3 * KEYS / 2, "{shared} reads, and {larger} with four times the keys");
+        // Each further key puts over 600 bytes in the log.
+        assert!(
+            more_log_bytes < log_bytes + 3 * KEYS * 60,
+            "{log_bytes} bytes of the log, and then {more_log_bytes}"
+        );
     });
 }
 
@@ -86,5 +92,31 @@ fn a_kept_search_misses_no_revocation_that_is_accepted_later() {
         give(&holder, &[net.revoke(thief, &later)]);
         assert_eq!(meet(&other), [true, true]);
         assert_eq!(meet(&net.device(&net.teams[22][4], &revocations_of_thieves(&net))), [true, true]);
+    });
+}
+
+/// A revocation also travels with its key's enrollment, and is offered if that key was held long. Here neither
+/// helps: both sides have the enrollment, and the key is the flood's last.
+#[test]
+fn a_revocation_that_only_the_kept_search_can_find_reaches_every_peer() {
+    both_ways(|order| {
+        let net = Network::new();
+        let (thief, (holder, other)) = (&net.teams[0][2], net.pair(&revocations_of_thieves(&net)));
+        let key = net.enroll(thief, Role::Subkey);
+        give(&holder, &floods(&net, KEYS, true));
+        give(&holder, &[key.enrollment(), net.revoke(thief, &key)]);
+        let meet = |peer: &Device| {
+            let [dialer, listener] = order([&holder, peer]);
+            net.meet(dialer, listener, 10.0).assert_both(Outcome::Complete);
+            is_revoked(peer, &key)
+        };
+        assert!(!meet(&other));
+
+        let live = [enroll_again(&net, &net.teams[2][0], &key, Role::Device).enrollment()];
+        give(&holder, &live);
+        for peer in [other, net.device(&net.teams[22][4], &revocations_of_thieves(&net))] {
+            give(&peer, &live);
+            assert!(meet(&peer));
+        }
     });
 }

@@ -15,6 +15,7 @@ pub struct SpyDisk {
 #[derive(Default)]
 struct Reads {
     count: usize,
+    log_bytes: usize,
     alarm: Option<(usize, Box<dyn FnOnce() + Send>)>,
 }
 
@@ -34,7 +35,12 @@ impl Space {
     }
 }
 
-struct SpyFile(Arc<dyn File>, Arc<Mutex<Reads>>, Arc<Space>);
+struct SpyFile {
+    file: Arc<dyn File>,
+    is_log: bool,
+    reads: Arc<Mutex<Reads>>,
+    space: Arc<Space>,
+}
 
 impl SpyDisk {
     pub fn leave_free(&self, bytes: u64) {
@@ -47,6 +53,11 @@ impl SpyDisk {
         self.reads.lock().count - before
     }
 
+    /// One read of the log can bring hundreds of facts, so going through all of them takes few.
+    pub fn log_bytes_read(&self) -> usize {
+        self.reads.lock().log_bytes
+    }
+
     /// The read after so many more waits for `interruption`.
     pub fn after_reads(&self, more: usize, interruption: impl FnOnce() + Send + 'static) {
         let mut reads = self.reads.lock();
@@ -56,7 +67,8 @@ impl SpyDisk {
 
 impl Disk for SpyDisk {
     fn open(&self, name: &str) -> Result<Arc<dyn File>> {
-        Ok(Arc::new(SpyFile(self.space.disk.open(name)?, self.reads.clone(), self.space.clone())))
+        let (file, is_log) = (self.space.disk.open(name)?, name.starts_with("facts"));
+        Ok(Arc::new(SpyFile { file, is_log, reads: self.reads.clone(), space: self.space.clone() }))
     }
 
     fn create(&self, name: &str) -> Result<Arc<dyn File>> {
@@ -86,33 +98,34 @@ impl Disk for SpyDisk {
 
 impl File for SpyFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> Result<usize> {
-        let mut reads = self.1.lock();
+        let mut reads = self.reads.lock();
         reads.count += 1;
+        reads.log_bytes += if self.is_log { buffer.len() } else { 0 };
         let count = reads.count;
         let alarm = reads.alarm.take_if(|(at, _)| count > *at);
         drop(reads);
         if let Some((_, interruption)) = alarm {
             interruption();
         }
-        self.0.read_at(buffer, offset)
+        self.file.read_at(buffer, offset)
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> Result<()> {
-        if (offset + bytes.len() as u64).saturating_sub(self.size()?) > self.2.free() {
+        if (offset + bytes.len() as u64).saturating_sub(self.size()?) > self.space.free() {
             return Err(ErrorKind::StorageFull.into());
         }
-        self.0.write_at(bytes, offset)
+        self.file.write_at(bytes, offset)
     }
 
     fn size(&self) -> Result<u64> {
-        self.0.size()
+        self.file.size()
     }
 
     fn truncate(&self, size: u64) -> Result<()> {
-        self.0.truncate(size)
+        self.file.truncate(size)
     }
 
     fn sync(&self) -> Result<()> {
-        self.0.sync()
+        self.file.sync()
     }
 }
