@@ -3,10 +3,12 @@
 //! The receiver rebuilds the exact bytes and verifies them like any others. A reference that it resolves
 //! wrongly makes a bad signature, and one that it cannot resolve makes no fact: either way it asks again.
 
+use std::collections::HashMap;
+
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::fact::{Body, Cosignature, Date, Fact, Guardians, Key, Role, Roster, Scope, Signature};
+use crate::fact::{Body, Cosignature, Date, Fact, FactId, Guardians, Key, Role, Roster, Scope, Signature};
 use crate::meeting::list::List;
 use crate::store::{Lane, Listing, Position, Result, View};
 
@@ -103,6 +105,8 @@ pub const NEARBY: usize = 24;
 pub struct Packer<'a> {
     view: &'a View,
     last_date: Date,
+    /// The last roster packed under each `via`.
+    last_rosters: HashMap<FactId, Fact>,
     pub bytes: Vec<u8>,
 }
 
@@ -117,7 +121,7 @@ pub enum Style<'a> {
 
 impl<'a> Packer<'a> {
     pub fn new(view: &'a View) -> Self {
-        Self { view, last_date: 0, bytes: Vec::new() }
+        Self { view, last_date: 0, last_rosters: HashMap::new(), bytes: Vec::new() }
     }
 
     pub fn group(&mut self, facts: &[&Fact], style: &Style) -> Result<()> {
@@ -174,7 +178,13 @@ impl<'a> Packer<'a> {
                 }
             }
             Body::Roster(body) => {
-                let members = self.members(body, &author.lane.child(fact.author()), style)?;
+                let last = self.last_rosters.insert(fact.via(), fact.clone());
+                let members = self.members(
+                    body,
+                    last.as_ref().and_then(Fact::as_roster),
+                    &author.lane.child(fact.author()),
+                    style,
+                )?;
                 Packed::Roster {
                     via,
                     date,
@@ -187,12 +197,19 @@ impl<'a> Packer<'a> {
         }))
     }
 
-    fn members(&self, roster: &Roster, lane: &Lane, style: &Style) -> Result<Members> {
+    /// `last` is the roster before it in this message with the same `via`.
+    fn members(&self, roster: &Roster, last: Option<&Roster>, lane: &Lane, style: &Style) -> Result<Members> {
         let Style::Brief(is_unsent) = style else {
             let added = roster.members.iter().map(|key| Member::Spelt(key.0)).collect();
             return Ok(Members::Changed { base: None, dropped: List(Vec::new()), added });
         };
         let hash = roster.members_hash();
+        // In a backlog the version before has usually just been packed, which spares a search of every run.
+        let is_next =
+            |last: &&Roster| last.team == roster.team && last.version.checked_add(1) == Some(roster.version);
+        if last.filter(is_next).is_some_and(|last| last.members == roster.members) {
+            return Ok(Members::Like(prefix(&hash)));
+        }
         let mut base: Option<Listing> = None;
         for listing in nearby(self.view, &roster.team, lane, roster.version)?.take(NEARBY) {
             let listing = listing?;
