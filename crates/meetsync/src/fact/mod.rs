@@ -17,7 +17,7 @@ pub mod signature;
 mod verify;
 
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -50,7 +50,8 @@ pub struct Statement {
 pub struct Fact(Arc<Parsed>);
 
 struct Parsed {
-    id: FactId,
+    /// Hashing is most of the cost of parsing, and a fact that is read to be sent needs no id.
+    id: OnceLock<FactId>,
     bytes: Box<[u8]>,
     statement: Statement,
 }
@@ -70,11 +71,11 @@ impl Fact {
     }
 
     fn new(bytes: Box<[u8]>, statement: Statement) -> Self {
-        Self(Arc::new(Parsed { id: FactId::of(&bytes), bytes, statement }))
+        Self(Arc::new(Parsed { id: OnceLock::new(), bytes, statement }))
     }
 
     pub fn id(&self) -> FactId {
-        self.0.id
+        *self.0.id.get_or_init(|| FactId::of(self.bytes()))
     }
 
     pub fn bytes(&self) -> &[u8] {
