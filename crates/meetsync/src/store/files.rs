@@ -39,10 +39,15 @@ pub fn open(disk: &dyn Disk, name: &str) -> Result<Arc<dyn File>> {
 /// Up to `len` bytes. What cannot be read is as good as lost.
 pub fn read(file: &dyn File, offset: u64, len: usize) -> Result<Vec<u8>> {
     let mut bytes = vec![0; len];
-    let read =
-        file.read_at(&mut bytes, offset).map_err(|error| damaged(format!("a read failed: {error}")))?;
+    let read = read_into(file, offset, &mut bytes)?.len();
     bytes.truncate(read);
     Ok(bytes)
+}
+
+/// As [`read`], into the start of `buffer`.
+pub fn read_into<'a>(file: &dyn File, offset: u64, buffer: &'a mut [u8]) -> Result<&'a [u8]> {
+    let read = file.read_at(buffer, offset).map_err(|error| damaged(format!("a read failed: {error}")))?;
+    Ok(&buffer[..read])
 }
 
 /// A small, checksummed file.

@@ -129,11 +129,13 @@ impl Log {
         const FIRST_READ: usize = 768;
         let (extent, file) =
             self.extent_from(at).filter(|(extent, _)| extent.start <= at).ok_or_else(|| lost(at))?;
-        let mut bytes = files::read(&**file, at - extent.segment, FIRST_READ)?;
-        if let Some(size) = Record::size(&bytes).filter(|size| *size > FIRST_READ) {
-            bytes = files::read(&**file, at - extent.segment, size)?;
-        }
-        Record::parse(at, &bytes).ok_or_else(|| lost(at))
+        let mut buffer = [0; FIRST_READ];
+        let first = files::read_into(&**file, at - extent.segment, &mut buffer)?;
+        let record = match Record::size(first).filter(|size| *size > FIRST_READ) {
+            Some(size) => Record::parse(at, &files::read(&**file, at - extent.segment, size)?),
+            None => Record::parse(at, first),
+        };
+        record.ok_or_else(|| lost(at))
     }
 
     /// The records from `start` up to `end`. It stops at the first that is damaged, with an error.

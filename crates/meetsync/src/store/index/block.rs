@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::store::error::{Result, damaged};
+use crate::store::error::{Result, StoreError, damaged};
 
 #[derive(Default)]
 pub struct BlockWriter {
@@ -57,41 +57,50 @@ impl BlockReader {
         &self.block[self.offset - self.value_len..self.offset]
     }
 
-    /// Moves on to the next entry whose key is at least `target`, and says whether there is one.
-    pub fn advance_to(&mut self, target: &[u8]) -> Result<bool> {
-        self.try_advance_to(target).ok_or_else(|| damaged("an index block is malformed"))
+    /// Moves on to the next entry, and says whether there is one.
+    pub fn advance(&mut self) -> Result<bool> {
+        let mut rest = &self.block[self.offset..];
+        if rest.is_empty() {
+            return Ok(false);
+        }
+        let Stored { shared, suffix, value } = Stored::take(&mut rest).ok_or_else(malformed)?;
+        self.key.truncate(shared);
+        self.key.extend_from_slice(suffix);
+        (self.offset, self.value_len) = (self.block.len() - rest.len(), value.len());
+        Ok(true)
     }
 
-    fn try_advance_to(&mut self, target: &[u8]) -> Option<bool> {
-        let is_past = self.offset > 0 && self.key.as_slice() >= target;
+    /// Moves on to the next entry whose key is at least `target`, and says whether there is one.
+    pub fn advance_to(&mut self, target: &[u8]) -> Result<bool> {
+        if self.offset > 0 && self.key.as_slice() >= target {
+            return self.advance();
+        }
         // While keys are below the target, only how much they share with it matters: most are passed over
         // without being compared, and none is put together.
         let mut matched = shared_len(&self.key, target);
         let mut rest = &self.block[self.offset..];
         while !rest.is_empty() {
-            let Stored { shared, suffix, value } = Stored::take(&mut rest)?;
-            if is_past {
-                self.key.truncate(shared);
-            } else if shared > matched {
+            let Stored { shared, suffix, value } = Stored::take(&mut rest).ok_or_else(malformed)?;
+            if shared > matched {
                 continue;
-            } else {
-                let more = shared_len(suffix, &target[shared..]);
-                if suffix.get(more) < target.get(shared + more) {
-                    matched = shared + more;
-                    continue;
-                }
+            }
+            matched = shared + shared_len(suffix, &target[shared..]);
+            if suffix.get(matched - shared) >= target.get(matched) {
                 self.key.clear();
                 self.key.reserve(shared + suffix.len());
                 self.key.extend_from_slice(&target[..shared]);
+                self.key.extend_from_slice(suffix);
+                (self.offset, self.value_len) = (self.block.len() - rest.len(), value.len());
+                return Ok(true);
             }
-            self.key.extend_from_slice(suffix);
-            self.offset = self.block.len() - rest.len();
-            self.value_len = value.len();
-            return Some(true);
         }
         self.offset = self.block.len();
-        Some(false)
+        Ok(false)
     }
+}
+
+fn malformed() -> StoreError {
+    damaged("an index block is malformed")
 }
 
 /// An entry as it lies in a block.

@@ -76,7 +76,8 @@ impl FilterReader {
         let has_bits = |line: &[u8]| bits_of(hash).all(|(byte, bit)| line[byte] & bit != 0);
         let offset = self.filter.line(table, hash) * LINE_BYTES as u64;
         if self.filter.bytes() > Self::MAX_LOADED_BYTES {
-            return Ok(has_bits(&self.read(offset, LINE_BYTES as u64)?));
+            let mut line = [0; LINE_BYTES];
+            return self.read_into(offset, &mut line).map(|()| has_bits(&line));
         }
         let lines = match self.loaded.get() {
             Some(lines) => lines,
@@ -94,11 +95,17 @@ impl FilterReader {
     }
 
     fn read(&self, start: u64, len: u64) -> Result<Vec<u8>> {
-        let bytes = files::read(&*self.file, start, len as usize)?;
+        let mut lines = vec![0; len as usize];
+        self.read_into(start, &mut lines).map(|()| lines)
+    }
+
+    fn read_into(&self, start: u64, buffer: &mut [u8]) -> Result<()> {
+        let len = buffer.len();
+        let bytes = files::read_into(&*self.file, start, buffer)?;
         let mut lines = (start..).step_by(LINE_BYTES).zip(bytes.chunks(LINE_BYTES));
-        let is_intact = bytes.len() as u64 == len
-            && lines.all(|(at, line)| files::unstamp(self.salt ^ at, line).is_some());
-        if is_intact { Ok(bytes) } else { Err(damaged("an index's filter fails its checksum")) }
+        let is_intact =
+            bytes.len() == len && lines.all(|(at, line)| files::unstamp(self.salt ^ at, line).is_some());
+        if is_intact { Ok(()) } else { Err(damaged("an index's filter fails its checksum")) }
     }
 }
 

@@ -91,7 +91,9 @@ impl<'a> Scan<'a> {
     }
 
     fn keep(&mut self, source: Source<'a>) {
-        if let Some(entry) = source.entry().filter(|entry| entry.starts_with(&self.prefix)) {
+        // A merge scans with no prefix, and on some processors `memcmp` is at its slowest on an empty vector.
+        let is_within = |entry: &&[u8]| self.prefix.is_empty() || entry.starts_with(&self.prefix);
+        if let Some(entry) = source.entry().filter(is_within) {
             let place = self.sources.iter().rposition(|other| other.entry() > Some(entry));
             self.sources.insert(place.map_or(0, |place| place + 1), source);
         }

@@ -224,18 +224,23 @@ impl<'a> Cursor<'a> {
     }
 
     pub fn advance(&mut self) -> Result<()> {
-        self.advance_to(&[])
+        self.move_by(BlockReader::advance)
     }
 
     /// Moves on by at least one entry, to the first whose key is at least `target`.
     pub fn advance_to(&mut self, target: &[u8]) -> Result<()> {
-        let moved = self.walk_to(target);
+        self.move_by(|block| block.advance_to(target))
+    }
+
+    /// Takes `step` in each block on the way to the next leaf entry.
+    fn move_by(&mut self, step: impl Fn(&mut BlockReader) -> Result<bool>) -> Result<()> {
+        let moved = self.walk(step);
         self.source.shared.health.watch(moved)
     }
 
-    fn walk_to(&mut self, target: &[u8]) -> Result<()> {
+    fn walk(&mut self, step: impl Fn(&mut BlockReader) -> Result<bool>) -> Result<()> {
         while let Some(block) = self.path.last_mut() {
-            if !block.advance_to(target)? {
+            if !step(block)? {
                 self.path.pop();
             } else if self.path.len() > self.height {
                 break;
