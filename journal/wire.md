@@ -82,6 +82,45 @@ The aim was 70% of the bare rate of checking signatures. It is far from that (`b
 | a large commit's lookups done beforehand, on several threads (`7051e04`) | taking a million facts through the API: 50 s, then 22 s. No gain in a meeting |
 | slices are spans of neighbouring teams, so that the running totals apply | on 60,000 facts, twice each way: signatures go from 24-27% of the CPU to 26-28% |
 
-The profile has no peak left. Finding a fact, rebuilding it, indexing it and sending it each cost some microseconds of index
-lookups, and one thread on each side does them in turn, so more cores hardly help. Even perfect overlap would leave signatures at
-about 40% of the CPU. Reaching 70% needs a different path for bulk: whole index runs sent with their facts and checked, not rebuilt.
+### A second look
+
+We then believed that the profile had no peak left. It was taken again with frame pointers, for each process and as a timeline of both.
+The machine was overloaded and has no instruction counter, so this table gives CPU time from single runs, on 140,000 facts.
+
+| what it showed | what was done | effect |
+| --- | --- | --- |
+| The sides took turns. The sender decoded a burst of slices, with facts in hand that it did not send | facts in hand leave before more cells or requests are looked up | the timelines overlap for much of the time |
+| The link cache keeps 97% of its room for proven items by default, so a batch's links were gone before its next pass | a quarter is kept for them; a lookup by id stops at the first run that has it | the receiver's lookahead for links: 0.6 s, then under 0.2 |
+| Each step through a run compared a key with an empty slice, on which this processor's `memcmp` is very slow: 6% of all samples | a step compares nothing | the receiver's merges: 1.7 s, then 1.2. Its sums: 1.2, then 0.8 |
+| The sender searched every run for the roster that it had just packed | it remembers the last one in the message | packing: 0.95 s, then 0.27 |
+| The sender read each fact three times, and hashed it each time | a fact is hashed when its id is first asked for | not measured alone |
+| The loop that searches a block looked hot | it was rewritten over slices | no gain that could be told from noise |
+
+Then all of it together against `1911a12`, in turn, three times each, on a machine that ran only this: `bench catch-up` and `bench budget` on 8 cores,
+and the scenarios on the other 24. Each cell is the median and the range.
+
+| 3 million facts in each store | before | after |
+| --- | --- | --- |
+| 140,000 behind, 1 core, facts a second | 11,853 (10,611 to 12,104) | 12,430 (12,060 to 12,707) |
+| 4 cores | 16,921 (15,991 to 17,295) | **19,176** (18,808 to 19,412) |
+| 8 cores | 18,702 (17,776 to 18,715) | **21,383** (20,093 to 21,789) |
+| empty, 8 cores | 31,054 (30,303 to 34,330) | **37,458** (36,924 to 38,007) |
+| those four, in % of the bare rate, medians | 37, 14, 8, 14 | 39, 16, 11, 17 |
+| CPU of a 300-fact meeting, unshaped, ms | 54.8 (52.9 to 61.8) | 53.0 (52.2 to 57.1) |
+| on the standard link | 71.5 (69.7 to 76.9) | 73.7 (70.6 to 78.1) |
+| those two, in times the signatures, medians | 4.6, 5.9 | 4.2, 5.3 |
+| `meetings`: slowest 1% of revocations, round trips | 1.79 (1.79 to 1.80) | 1.81 (1.79 to 1.81) |
+| `meetings-weak`, its first 407 meetings: the same | 1.88 (1.87 to 1.89) | 1.87 (1.87 to 2.23) |
+| `meetings`: sync in floors, median; bytes a fact | 1.27; 170 | 1.27; 170 |
+
+So catching up is 13 to 21% faster on several cores. No gain is claimed on one core, nor for an ordinary meeting's CPU. The one run at 2.23 is unexplained.
+Much of the distance from the earlier figures (`budget.md`) is the machine: the same old code does twice as well when it is not busy.
+
+**Both aims are still missed, and tuning will not reach them.** To take 140,000 facts the receiver spends about 12 s of CPU, of which 5 are signatures.
+At 70% all the rest would have to fit in 2 s. It is rebuilding facts (1.1), finding that they are new (1.0), merges (1.2), filing (0.8), sums (0.8), and the allocator.
+On 8 cores the whole meeting would have to take under a second, and the sender's one thread needs 5 to 6. In an ordinary meeting the signatures are a fifth,
+commits under a tenth, and lookups nearly half: a few scattered reads for each fact. We had also blamed the wake-ups for each packet, but the socket calls are 3%.
+
+Weighed and not built, each worth 2 to 6% of one side by the profile: a cache of records, or of leaves (idle memory has about 2 MiB to spare); a roster's base
+found through the table of versions; keeping a commit's "absent" answers for the check on rebuttals. Large filters held in memory would take about 9 MB.
+Reaching 70% needs a different path for bulk: whole index runs sent with their facts and checked, not rebuilt.
