@@ -5,7 +5,10 @@ from dataclasses import dataclass, field
 from .history import DAMAGE, Run
 
 DURABLE, PENDING, REPAIR, RUNNING = "acknowledged is durable", "pending facts", "self-repair", "keeps running"
+RESERVE = "room is kept for revocations"
 FULL_DISK_BYTES = 1 << 20
+# The default reserve, and as much again for a store that is being written.
+TIGHT_DISK_BYTES = 32 << 20
 
 
 @dataclass
@@ -16,8 +19,10 @@ class Debt:
     pending: set = field(default_factory=set)
     damage: list = field(default_factory=list)
     may_have_mended: bool = False
-    was_linked: bool = False  # since the damage, so a meeting may have caught it up again
+    visits: list = field(default_factory=list)  # those since the repair that may have caught it up again
     claims_no_loss: bool = False
+    excused_pending: set = field(default_factory=set)  # owed again if it claims no loss
+    since_repair: int = 0  # no repair excuses what was acknowledged after it
 
 
 def check(history, findings):
@@ -26,6 +31,11 @@ def check(history, findings):
         for item, following in zip(timeline, [*timeline[1:], None]):
             if isinstance(item, Run):
                 check_run(history, findings, item, debt, following)
+                for call in item.answers("snapshots"):
+                    findings.count("snapshots")
+                    copies[call.args["path"].rsplit("/", 1)[1]] = Debt(item.acknowledged_before(call.start).mask)
+            elif item["event"] == "snapshot refused":
+                findings.require(item["free"] < TIGHT_DISK_BYTES, DURABLE, item["device"], f"its snapshot is refused: {item['error']}")
             elif item["event"] == "fault":
                 findings.count(f"faults: {item['kind']}")
                 if item["kind"] in ("wipe", "new disk"):
@@ -41,13 +51,17 @@ def check(history, findings):
 
 def check_run(history, findings, run, debt, following):
     check_health(findings, run)
-    debt.claims_no_loss |= claims_no_loss(run, debt)
+    if claims_no_loss(run, debt):
+        debt.claims_no_loss = True
+        debt.pending |= debt.excused_pending
     if run.listings:
         check_start(history, findings, run, debt)
     for call in run.calls:
         if call.op != "arrivals" and (ids := call.acknowledged()) and (listing := run.listed_after(call.end)):
             missing = [id for id in ids if run.place.get(id, listing.length) >= listing.length and id != history.catalog.charter]
             findings.require(not missing, DURABLE, call, f"acknowledged, but not in force: {missing}")
+        elif call.op == "fact" and call.body and (listing := run.listed_after(call.end)):
+            findings.require(run.place.get(call.args["id"], math.inf) < listing.length, PENDING, call, "given out, though not in force")
         elif call.op == "fact" and call.error == "not_found":
             held = run.acknowledged_before(call.start).mask & history.numbering.mask([call.args["id"]])
             findings.require(not held, DURABLE, call, "acknowledged, but not found")
@@ -56,18 +70,22 @@ def check_run(history, findings, run, debt, following):
     if run.on_damage:
         mended = any(call.body["mended"] for call in run.statuses())
         findings.count("repairs", mended)
-        debt.was_linked |= run.linked_at < math.inf
+        debt.visits += [visit for visit in run.visits if visit.may_be_complete and visit.end > run.sound_until]
+        repaired = min((call.end for call in run.statuses() if call.body["mended"]), default=math.inf)
+        debt.since_repair |= history.numbering.mask(id for call in run.all_calls if call.start > repaired for id in call.acknowledged())
         examined = isinstance(following, dict) and following["event"] == "examined"
         if not debt.claims_no_loss and (mended or not examined):
-            debt.may_have_mended, debt.pending = True, set()
+            debt.may_have_mended, debt.excused_pending, debt.pending = True, debt.excused_pending | debt.pending, set()
 
 
 def claims_no_loss(run, debt):
-    """Whether it says, after a repair and before any meeting could have made up for a loss, that it has caught up."""
-    alone = [call.body for call in run.statuses() if call.end < run.linked_at]
+    """Whether it says, after a repair, that it has caught up, though no meeting can have made up for a loss."""
+    met_at = min((visit.start for visit in run.visits if visit.may_be_complete), default=math.inf)
+    alone = [call.body for call in run.statuses() if call.end < met_at]
     if run.on_damage:
         return any(status["mended"] and status["caught_up"] for status in alone)
-    return debt.may_have_mended and not debt.was_linked and any(status["caught_up"] for status in alone)
+    made_up = any(not run.listings or not visit.owed & ~run.listings[0].mask for visit in debt.visits)
+    return debt.may_have_mended and not made_up and any(status["caught_up"] for status in alone)
 
 
 def check_start(history, findings, run, debt):
@@ -81,8 +99,9 @@ def check_start(history, findings, run, debt):
         hit = [id for id in lost if id in history.views and not history.catalog.names(id) & lost]
         findings.require(len(hit) <= len(debt.damage), REPAIR, run, f"{len(debt.damage)} flipped bits cost {len(hit)} facts: {hit[:3]}")
     if not run.on_damage:
-        debt.facts, debt.damage = 0, []
-        debt.may_have_mended = debt.was_linked = debt.claims_no_loss = False
+        lost = set(history.numbering.members(debt.since_repair & ~run.listings[0].mask)) - {history.catalog.charter}
+        findings.require(not lost, DURABLE, run, f"lost {len(lost)} facts that it acknowledged after its repair, such as {sorted(lost)[:3]}")
+        vars(debt).update(vars(Debt(pending=debt.pending)))
 
 
 def check_pending(history, findings, run, debt):
@@ -109,9 +128,12 @@ def check_health(findings, run):
     if run.death:
         findings.count("starts that a full disk prevented", run.death["free"] < FULL_DISK_BYTES)
         findings.require(run.death["error"] and run.death["free"] < FULL_DISK_BYTES, RUNNING, run, f"died: {run.death}")
+    if run.stop and run.stop["signal"] == "SIGTERM" and not run.death:
+        findings.require(run.stop["exit"] == 0, RUNNING, run, f"did not stop cleanly: {run.stop}")
     for call in run.all_calls:
         if call.error == "disk_full":
             findings.count("requests refused for a full disk")
+            check_reserve(findings, call)
         elif call.error == "failed":
             findings.count("requests that failed")
             findings.require(call.free < FULL_DISK_BYTES, RUNNING, call, "failed")
@@ -121,3 +143,12 @@ def check_health(findings, run):
             findings.require(run.on_damage, REPAIR, call, f"reports damage where none was done: {call.error or call.body['mended']}")
         elif call.op == "status" and call.body:
             findings.count("looks that caught sealing or merging", call.body["maintaining"])
+
+
+def check_reserve(findings, call):
+    """A disk that has room, though less than the reserve, still takes the revocation of a trusted key."""
+    run = call.run
+    if call.op == "revocations" and call.free >= FULL_DISK_BYTES and (listing := run.listed_after(call.end)):
+        lengths = run.acknowledged_before(call.start).length, listing.length
+        is_trusted = all(run.trust(length).trusted(call.args["key"]) for length in lengths)
+        findings.require(not is_trusted, RESERVE, call, f"refused with {call.free} bytes free")

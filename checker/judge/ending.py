@@ -2,7 +2,7 @@
 from collections import defaultdict
 
 from .history import Run
-from .verdicts import AUDIT
+from .verdicts import AUDIT, check_counts
 
 CONVERGENCE = "the fleet converges"
 
@@ -24,21 +24,8 @@ def check(history, findings):
         audit, accepted = run.answers("audit")[-1], frozenset(trusts[device].accepted())
         if device in honest:
             camps[accepted, audit.body["accepted_digest"], audit.body["verdicts_digest"]].append(device)
-            check_audit(history, findings, audit, trusts[device], accepted)
+            findings.require(audit.body["facts"] == len(run.arrivals) + 1, AUDIT, audit, f"counts {audit.body['facts']} facts")
+            check_counts(history, findings, audit, trusts[device])
             asked = [call for call in run.calls if call.op == "trusted" and call.start > run.answers("meetings")[-1].end]
             findings.require(any(call.body for call in asked), CONVERGENCE, device, "does not answer after its last meeting")
     findings.require(len(camps) <= 1, CONVERGENCE, "the fleet", f"ended in camps: {list(camps.values())}")
-
-
-def check_audit(history, findings, audit, trust, accepted):
-    catalog = history.catalog
-    expected = {
-        "facts": len(audit.run.arrivals) + 1,
-        "live_facts": len(trust.all_live()) + 1,
-        "accepted_facts": len(accepted) + 1,
-        "trusted_keys": sum(map(trust.trusted, catalog.roots | catalog.enrollments.keys())),
-        "revoked_keys": sum(map(trust.revoked, catalog.revocations)),
-        "conflicts": sum(len(trust.roster(team)[2]) for team in catalog.rosters),
-    }
-    wrong = {name: (audit.body[name], number) for name, number in expected.items() if audit.body[name] != number}
-    findings.require(not wrong, AUDIT, audit, f"(its count, the rules') differ: {wrong}")

@@ -30,6 +30,7 @@ class Call:
     body: dict = None  # of a success
     error: str = None
     free: int = None
+    stale_because: str = None
 
     def __str__(self):
         return f"{self.run.device} {self.op} {str(self.args)[:120]} at {self.start:.6f}"
@@ -81,9 +82,10 @@ class Run:
     def __init__(self, device, start):
         self.device, self.start, self.end = device, start, start
         self.all_calls = []
-        self.death = None
+        self.death = self.stop = None
         self.linked_at = math.inf
         self.on_damage = False
+        self.visits = []
 
     def __str__(self):
         return f"{self.device}, started at {self.start:.6f}"
@@ -100,10 +102,11 @@ class Run:
         if self.on_damage:
             self.sound_until = max((call.start for call in self.statuses() if not call.body["mended"]), default=0)
         self.calls = sorted((call for call in self.all_calls if call.end <= self.sound_until), key=lambda call: call.end)
-        self.arrivals, self.listings, mask = [], [], 0
+        self.arrivals, self.listings, self.length_at, mask = [], [], {0: 0}, 0
         for call in self.answers("arrivals"):
             if call.body["ids"]:
                 self.arrivals += call.body["ids"]
+                self.length_at[call.body["next"]] = len(self.arrivals)
                 mask |= numbering.mask(call.body["ids"])
             else:
                 self.listings.append(Holding(call.start, mask, len(self.arrivals)))
@@ -149,6 +152,8 @@ class History:
             mark_damage(timeline)
         for run in self.runs:
             run.work_out(self.numbering, self.catalog)
+        self.id_of = {view["bytes"]: id for id, view in self.views.items()}
+        self.flooders = {flood["key"] for run in self.runs for call in run.statuses() for flood in call.body["floods"]}
 
     def read(self, events):
         runs, latest, calls, last = {}, {}, {}, 0
@@ -164,6 +169,8 @@ class History:
                 if body and "ids" in body:  # every start lists all its ids again
                     body["ids"] = list(map(sys.intern, body["ids"]))
                 call.body, call.error = (None, body["error"]["code"]) if body and "error" in body else (body, None)
+                if call.error == "stale":
+                    call.stale_because = body["error"]["stale"]["reason"]
             elif kind == "start":
                 run = runs[event["run"]] = latest[event["device"]] = Run(event["device"], event["t"])
                 (self.runs if run.device else self.couriers).append(run)
@@ -171,6 +178,8 @@ class History:
                     self.timelines[run.device].append(run)
             elif kind == "died":
                 runs[event["run"]].death = event
+            elif kind == "stopped":
+                runs[event["run"]].stop = event
             elif kind == "link":
                 if event["up"]:
                     latest[event["device"]].linked_at = min(latest[event["device"]].linked_at, event["t"])
@@ -184,6 +193,7 @@ class History:
     def read_other(self, event):
         if event["event"] == "kit":
             self.keys = event["keys"]
+            self.signed_at.update((view["id"], 0) for view in event["facts"])
             self.views.update((view["id"], view) for view in event["facts"])
         elif event["event"] == "boot":
             self.boots.append(event)

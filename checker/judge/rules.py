@@ -47,6 +47,12 @@ class Catalog:
     def names(self, id):
         return {self.views[id]["via"], self.body(id).get("enrollment", self.charter)} - {self.charter}
 
+    def with_names(self, ids):
+        ids = added = set(ids)
+        while added := {name for id in added for name in self.names(id)} - ids:
+            ids = ids | added
+        return ids
+
     def grant(self, id, key):
         if id == self.charter:
             return Grant("admin", "", frozenset(self.roots - {key}), self.body(id)["quorum"], ()) if key in self.roots else None
@@ -95,6 +101,13 @@ class Trust:
     def trusted(self, key):
         return self.enrolled(key) and not self.revoked(key)
 
+    def standing(self, key):
+        if self.revoked(key):
+            return "revoked"
+        if self.enrolled(key):
+            return "trusted"
+        return "cut_off" if any(map(self.holds, self.catalog.enrollments.get(key, ()))) else "unknown"
+
     def finished(self, key):
         """Revoked, or cut off under every enrollment of the whole run, so that no later fact can restore it."""
         chains = [self.catalog.chain(id) for id in self.catalog.enrollments.get(key, ())]
@@ -108,6 +121,9 @@ class Trust:
         conflicts = sorted((version for version, lists in versions.items() if len(lists) > 1), reverse=True)
         in_force = max(versions.keys() - conflicts, default=None)
         return in_force, set().union(*versions.get(in_force, ())), conflicts
+
+    def next_version(self, team):
+        return 1 + max((self.catalog.body(id)["version"] for id in self.live(self.catalog.rosters.get(team, ()))), default=0)
 
     def allowed(self, key, team):
         if not self.trusted(key):
@@ -127,7 +143,4 @@ class Trust:
         for key, ids in self.catalog.revocations.items():
             if (cut_off := [id for id in ids if self.holds(id) and id not in accepted]) and self.enrolled(key):
                 accepted.add(min(cut_off))
-        added = accepted
-        while added := {name for id in added for name in self.catalog.names(id)} - accepted:
-            accepted |= added
-        return accepted
+        return self.catalog.with_names(accepted)

@@ -13,23 +13,43 @@ VERDICT, ROSTER, FINAL, AUDIT = "verdicts follow from facts", "highest roster wi
 def check(history, findings):
     for run in history.runs:
         unseen = min((run.place[id] for id in run.place.keys() - history.views.keys()), default=math.inf)
-        for call in run.answers("trusted", "allowed", "roster"):
-            listing = run.listed_after(call.end)
+        for call in run.answers("trusted", "allowed", "roster", "explain", "conflicts", "status", "rosters"):
+            listing, what = run.listed_after(call.end), "answers" if call.op in ("trusted", "allowed", "roster") else "looks and new versions"
             if listing is None:
-                findings.count("answers just before a crash, judged only for revocations")
+                findings.count(f"{what} just before a crash, judged only for revocations")
                 continue
             lengths = possible_lengths(history, call, listing)
+            if call.op == "status":
+                findings.require(call.body["facts"] - 1 in lengths, VERDICT, call, f"counts {call.body['facts']} facts, with {lengths}")
             right = all(any(part(run.trust(length)) for length in lengths) for part in claims(call))
             if not right and unseen < listing.length:
-                findings.count("answers left undecided by a fact that nobody saw")
+                findings.count(f"{what} left undecided by a fact that nobody saw")
                 continue
-            findings.count("answers judged")
-            findings.count("answers that flagged a conflict", bool(call.body.get("conflicts")))
-            findings.require(right, ROSTER if call.op == "roster" else VERDICT, call, f"answered {call.body}, with {lengths} facts")
+            findings.count(f"{what} judged")
+            findings.count("answers that flagged a conflict", call.op == "roster" and bool(call.body["conflicts"]))
+            findings.require(right, ROSTER if call.op in ("roster", "rosters", "conflicts") else VERDICT, call, f"answered {call.body}, with {lengths} facts")
         for call in run.answers("audit"):
             findings.count("audits")
             findings.require(run.on_damage or not call.body["disagreements"], AUDIT, call, call.body["disagreements"])
+            length, listing = call.body["facts"] - 1, run.listed_after(call.end)
+            if listing and listing.length <= unseen and not run.on_damage:
+                findings.require(length in possible_lengths(history, call, listing), AUDIT, call, f"counts {length + 1} facts")
+                check_counts(history, findings, call, run.trust(length))
     check_finality(history, findings)
+
+
+def check_counts(history, findings, audit, trust):
+    catalog = history.catalog
+    expected = {
+        "live_facts": len(trust.all_live()) + 1,
+        "accepted_facts": len(trust.accepted()) + 1,
+        "trusted_keys": sum(map(trust.trusted, catalog.roots | catalog.enrollments.keys())),
+        "revoked_keys": sum(map(trust.revoked, catalog.revocations)),
+        "conflicts": sum(len(trust.roster(team)[2]) for team in catalog.rosters),
+    }
+    wrong = {name: (audit.body[name], number) for name, number in expected.items() if audit.body[name] != number}
+    findings.count("audits whose counts were judged")
+    findings.require(not wrong, AUDIT, audit, f"(its count, the rules') differ: {wrong}")
 
 
 def possible_lengths(history, call, listing):
@@ -46,10 +66,19 @@ def claims(call):
         return [lambda trust: answer == ("trusted" if trust.trusted(key) else "untrusted")]
     if call.op == "allowed":
         return [lambda trust: answer == ("allowed" if trust.allowed(key, team) else "denied")]
+    if call.op == "status":
+        return [lambda trust: call.body["standing"] == trust.standing(call.body["key"])]
+    if call.op == "explain":
+        return [lambda trust: call.body["standing"] == trust.standing(key) and (not team or call.body["team"]["allowed"] == trust.allowed(key, team))]
+    if call.op == "rosters":
+        return [lambda trust: "version" in call.args or call.body["body"]["version"] == trust.next_version(team)]
+    conflicts = [each["version"] for each in call.body["conflicts"]]
+    flagged = [lambda trust: trust.roster(team)[2][:100] == conflicts]
+    if call.op == "conflicts":
+        return flagged
     roster = call.body["roster"]
     in_force = (roster["version"], set(roster["members"])) if roster else (None, set())
-    conflicts = [each["version"] for each in call.body["conflicts"]]
-    return [lambda trust: trust.roster(team)[:2] == in_force, lambda trust: trust.roster(team)[2][:100] == conflicts]
+    return [lambda trust: trust.roster(team)[:2] == in_force, *flagged]
 
 
 def check_finality(history, findings):

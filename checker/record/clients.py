@@ -27,7 +27,8 @@ class Clients:
                 action(*args)
 
     def act(self, device):
-        actions = {self.ask: 8, self.read: 3, self.sign_roster: 4, self.enroll: 3, self.revoke: 1.5, self.spoil: 1, self.audit: 0.03}
+        actions = {self.ask: 8, self.read: 3, self.sign_roster: 4, self.enroll: 3, self.revoke: 1.5, self.spoil: 1, self.audit: 0.03,
+                   self.look: 1.5, self.watch: 0.5, self.sign_for_later: 0.2, self.export: 0.015}
         random.choices(list(actions), actions.values())[0](device)
         device.api().follow()
 
@@ -57,6 +58,22 @@ class Clients:
             if "key" in fact["body"]:
                 self.keys.append(fact["body"]["key"])
                 self.ask(device, key=fact["body"]["key"])
+
+    def look(self, device):
+        api, team = device.api(), self.team()
+        api.get("explain", key=self.key(), team=team)
+        api.get("conflicts", team=team)
+
+    def watch(self, device):
+        api = device.api()
+        api.events(random.choice(api.cursors.copy()))
+
+    def export(self, device):
+        device.api().export()
+
+    def sign_for_later(self, device):
+        """It must not be stored."""
+        device.api().post("revocations-for-later", key=device.key)
 
     def sign_roster(self, device):
         """Admins on all machines sign the same teams, so versions collide. Devices try too, and must be refused."""

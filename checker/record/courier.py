@@ -1,4 +1,4 @@
-"""A courier is a new admin that signs away from the fleet. Its facts are handed in later, out of order and in bulk."""
+"""Short-lived devices. A courier is a new admin that signs away from the fleet; its facts are handed in later, out of order and in bulk."""
 import contextlib
 import random
 import signal
@@ -18,8 +18,7 @@ def send_courier(clients, bulk):
         folder = Path(scratch, "c")
         consent, guardians = clients.newcomer(folder, sponsor)
         enrollment = sponsor.api().post("enrollments", consent=consent, role="admin", even_if_stale=True)
-        (folder / "credentials").touch(0o600)
-        (folder / "credentials").write_bytes(fact_file(enrollment["credentials"]))
+        keep_credentials(folder, enrollment)
         courier = Daemon(machine, folder)
         try:
             facts = sign_away(clients, courier, consent["key"], bulk)
@@ -27,6 +26,33 @@ def send_courier(clients, bulk):
             courier.stop(signal.SIGKILL)
     clients.remember(consent["key"], sponsor, guardians)
     hand_in(clients, enrollment["credentials"][1:], facts)
+
+
+def send_outsider(clients):
+    """A stranger, a subkey or a revoked key calls a device, and must get no meeting."""
+    machine = clients.machine
+    sponsor, kind = machine.parts["standby"], random.choice(["stranger", "subkey", "thief"])
+    called = sponsor if kind == "thief" else random.choice(machine.devices)
+    with tempfile.TemporaryDirectory(dir=machine.scratch) as scratch:
+        folder = Path(scratch, "o")
+        consent, _ = clients.newcomer(folder, sponsor)
+        if kind != "stranger":
+            role = "device" if kind == "thief" else kind
+            keep_credentials(folder, sponsor.api().post("enrollments", consent=consent, role=role, even_if_stale=True))
+        if kind == "thief":
+            sponsor.api().post("revocations", key=consent["key"])
+        outsider = Daemon(machine, folder)
+        try:
+            outsider.get("status")
+            outsider.post("meetings", address=machine.address(called.name))
+            outsider.follow()
+        finally:
+            outsider.stop(signal.SIGKILL)
+
+
+def keep_credentials(folder, enrollment):
+    (folder / "credentials").touch(0o600)
+    (folder / "credentials").write_bytes(fact_file(enrollment["credentials"]))
 
 
 def sign_away(clients, courier, own_key, bulk):
@@ -56,6 +82,9 @@ def hand_in(clients, chain, facts):
     for batch in early[:3], early[3:], random.sample(facts + chain, len(facts + chain)):
         device = random.choice(clients.machine.devices)
         with contextlib.suppress(NoAnswer):
-            device.api().add_file(batch)
+            last = device.api().add_file(batch)["results"][-1]
+            if last["result"] == "pending":
+                with contextlib.suppress(NoAnswer):
+                    device.api().get("fact", id=last["id"])
             device.api().follow()
             clients.ask(device)

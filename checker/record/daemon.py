@@ -1,10 +1,16 @@
 """One run of `meetsync serve`, from its start to its death."""
+import collections
+import contextlib
 import json
-import shutil
+import socket
 import subprocess
 import threading
 
 from .recorder import Api, NoAnswer
+
+# Not a measure of speed: a daemon that will not stop must end up on record.
+STOP_SECONDS = 60
+QUIET_SECONDS = 0.1
 
 
 class Daemon(Api):
@@ -12,7 +18,8 @@ class Daemon(Api):
         """Starts it. `device` is None for a courier, which only signs and is never judged."""
         recorder = machine.recorder
         super().__init__(recorder, next(recorder.numbers), folder)
-        self.cursor, self.ids = 0, []
+        self.cursors, self.ids = collections.deque([0], maxlen=20), []
+        self.deaf_reader = None
         self.following = threading.Lock()
         recorder.write("start", run=self.run, device=device)
         with open(machine.history / f"{device or f'{machine.index}-couriers'}.log", "ab") as log:
@@ -28,19 +35,62 @@ class Daemon(Api):
         self.address = (host, int(port))
 
     def report_death(self, error=None):
-        free = shutil.disk_usage(self.folder.parent).free
-        self.recorder.write("died", run=self.run, exit=self.process.returncode, error=error, free=free)
+        self.recorder.write("died", run=self.run, exit=self.process.returncode, error=error, free=self.free_bytes())
 
     def stop(self, signal):
         if self.process.poll() is not None and not self.closed:
             self.report_death()
         self.process.send_signal(signal)
-        self.process.wait()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            self.process.wait(STOP_SECONDS)
+        self.process.kill()
+        self.recorder.write("stopped", run=self.run, signal=signal.name, exit=self.process.wait())
         self.close()
+        if self.deaf_reader:
+            self.deaf_reader.close()
 
     def follow(self):
         """Reads arrivals to their end. These listings tell the judge which facts the device held, and when."""
         with self.following:
-            while (page := self.get("arrivals", after=self.cursor))["ids"]:
+            while (page := self.get("arrivals", after=self.cursors[-1]))["ids"]:
                 self.ids += page["ids"]
-                self.cursor = page["next"]
+                self.cursors.append(page["next"])
+
+    def pages(self, op, after, field):
+        """Each page's `field`, to the end of a listing."""
+        pages = []
+        while after is not None and (page := self.exchange("GET", f"{op}?after={after}")).get(field):
+            pages.append(page[field])
+            after = page["next"]
+        return page if "error" in page else {"pages": pages}
+
+    def resume(self, cursor):
+        """Arrivals since a cursor that an earlier run gave."""
+        return self.call("resume", {"after": cursor}, lambda: self.pages("arrivals", cursor, "ids"))
+
+    def export(self):
+        return self.call("export", {}, lambda: self.pages("export", 0, "facts"))
+
+    def events(self, cursor):
+        """Reads until the stream is quiet, and keeps what came before its last `id:`."""
+        def read():
+            events, whole = [], 0
+            with self.response("GET", f"events?after={cursor}") as (response, line):
+                if response.status != 200:
+                    return json.loads(response.read())
+                line.settimeout(QUIET_SECONDS)
+                with contextlib.suppress(TimeoutError):
+                    while len(events) < 500 and (text := response.readline()).endswith(b"\n"):
+                        if text.startswith(b"data:"):
+                            events.append(json.loads(text[5:]))
+                        elif text.startswith(b"id:"):
+                            whole = len(events)
+            return {"events": events[:whole]}
+
+        return self.call("events", {"after": cursor}, read)
+
+    def add_deaf_reader(self):
+        """Asks for every event and reads none, until the daemon has gone. That must hold nothing up."""
+        self.deaf_reader = socket.socket(socket.AF_UNIX)
+        self.deaf_reader.connect(str(self.folder / "api.sock"))
+        self.deaf_reader.sendall(b"GET /v1/events?after=0 HTTP/1.1\r\nHost: meetsync\r\n\r\n")

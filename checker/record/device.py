@@ -1,10 +1,14 @@
 """Keeps one device running, and injects the faults that need no help from outside the machine."""
 import contextlib
 import random
+import shutil
 import signal
+import subprocess
+import tempfile
 import time
+from pathlib import Path
 
-from . import disk
+from . import disk, kit
 from .daemon import Daemon
 from .kit import SCOPE
 from .recorder import NoAnswer
@@ -27,6 +31,7 @@ class Device:
         self.relay = Relay(machine.listen_address(name))
         self.daemon = None
         self.linked = False
+        self.old_cursor = None  # from the last run, unless the disk has been changed since
 
     def api(self):
         if (daemon := self.daemon) is None:
@@ -75,6 +80,11 @@ class Device:
         self.daemon.follow()
         for id in self.daemon.ids[-20:]:  # the last signing requests may have lost their replies
             self.daemon.get("fact", id=id)
+        if self.old_cursor:
+            self.daemon.resume(self.old_cursor)
+            self.daemon.events(self.old_cursor)
+        if random.random() < 0.3:
+            self.daemon.add_deaf_reader()
         self.link(True)
 
     def empty(self):
@@ -86,6 +96,7 @@ class Device:
 
     def stop(self, how=signal.SIGKILL):
         daemon, self.daemon = self.daemon, None
+        self.old_cursor = None
         if daemon:
             daemon.stop(how)
         self.link(False)
@@ -120,6 +131,10 @@ class Device:
         if kind in ("pause", "cut"):
             self.note("fault", kind=kind)
             return self.pause() if kind == "pause" else self.cut()
+        if kind == "backup" and random.random() < 0.5:
+            self.provision_copy()
+            kind = "kill"
+        cursor = self.daemon.cursors[0]
         self.stop(signal.SIGTERM if kind == "stop" else signal.SIGKILL)
         copies = sorted(self.backups.glob("*.copy"))
         if kind == "wipe":
@@ -141,6 +156,21 @@ class Device:
             disk.damage(path, kind, offset)
         else:
             self.note("fault", kind="stop" if kind == "stop" else "kill")
+            self.old_cursor = cursor
+
+    def provision_copy(self):
+        """Makes a backup the other way: an empty folder, provisioned from a snapshot that was taken under load."""
+        copy = self.backups / f"{time.time_ns()}.copy"
+        with tempfile.TemporaryDirectory(dir=self.machine.scratch) as scratch:
+            snapshot, folder = Path(scratch, copy.name).resolve(), Path(scratch, "d")
+            self.daemon.post("snapshots", path=str(snapshot))
+            free = self.daemon.free_bytes()
+            shutil.copytree(self.folder, folder, ignore=shutil.ignore_patterns("store", "api.sock", "lock"))
+            try:
+                kit.command(self.machine.program, folder, "provision", snapshot)
+            except subprocess.CalledProcessError as failure:
+                return self.note("snapshot refused", error=failure.stdout, free=min(free, self.daemon.free_bytes()))
+            disk.copy(folder, copy)
 
     def pause(self):
         self.daemon.process.send_signal(signal.SIGSTOP)

@@ -10,7 +10,7 @@ import traceback
 
 from . import kit
 from .clients import Clients
-from .courier import send_courier
+from .courier import send_courier, send_outsider
 from .device import PATIENCE_SECONDS, STALE_AFTER_SECONDS, Device
 from .kit import PARTS, SCOPE, device_name
 from .recorder import NoAnswer, Recorder
@@ -61,6 +61,7 @@ class Machine:
     def load(self):
         clients, pause = Clients(self), self.options.pause
         work = [(clients.repeat, send_courier, 10 * pause, clients, self.options.bulk), (clients.repeat, clients.report_theft, 1)]
+        work.append((clients.repeat, send_outsider, 10 * pause, clients))
         for device in self.devices:
             work += [(device.supervise, self.options.fault_gap), (clients.repeat, clients.meet, 2 * pause, device)]
             work += [(clients.repeat, clients.act, pause, device)] * 2

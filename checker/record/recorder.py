@@ -1,4 +1,5 @@
 """The history file, and the API client that writes to it. README.md describes the format."""
+import contextlib
 import hashlib
 import http.client
 import itertools
@@ -62,14 +63,17 @@ class Api:
 
     def get(self, op, **args):
         path = f"facts/{args['id']}" if op == "fact" else f"{op}?{urlencode(args)}".rstrip("?")
-        return self.call(op, args, "GET", path)
+        return self.call(op, args, lambda: self.exchange("GET", path))
 
     def post(self, op, **args):
         body = json.dumps(args).encode() if args else None
-        return self.call(op, args, "POST", op, body)
+        return self.call(op, args, lambda: self.exchange("POST", op, body))
 
     def add_file(self, facts):
-        return self.call("facts", {"facts": facts}, "POST", "facts", fact_file(facts), "application/octet-stream")
+        return self.call("facts", {"facts": facts}, lambda: self.exchange("POST", "facts", fact_file(facts), "application/octet-stream"))
+
+    def free_bytes(self):
+        return shutil.disk_usage(self.folder.parent).free
 
     def close(self):
         """Waits out the calls in flight, so that none is booked to this run and answered by the next."""
@@ -77,7 +81,9 @@ class Api:
             self.closed = True
             self.changed.wait_for(lambda: self.in_flight == 0)
 
-    def call(self, op, args, *request):
+    def call(self, op, args, perform):
+        """Records what `perform` does as one request and its reply."""
+        free = self.free_bytes()
         with self.changed:
             if self.closed:
                 raise NoAnswer("down")
@@ -85,7 +91,7 @@ class Api:
         number = next(self.recorder.numbers)
         try:
             self.recorder.write("request", n=number, run=self.run, op=op, args=args)
-            body = self.exchange(*request)
+            body = perform()
         except (OSError, http.client.HTTPException) as error:
             self.recorder.write("reply", n=number, body=None)
             raise NoAnswer("down") from error
@@ -94,15 +100,22 @@ class Api:
                 self.in_flight -= 1
                 self.changed.notify_all()
         code = body.get("error", {}).get("code")
-        circumstances = {"free": shutil.disk_usage(self.folder.parent).free} if code == "failed" else {}
+        circumstances = {"free": min(free, self.free_bytes())} if code in ("failed", "disk_full") else {}
         self.recorder.write("reply", n=number, body=body, **circumstances)
         if code:
             raise NoAnswer(code)
         return body
 
-    def exchange(self, method, path, body=None, content_type="application/json"):
+    def exchange(self, *request):
+        with self.response(*request) as (response, _):
+            return json.loads(response.read())
+
+    @contextlib.contextmanager
+    def response(self, method, path, body=None, content_type="application/json"):
         connection = http.client.HTTPConnection("meetsync")
-        with socket.socket(socket.AF_UNIX) as connection.sock:
-            connection.sock.connect(str(self.folder / "api.sock"))
+        with socket.socket(socket.AF_UNIX) as line:
+            connection.sock = line
+            line.connect(str(self.folder / "api.sock"))
             connection.request(method, f"/v1/{path}", body, {"Content-Type": content_type})
-            return json.loads(connection.getresponse().read())
+            with connection.getresponse() as response:
+                yield response, line

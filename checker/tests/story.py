@@ -14,15 +14,32 @@ def roster(id, version, *members):
 
 
 def error(code):
-    return {"error": {"code": code}}
+    return {"error": {"code": code, "stale": {"reason": "expired"}}}
 
 
 def status(**fields):
-    return {"caught_up": True, "mended": None, "floods": [], "maintaining": False, **fields}
+    return {"caught_up": True, "mended": None, "floods": [], "maintaining": False, "stale": {"reason": "just_started"}, **fields}
 
 
 def page(*ids):
-    return {"ids": list(ids)}
+    return {"ids": list(ids), "next": ids[-1] if ids else None}
+
+
+def pages(*parts):
+    return {"pages": [list(part) for part in parts]}
+
+
+def export(*parts):
+    return pages(*([f"#{id}" for id in part] for part in parts))
+
+
+def events(*ids):
+    special = {"rc": {"event": "key_revoked", "key": "C", "id": "rc"}, "r3b": {"event": "roster_conflict", "team": "t", "version": 3}}
+    return {"events": [special.get(id, {"event": "roster_changed", "id": id}) for id in ids]}
+
+
+def results(id, result):
+    return {"results": [{"id": id, "result": result}]}
 
 
 def in_force(version, *members, conflicts=()):
@@ -41,7 +58,8 @@ REVOCATION = view("rc", "A", "ea", kind="revocation", key="C", enrollment="ec", 
 ROSTERS = roster("r1", 1, "A"), roster("r2", 2, "B", "C"), roster("r3", 3, "A"), roster("r3b", 3, "B")
 FIRST = "ea", "eb", "ec"
 ALL = *FIRST, "r1", "r2", "r3", "r3b", "es", "rc"
-COMPLETE = {"outcome": "complete"}
+THIEFS_COUNTS = {"facts": 5, "live_facts": 5, "accepted_facts": 5, "trusted_keys": 5, "revoked_keys": 0, "conflicts": 0}
+COMPLETE, CUT = {"outcome": "complete"}, {"outcome": "cut"}
 
 
 class Story:
@@ -50,7 +68,8 @@ class Story:
         self.events, self.time, self.runs = [], 1000, {}
         self.note("kit", keys={"a": "A", "b": "B", "c": "C"}, facts=KIT)
         self.note("boot", machine=0, addresses={name: name for name in "abc"}, stale_after=10, patience=1)
-        for chapter in self.first_meeting, self.rosters, self.theft, self.crash, self.wipe, self.damage, self.ending:
+        for chapter in (self.first_meeting, self.rosters, self.theft, self.outsider, self.crash, self.old_disk,
+                        self.wipe, self.damage, self.restore, self.ending):
             chapter()
         assert self.told == lies.keys(), "a lie has no such label"
 
@@ -62,10 +81,15 @@ class Story:
         self.told |= {label} & self.lies.keys()
         return self.lies.get(label, truth)
 
-    def call(self, device, op, reply, label=None, **args):
-        number = len(self.events)
+    def call(self, device, op, reply, label=None, given=(), **args):
+        """What is `given` is in the reply, unless a lie says otherwise."""
+        number, given = len(self.events), {"peer": args["address"].upper()} if op == "meetings" else dict(given)
         self.note("request", n=number, run=self.runs[device], op=op, args=args)
-        self.note("reply", n=number, body=self.said(label, reply), free=1 << 30)
+        self.note("reply", n=number, body={**given, **self.said(label, reply)}, free=1 << 30)
+
+    def status(self, device, facts, label=None, **state):
+        given = {"key": device.upper(), "standing": "trusted", "facts": facts + 1}
+        self.call(device, "status", status(**state), label, given)
 
     def follow(self, device, *ids, label=None):
         self.call(device, "arrivals", page(*ids), label)
@@ -74,7 +98,7 @@ class Story:
     def start(self, device, *ids, label=None, **state):
         self.runs[device] = len(self.events)
         self.note("start", run=self.runs[device], device=device)
-        self.call(device, "status", status(**state), f"status {label}")
+        self.status(device, len(ids), f"status {label}", **state)
         self.call(device, "trusted", error("stale"), f"answer {label}", key="A")
         self.follow(device, *ids, label=f"facts {label}")
 
@@ -85,6 +109,9 @@ class Story:
         for device in "abc":
             self.start(device, *FIRST)
             self.link(device)
+        self.note("fault", device="b", kind="backup", copy="old")
+        self.start("b", *FIRST)
+        self.link("b")
         self.call("a", "meetings", COMPLETE, "first meeting", address="b")
         self.call("a", "trusted", {"answer": "untrusted"}, "stranger", key="Z")
 
@@ -94,29 +121,60 @@ class Story:
         self.call("a", "roster", in_force(2, "B", "C"), "two versions", team="t")
         self.call("a", "allowed", {"answer": "denied"}, "dropped member", key="A", team="t")
         for fact in ROSTERS[2:]:
-            self.call("a", "rosters", fact, team="t", members=fact["body"]["members"])
+            self.call("a", "rosters", fact, team="t", members=fact["body"]["members"], version=3)
         self.call("a", "roster", in_force(2, "B", "C", conflicts=[3]), "conflict", team="t")
+        self.call("a", "conflicts", {"conflicts": [{"version": 3}]}, "conflicts", team="t")
         self.follow("a", "r1", "r2", "r3", "r3b", label="rosters arrive")
 
     def theft(self):
         self.call("c", "enrollments", SUBKEY, consent={"key": "S"}, even_if_stale=True)
-        self.call("a", "facts", {"results": [{"id": "es", "result": "stored"}]}, facts=["#es"])
+        self.call("a", "facts", results("es", "stored"), facts=["#es"])
         self.call("a", "facts", {"results": [{"id": "bad", "result": "refused", "code": "badly_signed"}]}, "forgery", facts=["#bad"])
         self.call("a", "revocations", REVOCATION, key="C")
         self.call("a", "trusted", {"answer": "untrusted"}, "revoked key", key="C")
         self.call("a", "allowed", {"answer": "denied"}, "its subkey", key="S", team="t")
+        self.call("a", "explain", {"standing": "cut_off", "team": {"allowed": False}}, "explanation", key="S", team="t")
         self.follow("a", "es", "rc")
+        self.call("a", "events", events("r1", "r2", "r3", "r3b", "rc"), "events", after="ec")
+        self.call("a", "export", export(ALL[:2], ALL[2:]), "export")
+        self.call("a", "audit", audit(), "audit under load")
+        self.call("a", "snapshots", {"path": "/copy"}, path="/copy")
+        self.call("a", "revocations", error("not_entitled"), "revoking a trusted key", key="B")
+        self.follow("a")
         self.follow("c", "es")
         self.call("c", "meetings", {"outcome": "refused"}, "thief calls", address="a")
         self.call("a", "meetings", COMPLETE, address="b")
         self.follow("b", *ALL[3:], label="meeting brings")
         self.call("b", "fact", REVOCATION, "read back", id="rc")
 
+    def outsider(self):
+        self.runs["s"] = len(self.events)
+        self.note("start", run=self.runs["s"], device=None)
+        self.status("s", 2)
+        self.call("s", "meetings", {"outcome": "refused"}, "subkey calls", address="a")
+        self.follow("s", "ea", "ec", "es", label="subkey gets")
+
+    def old_disk(self):
+        """A call that brings nothing cannot make it fresh, though the called side's outcome is not on record."""
+        self.note("fault", device="b", kind="restore", copy="old")
+        self.start("b", *FIRST)
+        self.link("b")
+        self.call("a", "meetings", CUT, address="b")
+        self.call("b", "trusted", error("stale"), "on an old disk", key="C")
+        self.follow("b")
+        self.call("a", "meetings", COMPLETE, address="b")
+        self.follow("b", "es", "rc", *ALL[3:7])
+        self.call("b", "events", events("rc", "r1", "r2", "r3", "r3b"), "events after catching up", after="ec")
+        self.follow("b")
+
     def crash(self):
+        self.note("stopped", run=self.runs["b"], signal="SIGTERM", exit=self.said("exit code", 0))
         self.start("b", *ALL, label="after a crash")
+        self.call("b", "resume", pages(ALL[3:]), "old cursor", after="ec")
         self.link("b")
         self.call("b", "meetings", COMPLETE, address="a")
         self.call("b", "trusted", {"answer": "untrusted"}, "revoked key after a crash", key="C")
+        self.follow("b")
         self.time += 20
         self.call("b", "trusted", error("stale"), "long after", key="A")
 
@@ -125,20 +183,34 @@ class Story:
         self.note("fault", device="b", kind="new disk")
         self.note("emptied", device="b")
         self.start("b", "eb", label="after a wipe", caught_up=False)
-        self.call("b", "facts", {"results": [{"id": "r1", "result": "pending"}]}, facts=["#r1"])
-        self.start("b", "eb", caught_up=False)
-        self.call("b", "facts", {"results": [{"id": "ea", "result": "stored"}]}, facts=["#ea"])
+        self.call("b", "facts", results("r1", "pending"), facts=["#r1"])
+        self.call("b", "fact", error("not_found"), "pending fact read", id="r1")
+        self.follow("b")
+        self.start("b", "eb", label="after a wipe and a crash", caught_up=False)
+        self.call("b", "facts", results("ea", "stored"), facts=["#ea"])
         self.follow("b", "ea", "r1", label="pending comes due")
         self.link("b")
-        self.call("b", "meetings", {"outcome": "honest"}, address="a")
+        self.call("b", "meetings", CUT, "short meeting", address="a")
         self.call("b", "trusted", error("stale"), "half caught up", key="A")
-        self.call("b", "status", status(caught_up=False))
+        self.status("b", 3, "status half caught up", caught_up=False)
+        self.call("a", "meetings", CUT, address="b")
+        self.follow("b")
+        self.call("b", "trusted", error("stale"), "after a call that was cut", key="A")
+        self.follow("b")
         self.call("b", "meetings", COMPLETE, address="a")
         self.follow("b", "ec", *ALL[4:])
 
     def damage(self):
         self.note("fault", device="b", kind="flip")
         self.start("b", *ALL[:-1], label="on a damaged disk", mended="a fact", caught_up=False)
+        if self.said("it takes a fact after the repair", False):
+            self.call("b", "facts", results("rc", "stored"), facts=["#rc"])
+        if self.said("a meeting is cut after the repair", False):
+            self.link("b")
+            self.call("b", "meetings", CUT, address="a")
+        if self.said("a call is cut after the repair", False):
+            self.link("b")
+            self.call("a", "meetings", CUT, address="b")
         if self.said("the power goes before the audit", False):
             self.start("b", *ALL[:-1], label="still unexamined", caught_up=False)
         self.note("examined", device="b")
@@ -147,11 +219,16 @@ class Story:
         self.call("b", "meetings", COMPLETE, address="a")
         self.follow("b", "rc")
 
+    def restore(self):
+        self.note("fault", device="a", kind="restore", copy="copy")
+        self.start("a", *ALL, label="from a snapshot")
+        self.link("a")
+
     def ending(self):
         for device in "abc":
             self.call(device, "meetings", {"outcome": "refused"} if device == "c" else COMPLETE, address="b" if device == "a" else "a")
             self.call(device, "trusted", error("stale") if device == "c" else {"answer": "trusted"}, f"last answer of {device}", key="A")
-            self.call(device, "audit", audit(), f"audit of {device}")
+            self.call(device, "audit", audit(**THIEFS_COUNTS if device == "c" else {}), f"audit of {device}")
             self.follow(device)
             if self.said(f"{device} settles", True):
                 self.note("final", device=device)

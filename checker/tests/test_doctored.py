@@ -2,13 +2,14 @@
 import unittest
 
 from ..judge import judge
-from ..judge.durability import DURABLE, PENDING, REPAIR, RUNNING
+from ..judge.durability import DURABLE, PENDING, REPAIR, RESERVE, RUNNING
 from ..judge.ending import CONVERGENCE
 from ..judge.facts import EXACT, VALID
-from ..judge.freshness import CATCH_UP, STALE
-from ..judge.meetings import SAME, SHUT_OUT
+from ..judge.feeds import CURSORS, EVENTS, EXPORT
+from ..judge.freshness import AVAILABLE, CATCH_UP, STALE
+from ..judge.meetings import OUTSIDERS, SAME, SHUT_OUT
 from ..judge.verdicts import AUDIT, FINAL, ROSTER, VERDICT
-from .story import ALL, COMPLETE, REVOCATION, ROSTERS, Story, audit, error, in_force, page, status
+from .story import ALL, COMPLETE, REVOCATION, ROSTERS, Story, audit, error, events, export, in_force, page, pages, status
 
 TRUSTED = {"answer": "trusted"}
 
@@ -20,6 +21,9 @@ LIES = (
     (DURABLE, "status on a damaged disk", status()),
     (DURABLE, "status on a damaged disk", status(mended="a fact", caught_up=True)),
     (DURABLE, "status after the repair", status(caught_up=True)),
+    (DURABLE, "facts from a snapshot", page(*ALL[:-1])),
+    (RESERVE, "revoking a trusted key", error("disk_full")),
+    (PENDING, "pending fact read", ROSTERS[0]),
     (PENDING, "pending comes due", page("ea")),
     (EXACT, "read back", {**REVOCATION, "bytes": "#other"}),
     (VALID, "forgery", {"results": [{"id": "bad", "result": "stored"}]}),
@@ -27,9 +31,18 @@ LIES = (
     (VALID, "meeting brings", page(*ALL[3:], "invented")),
     (VALID, "facts after a crash", page(*reversed(ALL))),
     (VALID, "r1", {**ROSTERS[0], "author": "C", "via": "ec"}),
+    (VALID, "read back", {**REVOCATION, "id": "unasked", "bytes": "#unasked"}),
+    (SAME, "first meeting", {**COMPLETE, "peer": "C"}),
+    (SAME, "short meeting", {"outcome": "honest"}),
     (SAME, "meeting brings", page(*ALL[3:-1])),
     (SAME, "meeting brings", page(*ALL[3:-2], "rc")),
     (SHUT_OUT, "thief calls", COMPLETE),
+    (OUTSIDERS, "subkey calls", COMPLETE),
+    (OUTSIDERS, "subkey gets", page("ea", "ec", "es", "r1")),
+    (VERDICT, "explanation", {"standing": "trusted", "team": {"allowed": False}}),
+    (VERDICT, "explanation", {"standing": "cut_off", "team": {"allowed": True}}),
+    (VERDICT, "status after a crash", status(standing="revoked")),
+    (VERDICT, "status after a crash", status(facts=11)),
     (VERDICT, "stranger", TRUSTED),
     (VERDICT, "dropped member", {"answer": "allowed"}),
     (VERDICT, "last answer of a", {"answer": "untrusted"}),
@@ -39,16 +52,36 @@ LIES = (
     (ROSTER, "two versions", in_force(1, "A")),
     (ROSTER, "conflict", in_force(3, "A", conflicts=[3])),
     (ROSTER, "conflict", in_force(2, "B", "C")),
+    (ROSTER, "conflicts", {"conflicts": []}),
+    (ROSTER, "r1", {**ROSTERS[0], "body": {**ROSTERS[0]["body"], "version": 0}}),
+    (STALE, "on an old disk", TRUSTED),
+    (STALE, "after a call that was cut", TRUSTED),
+    (STALE, "status after a crash", status(stale=None)),
     (STALE, "answer after a crash", TRUSTED),
     (STALE, "answer on a damaged disk", TRUSTED),
     (STALE, "long after", TRUSTED),
     (STALE, "first meeting", {"outcome": "cut"}),
     (CATCH_UP, "status after a wipe", status(caught_up=True)),
+    (CATCH_UP, "status after a wipe and a crash", status(caught_up=True)),
+    (CATCH_UP, "status half caught up", status(caught_up=True)),
+    (AVAILABLE, "revoked key after a crash", error("stale")),
+    (AVAILABLE, "explanation", error("stale")),
+    (CURSORS, "old cursor", pages(ALL[4:])),
+    (EVENTS, "events", events("r1", "r3", "r3b", "rc")),
+    (EVENTS, "events", events("r1", "r2", "r3", "rc")),
+    (EVENTS, "events after catching up", events("r1", "r2", "r3", "r3b")),
+    (EVENTS, "events", events("r1", "r2", "r3", "r3b", "rc", "invented")),
+    (EXPORT, "export", export(ALL[:2], ALL[2:-2], ["ec", "rc"])),
+    (EXPORT, "export", export(ALL, ["altered"])),
+    (EXPORT, "export", export(ALL[:3], ALL[3:])),
     (CATCH_UP, "half caught up", TRUSTED),
     (REPAIR, "status after a crash", status(mended="a torn write")),
     (REPAIR, "facts after the repair", page(*ALL[:4])),
     (RUNNING, "read back", error("failed")),
     (AUDIT, "audit of a", audit(disagreements=["something"])),
+    (RUNNING, "exit code", -9),
+    (AUDIT, "audit under load", audit(facts=9)),
+    (AUDIT, "audit under load", audit(revoked_keys=0)),
     (AUDIT, "audit of a", audit(trusted_keys=4)),
     (CONVERGENCE, "audit of b", audit(verdicts_digest="other")),
     (CONVERGENCE, "last answer of b", error("stale")),
@@ -75,3 +108,12 @@ class Doctored(unittest.TestCase):
         for label in "status on a damaged disk", "status still unexamined":
             with self.subTest(label=label):
                 self.assertIn(DURABLE, violations({**interrupted, label: status(mended="a fact", caught_up=True)}))
+
+    def test_a_cut_meeting_does_not_excuse_a_repair_that_claims_no_loss(self):
+        for meeting in "a meeting is cut after the repair", "a call is cut after the repair":
+            with self.subTest(meeting=meeting):
+                self.assertEqual(violations({meeting: True}), {})
+                self.assertIn(DURABLE, violations({meeting: True, "status after the repair": status(caught_up=True)}))
+
+    def test_a_repair_does_not_excuse_what_was_acknowledged_after_it(self):
+        self.assertIn(DURABLE, violations({"it takes a fact after the repair": True}))

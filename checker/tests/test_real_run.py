@@ -15,6 +15,6 @@ class RealRun(unittest.TestCase):
         history = local.run(os.environ["MEETSYNC"], folder, machines=2, seconds=25, load_options=["--fault-gap=4"])
         findings = judge_folder(history, skew=0.01)
         self.assertFalse(findings.violations, f"\n{findings}\nThe run is kept in {folder}")
-        for evidence in "answers judged", "sides of complete meetings judged", "restarts that owed facts", "bad facts offered":
+        for evidence in "answers judged", "sides of complete meetings judged", "restarts that owed facts", "bad facts offered", "events judged":
             self.assertTrue(findings.counts[evidence], f"no {evidence}\n{findings}")
         shutil.rmtree(folder)

@@ -1,0 +1,70 @@
+"""Old cursors, events and exports leave out nothing that the device held."""
+import math
+
+CURSORS, EVENTS, EXPORT = "cursors outlive a restart", "no event is skipped", "an export is whole"
+
+
+def check(history, findings):
+    for runs in history.runs_of.values():
+        for earlier, run in zip([None, *runs], runs):
+            for call in run.answers("resume"):
+                findings.count("cursors used after a restart")
+                listed = {id for page in call.body["pages"] for id in page}
+                owed = run.acknowledged_before(call.start).length
+                skipped = [id for id in since_cursor(earlier, run, call) if run.place[id] < owed and id not in listed]
+                findings.require(not skipped, CURSORS, call, f"skipped {len(skipped)} facts, such as {skipped[:3]}")
+            for call in run.answers("events"):
+                # The clients go on from this run's cursors, and the recorder once from the last run's.
+                check_events(history, findings, call, since_cursor(run if call.args["after"] in run.length_at else earlier, run, call))
+            for call in run.answers("export"):
+                check_export(history, findings, call)
+
+
+def since_cursor(giver, run, call):
+    length = giver.length_at[call.args["after"]]
+    return run.arrivals[length:] if giver is run else [id for id in run.arrivals if giver.place.get(id, math.inf) >= length]
+
+
+def check_events(history, findings, call, arrivals):
+    """Up to the last fact that it told of, the stream owes every revoked key and live roster, or a burst by the author."""
+    run, events = call.run, call.body["events"]
+    told = {event["id"] for event in events if event["event"] in ("key_revoked", "roster_changed")}
+    if not told or not (listing := run.listed_after(call.end)):
+        return
+    findings.count("events judged", len(told))
+    last = max(run.place.get(id, math.inf) for id in told)
+    findings.require(last < listing.length, EVENTS, call, "tells of a fact that is not in force")
+    bursts, trust = {event["author"] for event in events if event["event"] == "burst"}, run.trust(listing.length)
+    untold = [id for id in arrivals if run.place[id] < last and id not in told and id in history.views and history.views[id]["author"] not in bursts]
+    revoked = {event["key"] for event in events if event["event"] == "key_revoked"}
+    in_conflict = {(event["team"], event["version"]) for event in events if event["event"] == "roster_conflict"}
+
+    def is_owed(id):
+        body = history.catalog.body(id)
+        if body["kind"] == "roster":
+            return trust.live([id]) and (body["team"], body["version"]) not in in_conflict
+        return body["kind"] == "revocation" and body["key"] not in revoked
+
+    skipped = list(filter(is_owed, untold))
+    findings.require(not skipped, EVENTS, call, f"skipped {len(skipped)} facts, such as {skipped[:3]}")
+
+
+def check_export(history, findings, call):
+    """Every acknowledged fact byte for byte, nothing that is not in force, and no part that trusts a revoked key."""
+    run, catalog = call.run, history.catalog
+    if not (listing := run.listed_after(call.end)):
+        return
+    parts = [[history.id_of.get(fact) for fact in page] for page in call.body["pages"]]
+    ids, owed = {id for part in parts for id in part}, run.acknowledged_before(call.start).length
+    findings.count("exported facts compared", len(ids))
+    lacking = [id for id in run.arrivals[:owed] if id not in ids and id in history.views]
+    findings.require(not lacking, EXPORT, call, f"lacks {len(lacking)} facts, such as {lacking[:3]}")
+    held = set(run.arrivals[:listing.length])
+    strange = ids - held - ({None} if held - history.views.keys() else set())
+    findings.require(not strange, EXPORT, call, f"has facts that are not in force, or have other bytes: {strange}")
+    trust = run.trust(owed)
+    for part in parts:
+        bodies = [catalog.body(id) for id in part if id]
+        enrolled, revoked = ({body["key"] for body in bodies if body["kind"] == kind} for kind in ("enrollment", "revocation"))
+        exposed = list(filter(trust.revoked, enrolled - revoked))
+        findings.require(not exposed, EXPORT, call, f"a part enrolls revoked keys and does not revoke them: {exposed[:3]}")

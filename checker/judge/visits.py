@@ -1,0 +1,76 @@
+"""For each run, the meetings that may have made it fresh. Whatever the record cannot rule out is allowed."""
+import math
+from bisect import bisect_left
+from dataclasses import dataclass, replace
+
+from .history import Call, Run
+
+
+@dataclass(slots=True)
+class Visit:
+    """One side's part in a meeting."""
+
+    meeting: Call
+    peer: Run
+    start: float  # the earliest at which it can have counted
+    end: float  # the latest
+    may_be_complete: bool
+    owed: int = 0  # what the peer had acknowledged, but for floods
+
+
+def work_out(history):
+    flooded = flooded_facts(history)
+    for run in history.runs:
+        for meeting in (call for call in run.all_calls if call.op == "meetings" and call.error != "unreachable"):
+            outcome = meeting.body["outcome"] if meeting.body else "complete"
+            for peer in history.far_ends(meeting):
+                if outcome in ("complete", "honest"):
+                    add(history, run, Visit(meeting, peer, meeting.start, meeting.end, outcome == "complete"), flooded)
+                # The called side's outcome is not on record, and it may end later than the caller's, the more so if paused.
+                awake = awake_by(peer, peer.listed_after(meeting.end + history.skew))
+                end = max(meeting.end + history.skew + history.boots[0]["patience"], awake)
+                add(history, peer, Visit(meeting, run, max(meeting.start - history.skew, peer.linked_at), end, True), flooded)
+    catch_ups = {run: first_catch_ups(run) for run in history.runs}
+    for run in history.runs:
+        run.visits = [visit for visit in run.visits if may_have_caught_up(catch_ups[visit.peer], visit.meeting, history.skew)]
+
+
+def add(history, run, visit, flooded):
+    """A meeting cannot count with a peer known to be finished, nor while the run is seen to lack what that peer held."""
+    began, peer = visit.meeting.start - history.skew, visit.peer
+    if run.trust(run.acknowledged_before(began).length).finished(history.keys[peer.device]):
+        return
+    owed = peer.acknowledged_before(began).mask & ~flooded if peer.sound_until > visit.meeting.end + history.skew else 0
+    lacking = bisect_left(run.listings, True, key=lambda listing: not owed & ~listing.mask)
+    start = max(visit.start, run.listings[lacking - 1].time) if lacking else visit.start
+    if start <= visit.end:
+        run.visits.append(replace(visit, start=start, owed=owed))
+
+
+def flooded_facts(history):
+    """What lies below a key that some device named as a flooder."""
+    chains = ((id, history.catalog.chain(id)) for id in history.views if id != history.catalog.charter)
+    return history.numbering.mask(id for id, chain in chains if history.flooders.intersection(chain or ()))
+
+
+def last_seen_behind(run):
+    return max((call.start for call in run.answers("status") if not call.body["caught_up"]), default=0)
+
+
+def first_catch_ups(run):
+    """When it was last seen not to have caught up, and the first two meetings that can have changed that."""
+    behind_at = last_seen_behind(run)
+    visits = [visit for visit in run.visits if visit.may_be_complete and visit.end > behind_at]
+    return behind_at, sorted(visits, key=lambda visit: visit.start)[:2]
+
+
+def may_have_caught_up(catch_ups, meeting, skew):
+    """Before this meeting, so not by it."""
+    behind_at, visits = catch_ups
+    return not behind_at or any(each.meeting is not meeting and max(each.start, behind_at) < meeting.end + skew for each in visits)
+
+
+def awake_by(run, listing):
+    """A time by which the run has certainly been running: the request after that listing's was made after its reply."""
+    following = listing and run.listed_after(listing.time)
+    return following.time if following else math.inf
