@@ -18,7 +18,8 @@ impl Ledger {
         }
     }
 
-    fn chain(&self, fact: FactRef) -> impl Iterator<Item = KeyRef> {
+    /// The authors from `fact` up to a root.
+    pub fn chain(&self, fact: FactRef) -> impl Iterator<Item = KeyRef> {
         self.path(fact).map(|fact| self[fact].author)
     }
 
@@ -96,6 +97,15 @@ impl Verdicts<'_> {
 
     pub fn is_trusted(self, key: KeyRef) -> bool {
         !self.is_revoked(key) && self.roles(key).any(|(fact, _)| self.is_live(fact))
+    }
+
+    /// Whether a cut-off fact is accepted all the same: the lowest such revocation of a key with a live enrollment.
+    pub fn is_accepted_revocation(self, fact: FactRef) -> bool {
+        self.ledger[fact].revoked_key().is_some_and(|key| {
+            let cut_off = self.ledger.revocations(key).filter(|&f| self.held.contains(f) && !self.is_live(f));
+            self.roles(key).any(|(enrollment, _)| self.is_live(enrollment))
+                && cut_off.min_by_key(|&f| self.ledger.stamp(f).id) == Some(fact)
+        })
     }
 
     pub fn roster(self, team: ScopeRef) -> RosterVerdict {

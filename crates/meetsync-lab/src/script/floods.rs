@@ -35,6 +35,12 @@ impl Flood {
         Self { facts, lane }
     }
 
+    /// Whether `fact` is signed by the flooder or below it. Unlike `lane`, that includes `revoke` events.
+    pub fn is_above(&self, ledger: &Ledger, fact: FactRef) -> bool {
+        let signer = |fact: FactRef| (ledger[fact].author, ledger[fact].via);
+        ledger.path(fact).any(|fact| signer(fact) == signer(self.facts.start))
+    }
+
     /// Whether any of the flood's own facts are among `held`.
     pub fn has_reached(&self, held: &FactSet) -> bool {
         !held.is_disjoint(&set_of(self.facts.clone()))

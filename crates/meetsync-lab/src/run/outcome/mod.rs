@@ -1,11 +1,15 @@
 //! Judging a meeting by what its two sides held before and after.
 
+use std::cell::LazyCell;
 use std::time::Instant;
+
+use itertools::Itertools;
+use meetsync::meeting::Outcome as Claim;
 
 use super::call::Call;
 use super::node::Disk;
 use crate::history::{MeetingRecord, ms};
-use crate::ledger::{FactSet, KeyRef, Standing, Verdicts};
+use crate::ledger::{FactRef, FactSet, KeyRef, Standing, Verdicts};
 use crate::link::{Shape, Traffic};
 use crate::scenario::Outcome;
 use crate::script::Script;
@@ -13,6 +17,8 @@ use crate::script::Script;
 /// A device cannot tell a `flood` event from any other large backlog in one lane. With this many facts left
 /// it may in good faith end a meeting as honest, and be fresh.
 const FLOOD_LIKE_BACKLOG: u64 = 1000;
+/// Devices take no backlog under 512 facts for a flood, but they only estimate its size.
+const SURELY_NO_FLOOD: usize = 256;
 
 /// What was seen of one side.
 pub struct Side {
@@ -148,21 +154,25 @@ impl<'a> Observation<'a> {
         let ledger = &self.script.ledger;
         let mut broken = Vec::new();
         let claim = self.call.claim.as_ref().map(|claim| claim.outcome);
-        if claim == Some(meetsync::meeting::Outcome::Complete) && self.sides.iter().all(|side| side.was_read)
+        if claim == Some(Claim::Complete)
+            && self.sides.iter().all(|side| side.was_read)
+            && let count @ 1.. = self.unexcused(0).count()
         {
-            let verdicts = Verdicts { ledger, held: &self.sides[0].after };
-            if let count @ 1.. = self.missing.iter().filter(|&fact| verdicts.is_live(fact)).count() {
-                broken.push(format!(
-                    "the dialer called it complete, but only one side holds {count} live facts"
-                ));
-            }
+            broken.push(format!("the dialer called it complete, but only one side holds {count} facts"));
         }
         for (side, peer) in [(0, &self.sides[1]), (1, &self.sides[0])] {
-            if peer.was_alone && self.standing(side, |side| &side.before) == Standing::Revoked {
+            let name = ledger.keys.name(peer.key);
+            let knew = self.standing(side, |side| &side.before) == Standing::Revoked;
+            // News from another meeting may have come after this one closed.
+            let learnt =
+                self.sides[side].was_alone && self.standing(side, |side| &side.after) == Standing::Revoked;
+            if (knew || learnt) && matches!(claim, Some(Claim::Complete | Claim::Honest)) {
+                broken.push(format!("{name} was known to be revoked, but was not refused"));
+            }
+            if peer.was_alone && knew {
                 let own: FactSet = ledger.revocations(peer.key).collect();
                 let news = (&peer.after - &peer.before) & &self.sides[side].before;
                 if let count @ 1.. = (news - ledger.with_names(&own, &FactSet::new())).len() {
-                    let name = ledger.keys.name(peer.key);
                     broken.push(format!(
                         "{name} was known to be revoked, but got {count} facts besides its revocation"
                     ));
@@ -180,13 +190,31 @@ impl<'a> Observation<'a> {
             let lacks = lacks - &self.flooded;
             lacks.is_empty() || lacks.len() >= FLOOD_LIKE_BACKLOG
         } else {
-            let verdicts = Verdicts { ledger: &self.script.ledger, held: &self.sides[side].after };
-            !lacks.iter().any(|fact| verdicts.is_live(fact))
+            !self.unexcused(side).any(|fact| lacks.contains(fact))
         };
         has_enough
             && !self.traffic().bytes.contains(&0)
             && standings.contains(&Standing::Trusted)
             && self.sides[1 - side].may_have_caught_up
+    }
+
+    /// The missing facts that keep `side` from calling the meeting complete. Being cut off is no excuse:
+    /// a fact may stay behind only in the flood of a key that `side` knows to be revoked, and if it is not accepted.
+    fn unexcused(&self, side: usize) -> impl Iterator<Item = FactRef> {
+        let (ledger, [a, b]) = (&self.script.ledger, &self.sides);
+        let known = Verdicts { ledger, held: &self.sides[side].after };
+        let revoked_above = move |fact| ledger.chain(fact).filter(move |&key| known.is_revoked(key));
+        let backlogs = LazyCell::new(move || (&a.after ^ &b.after).iter().flat_map(revoked_above).counts());
+        let cut_off_floods = (self.script.floods.iter())
+            .filter(|flood| flood.has_reached(&a.after) || flood.has_reached(&b.after))
+            .filter(|flood| !known.is_live(flood.facts.start))
+            .collect_vec();
+        let union = &a.after | &b.after;
+        self.missing.iter().filter(move |&fact| {
+            let is_in_flood = cut_off_floods.iter().any(|flood| flood.is_above(ledger, fact))
+                || revoked_above(fact).any(|key| backlogs[&key] >= SURELY_NO_FLOOD);
+            !is_in_flood || Verdicts { ledger, held: &union }.is_accepted_revocation(fact)
+        })
     }
 
     /// How `side` must treat its peer, by the facts that it `held`.
@@ -211,3 +239,6 @@ impl<'a> Observation<'a> {
         Some(ms(last.unwrap_or(up) - up))
     }
 }
+
+#[cfg(test)]
+mod tests;
