@@ -38,7 +38,8 @@ def work_out(history):
 def add(history, run, visit, flooded):
     """A meeting cannot count with a peer known to be finished, nor while the run is seen to lack what that peer held."""
     began, peer = visit.meeting.start - history.skew, visit.peer
-    if run.trust(run.acknowledged_before(began).length).finished(history.keys[peer.device]):
+    is_sound = run.sound_until > began  # a repair may have cost it the revocation
+    if is_sound and run.trust(run.acknowledged_before(began).length).finished(history.keys[peer.device]):
         return
     owed = peer.acknowledged_before(began).mask & ~flooded if peer.sound_until > visit.meeting.end + history.skew else 0
     lacking = bisect_left(run.listings, True, key=lambda listing: not owed & ~listing.mask)
