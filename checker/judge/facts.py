@@ -2,7 +2,6 @@
 from .history import SIGNING
 
 EXACT, VALID = "byte-exact", "only valid facts"
-MAY_HAVE_SIGNED = (None, "failed", "disk_full", "damaged")
 
 
 def check(history, findings):
@@ -26,23 +25,15 @@ def check_view(history, findings, call):
         findings.count("facts read back and compared")
         findings.require(view["id"] == call.args["id"], EXACT, call, f"gave {view['id']}")
     else:
-        findings.require(asks_for(call, view), EXACT, call, f"signed {view['body']}")
-
-
-def asks_for(call, view):
-    asked = {**call.args, **({"key": call.args["consent"]["key"]} if "consent" in call.args else {})}
-    fields = asked.keys() & {"key", "role", "team", "members", "version"}
-    return call.op == view["body"]["kind"] + "s" and all(view["body"][field] == asked[field] for field in fields)
+        findings.require(call.asks_for(view), EXACT, call, f"signed {view['body']}")
 
 
 def check_origins(history, findings):
     """Reading a fact back does not make it genuine. If no reply gave it, its author was asked for it and the reply was lost."""
-    lost = [call for run in history.runs for call in run.all_calls if call.op in SIGNING and not call.body and call.error in MAY_HAVE_SIGNED]
     for id in history.views.keys() - history.signed_at.keys():
         view = history.views[id]
         findings.count("facts whose signing lost its reply")
-        asked = any(history.keys[call.run.device] == view["author"] and asks_for(call, view) for call in lost)
-        findings.require(asked, VALID, id, f"nobody asked {view['author']} to store {view['body']}")
+        findings.require(history.lost_requests_for(view), VALID, id, f"nobody asked {view['author']} to store {view['body']}")
 
 
 def check_results(findings, call, genuine):

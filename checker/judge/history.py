@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from .rules import Catalog, Trust
 
 SIGNING = ("enrollments", "rosters", "revocations")
+MAY_HAVE_SIGNED = (None, "failed", "disk_full", "damaged")
 DAMAGE = ("flip", "truncate", "delete")
 
 
@@ -34,6 +35,11 @@ class Call:
 
     def __str__(self):
         return f"{self.run.device} {self.op} {str(self.args)[:120]} at {self.start:.6f}"
+
+    def asks_for(self, view):
+        asked = {**self.args, **({"key": self.args["consent"]["key"]} if "consent" in self.args else {})}
+        fields = asked.keys() & {"key", "role", "team", "members", "version"}
+        return self.op == view["body"]["kind"] + "s" and all(view["body"][field] == asked[field] for field in fields)
 
     def acknowledged(self):
         """The facts that this reply says are durable and in force."""
@@ -135,6 +141,7 @@ class History:
         self.skew = skew
         self.keys, self.device_at, self.views, self.signed_at = {}, {}, {}, {}
         self.timelines = defaultdict(list)  # device: its runs and events, in order
+        self.lost_requests = defaultdict(list)  # key: its signing requests that may have taken effect unanswered
         self.runs, self.couriers, self.boots, self.settled = [], [], [], set()
         for events in files:
             self.read(events)
@@ -144,6 +151,10 @@ class History:
                     self.views.setdefault(call.body["id"], call.body)
                 if call.body and call.op in SIGNING:
                     self.signed_at[call.body["id"]] = min(call.start, self.signed_at.get(call.body["id"], math.inf))
+                elif call.op in SIGNING and call.error in MAY_HAVE_SIGNED and run.device:
+                    self.lost_requests[self.keys[run.device]].append(call)
+        for id, time in self.signed_at.items():  # asked for twice within a second, a fact comes out the same
+            self.signed_at[id] = min([time, *(call.start for call in self.lost_requests_for(self.views[id]))])
         self.catalog, self.numbering = Catalog(self.views), Numbering()
         self.runs_of = {}
         for device, timeline in self.timelines.items():
@@ -202,6 +213,10 @@ class History:
             self.settled.add(event["machine"])
         else:
             self.timelines[event["device"]].append(event)
+
+    def lost_requests_for(self, view):
+        lost = self.lost_requests.get(view["author"], ())
+        return [call for call in lost if call.start - 2 < view["date"] < call.end + 2 and call.asks_for(view)]
 
     def far_ends(self, meeting):
         """The runs that may have answered this meeting."""

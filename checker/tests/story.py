@@ -2,7 +2,7 @@
 
 
 def view(id, author, via, **body):
-    return {"id": id, "author": author, "via": via, "body": body, "bytes": f"#{id}"}
+    return {"id": id, "author": author, "via": via, "body": body, "bytes": f"#{id}", "date": 1001}
 
 
 def enrollment(id, author, via, key, role):
@@ -130,6 +130,10 @@ class Story:
         self.call("c", "enrollments", SUBKEY, consent={"key": "S"}, even_if_stale=True)
         self.call("a", "facts", results("es", "stored"), facts=["#es"])
         self.call("a", "facts", {"results": [{"id": "bad", "result": "refused", "code": "badly_signed"}]}, "forgery", facts=["#bad"])
+        if key := self.said("a revocation loses its reply", None):
+            self.note("request", n=-1, run=self.runs["a"], op="revocations", args={"key": key})
+            self.note("reply", n=-1, body=None)
+        self.call("a", "trusted", {"answer": "trusted"}, "before the revocation", key="C")
         self.call("a", "revocations", REVOCATION, key="C")
         self.call("a", "trusted", {"answer": "untrusted"}, "revoked key", key="C")
         self.call("a", "allowed", {"answer": "denied"}, "its subkey", key="S", team="t")

@@ -117,3 +117,9 @@ class Doctored(unittest.TestCase):
 
     def test_a_repair_does_not_excuse_what_was_acknowledged_after_it(self):
         self.assertIn(DURABLE, violations({"it takes a fact after the repair": True}))
+
+    def test_a_fact_counts_from_the_first_request_for_it_even_if_the_reply_was_lost(self):
+        early = {"before the revocation": {"answer": "untrusted"}}
+        self.assertIn(VERDICT, violations(early))
+        self.assertIn(VERDICT, violations({**early, "a revocation loses its reply": "B"}))
+        self.assertEqual(violations({**early, "a revocation loses its reply": "C"}), {})
