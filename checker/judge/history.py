@@ -10,6 +10,8 @@ from .rules import Catalog, Trust
 
 SIGNING = ("enrollments", "rosters", "revocations")
 MAY_HAVE_SIGNED = (None, "failed", "disk_full", "damaged")
+# Devices take no backlog under 512 facts for a flood, but they only estimate its size.
+SURELY_NO_FLOOD = 256
 DAMAGE = ("flip", "truncate", "delete")
 
 

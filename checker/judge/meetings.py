@@ -1,4 +1,8 @@
 """After a complete meeting each side holds all that the other had acknowledged. A revoked peer gets no meeting."""
+from collections import Counter
+
+from .history import SURELY_NO_FLOOD
+
 SAME, SHUT_OUT, OUTSIDERS = "a complete meeting leaves the same facts", "a revoked peer is refused", "outsiders get nothing"
 
 
@@ -42,13 +46,17 @@ def check_outsider(history, findings, run):
 
 
 def beyond_floods(history, ids, outcome, giver, taker):
-    """What may be left behind is below a key that some device named as a flooder, and is no revocation that counts.
+    """What may be left behind is a flood, less the revocations that count. After a complete meeting it must be cut off too.
 
-    After a complete meeting that key, or one above it, must be revoked too.
+    A flood lies below a key that some device named, or is a large backlog below a revoked key, of which none need warn.
     """
+    chains = {id: history.catalog.chain(id) or () for id in ids if id in history.views}
+    backlogs = Counter(key for chain in chains.values() for key in chain if taker.revoked(key))
+
     def in_flood(id):
-        chain = history.catalog.chain(id) if id in history.views else ()
-        return any(key in history.flooders and (outcome == "honest" or any(map(taker.revoked, chain[place:]))) for place, key in enumerate(chain))
+        chain = chains.get(id, ())
+        named = any(key in history.flooders and (outcome == "honest" or any(map(taker.revoked, chain[place:]))) for place, key in enumerate(chain))
+        return named or any(backlogs[key] >= SURELY_NO_FLOOD for key in chain)
 
     def needed(id):
         body = history.catalog.body(id)

@@ -1,9 +1,10 @@
 """For each run, the meetings that may have made it fresh. Whatever the record cannot rule out is allowed."""
 import math
 from bisect import bisect_left
+from collections import defaultdict
 from dataclasses import dataclass, replace
 
-from .history import Call, Run
+from .history import SURELY_NO_FLOOD, Call, Run
 
 
 @dataclass(slots=True)
@@ -41,7 +42,7 @@ def add(history, run, visit, flooded):
     is_sound = run.sound_until > began  # a repair may have cost it the revocation
     if is_sound and run.trust(run.acknowledged_before(began).length).finished(history.keys[peer.device]):
         return
-    owed = peer.acknowledged_before(began).mask & ~flooded if peer.sound_until > visit.meeting.end + history.skew else 0
+    owed = peer.acknowledged_before(began).mask & ~flooded[run] if peer.sound_until > visit.meeting.end + history.skew else 0
     lacking = bisect_left(run.listings, True, key=lambda listing: not owed & ~listing.mask)
     start = max(visit.start, run.listings[lacking - 1].time) if lacking else visit.start
     if start <= visit.end:
@@ -49,9 +50,18 @@ def add(history, run, visit, flooded):
 
 
 def flooded_facts(history):
-    """What lies below a key that some device named as a flooder."""
-    chains = ((id, history.catalog.chain(id)) for id in history.views if id != history.catalog.charter)
-    return history.numbering.mask(id for id, chain in chains if history.flooders.intersection(chain or ()))
+    """For each run, what lies below a key that some device named as a flooder, or in a large lane that it knew to be revoked."""
+    lanes = defaultdict(list)
+    for id in history.views.keys() - {history.catalog.charter}:
+        for key in history.catalog.chain(id) or ():
+            lanes[key].append(id)
+    masks = {key: history.numbering.mask(ids) for key, ids in lanes.items() if key in history.flooders or len(ids) >= SURELY_NO_FLOOD}
+    flooded = defaultdict(int)
+    for run in history.runs:
+        trust = run.trust(len(run.arrivals))
+        for key in (key for key in masks if key in history.flooders or trust.revoked(key)):
+            flooded[run] |= masks[key]
+    return flooded
 
 
 def last_seen_behind(run):

@@ -149,6 +149,11 @@ class Story:
         self.call("c", "meetings", {"outcome": "refused"}, "thief calls", address="a")
         self.call("a", "meetings", COMPLETE, address="b")
         self.follow("b", *ALL[3:], label="meeting brings")
+        if backlog := self.said("a backlog stays behind", ()):
+            for fact in backlog:
+                self.call("a", "enrollments", fact, even_if_stale=True)
+            self.call("a", "meetings", COMPLETE, address="b")
+            self.follow("b")
         self.call("b", "fact", REVOCATION, "read back", id="rc")
 
     def outsider(self):

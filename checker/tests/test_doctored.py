@@ -9,7 +9,7 @@ from ..judge.feeds import CURSORS, EVENTS, EXPORT
 from ..judge.freshness import AVAILABLE, CATCH_UP, STALE
 from ..judge.meetings import OUTSIDERS, SAME, SHUT_OUT
 from ..judge.verdicts import AUDIT, FINAL, ROSTER, VERDICT
-from .story import ALL, COMPLETE, REVOCATION, ROSTERS, Story, audit, error, events, export, in_force, page, pages, status
+from .story import ALL, COMPLETE, REVOCATION, ROSTERS, Story, audit, enrollment, error, events, export, in_force, page, pages, status
 
 TRUSTED = {"answer": "trusted"}
 
@@ -123,3 +123,9 @@ class Doctored(unittest.TestCase):
         self.assertIn(VERDICT, violations(early))
         self.assertIn(VERDICT, violations({**early, "a revocation loses its reply": "B"}))
         self.assertEqual(violations({**early, "a revocation loses its reply": "C"}), {})
+
+    def test_only_a_large_backlog_below_a_revoked_key_may_stay_behind(self):
+        for author, via, count, may_stay in ("C", "ec", 300, True), ("C", "ec", 200, False), ("A", "ea", 300, False):
+            with self.subTest(author=author, count=count):
+                backlog = [enrollment(f"junk{n}", author, via, f"J{n}", "subkey") for n in range(count)]
+                self.assertEqual(SAME not in violations({"a backlog stays behind": backlog}), may_stay)
