@@ -55,7 +55,7 @@ the first workload enrolled its devices without a meeting with the founder, and 
 
 ## The check can fail
 
-- 39 single lies in a hand-written history are each held against the right promise (`checker/tests/test_doctored.py`). Its trust rules give the reference model's answers on 300 cases.
+- 71 single lies in a hand-written history are each held against the right promise (`checker/tests/test_doctored.py`). Its trust rules give the reference model's answers on 300 cases.
 - With `fsync` and `fdatasync` made to do nothing (by `LD_PRELOAD`), one power loss on each of the 10 machines gave 361 violations, 49 of them of durability. So these power losses do lose data.
 
 ## Mistakes in the checker
@@ -80,13 +80,36 @@ A second review, after the last fixes, read the checks that had changed since:
 | The audit's test has a further record, and a longer header | They follow the log's format, and no assertion changed |
 | The script of the simulator's bug 16 was rewritten | It fails with that fix taken out. The simulator gained no excuse |
 
-The lab's judge calls a `complete` meeting a broken promise only if *live* facts are missing. The history checker and the simulator also require the cut-off ones.
+A third review read the two tightenings that had had none. Neither was as strict as its promise.
+
+| check | what passed | now |
+| --- | --- | --- |
+| A repair's claim of no loss | A false "caught up" once any link had been up, even if every meeting was cut. And the loss of a fact acknowledged *after* the repair | Only a meeting that brought all that the peer held excuses the claim. Three doctored histories that passed now fail |
+| The lab's rule for a revocation that arrives midway | Any cut-off fact could be missing from a `complete` meeting, so a coordinator's revocation excused its whole region. And a revoked peer could get a `complete` meeting that moved nothing | Only a revoked key's flood may stay behind, less its accepted revocations, and a revoked peer must be refused. `run/outcome/tests.rs` has the cases |
 
 ## After the last fixes
 
 The third run above is on commit `a6682ac`, and was made once. On the same commit, one run of `python3 -m checker local /tmp/run --seconds 120 --fault-gap 4` gave **0 violations**: 139,834 requests, 33,116 answers judged, 1,762 complete meetings,
 84 kills, 26 wipes, 21 old copies, 102 damaged files and 76 repairs. The 12 devices that were not revoked ended with the same digests.
 
+## The claims, listed again
+
+Someone new listed [the claims](../docs/claims.md) from the documents before reading the checker. 30 of the lies that came of that passed the judge as it was. The worst gap: a device
+with an old or empty disk could answer after any call, even one that was cut and brought nothing. Nor did anything notice a fresh device that refused.
+
+Eleven runs on one machine followed, of 1 to 3 minutes and 1.4 million requests in all. Three had disks that filled, and four had floods. They found two bugs, both mended in `e533c07`:
+
+| bug | how it showed |
+| --- | --- |
+| **A device that had not caught up made its peer fresh**, in the meeting that caught it up. A fact that arrived midway caused a second round, in which it vouched with the peer's own facts | 21 answers, after two meetings of one run |
+| **A burst hid another author's revocation** of the same key from the events | 13 stretches of events, in four runs |
+
+The four runs after that fix found no further bug. Three times the judge was wrong, and the same histories were judged again:
+
+- It wanted an event for each fact, but a roster in conflict is told as the conflict, and a key that is revoked twice may be told once. It now wants each key and each live roster.
+- A revocation lost its reply, and was signed again within the second to the same bytes. The judge dated it from the second request; now from the first.
+- It knew a flood only by a device's warning, but 2,400 rosters of a revoked key stayed behind with none. Now 256 or more missing facts below a revoked key pass for a flood too, as in the lab.
+
 ## Not covered
 
-The workload made no flood that left a meeting `honest`, so that outcome is left to the tests and the simulator. So are lying peers and clocks that are set.
+Lying peers, and clocks that are set, are left to the tests and the simulator.
