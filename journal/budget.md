@@ -31,6 +31,26 @@ The design aimed at that, but only real processes on stores of full size could s
   the slowest with no merge under way 536, so the machine's other work could explain it. No question took over 31 ms. A month does not bring on the
   merge of a large store's whole index. An empty device that takes 3 million facts builds all of its own, and peaks at 36 MiB.
 
+## Does memory level off?
+
+In [a fleet run](../results/fleet/README.md) a device's memory rose from 1.4 to 8.3 MiB and was still rising after four simulated hours, which is a few dozen meetings. A cache that
+is filling and a leak look alike for that long. So [`bench budget --only ageing`](../results/bench/ageing.md) reads it each time that the number of meetings has doubled. The last column
+is 120 days and 2.4 million new facts, with questions asked throughout.
+
+| MiB, after so many meetings | 15 | 31 | 62 | 125 | 250 | 500 | 1,000 | 2,000 | 4,000 | 8,000 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| at rest, from 3 million facts (`07a55c0`) | 9.2 | 10.5 | 11.1 | 13.2 | 15.7 | 15.0 | 13.4 | 14.4 | 13.3 | 13.8 |
+| the same, earlier (`1911a12`) | 9.7 | 10.7 | 11.4 | 14.1 | 14.8 | 15.0 | 13.6 | 14.3 | 13.3 | 15.0 |
+| at rest, from 100,000 facts (`1911a12`) | 7.0 | 8.6 | 9.6 | 12.4 | 13.8 | 15.0 | 15.4 | 14.3 | 15.3 | 15.0 |
+| the highest so far, in the first row's run | 10.6 | 12.4 | 13.6 | 16.4 | 18.4 | 21.9 | 21.9 | 28.4 | 28.5 | 32.6 |
+
+It levels off at 13 to 16 MiB after some 250 meetings, whatever the size of the store. That meets the aim of 16 with little to spare, and is 2 MiB above the table at the top.
+What fills is capped: 3 MiB of the index's branch blocks, about 3 MB of enrollments, and the filters of small runs. The rest was not broken down.
+The highest mark is still creeping up at the end, by a few MiB for each doubling. It is half of its aim of 64, and we have not shown where it stops.
+
+Reading the code for a leak found one, which only a thief could cause. Each roster of a made-up team could add an entry to the remembered stretches of teams without
+a conflict (`trust/quiet.rs`). They are now capped.
+
 ## Catching up on a fast link: a miss
 
 The aim was 70% of the bare rate of checking signatures in batches on the same cores.

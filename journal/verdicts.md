@@ -34,25 +34,55 @@ On demand. Memory answers 25 to 50 times as fast, and loses on everything else: 
 the whole log, and a revocation whose cost the thief can choose by flooding. A tenth of a millisecond for a question is less than the
 local API's round trip. Shorter keys and ids could perhaps halve the memory, but would not change its growth or the start-up.
 
-One piece of the loser survives. A thief can make the search for a team's roster long, so such a search is remembered (`trust/memo.rs`).
+One piece of the loser survives. A thief can make the search for a team's roster long, so such a search is remembered (`trust/search.rs`).
 
 ## What on demand costs
 
 `meetsync-lab bench trust`; all rows are in [`results/bench/trust.md`](../results/bench/trust.md). Medians of CPU time, since the
-disk's sync (1 to 7 ms here) is the same for all and would hide any difference. Stores that are compared take turns, because
+disk's sync (0.4 to 7 ms here) is the same for all and would hide any difference. Stores that are compared take turns, because
 the machine's other work moved the absolute times by a factor of two. Each question follows a new fact in the same team.
 
 | | one more fact | one question | the aim |
 | --- | --- | --- | --- |
-| 3 million facts against 100,000 | 604 µs, 1.02 times | 227 µs, 1.50 times | 2 times |
-| the worst of five floods of a million in the team, against none | 1.05 times | 1.28 times | 2 times |
-| the same, once the flooder is revoked | 1.06 times | 1.38 times | 2 times |
+| 3 million facts against 100,000 | 305 µs, 1.02 times | 91 µs, 1.79 times | 2 times |
+| the worst of seven floods of a million in the team, against none | 1.10 times | 1.35 times | 2 times |
+| the same, once the flooder is revoked | 1.06 times | 1.62 times | 2 times |
 
-Revoking an admin with 53,149 facts below it, up to the first changed answer, takes 547 µs: 1.06 times what one device takes.
+Revoking an admin with 53,149 facts below it, up to the first changed answer, takes 331 µs: 1.17 times what one device takes.
 
-**The medians hide one slow answer.** With half a million pairs of conflicting rosters, the first question about that team takes
-0.57 s (0.88 s in an earlier run), since it has to step down past them all. Later ones take 135 µs. The search is kept in memory only, so
-it is paid again after a restart. Once the flooder is revoked, the slowest question takes 0.6 ms.
+## The first question under a flood of rosters: a miss
+
+The medians hide one slow answer. Rosters are filed by lane, so that a revoked admin's are passed in one step. The price is that the search for
+the roster in force takes a step for every live signer of the team, and one for every version in conflict above the answer. A stolen admin can make
+half a million of either. The benchmark had only the second kind. Adding the first showed that the remembered search was of less use than we thought:
+
+    meetsync-lab bench --seed 1 trust --facts 100000 --floods conflicting-rosters,signers,conflicting-signers --repeats 12
+
+| a flood of a million facts; CPU time, one run each | first question, before (`7dac271`) | after (`07a55c0`) | slowest later one, before | after |
+| --- | --- | --- | --- | --- |
+| 500,000 versions in conflict | 0.47 s | 0.31 s | 0.3 ms | 0.1 ms |
+| 500,000 admins, with a roster each | 3.5 s | 3.6 s | 0.3 ms | 0.2 ms |
+| the same, in conflict two by two | 57 s | 7.1 s | 3.4 s | 0.3 ms |
+
+The first row's gain is within the machine's noise: at 3 million facts it is still 0.57 s, and the others are 3.6 and 6.9 s. Four things were wrong.
+
+- The search reads 16,384 versions at a time, and looked up every signer's key again for each such window. It now does so once.
+- Each new roster of the team, an honest one too, could cost another pass over all the signers. It is now placed by a lookup or two.
+- A question took the remembered search out of its cache, so one that overlapped it began from nothing. Counted in reads of the disk with 300 signers, that
+  was 1,253, and is now under 30. A question from just before the last commit did the same.
+- Only 8 teams were remembered, so a flood spread over nine could make every question a first one. Now 128 are.
+
+**What is left is a miss.** One question is still as long as the flood, and only for the flooded team. It comes again after a restart, after 8 MB of new facts with no question
+about that team, and when the thief sends a fact made to that end, such as the revocation of one of its own signers. Signing a roster for that team and listing its conflicts
+are not remembered, and can pass every signer each time. Revoking the flooder ends it all: the slowest question then takes 0.7 ms.
+
+Three ways out were considered and not built.
+
+| way | why not |
+| --- | --- |
+| keep the search on disk | It is a verdict, and none may be stored: a stale one would be a wrong answer. |
+| a second table, by version | Then a revoked flood is no longer passed in one step, so both tables must be searched in turn. A thief who floods with signers and conflicts at once defeats both. |
+| search in the background at each start | The same work, asked for or not, and then start-up grows with the flood instead. An app that wants that can ask `device.trust()?.roster(team)` early. |
 
 ## Beside Keyline
 
