@@ -11,6 +11,8 @@ use meetsync_cli::api::OpenMeeting;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
+use super::turns::Turns;
+
 /// All the facts in one read share one commit, so the larger the read, the faster a backlog goes.
 const MAX_READ_BYTES: u64 = 1 << 20;
 /// What a peer that has proved nothing can make this device hold.
@@ -27,6 +29,7 @@ pub struct Link {
     side: Side,
     up_since: Instant,
     so_far: Mutex<Option<Report>>,
+    pub turns: Turns,
 }
 
 impl PartialEq for Link {
@@ -40,7 +43,14 @@ impl Link {
         if let Err(error) = tune(&stream) {
             tracing::debug!(address, %error, "could not tune a connection");
         }
-        Self { stream, address, side, up_since: Instant::now(), so_far: Mutex::default() }
+        Self {
+            stream,
+            address,
+            side,
+            up_since: Instant::now(),
+            so_far: Mutex::default(),
+            turns: Turns::default(),
+        }
     }
 
     pub fn address(&self) -> &str {
@@ -58,6 +68,7 @@ impl Link {
 
     /// Ends the meeting from another thread.
     pub fn cut(&self) {
+        self.turns.leave();
         // It fails only if the connection is gone already.
         let _ = self.stream.shutdown(Shutdown::Both);
     }
@@ -72,7 +83,9 @@ impl Link {
         let mut on_admit = Some(on_admit);
         let mut flow = Flow { stream: &self.stream, unsent: Vec::new(), reading: true, writing: true };
         let why_ended = loop {
-            let said_all = flow.send(&mut session);
+            let Some(said_all) = self.turns.take(|| flow.send(&mut session)) else {
+                break "the link went down";
+            };
             let so_far = session.report();
             if let Some(peer) = so_far.peer.filter(|_| session.is_admitted())
                 && let Some(on_admit) = on_admit.take()
@@ -94,7 +107,7 @@ impl Link {
             // With more to say and room to say it, only look at what has come.
             let waits = said_all || !flow.unsent.is_empty();
             if !waits || wait(&self.stream, flow.interest(), left.min(session.patience())) {
-                flow.receive(&mut session);
+                self.turns.take(|| flow.receive(&mut session));
             }
         };
         let mut report = session.finish();

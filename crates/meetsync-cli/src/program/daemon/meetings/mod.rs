@@ -2,6 +2,7 @@
 
 mod link;
 mod room;
+mod turns;
 
 use std::collections::VecDeque;
 use std::io;
@@ -12,6 +13,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use meetsync::fact::Key;
 use meetsync::meeting::{Report, Side};
+use meetsync::store::Lane;
 use meetsync_cli::api::{ApiError, ErrorCode, MeetRequest, OpenMeeting, PastMeeting};
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
@@ -74,9 +76,11 @@ impl Meetings {
         self.dialed.lock().iter().for_each(|link| link.cut());
     }
 
-    fn admit(&self, link: &Arc<Link>, chain: Vec<Key>) {
+    fn admit(&self, link: &Arc<Link>, sponsors: &Lane, peer: Key) {
         self.strangers.lock().leave(link);
-        if let Some(displaced) = self.admitted.lock().enter(chain, link.clone()) {
+        let mut admitted = self.admitted.lock();
+        link.turns.join(peer, admitted.guests().map(|other| &other.turns));
+        if let Some(displaced) = admitted.enter(sponsors.child(peer).to_vec(), link.clone()) {
             tracing::warn!(address = displaced.address(), "too many meetings at once; cutting one");
             displaced.cut();
         }
@@ -121,7 +125,7 @@ fn answer(node: &Arc<Node>, stream: TcpStream, from: SocketAddr) -> io::Result<(
         let admit = |key| {
             let grant = node.device.trust().ok().and_then(|trust| trust.best_grant(&key).ok().flatten());
             let sponsors = grant.map(|grant| grant.lane).unwrap_or_default();
-            node.meetings.admit(link, sponsors.child(key).to_vec());
+            node.meetings.admit(link, &sponsors, key);
             None
         };
         if let Err(error) = hold(node, link, Some(STRANGER_TIME), admit) {
