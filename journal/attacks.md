@@ -39,6 +39,52 @@ None of these was run as an attack. The simulator, the fuzzers and `cli/console.
 - **A web page.** The console checks `Host` and `Origin`, takes its secret in a header, and makes no markup from text. The API is not on a port.
 - **Another user.** The folder, the key and the socket are the owner's alone, and the console's port gives only the page's files without the secret.
 
+## A second round, against running daemons
+
+Another independent check drew up its attacks from the documents, and ran them with the Python client against release builds, on loopback and in a network namespace.
+The machine was busy, so times are rough. "One core" is a daemon pinned to one, and "slowest" is of 20 honest meetings beside the attack. Attacks marked † were run only as tests.
+
+| who | the attack | before | after, and what was done |
+| --- | --- | --- | --- |
+| a stolen admin | Fill a disk of 40 MB, then revoke keys of its own | 0 bytes left. The thief stayed trusted through a meeting with its revocation | 12,180 of 16,352 KiB left, also after a restart. [The reserve is shared out](#sharing-out-the-reserve) |
+| any admitted key † | Send one large commit just before the disk is tight | it ran on into the reserve | Room is judged under the commit lock, with the commit's size |
+| a revoked key | Call a full device that has never heard of it | that device had refused the revocation, as of no trusted key, and gave a full meeting | Refused. The reserve takes the revocation of any admin or device |
+| a stolen admin and any other key | Enroll that key under 300 new admins. Only 256 enrollments were looked at | its own sponsor could not revoke it: `not_entitled` | A plan goes through all its sponsors |
+| the same † | Enroll it once more, with its sponsor as guardian. The revocation then named an enrollment that no peer had | 2.97 round trips, not 1.66 | A revocation names the live enrollments held longest |
+| a stolen admin † | Replay its guardian's consent, to make it an admin. The guardian then signed under that enrollment | 2.86 round trips, not 1.68 | The same |
+| a stranger who knows the network's id | Hold half a message on each of 127 connections. The first round's cap counted only whole ones | 227 MiB | 89 MiB, by an attack fitted to the new cap: 256 KiB in all from a peer that is not admitted |
+| the same, or a revoked key | Send 2,000 signatures as a chain, or as last words, on 120 connections | 26 ms of CPU for each. On one core the slowest took 2.7 s and 3.8 s, in 356 MiB | 3 ms; 145 ms and 8 ms, in 132 MiB. Only the chain that decides is verified, and last words only if their first revocation has the right |
+| anyone on the network, with no key | Say goodbye in a peer's name, by multicast DNS | both forgot each other, and a revocation waited 10 s for their next query | 14 ms. A peer that has been met is forgotten only when a try fails too. Nor does its key move to an address that relays it (†) |
+| any admitted key | Stop reading, and send messages of 1 MB in 8 meetings. There can be 64 | 480 MiB | 68 MiB. At most 5 MiB wait in a meeting, counted as decoded |
+| a stolen device | Send invalid facts in 60 meetings at once | on one core, an honest meeting was cut after 10 s | The slowest took 4 ms. One key's meetings take turns. **An admin's many keys still made it 7 s** |
+
+The tests are in `thieves/{full_disk,decoys,memory,signatures}.rs`, and beside the daemon's `schedule.rs` and `turns.rs`. The last tests the turns alone, not that the daemon takes them.
+
+These failed:
+
+- **Split verdicts.** In 25 networks, two stolen admins signed 300 random facts: shared keys, guardians, revocations, conflicting and highest versions. Three daemons were each handed other parts, out of order.
+  After they had met, their audits agreed, and so did the Python client on the accepted facts.
+- **A web page**, as raw requests: a form's post, `Origin: null`, a rebound name, a preflight, the secret in the query, an upgrade, `..` and its escapes, endpoints beyond the console's, and HTTP to the meetings' port. Nothing was revoked or read.
+- **Replay.** 100 copies of a recorded call took no admitted place.
+- **Calls from the honest peer's own address** did cut an honest call, as [the limits](../docs/cli.md#the-daemon) say. The figures above are for calls from another.
+
+### Sharing out the reserve
+
+A cap for each author or sponsor fails against an admin, who has any number of keys. A fixed share for each depth lets two thieves use up their parent's. Counts kept only in memory are forgiven at each start.
+So what a fact takes is a debt of every key on its chain, and it fits while more is left than those debts add up to. The debts are read from the end of the log, and a key's own are not held against its revocation.
+
+The first version locked honest revocations out of a disk that another program had filled, since it took the log's ordinary tail for debts. Now debts shrink with the room, and none is older than the last roster.
+A thief can still fill all but the reserve. That needs a cap on a lane's facts that outlasts meetings and restarts, and nothing yet tells a large honest lane from a slow thief.
+
+### Can the tests of shared keys fail?
+
+Eleven bugs were planted in `trust/accepted.rs`, and seven were caught. One that passed, a search of live lanes that is then kept, costs only a first meeting. Three mattered:
+
+- A scan of the whole log in every round passed, since a read brings hundreds of facts. The bytes read from the log are now bounded too.
+- A kept search that forgot its keys passed, and so did one that missed new enrollments: a revocation also travels with its key's enrollment. A new test gives both sides the enrollment first.
+
+All three now fail, and no assertion was removed or loosened.
+
 ## What is left
 
 [The promises](../docs/promises.md#what-a-thief-can-still-do) list it. The largest is that a stolen admin's spare keys still get meetings.
