@@ -9,7 +9,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 | [signatures](signatures.md) | one rule for single and batch checks |
 | [storage](storage.md) | one log, and an index that can add up any lane |
 | [reconciliation](reconciliation.md) | a cached sketch as a shortcut, a descent as the fallback, a digest as the proof |
-| [revocation-first](revocation-first.md) | the handshake, and a revocation in under two round trips |
+| [revocation-first](revocation-first.md) | the handshake, a revocation in under two round trips, and the cases that take longer |
 | [floods](floods.md) | naming a flood, and not mistaking a backlog for one |
 | [wire](wire.md) | packed facts, the width of cells, and the miss on fast links |
 | [budget](budget.md) | memory, CPU and disk on a phone's budget |

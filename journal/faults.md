@@ -41,6 +41,9 @@ something arrives. A scripted test stalled; once the simulator asked as an app d
 | 18 | The fix of bug 7 was half of one: a power loss can land the two writes in either order. | `NoFalseDamage`, 2 seeds in 100,000 | The mended copy is synced first. |
 | 19 | A liar that closed a round and refused in one breath left a device fresh by a meeting that showed only as refused. | `Freshness`, 2 seeds in 100,000 | That round does not count. |
 | 20 | A count near 2^64 in an index with good checksums overflowed in a meeting. | the `store` fuzz target | It is damage. |
+| 21 | A device that had not caught up **made its peer fresh**, in the second round of the meeting that caught it up. The simulator excused it. | the [history checker](real-faults.md) | It vouches only if it had caught up before the meeting. The simulator now fails 106 of 2,000 seeds on it. |
+| 22 | A burst of one author's revocations hid another's of the same key from the event stream. | the history checker | The burst is left out first. |
+| 23 | A liar's empty piece of a sketch took a counter below zero: a panic where arithmetic is checked. | reading | It ends the meeting. |
 
 Four failures were the simulator's own, and each changed what it excuses:
 

@@ -41,6 +41,43 @@ Two ideas were dropped:
 - *Counting how often a rumour was already known*, and dropping it then, would save the 550 bytes. But a team that meets only
   itself would drop a rumour before the driver comes.
 
+## Uneven cases
+
+The usual scenarios carry one or two revocations of old devices, each the last to arrive. That is the case that rumours were built
+for, so it says little about the others. `scenarios/uneven-revocations.jsonl` has 33 meetings that each differ in one way.
+Round trips, at `6bb57d7` and `35f8c4c` in turn on an idle machine, medians of three. No run is more than 0.1 from its median, but
+for the backlog (38 to 41).
+
+| carried, beside 300 other facts | scenario lines | by the dialer: before | after | by the listener: before | after |
+| --- | --- | --- | --- | --- | --- |
+| 1 device | 4, 7 | 1.72 | 1.74 | 1.26 | 1.25 |
+| 10 devices | 19, 31 | 1.86 | 1.84 | 2.48 | 2.47 |
+| 25 | 58, 85 | 3.39 | **2.14** | 2.74 | 2.81 |
+| 60 | 147, 209 | 3.86 | **2.63** | 3.24 | 3.32 |
+| 200 | 411, 613 | 7.59 | **6.18** | 7.74 | **6.80** |
+| a device that the peer has never heard of | 654, 666 | 3.17 | **1.77** | 4.07 | **2.33** |
+| 1, after a flood of revocations | 704, 714 | 3.01 | **1.95** | 1.34 | 1.35 |
+| 1, and the peer holds the flood | 717, 707 | 3.04 | **1.91** | 1.35 | 1.34 |
+| 1, before a flood of revocations | 684, 694 | 3.00 | 3.10 | 3.66 | 3.66 |
+| a revoked flooder's, of a key with a second sponsor | 727, 734 | 8.74 | 8.88 | 8.04 | 8.00 |
+| a subkey | 650, 662 | 4.94 | 4.90 | 4.03 | 3.99 |
+| a subkey, in a backlog of 40,000 | 675, 680 | 17 | 17 | 40 | 41 |
+
+The traces showed four wastes:
+
+- A dialer that could not decode the first sketch said nothing of its own revocations for another round trip. It now tells rumours
+  too, as many as its count exceeds the listener's, up to 64. A wrong guess costs up to 0.1 (the listener's column, and "before a flood").
+- A large honest difference was passed back twice, each side suspecting a crowd of the other's. Now only one that no sketch can hold is passed back, once.
+- A new key's revocation always failed once, for want of its enrollment. That now goes along if it arrived shortly before. At first
+  I did this for every revocation, and 48 of them took 4.7 round trips instead of 3.0; so it is done only for a few.
+- Each rumour that was news was sent straight back to its teller, as a revocation that "arrived during the meeting".
+
+The usual meeting is unchanged: 1.78 for the slowest 1%, and 1.26 times the floor, before and after.
+
+**What stays slow.** Two hundred revocations are 14 KB, so 2.3 round trips are airtime. A subkey's revocation waits for the main sketch, and then
+takes its turn among all the others of its class, of which that backlog has 4,000. A sketch for that class alone would cost bytes
+in every meeting, and was not built. Rumours for the second sponsor would have improved this table and not the case, since the thief chooses the order.
+
 ## Keeping the way clear
 
 - Messages are handled when the link can take an answer, not when they arrive. Otherwise the urgent answer would sit in a

@@ -27,5 +27,5 @@ fn devices_catch_up() {
 #[test]
 fn verdicts_are_right_under_every_flood() {
     let table = bench("trust --small 1000 --facts 2000 --flood 1000 --repeats 6");
-    assert!(table.contains("+ conflicting rosters, revoked"), "{table}");
+    assert!(table.contains("+ conflicting-rosters, revoked"), "{table}");
 }
