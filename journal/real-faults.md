@@ -110,6 +110,22 @@ The four runs after that fix found no further bug. Three times the judge was wro
 - A revocation lost its reply, and was signed again within the second to the same bytes. The judge dated it from the second request; now from the first.
 - It knew a flood only by a device's warning, but 2,400 rosters of a revoked key stayed behind with none. Now 256 or more missing facts below a revoked key pass for a flood too, as in the lab.
 
+### A review of those replacements
+
+Someone who wrote none of them tried to get a violation past each. Nine doctored histories passed the judge, and now fail.
+
+| check | what passed | now |
+| --- | --- | --- |
+| Events for each key or conflict | A made-up conflict hid a roster, and an event with another fact's id hid a revocation. One `burst` excused all of its author's facts. Nothing was owed after the last fact told, so silence passed | Conflicts and ids must be real. A burst excuses as many facts as it counts, and cannot count more than came. The stream's last cursor is recorded, and all before it is owed if arrivals gave the same cursor |
+| Dating from a lost request | An answer that used a fact before the fact's own date | It counts from that date at the earliest |
+| 256 missing facts as a flood | A lane of 500. And for freshness, any fact of a lane of 256 that was ever revoked, even if only that one was missing | The lane must hold 512. For freshness it must also be revoked by then, with 256 not yet shared. Half stays allowed, since devices only estimate a backlog |
+| The simulator's `was_caught_up` | Nothing. Its planted bug fails 8 of 200 seeds | Unchanged |
+| The Python client's retries | Nothing. Catching up allows none, where it allowed one. The new test has a fact sent in all three forms, and compares digests | Unchanged |
+| 3.2 round trips for dozens of revocations | It fails without the dialer's rumours (3.61), but left a carrier that dials (2.19) a whole round trip. A carrier that listens takes 3.05, so the name's "no more turns than one" was untrue | 2.3 for a carrier that dials, and the test is renamed |
+
+Four kept histories were judged again. Two gave no violation, as before. In the two that had the burst's bug, the stretches of events that fail rose from 8 to 17, and that bug explains every one.
+The two sentences changed in the API's document say no less than its table of events already did. A new run of 60 s with floods gave 0 violations in 78,564 requests.
+
 ## Not covered
 
 Lying peers, and clocks that are set, are left to the tests and the simulator.

@@ -1,5 +1,6 @@
 """Old cursors, events and exports leave out nothing that the device held."""
 import math
+from collections import Counter
 
 CURSORS, EVENTS, EXPORT = "cursors outlive a restart", "no event is skipped", "an export is whole"
 
@@ -26,16 +27,20 @@ def since_cursor(giver, run, call):
 
 
 def check_events(history, findings, call, arrivals):
-    """Up to the last fact that it told of, the stream owes every revoked key and live roster, or a burst by the author."""
+    """Up to its last cursor or the last fact that it told of, the stream owes every revoked key and live roster, but for bursts."""
     run, events = call.run, call.body["events"]
     told = {event["id"] for event in events if event["event"] in ("key_revoked", "roster_changed")}
-    if not told or not (listing := run.listed_after(call.end)):
+    if not (listing := run.listed_after(call.end)):
         return
     findings.count("events judged", len(told))
-    last = max(run.place.get(id, math.inf) for id in told)
-    findings.require(last < listing.length, EVENTS, call, "tells of a fact that is not in force")
-    bursts, trust = {event["author"] for event in events if event["event"] == "burst"}, run.trust(listing.length)
-    untold = [id for id in arrivals if run.place[id] < last and id not in told and id in history.views and history.views[id]["author"] not in bursts]
+    reach = max([run.length_at.get(call.body.get("next"), 0), *(run.place.get(id, math.inf) + 1 for id in told)])
+    findings.require(all(run.place.get(id, math.inf) < listing.length for id in told), EVENTS, call, "tells of a fact that is not in force")
+    trust, bursts = run.trust(listing.length), Counter()
+    for event in events:
+        findings.require(may_be_true(history, trust, event), EVENTS, call, f"tells of {event}, which the facts do not bear out")
+        if event["event"] == "burst":
+            bursts[event["author"]] += event["unreported"]
+    untold = [id for id in arrivals if run.place[id] < reach and id not in told and id in history.views]
     revoked = {event["key"] for event in events if event["event"] == "key_revoked"}
     in_conflict = {(event["team"], event["version"]) for event in events if event["event"] == "roster_conflict"}
 
@@ -45,8 +50,21 @@ def check_events(history, findings, call, arrivals):
             return trust.live([id]) and (body["team"], body["version"]) not in in_conflict
         return body["kind"] == "revocation" and body["key"] not in revoked
 
-    skipped = list(filter(is_owed, untold))
-    findings.require(not skipped, EVENTS, call, f"skipped {len(skipped)} facts, such as {skipped[:3]}")
+    skipped = Counter(history.views[id]["author"] for id in untold if is_owed(id)) - bursts
+    findings.require(not skipped, EVENTS, call, f"skipped facts of these authors, beyond their bursts: {dict(skipped)}")
+    signed = Counter(history.views.get(id, {}).get("author") for id in arrivals if trust.holds(id))
+    findings.require((bursts - signed).total() <= signed[None], EVENTS, call, f"bursts count more facts than came: {dict(bursts)}")
+
+
+def may_be_true(history, trust, event):
+    """An event that stands in for a fact must not be made up. A conflict may have lost its signer since."""
+    catalog = history.catalog
+    if event["event"] == "key_revoked":
+        return event["id"] not in history.views or event["id"] in catalog.revocations.get(event["key"], ())
+    if event["event"] == "roster_conflict":
+        bodies = map(catalog.body, filter(trust.holds, catalog.rosters.get(event["team"], ())))
+        return len({frozenset(body["members"]) for body in bodies if body["version"] == event["version"]}) > 1
+    return True
 
 
 def check_export(history, findings, call):

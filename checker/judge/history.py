@@ -10,8 +10,8 @@ from .rules import Catalog, Trust
 
 SIGNING = ("enrollments", "rosters", "revocations")
 MAY_HAVE_SIGNED = (None, "failed", "disk_full", "damaged")
-# Devices take no backlog under 512 facts for a flood, but they only estimate its size.
-SURELY_NO_FLOOD = 256
+# Devices take no backlog under 512 facts for a flood. They only estimate it, so half is allowed, in a lane of that many.
+LEAST_FLOOD, SURELY_NO_FLOOD = 512, 256
 DAMAGE = ("flip", "truncate", "delete")
 
 
@@ -156,7 +156,8 @@ class History:
                 elif call.op in SIGNING and call.error in MAY_HAVE_SIGNED and run.device:
                     self.lost_requests[self.keys[run.device]].append(call)
         for id, time in self.signed_at.items():  # asked for twice within a second, a fact comes out the same
-            self.signed_at[id] = min([time, *(call.start for call in self.lost_requests_for(self.views[id]))])
+            view = self.views[id]
+            self.signed_at[id] = min([time, *(max(call.start, view["date"]) for call in self.lost_requests_for(view))])
         self.catalog, self.numbering = Catalog(self.views), Numbering()
         self.runs_of = {}
         for device, timeline in self.timelines.items():
@@ -167,6 +168,15 @@ class History:
             run.work_out(self.numbering, self.catalog)
         self.id_of = {view["bytes"]: id for id, view in self.views.items()}
         self.flooders = {flood["key"] for run in self.runs for call in run.statuses() for flood in call.body["floods"]}
+        self.large_lanes = self.lanes_that_may_be_floods()
+
+    def lanes_that_may_be_floods(self):
+        """For each key that some device named as a flooder, or that has enough below it for a flood, those facts."""
+        lanes = defaultdict(list)
+        for id in self.views.keys() - {self.catalog.charter}:
+            for key in self.catalog.chain(id) or ():
+                lanes[key].append(id)
+        return {key: self.numbering.mask(ids) for key, ids in lanes.items() if key in self.flooders or len(ids) >= LEAST_FLOOD}
 
     def read(self, events):
         runs, latest, calls, last = {}, {}, {}, 0

@@ -51,7 +51,7 @@ def beyond_floods(history, ids, outcome, giver, taker):
     A flood lies below a key that some device named, or is a large backlog below a revoked key, of which none need warn.
     """
     chains = {id: history.catalog.chain(id) or () for id in ids if id in history.views}
-    backlogs = Counter(key for chain in chains.values() for key in chain if taker.revoked(key))
+    backlogs = Counter(key for chain in chains.values() for key in chain if key in history.large_lanes and taker.revoked(key))
 
     def in_flood(id):
         chain = chains.get(id, ())

@@ -74,7 +74,7 @@ class Daemon(Api):
     def events(self, cursor):
         """Reads until the stream is quiet, and keeps what came before its last `id:`."""
         def read():
-            events, whole = [], 0
+            events, whole, last = [], 0, None
             with self.response("GET", f"events?after={cursor}") as (response, line):
                 if response.status != 200:
                     return json.loads(response.read())
@@ -84,8 +84,8 @@ class Daemon(Api):
                         if text.startswith(b"data:"):
                             events.append(json.loads(text[5:]))
                         elif text.startswith(b"id:"):
-                            whole = len(events)
-            return {"events": events[:whole]}
+                            whole, last = len(events), int(text[3:])
+            return {"events": events[:whole], "next": last}
 
         return self.call("events", {"after": cursor}, read)
 

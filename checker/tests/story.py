@@ -2,7 +2,7 @@
 
 
 def view(id, author, via, **body):
-    return {"id": id, "author": author, "via": via, "body": body, "bytes": f"#{id}", "date": 1001}
+    return {"id": id, "author": author, "via": via, "body": body, "bytes": f"#{id}", "date": 1000}
 
 
 def enrollment(id, author, via, key, role):
@@ -134,7 +134,7 @@ class Story:
             self.note("request", n=-1, run=self.runs["a"], op="revocations", args={"key": key})
             self.note("reply", n=-1, body=None)
         self.call("a", "trusted", {"answer": "trusted"}, "before the revocation", key="C")
-        self.call("a", "revocations", REVOCATION, key="C")
+        self.call("a", "revocations", REVOCATION, "the revocation", key="C")
         self.call("a", "trusted", {"answer": "untrusted"}, "revoked key", key="C")
         self.call("a", "allowed", {"answer": "denied"}, "its subkey", key="S", team="t")
         self.call("a", "explain", {"standing": "cut_off", "team": {"allowed": False}}, "explanation", key="S", team="t")
@@ -155,6 +155,16 @@ class Story:
             self.call("a", "meetings", COMPLETE, address="b")
             self.follow("b")
         self.call("b", "fact", REVOCATION, "read back", id="rc")
+
+    def straggler(self, last, *rest):
+        for fact in rest:
+            self.call("a", "enrollments", fact, even_if_stale=True)
+        self.start("b", *ALL, *(fact["id"] for fact in rest))
+        self.link("b")
+        self.call("a", "enrollments", last, even_if_stale=True)
+        self.call("a", "meetings", CUT, address="b")
+        self.call("b", "trusted", error("stale"), "one fact short", key="A")
+        self.follow("b")
 
     def outsider(self):
         self.runs["s"] = len(self.events)
@@ -186,6 +196,8 @@ class Story:
         self.follow("b")
         self.time += 20
         self.call("b", "trusted", error("stale"), "long after", key="A")
+        if lane := self.said("a lane crosses but for its last fact", ()):
+            self.straggler(*lane)
 
     def wipe(self):
         self.note("fault", device="b", kind="flip")  # which must excuse nothing on the next disk

@@ -13,6 +13,19 @@ from .story import ALL, COMPLETE, REVOCATION, ROSTERS, Story, audit, enrollment,
 
 TRUSTED = {"answer": "trusted"}
 
+
+def told(ids, *more):
+    return {"events": [*events(*ids)["events"], *more]}
+
+
+def burst(unreported):
+    return {"event": "burst", "author": "A", "unreported": unreported}
+
+
+def junk(author, via, count):
+    return [enrollment(f"junk{n}", author, via, f"J{n}", "subkey") for n in range(count)]
+
+
 # (the promise, the label of a reply in the story, what is said instead)
 LIES = (
     (DURABLE, "facts after a crash", page(*ALL[:-1])),
@@ -71,6 +84,12 @@ LIES = (
     (EVENTS, "events", events("r1", "r2", "r3", "rc")),
     (EVENTS, "events after catching up", events("r1", "r2", "r3", "r3b")),
     (EVENTS, "events", events("r1", "r2", "r3", "r3b", "rc", "invented")),
+    (EVENTS, "events", told(["r1", "r3", "r3b", "rc"], {"event": "roster_conflict", "team": "t", "version": 2})),
+    (EVENTS, "events after catching up", told(["r1", "r2", "r3", "r3b"], {"event": "key_revoked", "key": "C", "id": "r1"})),
+    (EVENTS, "events", told(["r3", "r3b", "rc"], burst(1))),
+    (EVENTS, "events", told(["r3", "r3b", "rc"], burst(99))),
+    (EVENTS, "events", {**events("r1", "r2", "r3", "r3b"), "next": "rc"}),
+    (EVENTS, "events", {**events(), "next": "rc"}),
     (EXPORT, "export", export(ALL[:2], ALL[2:-2], ["ec", "rc"])),
     (EXPORT, "export", export(ALL, ["altered"])),
     (EXPORT, "export", export(ALL[:3], ALL[3:])),
@@ -123,9 +142,18 @@ class Doctored(unittest.TestCase):
         self.assertIn(VERDICT, violations(early))
         self.assertIn(VERDICT, violations({**early, "a revocation loses its reply": "B"}))
         self.assertEqual(violations({**early, "a revocation loses its reply": "C"}), {})
+        later = {**REVOCATION, "date": 1001}
+        self.assertIn(VERDICT, violations({**early, "a revocation loses its reply": "C", "the revocation": later}))
+
+    def test_a_burst_stands_for_as_many_facts_as_it_counts(self):
+        self.assertEqual(violations({"events": told(["r3", "r3b", "rc"], burst(2))}), {})
+
+    def test_a_revoked_lane_that_has_crossed_is_no_flood(self):
+        lane = {"a lane crosses but for its last fact": junk("C", "ec", 600)}
+        self.assertNotIn(STALE, violations(lane))
+        self.assertIn(STALE, violations({**lane, "one fact short": TRUSTED}))
 
     def test_only_a_large_backlog_below_a_revoked_key_may_stay_behind(self):
-        for author, via, count, may_stay in ("C", "ec", 300, True), ("C", "ec", 200, False), ("A", "ea", 300, False):
+        for author, via, count, may_stay in ("C", "ec", 512, True), ("C", "ec", 500, False), ("A", "ea", 600, False):
             with self.subTest(author=author, count=count):
-                backlog = [enrollment(f"junk{n}", author, via, f"J{n}", "subkey") for n in range(count)]
-                self.assertEqual(SAME not in violations({"a backlog stays behind": backlog}), may_stay)
+                self.assertEqual(SAME not in violations({"a backlog stays behind": junk(author, via, count)}), may_stay)

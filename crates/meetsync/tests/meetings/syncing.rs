@@ -69,7 +69,7 @@ fn a_revocation_is_not_sent_back_to_its_carrier() {
 }
 
 #[test]
-fn dozens_of_revocations_need_no_more_turns_than_one() {
+fn dozens_of_revocations_cost_their_airtime_and_at_most_one_more_round_trip() {
     both_ways(|order| {
         let net = Network::new();
         let (carrier, other) = net.pair(&[]);
@@ -77,8 +77,10 @@ fn dozens_of_revocations_need_no_more_turns_than_one() {
             net.teams.iter().flat_map(|team| [(&team[0], &team[1]), (&team[0], &team[2])]).collect();
         give(&carrier, &pairs.iter().map(|(admin, stolen)| net.revoke(admin, stolen)).collect::<Vec<_>>());
         let [dialer, listener] = order([&carrier, &other]);
+        // A turn is half a round trip, and neither bound has room for one.
+        let bound = if dialer.key() == carrier.key() { 2.3 } else { 3.2 };
         net.meet_until(dialer, listener, 1.0, || pairs.iter().all(|(_, stolen)| is_revoked(&other, stolen)))
-            .assert_reached_within(3.2);
+            .assert_reached_within(bound);
     });
 }
 
