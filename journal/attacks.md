@@ -58,7 +58,7 @@ The machine was busy, so times are rough. "One core" is a daemon pinned to one, 
 | any admitted key | Stop reading, and send messages of 1 MB in 8 meetings. There can be 64 | 480 MiB | 68 MiB. At most 5 MiB wait in a meeting, counted as decoded |
 | a stolen device | Send invalid facts in 60 meetings at once | on one core, an honest meeting was cut after 10 s | The slowest took 4 ms. One key's meetings take turns. **An admin's many keys still made it 7 s** |
 
-The tests are in `thieves/{full_disk,decoys,memory,signatures}.rs`, and beside the daemon's `schedule.rs` and `turns.rs`. The last tests the turns alone, not that the daemon takes them.
+The tests are in `thieves/{full_disk,decoys,memory,signatures}.rs`, and beside the daemon's `schedule.rs` and `turns.rs`. [A review](#can-the-second-rounds-tests-fail) tightened them.
 
 These failed:
 
@@ -84,6 +84,16 @@ Eleven bugs were planted in `trust/accepted.rs`, and seven were caught. One that
 - A kept search that forgot its keys passed, and so did one that missed new enrollments: a revocation also travels with its key's enrollment. A new test gives both sides the enrollment first.
 
 All three now fail, and no assertion was removed or loosened.
+
+### Can the second round's tests fail?
+
+Someone who wrote none of them planted bugs. No bug was found in the product.
+
+| planted | before | now |
+| --- | --- | --- |
+| Debts count for only four fifths, so a team's admin takes 29% of the reserve and a device 24% | All of `full_disk.rs` passed. Its one bound was a quarter, for a share of a fifth, and nothing measured the promised quarter | A new test holds an admin's keys to a quarter (32,480 of 131,072 bytes), and a device is held to a fifth (26,187) |
+| A peer's new name is ignored | `only_a_new_name_makes_an_announcement_news` passed, since a goodbye now makes a peer due too | It fails |
+| The daemon receives out of turn, sends out of turn, or joins no line | No test used the turns through a link | Each fails in `daemon/meetings/tests.rs` |
 
 ## What is left
 

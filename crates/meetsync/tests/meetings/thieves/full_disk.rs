@@ -94,6 +94,19 @@ fn a_thiefs_revocations_of_its_own_keys_leave_room_for_its_own_and_its_neighbour
 }
 
 #[test]
+fn the_keys_below_a_teams_admin_get_a_quarter_of_the_room() {
+    let net = Network::new();
+    let (keys, revocations) = junk(&net, &net.teams[3][..1], Role::Device);
+    let mut victim = Victim::new(&net, &keys);
+    for _ in 0..3 {
+        victim.is_given(&net.teams[3][0], &revocations, 20);
+        victim = victim.restarted();
+    }
+    let taken = (count_held(&victim.device, &revocations) * revocations[0].bytes().len()) as u64;
+    assert!((ROOM / 5..=ROOM / 4).contains(&taken), "{taken} of {ROOM}");
+}
+
+#[test]
 fn a_thiefs_revocation_fits_when_another_program_has_filled_what_it_left() {
     let net = Network::new();
     let thief = &net.teams[3][0];
@@ -116,7 +129,7 @@ fn a_thief_cannot_fill_the_reserve_with_its_own_revocation() {
         victim.device.add_facts(&copies[..count]).ok();
     }
     let taken = count_held(&victim.device, &copies) * copies[0].bytes().len();
-    assert!(taken as u64 <= ROOM / 4, "a device is at depth 4, and its share is a fifth");
+    assert!(taken as u64 <= ROOM / 5 + copies[0].bytes().len() as u64, "a device is at depth 4: {taken}");
     assert!(victim.hears(&[net.revoke(admin, stolen)], stolen));
 }
 

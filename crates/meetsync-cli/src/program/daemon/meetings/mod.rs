@@ -199,3 +199,6 @@ fn hold(
 fn spawn(meeting: impl FnOnce() + Send + 'static) -> io::Result<()> {
     std::thread::Builder::new().name("meeting".into()).spawn(meeting).map(drop)
 }
+
+#[cfg(test)]
+mod tests;

@@ -289,8 +289,11 @@ mod tests {
         schedule.add("peer".into(), named("old"), now);
         assert_eq!(schedule.start(now), None);
         schedule.add("peer".into(), named("new"), now);
-        schedule.forget(&named("old"), now);
         assert_eq!(schedule.next_due(), Some(now));
+        schedule.forget(&named("old"), now);
+        schedule.start(now).unwrap();
+        schedule.ended("peer", Attempt::Unreachable, None, now, 0.0);
+        assert!(schedule.next_due().is_some(), "the goodbye was not in its present name");
         schedule.forget(&named("new"), now);
         schedule.start(now).unwrap();
         schedule.ended("peer", Attempt::Unreachable, None, now, 0.0);
