@@ -1,10 +1,10 @@
 //! Deciding, within one commit, which verified facts are stored, wait or are refused.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use itertools::Itertools;
 
-use super::essential::Essentials;
+use super::essential::{Chosen, Essentials};
 use super::shares::{Debts, Shares};
 use super::{Delivery, Intake, Ledger, Refusal, Take, validity};
 use crate::fact::{Fact, FactId, Verified};
@@ -16,7 +16,7 @@ pub(super) struct Admission<'a> {
     ledger: &'a Ledger,
     draft: Draft<'a>,
     /// The only facts that may be taken, if not all may.
-    essential: Option<HashSet<FactId>>,
+    essential: Option<Chosen>,
     /// Facts of this batch that wait for another, by the one that they wait for.
     parked: HashMap<FactId, Vec<Verified>>,
     has_pending: bool,
@@ -78,6 +78,9 @@ impl<'a> Admission<'a> {
     }
 
     pub fn admit_group(&mut self, group: &[Verified]) -> Result<Delivery> {
+        if self.lacks_its_revocation(group)? {
+            return Ok(Delivery::Incomplete);
+        }
         let (charter, essential) = (&self.ledger.charter, self.essential.as_ref());
         let admit_all = |draft: &mut Draft| {
             let mut new = Vec::new();
@@ -112,6 +115,19 @@ impl<'a> Admission<'a> {
         self.draft.commit()
     }
 
+    /// Whether a new fact of `group` was chosen for a revocation outside it. That one may prove invalid, and a
+    /// thief would then have spent the room that is kept for its own revocation, and stayed trusted.
+    fn lacks_its_revocation(&self, group: &[Verified]) -> Result<bool> {
+        let Some(chosen) = &self.essential else { return Ok(false) };
+        let is_outside = |revocation: &FactId| group.iter().all(|fact| fact.id() != *revocation);
+        for fact in group.iter().filter(|fact| chosen.get(&fact.id()).is_some_and(is_outside)) {
+            if self.draft.get(&fact.id())?.is_none() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Admits whatever was waiting for a new fact, in this same commit: the set must never have held an
     /// enrollment and the revocation that waited for it without that being in force.
     fn release_dependents(&mut self, new: &Fact) -> Result<()> {
@@ -136,11 +152,7 @@ impl<'a> Admission<'a> {
 }
 
 /// Starts a commit, and says which of `facts` it may take, if not all.
-fn draft_for<'a>(
-    ledger: &'a Ledger,
-    facts: &[Fact],
-    take: Take,
-) -> Result<(Draft<'a>, Option<HashSet<FactId>>)> {
+fn draft_for<'a>(ledger: &'a Ledger, facts: &[Fact], take: Take) -> Result<(Draft<'a>, Option<Chosen>)> {
     let store = ledger.store();
     // Room is judged under the lock, or many meetings at once would all find the same room.
     let needs_reserve = || store.needs_reserve_for(facts.iter().map(|fact| fact.bytes().len() as u64).sum());
@@ -164,16 +176,11 @@ fn draft_for<'a>(
     Ok((draft, Some(chosen)))
 }
 
-fn admit(
-    draft: &mut Draft,
-    charter: &Fact,
-    essential: Option<&HashSet<FactId>>,
-    fact: &Verified,
-) -> Result<Attempt> {
+fn admit(draft: &mut Draft, charter: &Fact, essential: Option<&Chosen>, fact: &Verified) -> Result<Attempt> {
     if fact.id() == charter.id() || draft.get(&fact.id())?.is_some() {
         return Ok(Attempt::Held);
     }
-    if essential.is_some_and(|essential| !essential.contains(&fact.id())) {
+    if essential.is_some_and(|essential| !essential.contains_key(&fact.id())) {
         return Ok(Attempt::Refused(Refusal::DiskFull));
     }
     if let Some(missing) = draft.missing(fact)?.pop() {

@@ -13,6 +13,9 @@ use crate::store::{Lane, Result, View};
 /// No honest peer sends more with one revocation.
 const MAX_NEEDED: usize = 128;
 
+/// The facts that may be taken, each with the revocation for whose sake it is.
+pub(super) type Chosen = HashMap<FactId, FactId>;
+
 /// The revocations that are wanted among some facts.
 pub(super) struct Essentials<'f> {
     facts: HashMap<FactId, &'f Fact>,
@@ -34,8 +37,10 @@ impl<'f> Essentials<'f> {
     pub fn among(trust: &Trust, facts: &'f [Fact], take: Take) -> Result<Self> {
         let view = trust.view();
         let revocations = || facts.iter().filter_map(|fact| Some((fact.as_revocation()?, fact.id())));
+        // Only an invalid revocation names a roster, and one in the log would end all debts.
+        let may_be_needed = |fact: &&Fact| fact.as_roster().is_none();
         let mut this = Self {
-            facts: facts.iter().map(|fact| (fact.id(), fact)).collect(),
+            facts: facts.iter().filter(may_be_needed).map(|fact| (fact.id(), fact)).collect(),
             costs: HashMap::new(),
             lowest_revocations: revocations().map(|(body, id)| (body.key, id)).into_grouping_map().min(),
             wanted: Vec::new(),
@@ -71,14 +76,14 @@ impl<'f> Essentials<'f> {
     }
 
     /// The facts to take: all that are wanted and needed, or as many as `shares` has room for.
-    pub fn choose(&self, mut shares: Option<Shares>) -> HashSet<FactId> {
-        let (mut chosen, mut ended) = (HashSet::new(), HashSet::new());
+    pub fn choose(&self, mut shares: Option<Shares>) -> Chosen {
+        let (mut chosen, mut ended) = (Chosen::new(), HashSet::new());
         for Wanted { id, key, is_urgent } in &self.wanted {
             let Some(needed) = self.needed_by(*id, &chosen) else { continue };
             let costs = needed.iter().filter_map(|id| self.costs.get(id)).collect_vec();
             let ends = Some(key).filter(|key| !ended.contains(key));
             if shares.as_mut().is_none_or(|shares| shares.take(&costs, ends, *is_urgent)) {
-                chosen.extend(needed);
+                chosen.extend(needed.into_iter().map(|fact| (fact, *id)));
                 ended.insert(key);
             }
         }
@@ -86,10 +91,11 @@ impl<'f> Essentials<'f> {
     }
 
     /// A revocation, what it names, and the revocations of the keys that those enroll. `None` if they are too many.
-    fn needed_by(&self, revocation: FactId, chosen: &HashSet<FactId>) -> Option<HashSet<FactId>> {
+    fn needed_by(&self, revocation: FactId, chosen: &Chosen) -> Option<HashSet<FactId>> {
         let (mut needed, mut next) = (HashSet::new(), vec![revocation]);
         while let Some(id) = next.pop().filter(|_| needed.len() <= MAX_NEEDED) {
-            if let Some(fact) = self.facts.get(&id).filter(|_| !chosen.contains(&id) && needed.insert(id)) {
+            if let Some(fact) = self.facts.get(&id).filter(|_| !chosen.contains_key(&id) && needed.insert(id))
+            {
                 next.extend(fact.names());
                 next.extend(fact.as_enrollment().and_then(|body| self.lowest_revocations.get(&body.key)));
             }

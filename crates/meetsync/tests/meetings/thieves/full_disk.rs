@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use meetsync::fact::{Fact, Role};
+use meetsync::fact::{Body, Fact, Revocation, Role};
 use meetsync::meeting::Outcome;
 use meetsync::meeting::wire::{Message, Packed};
 use meetsync::platform::Disk;
@@ -67,6 +67,43 @@ fn junk(net: &Network, sponsors: &[Member], role: Role) -> (Vec<Fact>, Vec<Fact>
         (key.enrollment(), net.revoke(sponsor, &key))
     };
     sponsors.iter().cycle().take(JUNK).map(both).unzip()
+}
+
+/// `fact`, and a well-signed but invalid revocation of `thief` that names it.
+fn with_false_revocation(net: &Network, thief: &Member, fact: Fact) -> [Fact; 2] {
+    let revocation = Revocation { key: thief.key(), enrollment: fact.id(), cosignatures: Vec::new() };
+    [fact, net.sign(thief, Body::Revocation(revocation))]
+}
+
+#[test]
+fn an_invalid_revocation_does_not_carry_junk_into_the_reserve() {
+    let net = Network::new();
+    let (thief, victim) = (&net.teams[3][0], Victim::new(&net, &[]));
+    for _ in 0..JUNK {
+        let junk = net.enroll(thief, Role::Device).enrollment();
+        victim.is_given(thief, &with_false_revocation(&net, thief, junk), 2);
+    }
+    assert_eq!(victim.disk.free_bytes().unwrap(), RESERVE - 1);
+    assert!(victim.hears(&[net.revoke(&net.coordinators[0], thief)], thief));
+}
+
+#[test]
+fn a_full_device_takes_a_revocation_with_the_enrollments_that_it_lacks() {
+    let net = Network::new();
+    let victim = Victim::new(&net, &[]);
+    let deputy = net.enroll(&net.teams[3][0], Role::Admin);
+    let stolen = net.enroll(&deputy, Role::Device);
+    assert!(victim.hears(&[deputy.enrollment(), stolen.enrollment(), net.revoke(&deputy, &stolen)], &stolen));
+}
+
+/// A roster in the log is taken to show that there was room, which ends all debts.
+#[test]
+fn no_revocation_brings_a_roster_into_the_reserve() {
+    let net = Network::new();
+    let (thief, victim) = (&net.teams[3][0], Victim::new(&net, &[]));
+    let facts = with_false_revocation(&net, thief, net.roster(thief, 1, &[]));
+    victim.device.add_facts(&facts).unwrap();
+    assert_eq!(count_held(&victim.device, &facts), 0);
 }
 
 #[test]
