@@ -159,6 +159,7 @@ impl Message {
         const BYTES_PER_PIECE: usize = 128;
         let pieces = match self {
             Self::Urgent { aside, .. } => aside.0.len(),
+            Self::Withheld(floods) => floods.0.len(),
             Self::Open(open) => open.floods.0.len(),
             Self::Opened(opened) => opened.floods.0.len(),
             Self::Close { floods, .. } => floods.0.len(),

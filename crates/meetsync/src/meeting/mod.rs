@@ -10,8 +10,8 @@
 //! `flood` finds the lanes that must wait until all the others have crossed, and `offers` gets the
 //! revocations that matter out of them.
 //!
-//! Each part uses only those before it here: `list`, `sets`, `message`, `channel`, `flood`, `host`, `transfer`,
-//! `offers`, `table`, `rumours`, `urgent`, `reconcile`, `exchange`, `peer`, `stages`.
+//! Each part uses only those before it here: `failure`, `report`, `pace`, `list`, `sets`, `message`, `channel`,
+//! `flood`, `host`, `transfer`, `offers`, `table`, `rumours`, `urgent`, `reconcile`, `exchange`, `peer`, `stages`.
 
 mod channel;
 mod exchange;

@@ -42,7 +42,8 @@ fn an_admitted_peer_cannot_leave_megabytes_waiting() {
     let victim = net.device(&net.teams[20][4], &[]);
     let aside = vec![Path::default(); 8192].into_iter().collect();
     let large_once_decoded = Message::Urgent { aside, gauge: Default::default(), cells: Default::default() };
-    for message in [Message::Cells(vec![0; 100_000].into()), large_once_decoded] {
+    let withheld = Message::Withheld(vec![Path::default(); 8192].into_iter().collect());
+    for message in [Message::Cells(vec![0; 100_000].into()), large_once_decoded, withheld] {
         let report = tell(&net, &net.teams[3][3], &victim, vec![vec![], vec![message; 100]]);
         assert!(
             report.reason.as_ref().is_some_and(|why| why.contains("faster than it listens")),
