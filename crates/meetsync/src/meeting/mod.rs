@@ -189,8 +189,9 @@ impl Meeting {
 
     /// Works until there is something to send, or nothing left to do.
     fn prepare(&mut self, host: &Host) -> Result<()> {
-        self.watch_peer(host)?;
         loop {
+            // At every step, since a rumour may be of the peer itself.
+            self.watch_peer(host)?;
             if let Stage::Exchanging(exchange) = &mut self.stage {
                 let is_idle = self.waiting.iter().all(Message::can_wait);
                 exchange.poll(host, &mut self.outgoing, is_idle)?;

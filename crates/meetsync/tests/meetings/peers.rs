@@ -1,7 +1,7 @@
 //! The table of who gets what.
 
 use meetsync::fact::Role;
-use meetsync::meeting::Outcome;
+use meetsync::meeting::{Outcome, Side};
 use meetsync::{Device, Error};
 
 use crate::link::both_ways;
@@ -105,4 +105,20 @@ fn a_thief_cannot_silence_the_guardians_by_revoking_them() {
             .assert_reached_within(5.0);
         assert_eq!(held(&honest).len(), before + 1);
     });
+}
+
+/// The rumour made the two stores equal, so the dialer once agreed, and the revoked device became fresh.
+#[test]
+fn a_peer_whose_revocation_comes_as_its_own_rumour_is_refused() {
+    let net = Network::new();
+    let [admin, _, _, stolen, ..] = &net.teams[3][..] else { unreachable!() };
+    let (honest, revoked) =
+        (net.device(&net.teams[20][4], &[]), net.device(stolen, &[net.revoke(admin, stolen)]));
+    let mut sessions = [honest.meet(Side::Dialer).unwrap(), revoked.meet(Side::Listener).unwrap()];
+    // Each flight arrives whole, as it does on a fast link.
+    for from in [0, 1].repeat(4) {
+        let flight: Vec<u8> = std::iter::from_fn(|| sessions[from].transmit()).flatten().collect();
+        sessions[1 - from].receive(&flight);
+    }
+    assert_eq!(sessions.map(|session| session.finish().outcome), [Outcome::Refused; 2]);
 }
