@@ -74,6 +74,8 @@ A cap for each author or sponsor fails against an admin, who has any number of k
 So what a fact takes is a debt of every key on its chain, and it fits while more is left than those debts add up to. The debts are read from the end of the log, and a key's own are not held against its revocation.
 
 The first version locked honest revocations out of a disk that another program had filled, since it took the log's ordinary tail for debts. Now debts shrink with the room, and none is older than the last roster.
+The second chose facts before it knew them to be valid. An invalid revocation of the thief itself had the thief's debts forgiven, and the junk that it named stayed: 3 bytes of 64 KiB were left.
+Now a peer's fact is taken only in one group with the revocation that it was chosen for. Facts added locally come in no groups, so each such file can still bring 16 KiB for each key that it falsely revokes.
 A thief can still fill all but the reserve. That needs a cap on a lane's facts that outlasts meetings and restarts, and nothing yet tells a large honest lane from a slow thief.
 
 ### Can the tests of shared keys fail?
