@@ -44,6 +44,7 @@ something arrives. A scripted test stalled; once the simulator asked as an app d
 | 21 | A device that had not caught up **made its peer fresh**, in the second round of the meeting that caught it up. The simulator excused it. | the [history checker](real-faults.md) | It vouches only if it had caught up before the meeting. The simulator now fails 106 of 2,000 seeds on it. |
 | 22 | A burst of one author's revocations hid another's of the same key from the event stream. | the history checker | The burst is left out first. |
 | 23 | A liar's empty piece of a sketch took a counter below zero: a panic where arithmetic is checked. | reading | It ends the meeting. |
+| 24 | A log file from another history that ended at the very byte that the head names was taken as it was, and a revocation was **lost unnoticed**. We knew of this and had left it, thinking it far-fetched. But facts come in few sizes. | `LossNoticed`, seed 59,930, once other changes had reshuffled the seeds | The head holds the last record's checksum. |
 
 Four failures were the simulator's own, and each changed what it excuses:
 
@@ -56,9 +57,6 @@ Two changes went with bug 19. The checker now counts a peer whose chain is store
 may have been, if the device dies or finds damage in that call), and it no longer lets any refused meeting refresh a device.
 
 Bugs 1 to 4, 7 to 10, 16 and 18 have scripts, and the fuzzer's inputs are kept. Bugs 5, 6, 11, 17 and 19 are guarded only by the long run.
-
-Known and left: a segment from another history that differs only in its unindexed tail, and ends at the very byte that the head names, is taken as it is.
-The verdicts are right for the facts then held, but the loss goes unnoticed, as after a whole rollback. No seed has hit it.
 
 ## Planted bugs
 

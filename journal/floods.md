@@ -34,8 +34,32 @@ Single runs on a busy machine, of `scenarios/floods.jsonl`, `scenarios/harder-fl
 | Junk revocations used up their sponsor's share, and honest rosters of that region went last | 1,146 ms | a key and its sponsor have separate shares, and the revocation of a key that the peer holds is never held back |
 | **A liar's flood was remembered.** One trusted peer named every region; later backlogs there were then set aside as floods, used up the cap, and the hint spread | found by reading; `tests/meetings/liars.rs` shows 0 facts moved | a remembered lane is set aside only if its backlog is again beyond its history, and counts against the cap only once it has grown so (`ad5d2a7`) |
 
-Our wrong guess was that the threshold would be the hard part. It hardly matters: under it, a flood crosses in a second or two,
-after the others' share. The hard parts were telling the end of an honest catching up from a flood, and not believing peers.
+The hard parts were telling the end of an honest catching up from a flood, and not believing peers.
+
+## Floods that fit in a sketch
+
+We had written here that the threshold hardly matters, since a small flood crosses in a second or two, after the others' share.
+That was wrong. The honest facts did cross first, but **a device becomes fresh only when a round closes**, and that waited for the
+flood. With 1,000 junk facts and 300 honest ones, a meeting of 2 s left both sides stale. With 1,000,000 it did not.
+
+| option | |
+| --- | --- |
+| descend whenever more than 512 facts differ | not built: two or three more round trips in every large honest meeting |
+| scout beside the transfer | not built: the junk has been asked for by then, and the round waits for it |
+| **the sender sifts the facts that it knows to be missing** | it has their exact lanes, so an honest meeting pays no round trip. The dialer needs one new message, `Withheld` |
+
+Sifting alone took the stale answers of `scenarios/small-floods.jsonl` from 5 of 48 to 3. The rest went once descents divided a region
+from a backlog of 512, not 1,000. At `6bb57d7` and `35f8c4c` in turn, three runs each on an idle machine:
+
+| | before | after |
+| --- | --- | --- |
+| stale after 2 s, of 48 | 5, 5, 5 | **0, 0, 0** |
+| slowest time for the honest facts, ms | 1,203, 1,202, 1,203 | 846, 835, 853 |
+| the whole flood crossed in those 2 s, of 48 | 29, 29, 29 | 21, 21, 21 |
+| `week-behind`: facts in a cut meeting, median | 1,921, 1,952, 1,943 | 1,939, 1,928, 1,933 |
+| the same, in its best meeting | 2,723, 2,707, 2,705 | 2,576, 2,579, 2,568 |
+
+So the price is a later end to the flood itself, and 5% of a backlog's best meeting. Below 512 facts, or in a shorter meeting, the gap remains.
 
 ## Where this departs from the design
 

@@ -45,7 +45,7 @@ Two ideas were dropped:
 
 The usual scenarios carry one or two revocations of old devices, each the last to arrive. That is the case that rumours were built
 for, so it says little about the others. `scenarios/uneven-revocations.jsonl` has 33 meetings that each differ in one way.
-Round trips, at `6bb57d7` and `35f8c4c` in turn on an idle machine, medians of three. No run is more than 0.1 from its median, but
+Round trips, at `6bb57d7` and `35f8c4c` in turn on an idle machine, medians of three. No run is more than 0.11 from its median, but
 for the backlog (38 to 41).
 
 | carried, beside 300 other facts | scenario lines | by the dialer: before | after | by the listener: before | after |
@@ -69,7 +69,7 @@ The traces showed four wastes:
   too, as many as its count exceeds the listener's, up to 64. A wrong guess costs up to 0.1 (the listener's column, and "before a flood").
 - A large honest difference was passed back twice, each side suspecting a crowd of the other's. Now only one that no sketch can hold is passed back, once.
 - A new key's revocation always failed once, for want of its enrollment. That now goes along if it arrived shortly before. At first
-  I did this for every revocation, and 48 of them took 4.7 round trips instead of 3.0; so it is done only for a few.
+  we did this for every revocation, and 48 of them took 4.7 round trips instead of 3.0; so it is done only for a few.
 - Each rumour that was news was sent straight back to its teller, as a revocation that "arrived during the meeting".
 
 The usual meeting is unchanged: 1.78 for the slowest 1%, and 1.26 times the floor, before and after.

@@ -54,8 +54,8 @@ pub mod wire {
     pub use super::transfer::Packed;
 }
 
-/// An honest peer never has this many messages unanswered.
-const MAX_WAITING_MESSAGES: usize = 128;
+/// An honest peer never has this many messages unanswered. Each flood can cause five offers, and as many answers.
+const MAX_WAITING_MESSAGES: usize = 128 + 10 * sets::Aside::MAX_PATHS;
 /// Nor so much in them: it is more than a full list of ids for each question that may be in flight.
 const MAX_WAITING_ROOM: usize = 5 << 20;
 

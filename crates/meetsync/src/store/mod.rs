@@ -13,6 +13,7 @@ mod draft;
 mod error;
 mod files;
 mod filing;
+mod head;
 mod health;
 mod index;
 mod lane;
@@ -49,7 +50,7 @@ pub use snapshot::Snapshot;
 pub use view::{Link, View};
 
 /// Changes whenever a store written before can no longer be read.
-pub const STORE_FORMAT: u32 = 5;
+pub const STORE_FORMAT: u32 = 6;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use super::appender::Appender;
 use super::error::{Result, StoreError, damaged};
+use super::head::Head;
 use super::health::Health;
 use super::index::RUNS;
 use super::log::{Log, Position, Record, SEGMENTS};
@@ -62,7 +63,7 @@ fn has_facts_from(disk: &dyn Disk, start: Position) -> Result<bool> {
 /// Puts a manifest in force whose segment is a new one.
 pub(super) fn create(disk: &dyn Disk, manifest: Manifest) -> Result<Manifest> {
     Appender::create_segment(disk, manifest.segment)?;
-    Appender::create_head(disk, manifest.segment)?;
+    Head::create(disk, manifest.segment)?;
     manifest.write(disk)?;
     Ok(manifest)
 }
@@ -78,8 +79,11 @@ pub(super) fn load(disk: &dyn Disk, manifest: &Manifest, health: &Arc<Health>) -
         return Err(damaged("the log is not the one that was indexed"));
     }
     let mut view = View::open(disk, manifest, health.clone())?;
-    let acknowledged = Appender::read_head(disk)?.max(manifest.indexed);
-    let mut appender = Appender::open(disk, manifest.segment, acknowledged)?;
+    let head = Head::read(disk)?;
+    let mut appender = Appender::open(disk, manifest.segment, head.end.max(manifest.indexed))?;
+    if !head.fits(disk, manifest.segment)? {
+        return Err(damaged("the log is not the one that was acknowledged"));
+    }
     let unacknowledged = whole_commits_after(disk, manifest, &appender)?;
     if !unacknowledged.is_empty() {
         // They may be in the page cache alone, even marked clean after a failed sync, so write them again.

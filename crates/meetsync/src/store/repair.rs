@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering;
 
 use super::appender::Appender;
 use super::error::Result;
+use super::head::Head;
 use super::health::Health;
 use super::index::{Index, RUNS, Run};
 use super::log::{Extent, History, Log, Position, Record, SEGMENTS};
@@ -26,20 +27,22 @@ impl Store {
         let mut appender = self.appender.lock();
         let damaged = self.health();
         let what = damaged.damage().cloned().unwrap_or_default();
-        let head =
-            Appender::read_head(disk).ok().map(|head| head.max(appender.as_ref().map_or(0, Appender::end)));
-        let is_same_log =
-            manifest.history_up_to(disk, manifest.indexed).is_ok_and(|history| history == manifest.history);
+        let head = Head::read(disk).ok();
+        let is_same_log = head.is_some_and(|head| head.fits(disk, manifest.segment).unwrap_or(false))
+            && manifest
+                .history_up_to(disk, manifest.indexed)
+                .is_ok_and(|history| history == manifest.history);
         manifest.update(disk, |manifest| {
             manifest.damage = Some(what.clone());
-            manifest.caught_up &= head.is_some() && is_same_log;
+            manifest.caught_up &= is_same_log;
             manifest.runs.clear();
         })?;
         // The old index goes first, to make room for the new.
         self.current.write().index = Index::default();
         manifest.remove_other_runs(disk)?;
 
-        let acknowledged = head.unwrap_or(0).max(manifest.indexed);
+        let written = head.map_or(0, |head| head.end.max(appender.as_ref().map_or(0, Appender::end)));
+        let acknowledged = written.max(manifest.indexed);
         let segments = self.segments(acknowledged)?;
         for segment in segments.iter().filter(|segment| segment.end > acknowledged) {
             self.make_durable(segment, acknowledged)?;

@@ -70,6 +70,27 @@ fn a_flipped_bit_anywhere() {
 }
 
 #[test]
+fn a_log_from_another_history_that_ends_at_the_same_byte() {
+    let (root, facts) = history(3);
+    let [other, own] = [1, 2].map(|version| {
+        let phone = fill(Phone::caught_up(&root), &facts);
+        phone.tidy();
+        phone.holding(&[root.roster("n", version, &[])])
+    });
+    let disk = copy_of(&*own.disk);
+    for (name, bytes) in
+        tamper::contents(&*other.disk).into_iter().filter(|(name, _)| name.starts_with("facts-"))
+    {
+        assert_eq!(disk.open(&name).unwrap().size().unwrap(), bytes.len() as u64);
+        disk.create(&name).unwrap().write_at(&bytes, 0).unwrap();
+    }
+    let phone = Phone::on(disk, &root, settings());
+    assert!(matches!(phone.fact(&facts[0].id()), Err(Error::Damaged(_))));
+    phone.tidy();
+    assert!(!phone.status().unwrap().caught_up);
+}
+
+#[test]
 fn a_file_cut_short() {
     check_all(|size| {
         let cut = |len: usize| {
