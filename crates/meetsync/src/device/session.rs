@@ -19,8 +19,7 @@ impl Device {
     /// Starts a meeting on a link that has just come up.
     pub fn meet(&self, side: Side) -> Result<Session, Error> {
         let seed = self.0.platform.entropy.seed().map_err(Error::Entropy)?;
-        self.store().view()?;
-        Ok(Session { meeting: Meeting::new(&self.host(), side, seed), device: self.clone() })
+        Ok(Session { meeting: Meeting::new(&self.host(), side, seed)?, device: self.clone() })
     }
 
     fn host(&self) -> Host<'_> {

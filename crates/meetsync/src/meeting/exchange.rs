@@ -10,7 +10,7 @@ use super::table::Table;
 use super::urgent::Urgent;
 use super::{Failure, Host, Report, Result, Side, rumours};
 use crate::fact::Key;
-use crate::store::{Generation, Position};
+use crate::store::Position;
 
 /// Each may take hundreds of bytes, and an honest peer's window never leaves so many to be acknowledged.
 const MAX_UNSENT_MESSAGES: usize = 1024;
@@ -19,8 +19,6 @@ pub struct Exchange {
     table: Table,
     urgent: Urgent,
     role: Role,
-    /// Positions mean nothing across a repair.
-    generation: Generation,
     /// The peer was not revoked when the log ended here.
     peer_checked_at: Position,
 }
@@ -44,7 +42,7 @@ impl Exchange {
                 Role::Leader(Box::new(leader))
             }
         };
-        Ok(Self { table, urgent, role, generation: view.generation(), peer_checked_at: Position::MAX })
+        Ok(Self { table, urgent, role, peer_checked_at: Position::MAX })
     }
 
     pub fn peer(&self) -> &Key {
@@ -54,9 +52,6 @@ impl Exchange {
     /// The peer, if it is revoked by now.
     pub fn revoked_peer(&mut self, host: &Host) -> Result<Option<Key>> {
         let trust = host.ledger.trust()?;
-        if trust.view().generation() != self.generation {
-            return Err(Failure::GaveUp("the store was mended meanwhile"));
-        }
         let is_revoked = self.peer_checked_at != trust.view().end() && trust.is_revoked(self.peer())?;
         if !is_revoked {
             self.peer_checked_at = trust.view().end();

@@ -35,6 +35,7 @@ mod urgent;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use crate::store::{self, Generation};
 use channel::Channel;
 pub use channel::LinkKey;
 use failure::{Failure, Result};
@@ -62,6 +63,8 @@ const MAX_WAITING_ROOM: usize = 5 << 20;
 pub struct Meeting {
     channel: Channel,
     side: Side,
+    /// No meeting outlasts a repair: positions mean nothing across one, and it may have lost the peer's revocation.
+    generation: Generation,
     stage: Stage,
     /// Messages are handled when the link can take an answer, so that urgent answers leave before slow work.
     waiting: VecDeque<Message>,
@@ -78,8 +81,9 @@ pub struct Meeting {
 }
 
 impl Meeting {
-    pub fn new(host: &Host, side: Side, seed: [u8; 32]) -> Self {
-        Self {
+    pub fn new(host: &Host, side: Side, seed: [u8; 32]) -> store::Result<Self> {
+        Ok(Self {
+            generation: host.ledger.store().view()?.generation(),
             channel: Channel::new(host.link_key, host.ledger.network(), side, seed),
             side,
             stage: Stage::Handshake,
@@ -91,7 +95,7 @@ impl Meeting {
             pace: Pace::new(host.now),
             report: Report::default(),
             proof: None,
-        }
+        })
     }
 
     pub fn receive(&mut self, host: &Host, bytes: &[u8]) {
@@ -167,11 +171,11 @@ impl Meeting {
         // What came before a broken frame is authentic, and is kept.
         let mut messages = Vec::new();
         let read = self.channel.read(bytes, &mut messages);
+        self.watch_peer(host)?;
         if let (Stage::Handshake, Some(peer)) = (&self.stage, self.channel.peer()) {
             self.report.peer = Some(peer);
             self.consider(host, peer, peer::by_store(host, &peer)?)?;
         }
-        self.watch_peer(host)?;
         if let Stage::Exchanging(exchange) = &mut self.stage {
             messages = exchange.take_transfers(host, messages)?;
         }

@@ -3,7 +3,7 @@
 use super::exchange::Exchange;
 use super::message::Message;
 use super::peer::{self, Admission};
-use super::{Host, Meeting, Outcome, Result};
+use super::{Failure, Host, Meeting, Outcome, Result};
 use crate::fact::Key;
 
 pub enum Stage {
@@ -60,6 +60,9 @@ impl Meeting {
 
     /// A peer's revocation can arrive at any moment, in this meeting or another. Nothing more may leave then.
     pub(super) fn watch_peer(&mut self, host: &Host) -> Result<()> {
+        if !matches!(self.stage, Stage::Over) && host.ledger.store().view()?.generation() != self.generation {
+            return Err(Failure::GaveUp("the store was mended meanwhile"));
+        }
         if let Stage::Exchanging(exchange) = &mut self.stage
             && let Some(peer) = exchange.revoked_peer(host)?
         {

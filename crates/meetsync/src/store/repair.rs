@@ -28,10 +28,13 @@ impl Store {
         let damaged = self.health();
         let what = damaged.damage().cloned().unwrap_or_default();
         let head = Head::read(disk).ok();
-        let is_same_log = head.is_some_and(|head| head.fits(disk, manifest.segment).unwrap_or(false))
-            && manifest
-                .history_up_to(disk, manifest.indexed)
-                .is_ok_and(|history| history == manifest.history);
+        // A head from before the manifest's time cannot say how much of the log was acknowledged.
+        let is_current = |head: &Head| head.end >= manifest.indexed.max(manifest.segment);
+        let is_same_log =
+            head.filter(is_current).is_some_and(|head| head.fits(disk, manifest.segment).unwrap_or(false))
+                && manifest
+                    .history_up_to(disk, manifest.indexed)
+                    .is_ok_and(|history| history == manifest.history);
         manifest.update(disk, |manifest| {
             manifest.damage = Some(what.clone());
             manifest.caught_up &= is_same_log;

@@ -28,6 +28,26 @@ fn a_false_cry_of_flood_does_not_keep_a_later_backlog_from_crossing_in_order() {
     });
 }
 
+/// The lane that the liar named was then plausible, and all that was honest in it waited with the flood.
+#[test]
+fn a_false_cry_of_flood_is_not_borne_out_by_a_real_one_in_a_narrower_lane() {
+    both_ways(|order| {
+        let net = Network::new();
+        let (victim, holder) = net.pair(&[]);
+        cry_flood(&net, &net.teams[3][3], &victim, &net.coordinators[..1], 0);
+        let flooder = &net.teams[0][0];
+        give(&holder, &(0..6000).map(|version| net.roster(flooder, version, &[])).collect::<Vec<_>>());
+        let honest = [net.roster(&net.coordinators[0], 1, &[])];
+        give(&holder, &honest);
+        let [dialer, listener] = order([&victim, &holder]);
+        net.meet(dialer, listener, 1.5).assert_both(Outcome::Honest);
+        assert_eq!(count_held(&victim, &honest), 1);
+        let warnings = victim.status().unwrap().floods;
+        assert_eq!(warnings.iter().map(|flood| flood.key).collect::<Vec<_>>(), [flooder.key()]);
+        assert!(victim.roster(&net.coordinators[0].scope).is_ok());
+    });
+}
+
 /// An empty piece once counted as one of those promised, and the next took the count below zero.
 #[test]
 fn an_empty_piece_of_a_sketch_ends_the_meeting() {

@@ -5,7 +5,7 @@
 
 use itertools::Itertools;
 
-use crate::meeting::sets::{Gauge, Selection};
+use crate::meeting::sets::{Aside, Gauge, Selection};
 use crate::store::{Path, Result, Section, View};
 use crate::trust::Trust;
 
@@ -53,10 +53,19 @@ impl<'a> Evidence<'a> {
 
 /// Whether a path that is only remembered as a flood may be set aside without a fresh judgement. Otherwise
 /// one lie about a whole region would keep every later backlog there from counting as honest.
+///
+/// Both sides must find it so, since only the one that holds a flood can tell that a narrower lane explains it.
 pub fn is_plausible(trust: &Trust, path: &Path, mine: &Gauge, theirs: &Gauge) -> Result<bool> {
+    const LEAST_SPREAD: u64 = 8;
     let (backlog, shared) = (mine.difference(theirs), mine.count.min(theirs.count));
     let is_harmless = path.is_own() || !trust.is_live(&path.split().0)?;
-    Ok(Evidence { path, backlog, shared, size: 0 }.excess(is_harmless) >= LEAST_FLOOD)
+    let is_large = Evidence { path, backlog, shared, size: 0 }.excess(is_harmless) >= LEAST_FLOOD;
+    if is_harmless || !is_large {
+        return Ok(is_large);
+    }
+    let lane = Selection::new(&Section::ALL, path.clone(), true);
+    let (parts, _) = lane.divide(trust.view(), &Aside::default(), false, None)?;
+    Ok(parts.values().all(|part| part.count < backlog / LEAST_SPREAD))
 }
 
 /// Judges the parts of `parent`. `None` if `parent` as a whole is the flood. It has at least so many

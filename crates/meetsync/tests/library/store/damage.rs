@@ -91,6 +91,21 @@ fn a_log_from_another_history_that_ends_at_the_same_byte() {
 }
 
 #[test]
+fn a_repair_does_not_take_the_word_of_a_head_older_than_the_manifest() {
+    let (root, facts) = history(6);
+    let phone = Phone::caught_up(&root);
+    let old_head = tamper::contents(&*phone.disk).into_iter().find(|(name, _)| name == "head").unwrap().1;
+    let disk = copy_of(&*fill(phone, &facts).disk);
+    disk.create("head").unwrap().write_at(&old_head, 0).unwrap();
+    for (name, _) in tamper::contents(&*disk).into_iter().filter(|(name, _)| name.starts_with("index-")) {
+        disk.remove(&name).unwrap();
+    }
+    let phone = Phone::on(disk, &root, settings());
+    phone.tidy();
+    assert!(!phone.status().unwrap().caught_up);
+}
+
+#[test]
 fn a_file_cut_short() {
     check_all(|size| {
         let cut = |len: usize| {

@@ -30,6 +30,8 @@ pub struct Leader {
     found: Aside,
     /// Those that the first round set aside, some at the dialer's suggestion.
     suggested: Vec<Path>,
+    /// Hints that this side found to be no floods, or too wide.
+    rejected: Vec<Path>,
     requests: Requests,
     rounds: u32,
     rounds_for_news: u32,
@@ -143,6 +145,7 @@ impl Leader {
             .iter()
             .cloned()
             .chain(host.floods.remembered())
+            .filter(|hint| !self.rejected.contains(hint))
             .sorted_by_key(|hint| Reverse(hint.0.len()))
         {
             // Narrowest first, and none may swallow another: a wide one is the likelier to be a lie.
@@ -168,14 +171,19 @@ impl Leader {
         if self.rounds == 1 {
             self.suggested = aside.paths().to_vec();
         }
-        let trust = host.ledger.trust()?;
-        for (path, gauge) in theirs.floods.0.iter().filter(|_| self.rounds == 1) {
-            if !is_plausible(&trust, path, &Gauge::under(trust.view(), path)?, gauge)? {
-                // The dialer added it blindly. It sees this side's gauges of all of them in the next round.
-                return self.open(host, table);
+        let round = Round::begin(host, table, &aside, theirs.caught_up)?;
+        let (trust, rejected_before) = (host.ledger.trust()?, self.rejected.len());
+        for (path, gauge) in theirs.floods.0.iter().filter(|(path, _)| !self.found.paths().contains(path)) {
+            // To a device with no history every lane would be plausible.
+            if round.is_first_catch_up(host)
+                || !is_plausible(&trust, path, &Gauge::under(trust.view(), path)?, gauge)?
+            {
+                self.rejected.push(path.clone());
             }
         }
-        let round = Round::begin(host, table, &aside, theirs.caught_up)?;
+        if self.rejected.len() > rejected_before {
+            return self.open(host, table);
+        }
         self.decode(host, table, Box::new(Attempt::new(round, theirs)?))
     }
 
