@@ -45,7 +45,7 @@ something arrives. A scripted test stalled; once the simulator asked as an app d
 | 22 | A burst of one author's revocations hid another's of the same key from the event stream. | the history checker | The burst is left out first. |
 | 23 | A liar's empty piece of a sketch took a counter below zero: a panic where arithmetic is checked. | reading | It ends the meeting. |
 | 24 | A log file from another history that ended at the very byte that the head names was taken as it was, and a revocation was **lost unnoticed**. We knew of this and had left it, thinking it far-fetched. But facts come in few sizes. | `LossNoticed`, seed 59,930, once other changes had reshuffled the seeds | The head holds the last record's checksum. |
-| 25 | A liar named a whole lane as a flood. Later a real flood inside it made that hint plausible, so **all that was honest in the lane waited**, and the meeting was called honest. | `Complete`, seed 107,700 | A wide hint is dropped if one child could explain an eighth of its backlog, and both sides must agree to it in every round. |
+| 25 | A liar named a whole lane as a flood. Later a real flood inside it made that hint plausible, so **all that was honest in the lane waited**, and the meeting was called honest. | `Complete`, seed 107,700 | A wide hint is dropped if one child could explain an eighth of its backlog, and both sides must agree to it in every round. Nor is its key warned of for the narrower flood. |
 | 26 | A repair took an old manifest's word that the device had caught up, though the head was older still. | `LossNoticed`, seed 113,860 | Such a head vouches for nothing. |
 | 27 | A meeting that was still in its handshake outlived a repair, which had lost the peer's revocation. | `Admission`, seed 193,155 | No meeting outlasts a repair. One that begins after it cannot know either. |
 

@@ -12,10 +12,11 @@ pub fn crowded(view: &View) -> Result<Vec<Path>> {
     search(view, &[Section::Urgent], 64, |_, held| held, |_| true)
 }
 
-/// Whether there is a flood at, above or below `path`, to a device that held nothing.
+/// Whether there is a flood around `path`, or by its key, to a device that held nothing.
 pub(super) fn stands_out(view: &View, path: &Path) -> Result<bool> {
     let overlaps = |other: &Path| other.holds(path) || path.holds(other);
-    Ok(!search(view, &Section::ALL, LEAST_FLOOD, |_, held| held, overlaps)?.is_empty())
+    let floods = search(view, &Section::ALL, LEAST_FLOOD, |_, held| held, overlaps)?;
+    Ok(floods.iter().any(|flood| flood.split().0.len() <= path.split().0.len()))
 }
 
 /// Takes the floods out of the facts that the peer is known to be `missing`, and names them. One that is small

@@ -126,7 +126,8 @@ impl FloodWatch {
             return Ok(u64::MAX);
         }
         let (view, floods) = (store.view()?, self.floods.lock().clone());
-        let taken: u64 = floods.iter().map(|flood| flood.taken(&view)).sum::<Result<_>>()?;
+        let taken: u64 =
+            floods.iter().map(|flood| flood.taken_apart_from(&floods, &view)).sum::<Result<_>>()?;
         let left = most.saturating_sub(taken + self.surcharges.load(Relaxed));
         Ok(if store.is_tight() { 0 } else { left })
     }
@@ -148,11 +149,13 @@ impl FloodWatch {
     pub fn warnings(&self, trust: &Trust, now: Duration) -> Result<Vec<FloodWarning>> {
         let floods = self.floods.lock().clone();
         let mut warnings = Vec::new();
-        for flood in floods {
+        for flood in &floods {
             let (lane, _) = flood.path.split();
             let unfinished = flood.is_unfinished(trust, now)?;
             if let Some(&key) = lane.last()
-                && (unfinished || flood.taken(trust.view())? > 0 || stands_out(trust.view(), &flood.path)?)
+                && (unfinished
+                    || flood.taken_apart_from(&floods, trust.view())? > 0
+                    || stands_out(trust.view(), &flood.path)?)
             {
                 let claimed = flood.claim.as_ref().filter(|_| unfinished).map_or(0, |claim| claim.total);
                 let facts = held(trust.view(), &flood.path)?.max(claimed);
@@ -166,8 +169,21 @@ impl FloodWatch {
 impl Flood {
     /// How much of it this device has taken, or zero while honest growth could explain that.
     fn taken(&self, view: &View) -> Result<u64> {
-        let taken = held(view, &self.path)?.saturating_sub(self.held_at_first);
-        Ok(if taken >= LEAST_FLOOD.max(self.held_at_first / 2) { taken } else { 0 })
+        Ok(self.unless_honest(held(view, &self.path)?.saturating_sub(self.held_at_first)))
+    }
+
+    /// The same, without the largest narrower flood in it. A lane that a liar named is not to blame for that.
+    fn taken_apart_from(&self, floods: &[Flood], view: &View) -> Result<u64> {
+        let mut explained = 0;
+        for narrower in floods.iter().filter(|other| other.path != self.path && self.path.holds(&other.path))
+        {
+            explained = explained.max(narrower.taken(view)?);
+        }
+        Ok(self.unless_honest(self.taken(view)?.saturating_sub(explained)))
+    }
+
+    fn unless_honest(&self, growth: u64) -> u64 {
+        if growth >= LEAST_FLOOD.max(self.held_at_first / 2) { growth } else { 0 }
     }
 
     fn claim(&mut self, view: &View, by: Lane, total: u64, now: Duration) -> Result<()> {

@@ -95,7 +95,10 @@ fn a_repair_does_not_take_the_word_of_a_head_older_than_the_manifest() {
     let (root, facts) = history(6);
     let phone = Phone::caught_up(&root);
     let old_head = tamper::contents(&*phone.disk).into_iter().find(|(name, _)| name == "head").unwrap().1;
-    let disk = copy_of(&*fill(phone, &facts).disk);
+    let phone = phone.holding(&facts);
+    // With all of it indexed, nothing lies beyond the head to raise doubt.
+    phone.tidy();
+    let disk = copy_of(&*phone.disk);
     disk.create("head").unwrap().write_at(&old_head, 0).unwrap();
     for (name, _) in tamper::contents(&*disk).into_iter().filter(|(name, _)| name.starts_with("index-")) {
         disk.remove(&name).unwrap();
