@@ -59,67 +59,72 @@ Four failures were the simulator's own, and each changed what it excuses:
 Two changes went with bug 19. The checker now counts a peer whose chain is stored by the very call that ends the meeting (or that
 may have been, if the device dies or finds damage in that call), and it no longer lets any refused meeting refresh a device.
 
-Bugs 1 to 4, 7 to 10, 16 and 18 have scripts, and the fuzzer's inputs are kept. Bugs 5, 6, 11, 17 and 19 are guarded only by the long run.
+Bugs 1 to 4, 7 to 10, 16 and 18 have scripts, and the fuzzer's inputs are kept. Bugs 5, 6, 11, 17 and 19 are guarded only by the long run, and 27 only by its seed, which lies beyond that run.
+An independent check took out the fixes of 25, 26 and 27 in turn: the tests of the first two failed, and so did that seed.
 
 ## Planted bugs
 
-`scripts/plant-bugs` applies each patch in `crates/meetsync-sim/planted` and runs seeds from 0, 500 at a time, until one fails.
+`scripts/plant-bugs` applies each patch in `crates/meetsync-sim/planted` and runs seeds from 0, 500 at a time, until one fails. At commit `4bf7b3e` all 17 were caught.
 
 | planted bug | seeds run | checks that failed (in how many seeds) |
 | --- | --- | --- |
-| A peer's facts are acknowledged though their commit failed. | 500 | Complete (27) |
-| Records and index blocks are used whatever their checksum. | 500 | OnlyValid (68), LossNoticed (4), Complete (3) |
-| A round closes on the sketch alone. | 500 | Complete (29) |
-| An enrollment travels without its key's revocation. | 500 | RevokedOnArrival (132) |
-| Of two rosters at one version, one is put in force. | 500 | Rosters (122) |
+| A peer's facts are acknowledged though their commit failed. | 500 | Complete (26) |
+| Records and index blocks are used whatever their checksum. | 500 | OnlyValid (71), LossNoticed (4), Complete (3) |
+| A round closes on the sketch alone. | 500 | Complete (30) |
+| An enrollment travels without its key's revocation. | 500 | RevokedOnArrival (41) |
+| Of two rosters at one version, one is put in force. | 500 | Rosters (120) |
 | A device that had caught up starts fresh. | 500 | Freshness (489) |
 | A meeting that was slept through counts from its end. | 500 | Bounded (34), Freshness (2) |
-| A commit does not sync the head. | 500 | NoFalseDamage (19), Durable (17), LossNoticed (8) |
-| Facts are shown as held before they are written. | 500 | Durable (5), NoFalseDamage (1) |
-| A commit does not sync the log. | 500 | NoFalseDamage (283), Durable (215) |
-| A log that is shorter than the head says is taken for a torn write. | 500 | Durable (36), LossNoticed (13) |
-| A new manifest's name is not synced. | 500 | Progress (95), NoFalseDamage (73) |
+| A device vouches for its peer in the meeting that catches it up. | 500 | Freshness (28) |
+| A commit does not sync the head. | 500 | NoFalseDamage (20), Durable (16), LossNoticed (7) |
+| Facts are shown as held before they are written. | 500 | Durable (6), NoFalseDamage (1) |
+| A commit does not sync the log. | 500 | NoFalseDamage (283), Durable (214) |
+| A log that is shorter than the head says is taken for a torn write. | 500 | Durable (37), LossNoticed (13) |
+| A new manifest's name is not synced. | 500 | Progress (94), NoFalseDamage (79) |
 | A revoked key gets a full meeting. | 500 | Admission (113) |
-| A revocation stops counting once its author is revoked. | 500 | RevocationFinal (93), Verdicts (4), Rosters (3) |
-| A batch with a bad signature is taken whole. | 500 | OnlyValid (336) |
-| Any message keeps a meeting open. | 500 | Bounded (10) |
+| A revocation stops counting once its author is revoked. | 500 | RevocationFinal (97), Verdicts (4), Rosters (3) |
+| A batch with a bad signature is taken whole. | 500 | OnlyValid (338) |
+| Any message keeps a meeting open. | 500 | Bounded (11) |
 
 ## The long runs
 
-Seeds 0 to 99,999, with overflow checks on. The first such run had 9 failures: bugs 16 to 19. After their fixes the same seeds had
-**none**, in 87 CPU-minutes (9 minutes on 12 cores).
+All with overflow checks on. 100,000 seeds take 80 CPU-minutes. A change to the sources reshuffles the seeds' stories, so a clean run vouches only for its own commit.
 
-| in that run | |
-| --- | --- |
-| meetings | 1,358,531 |
-| with a lying peer; recordings played back | 74,682; 114,643 |
-| power losses; deaths in the middle of a call | 1,131,997; 163,810 |
-| injuries; repairs; times that facts were lost to them | 478,002; 166,210; 108,728 |
-| commits in the middle of a job | 117,485 |
-| steps of a descent, and of a careful one, that were overheard | 5,549; 54,918 |
-| fleets that ended with two or more trusted devices, one caught up, and so had to answer | 52,137 |
-
-Each fuzz target ran for 10 CPU-minutes with no finding. Only `store` had any before that (bugs 13, 14 and 20), and its count was started again after
-each fix. It is also by far the slowest, since each input opens a store, mends it and holds two meetings, so it is the likeliest to have more.
-
-| target | inputs | edges covered |
+| commit | seeds | failed |
 | --- | --- | --- |
-| `fact` | 5,164,315 | 4,468 |
-| `message` | 70,493,149 | 829 |
-| `sums` | 33,554,432 | 167 |
-| `handshake` | 336,440 | 4,592 |
-| `dialer` | 158,808 | 9,950 |
-| `listener` | 162,468 | 10,548 |
-| `snapshot` | 255,808 | 4,109 |
-| `store` (two processes of 5 minutes) | 27,386 | 11,336 |
+| the first long run | 0 to 99,999 | 9: bugs 16 to 19 |
+| after those fixes, and again at `a6682ac` | 0 to 99,999 | none |
+| before `c797c89` | 0 to 99,999 | 1: bug 24 |
+| `c797c89` | 0 to 199,999 | 3: bugs 25 to 27 |
+| `ec13cb6` | 0 to 299,999 | none |
+| **`4bf7b3e`**, once, by an independent check | **0 to 399,999** | **none** |
 
-### Again, after the last fixes
+Nobody had run the last 100,000 of those before. Bugs 24 to 27 each showed in one seed of 100,000 or more, so rarer ones may remain.
 
-An independent check repeated both on commit `a6682ac`, once each. **None of seeds 0 to 99,999 failed** (89 CPU-minutes, 1,358,491 meetings, 1,131,998 power losses).
-Each fuzz target ran for 10 CPU-minutes from fresh first inputs, with **no finding**:
+| at `4bf7b3e`, in seeds 0 to 99,999 | |
+| --- | --- |
+| meetings | 1,357,891 |
+| with a lying peer; recordings played back | 74,766; 114,675 |
+| power losses; deaths in the middle of a call | 1,131,864; 163,906 |
+| injuries; repairs; times that facts were lost to them | 477,982; 166,419; 109,045 |
+| commits in the middle of a job | 117,570 |
+| steps of a descent, and of a careful one, that were overheard | 5,844; 56,119 |
+| sides of meetings that ended `honest` | 724 |
+| fleets that ended with two or more trusted devices, one caught up, and so had to answer | 52,094 |
 
-| `fact` | `message` | `sums` | `handshake` | `dialer` | `listener` | `snapshot` | `store` |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| 4,467,398 | 58,978,397 | 39,241,056 | 292,814 | 150,147 | 144,072 | 213,934 | 27,777 |
+**That check found one test failing at `4bf7b3e`.** The test of 500 seeds demands that some meeting end `honest`, and none did. Only seed 361 had reached that at `c797c89`, and by accident:
+a liar got a tiny lane set aside, and the link fell silent. Since the fix of bug 25 that hint is rejected. No promise was broken, but the short run covers floods thinly.
 
-Those are the inputs tried by the fuzzer's last report.
+At `4bf7b3e` each fuzz target ran for 10 CPU-minutes from fresh first inputs, with **no finding**. Only `store` has ever had any (bugs 13, 14 and 20).
+It is also by far the slowest, since each input opens a store, mends it and holds two meetings, so it is the likeliest to have more.
+
+| target | inputs, at the fuzzer's last report | edges covered |
+| --- | --- | --- |
+| `fact` | 4,368,603 | 4,571 |
+| `message` | 62,354,679 | 851 |
+| `sums` | 41,246,182 | 170 |
+| `handshake` | 332,862 | 4,952 |
+| `dialer` | 169,203 | 10,768 |
+| `listener` | 164,296 | 11,432 |
+| `snapshot` | 247,542 | 4,217 |
+| `store` | 21,871 | 11,456 |

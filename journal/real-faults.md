@@ -19,25 +19,25 @@ The recorder signs nothing itself: real devices make every fact, so it needs no 
 
 ## Runs
 
-10 virtual machines with one core each (43 to 50% busy at the median in the first run), 50 daemons, 8 minutes of load. All three runs had the same schedule of outside faults:
+10 virtual machines with one core each (43 to 50% busy at the median in the first run), 50 daemons, 8 minutes of load. All four runs had the same schedule of outside faults:
 **61 power losses** that drop unsynced writes, 7 partitions, 5 paused machines, disks filled on six machines (two for over three minutes, through further power losses), and one machine replaced.
 
-| | first run | after the fix | commit `a6682ac` |
-| --- | --- | --- | --- |
-| requests | 429,110 | 412,954 | 448,514 |
-| facts | 32,817 | 30,238 | 31,561 |
-| answers judged against the rules | 135,671 | 132,923 | 149,280 |
-| answers just before a crash, judged only for revocations | 123 | 125 | 143 |
-| complete meetings | 6,706 | 6,869 | 7,650 |
-| restarts that owed facts | 586 | 560 | 594 |
-| kills / wipes / old copies put back, by the recorder | 108 / 35 / 16 | 105 / 39 / 15 | 103 / 37 / 22 |
-| files damaged / repairs | 156 / 116 | 147 / 114 | 163 / 131 |
-| refusals as stale that were certainly due | 7,580 | 7,166 | 6,601 |
-| requests refused for a full disk | 945 | 839 | 902 |
-| devices that ended with the same digests, of those not revoked | 40 of 40 | 40 of 40 | 40 of 40 |
-| **violations** | **2, of one bug** | **0** | **0** |
+| | first run | after the fix | commit `a6682ac` | commit `4bf7b3e` |
+| --- | --- | --- | --- | --- |
+| requests | 429,110 | 412,954 | 448,514 | 412,881 |
+| facts | 32,817 | 30,238 | 31,561 | 28,276 |
+| answers judged against the rules | 135,671 | 132,923 | 149,280 | 121,985 |
+| answers just before a crash, judged only for revocations | 123 | 125 | 143 | 143 |
+| complete meetings | 6,706 | 6,869 | 7,650 | 6,482 |
+| restarts that owed facts | 586 | 560 | 594 | 561 |
+| kills / wipes / old copies put back, by the recorder | 108 / 35 / 16 | 105 / 39 / 15 | 103 / 37 / 22 | 117 / 40 / 7 |
+| files damaged / repairs | 156 / 116 | 147 / 114 | 163 / 131 | 142 / 118 |
+| refusals as stale that were certainly due | 7,580 | 7,166 | 6,601 | 13,797 |
+| requests refused for a full disk | 945 | 839 | 902 | 1,423 |
+| devices that ended with the same digests, of those not revoked | 40 of 40 | 40 of 40 | 40 of 40 | 40 of 40 |
+| **violations** | **2, of one bug** | **0** | **0** | **0** |
 
-Not all damage needs a repair: some hits the reserve, or the head's padding or spare copy. Judging a run takes 2.5 minutes on one core. [The checker's README](../checker/README.md#on-several-machines) has the commands.
+The last run had the [wider workload and stricter judge](#the-claims-listed-again). Not all damage needs a repair: some hits the reserve, or the head's padding or spare copy. Judging a run takes 2.5 minutes on one core. [The checker's README](../checker/README.md#on-several-machines) has the commands.
 
 ## What it found
 
@@ -87,11 +87,6 @@ A third review read the two tightenings that had had none. Neither was as strict
 | A repair's claim of no loss | A false "caught up" once any link had been up, even if every meeting was cut. And the loss of a fact acknowledged *after* the repair | Only a meeting that brought all that the peer held excuses the claim. Three doctored histories that passed now fail |
 | The lab's rule for a revocation that arrives midway | Any cut-off fact could be missing from a `complete` meeting, so a coordinator's revocation excused its whole region. And a revoked peer could get a `complete` meeting that moved nothing | Only a revoked key's flood may stay behind, less its accepted revocations, and a revoked peer must be refused. `run/outcome/tests.rs` has the cases |
 
-## After the last fixes
-
-The third run above is on commit `a6682ac`, and was made once. On the same commit, one run of `python3 -m checker local /tmp/run --seconds 120 --fault-gap 4` gave **0 violations**: 139,834 requests, 33,116 answers judged, 1,762 complete meetings,
-84 kills, 26 wipes, 21 old copies, 102 damaged files and 76 repairs. The 12 devices that were not revoked ended with the same digests.
-
 ## The claims, listed again
 
 Someone new listed [the claims](../docs/claims.md) from the documents before reading the checker. 30 of the lies that came of that passed the judge as it was. The worst gap: a device
@@ -125,6 +120,24 @@ Someone who wrote none of them tried to get a violation past each. Nine doctored
 
 Four kept histories were judged again. Two gave no violation, as before. In the two that had the burst's bug, the stretches of events that fail rose from 8 to 17, and that bug explains every one.
 The two sentences changed in the API's document say no less than its table of events already did. A new run of 60 s with floods gave 0 violations in 78,564 requests.
+
+## After the last fixes
+
+Someone who wrote none of the code made the fourth run above, and three on one machine, on commit `4bf7b3e`. Each was made once, and none had a violation.
+The run on 10 machines also judged 185,062 events, 89 catch-ups, 524 calls by outsiders, 19 snapshots and 34 repairs' claims of no loss. It had no floods.
+
+| `python3 -m checker local FOLDER --seconds 120` | `--fault-gap 4` | `--fault-gap 6 --bulk 1500` | `--fault-gap 6 --bulk 60`, on disks that fill |
+| --- | --- | --- | --- |
+| requests | 126,444 | 161,255 | 113,181 |
+| answers judged against the rules | 28,751 | 36,581 | 31,033 |
+| complete / honest meetings | 1,645 / 1 | 2,119 / 12 | 1,573 / 0 |
+| kills / wipes / old copies put back | 98 / 24 / 10 | 58 / 15 / 10 | 55 / 17 / 11 |
+| files damaged / repairs | 98 / 76 | 68 / 53 | 64 / 46 |
+| requests refused for a full disk | 0 | 0 | 474 |
+| devices that ended with the same digests, of those not revoked | 12 of 12 | 12 of 12 | 12 of 12 |
+| **violations** | **0** | **0** | **0** |
+
+[The simulator, the fuzzers and the planted bugs](faults.md#the-long-runs) were run again on the same commit.
 
 ## Not covered
 
