@@ -59,7 +59,7 @@ Four failures were the simulator's own, and each changed what it excuses:
 Two changes went with bug 19. The checker now counts a peer whose chain is stored by the very call that ends the meeting (or that
 may have been, if the device dies or finds damage in that call), and it no longer lets any refused meeting refresh a device.
 
-Bugs 1 to 4, 7 to 10, 16 and 18 have scripts, and the fuzzer's inputs are kept. Bugs 5, 6, 11, 17 and 19 are guarded only by the long run, and 27 only by its seed, which lies beyond that run.
+Bugs 1 to 4, 7 to 10, 16, 18 and 21 to 27 have scripts, and the fuzzer's inputs are kept. Bugs 5, 6, 11, 17 and 19 are guarded only by the long run.
 An independent check took out the fixes of 25, 26 and 27 in turn: the tests of the first two failed, and so did that seed.
 
 ## Planted bugs
@@ -114,6 +114,7 @@ Nobody had run the last 100,000 of those before. Bugs 24 to 27 each showed in on
 
 **That check found one test failing at `4bf7b3e`.** The test of 500 seeds demands that some meeting end `honest`, and none did. Only seed 361 had reached that at `c797c89`, and by accident:
 a liar got a tiny lane set aside, and the link fell silent. Since the fix of bug 25 that hint is rejected. No promise was broken, but the short run covers floods thinly.
+That one demand is now a script, which cuts a meeting inside each of the four floods, with each side as the holder, under all the checks. The seeds are the same.
 
 At `4bf7b3e` each fuzz target ran for 10 CPU-minutes from fresh first inputs, with **no finding**. Only `store` has ever had any (bugs 13, 14 and 20).
 It is also by far the slowest, since each input opens a store, mends it and holds two meetings, so it is the likeliest to have more.

@@ -1,6 +1,8 @@
 //! Bugs that seeds found, as scripts: a seed's story changes with the code, and these must not.
 //! A node checks every promise after every call, so most need no assertion of their own.
 
+use std::rc::Rc;
+
 use fastrand::Rng;
 use meetsync::fact::{Body, Fact, Guardians, Revocation, Role, Roster};
 use meetsync::meeting::Outcome;
@@ -12,7 +14,7 @@ use meetsync_sim::machine::{Failure, Injury};
 use meetsync_sim::node::{Node, Stage};
 use meetsync_sim::record::Record;
 use meetsync_sim::world::cast::{CAST, Member, scope};
-use meetsync_sim::world::pools::TWINS;
+use meetsync_sim::world::pools::{POOLS, TWINS};
 
 struct Script {
     stage: Stage,
@@ -55,9 +57,18 @@ impl Script {
     fn meet(
         &mut self,
         nodes: &mut [Node],
+        between: impl FnMut(&mut [Node]) -> Checked,
+    ) -> Checked<[Outcome; 2]> {
+        self.meet_with(Fate::default(), nodes, between)
+    }
+
+    fn meet_with(
+        &mut self,
+        fate: Fate,
+        nodes: &mut [Node],
         mut between: impl FnMut(&mut [Node]) -> Checked,
     ) -> Checked<[Outcome; 2]> {
-        let mut link = Link::open(nodes, [0, 1], Fate::default(), &self.stage, self.dice.fork())?.unwrap();
+        let mut link = Link::open(nodes, [0, 1], fate, &self.stage, self.dice.fork())?.unwrap();
         while link.is_open() {
             assert!(link.step(nodes)?, "the meeting stalled");
             between(nodes)?;
@@ -204,5 +215,51 @@ fn ids_that_cancel_in_every_sketch_still_cross() -> Checked {
         assert_eq!(script.meet(&mut nodes, |_| Ok(()))?, [Outcome::Complete; 2]);
         assert!(nodes.iter().all(|node| node.witness.model.valid.len() == 2));
     }
+    Ok(())
+}
+
+#[test]
+fn a_meeting_that_is_cut_inside_a_flood_ends_honest() -> Checked {
+    for (pool, holder) in itertools::iproduct!(&POOLS, 0..2) {
+        let Some(flooder) = pool.flooder.map(|name| CAST.member(name)) else { continue };
+        let mut script = Script::new(holder as u64);
+        script.stage.notary.register(&*pool.facts);
+        let mut nodes = [script.node("root-0")?, script.node("root-1")?];
+        for (node, author) in nodes.iter_mut().zip(["root-0", "root-1"]) {
+            node.add(&CAST.members.iter().flat_map(|member| &member.chain).collect::<Vec<_>>())?;
+            node.add(&[script.roster(author, 1)])?;
+        }
+        nodes[holder].add(&pool.facts)?;
+        // An admin's own flood may be set aside with its whole lane, but nothing above it may.
+        let busy_keys = Rc::new([flooder.key()].into());
+        let fate = Fate { cut_after_bytes: Some(60_000), busy_keys, ..Fate::default() };
+        assert_eq!(script.meet_with(fate, &mut nodes, |_| Ok(()))?, [Outcome::Honest; 2], "{}", pool.name);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_meeting_does_not_outlast_a_repair_that_lost_its_peers_revocation() -> Checked {
+    let mut script = Script::new(0);
+    let mut nodes = [script.node("north")?, script.node("admin-a")?];
+    let thief = CAST.member("admin-a");
+    nodes[0].add(&thief.chain)?;
+    nodes[0].add(&script.revocation("north", thief))?;
+    nodes[0].maintain(10)?;
+    let mut link =
+        Link::open(&mut nodes, [0, 1], Fate::default(), &script.stage, script.dice.fork())?.unwrap();
+
+    let victim = &mut nodes[0];
+    let image = victim.disk.image();
+    let log = victim.disk.open("facts-000000000000").unwrap();
+    log.truncate(log.size().unwrap() - 8).unwrap();
+    victim.witness.injured(Injury::Truncation, script.stage.notary.destroyed(&image, &victim.disk.image()));
+    victim.is_injured = true;
+    victim.call(|device| device.audit(&mut |_, _| {}).is_err())?;
+    victim.maintain(10)?;
+    assert!(!victim.witness.is_blind && !victim.witness.model.revoked.contains(&thief.key()));
+
+    while link.is_open() && link.step(&mut nodes)? {}
+    assert_eq!(link.outcomes()[0], Outcome::Cut);
     Ok(())
 }

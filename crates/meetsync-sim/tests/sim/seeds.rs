@@ -5,8 +5,9 @@ use meetsync_sim::world::cast::CAST;
 use meetsync_sim::world::pools::TWINS;
 use rayon::prelude::*;
 
-/// A simulator that stopped reaching one of these would pass without showing anything.
-const MUST_BE_REACHED: [&str; 13] = [
+/// A simulator that stopped reaching one of these would pass without showing anything. Few seeds end a
+/// meeting honest, so `a_meeting_that_is_cut_inside_a_flood_ends_honest` does that by design.
+const MUST_BE_REACHED: [&str; 12] = [
     "died in a call",
     "call failed",
     "commit during a job",
@@ -17,7 +18,6 @@ const MUST_BE_REACHED: [&str; 13] = [
     "link stalled",
     "step of a descent",
     "step of a careful descent",
-    "ended honest",
     "ended refused",
     "fleet agreed and answered",
 ];
