@@ -115,6 +115,9 @@ Nobody had run the last 100,000 of those before. Bugs 24 to 27 each showed in on
 **That check found one test failing at `4bf7b3e`.** The test of 500 seeds demands that some meeting end `honest`, and none did. Only seed 361 had reached that at `c797c89`, and by accident:
 a liar got a tiny lane set aside, and the link fell silent. Since the fix of bug 25 that hint is rejected. No promise was broken, but the short run covers floods thinly.
 That one demand is now a script, which cuts a meeting inside each of the four floods, with each side as the holder, under all the checks. The seeds are the same.
+Someone who did not write it planted seven bugs, and found it stricter than the demand but blind to three: a sponsor's or a region's lane set aside, and a revocation that waits behind its flood.
+It now has honest news from every other key that may enroll, and demands that both sides blame the flooder alone and that the hidden revocation crosses first. All seven fail.
+The other four were a root's lane set aside, `honest` too early, `honest` never, and `complete` with a live flood left.
 
 At `4bf7b3e` each fuzz target ran for 10 CPU-minutes from fresh first inputs, with **no finding**. Only `store` has ever had any (bugs 13, 14 and 20).
 It is also by far the slowest, since each input opens a store, mends it and holds two meetings, so it is the likeliest to have more.

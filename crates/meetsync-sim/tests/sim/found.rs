@@ -47,6 +47,19 @@ impl Script {
         self.sign(author, Body::Roster(Roster::new(scope("north/a"), version, [])))
     }
 
+    /// One enrollment by each other key that may sign any. They differ by `label`.
+    fn news_from_all_but(&self, silent: &Member, label: &str) -> Vec<Fact> {
+        let signs = |m: &&Member| m.key() != silent.key() && !m.is_stranger() && m.role() != Role::Subkey;
+        let enroll = |sponsor: &Member| {
+            let recruit = Member::named(&format!("{label}-{}", sponsor.name));
+            let role = if sponsor.role() == Role::Admin { Role::Device } else { Role::Subkey };
+            sponsor.enroll(&recruit, role, sponsor.scope(), Guardians::default()).chain.pop()
+        };
+        let news: Vec<Fact> = CAST.members.iter().filter(signs).filter_map(enroll).collect();
+        self.stage.notary.register(&news);
+        news
+    }
+
     /// With the chains that it needs.
     fn revocation(&self, author: &str, target: &Member) -> Vec<Fact> {
         let fact = self.sign(author, Body::Revocation(Revocation::new(target.key(), target.via(), [])));
@@ -228,12 +241,31 @@ fn a_meeting_that_is_cut_inside_a_flood_ends_honest() -> Checked {
         for (node, author) in nodes.iter_mut().zip(["root-0", "root-1"]) {
             node.add(&CAST.members.iter().flat_map(|member| &member.chain).collect::<Vec<_>>())?;
             node.add(&[script.roster(author, 1)])?;
+            // Honest facts above and beside the flood, all of which must cross.
+            node.add(&script.news_from_all_but(flooder, author))?;
         }
         nodes[holder].add(&pool.facts)?;
         // An admin's own flood may be set aside with its whole lane, but nothing above it may.
         let busy_keys = Rc::new([flooder.key()].into());
         let fate = Fate { cut_after_bytes: Some(60_000), busy_keys, ..Fate::default() };
-        assert_eq!(script.meet_with(fate, &mut nodes, |_| Ok(()))?, [Outcome::Honest; 2], "{}", pool.name);
+        let crossed = |node: &Node| pool.facts.iter().filter(|fact| node.witness.model.holds(fact)).count();
+        let mut is_revocation_first = false;
+        let outcomes = script.meet_with(fate, &mut nodes, |nodes| {
+            // The first fact of a flood to cross is the revocation that is hidden in it, and it comes alone.
+            let knows = |node: &Node| node.witness.model.revoked.contains(&CAST.member("phone-a2").key());
+            let taker = &nodes[1 - holder];
+            is_revocation_first |= crossed(taker) == 1 && knows(taker);
+            assert!(!knows(&nodes[holder]) || crossed(taker) == 0 || is_revocation_first, "junk went first");
+            Ok(())
+        })?;
+        assert_eq!(outcomes, [Outcome::Honest; 2], "{}", pool.name);
+        assert!((1..pool.facts.len()).contains(&crossed(&nodes[1 - holder])), "not cut inside {}", pool.name);
+        // The search for a flood carries small lanes across, so only the warnings show how much was set aside.
+        for node in &mut nodes {
+            let floods = node.call(|device| device.status().unwrap().floods)?.unwrap();
+            let blamed: Vec<_> = floods.iter().map(|flood| flood.key).collect();
+            assert_eq!(blamed, [flooder.key()], "{}", pool.name);
+        }
     }
     Ok(())
 }
