@@ -1,6 +1,6 @@
 # Running a whole fleet
 
-The figures are in [results/fleet](../results/fleet/README.md).
+The figures are in [results/fleet](../results/fleet/README.md). Those below are of the first runs, at `499a6a3`, unless said otherwise.
 
 ## The problem
 
@@ -27,10 +27,11 @@ ignored a flooder's revocation that came midway from another meeting, and report
 
 Dropping every failed meeting from the ideal would excuse any fault of the lab or the product. So a meeting leaves it only if the histories show a machine
 down, or if whoever split the network names the partition. That paid at once: on loopback, 6 meetings were "lost for no known reason".
-The likely cause: the lab connects 12 s ahead, and did not connect again to a machine that had died and rejoined meanwhile. With that mended, none was lost so on 10 or 100 machines.
+The likely cause: the lab connects 12 s ahead, and did not connect again to a machine that had died and rejoined meanwhile. With that mended, none was lost so in the first runs on 10 and 100 machines.
+In the second on 100, 77 were, nearly all of one machine in the minute after the partition was healed. Naming a longer partition would have excused them; they stay misses.
 
 A link may come up as much as 3 s late, which happens as a partition heals. Such a meeting then runs after the next one, and that cost 21 of
-the 22 late pairs and the 99.9% target on 10 machines. They stay counted as misses. The remedy, not yet made, is to give up a meeting that has missed its reserved second.
+the first runs' 22 late pairs and the 99.9% target on 10 machines. They stay counted as misses. The remedy, not yet made, is to give up a meeting that has missed its reserved second.
 
 ## Getting ready
 

@@ -12,7 +12,7 @@ meeting. The work is in naming it, in three ways, fastest first:
 
 | how | cost | finds |
 | --- | --- | --- |
-| remembered from an earlier meeting | nothing | all but the first time |
+| remembered from an earlier meeting, if both sides still find it plausible ([bug 25](faults.md#bugs-found)) | nothing | all but the first time |
 | the holder looks at its own urgent section, where honest lanes are tiny | half a round trip or one | floods of revocations |
 | the listener descends the tree, comparing tallies | a round trip for each level | any, with equal counts too |
 
