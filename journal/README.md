@@ -20,7 +20,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 ## The baseline
 
 The first whole version is commit **`ecab15c`**. It sends facts as they are stored. All speed work is reported against it.
-On `scenarios/meetings.jsonl`, with 3 million facts in each store, as the median of three runs on an idle machine:
+On `scenarios/meetings.jsonl`, with 3 million facts in each store, as the median of three shortened runs on an idle machine:
 
 | | baseline |
 | --- | --- |
@@ -30,4 +30,4 @@ On `scenarios/meetings.jsonl`, with 3 million facts in each store, as the median
 | bytes on the link for each fact | 408 |
 | a meeting with nothing to exchange | 1,263 bytes, 3.27 round trips |
 
-[`results/scenarios.md`](../results/scenarios.md) has every run, beside the later version's.
+[`results/scenarios.md`](../results/scenarios.md) has later runs of it, beside the final version's.
