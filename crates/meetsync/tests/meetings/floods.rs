@@ -32,7 +32,7 @@ fn sybils(net: &Network, by: &Member, count: usize) -> Vec<Fact> {
     (0..count / 20).flat_map(|_| lane(net.enroll(by, Role::Admin))).collect()
 }
 
-fn rosters(net: &Network, by: &Member, count: usize) -> Vec<Fact> {
+pub fn rosters(net: &Network, by: &Member, count: usize) -> Vec<Fact> {
     (0..count as u64).map(|version| net.roster(by, version, &[])).collect()
 }
 

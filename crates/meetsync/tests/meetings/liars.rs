@@ -1,11 +1,12 @@
 //! Lies whose harm could outlast the liar's own meeting. The simulator tells many more.
 
-use meetsync::meeting::wire::{Channel, Message, Opened};
-use meetsync::meeting::{LinkKey, Outcome, Side};
+use meetsync::meeting::wire::{Message, Opened};
+use meetsync::meeting::{Outcome, Side};
 
+use crate::floods::rosters;
 use crate::link::both_ways;
 use crate::network::{Network, count_held, give, held};
-use crate::thieves::cry_flood;
+use crate::thieves::{channel_of, cry_flood};
 
 #[test]
 fn a_false_cry_of_flood_does_not_keep_a_later_backlog_from_crossing_in_order() {
@@ -36,7 +37,7 @@ fn a_false_cry_of_flood_is_not_borne_out_by_a_real_one_in_a_narrower_lane() {
         let (victim, holder) = net.pair(&[]);
         cry_flood(&net, &net.teams[3][3], &victim, &net.coordinators[..1], 0);
         let flooder = &net.teams[0][0];
-        give(&holder, &(0..6000).map(|version| net.roster(flooder, version, &[])).collect::<Vec<_>>());
+        give(&holder, &rosters(&net, flooder, 6000));
         let honest = [net.roster(&net.coordinators[0], 1, &[])];
         give(&holder, &honest);
         let [dialer, listener] = order([&victim, &holder]);
@@ -53,8 +54,7 @@ fn a_false_cry_of_flood_is_not_borne_out_by_a_real_one_in_a_narrower_lane() {
 fn an_empty_piece_of_a_sketch_ends_the_meeting() {
     let net = Network::new();
     let victim = net.device(&net.teams[20][4], &[]);
-    let link_key = LinkKey::new(&net.teams[3][3].secret, net.charter.id(), [7; 32]).unwrap();
-    let mut liar = Channel::new(&link_key, net.charter.id(), Side::Dialer, [8; 32]);
+    let mut liar = channel_of(&net, &net.teams[3][3], Side::Dialer);
     let mut session = victim.meet(Side::Listener).unwrap();
     let mut say = |messages: Vec<Message>| {
         let mut answers = Vec::new();

@@ -25,6 +25,12 @@ pub fn tell(net: &Network, thief: &Member, victim: &Device, flights: Vec<Vec<Mes
     answers_to(net, thief, victim, flights).0
 }
 
+/// One end of a link, for a thief who speaks the protocol by hand.
+pub fn channel_of(net: &Network, thief: &Member, side: Side) -> Channel {
+    let link_key = LinkKey::new(&thief.secret, net.charter.id(), [7; 32]).unwrap();
+    Channel::new(&link_key, net.charter.id(), side, [8; 32])
+}
+
 fn answers_to(
     net: &Network,
     thief: &Member,
@@ -32,8 +38,7 @@ fn answers_to(
     flights: Vec<Vec<Message>>,
 ) -> (Report, Vec<Message>) {
     let mut answers = Vec::new();
-    let link_key = LinkKey::new(&thief.secret, net.charter.id(), [7; 32]).unwrap();
-    let mut channel = Channel::new(&link_key, net.charter.id(), Side::Listener, [8; 32]);
+    let mut channel = channel_of(net, thief, Side::Listener);
     let mut session = victim.meet(Side::Dialer).unwrap();
     for says in flights.into_iter().chain([vec![]]) {
         while let Some(bytes) = session.transmit() {
