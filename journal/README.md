@@ -7,6 +7,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 | [trust-rules](trust-rules.md) | why these rules, and how we know that the code follows them |
 | [verdicts](verdicts.md) | worked out on demand, not kept in memory |
 | [signatures](signatures.md) | one rule for single and batch checks |
+| [formats](formats.md) | frozen facts and tickets with room to grow, and how the members' secret reaches a new device |
 | [storage](storage.md) | one log, and an index that can add up any lane |
 | [reconciliation](reconciliation.md) | a cached sketch as a shortcut, a descent as the fallback, a digest as the proof |
 | [revocation-first](revocation-first.md) | the handshake, a revocation in under two round trips, and the cases that take longer |

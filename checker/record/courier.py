@@ -1,6 +1,7 @@
 """Short-lived devices. A courier is a new admin that signs away from the fleet; its facts are handed in later, out of order and in bulk."""
 import contextlib
 import random
+import shutil
 import signal
 import tempfile
 from pathlib import Path
@@ -8,7 +9,7 @@ from pathlib import Path
 from . import kit
 from .daemon import Daemon
 from .kit import SCOPE
-from .recorder import NoAnswer, fact_file
+from .recorder import NoAnswer
 
 
 def send_courier(clients, bulk):
@@ -18,7 +19,7 @@ def send_courier(clients, bulk):
         folder = Path(scratch, "c")
         consent, guardians = clients.newcomer(folder, sponsor)
         enrollment = sponsor.api().post("enrollments", consent=consent, role="admin", even_if_stale=True)
-        keep_credentials(folder, enrollment)
+        accept(machine, folder, enrollment)
         courier = Daemon(machine, folder)
         try:
             facts = sign_away(clients, courier, consent["key"], bulk)
@@ -38,7 +39,7 @@ def send_outsider(clients):
         consent, _ = clients.newcomer(folder, sponsor)
         if kind != "stranger":
             role = "device" if kind == "thief" else kind
-            keep_credentials(folder, sponsor.api().post("enrollments", consent=consent, role=role, even_if_stale=True))
+            accept(machine, folder, sponsor.api().post("enrollments", consent=consent, role=role, even_if_stale=True))
         if kind == "thief":
             sponsor.api().post("revocations", key=consent["key"])
         outsider = Daemon(machine, folder)
@@ -50,9 +51,10 @@ def send_outsider(clients):
             outsider.stop(signal.SIGKILL)
 
 
-def keep_credentials(folder, enrollment):
-    (folder / "credentials").touch(0o600)
-    (folder / "credentials").write_bytes(fact_file(enrollment["credentials"]))
+def accept(machine, folder, enrollment):
+    """Leaves the device as after a wipe, so that all that it holds arrives while it is recorded."""
+    kit.command(machine.program, folder, "accept", enrollment["welcome"])
+    shutil.rmtree(folder / "store")
 
 
 def sign_away(clients, courier, own_key, bulk):

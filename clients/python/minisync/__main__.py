@@ -7,7 +7,7 @@ from pathlib import Path
 
 from blake3 import blake3
 
-from .facts import read_file
+from .facts import read_credentials, read_file
 from .reader import Reader, Refused
 from .store import Store
 from .verdicts import Verdicts, digest_of_ids
@@ -25,7 +25,8 @@ def read_bundle(data):
 
 
 def load(credentials, bundle):
-    store = Store(next(read_file(credentials)))
+    _, (charter, *_) = read_credentials(credentials)
+    store = Store(charter)
     for fact in read_bundle(bundle):
         store.add(fact)
     return store

@@ -1,4 +1,4 @@
-"""The four kinds of fact: their bytes, and the signatures in them."""
+"""The kinds of fact: their bytes, and the signatures in them."""
 
 import re
 from dataclasses import dataclass, replace
@@ -13,6 +13,9 @@ from .signatures import Purpose, is_good, message
 
 ZERO = bytes(32)
 MAX_FACT_BYTES = 33 * 1024
+MAX_SIGNED_BYTES = 16 * 1024
+VERSION = 2
+ED25519 = b"\1"
 SCOPE = re.compile(rb"([a-z0-9-]+(/[a-z0-9-]+)*)?")
 
 
@@ -43,13 +46,15 @@ class Quorum:
 @dataclass(frozen=True)
 class Charter:
     roots: Quorum
+    secret_commitment: bytes
 
     def encode(self):
-        return self.roots.encode()
+        return ED25519 + self.roots.encode() + self.secret_commitment
 
     @classmethod
     def read(cls, reader):
-        return cls(Quorum.read(reader, cap=17, spare=1))
+        _read_algorithm(reader)
+        return cls(Quorum.read(reader, cap=17, spare=1), reader.take(32))
 
 
 @dataclass(frozen=True)
@@ -59,16 +64,21 @@ class Enrollment:
     scope: str
     guardians: Quorum
     consent: bytes
+    label: bytes = b""  # UTF-8, or nothing
+    allowance_mb: int = 0
 
     def encode(self):
-        return self.key + bytes([self.role]) + _scope(self.scope) + self.guardians.encode() + self.consent
+        grant = ED25519 + self.key + bytes([self.role]) + _scope(self.scope) + self.guardians.encode()
+        return grant + bytes([len(self.label)]) + self.label + self.allowance_mb.to_bytes(4, "big") + self.consent
 
     @classmethod
     def read(cls, reader):
-        key, role = reader.take(32), reader.number(1)
+        key, role = _read_key_with_algorithm(reader), reader.number(1)
         if role > Role.SUBKEY:
             raise Refused("malformed", "unknown role")
-        return cls(key, Role(role), _read_scope(reader), Quorum.read(reader, cap=16, spare=0), reader.take(64))
+        scope, guardians = _read_scope(reader), Quorum.read(reader, cap=16, spare=0)
+        label, allowance_mb = _read_label(reader), reader.number(4)
+        return cls(key, Role(role), scope, guardians, reader.take(64), label, allowance_mb)
 
 
 @dataclass(frozen=True)
@@ -104,6 +114,15 @@ class Roster:
         return cls(_read_scope(reader), reader.number(8), _read_keys(reader, 2, 1024))
 
 
+@dataclass(frozen=True)
+class Unknown:
+    kind: int
+    data: bytes
+
+    def encode(self):
+        return len(self.data).to_bytes(2, "big") + self.data
+
+
 KINDS = [Charter, Enrollment, Revocation, Roster]
 
 
@@ -113,11 +132,12 @@ class Fact:
     author: bytes
     via: bytes
     date: int
-    body: Charter | Enrollment | Revocation | Roster
+    body: Charter | Enrollment | Revocation | Roster | Unknown
     signature: bytes = b""
 
     def unsigned(self):
-        head = bytes([1, KINDS.index(type(self.body))]) + self.network_tag + self.author + self.via
+        kind = self.body.kind if isinstance(self.body, Unknown) else KINDS.index(type(self.body))
+        head = bytes([VERSION, kind]) + self.network_tag + ED25519 + self.author + self.via
         return head + self.date.to_bytes(4, "big") + self.body.encode()
 
     def encode(self):
@@ -138,7 +158,7 @@ class Fact:
         if isinstance(body, Revocation):
             for key, signature in body.cosignatures:
                 yield key, cosignature_message(network, self.author, body.key, body.enrollment), signature
-        signed = message(Purpose.FACT, ZERO if isinstance(body, Charter) else network, self.unsigned())
+        signed = fact_message(ZERO if isinstance(body, Charter) else network, self.unsigned())
         yield self.author, signed, self.signature
 
     def verify(self, network):
@@ -149,8 +169,17 @@ class Fact:
             raise Refused("badly_signed", "a signature is wrong")
 
 
+def fact_message(network, unsigned):
+    signed = message(Purpose.FACT, network, unsigned)
+    return signed if len(signed) <= MAX_SIGNED_BYTES else message(Purpose.LARGE_FACT, network, blake3(unsigned).digest())
+
+
+def secret_commitment(members_secret):
+    return blake3(members_secret, derive_key_context="meetsync 2 members' secret commitment").digest()
+
+
 def consent_message(network, key, sponsor, guardians):
-    return message(Purpose.CONSENT, network, key + sponsor + guardians.encode())
+    return message(Purpose.CONSENT, network, ED25519 + key + sponsor + guardians.encode())
 
 
 def cosignature_message(network, author, key, enrollment):
@@ -160,7 +189,7 @@ def cosignature_message(network, author, key, enrollment):
 def sign(signer, network, via, date, body):
     """For a charter, `network` and `via` are ZERO."""
     fact = Fact(network[:4], signer.key, via, date, body)
-    return replace(fact, signature=signer.sign(message(Purpose.FACT, network, fact.unsigned())))
+    return replace(fact, signature=signer.sign(fact_message(network, fact.unsigned())))
 
 
 def decode(data):
@@ -168,10 +197,11 @@ def decode(data):
         raise Refused("oversized", "the fact is over 33 KiB")
     reader = Reader(data)
     version, kind = reader.take(2)
-    if version != 1 or kind >= len(KINDS):
-        raise Refused("malformed", "unknown version or kind")
-    head = reader.take(4), reader.take(32), reader.take(32), reader.number(4)
-    fact = Fact(*head, KINDS[kind].read(reader), reader.take(64))
+    if version != VERSION:
+        raise Refused("malformed", "unknown version")
+    head = reader.take(4), _read_key_with_algorithm(reader), reader.take(32), reader.number(4)
+    body = KINDS[kind].read(reader) if kind < len(KINDS) else Unknown(kind, reader.take(reader.number(2)))
+    fact = Fact(*head, body, reader.take(64))
     if reader.left():
         raise Refused("non_canonical", "bytes follow the signature")
     if isinstance(fact.body, Charter):
@@ -190,6 +220,37 @@ def read_file(data):
 
 def write_file(facts):
     return b"".join(len(data).to_bytes(4, "little") + data for data in map(Fact.encode, facts))
+
+
+def read_credentials(data):
+    """The members' secret, which may be empty, and the charter followed by the chain."""
+    reader = Reader(data)
+    if reader.take(4) != b"MSC2":
+        raise Refused("malformed", "not credentials")
+    return reader.take(reader.number(1)), list(read_file(reader.take(reader.left())))
+
+
+def write_credentials(members_secret, facts):
+    return b"MSC2" + bytes([len(members_secret)]) + members_secret + write_file(facts)
+
+
+def _read_algorithm(reader):
+    if reader.take(1) != ED25519:
+        raise Refused("malformed", "unknown algorithm")
+
+
+def _read_key_with_algorithm(reader):
+    _read_algorithm(reader)
+    return reader.take(32)
+
+
+def _read_label(reader):
+    label = reader.take(_read_count(reader, 1, 64))
+    try:
+        label.decode()
+    except UnicodeDecodeError:
+        raise Refused("malformed", "a label is not UTF-8") from None
+    return label
 
 
 def _scope(scope):

@@ -16,8 +16,8 @@ class MeetingFailed(Exception):
     pass
 
 
-def network_secret(network):
-    return blake3(network, derive_key_context="meetsync 1 network secret").digest()
+def pre_shared_key(members_secret):
+    return blake3(members_secret, derive_key_context="meetsync 2 handshake").digest()
 
 
 def meeting_salt(handshake_hash):
@@ -25,13 +25,13 @@ def meeting_salt(handshake_hash):
 
 
 class Link:
-    def __init__(self, stream, signer, network):
+    def __init__(self, stream, signer, network, members_secret):
         self.stream, self.plaintext = stream, b""
         static = PrivateKey.generate()
         self.noise = NoiseConnection.from_name(b"Noise_IXpsk0_25519_ChaChaPoly_BLAKE2s")
         self.noise.set_as_initiator()
         self.noise.set_prologue(b"meetsync meeting 1")
-        self.noise.set_psks(network_secret(network))
+        self.noise.set_psks(pre_shared_key(members_secret))
         self.noise.set_keypair_from_private_bytes(Keypair.STATIC, bytes(static))
         self.noise.start_handshake()
         # The package forgets this state, and the peer's static key with it, when the handshake ends.

@@ -18,10 +18,10 @@ GROUPS_PER_MESSAGE = 32
 log = logging.getLogger(__name__)
 
 
-def meet(address, signer, store, caught_up=False):
+def meet(address, signer, members_secret, store, caught_up=False):
     """Dials (host, port), adds what it learns to the store, and returns the finished Meeting."""
     with socket.create_connection(address, timeout=120) as connection, connection.makefile("rwb") as stream:
-        meeting = Meeting(Link(stream, signer, store.network), signer, store, caught_up)
+        meeting = Meeting(Link(stream, signer, store.network, members_secret), signer, store, caught_up)
         meeting.run()
         # Closing with bytes unread would reset the connection, and could lose our last message.
         connection.shutdown(socket.SHUT_WR)

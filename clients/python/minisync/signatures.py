@@ -17,6 +17,7 @@ class Purpose(IntEnum):
     CONSENT = 2
     COSIGNATURE = 3
     LINK_KEY = 4
+    LARGE_FACT = 6
 
 
 def message(purpose, network, payload):

@@ -1,6 +1,6 @@
 """The valid facts of one network, in memory: the table of docs/trust.md."""
 
-from .facts import Charter, Enrollment, Quorum, Revocation, Role, Roster
+from .facts import Charter, Enrollment, Quorum, Revocation, Role, Roster, Unknown
 from .reader import Refused
 
 MAX_CHAIN = 8
@@ -56,6 +56,8 @@ class Store:
         author, body = self.grant(fact.via, fact.author), fact.body
         if author is None:
             return False
+        if isinstance(body, Unknown):
+            return True
         if isinstance(body, Roster):
             return author.role == Role.ADMIN and holds(author.scope, body.team)
         if isinstance(body, Revocation):

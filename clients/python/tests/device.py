@@ -8,7 +8,9 @@ import subprocess
 from contextlib import closing, contextmanager
 from urllib.parse import urlencode
 
-from minisync.facts import write_file
+from world import MEMBERS_SECRET
+
+from minisync.facts import write_credentials
 
 
 class Device:
@@ -20,7 +22,8 @@ class Device:
     def of(cls, folder, signer, credentials):
         """A device as it is after a wipe."""
         folder.mkdir(mode=0o700)
-        for name, data in (("secret.key", signer.seed.hex().encode()), ("credentials", write_file(credentials))):
+        credentials = write_credentials(MEMBERS_SECRET, credentials)
+        for name, data in (("secret.key", signer.seed.hex().encode()), ("credentials", credentials)):
             (folder / name).touch(mode=0o600)
             (folder / name).write_bytes(data)
         return cls(folder)

@@ -4,13 +4,14 @@ import hashlib
 import json
 from dataclasses import replace
 
+from blake3 import blake3
 from nacl import bindings as sodium
-from world import DATE, World, keys, signer
+from world import DATE, MEMBERS_SECRET, World, keys, signer
 
 from minisync import facts, link, sets
-from minisync.facts import ZERO, Enrollment, Quorum, Role
+from minisync.facts import ZERO, Enrollment, Quorum, Role, Unknown
 from minisync.messages import GAUGE, gauge
-from minisync.signatures import IDENTITY, ORDER
+from minisync.signatures import IDENTITY, ORDER, Purpose, message
 from minisync.store import Store
 
 ORDER_EIGHT = bytes.fromhex("c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a")
@@ -47,8 +48,14 @@ def bad_encodings(world, enrollment, revocation, roster):
         "malformed": {
             "empty": b"",
             "cut short": data[:-1],
-            "version 2": b"\2" + data[1:],
-            "kind 4": b"\1\4" + data[2:],
+            "version 1": b"\1" + data[1:],
+            "version 3": b"\3" + data[1:],
+            "an author of algorithm 2": data[:6] + b"\2" + data[7:],
+            "an enrolled key of algorithm 2": enrollment.encode()[:75] + b"\2" + enrollment.encode()[76:],
+            "an unknown kind with too short a body": replace(roster, body=Unknown(4, b"ab")).encode()[:-1],
+            "a label that is not UTF-8": changed(enrollment, label=b"\xff"),
+            "a label with a surrogate": changed(enrollment, label=b"\xed\xa0\x80"),
+            "a label with an overlong form": changed(enrollment, label=b"\xc0\xaf"),
             "role 3": changed(enrollment, role=3),
             "a capital in a scope": changed(roster, team="North"),
             "an empty segment": changed(roster, team="north/"),
@@ -68,6 +75,7 @@ def bad_encodings(world, enrollment, revocation, roster):
         },
         "oversized": {
             "a scope of 129 bytes": changed(roster, team="a" * 129),
+            "a label of 65 bytes": changed(enrollment, label=b"a" * 65),
             "17 guardians": changed(enrollment, guardians=Quorum(1, many[:17])),
             "17 cosigners": changed(revocation, cosignatures=cosignatures[:17]),
         },
@@ -80,6 +88,7 @@ def bad_facts(world, enrollment, revocation, roster):
         return facts.sign(author, world.network, fact.via, DATE, replace(fact.body, **body)).encode()
 
     s_plus_order = (int.from_bytes(roster.signature[32:], "little") + ORDER).to_bytes(32, "little")
+    by_hash = message(Purpose.LARGE_FACT, world.network, blake3(roster.unsigned()).digest())
     cosigner = revocation.body.cosignatures[0][0]
     return {
         "foreign": {
@@ -88,6 +97,7 @@ def bad_facts(world, enrollment, revocation, roster):
         },
         "badly_signed": {
             "another date": replace(roster, date=0).encode(),
+            "a small fact signed by its hash": replace(roster, signature=signer("admin").sign(by_hash)).encode(),
             "S not below the order": replace(roster, signature=roster.signature[:32] + s_plus_order).encode(),
             "R of order 8": enrollment_of_odd_key(world, r_torsion=ORDER_EIGHT, nonce=ZERO).encode(),
             "a key of order 8": signed(
@@ -98,6 +108,9 @@ def bad_facts(world, enrollment, revocation, roster):
         },
         "unauthorised": {
             "a team outside the scope": signed(roster, team="northern"),
+            "an unknown kind under another key's enrollment": facts.sign(
+                signer("tablet"), world.network, roster.via, DATE, Unknown(4, b"")
+            ).encode(),
             "one guardian of two": signed(revocation, cosignatures=()),
         },
     }
@@ -112,9 +125,13 @@ def vectors():
     roster = world.roster(admin, "north/team-17", 1, [admin, tablet])
     world.revoke(tablet, subkey)
     revocation = world.revoke(b, admin, [c])
+    world.enroll(admin, "tablet", scope="north/team-17", label="Zoë's 平板".encode(), allowance_mb=300)
+    world.sign(subkey, Unknown(255, b"from a later version"))
+    world.sign(admin, Unknown(4, bytes(16_267)))
     world.facts += [enrollment_of_odd_key(world, ORDER_EIGHT), enrollment_of_odd_key(world, r_torsion=ORDER_EIGHT)]
     notes = ["charter", "an admin with guardians", "a device", "a subkey", "roster", "revocation from above"]
-    notes += ["revocation by guardians", "a key of mixed order", "an R of mixed order"]
+    notes += ["revocation by guardians", "a label and an allowance", "an unknown kind"]
+    notes += ["the shortest fact that is signed by its hash", "a key of mixed order", "an R of mixed order"]
     examples = world, world.facts[0], revocation, roster
     store = Store(world.charter)
     for fact in world.facts:
@@ -131,7 +148,8 @@ def vectors():
             for note, data in cases.items()
         ],
         "meeting": {
-            "pre_shared_key": link.network_secret(world.network),
+            "members_secret": MEMBERS_SECRET,
+            "pre_shared_key": link.pre_shared_key(MEMBERS_SECRET),
             "handshake_hash": handshake_hash,
             "salt": link.meeting_salt(handshake_hash),
         },

@@ -1,7 +1,7 @@
 """Python dials a real device."""
 
 import pytest
-from world import Role, bad_week
+from world import MEMBERS_SECRET, Role, bad_week
 
 from minisync import sets
 from minisync.link import MeetingFailed
@@ -35,7 +35,7 @@ def give_both(device, store, facts):
 
 
 def complete(device, me, store):
-    meeting = meet(device.address, me.signer, store)
+    meeting = meet(device.address, me.signer, MEMBERS_SECRET, store)
     assert meeting.outcome == "complete"
     assert digest_of_ids(store.facts).hex() == device.post("audit")["valid_digest"]
     return meeting
@@ -54,7 +54,7 @@ def test_equal_stores_agree_at_once(device, me, store):
 
 def test_the_device_counts_an_agreed_meeting(device, me, store):
     assert device.get("status")["stale"]
-    meet(device.address, me.signer, store, caught_up=True)
+    meet(device.address, me.signer, MEMBERS_SECRET, store, caught_up=True)
     assert device.get("trusted", key=me.key.hex()) == {"answer": "trusted"}
 
 
@@ -62,7 +62,7 @@ def test_a_wrong_imprint_does_not_close(device, me, store, monkeypatch):
     """So `complete` in the other tests means that the device agrees with our digest."""
     monkeypatch.setattr(sets, "imprint", lambda *_: bytes(16))
     with pytest.raises(MeetingFailed, match="hung up"):
-        meet(device.address, me.signer, store)
+        meet(device.address, me.signer, MEMBERS_SECRET, store)
 
 
 @pytest.mark.parametrize("shared", [0, 1500])
@@ -129,5 +129,5 @@ def test_a_stranger_shows_its_chain(world, device, store):
 
 def test_a_revoked_key_is_told_why(world, device, me, store):
     give(device, [world.revoke(world.roots[0], me)])
-    assert meet(device.address, me.signer, store).outcome == "refused"
+    assert meet(device.address, me.signer, MEMBERS_SECRET, store).outcome == "refused"
     assert Verdicts(store).standing(me.key) == "revoked"

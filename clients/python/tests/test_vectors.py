@@ -7,7 +7,7 @@ import make_vectors
 import pytest
 from nacl.exceptions import BadSignatureError
 from nacl.signing import VerifyKey
-from world import signer
+from world import MEMBERS_SECRET, signer
 
 from minisync import facts, sets
 from minisync.meeting import meet
@@ -61,7 +61,7 @@ def test_a_device_agrees_with_the_sums_of_the_set(device, store, monkeypatch):
     device.add(VALID[:-2])
 
     def heard():
-        return {name: fields for name, *fields in meet(device.address, signer("root-b"), store).heard}
+        return {name: fields for name, *fields in meet(device.address, signer("root-b"), MEMBERS_SECRET, store).heard}
 
     first = heard()
     assert set(first) - {"Rumours"} == {"Urgent", "Open", "Want", "Ack", "Close"}

@@ -5,10 +5,11 @@ from collections import namedtuple
 from blake3 import blake3
 
 from minisync import facts
-from minisync.facts import ZERO, Charter, Enrollment, Quorum, Revocation, Role, Roster
+from minisync.facts import ZERO, Charter, Enrollment, Quorum, Revocation, Role, Roster, Unknown
 from minisync.signatures import Signer
 
 DATE = 1_800_000_000
+MEMBERS_SECRET = bytes(range(32, 64))
 
 # A key, with the id of the enrollment under which it acts.
 Actor = namedtuple("Actor", "signer key via")
@@ -27,7 +28,8 @@ class World:
 
     def __init__(self, roots=("root-a", "root-b", "root-c"), quorum=2):
         signers = [signer(name) for name in roots]
-        self.charter = facts.sign(signers[0], ZERO, ZERO, DATE, Charter(Quorum(quorum, keys(signers))))
+        charter = Charter(Quorum(quorum, keys(signers)), facts.secret_commitment(MEMBERS_SECRET))
+        self.charter = facts.sign(signers[0], ZERO, ZERO, DATE, charter)
         self.network = self.charter.id
         self.roots = [Actor(root, root.key, self.network) for root in signers]
         self.facts = []
@@ -37,10 +39,10 @@ class World:
         self.facts.append(facts.sign(author.signer, self.network, author.via, DATE + len(self.facts) * 37 % 100, body))
         return self.facts[-1]
 
-    def enroll(self, sponsor, name, role=Role.DEVICE, scope="north", guardians=(), quorum=0):
+    def enroll(self, sponsor, name, role=Role.DEVICE, scope="north", guardians=(), quorum=0, **terms):
         new, guardians = signer(name), Quorum(quorum, keys(guardians))
         consent = new.sign(facts.consent_message(self.network, new.key, sponsor.key, guardians))
-        return Actor(new, new.key, self.sign(sponsor, Enrollment(new.key, role, scope, guardians, consent)).id)
+        return Actor(new, new.key, self.sign(sponsor, Enrollment(new.key, role, scope, guardians, consent, **terms)).id)
 
     def revoke(self, author, target, cosigners=()):
         signed = facts.cosignature_message(self.network, author.key, target.key, target.via)
@@ -74,6 +76,8 @@ def bad_week(world):
     world.roster(standby, "north", 3, [ben])
     world.roster(north, "north/team-2", 2**64 - 1, [subkey, signer("stranger")])
     world.roster(world.enroll(c, "south", Role.ADMIN, "south"), "south", 1, [ana])
+    world.enroll(north, "ana", label="Aña".encode(), allowance_mb=20)
+    world.sign(subkey, Unknown(4, b"from a later version"))
     world.revoke(stolen, victim)
     world.revoke(ana, stolen, [ben])
     world.revoke(a, c, [b])

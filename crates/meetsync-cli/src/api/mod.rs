@@ -18,7 +18,10 @@ use utoipa::{IntoParams, ToSchema};
 pub use browsing::{ConsoleLink, ConsoleRequest, Found, KeySummary, Nicknames, SearchQuery, TeamView};
 pub use error::{ApiError, ErrorBody, ErrorCode};
 pub use facts::{Added, Arrivals, ArrivalsQuery, ExportQuery, FactList, FactResult, FactView, Fate};
-pub use signing::{CosignRequest, EnrollRequest, Enrolled, RevokeRequest, RosterRequest, SuccessorQuery};
+pub use signing::{
+    AllowanceRequest, CosignRequest, EnrollRequest, Enrolled, RevokeRequest, RosterRequest, SuccessorQuery,
+    WelcomeTicket,
+};
 pub use watching::{Attempt, EventsQuery, PastMeeting, PastMeetings, Peer, Peers};
 
 /// The largest request body.

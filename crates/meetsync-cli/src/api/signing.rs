@@ -1,7 +1,7 @@
 //! Signing with the device's key.
 
 use meetsync::device::RevocationPlan;
-use meetsync::fact::{Consent, Cosignature, Fact, Key, Role, Scope};
+use meetsync::fact::{Consent, Cosignature, Fact, Key, Label, Role, Scope};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -14,6 +14,11 @@ pub struct EnrollRequest {
     pub role: Role,
     /// By default, this device's own.
     pub scope: Option<Scope>,
+    /// Up to 64 bytes, for people. Every member can read it.
+    pub label: Option<Label>,
+    /// How much the key's subtree may hold, in millions of bytes. Zero leaves it at the default.
+    #[serde(default)]
+    pub allowance_mb: u32,
     #[serde(default)]
     pub even_if_stale: bool,
 }
@@ -22,8 +27,26 @@ pub struct EnrollRequest {
 pub struct Enrolled {
     #[serde(flatten)]
     pub enrollment: FactView,
-    /// What the new device needs: the charter, then each enrollment down to its own.
+    /// The charter, then each enrollment down to the new one.
     pub credentials: Vec<Fact>,
+    /// The same as a ticket, with the members' secret sealed to the new key.
+    pub welcome: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct WelcomeTicket {
+    pub welcome: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AllowanceRequest {
+    pub key: Key,
+    /// In millions of bytes.
+    pub allowance_mb: u32,
+    #[serde(default)]
+    pub even_if_stale: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -192,6 +192,19 @@ impl Client {
         self.post("/v1/enrollments", request)
     }
 
+    pub fn raise_allowance(&mut self, request: &api::AllowanceRequest) -> Result<api::FactView> {
+        self.post("/v1/allowances", request)
+    }
+
+    pub fn welcome(&mut self, key: Key) -> Result<String> {
+        Ok(self.get::<api::WelcomeTicket>("/v1/welcome", api::KeyQuery { key })?.welcome)
+    }
+
+    /// Hands the device a welcome that is for its own key.
+    pub fn accept(&mut self, welcome: String) -> Result<api::FactList> {
+        self.post("/v1/welcome", &api::WelcomeTicket { welcome })
+    }
+
     pub fn sign_roster(&mut self, request: &api::RosterRequest) -> Result<api::FactView> {
         self.post("/v1/rosters", request)
     }

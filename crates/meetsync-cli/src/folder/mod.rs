@@ -3,7 +3,7 @@
 //! | name | what it is |
 //! | --- | --- |
 //! | `secret.key` | the 32-byte seed, in hex |
-//! | `credentials` | a fact file: the charter, then the device's own chain |
+//! | `credentials` | the members' secret, the charter and the device's own chain: see [`Credentials::encode`] |
 //! | `config.toml` | see [`Config`]; it may be missing |
 //! | `names.toml` | see [`Names`]; it may be missing |
 //! | `retired-KEY.key` | a secret key that a rescue replaced |
@@ -161,7 +161,10 @@ impl DeviceFolder {
     /// `None` until the device has founded or joined a network.
     pub fn credentials(&self) -> Result<Option<Credentials>> {
         let bad = || FolderError::BadCredentials(self.path.join(CREDENTIALS));
-        self.read(CREDENTIALS)?.map(|file| Credentials::decode(&file).ok_or_else(bad)).transpose()
+        self.read(CREDENTIALS)?
+            .map(Zeroizing::new)
+            .map(|file| Credentials::decode(&file).ok_or_else(bad))
+            .transpose()
     }
 
     pub fn write_credentials(&self, credentials: &Credentials) -> Result<()> {

@@ -131,7 +131,7 @@ fn a_bundle_is_verified_and_is_no_meeting() {
     assert_eq!(far.error(&["import", &far.file("cut", &whole[..300])]), "usage");
     assert_eq!(standing(&far, &tablet.key()), "unknown");
     let mut forged = root.forge_roster(1).bytes().to_vec();
-    forged[75] ^= 1;
+    forged[76] ^= 1;
     let forged = far.file("forged", meetsync::fact::bundle::encode(&[forged]).unwrap());
     assert_eq!(far.expect(ERROR, &["import", &forged])["refusals"][0]["code"], "badly_signed");
     assert_eq!(Device::founder().expect(ERROR, &["import", &root.path("all")])["stored"], 0);

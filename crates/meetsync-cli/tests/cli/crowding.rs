@@ -3,18 +3,18 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
-use meetsync::fact::{
-    Author, Body, Consent, Enrollment, Fact, Guardians, NetworkId, Role, SecretKey, Signer,
-};
+use meetsync::Identity;
+use meetsync::fact::{Author, Body, Consent, Enrollment, Fact, Guardians, Role, SecretKey, Signer};
 use meetsync::meeting::wire::{Channel, Message};
 use meetsync::meeting::{LinkKey, Side};
 
 use crate::harness::{Daemon, Device, eventually};
 
 /// Gets `secret` admitted, and leaves its meeting open.
-fn call(hub: &Daemon, network: NetworkId, secret: &SecretKey) -> TcpStream {
+fn call(hub: &Daemon, member: &Identity, secret: &SecretKey) -> TcpStream {
+    let (network, members_secret) = (member.charter.id(), member.members_secret.as_ref().unwrap());
     let link_key = LinkKey::new(secret, network, [7; 32]).unwrap();
-    let mut channel = Channel::new(&link_key, network, Side::Dialer, [8; 32]);
+    let mut channel = Channel::new(&link_key, network, members_secret, Side::Dialer, [8; 32]);
     let mut stream = TcpStream::connect(&hub.address).unwrap();
     stream.write_all(&channel.write([].into_iter()).unwrap()).unwrap();
     while channel.peer().is_none() {
@@ -30,7 +30,8 @@ fn call(hub: &Daemon, network: NetworkId, secret: &SecretKey) -> TcpStream {
 fn a_thief_who_calls_with_many_keys_cuts_only_its_own_meetings() {
     let root = Device::founder();
     root.configure(meetsync_cli::Config { max_meetings: 3.try_into().unwrap(), ..Default::default() });
-    let network = root.folder().identity().unwrap().charter.id();
+    let identity = root.folder().identity().unwrap();
+    let network = identity.charter.id();
     let [honest, thief, sybils @ ..] = [1, 2, 3, 4, 5, 6, 7].map(|seed| SecretKey::from_seed([seed; 32]));
     let stolen = root.forge_enrollment(&thief, Role::Admin);
     let enroll = |sybil: &SecretKey| {
@@ -48,7 +49,7 @@ fn a_thief_who_calls_with_many_keys_cuts_only_its_own_meetings() {
     };
     let mut calls = Vec::new();
     for caller in [&honest].into_iter().chain(&sybils) {
-        calls.push(call(&hub, network, caller));
+        calls.push(call(&hub, &identity, caller));
         eventually(|| is_meeting(caller));
     }
     assert!(is_meeting(&honest));

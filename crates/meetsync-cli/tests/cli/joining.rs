@@ -124,3 +124,46 @@ fn a_device_is_stale_until_it_meets_after_a_restart_and_after_the_period() {
     eventually(|| phone.plain(&["check", &key]).exit == STALE);
     assert_eq!(reason(), "expired");
 }
+
+#[test]
+fn joining_takes_two_steps_and_the_members_secret_survives_a_wipe() {
+    let (root, phone) = (Device::founder(), Device::new());
+    let members_secret = |device: &Device| device.folder().credentials().unwrap().unwrap().members_secret;
+    let request = text(&phone.ok(&["join", &text(&root.ok(&["invite"])["invitation"])])["request"]);
+    root.ok(&["enroll", &request, "--even-if-stale"]);
+    assert_eq!(members_secret(&phone), None);
+    phone.meet(&root.serve());
+    assert_eq!(members_secret(&phone).unwrap(), members_secret(&root).unwrap());
+
+    std::fs::remove_dir_all(phone.folder().store()).unwrap();
+    root.meet(&phone.serve());
+}
+
+#[test]
+fn a_running_device_can_be_dialed_as_soon_as_it_accepts_its_welcome() {
+    let (root, phone) = (Device::founder(), Device::new());
+    let request = text(&phone.ok(&["join", &text(&root.ok(&["invite"])["invitation"])])["request"]);
+    let welcome = text(&root.ok(&["enroll", &request, "--even-if-stale"])["welcome"]);
+    let daemon = phone.serve();
+    root.expect(NO, &["meet", &daemon.address]);
+    phone.ok(&["accept", &welcome]);
+    assert!(phone.folder().credentials().unwrap().unwrap().members_secret.is_some());
+    root.meet(&daemon);
+}
+
+#[test]
+fn a_label_is_shown_escaped_beside_scope_and_fingerprint_and_outlasts_a_raise() {
+    let root = Device::founder();
+    let key = root.sponsor(&[], &["--scope", "north", "--label", "Zoë\x1b[2J\n"]).key();
+    let raised = root.ok(&["allowance", "raise", &key, "50", "--even-if-stale"]);
+    assert_eq!(
+        (&raised["body"]["allowance_mb"], &raised["body"]["label"]),
+        (&json!(50), &json!("Zoë\x1b[2J\n"))
+    );
+    let shown = root.plain(&["explain", &key]).stdout;
+    assert!(
+        shown.contains(&format!(r#"{key:.8}  a device of north, labelled "Zoë\u{{1b}}[2J\n""#)),
+        "{shown}"
+    );
+    assert!(!shown.contains('\x1b'));
+}

@@ -1,4 +1,4 @@
-//! Credentials are a fact file: the charter, and then the enrollments from a root down to one key.
+//! Credentials are the members' secret, the charter, and the enrollments from a root down to one key.
 
 use meetsync::Identity;
 use meetsync::device::Credentials;
@@ -10,10 +10,10 @@ use crate::error::{MeetsyncError, Result};
 
 #[uniffi::export]
 impl Device {
-    /// What the device with `key` needs for `Device.open`: the charter, and its chain. They are not secret.
+    /// What the device with `key` needs for `Device.open`: the charter, its chain and, if the key is trusted
+    /// and no subkey, the members' secret. Keep them as private as a key; `Device.welcome` is safe to show.
     pub fn credentials(&self, key: Key) -> Result<Vec<u8>> {
-        let device = self.inner()?;
-        Ok(Credentials { charter: device.charter().clone(), chain: device.chain(&key)? }.encode())
+        Ok(self.inner()?.credentials(&key)?.encode().to_vec())
     }
 }
 

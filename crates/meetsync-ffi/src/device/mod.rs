@@ -8,7 +8,7 @@ mod signing;
 use std::path::Path;
 use std::sync::Arc;
 
-use meetsync::fact::{Charter, FactId, Key};
+use meetsync::fact::{Charter, FactId, Key, MembersSecret};
 use meetsync::meeting::Side;
 use meetsync::{Identity, Platform};
 use parking_lot::Mutex;
@@ -43,8 +43,8 @@ impl Device {
         Self::start(meetsync::Device::open(platform(&folder)?, identity, Settings::resolve(settings))?)
     }
 
-    /// As `open`, for a key that has answered `invitation` and has no credentials yet. It learns of its
-    /// enrollment when it meets its sponsor: keep `credentials(key())` then. After a rescue, give the old folder.
+    /// As `open`, for a key that has answered `invitation` and has no credentials yet. It gets them when
+    /// it dials its sponsor, and cannot be dialed before: keep `credentials(key())` then. After a rescue, give the old folder.
     #[uniffi::constructor(default(settings = None))]
     pub fn open_invited(
         folder: String,
@@ -52,8 +52,12 @@ impl Device {
         invitation: Arc<Invitation>,
         settings: Option<Settings>,
     ) -> Result<Self> {
-        let identity =
-            Identity { signer: signer.0.clone(), charter: invitation.charter.clone(), chain: Vec::new() };
+        let identity = Identity {
+            signer: signer.0.clone(),
+            charter: invitation.charter.clone(),
+            chain: Vec::new(),
+            members_secret: None,
+        };
         Self::start(meetsync::Device::open(platform(&folder)?, identity, Settings::resolve(settings))?)
     }
 
@@ -71,9 +75,11 @@ impl Device {
         if !platform.disk.list().map_err(meetsync::Error::Disk)?.is_empty() {
             return Err(meetsync::Error::NotEmpty.into());
         }
-        let charter = Charter::new(other_roots.into_iter().chain([signer.key()]), quorum);
+        let secret = MembersSecret::from_bytes(platform.entropy.seed().map_err(meetsync::Error::Entropy)?);
+        let charter = Charter::new(other_roots.into_iter().chain([signer.key()]), quorum, &secret);
         let charter = charter.sign(&*signer.0, platform.clock.date())?;
-        let identity = Identity { signer: signer.0.clone(), charter, chain: Vec::new() };
+        let identity =
+            Identity { signer: signer.0.clone(), charter, chain: Vec::new(), members_secret: Some(secret) };
         Self::start(meetsync::Device::found(platform, identity, Settings::resolve(settings))?)
     }
 

@@ -1,7 +1,7 @@
 //! Signing with the device's own key. Each fact is durable and in force before it is returned.
 
-use meetsync::device::{RevocationPlan, WhenStale};
-use meetsync::fact::{Consent, Cosignature, Key, Role, Scope};
+use meetsync::device::{RevocationPlan, Terms, WhenStale};
+use meetsync::fact::{Consent, Cosignature, Key, Label, Role, Scope};
 
 use super::Device;
 use crate::Fact;
@@ -10,16 +10,26 @@ use crate::error::Result;
 #[uniffi::export]
 impl Device {
     /// Sponsors the key that gave `consent`; then hand it its `credentials`. Without a scope, it gets that of
-    /// this device. `even_if_stale` is for a founder, who has nobody to meet yet.
-    #[uniffi::method(default(scope = None, even_if_stale = false))]
+    /// this device. `even_if_stale` is for a founder, who has nobody to meet yet. Every member can read
+    /// the `label`.
+    #[uniffi::method(default(scope = None, even_if_stale = false, label = None))]
     pub fn enroll(
         &self,
         consent: Consent,
         role: Role,
         scope: Option<Scope>,
         even_if_stale: bool,
+        label: Option<Label>,
     ) -> Result<Fact> {
-        Ok(self.inner()?.enroll(consent, role, scope, when_stale(even_if_stale))?.into())
+        let terms = Terms { role, scope, label, allowance_mb: 0 };
+        Ok(self.inner()?.enroll_with(consent, terms, when_stale(even_if_stale))?.into())
+    }
+
+    /// Enrolls a key of this sponsor's again, so that its subtree may hold so many millions of bytes. If it
+    /// has that much already, this returns the enrollment that gives it.
+    #[uniffi::method(default(even_if_stale = false))]
+    pub fn raise_allowance(&self, key: Key, allowance_mb: u32, even_if_stale: bool) -> Result<Fact> {
+        Ok(self.inner()?.raise_allowance(&key, allowance_mb, when_stale(even_if_stale))?.into())
     }
 
     /// Signs a team's list of members. Without a version, it follows the highest live one.

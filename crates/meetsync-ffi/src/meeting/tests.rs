@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread;
 
 use meetsync::device::WhenStale;
-use meetsync::fact::{Charter, Consent, Fact, FactId, Guardians, Role, SecretKey, Signer};
+use meetsync::fact::{Charter, Consent, Fact, FactId, Guardians, MembersSecret, Role, SecretKey, Signer};
 use meetsync::meeting::{Outcome, Side};
 use meetsync::platform::MemoryDisk;
 use meetsync::{Device, Identity, Platform, Settings};
@@ -16,14 +16,23 @@ fn secret(number: u32) -> SecretKey {
     SecretKey::from_seed(FactId::of(&number.to_le_bytes()).0)
 }
 
+fn members_secret() -> MembersSecret {
+    MembersSecret::from_bytes([1; 32])
+}
+
 fn device(number: u32, charter: &Fact, chain: Vec<Fact>) -> Device {
-    let identity = Identity { signer: Arc::new(secret(number)), charter: charter.clone(), chain };
+    let identity = Identity {
+        signer: Arc::new(secret(number)),
+        charter: charter.clone(),
+        chain,
+        members_secret: Some(members_secret()),
+    };
     Device::found(Platform::on(Arc::new(MemoryDisk::default())), identity, Settings::default()).unwrap()
 }
 
 /// A root that has enrolled so many keys, and the first of those.
 fn pair(keys: u32) -> (Device, Device) {
-    let charter = Charter::new([secret(0).key()], 0).sign(&secret(0), 0).unwrap();
+    let charter = Charter::new([secret(0).key()], 0, &members_secret()).sign(&secret(0), 0).unwrap();
     let root = device(0, &charter, Vec::new());
     for number in 1..=keys {
         let consent = Consent::sign(&secret(number), charter.id(), root.key(), Guardians::default()).unwrap();

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use meetsync::fact::{Consent, Fact, FactId, Guardians, Handover, Key};
+use meetsync::platform::SystemEntropy;
 use meetsync::ticket::{self, Ticket, Welcome};
 use meetsync::trust::Standing;
 
@@ -68,9 +69,10 @@ impl Signer {
         Ok(ticket::Request { network, sponsor, consent, name, handover }.to_text())
     }
 
-    /// Checks that a welcome enrolls this key, and gives the credentials in it, for `Device.open`.
+    /// Checks that a welcome enrolls this key, and gives the credentials in it, for `Device.open`. A key
+    /// store cannot open the members' secret in it, so such a device must first dial one that knows its key.
     pub fn accept(&self, welcome: String) -> Result<Vec<u8>> {
-        Ok(Welcome::parse(&welcome)?.credentials_for(self.0.clone())?.encode())
+        Ok(Welcome::parse(&welcome)?.credentials_for(self.0.clone())?.encode().to_vec())
     }
 }
 
@@ -103,6 +105,6 @@ impl Device {
 
     /// The credentials of `key` as a text: for a further root, a subkey, or a device that cannot meet this one.
     pub fn welcome(&self, key: Key) -> Result<String> {
-        Ok(Welcome { credentials: self.credentials(key)? }.to_text())
+        Ok(Welcome::new(&self.inner()?.credentials(&key)?, &[key], &SystemEntropy)?.to_text())
     }
 }

@@ -5,7 +5,7 @@ mod mirrored;
 
 use std::time::Duration;
 
-use meetsync::fact::{self, Body, FactId, Guardians, Key, Role, Scope, Signature};
+use meetsync::fact::{self, Body, FactId, Guardians, Key, Label, Role, Scope, Signature};
 use meetsync::trust;
 
 use crate::MeetsyncError;
@@ -27,6 +27,21 @@ as_text!(Key, "a key; give 64 hex digits");
 as_text!(FactId, "an id; give 64 hex digits");
 as_text!(Signature, "a signature; give 128 hex digits");
 as_text!(Scope, "a team or scope; give up to 128 of a-z, 0-9 and '-', in segments joined by '/'");
+
+uniffi::custom_type!(Label, String, {
+    remote,
+    lower: |label| label.as_str().to_owned(),
+    try_lift: |text| {
+        text.parse().map_err(|_| MeetsyncError::invalid("a label must have 1 to 64 bytes, as UTF-8").into())
+    },
+});
+
+/// A label in quotes, with its control characters escaped. Show it beside the key's scope and first digits,
+/// since a thief can copy any label.
+#[uniffi::export]
+pub fn printable_label(label: Label) -> String {
+    label.to_string()
+}
 
 /// What an app may choose. What it leaves out has the library's default. No setting changes a verdict.
 #[derive(Clone, Debug, Default, uniffi::Record)]
@@ -81,25 +96,48 @@ pub struct Fact {
 /// What a fact says.
 #[derive(Clone, Debug, PartialEq, Eq, uniffi::Enum)]
 pub enum Content {
-    Charter { roots: Vec<Key>, quorum: u8 },
-    Enrollment { key: Key, role: Role, scope: Scope, guardians: Guardians },
-    Revocation { key: Key, cosigners: Vec<Key> },
-    Roster { team: Scope, version: u64, members: Vec<Key> },
+    Charter {
+        roots: Vec<Key>,
+        quorum: u8,
+    },
+    Enrollment {
+        key: Key,
+        role: Role,
+        scope: Scope,
+        guardians: Guardians,
+        label: Option<Label>,
+        allowance_mb: u32,
+    },
+    Revocation {
+        key: Key,
+        cosigners: Vec<Key>,
+    },
+    Roster {
+        team: Scope,
+        version: u64,
+        members: Vec<Key>,
+    },
+    /// A kind that a later version may define. It changes no verdict.
+    Unknown {
+        kind: u8,
+        body: Vec<u8>,
+    },
 }
 
 impl From<fact::Fact> for Fact {
     fn from(fact: fact::Fact) -> Self {
         let content = match fact.body().clone() {
-            Body::Charter(fact::Charter { roots, quorum }) => Content::Charter { roots, quorum },
-            Body::Enrollment(fact::Enrollment { key, role, scope, guardians, .. }) => {
-                Content::Enrollment { key, role, scope, guardians }
-            }
+            Body::Charter(fact::Charter { roots, quorum, .. }) => Content::Charter { roots, quorum },
+            Body::Enrollment(fact::Enrollment {
+                key, role, scope, guardians, label, allowance_mb, ..
+            }) => Content::Enrollment { key, role, scope, guardians, label, allowance_mb },
             Body::Revocation(fact::Revocation { key, cosignatures, .. }) => {
                 Content::Revocation { key, cosigners: cosignatures.iter().map(|each| each.signer).collect() }
             }
             Body::Roster(fact::Roster { team, version, members }) => {
                 Content::Roster { team, version, members }
             }
+            Body::Unknown { kind, bytes } => Content::Unknown { kind, body: bytes },
         };
         Self {
             id: fact.id(),

@@ -2,7 +2,7 @@
 
 use meetsync::fact::{
     Author, Body, Charter, Consent, Cosignature, Enrollment, Fact, FactId, FormatError, Guardians,
-    Revocation, Roster, SignError,
+    MembersSecret, Revocation, Roster, SignError,
 };
 use meetsync_cli::Credentials;
 use rayon::prelude::*;
@@ -52,7 +52,7 @@ impl Ledger {
         let decode = |fact| Fact::decode(&self.sign_again(fact));
         let mut chain = self.path(enrollment).map(decode).collect::<Result<Vec<_>, _>>()?;
         chain.reverse();
-        Ok(Credentials { charter: decode(CHARTER)?, chain })
+        Ok(Credentials { charter: decode(CHARTER)?, chain, members_secret: Some(members_secret()) })
     }
 
     /// The bytes, and whether they are just as signed.
@@ -76,7 +76,8 @@ impl Ledger {
         let network = id_of(CHARTER);
         let body = match entry.says {
             Says::Charter => {
-                return Charter::new(public(&KeyRef::ROOTS), ROOT_QUORUM).sign(&*signer, entry.date);
+                return Charter::new(public(&KeyRef::ROOTS), ROOT_QUORUM, &members_secret())
+                    .sign(&*signer, entry.date);
             }
             Says::Enrollment(Grant { key, role, scope, guardians, quorum, consent }) => {
                 let guardians = Guardians::new(public(&self[guardians]), quorum);
@@ -103,4 +104,9 @@ impl Ledger {
         };
         Author { signer: &*signer, network, via: id_of(entry.via) }.sign(entry.date, body)
     }
+}
+
+/// That of every world. The lab's keys are no secret either.
+fn members_secret() -> MembersSecret {
+    MembersSecret::from_bytes([1; 32])
 }

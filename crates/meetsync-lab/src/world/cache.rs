@@ -11,10 +11,10 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use meetsync::fact::{Fact, FactId};
+use meetsync::fact::FactId;
 use meetsync::platform::Folder;
 use meetsync::trust::Intake;
-use meetsync::{Device, Identity, Platform, STORE_FORMAT, Settings};
+use meetsync::{Device, Platform, STORE_FORMAT, Settings};
 
 use super::{GENERATOR_VERSION, World};
 use crate::ledger::{CHARTER, KeyRef, Ledger, Stamp};
@@ -75,11 +75,8 @@ fn build(folder: &Path, world: &World, ledger: &mut Ledger) -> Result<()> {
         fs::remove_dir_all(&unfinished)?;
     }
     let store = unfinished.join("founder");
-    let identity = Identity {
-        signer: Arc::new(ledger.keys.secret(KeyRef::ROOTS[0]).into_owned()),
-        charter: Fact::decode(&ledger.sign_again(CHARTER))?,
-        chain: Vec::new(),
-    };
+    let identity =
+        ledger.credentials(CHARTER)?.identity(Arc::new(ledger.keys.secret(KeyRef::ROOTS[0]).into_owned()));
     let founder = Device::found(Platform::system(&store)?, identity, Settings::default())?;
     let is_fed = AtomicBool::new(false);
     thread::scope(|scope| {

@@ -56,6 +56,7 @@ impl Model {
         let author = self.grants.get(&(fact.author(), fact.via()))?;
         match fact.body() {
             Body::Charter(_) => return None,
+            Body::Unknown { .. } => {}
             Body::Roster(roster) => {
                 (author.role == Role::Admin && is_within(&roster.team, &author.scope)).then_some(())?;
             }

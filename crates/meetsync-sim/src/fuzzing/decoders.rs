@@ -1,13 +1,14 @@
 //! Decoders that need no device. Whatever one accepts must encode back to the same.
 
-use meetsync::fact::{self, Fact, Key, Scope, file};
+use meetsync::device::Credentials;
+use meetsync::fact::{self, Fact, Key, Label, Scope, file};
 use meetsync::store::sums::{Digest, Sketch, Sum, Tally, Totals};
 
 use super::fixture::FIXTURE;
 use crate::link::wire;
-use crate::world::cast::CAST;
+use crate::world::cast::{CAST, members_secret};
 
-/// As a fact, as a fact file, and as the text of a scope or a key.
+/// As a fact, as a fact file, as credentials, and as the text of a scope, a label or a key.
 pub fn fact(input: &[u8]) {
     if let Ok(entries) = file::entries(input).collect::<Result<Vec<_>, _>>() {
         assert_eq!(file::encode(&entries), input);
@@ -19,7 +20,9 @@ pub fn fact(input: &[u8]) {
         let is_genuine = fact == CAST.charter || FIXTURE.notary.find(bytes).is_some();
         assert_eq!(fact::verify(CAST.charter.id(), &[fact])[0].is_ok(), is_genuine);
     }
+    assert!(Credentials::decode(input).is_none_or(|credentials| *credentials.encode() == input));
     if let Ok(text) = str::from_utf8(input) {
+        assert!(text.parse::<Label>().ok().is_none_or(|label| !label.to_string().contains(char::is_control)));
         assert!(text.parse::<Scope>().ok().is_none_or(|scope| scope.as_str() == text));
         assert!(text.parse::<Key>().ok().is_none_or(|key| key.to_string().eq_ignore_ascii_case(text)));
     }
@@ -29,7 +32,16 @@ pub fn fact_seeds() -> Vec<Vec<u8>> {
     let facts =
         FIXTURE.news.iter().chain(&FIXTURE.held).chain([&CAST.charter]).map(|fact| fact.bytes().to_vec());
     let key = CAST.charter.author().to_string().into_bytes();
-    facts.chain([file::encode(&FIXTURE.held[..3]), b"north/team-17".to_vec(), key]).collect()
+    let (charter, members_secret) = (CAST.charter.clone(), Some(members_secret()));
+    let credentials = Credentials { charter, chain: CAST.member("phone-a1").chain.clone(), members_secret };
+    facts
+        .chain([
+            file::encode(&FIXTURE.held[..3]),
+            credentials.encode().to_vec(),
+            b"north/team-17".to_vec(),
+            key,
+        ])
+        .collect()
 }
 
 pub fn message(input: &[u8]) {

@@ -5,12 +5,12 @@ use meetsync::fact::file;
 use meetsync::meeting::wire::{Channel, Message, Packed};
 use meetsync::meeting::{LinkKey, Side};
 
-use crate::world::cast::{CAST, Member};
+use crate::world::cast::{CAST, Member, members_secret};
 
 pub fn channel(member: &Member, link_seed: [u8; 32], side: Side, seed: [u8; 32]) -> Channel {
     let network = CAST.charter.id();
     let link_key = LinkKey::new(&*member.secret, network, link_seed).expect("a key in memory always signs");
-    Channel::new(&link_key, network, side, seed)
+    Channel::new(&link_key, network, &members_secret(), side, seed)
 }
 
 pub fn encode(message: &Message) -> Vec<u8> {

@@ -4,7 +4,8 @@ use std::sync::{Arc, LazyLock};
 
 use meetsync::Identity;
 use meetsync::fact::{
-    Author, Body, Charter, Consent, Enrollment, Fact, FactId, Guardians, Key, Role, Scope, SecretKey, Signer,
+    Author, Body, Charter, Consent, Enrollment, Fact, FactId, Guardians, Key, MembersSecret, Role, Scope,
+    SecretKey, Signer,
 };
 
 const ROOTS: [&str; 3] = ["root-0", "root-1", "root-2"];
@@ -46,7 +47,7 @@ pub struct Member {
 impl Cast {
     fn new() -> Self {
         let mut members = ROOTS.map(Member::named).to_vec();
-        let charter = Charter::new(members.iter().map(Member::key), 2);
+        let charter = Charter::new(members.iter().map(Member::key), 2, &members_secret());
         let charter = charter.sign(&*members[0].secret, 0).expect("the charter is well-formed");
         for (name, sponsor, role, path, guardians) in ENROLLED {
             let sponsor = members.iter().find(|member| member.name == sponsor).expect("sponsors come first");
@@ -97,7 +98,12 @@ impl Member {
     }
 
     pub fn identity(&self) -> Identity {
-        Identity { signer: self.secret.clone(), charter: CAST.charter.clone(), chain: self.chain.clone() }
+        Identity {
+            signer: self.secret.clone(),
+            charter: CAST.charter.clone(),
+            chain: self.chain.clone(),
+            members_secret: Some(members_secret()),
+        }
     }
 
     /// Signs anything at all, whether or not it has the right.
@@ -121,6 +127,10 @@ impl Member {
         let via = self.chain.last().map_or(network, Fact::id);
         Author { signer: &*self.secret, network, via }.sign(date, body).expect("the body is well-formed")
     }
+}
+
+pub fn members_secret() -> MembersSecret {
+    MembersSecret::from_bytes([1; 32])
 }
 
 pub fn scope(path: &str) -> Scope {

@@ -2,7 +2,9 @@
 
 use fastrand::Rng;
 use itertools::Itertools;
-use meetsync::fact::{Body, Cosignature, Fact, Guardians, Key, Revocation, Role, Roster, Signature};
+use meetsync::fact::{
+    Body, Cosignature, Enrollment, Fact, Guardians, Key, Revocation, Role, Roster, Signature,
+};
 
 use super::Notary;
 use super::cast::{CAST, Member, TEAMS, scope};
@@ -26,6 +28,9 @@ impl Scribe {
 
     /// A new fact, after all that it names.
     pub fn anything(&mut self) -> Vec<Fact> {
+        if one_in(&mut self.dice, 12) {
+            return self.of_a_later_version();
+        }
         let author = self.actor(|actor| actor.role() == Role::Admin);
         match self.dice.u8(..10) {
             0..4 => self.roster(&author),
@@ -88,7 +93,21 @@ impl Scribe {
         let enrolled = sponsor.enroll(&key, role, scope, Guardians::new(guardians, quorum));
         self.keep(enrolled.chain.last());
         self.actors.push(enrolled.clone());
-        enrolled.chain
+        let mut facts = enrolled.chain.clone();
+        if let Some(first) = enrolled.enrollment().filter(|_| one_in(&mut self.dice, 6)) {
+            let (label, allowance_mb) = ("Zoë's tablet".parse().ok(), self.dice.u32(..3));
+            let again = Enrollment { label, allowance_mb, ..first.clone() };
+            facts.extend(self.sign(&sponsor, Body::Enrollment(again)).pop());
+        }
+        facts
+    }
+
+    /// A fact of an unknown kind, which any key may sign.
+    fn of_a_later_version(&mut self) -> Vec<Fact> {
+        let author = self.actor(|_| true);
+        let bytes = (0..self.dice.u8(..)).map(|_| self.dice.u8(..)).collect();
+        let kind = self.dice.u8(4..);
+        self.sign(&author, Body::Unknown { kind, bytes })
     }
 
     /// Bytes that no key signed: a real fact with a bit changed, or with another's signature.

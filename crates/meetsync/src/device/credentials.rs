@@ -1,9 +1,14 @@
 use std::sync::Arc;
 
-use super::{Device, Identity, Settings};
-use crate::fact::{Fact, Signer, file};
+use itertools::Itertools;
+use zeroize::Zeroizing;
+
+use super::{Device, Error, Identity, Settings};
+use crate::fact::{Fact, Key, MembersSecret, Role, Signer, file};
 use crate::platform::{MemoryDisk, Platform};
-use crate::trust::Standing;
+use crate::trust::{Intake, Standing};
+
+const MAGIC: &[u8; 4] = b"MSC2";
 
 /// What shows that a key belongs to a network. With the key, it is all that survives a wipe.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -11,6 +16,35 @@ pub struct Credentials {
     pub charter: Fact,
     /// The enrollments from a root down to the key. Empty for a root.
     pub chain: Vec<Fact>,
+    /// Missing before joining, and for a subkey, which meets nobody.
+    pub members_secret: Option<MembersSecret>,
+}
+
+impl Device {
+    /// What a device with `key` needs to start. They hold the members' secret if the key is due it, so hand
+    /// them over in private, or as a [`Welcome`](crate::ticket::Welcome).
+    pub fn credentials(&self, key: &Key) -> Result<Credentials, Error> {
+        let is_due = *key == self.key() || self.is_due_secret(key)?;
+        let members_secret = self.members_secret().filter(|_| is_due).cloned();
+        Ok(Credentials { charter: self.charter().clone(), chain: self.chain(key)?, members_secret })
+    }
+
+    /// Takes the chain and the members' secret of credentials that have come since the device was opened.
+    pub fn adopt(&self, credentials: &Credentials) -> Result<Vec<Intake>, Error> {
+        if let Some(secret) = &credentials.members_secret {
+            let secret = MembersSecret::checked(secret.expose(), self.charter()).ok_or(Error::BadCharter)?;
+            self.0.members_secret.get_or_init(|| secret);
+        }
+        self.add_facts(&credentials.chain)
+    }
+
+    /// Whether `key` is trusted as a root, an admin or a device.
+    pub(super) fn is_due_secret(&self, key: &Key) -> Result<bool, Error> {
+        let trust = self.trust()?;
+        let grant =
+            trust.live_grants(key)?.filter_ok(|grant| grant.role != Role::Subkey).next().transpose()?;
+        Ok(grant.is_some() && !trust.is_revoked(key)?)
+    }
 }
 
 impl Credentials {
@@ -19,21 +53,39 @@ impl Credentials {
         let (charter, chain) = facts.split_first()?;
         let in_shape =
             charter.as_charter().is_some() && chain.iter().all(|fact| fact.as_enrollment().is_some());
-        in_shape.then(|| Self { charter: charter.clone(), chain: chain.to_vec() })
+        in_shape.then(|| Self { charter: charter.clone(), chain: chain.to_vec(), members_secret: None })
     }
 
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
+    /// As [`from_facts`](Self::from_facts), from a fact file.
+    pub fn from_fact_file(bytes: &[u8]) -> Option<Self> {
         let facts = file::entries(bytes).map(|entry| entry.and_then(Fact::decode).ok());
         Self::from_facts(facts.collect::<Option<_>>()?)
     }
 
-    /// As a fact file.
-    pub fn encode(&self) -> Vec<u8> {
+    /// The charter and the chain, which are not secret.
+    pub fn fact_file(&self) -> Vec<u8> {
         file::encode([&self.charter].into_iter().chain(&self.chain))
     }
 
+    /// `MSC2`, the length of the members' secret (0 or 32), that secret in the clear, and the fact file.
+    pub fn encode(&self) -> Zeroizing<Vec<u8>> {
+        let secret = self.members_secret.as_ref().map_or(&[][..], |secret| secret.expose());
+        [MAGIC, &[secret.len() as u8][..], secret, &self.fact_file()].concat().into()
+    }
+
+    /// `None` if they are damaged, which includes a secret that is not the charter's.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (len, rest) = bytes.strip_prefix(MAGIC)?.split_first()?;
+        let (secret, facts) = rest.split_at_checked(usize::from(*len))?;
+        let mut credentials = Self::from_fact_file(facts)?;
+        if !secret.is_empty() {
+            credentials.members_secret = Some(MembersSecret::checked(secret, &credentials.charter)?);
+        }
+        Some(credentials)
+    }
+
     pub fn identity(self, signer: Arc<dyn Signer>) -> Identity {
-        Identity { signer, charter: self.charter, chain: self.chain }
+        Identity { signer, charter: self.charter, chain: self.chain, members_secret: self.members_secret }
     }
 
     /// Whether a device with nothing but these would trust its own key. It is tried on one in memory, so that

@@ -20,7 +20,9 @@ pub enum Error {
     ForeignStore,
     #[error("the folder is not empty; choose one that is")]
     NotEmpty,
-    #[error("the charter is not a well-signed charter; get it again from a device of the network")]
+    #[error(
+        "the charter is badly signed, or the members' secret is not its own; get them again from a device of the network"
+    )]
     BadCharter,
     #[error("the cursor is not from this store; start again from 0")]
     UnknownCursor,

@@ -10,6 +10,7 @@ pub mod events;
 mod explain;
 mod export;
 mod freshness;
+mod knock;
 mod provision;
 mod rescue;
 mod session;
@@ -17,12 +18,12 @@ mod settings;
 mod signing;
 mod status;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::fact::{Fact, FactId, Key, NetworkId, Scope, Signer};
+use crate::fact::{Fact, FactId, Key, MembersSecret, NetworkId, Scope, Signer};
 use crate::meeting::{FloodWatch, LinkKey};
 use crate::platform::{Disk, Platform};
 use crate::store::{Position, Store};
@@ -35,11 +36,12 @@ pub use explain::{Authority, Chain, ChainLink, Explanation, RevocationDetails, T
 pub use export::{ExportPart, UrgentChoice, UrgentExport};
 use freshness::Freshness;
 pub use freshness::Staleness;
+use knock::Knocker;
 pub use provision::{Provenance, provision};
 pub use rescue::SuccessorRoster;
 pub use session::Session;
 pub use settings::Settings;
-pub use signing::{RevocationPlan, WhenStale};
+pub use signing::{RevocationPlan, Terms, WhenStale};
 pub use status::Status;
 
 /// Who a device is. It is all that needs to survive when the store is wiped.
@@ -49,6 +51,9 @@ pub struct Identity {
     pub charter: Fact,
     /// The enrollments from a root down to this key. Empty for a root, or before joining.
     pub chain: Vec<Fact>,
+    /// A device without it cannot be dialed. It gets it when it dials a peer that trusts its key, and from
+    /// then on [`Device::credentials`] has it.
+    pub members_secret: Option<MembersSecret>,
 }
 
 /// An open device. Clones share it.
@@ -60,6 +65,9 @@ struct Inner {
     platform: Platform,
     settings: Settings,
     ledger: Ledger,
+    /// That of the identity, or else the one that a knock has brought.
+    members_secret: OnceLock<MembersSecret>,
+    knocker: Option<Knocker>,
     link_key: LinkKey,
     floods: FloodWatch,
     freshness: Mutex<Freshness>,
@@ -85,15 +93,33 @@ impl Device {
     /// A damaged store opens too: it gives [`Error::Damaged`] until [`Device::maintain`] has mended it.
     pub fn open(platform: Platform, identity: Identity, settings: Settings) -> Result<Self, Error> {
         let network = identity.charter.id();
+        let is_foreign =
+            |secret: &MembersSecret| MembersSecret::checked(secret.expose(), &identity.charter).is_none();
+        if identity.members_secret.as_ref().is_some_and(is_foreign) {
+            return Err(Error::BadCharter);
+        }
         let store = Store::open(platform.disk.clone(), network, settings.store())?;
         let floods = FloodWatch::new(&store);
         let ledger =
             Ledger::new(store, identity.charter.clone(), settings.ledger()).ok_or(Error::BadCharter)?;
-        let seed = platform.entropy.seed().map_err(Error::Entropy)?;
-        let link_key = LinkKey::new(&*identity.signer, network, seed)?;
+        let seed = || platform.entropy.seed().map_err(Error::Entropy);
+        let link_key = LinkKey::new(&*identity.signer, network, seed()?)?;
+        let (members_secret, knocker) = match &identity.members_secret {
+            Some(secret) => (OnceLock::from(secret.clone()), None),
+            None => (OnceLock::new(), Some(Knocker::new(&*identity.signer, network, seed()?)?)),
+        };
         let freshness = Mutex::default();
-        let device =
-            Self(Arc::new(Inner { identity, platform, settings, ledger, link_key, floods, freshness }));
+        let device = Self(Arc::new(Inner {
+            identity,
+            platform,
+            settings,
+            ledger,
+            members_secret,
+            knocker,
+            link_key,
+            floods,
+            freshness,
+        }));
         device.fill_gaps();
         Ok(device)
     }
@@ -115,6 +141,11 @@ impl Device {
 
     pub fn charter(&self) -> &Fact {
         &self.0.identity.charter
+    }
+
+    /// `None` until a welcome or a first meeting has brought it.
+    pub fn members_secret(&self) -> Option<&MembersSecret> {
+        self.0.members_secret.get()
     }
 
     /// Is this key trusted? A privileged request.
@@ -187,12 +218,14 @@ impl Device {
     ///
     /// ```
     /// # use std::sync::{Arc, mpsc};
-    /// # use meetsync::fact::{Charter, SecretKey, Signer};
+    /// # use meetsync::fact::{Charter, MembersSecret, SecretKey, Signer};
     /// # use meetsync::{Device, Identity, Platform, Settings, device::WhenStale, platform::MemoryDisk};
     /// # fn main() -> Result<(), Box<dyn std::error::Error>> {
     /// # let signer = Arc::new(SecretKey::from_seed([1; 32]));
-    /// # let charter = Charter::new([signer.key()], 0).sign(&*signer, 0)?;
-    /// # let (identity, disk) = (Identity { signer, charter, chain: Vec::new() }, MemoryDisk::default());
+    /// # let secret = MembersSecret::from_bytes([2; 32]);
+    /// # let charter = Charter::new([signer.key()], 0, &secret).sign(&*signer, 0)?;
+    /// # let identity = Identity { signer, charter, chain: Vec::new(), members_secret: Some(secret) };
+    /// # let disk = MemoryDisk::default();
     /// # let settings = Settings { seal_after_facts: 1, ..Settings::default() };
     /// # let device = Device::found(Platform::on(Arc::new(disk)), identity, settings)?;
     /// let (wake, woken) = mpsc::sync_channel(1);
@@ -226,6 +259,10 @@ impl Device {
     /// The verdicts as they stand, fresh or not. For looking, never for deciding.
     pub fn trust(&self) -> Result<Trust<'_>, Error> {
         Ok(self.0.ledger.trust()?)
+    }
+
+    fn seed(&self) -> Result<[u8; 32], Error> {
+        self.0.platform.entropy.seed().map_err(Error::Entropy)
     }
 
     fn store(&self) -> &Store {

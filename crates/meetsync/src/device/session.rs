@@ -2,8 +2,13 @@
 
 use std::time::Duration;
 
+use super::knock::Prelude;
 use super::{Device, Error};
-use crate::meeting::{Host, Meeting, Report, Side};
+use crate::fact::MembersSecret;
+use crate::meeting::{Host, Meeting, Outcome, Report, Side};
+
+const TURNED_AWAY: &str = "the peer does not trust this device's key, or is in another network; once this \
+                           device is enrolled, let it dial its sponsor";
 
 /// One side of a meeting, over any reliable byte stream.
 ///
@@ -12,14 +17,27 @@ use crate::meeting::{Host, Meeting, Report, Side};
 /// When it is over, or the link goes, call [`finish`](Self::finish). What crossed is kept either way.
 pub struct Session {
     device: Device,
+    prelude: Prelude,
     meeting: Meeting,
 }
 
 impl Device {
     /// Starts a meeting on a link that has just come up.
     pub fn meet(&self, side: Side) -> Result<Session, Error> {
-        let seed = self.0.platform.entropy.seed().map_err(Error::Entropy)?;
-        Ok(Session { meeting: Meeting::new(&self.host(), side, seed)?, device: self.clone() })
+        Ok(Session {
+            prelude: Prelude::new(self, side)?,
+            meeting: self.new_meeting(side)?,
+            device: self.clone(),
+        })
+    }
+
+    fn new_meeting(&self, side: Side) -> Result<Meeting, Error> {
+        let secret = match self.members_secret() {
+            Some(secret) => secret.clone(),
+            // No handshake succeeds with this.
+            None => MembersSecret::from_bytes(self.seed()?),
+        };
+        Ok(Meeting::new(&self.host(), &secret, side, self.seed()?)?)
     }
 
     fn host(&self) -> Host<'_> {
@@ -38,12 +56,19 @@ impl Session {
     /// Takes bytes from the peer, in pieces of any size. All the facts in one call share one commit, so
     /// hand over as much as has arrived.
     pub fn receive(&mut self, bytes: &[u8]) {
+        if !self.prelude.is_over() {
+            return self.receive_prelude(bytes);
+        }
         self.meeting.receive(&self.device.host(), bytes);
         self.count_proof();
     }
 
     /// The next bytes for the peer, or `None` until more has been received.
     pub fn transmit(&mut self) -> Option<Vec<u8>> {
+        let prelude = self.prelude.transmit();
+        if prelude.is_some() || self.prelude.holds_meeting_back() {
+            return prelude;
+        }
         let bytes = self.meeting.transmit(&self.device.host());
         self.count_proof();
         bytes
@@ -56,7 +81,7 @@ impl Session {
 
     /// Whether there is nothing left to send or to wait for.
     pub fn is_over(&self) -> bool {
-        self.meeting.is_over() || self.patience().is_zero()
+        self.meeting.is_over() || self.prelude.is_turned_away() || self.patience().is_zero()
     }
 
     /// Whether the peer has proved a key that earns it a full meeting.
@@ -66,7 +91,14 @@ impl Session {
 
     /// How it stands so far.
     pub fn report(&self) -> Report {
-        self.meeting.report(&self.device.host())
+        let mut report = self.meeting.report(&self.device.host());
+        report.bytes_received += self.prelude.bytes_received;
+        report.bytes_sent += self.prelude.bytes_sent;
+        if self.prelude.is_turned_away() {
+            report.outcome = Outcome::Refused;
+            report.reason = Some(TURNED_AWAY.into());
+        }
+        report
     }
 
     pub fn finish(mut self) -> Report {
@@ -75,6 +107,21 @@ impl Session {
         // It may have learnt of a flood without taking a fact.
         self.device.store().notify();
         self.report()
+    }
+
+    fn receive_prelude(&mut self, bytes: &[u8]) {
+        let has_knocked = self.prelude.holds_meeting_back();
+        let rest = self.prelude.receive(&self.device, bytes);
+        if !self.prelude.is_over() {
+            return;
+        }
+        if has_knocked {
+            match self.device.new_meeting(Side::Dialer) {
+                Ok(meeting) => self.meeting = meeting,
+                Err(error) => tracing::warn!(%error, "could not begin the meeting after the knock"),
+            }
+        }
+        self.receive(&rest);
     }
 
     fn count_proof(&mut self) {

@@ -1,14 +1,16 @@
 //! Signing with the device's own key. Each fact is stored before it is returned, unless it is for later.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use super::{Device, Error};
 use crate::fact::{
-    Author, Body, Consent, Cosignature, Enrollment, Fact, FactId, Guardians, Key, Revocation, Role, Roster,
-    Scope,
+    Author, Body, Consent, Cosignature, Enrollment, Fact, FactId, Guardians, Key, Label, Revocation, Role,
+    Roster, Scope,
 };
 use crate::meeting::group;
-use crate::store::{Position, Record};
+use crate::store::{Link, Position, Record};
 use crate::trust::{Grant, Intake, Preview, Standing, Trust, may_revoke};
 
 /// What a privileged signature does on a stale device.
@@ -17,6 +19,17 @@ pub enum WhenStale {
     Refuse,
     /// A network's founder has nobody to meet yet.
     SignAnyway,
+}
+
+/// What a sponsor chooses when it enrolls a key. The key's consent covers none of it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Terms {
+    pub role: Role,
+    /// By default, the sponsor's.
+    pub scope: Option<Scope>,
+    pub label: Option<Label>,
+    /// Zero leaves it at the default.
+    pub allowance_mb: u32,
 }
 
 /// A revocation that is yet to be signed: what its cosigners agree to.
@@ -45,10 +58,47 @@ impl Device {
         scope: Option<Scope>,
         when_stale: WhenStale,
     ) -> Result<Fact, Error> {
+        self.enroll_with(consent, Terms { role, scope, label: None, allowance_mb: 0 }, when_stale)
+    }
+
+    /// As [`Device::enroll`], with a label or an allowance.
+    pub fn enroll_with(&self, consent: Consent, terms: Terms, when_stale: WhenStale) -> Result<Fact, Error> {
+        let Terms { role, scope, label, allowance_mb } = terms;
         let fits = |grant: &Grant| grant.may_enroll(role, scope.as_ref().unwrap_or(&grant.scope));
         let via = self.own_grant(&self.trust_to_sign(when_stale)?, fits)?;
         let enrollment = Enrollment::new(consent, role, scope.unwrap_or(via.scope));
-        self.keep(self.sign(via.id, Body::Enrollment(enrollment))?)
+        self.keep(self.sign(via.id, Body::Enrollment(Enrollment { label, allowance_mb, ..enrollment }))?)
+    }
+
+    /// Enrolls a key of this sponsor's again, with a larger allowance and all else as it was. It reuses the
+    /// consent, so the key need not be near. If the key has that much already, nothing is signed, and the
+    /// enrollment that gives it is returned.
+    pub fn raise_allowance(
+        &self,
+        key: &Key,
+        allowance_mb: u32,
+        when_stale: WhenStale,
+    ) -> Result<Fact, Error> {
+        let trust = self.trust_to_sign(when_stale)?;
+        let mut largest: Option<Arc<Link>> = None;
+        for link in trust.view().enrollments(key)? {
+            let link = link?;
+            let is_larger = largest
+                .as_ref()
+                .is_none_or(|held| link.enrollment().allowance_mb > held.enrollment().allowance_mb);
+            if is_larger && link.fact.author() == self.key() && trust.is_live(&link.lane.child(*key))? {
+                largest = Some(link);
+            }
+        }
+        let Some(largest) = largest else {
+            let is_known = trust.standing(key)? != Standing::Unknown;
+            return Err(if is_known { Error::NotEntitled } else { Error::UnknownKey(*key) });
+        };
+        if largest.enrollment().allowance_mb >= allowance_mb {
+            return Ok(largest.fact.clone());
+        }
+        let raised = Enrollment { allowance_mb, ..largest.enrollment().clone() };
+        self.keep(self.sign(largest.fact.via(), Body::Enrollment(raised))?)
     }
 
     /// Signs a roster. Without a version, it follows the highest live one.

@@ -1,17 +1,19 @@
-//! What the four kinds of fact say. Lists of keys must be sorted and distinct; the constructors see to it.
+//! What each kind of fact says. Lists of keys must be sorted and distinct; the constructors see to it.
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::{Consent, FactId, Key, Scope, Signature};
+use super::{Consent, FactId, Key, Label, MembersSecret, Scope, Signature};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Kind {
-    Charter = 0,
-    Enrollment = 1,
-    Revocation = 2,
-    Roster = 3,
+    Charter,
+    Enrollment,
+    Revocation,
+    Roster,
+    /// Any kind that a later version may define.
+    Unknown,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +24,15 @@ pub enum Body {
     Enrollment(Enrollment),
     Revocation(Revocation),
     Roster(Roster),
+    /// A kind that a later version may define. It is stored and forwarded, and changes no verdict.
+    Unknown {
+        /// From 4 to 255.
+        #[serde(rename = "number")]
+        kind: u8,
+        #[serde(with = "hex")]
+        #[cfg_attr(feature = "openapi", schema(value_type = String))]
+        bytes: Vec<u8>,
+    },
 }
 
 impl Body {
@@ -31,6 +42,7 @@ impl Body {
             Self::Enrollment(_) => Kind::Enrollment,
             Self::Revocation(_) => Kind::Revocation,
             Self::Roster(_) => Kind::Roster,
+            Self::Unknown { .. } => Kind::Unknown,
         }
     }
 }
@@ -42,11 +54,19 @@ pub struct Charter {
     pub roots: Vec<Key>,
     /// How many of the other roots may revoke one. Zero if, and only if, there is a single root.
     pub quorum: u8,
+    /// A hash of the members' secret.
+    #[serde(with = "hex")]
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    pub secret_commitment: [u8; 32],
 }
 
 impl Charter {
-    pub fn new(roots: impl IntoIterator<Item = Key>, quorum: u8) -> Self {
-        Self { roots: sorted_distinct(roots), quorum }
+    pub fn new(roots: impl IntoIterator<Item = Key>, quorum: u8, secret: &MembersSecret) -> Self {
+        Self { roots: sorted_distinct(roots), quorum, secret_commitment: secret.commitment() }
+    }
+
+    pub fn commits_to(&self, secret: &MembersSecret) -> bool {
+        self.secret_commitment == secret.commitment()
     }
 
     /// A root's guardians are the other roots.
@@ -107,13 +127,18 @@ pub struct Enrollment {
     pub role: Role,
     pub scope: Scope,
     pub guardians: Guardians,
-    /// By `key`, over the network, the sponsor and the guardians.
+    pub label: Option<Label>,
+    /// How much the key's subtree may hold, in millions of bytes. Zero leaves it at the default.
+    pub allowance_mb: u32,
+    /// By `key`, over the network, the sponsor and the guardians. The sponsor may reuse it under other terms.
     pub consent: Signature,
 }
 
 impl Enrollment {
+    /// With no label, and the default allowance.
     pub fn new(consent: Consent, role: Role, scope: Scope) -> Self {
-        Self { key: consent.key, role, scope, guardians: consent.guardians, consent: consent.signature }
+        let Consent { key, guardians, signature } = consent;
+        Self { key, role, scope, guardians, label: None, allowance_mb: 0, consent: signature }
     }
 }
 

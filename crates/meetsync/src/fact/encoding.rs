@@ -5,11 +5,21 @@
 
 use super::limits::{MAX_FACT_BYTES, MAX_GUARDIANS, MAX_MEMBERS, MAX_ROOTS};
 use super::{
-    Body, Charter, Cosignature, Enrollment, FactId, Guardians, Key, Revocation, Role, Roster, Scope,
+    Body, Charter, Cosignature, Enrollment, FactId, Guardians, Key, Label, Revocation, Role, Roster, Scope,
     Signature, Statement,
 };
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
+/// The only algorithm so far. It is stated for a fact's author, and for each key that is given a role.
+pub(super) const ED25519: u8 = 1;
+
+const CHARTER: u8 = 0;
+const ENROLLMENT: u8 = 1;
+const REVOCATION: u8 = 2;
+const ROSTER: u8 = 3;
+
+/// A fact of an unknown kind, less its body: the header, the body's length and the signature.
+const ENVELOPE_BYTES: usize = 75 + 2 + 64;
 
 /// Why some bytes are not a fact.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -22,24 +32,34 @@ pub enum FormatError {
     NonCanonical(&'static str),
     #[error("format version {0} is unknown; it may need a newer meetsync")]
     UnknownVersion(u8),
+    #[error("key algorithm {0} is unknown; it may need a newer meetsync")]
+    UnknownAlgorithm(u8),
 }
 
 /// All of a fact but its author's signature.
 pub fn encode(statement: &Statement) -> Result<Vec<u8>, FormatError> {
     check(statement)?;
     let mut out = Vec::with_capacity(256);
-    out.extend([VERSION, statement.body.kind() as u8]);
+    out.extend([VERSION, kind_byte(&statement.body)]);
     out.extend(statement.network_tag);
+    out.push(ED25519);
     out.extend(statement.author.0);
     out.extend(statement.via.0);
     out.extend(statement.date.to_be_bytes());
     match &statement.body {
-        Body::Charter(charter) => put_quorum(&mut out, &charter.roots, charter.quorum),
+        Body::Charter(charter) => {
+            out.push(ED25519);
+            put_quorum(&mut out, &charter.roots, charter.quorum);
+            out.extend(charter.secret_commitment);
+        }
         Body::Enrollment(enrollment) => {
+            out.push(ED25519);
             out.extend(enrollment.key.0);
             out.push(enrollment.role as u8);
-            put_scope(&mut out, &enrollment.scope);
+            put_text(&mut out, enrollment.scope.as_str());
             put_quorum(&mut out, &enrollment.guardians.keys, enrollment.guardians.quorum);
+            put_text(&mut out, enrollment.label.as_ref().map_or("", Label::as_str));
+            out.extend(enrollment.allowance_mb.to_be_bytes());
             out.extend(enrollment.consent.0);
         }
         Body::Revocation(revocation) => {
@@ -52,13 +72,27 @@ pub fn encode(statement: &Statement) -> Result<Vec<u8>, FormatError> {
             }
         }
         Body::Roster(roster) => {
-            put_scope(&mut out, &roster.team);
+            put_text(&mut out, roster.team.as_str());
             out.extend(roster.version.to_be_bytes());
             out.extend((roster.members.len() as u16).to_be_bytes());
             roster.members.iter().for_each(|member| out.extend(member.0));
         }
+        Body::Unknown { bytes, .. } => {
+            out.extend((bytes.len() as u16).to_be_bytes());
+            out.extend(bytes);
+        }
     }
     Ok(out)
+}
+
+fn kind_byte(body: &Body) -> u8 {
+    match body {
+        Body::Charter(_) => CHARTER,
+        Body::Enrollment(_) => ENROLLMENT,
+        Body::Revocation(_) => REVOCATION,
+        Body::Roster(_) => ROSTER,
+        Body::Unknown { kind, .. } => *kind,
+    }
 }
 
 pub(super) fn put_quorum(out: &mut Vec<u8>, keys: &[Key], quorum: u8) {
@@ -66,9 +100,9 @@ pub(super) fn put_quorum(out: &mut Vec<u8>, keys: &[Key], quorum: u8) {
     keys.iter().for_each(|key| out.extend(key.0));
 }
 
-fn put_scope(out: &mut Vec<u8>, scope: &Scope) {
-    out.push(scope.as_str().len() as u8);
-    out.extend(scope.as_str().bytes());
+fn put_text(out: &mut Vec<u8>, text: &str) {
+    out.push(text.len() as u8);
+    out.extend(text.bytes());
 }
 
 /// Parses a whole fact, signature included.
@@ -83,7 +117,7 @@ pub fn decode(bytes: &[u8]) -> Result<Statement, FormatError> {
     }
     let statement = Statement {
         network_tag: reader.array()?,
-        author: reader.key()?,
+        author: reader.key_with_algorithm()?,
         via: FactId(reader.array()?),
         date: u32::from_be_bytes(reader.array()?),
         body: reader.body(kind)?,
@@ -99,7 +133,7 @@ pub fn decode(bytes: &[u8]) -> Result<Statement, FormatError> {
 /// The rules that the layout alone does not enforce. Both directions apply them.
 fn check(statement: &Statement) -> Result<(), FormatError> {
     match &statement.body {
-        Body::Charter(Charter { roots, quorum }) => {
+        Body::Charter(Charter { roots, quorum, .. }) => {
             check_keys(roots.iter(), MAX_ROOTS, "list of roots")?;
             if statement.via != FactId::NONE || statement.network_tag != FactId::NONE.network_tag() {
                 return Err(FormatError::NonCanonical("a charter names no network and no enrollment"));
@@ -114,6 +148,11 @@ fn check(statement: &Statement) -> Result<(), FormatError> {
             check_keys(cosignatures.iter().map(|c| &c.signer), MAX_GUARDIANS, "list of cosigners")
         }
         Body::Roster(roster) => check_keys(roster.members.iter(), MAX_MEMBERS, "list of members"),
+        Body::Unknown { kind: ..=ROSTER, .. } => Err(FormatError::Malformed("that kind of fact is known")),
+        Body::Unknown { bytes, .. } if bytes.len() > MAX_FACT_BYTES - ENVELOPE_BYTES => {
+            Err(FormatError::Oversized("fact"))
+        }
+        Body::Unknown { .. } => Ok(()),
     }
 }
 
@@ -151,31 +190,37 @@ impl<'a> Reader<'a> {
 
     fn body(&mut self, kind: u8) -> Result<Body, FormatError> {
         Ok(match kind {
-            0 => {
+            CHARTER => {
+                self.algorithm()?;
                 let Guardians { keys, quorum } = self.guardians()?;
-                Body::Charter(Charter { roots: keys, quorum })
+                Body::Charter(Charter { roots: keys, quorum, secret_commitment: self.array()? })
             }
-            1 => Body::Enrollment(Enrollment {
-                key: self.key()?,
+            ENROLLMENT => Body::Enrollment(Enrollment {
+                key: self.key_with_algorithm()?,
                 role: Role::from_byte(self.byte()?).ok_or(FormatError::Malformed("unknown role"))?,
                 scope: self.scope()?,
                 guardians: self.guardians()?,
+                label: self.label()?,
+                allowance_mb: u32::from_be_bytes(self.array()?),
                 consent: self.signature()?,
             }),
-            2 => Body::Revocation(Revocation {
+            REVOCATION => Body::Revocation(Revocation {
                 key: self.key()?,
                 enrollment: FactId(self.array()?),
                 cosignatures: (0..self.byte()?)
                     .map(|_| Ok(Cosignature { signer: self.key()?, signature: self.signature()? }))
                     .collect::<Result<_, _>>()?,
             }),
-            3 => {
+            ROSTER => {
                 let team = self.scope()?;
                 let version = u64::from_be_bytes(self.array()?);
                 let count = u16::from_be_bytes(self.array()?);
                 Body::Roster(Roster { team, version, members: self.keys(count.into())? })
             }
-            _ => return Err(FormatError::Malformed("unknown kind of fact")),
+            _ => {
+                let len = u16::from_be_bytes(self.array()?);
+                Body::Unknown { kind, bytes: self.take(len.into())?.to_vec() }
+            }
         })
     }
 
@@ -187,6 +232,27 @@ impl<'a> Reader<'a> {
     fn scope(&mut self) -> Result<Scope, FormatError> {
         let len = self.byte()?;
         String::from_utf8_lossy(self.take(len.into())?).parse()
+    }
+
+    fn label(&mut self) -> Result<Option<Label>, FormatError> {
+        let len = self.byte()?;
+        match str::from_utf8(self.take(len.into())?) {
+            Ok("") => Ok(None),
+            Ok(text) => text.parse().map(Some),
+            Err(_) => Err(FormatError::Malformed("a label is UTF-8")),
+        }
+    }
+
+    fn algorithm(&mut self) -> Result<(), FormatError> {
+        match self.byte()? {
+            ED25519 => Ok(()),
+            other => Err(FormatError::UnknownAlgorithm(other)),
+        }
+    }
+
+    fn key_with_algorithm(&mut self) -> Result<Key, FormatError> {
+        self.algorithm()?;
+        self.key()
     }
 
     fn keys(&mut self, count: usize) -> Result<Vec<Key>, FormatError> {

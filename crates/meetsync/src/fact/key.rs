@@ -4,6 +4,9 @@ use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use zeroize::Zeroizing;
+
+use super::seal::Opener;
 
 /// A fixed-size byte string: hex in text, raw in binary formats.
 macro_rules! bytes_type {
@@ -92,7 +95,15 @@ impl FactId {
 /// Whatever holds a secret key: a [`SecretKey`], or a platform's key store.
 pub trait Signer: Send + Sync {
     fn key(&self) -> Key;
+
+    /// Pure Ed25519. The message is never longer than [`MAX_SIGNED_BYTES`](super::limits::MAX_SIGNED_BYTES).
     fn sign(&self, message: &[u8]) -> Result<Signature, SignError>;
+
+    /// Opens what a welcome has sealed to this key. A key store that can only sign leaves this out, and its
+    /// device then gets the members' secret in its first meeting.
+    fn unseal(&self, _sealed: &[u8]) -> Option<Zeroizing<Vec<u8>>> {
+        None
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -125,6 +136,10 @@ impl Signer for SecretKey {
 
     fn sign(&self, message: &[u8]) -> Result<Signature, SignError> {
         Ok(Signature(self.0.sign(message).to_bytes()))
+    }
+
+    fn unseal(&self, sealed: &[u8]) -> Option<Zeroizing<Vec<u8>>> {
+        Opener::of_signing_seed(&Zeroizing::new(self.seed())).open(sealed)
     }
 }
 

@@ -8,5 +8,8 @@ pub const MAX_ROOTS: usize = MAX_GUARDIANS + 1;
 pub const MAX_GUARDIANS: usize = 16;
 pub const MAX_MEMBERS: usize = 1024;
 pub const MAX_SCOPE_BYTES: usize = 128;
-/// Room for the largest roster.
+pub const MAX_LABEL_BYTES: usize = 64;
+/// Room for the largest roster. It binds facts of unknown kinds too.
 pub const MAX_FACT_BYTES: usize = 33 * 1024;
+/// The longest message that a [`Signer`](super::Signer) is handed, which is all that Android's hardware takes.
+pub const MAX_SIGNED_BYTES: usize = 16 * 1024;

@@ -8,10 +8,13 @@ pub mod bundle;
 mod encoding;
 pub mod file;
 mod key;
+mod label;
 pub mod limits;
+mod members_secret;
 #[cfg(feature = "openapi")]
 mod schema;
 mod scope;
+pub(crate) mod seal;
 mod sign;
 pub mod signature;
 mod verify;
@@ -25,6 +28,8 @@ pub use body::{Body, Charter, Cosignature, Enrollment, Guardians, Kind, Revocati
 pub use encoding::FormatError;
 pub(crate) use encoding::check_guardians;
 pub use key::{FactId, Key, NetworkId, SecretKey, SignError, Signature, Signer};
+pub use label::Label;
+pub use members_secret::MembersSecret;
 pub use scope::Scope;
 pub(crate) use sign::Purpose;
 pub use sign::{Author, Consent, Handover};

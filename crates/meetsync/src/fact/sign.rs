@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::limits::MAX_SIGNED_BYTES;
 use super::signature::Claim;
 use super::{
     Body, Charter, Cosignature, Date, Fact, FactId, Guardians, Key, NetworkId, SignError, Signature, Signer,
@@ -16,6 +17,8 @@ pub(crate) enum Purpose {
     Cosignature = 3,
     LinkKey = 4,
     Handover = 5,
+    LargeFact = 6,
+    Knock = 7,
 }
 
 impl Purpose {
@@ -37,7 +40,7 @@ impl Author<'_> {
     pub fn sign(&self, date: Date, body: Body) -> Result<Fact, SignError> {
         let network_tag = self.network.network_tag();
         let statement = Statement { network_tag, author: self.signer.key(), via: self.via, date, body };
-        let message = Purpose::Fact.message(self.network, &encoding::encode(&statement)?);
+        let message = fact_message(self.network, &encoding::encode(&statement)?);
         Ok(Fact::assemble(statement, &self.signer.sign(&message)?)?)
     }
 }
@@ -105,8 +108,18 @@ impl Cosignature {
     }
 }
 
+/// What an author signs, given all of the fact before its signature. The length alone picks the form.
+pub(super) fn fact_message(network: NetworkId, unsigned: &[u8]) -> Vec<u8> {
+    let message = Purpose::Fact.message(network, unsigned);
+    if message.len() <= MAX_SIGNED_BYTES {
+        message
+    } else {
+        Purpose::LargeFact.message(network, blake3::hash(unsigned).as_bytes())
+    }
+}
+
 pub(super) fn consent_message(network: NetworkId, key: Key, sponsor: Key, guardians: &Guardians) -> Vec<u8> {
-    let mut payload = [key.0, sponsor.0].concat();
+    let mut payload = [&[encoding::ED25519][..], &key.0, &sponsor.0].concat();
     encoding::put_quorum(&mut payload, &guardians.keys, guardians.quorum);
     Purpose::Consent.message(network, &payload)
 }

@@ -2,9 +2,9 @@
 
 use std::ops::Deref;
 
-use super::sign::{consent_message, cosignature_message};
+use super::sign::{consent_message, cosignature_message, fact_message};
 use super::signature::{self, Claim};
-use super::{Body, Fact, FactId, NetworkId, Purpose};
+use super::{Body, Fact, FactId, NetworkId};
 use crate::platform::in_parallel;
 
 /// Larger batches gain little, and one forgery makes its whole batch be checked singly.
@@ -71,7 +71,7 @@ fn claims(network: NetworkId, fact: &Fact) -> Result<Claims, VerifyError> {
         _ if fact.statement().network_tag == network.network_tag() => network,
         _ => return Err(VerifyError::Foreign),
     };
-    let message = Purpose::Fact.message(bound_to, fact.split_signature().0);
+    let message = fact_message(bound_to, fact.split_signature().0);
     let mut claims =
         vec![(Claim { key: fact.author(), message, signature: fact.signature() }, VerifyError::Author)];
     if let Some(enrollment) = fact.as_enrollment() {

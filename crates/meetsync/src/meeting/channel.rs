@@ -1,7 +1,7 @@
 //! The encrypted, authenticated stream of messages.
 //!
 //! The handshake is Noise IX: after one message each way both sides know who the other is, so the listener's
-//! first flight can already carry a sketch. The network's id is mixed in from the start, which hides the
+//! first flight can already carry a sketch. The members' secret is mixed in from the start, which hides the
 //! dialer's key from outsiders. Noise proves an X25519 **link key**, which the device's key has signed.
 
 use rand_chacha::ChaCha20Rng;
@@ -15,7 +15,7 @@ use zeroize::Zeroizing;
 use super::message::Message;
 use super::{Failure, Result, Side};
 use crate::fact::signature::Claim;
-use crate::fact::{Key, NetworkId, Purpose, SignError, Signature, Signer};
+use crate::fact::{Key, MembersSecret, NetworkId, Purpose, SignError, Signature, Signer};
 
 const PATTERN: &str = "Noise_IXpsk0_25519_ChaChaPoly_BLAKE2s";
 const PROLOGUE: &[u8] = b"meetsync meeting 1";
@@ -67,9 +67,15 @@ enum State {
 }
 
 impl Channel {
-    pub fn new(link_key: &LinkKey, network: NetworkId, side: Side, seed: [u8; 32]) -> Self {
+    pub fn new(
+        link_key: &LinkKey,
+        network: NetworkId,
+        secret: &MembersSecret,
+        side: Side,
+        seed: [u8; 32],
+    ) -> Self {
         let start = || {
-            let secret = blake3::derive_key("meetsync 1 network secret", &network.0);
+            let secret = secret.derive("meetsync 2 handshake");
             let builder = Builder::with_resolver(PATTERN.parse()?, Box::new(Seeded(seed)));
             let builder =
                 builder.local_private_key(&*link_key.secret)?.prologue(PROLOGUE)?.psk(0, &secret)?;

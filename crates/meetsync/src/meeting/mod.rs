@@ -35,6 +35,7 @@ mod urgent;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use crate::fact::MembersSecret;
 use crate::store::{self, Generation};
 use channel::Channel;
 pub use channel::LinkKey;
@@ -81,10 +82,10 @@ pub struct Meeting {
 }
 
 impl Meeting {
-    pub fn new(host: &Host, side: Side, seed: [u8; 32]) -> store::Result<Self> {
+    pub fn new(host: &Host, secret: &MembersSecret, side: Side, seed: [u8; 32]) -> store::Result<Self> {
         Ok(Self {
             generation: host.ledger.store().view()?.generation(),
-            channel: Channel::new(host.link_key, host.ledger.network(), side, seed),
+            channel: Channel::new(host.link_key, host.ledger.network(), secret, side, seed),
             side,
             stage: Stage::Handshake,
             waiting: VecDeque::new(),

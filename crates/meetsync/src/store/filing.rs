@@ -46,7 +46,7 @@ impl View {
     fn entries(&self, fact: &Fact) -> Result<Vec<Entry>> {
         let lane = self.lane_of(fact)?;
         let mut entries = match fact.body() {
-            Body::Charter(_) => Vec::new(),
+            Body::Charter(_) | Body::Unknown { .. } => Vec::new(),
             Body::Enrollment(enrollment) => self.enrollment_entries(fact, enrollment, &lane)?,
             Body::Revocation(revocation) => self.revocation_entries(fact, revocation, &lane)?,
             Body::Roster(roster) => self.roster_entries(roster, &lane)?,

@@ -1,12 +1,12 @@
 //! Tickets: short texts that people carry from one device to another, by any means. None is believed:
-//! whatever matters in one is signed. And none but a [`Paper`] is secret.
+//! whatever matters in one is signed. And none but a [`Paper`] is secret: a [`Welcome`] holds the members'
+//! secret, but sealed to the key that it is for.
 //!
-//! A ticket is `meetsync-KIND:` and then, in URL-safe Base64 without padding, the value in
-//! [postcard](https://postcard.jamesmunns.com/wire-format) and its CRC-32.
+//! A ticket is `meetsync-KIND:` and then, in URL-safe Base64 without padding, a version byte, the value in
+//! [postcard](https://postcard.jamesmunns.com/wire-format) and the CRC-32 of both. Bytes after the value are
+//! ignored, so a later release can append fields that are safe to skip, and keep the version.
 
 mod nickname;
-#[cfg(test)]
-mod tests;
 
 use std::sync::Arc;
 
@@ -15,11 +15,16 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::device::{Credentials, RevocationPlan};
-use crate::fact::{self, Consent, Cosignature, Fact, Guardians, Handover, Key, NetworkId, Signer};
+use crate::device::{Credentials, Error, RevocationPlan};
+use crate::fact::seal::Recipient;
+use crate::fact::{
+    self, Consent, Cosignature, Fact, Guardians, Handover, Key, MembersSecret, NetworkId, Signer,
+};
+use crate::platform::Entropy;
 pub use nickname::{BadNickname, MIN_PREFIX_DIGITS, Nickname, OWN_NAME, is_key_prefix};
 
 const PREFIX: &str = "meetsync-";
+const VERSION: u8 = 2;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TicketError {
@@ -30,6 +35,8 @@ pub enum TicketError {
     WrongKind { kind: &'static str, from: &'static str, given: Option<String> },
     #[error("the {0} is damaged or cut short; copy it again")]
     Damaged(&'static str),
+    #[error("the {0} was made by another version of meetsync; upgrade the older of the two devices")]
+    UnknownVersion(&'static str),
     #[error("the invitation's charter is forged; get another from the sponsor")]
     ForgedCharter,
     #[error("the request is for the sponsor {0:.8}; take it there, or answer an invitation from this device")]
@@ -90,17 +97,35 @@ impl Request {
     }
 }
 
-/// The sponsor's answer, for a device that cannot meet it.
+/// The sponsor's answer, for a device that cannot meet it; or the founder's, for the other roots.
 #[derive(Serialize, Deserialize)]
 pub struct Welcome {
-    /// As a fact file.
-    pub credentials: Vec<u8>,
+    /// The charter and the chain, as a fact file.
+    facts: Vec<u8>,
+    /// The members' secret, once for each recipient. A ticket may be photographed, or sent through a messenger.
+    sealed_secrets: Vec<Vec<u8>>,
 }
 
 impl Welcome {
+    /// If the credentials hold the members' secret, only the `recipients` can read it.
+    pub fn new(credentials: &Credentials, recipients: &[Key], entropy: &dyn Entropy) -> Result<Self, Error> {
+        let mut sealed_secrets = Vec::new();
+        if let Some(secret) = &credentials.members_secret {
+            // A key that cannot be sealed to cannot sign either, so no device has it.
+            for recipient in recipients.iter().filter_map(Recipient::of_signing_key) {
+                sealed_secrets
+                    .extend(recipient.seal(secret.expose(), entropy.seed().map_err(Error::Entropy)?));
+            }
+        }
+        Ok(Self { facts: credentials.fact_file(), sealed_secrets })
+    }
+
+    /// They lack the members' secret if the signer cannot [unseal](Signer::unseal) it.
     pub fn credentials_for(&self, signer: Arc<dyn Signer>) -> Result<Credentials, TicketError> {
-        let credentials = Credentials::decode(&self.credentials);
-        credentials.filter(|credentials| credentials.vouch_for(signer)).ok_or(TicketError::NotWelcome)
+        let mut credentials = Credentials::from_fact_file(&self.facts).ok_or(TicketError::NotWelcome)?;
+        let open = |sealed: &Vec<u8>| MembersSecret::checked(&signer.unseal(sealed)?, &credentials.charter);
+        credentials.members_secret = self.sealed_secrets.iter().take(fact::limits::MAX_ROOTS).find_map(open);
+        if credentials.vouch_for(signer) { Ok(credentials) } else { Err(TicketError::NotWelcome) }
     }
 }
 
@@ -142,7 +167,7 @@ pub trait Ticket: Serialize + DeserializeOwned {
     const FROM: &'static str;
 
     fn to_text(&self) -> String {
-        let mut bytes = postcard::to_stdvec(self).expect("tickets hold only plain data");
+        let mut bytes = postcard::to_stdvec(&(VERSION, self)).expect("tickets hold only plain data");
         // Tells a slip in copying from a forgery.
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         format!("{PREFIX}{}:{}", Self::KIND, URL_SAFE_NO_PAD.encode(bytes))
@@ -152,7 +177,7 @@ pub trait Ticket: Serialize + DeserializeOwned {
         // Messengers and mail wrap long lines.
         let text: String = text.split_whitespace().collect();
         match split(&text) {
-            Some((kind, body)) if kind == Self::KIND => decode(body).ok_or(TicketError::Damaged(Self::KIND)),
+            Some((kind, body)) if kind == Self::KIND => decode(body),
             other => {
                 let given = other.map(|(kind, _)| kind.into());
                 Err(TicketError::WrongKind { kind: Self::KIND, from: Self::FROM, given })
@@ -185,10 +210,18 @@ pub fn kind(text: &str) -> Option<&str> {
     split(text.trim_start()).map(|(kind, _)| kind)
 }
 
-fn decode<T: DeserializeOwned>(body: &str) -> Option<T> {
+fn decode<T: Ticket>(body: &str) -> Result<T, TicketError> {
+    match checked_payload(body).as_deref() {
+        Some([VERSION, value @ ..]) => postcard::from_bytes(value).map_err(|_| TicketError::Damaged(T::KIND)),
+        Some([_, ..]) => Err(TicketError::UnknownVersion(T::KIND)),
+        _ => Err(TicketError::Damaged(T::KIND)),
+    }
+}
+
+fn checked_payload(body: &str) -> Option<Vec<u8>> {
     let bytes = URL_SAFE_NO_PAD.decode(body).ok()?;
     let (payload, checksum) = bytes.split_last_chunk()?;
-    (crc32fast::hash(payload).to_le_bytes() == *checksum).then(|| postcard::from_bytes(payload).ok())?
+    (crc32fast::hash(payload).to_le_bytes() == *checksum).then(|| payload.to_vec())
 }
 
 /// The kind and the body.

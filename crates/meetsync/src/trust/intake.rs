@@ -31,7 +31,9 @@ impl Refusal {
     /// A name for programs to match on.
     pub fn code(&self) -> &'static str {
         match self {
-            Self::Format(FormatError::Malformed(_) | FormatError::UnknownVersion(_)) => "malformed",
+            Self::Format(
+                FormatError::Malformed(_) | FormatError::UnknownVersion(_) | FormatError::UnknownAlgorithm(_),
+            ) => "malformed",
             Self::Format(FormatError::Oversized(_)) => "oversized",
             Self::Format(FormatError::NonCanonical(_)) => "non_canonical",
             Self::Signature(VerifyError::Foreign) => "foreign",

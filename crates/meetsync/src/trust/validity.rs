@@ -130,5 +130,7 @@ fn permits(author: &Grant, fact: &Fact, target: Option<&Grant>) -> Result<(), Un
             require(may_revoke(target, &author.key, &revocation.cosignatures), Unauthorised::MayNotRevoke)
         }
         Body::Roster(roster) => require(author.may_sign_roster(&roster.team), Unauthorised::MayNotSignRoster),
+        // Devices that know the kind must keep the same facts as those that do not.
+        Body::Unknown { .. } => Ok(()),
     }
 }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use meetsync::Identity;
 use meetsync::fact::{
-    Author, Body, Charter, Consent, Cosignature, Date, Enrollment, Fact, FactId, Guardians, Key, Revocation,
-    Role, Roster, Scope, SecretKey, Signer,
+    Author, Body, Charter, Consent, Cosignature, Date, Enrollment, Fact, FactId, Guardians, Key,
+    MembersSecret, Revocation, Role, Roster, Scope, SecretKey, Signer,
 };
 
 use super::scope;
@@ -19,10 +19,16 @@ pub fn key(name: &str) -> Key {
     secret(name).key()
 }
 
+/// That of every network in the tests.
+pub fn members_secret() -> MembersSecret {
+    MembersSecret::from_bytes([1; 32])
+}
+
 /// Founds a network of `root0`, `root1` and `root2`, any two of which may revoke the third.
 pub fn roots() -> [Member; 3] {
     let secrets = ["root0", "root1", "root2"].map(secret);
-    let charter = Charter::new(secrets.iter().map(Signer::key), 2).sign(&secrets[0], 0).unwrap();
+    let charter =
+        Charter::new(secrets.iter().map(Signer::key), 2, &members_secret()).sign(&secrets[0], 0).unwrap();
     secrets.map(|secret| Member::root(secret, &charter))
 }
 
@@ -42,7 +48,7 @@ impl Member {
     }
 
     pub fn found(secret: SecretKey) -> Self {
-        let charter = Charter::new([secret.key()], 0).sign(&secret, 0).unwrap();
+        let charter = Charter::new([secret.key()], 0, &members_secret()).sign(&secret, 0).unwrap();
         Self::root(secret, &charter)
     }
 
@@ -64,6 +70,7 @@ impl Member {
             signer: Arc::new(self.secret.clone()),
             charter: self.charter.clone(),
             chain: self.chain.clone(),
+            members_secret: Some(members_secret()),
         }
     }
 

@@ -9,7 +9,7 @@ use meetsync::fact::Scope;
 use meetsync::platform::Clock;
 use parking_lot::Mutex;
 
-pub use member::{Member, key, roots, secret};
+pub use member::{Member, key, members_secret, roots, secret};
 
 pub fn scope(path: &str) -> Scope {
     path.parse().unwrap()

@@ -4,6 +4,7 @@
 mod common;
 mod device;
 mod facts;
+mod frozen;
 mod store;
 mod support;
 mod trust;

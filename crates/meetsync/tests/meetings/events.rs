@@ -8,7 +8,7 @@ use meetsync::device::Staleness;
 use meetsync::device::events::{Event, Watcher};
 use meetsync::fact::{Fact, Role};
 use meetsync::platform::{Clock, Disk, MemoryDisk};
-use meetsync::{Device, Error, Identity, Platform, Settings};
+use meetsync::{Device, Error, Platform, Settings};
 
 use crate::network::{Network, give, settings};
 
@@ -128,11 +128,7 @@ fn a_flood_is_summed_up_and_hides_no_revocation() {
 fn damage_and_its_mending_are_events() {
     let net = Network::new();
     let disk = Arc::new(MemoryDisk::default());
-    let identity = Identity {
-        signer: Arc::new(net.root.secret.clone()),
-        charter: net.charter.clone(),
-        chain: Vec::new(),
-    };
+    let identity = net.root.identity();
     let settings = Settings { seal_after_facts: 20, ..settings() };
     let device = Device::found(Platform::on(disk.clone()), identity, settings).unwrap();
     let mut watcher = watch(&device);

@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, ValueHint};
-use meetsync::fact::{Role, Scope};
+use meetsync::fact::{Label, Role, Scope};
 use meetsync::ticket::Nickname;
 
 /// A key as it was typed. What it means depends on the device.
@@ -73,6 +73,9 @@ pub struct Enroll {
     /// A path such as north/team-17 [default: that of a rescued device's old key, or else this device's own]
     #[arg(long)]
     pub scope: Option<Scope>,
+    /// What to call it on every device: up to 64 bytes in any script. Every member can read it, for ever
+    #[arg(long)]
+    pub label: Option<Label>,
     /// Also sign this team's next roster, with the key in it
     #[arg(long)]
     pub team: Option<Scope>,

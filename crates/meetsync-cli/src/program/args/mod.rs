@@ -133,6 +133,9 @@ pub enum Command {
     /// Show or sign a team's list of members
     #[command(subcommand)]
     Roster(Roster),
+    /// Change how much a key, and all the keys below it, may add to every device
+    #[command(subcommand)]
+    Allowance(Allowance),
     /// Add raw facts, in any order. Each is verified, and a bad one does not spoil the rest
     Add {
         /// Fact files, or - for standard input
@@ -171,6 +174,20 @@ pub struct Question {
     /// A path such as north/team-17
     #[arg(long)]
     pub team: Option<Scope>,
+}
+
+#[derive(Subcommand)]
+pub enum Allowance {
+    /// Enroll a key that this device sponsors again, with a larger allowance. It cannot be lowered later
+    Raise {
+        key: KeyName,
+        /// The new allowance, in millions of bytes
+        #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+        mb: u32,
+        /// Sign although this device may have missed a revocation
+        #[arg(long)]
+        even_if_stale: bool,
+    },
 }
 
 #[derive(Subcommand)]

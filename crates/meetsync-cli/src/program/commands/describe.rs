@@ -4,7 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use indicatif::HumanCount;
 use itertools::Itertools;
-use meetsync::fact::{Body, Date, Guardians, Key, Scope};
+use meetsync::fact::{Body, Date, Guardians, Key, Label, Role, Scope};
 use meetsync::trust::Standing;
 use meetsync_cli::ClientError;
 use meetsync_cli::api::{Conflicts, ErrorCode};
@@ -52,6 +52,12 @@ pub fn day(date: Date) -> String {
     format!("{:.10}", humantime::format_rfc3339(UNIX_EPOCH + Duration::from_secs(date.into())).to_string())
 }
 
+/// To follow a key or its fingerprint. A thief can copy a label, so it never stands without those and the scope.
+pub fn position(role: Role, scope: &Scope, label: Option<&Label>) -> String {
+    let labelled = label.map(|label| format!(", labelled {label}")).unwrap_or_default();
+    format!("{}{labelled}", role.in_words_of(scope))
+}
+
 pub fn body(body: &Body) -> String {
     match body {
         Body::Charter(charter) => format!("the network's roots are {}", charter.roots.iter().join(", ")),
@@ -60,12 +66,23 @@ pub fn body(body: &Body) -> String {
                 (_, 0) => String::new(),
                 (quorum, all) => format!(", and {quorum} of {} may revoke it", count(all as u64, "guardian")),
             };
-            format!("{} is {}{guardians}", enrollment.key, enrollment.role.in_words_of(&enrollment.scope))
+            let allowance = match enrollment.allowance_mb {
+                0 => String::new(),
+                mb => format!(", with an allowance of {mb} MB"),
+            };
+            let position = position(enrollment.role, &enrollment.scope, enrollment.label.as_ref());
+            format!("{} is {position}{allowance}{guardians}", enrollment.key)
         }
         Body::Revocation(revocation) => format!("{} is revoked", revocation.key),
         Body::Roster(roster) => {
             let members = count(roster.members.len() as u64, "member");
             format!("version {} of {} has {members}", roster.version, roster.team)
+        }
+        Body::Unknown { kind, bytes } => {
+            format!(
+                "{} of kind {kind}, which this version carries but cannot read",
+                count(bytes.len() as u64, "byte")
+            )
         }
     }
 }

@@ -7,12 +7,12 @@ use meetsync::device::{ChainLink, SuccessorRoster};
 use meetsync::fact::{Consent, Key, Role, Scope};
 use meetsync::ticket::{Nickname, Request};
 use meetsync::trust::Standing;
-use meetsync_cli::api::{EnrollRequest, FactView, RosterRequest, SuccessorQuery};
+use meetsync_cli::api::{AllowanceRequest, EnrollRequest, FactView, RosterRequest, SuccessorQuery};
 use meetsync_cli::folder::Names;
 use serde_json::json;
 
-use super::{Context, describe, joining, naming, rosters};
-use crate::args::Enroll;
+use super::{Context, describe, naming, rosters};
+use crate::args::{Enroll, KeyName};
 use crate::failure::{Exit, Failure, Result};
 use crate::input;
 
@@ -49,7 +49,9 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
         ))?;
     }
 
-    let request = EnrollRequest { consent: request.consent, role, scope, even_if_stale: args.even_if_stale };
+    let (label, even_if_stale) = (args.label.clone(), args.even_if_stale);
+    let request =
+        EnrollRequest { consent: request.consent, role, scope, label, allowance_mb: 0, even_if_stale };
     let enrolled =
         context.client()?.enroll(&request).map_err(|error| describe::offer_override(context, error))?;
     context.output.advise(&format!("Signed: {}", describe::body(&enrolled.enrollment.body)));
@@ -66,13 +68,13 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
         .iter()
         .for_each(|roster| context.output.advise(&format!("Signed: {}", describe::body(&roster.body))));
 
-    let welcome = joining::welcome_text(&enrolled.credentials);
+    let welcome = enrolled.welcome;
     let value = json!({ "enrollment": enrolled.enrollment, "welcome": welcome, "successor": successor, "roster": roster });
     let (output, is_on_screen) = (context.output, io::stdout().is_terminal() && !context.output.json);
     if role == Role::Subkey {
         output.advise("A subkey meets nobody, so run `meetsync accept` on its device with this:");
     } else {
-        output.advise("The device learns of it when it meets this one.");
+        output.advise("The device learns of it when it dials this one.");
         if is_on_screen && !args.carry.is_qr() {
             output.advise(&format!("If it cannot, run `meetsync welcome {}`.", spelling(&names, &key)));
             return Ok(Exit::Yes);
@@ -80,6 +82,22 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
         output.advise("If it cannot, give this to `meetsync accept` there:");
     }
     output.ticket(&value, &welcome, &args.carry)?;
+    Ok(Exit::Yes)
+}
+
+pub fn raise_allowance(
+    context: &Context,
+    key: &KeyName,
+    allowance_mb: u32,
+    even_if_stale: bool,
+) -> Result<Exit> {
+    let request = AllowanceRequest { key: context.key(key)?, allowance_mb, even_if_stale };
+    let enrollment = context
+        .client()?
+        .raise_allowance(&request)
+        .map_err(|error| describe::offer_override(context, error))?;
+    context.output.result(&enrollment, &describe::body(&enrollment.body))?;
+    context.output.advise("Other devices learn of it as they meet.");
     Ok(Exit::Yes)
 }
 

@@ -33,7 +33,10 @@ fn draw(names: &Names, chain: &Chain) -> String {
     let mut lines = chain.links.iter().enumerate().map(|(depth, link)| {
         let (branch, position) = match depth.checked_sub(1) {
             None => (String::new(), "a root".to_owned()),
-            Some(indent) => ("   ".repeat(indent) + "└─ ", link.role.in_words_of(&link.scope)),
+            Some(indent) => (
+                "   ".repeat(indent) + "└─ ",
+                describe::position(link.role, &link.scope, link.label.as_ref()),
+            ),
         };
         let fate = match &link.revocation {
             Some(revocation) => format!("  ✗ REVOKED by {}", names.label(&revocation.author)),

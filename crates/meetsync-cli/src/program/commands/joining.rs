@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use meetsync::fact::{Charter, Consent, Fact, Guardians, SecretKey, Signer};
+use meetsync::fact::{Charter, Consent, Guardians, MembersSecret, SecretKey, Signer};
 use meetsync::platform::{Clock, Entropy, SystemClock, SystemEntropy};
 use meetsync::ticket::{Invitation, Nickname, Request, Ticket, Welcome};
 use meetsync::trust::Standing;
@@ -34,19 +34,22 @@ pub fn found(context: &Context, roots: &[KeyName], quorum: Option<u8>, carry: &C
         return Err(Failure::usage("this device is in a network already; give --dir a new folder"));
     }
     let key = secret.key();
-    let others = roots.iter().filter(|root| **root != key).unique().count();
-    let charter = Charter::new(roots.into_iter().chain([key]), quorum.unwrap_or(majority(others)));
-    let credentials = Credentials { charter: charter.sign(&secret, SystemClock.date())?, chain: Vec::new() };
+    let others = roots.into_iter().filter(|root| *root != key).unique().collect_vec();
+    let members_secret = MembersSecret::from_bytes(SystemEntropy.seed().map_err(Failure::System)?);
+    let quorum = quorum.unwrap_or(majority(others.len()));
+    let charter = Charter::new(others.iter().copied().chain([key]), quorum, &members_secret)
+        .sign(&secret, SystemClock.date())?;
+    let credentials = Credentials { charter, chain: Vec::new(), members_secret: Some(members_secret) };
     // The store first: credentials without it would make a founder who waits for ever to catch up.
     let platform = Platform::system(&folder.store()).at(&folder.store())?;
     Device::found(platform, credentials.clone().identity(Arc::new(secret)), folder.config()?.settings())?;
     folder.write_credentials(&credentials)?;
 
     let network = credentials.charter.id();
-    let welcome = Welcome { credentials: credentials.encode() }.to_text();
+    let welcome = Welcome::new(&credentials, &others, &SystemEntropy)?.to_text();
     let value = json!({ "network": network, "key": key, "welcome": welcome });
     let summary = format!("Founded the network {network}\nThis device is its root {key}");
-    if others == 0 {
+    if others.is_empty() {
         output.result(&value, &summary)?;
         output
             .advise("Next: `meetsync invite` brings in another device, and `meetsync serve` runs this one.");
@@ -80,7 +83,7 @@ pub fn join(context: &Context, args: &Join) -> Result<Exit> {
         Some(held) if folder.store().exists() || !held.chain.is_empty() => return Err(in_another_network()),
         _ => {
             let _lock = folder.lock()?;
-            folder.write_credentials(&Credentials { charter, chain: Vec::new() })?;
+            folder.write_credentials(&Credentials { charter, chain: Vec::new(), members_secret: None })?;
         }
     }
     show(context, &request, &args.carry)
@@ -121,7 +124,7 @@ pub fn request(
 pub fn show(context: &Context, request: &Request, carry: &Carry) -> Result<Exit> {
     let (Request { consent, sponsor, .. }, text) = (request, request.to_text());
     context.output.advise(&format!(
-        "This device's key is {}\nOn the sponsor's device, {}, run `meetsync enroll` with this. Then meet that device.",
+        "This device's key is {}\nOn the sponsor's device, {}, run `meetsync enroll` with this. Then dial that device from this one.",
         consent.key,
         context.names().label(sponsor)
     ));
@@ -135,7 +138,7 @@ pub fn show(context: &Context, request: &Request, carry: &Carry) -> Result<Exit>
 
 pub fn welcome(context: &Context, key: &KeyName, carry: &Carry) -> Result<Exit> {
     let key = context.key(key)?;
-    let welcome = welcome_text(&context.client()?.credentials(key)?);
+    let welcome = context.client()?.welcome(key)?;
     context.output.advise("On that device, run `meetsync accept` with this:");
     context.output.ticket(&json!({ "welcome": welcome }), &welcome, carry)?;
     Ok(Exit::Yes)
@@ -153,12 +156,9 @@ pub fn accept(context: &Context, welcome: &str) -> Result<Exit> {
             folder.write_credentials(&credentials)?;
         }
     }
-    // A device that is in the network already takes a second chain as it takes any facts.
+    // A device that is in the network already may be running, and keeps its credentials itself.
     let mut client = context.client()?;
-    let all_taken = client.add_facts(&credentials.chain)?.iter().all(|result| result.fate.is_acknowledged());
-    if !all_taken {
-        return Err(meetsync::Error::DiskFull.into());
-    }
+    client.accept(welcome.to_text())?;
 
     let status = client.status()?.device;
     let (network, key, standing) = (status.network, status.key, status.standing);
@@ -189,10 +189,6 @@ pub fn own_secret(folder: &DeviceFolder) -> Result<SecretKey> {
 
 pub fn new_secret() -> Result<SecretKey> {
     Ok(SecretKey::from_seed(SystemEntropy.seed().map_err(Failure::System)?))
-}
-
-pub fn welcome_text(credentials: &[Fact]) -> String {
-    Welcome { credentials: meetsync::fact::file::encode(credentials) }.to_text()
 }
 
 fn majority(of: usize) -> u8 {

@@ -24,7 +24,7 @@ use std::time::{Duration, Instant};
 use meetsync_cli::api::Activity;
 use meetsync_cli::{Client, DeviceFolder, FolderError};
 
-use crate::args::{Args, Command, Roster};
+use crate::args::{Allowance, Args, Command, Roster};
 use crate::daemon::Embedded;
 use crate::failure::{Exit, Failure, Result};
 use crate::output::{Output, Progress};
@@ -57,6 +57,9 @@ fn dispatch(context: &Context, command: Command) -> Result<Exit> {
         Command::Invite { guardians, carry } => joining::invite(context, &guardians, &carry),
         Command::Join(args) => joining::join(context, &args),
         Command::Enroll(args) => enrolling::enroll(context, &args),
+        Command::Allowance(Allowance::Raise { key, mb, even_if_stale }) => {
+            enrolling::raise_allowance(context, &key, mb, even_if_stale)
+        }
         Command::Rescue(args) => rescue::rescue(context, &args),
         Command::Accept { welcome } => joining::accept(context, &welcome),
         Command::Welcome { key, carry } => joining::welcome(context, &key, &carry),

@@ -1,8 +1,10 @@
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
+use meetsync::fact::Signer;
 use meetsync::trust::Standing;
-use meetsync::{Device, Platform};
+use meetsync::{Device, Identity, Platform};
 use meetsync_cli::api::Progress;
 use meetsync_cli::folder::{AtPath, FolderLock};
 use meetsync_cli::{Config, Credentials, DeviceFolder, FolderError};
@@ -17,6 +19,7 @@ use super::peers::Peers;
 /// An open device, with all that the daemon keeps beside it.
 pub struct Node {
     pub device: Device,
+    pub signer: Arc<dyn Signer>,
     pub config: Config,
     pub lock: FolderLock,
     pub listen: Option<SocketAddr>,
@@ -44,7 +47,8 @@ impl Node {
     pub fn open(folder: &DeviceFolder) -> Result<Self, FolderError> {
         let lock = folder.lock()?;
         let (identity, config) = (folder.identity()?, folder.config()?);
-        let credentials = Credentials { charter: identity.charter.clone(), chain: identity.chain.clone() };
+        let Identity { signer, charter, chain, members_secret } = identity.clone();
+        let credentials = Credentials { charter, chain, members_secret };
         let platform = Platform::system(&folder.store()).at(&folder.store())?;
         let device = Device::open(platform, identity, config.settings())?;
 
@@ -53,6 +57,7 @@ impl Node {
         device.on_change(move || announcer.send_replace(()));
         let node = Self {
             device,
+            signer,
             meetings: Meetings::new(config.max_meetings),
             peers: Peers::new(&config),
             metrics: Metrics::default(),
@@ -94,20 +99,25 @@ impl Node {
         }
     }
 
-    /// Makes sure that a wipe would leave a live chain, if the store has one. Call it after facts arrive.
+    /// Makes sure that a wipe would leave the members' secret, and a live chain if the store has one. Call it
+    /// after facts arrive, and when [`Node::has_unkept_secret`].
     pub fn keep_credentials(&self) {
         if let Err(error) = self.try_keep_credentials() {
             tracing::warn!(%error, "could not bring the credentials up to date");
         }
     }
 
-    fn try_keep_credentials(&self) -> Result<(), FolderError> {
+    pub fn has_unkept_secret(&self) -> bool {
+        self.credentials.lock().members_secret.is_none() && self.device.members_secret().is_some()
+    }
+
+    pub fn try_keep_credentials(&self) -> Result<(), FolderError> {
         let mut written = self.credentials.lock();
         let key = self.device.key();
-        if self.device.trust()?.standing(&key).map_err(meetsync::Error::from)? != Standing::Trusted {
-            return Ok(());
-        }
-        let current = Credentials { charter: self.device.charter().clone(), chain: self.device.chain(&key)? };
+        let current = match self.device.trust()?.standing(&key).map_err(meetsync::Error::from)? {
+            Standing::Trusted => self.device.credentials(&key)?,
+            _ => Credentials { members_secret: self.device.members_secret().cloned(), ..written.clone() },
+        };
         if current != *written {
             self.folder.write_credentials(&current)?;
             *written = current;

@@ -3,7 +3,7 @@
 use meetsync::device::{
     Authority, Chain, ChainLink, ConflictPage, Explanation, RevocationDetails, Staleness, TeamExplanation,
 };
-use meetsync::fact::{Date, FactId, Guardians, Key, Role, Scope};
+use meetsync::fact::{Date, FactId, Guardians, Key, Label, Role, Scope};
 use meetsync::trust::{Conflict, ConflictCursor, Document, InForce, Standing};
 
 #[uniffi::remote(Enum)]
@@ -84,6 +84,8 @@ struct ChainLink {
     role: Role,
     scope: Scope,
     guardians: Guardians,
+    /// What its sponsor calls it, unescaped: see `printable_label`.
+    label: Option<Label>,
     /// The charter, for a root.
     enrollment: FactId,
     date: Date,

@@ -37,6 +37,7 @@ pub enum Says {
     Enrollment { key: Number, terms: Number },
     Revocation { key: Number, enrollment: Number },
     Roster,
+    Unknown,
 }
 
 /// What an enrollment gives. Many share the same.
@@ -143,6 +144,7 @@ impl ValidSet {
             Body::Roster(roster) => {
                 (given.role == Role::Admin && given.scope.holds(&roster.team)).then_some(Says::Roster)?
             }
+            Body::Unknown { .. } => Says::Unknown,
         };
         Some(Row { author, via, says })
     }

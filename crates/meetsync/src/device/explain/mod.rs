@@ -6,7 +6,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::{Device, Error, Staleness};
-use crate::fact::{Date, Fact, FactId, Guardians, Key, Role, Scope};
+use crate::fact::{Date, Fact, FactId, Guardians, Key, Label, Role, Scope};
 use crate::store::Result;
 use crate::trust::{Conflict, Grant, InForce, Standing, Trust};
 
@@ -46,6 +46,8 @@ pub struct ChainLink {
     pub role: Role,
     pub scope: Scope,
     pub guardians: Guardians,
+    /// What its sponsor calls it. Anyone can copy a label, so show it only with the scope and the key.
+    pub label: Option<Label>,
     /// The charter, for a root.
     pub enrollment: FactId,
     #[cfg_attr(feature = "openapi", schema(value_type = u32))]
@@ -120,7 +122,17 @@ impl Device {
 fn chain(trust: &Trust, charter: &Fact, grant: &Grant) -> Result<Chain> {
     let link = |fact: &Fact, key, role, scope, guardians| -> Result<ChainLink> {
         let revocation = revocation(trust, &key)?;
-        Ok(ChainLink { key, role, scope, guardians, enrollment: fact.id(), date: fact.date(), revocation })
+        let label = fact.as_enrollment().and_then(|enrollment| enrollment.label.clone());
+        Ok(ChainLink {
+            key,
+            role,
+            scope,
+            guardians,
+            label,
+            enrollment: fact.id(),
+            date: fact.date(),
+            revocation,
+        })
     };
     let root = grant.lane.first().copied().unwrap_or(grant.key);
     let guardians = charter.as_charter().map(|charter| charter.guardians_of(&root)).unwrap_or_default();

@@ -142,14 +142,21 @@ impl<'a> Packer<'a> {
     /// `None` for what is left raw, which is also all that involves a root.
     fn pack(&mut self, fact: &Fact, style: &Style) -> Result<Option<Packed>> {
         let names_charter = fact.names().any(|id| id == self.view.network());
-        let author =
-            if names_charter || matches!(style, Style::Raw) { None } else { self.view.link(&fact.via())? };
+        let has_packed_form = match fact.body() {
+            Body::Enrollment(body) => body.label.is_none() && body.allowance_mb == 0,
+            body => !matches!(body, Body::Unknown { .. }),
+        };
+        let author = if names_charter || !has_packed_form || matches!(style, Style::Raw) {
+            None
+        } else {
+            self.view.link(&fact.via())?
+        };
         let Some(author) = author else { return Ok(None) };
         let unless_authors = |scope: &Scope| (*scope != author.enrollment().scope).then(|| scope.clone());
         let date = fact.date().wrapping_sub(std::mem::replace(&mut self.last_date, fact.date())) as i32;
         let (via, signature) = (prefix(&fact.via().0), halves(fact.signature()));
         Ok(Some(match fact.body() {
-            Body::Charter(_) => return Ok(None),
+            Body::Charter(_) | Body::Unknown { .. } => return Ok(None),
             Body::Enrollment(body) => {
                 let (key, consent) = (body.key.0, halves(body.consent));
                 match (body.role, unless_authors(&body.scope), body.guardians.clone()) {

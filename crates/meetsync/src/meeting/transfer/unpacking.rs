@@ -126,7 +126,15 @@ impl Unpacker {
     fn statement(&mut self, packed: Packed) -> Result<(FactId, Key, Body), Unbuilt> {
         let enrollment = |author: &Enrollment, key, role, scope: Option<Scope>, guardians, consent| {
             let scope = scope.unwrap_or_else(|| author.scope.clone());
-            Body::Enrollment(Enrollment { key: Key(key), role, scope, guardians, consent: joined(consent) })
+            Body::Enrollment(Enrollment {
+                key: Key(key),
+                role,
+                scope,
+                guardians,
+                label: None,
+                allowance_mb: 0,
+                consent: joined(consent),
+            })
         };
         let revocation = |target: &Fact, cosignatures| {
             Ok::<_, Unbuilt>(Body::Revocation(Revocation {

@@ -76,7 +76,7 @@ fn an_urgent_bundle_fits_its_budget_and_junk_does_not_crowd_it() {
     assert_eq!(source.export_urgent(&UrgentChoice::default()).unwrap().revoked, [thief.key(), tablet.key()]);
     let choice = UrgentChoice { keys: vec![tablet.key()], bare: true, max_bytes: LORA_PACKET_BYTES };
     let bare = source.export_urgent(&choice).unwrap();
-    assert_eq!((bare.facts.len(), bundle::encode(&bare.facts).unwrap().len()), (1, 223));
+    assert_eq!((bare.facts.len(), bundle::encode(&bare.facts).unwrap().len()), (1, 224));
     let not_revoked = source.export_urgent(&UrgentChoice { keys: vec![admin.key()], ..choice });
     assert!(matches!(not_revoked, Err(Error::NotRevoked(_))));
 }

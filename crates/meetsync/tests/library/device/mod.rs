@@ -2,5 +2,6 @@ mod audit;
 mod explain;
 mod export;
 mod freshness;
+mod joining;
 mod rescue;
 mod signing;

@@ -2,7 +2,8 @@
 
 use meetsync::Error;
 use meetsync::device::WhenStale::SignAnyway;
-use meetsync::fact::{Guardians, Role};
+use meetsync::device::{Terms, WhenStale};
+use meetsync::fact::{Enrollment, Guardians, Role};
 use meetsync::trust::Standing;
 
 use crate::support::{Phone, key, roots, scope};
@@ -73,4 +74,25 @@ fn a_revocation_that_could_only_wait_is_an_error() {
 
     assert!(matches!(wiped.revoke(&plan, Vec::new()), Err(Error::UnknownKey(_))));
     assert_eq!(wiped.status().unwrap().pending_facts, 0);
+}
+
+#[test]
+fn a_sponsor_raises_an_allowance_without_the_key_and_changes_nothing_else() {
+    let [root, second, _] = roots();
+    let (sponsor, tablet) = (Phone::of(&root), Phone::of(&second.enroll("tablet", Role::Device, "n")));
+    let consent = tablet.consent(root.key(), Guardians::new([second.key()], 1)).unwrap();
+    let terms =
+        Terms { role: Role::Device, scope: Some(scope("n")), label: "Ana".parse().ok(), allowance_mb: 0 };
+    let first = sponsor.enroll_with(consent, terms, SignAnyway).unwrap();
+    let raise = |phone: &Phone, mb| phone.raise_allowance(&tablet.key(), mb, SignAnyway);
+
+    assert!(matches!(sponsor.raise_allowance(&tablet.key(), 50, WhenStale::Refuse), Err(Error::Stale(_))));
+    let raised = raise(&sponsor, 50).unwrap();
+    let expected = Enrollment { allowance_mb: 50, ..first.as_enrollment().unwrap().clone() };
+    assert_eq!(raised.as_enrollment(), Some(&expected));
+    assert_eq!(raise(&sponsor, 20).unwrap(), raised, "it is never lowered");
+
+    assert!(matches!(raise(&Phone::of(&second).holding(&[first]), 99), Err(Error::NotEntitled)));
+    sponsor.revoke(&sponsor.plan_revocation(tablet.key()).unwrap(), Vec::new()).unwrap();
+    assert!(matches!(raise(&sponsor, 99), Err(Error::NotEntitled)));
 }

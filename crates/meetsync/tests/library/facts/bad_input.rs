@@ -10,7 +10,7 @@ use meetsync::trust::{Intake, Refusal, Unauthorised};
 use crate::support::{Member, Phone, key, roots, scope, secret, tamper};
 
 /// Where a fact's body starts.
-const BODY: usize = 2 + 4 + 32 + 32 + 4;
+const BODY: usize = 2 + 4 + 1 + 32 + 32 + 4;
 
 /// Each bad fact must get its refusal, alone and between good ones, on a phone that holds `held`.
 fn check(held: &[Fact], code: &str, cases: Vec<(Vec<u8>, Refusal)>) {
@@ -50,14 +50,20 @@ fn malformed() {
     let [root, second, _] = roots();
     let enrollment =
         root.enroll_guarded("a", Role::Device, "n", Guardians::new([second.key()], 1)).enrollment();
-    let (role, path, quorum) = (BODY + 32, BODY + 34, BODY + 35);
+    let (role, path, quorum) = (BODY + 33, BODY + 35, BODY + 36);
     let set = |place: usize, byte| edited(&enrollment, |bytes| bytes[place] = byte);
-    assert_eq!(Fact::decode(&set(0, 2)), Err(FormatError::UnknownVersion(2)));
+    assert_eq!(Fact::decode(&set(0, 3)), Err(FormatError::UnknownVersion(3)));
+    for algorithm in [6, BODY] {
+        assert_eq!(Fact::decode(&set(algorithm, 2)), Err(FormatError::UnknownAlgorithm(2)));
+    }
     let cut_short = edited(&enrollment, |bytes| bytes.truncate(150));
     let cases = vec![
         vec![],
         cut_short,
-        set(0, 2),
+        set(0, 1),
+        set(0, 3),
+        set(6, 0),
+        set(BODY, 2),
         set(1, 4),
         set(role, 3),
         set(path, b'N'),

@@ -1,3 +1,5 @@
 mod bad_input;
 mod encoding;
+mod labels;
+mod later_versions;
 mod signatures;

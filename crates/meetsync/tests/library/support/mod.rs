@@ -3,7 +3,7 @@
 mod phone;
 pub mod tamper;
 
-pub use crate::common::{Member, key, roots, scope, secret};
+pub use crate::common::{Member, key, members_secret, roots, scope, secret};
 pub use phone::{Phone, meet, settings};
 
 use rand::SeedableRng;

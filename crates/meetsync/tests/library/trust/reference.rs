@@ -100,6 +100,7 @@ impl Reference {
         let Some((role, scope, _)) = self.enrollment(fact.via(), author) else { return false };
         match fact.body() {
             Body::Charter(_) => false,
+            Body::Unknown { .. } => true,
             Body::Roster(roster) => role == Role::Admin && within(&roster.team, &scope),
             Body::Enrollment(new) => {
                 let chain = [vec![author], self.chain(fact.via())].concat();

@@ -28,7 +28,7 @@ pub fn tell(net: &Network, thief: &Member, victim: &Device, flights: Vec<Vec<Mes
 /// One end of a link, for a thief who speaks the protocol by hand.
 pub fn channel_of(net: &Network, thief: &Member, side: Side) -> Channel {
     let link_key = LinkKey::new(&thief.secret, net.charter.id(), [7; 32]).unwrap();
-    Channel::new(&link_key, net.charter.id(), side, [8; 32])
+    Channel::new(&link_key, net.charter.id(), &thief.identity().members_secret.unwrap(), side, [8; 32])
 }
 
 fn answers_to(

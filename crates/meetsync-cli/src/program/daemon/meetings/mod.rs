@@ -174,7 +174,7 @@ fn hold(
     on_admit: impl FnOnce(Key) -> Option<Duration>,
 ) -> Result<Report, meetsync::Error> {
     let report = link.carry(node.device.meet(link.side())?, limit, on_admit);
-    if report.facts_received > 0 {
+    if report.facts_received > 0 || node.has_unkept_secret() {
         node.keep_credentials();
     }
     node.metrics.count_meeting(link.side(), &report);

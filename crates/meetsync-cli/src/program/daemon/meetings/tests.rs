@@ -3,7 +3,7 @@ use std::sync::Arc;
 use std::sync::mpsc::channel;
 
 use meetsync::device::WhenStale;
-use meetsync::fact::{Charter, Consent, Guardians, Role, SecretKey, Signer};
+use meetsync::fact::{Charter, Consent, Guardians, MembersSecret, Role, SecretKey, Signer};
 use meetsync::meeting::{Outcome, Side};
 use meetsync::platform::MemoryDisk;
 use meetsync::store::Lane;
@@ -23,9 +23,15 @@ fn connection() -> [Arc<Link>; 2] {
 
 fn two_roots() -> [Device; 2] {
     let roots = [1, 2].map(|seed| Arc::new(SecretKey::from_seed([seed; 32])));
-    let charter = Charter::new(roots.iter().map(|root| root.key()), 1).sign(&*roots[0], 0).unwrap();
+    let secret = MembersSecret::from_bytes([1; 32]);
+    let charter = Charter::new(roots.iter().map(|root| root.key()), 1, &secret).sign(&*roots[0], 0).unwrap();
     roots.map(|signer| {
-        let identity = Identity { signer, charter: charter.clone(), chain: Vec::new() };
+        let identity = Identity {
+            signer,
+            charter: charter.clone(),
+            chain: Vec::new(),
+            members_secret: Some(secret.clone()),
+        };
         Device::found(Platform::on(Arc::new(MemoryDisk::default())), identity, Settings::default()).unwrap()
     })
 }

@@ -8,6 +8,7 @@ mod openapi;
 mod plumbing;
 mod signing;
 mod watching;
+mod welcomes;
 
 use std::sync::Arc;
 
@@ -49,6 +50,8 @@ fn endpoints() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(facts::get))
         .routes(routes!(facts::arrivals))
         .routes(routes!(signing::enroll))
+        .routes(routes!(signing::raise_allowance))
+        .routes(routes!(welcomes::welcome, welcomes::accept))
         .routes(routes!(signing::roster))
         .routes(routes!(signing::plan))
         .routes(routes!(signing::preview))

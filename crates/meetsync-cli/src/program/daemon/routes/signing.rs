@@ -1,17 +1,17 @@
 //! Signing with the device's key. Each fact is durable and in force when it is returned, unless it is for later.
 
 use axum::extract::State;
-use meetsync::device::{RevocationPlan, WhenStale};
+use meetsync::device::{Credentials, RevocationPlan, Terms, WhenStale};
 use meetsync::fact::Cosignature;
 use meetsync::trust::Preview;
 use meetsync::{Device, Error};
 use meetsync_cli::api::{
-    ApiError, CosignRequest, EnrollRequest, Enrolled, ErrorCode, FactList, FactView, KeyQuery, RevokeRequest,
-    RosterRequest,
+    AllowanceRequest, ApiError, CosignRequest, EnrollRequest, Enrolled, ErrorCode, FactList, FactView,
+    KeyQuery, RevokeRequest, RosterRequest,
 };
 
-use super::Shared;
 use super::plumbing::{Json, Query, Reply, answer, bad_request};
+use super::{Shared, welcomes};
 
 /// Signs an enrollment.
 #[utoipa::path(
@@ -21,13 +21,30 @@ use super::plumbing::{Json, Query, Reply, answer, bad_request};
 pub async fn enroll(State(node): Shared, Json(request): Json<EnrollRequest>) -> Reply {
     answer(node, move |node| {
         let device = &node.device;
-        let fact =
-            device.enroll(request.consent, request.role, request.scope, when_stale(request.even_if_stale))?;
+        let EnrollRequest { consent, role, scope, label, allowance_mb, even_if_stale } = request;
+        let (key, terms) = (consent.key, Terms { role, scope, label, allowance_mb });
+        let fact = device.enroll_with(consent, terms, when_stale(even_if_stale))?;
         let chain = device.trust()?.ancestry(&fact.id()).map_err(Error::from)?;
+        let credentials = Credentials { chain, ..device.credentials(&key)? };
         Ok(Enrolled {
             enrollment: fact.into(),
-            credentials: [vec![device.charter().clone()], chain].concat(),
+            welcome: welcomes::text(&credentials, key)?,
+            credentials: [vec![credentials.charter], credentials.chain].concat(),
         })
+    })
+    .await
+}
+
+/// Enrolls a key of this sponsor's again, with a larger allowance. If it has that much already, this returns
+/// the enrollment that gives it.
+#[utoipa::path(
+    post, path = "/v1/allowances", request_body = AllowanceRequest,
+    responses((status = OK, body = FactView))
+)]
+pub async fn raise_allowance(State(node): Shared, Json(request): Json<AllowanceRequest>) -> Reply {
+    let AllowanceRequest { key, allowance_mb, even_if_stale } = request;
+    answer(node, move |node| {
+        Ok(FactView::from(node.device.raise_allowance(&key, allowance_mb, when_stale(even_if_stale))?))
     })
     .await
 }

@@ -1,0 +1,188 @@
+//! The frozen formats. Devices in the field never upgrade together, and papers lie in safes for years.
+//!
+//! `version-2.json` was written once, and is never to be edited or made again. If a test here fails, the
+//! change is wrong. A new version of a format gets a file of its own beside it.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock};
+
+use meetsync::device::Credentials;
+use meetsync::fact::{Body, Enrollment, Fact, Guardians, Key, Role, Roster, bundle, file};
+use meetsync::meeting::Side;
+use meetsync::platform::{Entropy, MemoryDisk};
+use meetsync::ticket::{
+    Bundle, Cosigned, Invitation, Paper, Petition, Request, Ticket, TicketError, Welcome,
+};
+use meetsync::trust::{Intake, Standing};
+use meetsync::{Device, Identity, Platform};
+use serde::Deserialize;
+
+use crate::support::{Phone, key, members_secret, roots, scope, secret, settings};
+
+#[derive(Deserialize)]
+struct Frozen {
+    /// Each with a name, and after those that it names.
+    facts: Vec<(String, Fact)>,
+    tickets: BTreeMap<String, String>,
+    #[serde(with = "hex")]
+    credentials: Vec<u8>,
+    #[serde(with = "hex")]
+    knock: Vec<u8>,
+    #[serde(with = "hex")]
+    answer: Vec<u8>,
+}
+
+static FROZEN: LazyLock<Frozen> =
+    LazyLock::new(|| serde_json::from_str(include_str!("version-2.json")).unwrap());
+
+fn fact(name: &str) -> &'static Fact {
+    &FROZEN.facts.iter().find(|(its_name, _)| its_name == name).unwrap().1
+}
+
+/// Reads a ticket, which must be written back as it was.
+fn ticket<T: Ticket>() -> T {
+    let ticket = T::parse(&FROZEN.tickets[T::KIND]).unwrap();
+    assert_eq!(ticket.to_text(), FROZEN.tickets[T::KIND]);
+    ticket
+}
+
+fn facts_in(bundle: &[u8]) -> Vec<Fact> {
+    let parts: Vec<u8> = bundle::Reader::new(bundle).unwrap().flat_map(Result::unwrap).collect();
+    file::entries(&parts).map(|entry| Fact::decode(entry.unwrap()).unwrap()).collect()
+}
+
+fn signed_today() -> Vec<(&'static str, Fact)> {
+    let [root, second, third] = roots();
+    let admin =
+        root.enroll_guarded("admin", Role::Admin, "north", Guardians::new([second.key(), third.key()], 2));
+    let tablet = admin.enroll("tablet", Role::Device, "north/team-17");
+    let subkey = tablet.enroll("subkey", Role::Subkey, "north/team-17");
+    let stolen =
+        root.enroll_guarded("stolen", Role::Admin, "south", Guardians::new([second.key(), third.key()], 2));
+    let plain = tablet.enrollment().as_enrollment().unwrap().clone();
+    let labelled = Enrollment { label: "Zoë's 平板".parse().ok(), allowance_mb: 300, ..plain };
+    let crowd = (0..520u16).map(|n| Key(blake3::hash(&n.to_be_bytes()).into()));
+    vec![
+        ("charter", root.charter.clone()),
+        ("admin with guardians", admin.enrollment()),
+        ("device", tablet.enrollment()),
+        ("device with a label and an allowance", admin.sign(Body::Enrollment(labelled))),
+        ("subkey", subkey.enrollment()),
+        ("stolen admin", stolen.enrollment()),
+        ("roster", admin.roster("north/team-17", 7, &[&tablet])),
+        ("roster signed by its hash", admin.sign(Body::Roster(Roster::new(scope("north"), 1, crowd)))),
+        ("revocation", tablet.revoke(&subkey)),
+        ("revocation with a cosigner", second.revoke_with(&stolen, &[&third])),
+        ("unknown kind", tablet.sign(Body::Unknown { kind: 255, bytes: b"from a later version".to_vec() })),
+    ]
+}
+
+#[test]
+fn facts_are_still_signed_and_read_in_the_same_way() {
+    let today = signed_today();
+    assert_eq!(today.len(), FROZEN.facts.len());
+    for (name, today) in today {
+        assert_eq!(
+            (today.bytes(), today.statement()),
+            (fact(name).bytes(), fact(name).statement()),
+            "{name}"
+        );
+    }
+    assert_eq!(
+        fact("charter").id().to_string(),
+        "2a0f5bca473496632f44fc76d07b389c82277dee84369fe297a13016c96c8ec7"
+    );
+}
+
+#[test]
+fn facts_still_give_the_same_verdicts() {
+    let facts: Vec<Fact> = FROZEN.facts[1..].iter().map(|(_, fact)| fact.clone()).collect();
+    let phone = Phone::of(&roots()[0]);
+    assert_eq!(phone.add(&facts), vec![Intake::Stored; facts.len()]);
+    let standings = ["admin", "tablet", "subkey", "stolen"].map(|name| phone.standing(key(name)));
+    assert_eq!(standings, [Standing::Trusted, Standing::Trusted, Standing::Revoked, Standing::Revoked]);
+    assert!(phone.trust().unwrap().is_allowed(&key("tablet"), &scope("north/team-17")).unwrap());
+    assert_eq!(phone.trust().unwrap().roster(&scope("north")).unwrap().unwrap().members.len(), 520);
+}
+
+#[test]
+fn the_tickets_of_joining_are_still_read() {
+    let (invitation, request) = (ticket::<Invitation>(), ticket::<Request>());
+    assert_eq!((&invitation.charter().unwrap(), invitation.sponsor), (fact("charter"), key("admin")));
+    assert_eq!(invitation.guardians, Guardians::new([key("root1")], 1));
+    assert_eq!(request.check(fact("charter").id(), key("admin")), Ok(Some(key("old tablet"))));
+    assert_eq!(request.name, "ana".parse().ok());
+    let enrollment = Enrollment::new(request.consent, Role::Device, scope("north/team-17"));
+    assert_eq!(Some(&enrollment), fact("device").as_enrollment());
+
+    let expected = Credentials {
+        charter: fact("charter").clone(),
+        chain: vec![fact("admin with guardians").clone(), fact("device").clone()],
+        members_secret: Some(members_secret()),
+    };
+    assert_eq!(ticket::<Welcome>().credentials_for(Arc::new(secret("tablet"))).as_ref(), Ok(&expected));
+    assert_eq!(*expected.encode(), FROZEN.credentials);
+    assert_eq!(Credentials::decode(&FROZEN.credentials), Some(expected));
+}
+
+#[test]
+fn the_tickets_of_revoking_are_still_read() {
+    let names = ["stolen admin", "revocation with a cosigner"];
+    for bundle in [ticket::<Bundle>().bytes, ticket::<Paper>().bundle] {
+        assert_eq!(facts_in(&bundle), names.map(|name| fact(name).clone()));
+    }
+    let guardian = Phone::of(&roots()[1]).holding(&[fact(names[0]).clone()]);
+    let plan = ticket::<Petition>().plan_in(guardian.network()).unwrap();
+    assert_eq!(plan, guardian.plan_revocation(key("stolen")).unwrap());
+    let cosigned = ticket::<Cosigned>();
+    assert_eq!(cosigned.plan, plan);
+    assert_eq!(guardian.revoke(&plan, vec![cosigned.cosignature]).unwrap().body(), fact(names[1]).body());
+}
+
+/// Makes a device's reply key the same on every run.
+struct Fixed;
+
+impl Entropy for Fixed {
+    fn seed(&self) -> std::io::Result<[u8; 32]> {
+        Ok([5; 32])
+    }
+}
+
+fn newcomer() -> Device {
+    let platform = Platform { entropy: Arc::new(Fixed), ..Platform::on(Arc::new(MemoryDisk::default())) };
+    Device::open(platform, Identity { members_secret: None, ..roots()[1].identity() }, settings()).unwrap()
+}
+
+#[test]
+fn an_old_knock_is_still_answered_and_an_old_answer_still_opened() {
+    let mut listener = Phone::of(&roots()[0]).meet(Side::Listener).unwrap();
+    listener.receive(&FROZEN.knock);
+    for answer in [listener.transmit().unwrap(), FROZEN.answer.clone()] {
+        let newcomer = newcomer();
+        newcomer.meet(Side::Dialer).unwrap().receive(&answer);
+        assert_eq!(newcomer.members_secret(), Some(&members_secret()));
+    }
+}
+
+#[test]
+fn line_breaks_do_no_harm_but_any_slip_is_caught() {
+    let text = &FROZEN.tickets[Request::KIND];
+    for at in 0..text.len() {
+        let (before, after) = text.split_at(at);
+        assert!(Request::parse(&format!("{before}\r\n {after}")).is_ok());
+        let slip = if after.starts_with('a') { 'b' } else { 'a' };
+        assert!(Request::parse(&format!("{before}{slip}{}", &after[1..])).is_err());
+        assert!(Request::parse(before).is_err());
+    }
+}
+
+#[test]
+fn a_later_ticket_may_add_fields_and_a_later_version_is_named() {
+    let bundle = |payload: &[u8]| {
+        let bytes = [payload, &crc32fast::hash(payload).to_le_bytes()].concat();
+        let body = base64::Engine::encode(&base64::engine::general_purpose::URL_SAFE_NO_PAD, bytes);
+        Bundle::parse(&format!("meetsync-bundle:{body}")).map(|bundle| bundle.bytes)
+    };
+    assert_eq!(bundle(&[2, 1, 42, 9, 9]), Ok(vec![42]));
+    assert_eq!(bundle(&[3, 1, 42]), Err(TicketError::UnknownVersion("bundle")));
+}
