@@ -82,7 +82,7 @@ Three ways out were considered and not built.
 | --- | --- |
 | keep the search on disk | It is a verdict, and none may be stored: a stale one would be a wrong answer. |
 | a second table, by version | Then a revoked flood is no longer passed in one step, so both tables must be searched in turn. A thief who floods with signers and conflicts at once defeats both. |
-| search in the background at each start | The same work, asked for or not, and then start-up grows with the flood instead. An app that wants that can ask `device.trust()?.roster(team)` early. |
+| search in the background at each start | The same work, asked for or not, and then start-up grows with the flood instead. An app that wants that can ask `device.trust()?.apparent_roster(team)` early. |
 
 ## Beside Keyline
 

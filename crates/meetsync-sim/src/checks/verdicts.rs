@@ -16,7 +16,7 @@ impl Witness {
         let summary = |roster: Option<InForce>| roster.map(|roster| (roster.version, roster.members));
         let privileged = device.roster(team).ok();
         let mut answered = privileged.is_some();
-        for given in [trust.roster(team).ok(), privileged].into_iter().flatten().map(summary) {
+        for given in [trust.apparent_roster(team).ok(), privileged].into_iter().flatten().map(summary) {
             demand!(Rosters, given == roster, "{team} has {given:?} in force, not {roster:?}");
         }
         if let Ok(page) = device.conflicts(Some(team), None, usize::MAX >> 1) {
@@ -44,7 +44,7 @@ impl Witness {
                 answers[0] != Some(standing != Standing::Trusted),
                 "it is wrong to trust {key:?} or not"
             );
-            for given in [answers[1], trust.is_allowed(key, team).ok()].into_iter().flatten() {
+            for given in [answers[1], trust.looks_allowed(key, team).ok()].into_iter().flatten() {
                 demand!(Verdicts, given == is_allowed, "{key:?} is allowed in {team}: {given}");
             }
         }

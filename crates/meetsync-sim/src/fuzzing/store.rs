@@ -73,7 +73,7 @@ fn standings(device: &Device) -> Vec<Option<Standing>> {
 /// Any of these may fail.
 fn exercise(device: &Device) {
     for team in TEAMS.map(scope) {
-        device.trust().map(|trust| trust.is_allowed(&device.key(), &team)).ok();
+        device.trust().map(|trust| trust.looks_allowed(&device.key(), &team)).ok();
     }
     device.conflicts(None, None, 100).ok();
     device.status().ok();

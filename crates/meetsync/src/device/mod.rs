@@ -119,24 +119,24 @@ impl Device {
 
     /// Is this key trusted? A privileged request.
     pub fn is_trusted(&self, key: &Key) -> Result<bool, Error> {
-        Ok(self.fresh_trust()?.is_trusted(key)?)
+        Ok(self.fresh_trust()?.looks_trusted(key)?)
     }
 
     /// May this key act for this team? A privileged request.
     pub fn is_allowed(&self, key: &Key, team: &Scope) -> Result<bool, Error> {
         let trust = self.fresh_trust()?;
-        if !trust.is_trusted(key)? {
+        if !trust.looks_trusted(key)? {
             return Ok(false);
         }
         self.refuse_if_flooded(&trust, team)?;
-        Ok(trust.is_allowed(key, team)?)
+        Ok(trust.looks_allowed(key, team)?)
     }
 
     /// Which roster is in force? A privileged request.
     pub fn roster(&self, team: &Scope) -> Result<Option<InForce>, Error> {
         let trust = self.fresh_trust()?;
         self.refuse_if_flooded(&trust, team)?;
-        Ok(trust.roster(team)?)
+        Ok(trust.apparent_roster(team)?)
     }
 
     /// The roster versions in conflict, of one team or of all: by team, then highest version first.
@@ -224,6 +224,30 @@ impl Device {
     }
 
     /// The verdicts as they stand, fresh or not. For looking, never for deciding.
+    ///
+    /// Nothing on it has the name of a privileged request, so that neither is called in mistake for the other:
+    ///
+    /// ```
+    /// # fn look(device: meetsync::Device, key: meetsync::fact::Key, team: meetsync::fact::Scope) {
+    /// let trust = device.trust().unwrap();
+    /// _ = (trust.looks_trusted(&key), trust.looks_allowed(&key, &team), trust.apparent_roster(&team));
+    /// # }
+    /// ```
+    /// ```compile_fail
+    /// # fn look(device: meetsync::Device, key: meetsync::fact::Key) {
+    /// _ = device.trust().unwrap().is_trusted(&key);
+    /// # }
+    /// ```
+    /// ```compile_fail
+    /// # fn look(device: meetsync::Device, key: meetsync::fact::Key, team: meetsync::fact::Scope) {
+    /// _ = device.trust().unwrap().is_allowed(&key, &team);
+    /// # }
+    /// ```
+    /// ```compile_fail
+    /// # fn look(device: meetsync::Device, team: meetsync::fact::Scope) {
+    /// _ = device.trust().unwrap().roster(&team);
+    /// # }
+    /// ```
     pub fn trust(&self) -> Result<Trust<'_>, Error> {
         Ok(self.0.ledger.trust()?)
     }

@@ -25,7 +25,7 @@ impl Device {
     /// Proposes the roster that gives `new` the place of `old`. This is only a look, so it works when stale.
     pub fn successor_roster(&self, team: Scope, old: Key, new: Key) -> Result<SuccessorRoster, Error> {
         let trust = self.trust()?;
-        let in_force = trust.roster(&team)?.map(|roster| roster.members).unwrap_or_default();
+        let in_force = trust.apparent_roster(&team)?.map(|roster| roster.members).unwrap_or_default();
         let fallen = fallen_members(&trust, &team, &old)?;
         let was_listed = in_force.contains(&old) || fallen.contains(&old);
         let mut members = vec![new];
@@ -38,7 +38,7 @@ impl Device {
         members.sort();
         let mut not_carried_over = Vec::new();
         for key in fallen.into_iter().filter(|key| *key != old && !members.contains(key)) {
-            not_carried_over.extend(trust.is_trusted(&key)?.then_some(key));
+            not_carried_over.extend(trust.looks_trusted(&key)?.then_some(key));
         }
         Ok(SuccessorRoster { team, members, was_listed, not_carried_over })
     }

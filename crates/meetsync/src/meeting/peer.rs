@@ -144,7 +144,7 @@ pub fn take_own_revocation(host: &Host, revocation: &[u8]) -> Result<u64> {
 
 pub fn take_last_words(host: &Host, group: &[u8]) -> Result<u64> {
     let trust = host.ledger.trust()?;
-    take_revocation(host, group, |key| Ok(trust.is_trusted(key)?), Take::RevocationsOfTrustedKeys)
+    take_revocation(host, group, |key| Ok(trust.looks_trusted(key)?), Take::RevocationsOfTrustedKeys)
 }
 
 /// The revocations that a peer who refuses this device most needs: those of whoever revoked it, those of

@@ -117,7 +117,7 @@ impl Look<'_> {
         }
         self.preview.exact &= teams.len() <= MAX_TEAMS_READ;
         for team in teams.into_iter().take(MAX_TEAMS_READ) {
-            let (before, after) = (self.before.roster(&team)?, self.after.roster(&team)?);
+            let (before, after) = (self.before.apparent_roster(&team)?, self.after.apparent_roster(&team)?);
             if before.as_ref().map(|r| (r.version, &r.members))
                 == after.as_ref().map(|r| (r.version, &r.members))
             {
@@ -136,7 +136,7 @@ impl Look<'_> {
         let is_in_other = |key| other.as_ref().is_some_and(|other| other.lists(key));
         let mut keys = Vec::new();
         for key in one.iter().flat_map(|one| &one.members).filter(|key| !is_in_other(key)) {
-            keys.extend(self.after.is_trusted(key)?.then_some(*key));
+            keys.extend(self.after.looks_trusted(key)?.then_some(*key));
         }
         Ok(keys)
     }
@@ -145,7 +145,7 @@ impl Look<'_> {
     fn at_members(&mut self) -> Result<()> {
         let rosters = self.preview.rosters.iter().flat_map(|change| &change.before);
         for key in rosters.flat_map(|roster| roster.members.clone()).take(MAX_SIGNERS).collect_vec() {
-            if self.before.is_trusted(&key)? && !self.after.is_trusted(&key)? {
+            if self.before.looks_trusted(&key)? && !self.after.looks_trusted(&key)? {
                 self.count(key)?;
             }
         }
@@ -164,7 +164,7 @@ impl Look<'_> {
             left -= branches.len();
             for lane in branches.iter().filter_map(Path::as_lane) {
                 if let Some(key) = lane.last()
-                    && self.before.is_trusted(key)?
+                    && self.before.looks_trusted(key)?
                     && let Some(grant) = self.before.best_grant(key)?
                 {
                     self.count(*key)?;
@@ -212,7 +212,7 @@ impl Look<'_> {
         if !self.seen.insert(key) {
             return Ok(());
         }
-        if self.after.is_trusted(&key)? {
+        if self.after.looks_trusted(&key)? {
             self.preview.surviving += 1;
         } else if let Some(grant) = self.before.best_grant(&key)? {
             let falling = &mut self.preview.falling;

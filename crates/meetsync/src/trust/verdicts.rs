@@ -11,7 +11,8 @@ use crate::store::{Lane, Result, View};
 /// More enrollments of one key than this are not listed.
 const MAX_GRANTS_LISTED: usize = 256;
 
-/// All that follows from the facts held at one moment.
+/// All that follows from the facts held at one moment, however old those are. To decide, ask the
+/// [`Device`](crate::Device), which refuses when it is stale.
 #[derive(Clone)]
 pub struct Trust<'a> {
     pub(super) view: View,
@@ -65,7 +66,7 @@ impl Trust<'_> {
         chain.iter().map(|key| self.is_revoked(key)).process_results(|mut revoked| revoked.position(|is| is))
     }
 
-    pub fn is_trusted(&self, key: &Key) -> Result<bool> {
+    pub fn looks_trusted(&self, key: &Key) -> Result<bool> {
         Ok(self.standing(key)? == Standing::Trusted)
     }
 
@@ -82,8 +83,8 @@ impl Trust<'_> {
     }
 
     /// Whether `key` may act for `team`.
-    pub fn is_allowed(&self, key: &Key, team: &Scope) -> Result<bool> {
-        let Some(roster) = self.roster(team)? else { return Ok(false) };
+    pub fn looks_allowed(&self, key: &Key, team: &Scope) -> Result<bool> {
+        let Some(roster) = self.apparent_roster(team)? else { return Ok(false) };
         let lists = |member: &Key| roster.lists(member);
         let lets_in = |grant: Grant| match grant.role {
             Role::Admin | Role::Device => lists(key),

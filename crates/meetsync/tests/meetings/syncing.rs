@@ -133,7 +133,7 @@ fn cut_meetings_keep_what_crossed_and_never_leave_a_revoked_key_trusted() {
         let (dialer, listener) = if round % 2 == 0 { (&ahead, &behind) } else { (&behind, &ahead) };
         let meeting = net.meet(dialer, listener, 0.9 + f64::from(round) * 0.013);
         let trust = behind.trust().unwrap();
-        assert!(revoked.iter().all(|key| !trust.is_trusted(key).unwrap()));
+        assert!(revoked.iter().all(|key| !trust.looks_trusted(key).unwrap()));
         if meeting.reports[0].outcome == Outcome::Complete {
             break;
         }

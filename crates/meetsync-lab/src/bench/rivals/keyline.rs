@@ -82,7 +82,7 @@ fn meetsync(bench: &Bench, ground: &mut Ground, count: u32) -> Result<[Cost; 4]>
 
     let mut store = Embedded::new(bench, ground)?;
     let device = store.device.clone();
-    let ask = |key| Ok(device.trust()?.is_trusted(&key)?);
+    let ask = |key| Ok(device.trust()?.looks_trusted(&key)?);
     Ok([
         step(true, || store.load(&all).and_then(|()| ask(first)))?,
         step(true, || ask(last))?,

@@ -144,7 +144,7 @@ impl Subject {
         let (key, team) = (ground.ledger.keys.public(asked.key), team(ground)?);
 
         self.facts.push(timed(|| self.store.commit(&fact))?.1);
-        let (is_allowed, cost) = timed(|| Ok(self.store.device.trust()?.is_allowed(&key, &team)?))?;
+        let (is_allowed, cost) = timed(|| Ok(self.store.device.trust()?.looks_allowed(&key, &team)?))?;
         ensure!(is_allowed == is_member, "a wrong answer for {key} in {team}");
         self.questions.push(cost);
         self.store.settle()
@@ -160,7 +160,7 @@ impl Subject {
 
     fn check_roster(&self, ground: &Ground) -> Result<()> {
         let expected = self.store.verdicts(ground).roster(ground.world.teams[0].scope).in_force;
-        let found = self.store.device.trust()?.roster(&team(ground)?)?.map(|roster| roster.version);
+        let found = self.store.device.trust()?.apparent_roster(&team(ground)?)?.map(|roster| roster.version);
         ensure!(found == expected.map(|(version, _)| version), "the wrong roster is in force: {found:?}");
         Ok(())
     }

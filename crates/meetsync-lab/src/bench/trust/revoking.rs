@@ -54,10 +54,10 @@ fn revoke(bench: &Bench, ground: &mut Ground, revoked: Member, dependent: Member
     let (first, revocation) = (ground.subkey(dependent), ground.revocation(revoked));
     store.commit(&first)?;
     let key = ground.ledger.keys.public(dependent.key);
-    ensure!(store.device.trust()?.is_trusted(&key)?, "a key is not trusted before its revocation");
+    ensure!(store.device.trust()?.looks_trusted(&key)?, "a key is not trusted before its revocation");
     let (is_trusted, cost) = timed(|| {
         store.commit(&revocation)?;
-        Ok(store.device.trust()?.is_trusted(&key)?)
+        Ok(store.device.trust()?.looks_trusted(&key)?)
     })?;
     ensure!(!is_trusted, "a key is still trusted after the revocation that it hangs on");
     Ok(cost)

@@ -76,7 +76,7 @@ pub fn teams(trust: &Trust, set: &ValidSet, verdicts: &Verdicts, threads: usize)
     let teams = set.teams.values().iter().zip(0..).collect_vec();
     check_each(threads, &teams, |&(team, number), found| {
         let expected = verdicts.team(set, number, trust.view())?;
-        let in_force = trust.roster(team)?.map(|roster| (roster.version, roster.members));
+        let in_force = trust.apparent_roster(team)?.map(|roster| (roster.version, roster.members));
         found.compare(format_args!("the roster of {team}"), &in_force, &expected.in_force);
 
         let conflicts = trust.conflicts(Some(team), None, CONFLICTS_COMPARED)?;
@@ -89,7 +89,7 @@ pub fn teams(trust: &Trust, set: &ValidSet, verdicts: &Verdicts, threads: usize)
         let ours =
             sample(members.iter(), SAMPLE_IN_TEAM).chain(sample(expected.allowed.iter(), SAMPLE_IN_TEAM));
         for key in ours.chain(strangers).unique() {
-            let allowed = trust.is_allowed(key, team)?;
+            let allowed = trust.looks_allowed(key, team)?;
             found.compare(
                 format_args!("whether {key} may act for {team}"),
                 allowed,

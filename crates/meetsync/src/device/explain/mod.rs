@@ -149,7 +149,7 @@ fn revocation(trust: &Trust, key: &Key) -> Result<Option<RevocationDetails>> {
 }
 
 fn explain_team(trust: &Trust, key: &Key, team: &Scope) -> Result<TeamExplanation> {
-    let (allowed, roster) = (trust.is_allowed(key, team)?, trust.roster(team)?);
+    let (allowed, roster) = (trust.looks_allowed(key, team)?, trust.apparent_roster(team)?);
     let is_listed = |member: &Key| allowed && roster.as_ref().is_some_and(|roster| roster.lists(member));
     let stands_for =
         |grant: Grant| if grant.role == Role::Subkey { grant.lane.last().copied() } else { Some(*key) };

@@ -67,7 +67,8 @@ proptest! {
 fn the_roster_in_force_is_found_below_any_number_of_conflicts() {
     let contested = (1..=700).flat_map(|version| [(1, 1, version, 0), (2, 1, version, 1)]);
     let phone = Phone::of(&roots()[0]).holding(&history(&contested.chain([(3, 1, 0, 0)]).collect_vec(), 0));
-    let in_force = |phone: &Phone| phone.trust().unwrap().roster(&scope("n")).unwrap().unwrap().version;
+    let in_force =
+        |phone: &Phone| phone.trust().unwrap().apparent_roster(&scope("n")).unwrap().unwrap().version;
     assert_eq!((in_force(&phone), paged(&phone, None, 64).len()), (0, 700));
 
     // Revoking one side settles them all.
@@ -94,7 +95,7 @@ proptest! {
         for fact in rest {
             phone.add(std::slice::from_ref(&fact));
             facts.push(fact);
-            let in_force = phone.trust().unwrap().roster(&scope(TEAMS[0])).unwrap();
+            let in_force = phone.trust().unwrap().apparent_roster(&scope(TEAMS[0])).unwrap();
             prop_assert_eq!(in_force.map(|roster| roster.version), Reference::of(&facts).team(TEAMS[0]).in_force.map(|(version, _)| version));
         }
     }
@@ -120,7 +121,7 @@ proptest! {
             facts.extend_from_slice(batch);
             views.push((phone.trust().unwrap(), Reference::of(&facts).team(TEAMS[0]).in_force));
             for (trust, expected) in views.iter().rev().take(3) {
-                let found = trust.roster(&scope(TEAMS[0])).unwrap();
+                let found = trust.apparent_roster(&scope(TEAMS[0])).unwrap();
                 prop_assert_eq!(&found.map(|roster| (roster.version, roster.members)), expected);
             }
         }

@@ -37,7 +37,7 @@ fn a_preview_tells_what_the_revocation_then_does() {
     let trusted_before = phone.sound_audit().trusted_keys;
     let phone = phone.holding(&[root.revoke(&admin)]);
     assert_eq!(trusted_before - phone.sound_audit().trusted_keys, 1 + 5);
-    assert_eq!(phone.trust().unwrap().roster(&back.team).unwrap(), back.after);
+    assert_eq!(phone.trust().unwrap().apparent_roster(&back.team).unwrap(), back.after);
     assert_eq!(phone.preview(&admin.key()).unwrap().falling, Default::default());
 }
 

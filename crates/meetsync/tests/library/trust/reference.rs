@@ -204,14 +204,21 @@ impl Reference {
         for name in TEAMS {
             let team = scope(name);
             let found = Team {
-                in_force: trust.roster(&team).unwrap().map(|roster| (roster.version, roster.members)),
+                in_force: trust
+                    .apparent_roster(&team)
+                    .unwrap()
+                    .map(|roster| (roster.version, roster.members)),
                 conflicts: trust
                     .conflicts(Some(&team), None, 1000)
                     .unwrap()
                     .iter()
                     .map(|c| c.version)
                     .collect(),
-                allowed: keys.iter().copied().filter(|key| trust.is_allowed(key, &team).unwrap()).collect(),
+                allowed: keys
+                    .iter()
+                    .copied()
+                    .filter(|key| trust.looks_allowed(key, &team).unwrap())
+                    .collect(),
             };
             assert_eq!(found, self.team(name), "team {name:?}");
         }

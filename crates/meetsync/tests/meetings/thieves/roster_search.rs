@@ -25,7 +25,7 @@ fn many_revocations_of_a_key_with_many_sponsors_cost_no_more_than_their_sum() {
     };
     let junk: Vec<Fact> = (0..EACH as u64).flat_map(three_facts).chain([decoy.enrollment()]).collect();
     let victim = net.device_on(disk.clone(), &net.teams[20][4], &junk);
-    let version = || victim.trust().unwrap().roster(&thief.scope).unwrap().unwrap().version;
+    let version = || victim.trust().unwrap().apparent_roster(&thief.scope).unwrap().unwrap().version;
     let before = version();
 
     give(&victim, &(0..EACH).map(|_| net.revoke(thief, &decoy)).collect::<Vec<_>>());
@@ -47,7 +47,7 @@ fn searched(net: &Network, disk: &Arc<SpyDisk>) -> Device {
 }
 
 fn version(net: &Network, trust: &Trust) -> u64 {
-    trust.roster(&net.teams[0][0].scope).unwrap().unwrap().version
+    trust.apparent_roster(&net.teams[0][0].scope).unwrap().unwrap().version
 }
 
 #[test]

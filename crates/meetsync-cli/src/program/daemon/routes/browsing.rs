@@ -56,7 +56,7 @@ fn nicknames(node: &Node) -> Result<Nicknames, ApiError> {
 pub async fn team(State(node): Shared, Query(TeamQuery { team }): Query<TeamQuery>) -> Reply {
     answer(node, move |node| {
         let trust = node.device.trust()?;
-        let roster = trust.roster(&team).map_err(Error::from)?;
+        let roster = trust.apparent_roster(&team).map_err(Error::from)?;
         let members = summaries(&trust, roster.as_ref().map_or(&[], |roster| &roster.members))?;
         let conflicts = trust.conflicts(Some(&team), None, CONFLICTS_IN_TEAM).map_err(Error::from)?;
         Ok(TeamView { team, roster, members, conflicts })

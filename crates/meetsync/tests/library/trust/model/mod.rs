@@ -51,20 +51,20 @@ fn answers(phone: &Phone, lines: &[Line], facts: &[Fact]) -> Answers {
     };
     let is_valid = |fact: &Fact| trust.fact(&fact.id()).unwrap().is_some();
     let team = |name: &str| Team {
-        version: trust.roster(&scope(name)).unwrap().map(|roster| roster.version),
+        version: trust.apparent_roster(&scope(name)).unwrap().map(|roster| roster.version),
         conflicts: trust
             .conflicts(Some(&scope(name)), None, 100)
             .unwrap()
             .iter()
             .map(|c| c.version)
             .collect(),
-        allowed: cast().filter(|who| trust.is_allowed(&key(who), &scope(name)).unwrap()).collect(),
+        allowed: cast().filter(|who| trust.looks_allowed(&key(who), &scope(name)).unwrap()).collect(),
     };
     let teams = ["n", "n/a", "n/ab", "s"].map(|name| (name.to_owned(), team(name)));
     Answers {
         valid: ids(&is_valid),
         live: ids(&|fact| is_valid(fact) && trust.is_live(&trust.view().lane_of(fact).unwrap()).unwrap()),
-        trusted: cast().filter(|who| trust.is_trusted(&key(who)).unwrap()).collect(),
+        trusted: cast().filter(|who| trust.looks_trusted(&key(who)).unwrap()).collect(),
         teams: teams.into_iter().filter(|(_, team)| *team != Team::default()).collect(),
     }
 }
