@@ -157,10 +157,9 @@ impl Roster {
         Self { team, version, members: sorted_distinct(members) }
     }
 
-    /// Equal for two rosters if, and only if, they list the same members: a collision takes 2^80 tries.
-    pub(crate) fn members_hash(&self) -> [u8; 20] {
-        let hash = blake3::hash(self.members.iter().map(|member| member.0).collect_vec().as_flattened());
-        std::array::from_fn(|i| hash.as_bytes()[i])
+    /// Equal for two rosters if, and only if, they list the same members: a collision takes 2^128 tries.
+    pub(crate) fn members_hash(&self) -> [u8; 32] {
+        blake3::hash(self.members.iter().map(|member| member.0).collect_vec().as_flattened()).into()
     }
 
     pub fn lists(&self, key: &Key) -> bool {
@@ -170,4 +169,16 @@ impl Roster {
 
 fn sorted_distinct(keys: impl IntoIterator<Item = Key>) -> Vec<Key> {
     keys.into_iter().sorted().dedup().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// An admin who finds a collision can hide a conflict, and the search for one takes half the hash's bits.
+    #[test]
+    fn telling_rosters_apart_rests_on_128_bits_against_collisions() {
+        let bits = 8 * Roster::new(Scope::ALL, 1, []).members_hash().len();
+        assert!(bits / 2 >= 128, "a hash of {bits} bits");
+    }
 }

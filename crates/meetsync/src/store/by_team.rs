@@ -26,7 +26,7 @@ pub struct RosterScan<'a> {
 pub struct Listing {
     pub version: u64,
     /// A hash of the members. Zero in a scan of contested versions.
-    pub members: [u8; 20],
+    pub members: [u8; 32],
     pub at: Position,
 }
 
