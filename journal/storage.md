@@ -51,6 +51,11 @@ That covers facts handed in out of order, and the intact children of an enrollme
 file for pending facts was the first plan; it would have needed its own checksums, its own damage rules, and a way to change
 in the same commit as the log.
 
+**Pending facts are capped by author.** With one cap for all, an independent check filled it for good with one file from a key that was never enrolled, and a real
+revocation was refused. Dropping junk to make room would lose facts that were acknowledged, since a stranger's fact may be that of an admin not yet heard of. One cap for known keys and one
+for the rest lets one stolen tablet fill the first. So each root, admin and device has its own. The count also went by 8 bytes of the missing id, which the signer chooses:
+facts that waited for a lookalike of a held id were not counted at all. The index now has the whole id.
+
 **`pread`, not `mmap`.** A mapped file that is cut short kills the process, and a simulated disk cannot be mapped.
 The research measured 6.5 µs against 2.4 µs for a lookup.
 

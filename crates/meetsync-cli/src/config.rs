@@ -109,7 +109,7 @@ max_meetings = {max_meetings}
 max_flood_facts = {max_flood_facts}
 max_flood_airtime = "{max_flood_airtime}"
 
-# The most facts that may wait for a missing enrollment.
+# The most facts of one known key that may wait for a missing enrollment. Unknown keys count as one.
 max_pending_facts = {max_pending_facts}
 
 # With less free space than this, only revocations are taken.

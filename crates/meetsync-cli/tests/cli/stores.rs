@@ -47,6 +47,20 @@ fn provisioning_brings_the_snapshot_and_keeps_what_the_device_held() {
 }
 
 #[test]
+fn pending_facts_neither_stop_provisioning_nor_are_lost_by_it() {
+    let root = Device::founder();
+    let (phone, snapshot) = (root.member(), root.path("snapshot"));
+    let early = root.sponsor(&[], &["--role", "admin"]).forge_roster(1);
+    root.ok(&["snapshot", &snapshot]);
+    let late = root.sponsor(&[], &["--role", "admin"]).forge_roster(2);
+    assert_eq!(phone.ok(&["add", &phone.file("facts", file::encode([early.clone(), late]))])["pending"], 2);
+
+    phone.ok(&["provision", &snapshot]);
+    phone.ok(&["get", &early.id().to_string()]);
+    assert_eq!(phone.ok(&["audit"])["pending_facts"], 1);
+}
+
+#[test]
 fn a_foreign_or_damaged_snapshot_changes_nothing() {
     let root = founder_with_history();
     let (phone, snapshot) = (root.member(), root.path("snapshot"));

@@ -170,6 +170,12 @@ impl Device {
         Ok(Arrivals { facts, next })
     }
 
+    /// The facts that wait for others that they name, in the order in which they came.
+    pub fn pending_facts(&self) -> Result<impl Iterator<Item = Result<Fact, Error>> + use<>, Error> {
+        let view = self.store().view()?;
+        Ok(view.pending()?.into_keys().map(move |at| Ok(view.read(at)?.fact)))
+    }
+
     /// Calls `listener` after facts arrive, a meeting counts or ends, damage is found, or maintenance changes
     /// something. It runs on the thread that caused the change, so it should do no more than wake another.
     pub fn on_change(&self, listener: impl Fn() + Send + Sync + 'static) {

@@ -14,7 +14,8 @@ pub struct Settings {
     pub max_flood_facts: u64,
     /// The most time that one meeting spends on floods.
     pub max_flood_airtime: Duration,
-    /// The most facts that may wait for others that they name.
+    /// The most facts of one root, admin or device that may wait for others that they name. Unknown keys share
+    /// one such cap, as do the subkeys of one key, and the keys that one revocation cut off.
     pub max_pending_facts: usize,
     /// With less free space than this, only revocations are taken.
     pub disk_reserve_bytes: u64,

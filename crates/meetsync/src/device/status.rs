@@ -42,7 +42,7 @@ impl Device {
             key: self.key(),
             standing: trust.standing(&self.key())?,
             facts: view.len() + 1,
-            pending_facts: view.pending_count()? as u64,
+            pending_facts: view.pending()?.len() as u64,
             cursor: view.end(),
             caught_up: self.store().is_caught_up(),
             fresh_for_seconds: freshness.as_ref().map_or(0, |left| left.as_secs()),

@@ -23,7 +23,10 @@ impl View {
             missing.extend(fact.names().find(|id| *id != self.network));
         }
         let entries = if record.pending || !missing.is_empty() {
-            missing.iter().map(|missing| Entry::of(Table::Waiting).id(missing).id(&fact.id())).collect()
+            missing
+                .iter()
+                .map(|missing| Entry::waiting(missing).id(&fact.id()).bytes(&fact.author().0))
+                .collect()
         } else {
             let entries = self.entries(fact)?;
             Arc::make_mut(&mut self.totals).insert(&fact.id());

@@ -1,14 +1,14 @@
 //! Looking pending facts up by what they wait for. Their entries stay after that has come.
 
-use std::collections::HashSet;
+use std::collections::BTreeMap;
 
 use itertools::Itertools;
 
 use super::error::Result;
-use super::index::entry::{Entry, SHORT_BYTES, Table};
-use super::log::Record;
+use super::index::entry::{Entry, Table};
+use super::log::{Position, Record};
 use super::view::View;
-use crate::fact::{Fact, FactId};
+use crate::fact::{Fact, FactId, Key};
 
 impl View {
     /// Whether any fact has ever been pending.
@@ -18,7 +18,7 @@ impl View {
 
     /// The facts that were pending for want of `missing`.
     pub fn waiting_for(&self, missing: &FactId) -> Result<impl Iterator<Item = Result<Record>> + use<'_>> {
-        self.listed(Entry::of(Table::Waiting).id(missing))
+        self.listed(Entry::waiting(missing))
     }
 
     /// The pending facts for which one that they lacked has come. Some are invalid, or lack a second.
@@ -26,8 +26,8 @@ impl View {
         let mut facts = Vec::new();
         let mut scan = self.index.scan(&Entry::of(Table::Waiting))?;
         while let Some((fields, at)) = scan.rest() {
-            if self.with_id_prefix(&fields[..SHORT_BYTES.min(fields.len())])?.next().transpose()?.is_none() {
-                scan.skip_group(SHORT_BYTES)?;
+            if !self.has_come(fields)? {
+                scan.skip_group(size_of::<FactId>())?;
                 continue;
             }
             let fact = self.read(at)?.fact;
@@ -39,22 +39,29 @@ impl View {
 
     /// Whether `fact`, which lacks `missing`, is stored as pending.
     pub fn is_waiting(&self, fact: &Fact, missing: &FactId) -> Result<bool> {
-        let listed = self.listed(Entry::of(Table::Waiting).id(missing).id(&fact.id()))?;
+        let listed = self.listed(Entry::waiting(missing).id(&fact.id()))?;
         listed.process_results(|mut records| records.any(|record| record.fact == *fact))
     }
 
-    pub fn pending_count(&self) -> Result<usize> {
-        let mut pending = HashSet::new();
+    /// The facts that still wait: where each is, and its author.
+    pub fn pending(&self) -> Result<BTreeMap<Position, Key>> {
+        let mut pending = BTreeMap::new();
         let mut scan = self.index.scan(&Entry::of(Table::Waiting))?;
         while let Some((fields, _)) = scan.rest() {
-            let missing = fields[..SHORT_BYTES.min(fields.len())].to_vec();
-            if self.with_id_prefix(&missing)?.next().transpose()?.is_some() {
-                scan.skip_group(SHORT_BYTES)?;
+            let missing = fields[..size_of::<FactId>().min(fields.len())].to_vec();
+            if self.has_come(&missing)? {
+                scan.skip_group(missing.len())?;
             }
-            while scan.rest().is_some_and(|(fields, _)| fields.starts_with(&missing)) {
-                pending.extend(scan.next_position()?);
+            while let Some((fields, at)) = scan.rest().filter(|(fields, _)| fields.starts_with(&missing)) {
+                pending.extend(fields.last_chunk().map(|author| (at, Key(*author))));
+                scan.advance()?;
             }
         }
-        Ok(pending.len())
+        Ok(pending)
+    }
+
+    /// Whether the fact is held that an entry with these fields waited for.
+    fn has_come(&self, fields: &[u8]) -> Result<bool> {
+        fields.first_chunk().map_or(Ok(false), |missing| Ok(self.get(&FactId(*missing))?.is_some()))
     }
 }

@@ -6,10 +6,11 @@ use itertools::Itertools;
 
 use super::essential::{Chosen, Essentials};
 use super::shares::{Debts, Shares};
+use super::waiting::Queues;
 use super::{Delivery, Intake, Ledger, Refusal, Take, validity};
 use crate::fact::{Fact, FactId, Verified};
 use crate::platform::MIN_ITEMS_PER_THREAD;
-use crate::store::{Draft, Result};
+use crate::store::{Draft, Result, View};
 
 /// One commit's worth of admitting.
 pub(super) struct Admission<'a> {
@@ -20,7 +21,8 @@ pub(super) struct Admission<'a> {
     /// Facts of this batch that wait for another, by the one that they wait for.
     parked: HashMap<FactId, Vec<Verified>>,
     has_pending: bool,
-    pending_count: Option<usize>,
+    /// Counted when the first fact has to wait.
+    queues: Option<Queues<'a>>,
 }
 
 /// What came of trying to add one fact.
@@ -44,7 +46,7 @@ impl<'a> Admission<'a> {
         let (mut draft, essential) = draft_for(ledger, &all, take)?;
         lookahead.into_iter().for_each(|lookahead| draft.consult(lookahead));
         let has_pending = draft.has_waiting()?;
-        Ok(Self { ledger, draft, essential, parked: HashMap::new(), has_pending, pending_count: None })
+        Ok(Self { ledger, draft, essential, parked: HashMap::new(), has_pending, queues: None })
     }
 
     pub fn admit_or_park(&mut self, fact: &Verified) -> Result<Intake> {
@@ -69,9 +71,14 @@ impl<'a> Admission<'a> {
         if self.draft.is_waiting(fact, &missing)? {
             return Ok(Intake::Pending);
         }
-        let count = self.pending_count.map_or_else(|| self.draft.pending_count(), Ok)?;
-        self.pending_count = Some(count + 1);
-        if count >= self.ledger.options.max_pending_facts {
+        let queues = match &mut self.queues {
+            Some(queues) => queues,
+            uncounted => {
+                let trust = self.ledger.trust_at(View::clone(&self.draft));
+                uncounted.insert(Queues::count(trust, self.ledger.options.max_pending_facts)?)
+            }
+        };
+        if !queues.take_place(fact.author())? {
             return Ok(Intake::Refused(Refusal::TooManyPending));
         }
         self.draft.add_pending(fact).map(|()| Intake::Pending)

@@ -21,7 +21,7 @@ pub enum Refusal {
     Signature(#[from] VerifyError),
     #[error("unauthorised: {0}")]
     Unauthorised(#[from] Unauthorised),
-    #[error("it names a fact that is not held, and too many are waiting already; add what it names first")]
+    #[error("it names a fact that is not held, and too many like it are waiting; add what it names first")]
     TooManyPending,
     #[error("the disk has room only for a fair share of revocations; free some space and try again")]
     DiskFull,

@@ -18,6 +18,7 @@ mod shares;
 mod teams;
 mod validity;
 mod verdicts;
+mod waiting;
 mod window;
 
 pub use intake::{Intake, Refusal};

@@ -9,7 +9,8 @@ use indicatif::HumanCount;
 use meetsync::device::{Audit, Provenance};
 use meetsync::platform::Folder;
 use meetsync::store::Snapshot;
-use meetsync::{Device, Error, Platform};
+use meetsync::trust::{Intake, Refusal};
+use meetsync::{Device, Error, Platform, Settings};
 use meetsync_cli::FolderError;
 use meetsync_cli::api::Activity;
 use meetsync_cli::folder::AtPath;
@@ -62,15 +63,12 @@ pub fn provision(context: &Context, snapshot: &Path, same_machine: bool) -> Resu
 fn build(context: &Context, snapshot: &Path, provenance: Provenance, path: &Path) -> Result<u64> {
     let (identity, settings) = (context.folder.identity()?, context.folder.config()?.settings());
     let open = |path: &Path| -> Result<Device> {
-        Ok(Device::open(Platform::system(path).at(path)?, identity.clone(), settings.clone())?)
+        // The device's pending facts were acknowledged, so those of the snapshot must not keep them out.
+        let settings = Settings { max_pending_facts: usize::MAX, ..settings.clone() };
+        Ok(Device::open(Platform::system(path).at(path)?, identity.clone(), settings)?)
     };
     let old = open(&context.folder.store())?;
     while old.maintain()? {}
-    if old.status()?.pending_facts > 0 {
-        return Err(Failure::usage(
-            "this device holds pending facts, which would be lost; add what they name first",
-        ));
-    }
 
     let source = Arc::new(Folder::read_only(snapshot).at(snapshot)?);
     let unusable = |error| unusable(snapshot, error);
@@ -87,6 +85,7 @@ fn build(context: &Context, snapshot: &Path, provenance: Provenance, path: &Path
     progress.say("keeping what the device held".into());
     let new = open(path)?;
     copy_facts(&old, &new)?;
+    copy_pending_facts(&old, &new)?;
     Ok(new.status()?.facts)
 }
 
@@ -103,12 +102,29 @@ fn copy_facts(from: &Device, to: &Device) -> std::result::Result<(), Error> {
             }
         }
         for intake in to.add_facts(&missing)? {
-            if let meetsync::trust::Intake::Refused(refusal) = intake {
+            if let Intake::Refused(refusal) = intake {
                 return Err(refusal.into());
             }
         }
         while to.maintain()? {}
         cursor = page.next;
+    }
+    Ok(())
+}
+
+fn copy_pending_facts(from: &Device, to: &Device) -> std::result::Result<(), Error> {
+    let mut pending = from.pending_facts()?;
+    while let batch = pending.by_ref().take(BATCH_FACTS).collect::<std::result::Result<Vec<_>, _>>()?
+        && !batch.is_empty()
+    {
+        for intake in to.add_facts(&batch)? {
+            match intake {
+                // The snapshot brought what it named, and it would never have taken effect.
+                Intake::Refused(Refusal::Unauthorised(_)) => {}
+                Intake::Refused(refusal) => return Err(refusal.into()),
+                Intake::Stored | Intake::AlreadyHeld | Intake::Pending => {}
+            }
+        }
     }
     Ok(())
 }

@@ -34,7 +34,7 @@ pub enum Table {
     Latest,
     /// Keys that facts in different lanes speak of: the depth at which the lanes part, one of them, the key.
     Bridges,
-    /// Pending facts: the missing id (8), their own id (8).
+    /// Pending facts: the missing id, their own id (8), their author. The first is whole, as its signer chooses it.
     Waiting,
 }
 
@@ -55,6 +55,10 @@ impl Entry {
 
     pub fn targets(key: &Key, section: Section, own: bool) -> Self {
         Self::of(Table::Targets).key(key).byte(section as u8).byte(own.into())
+    }
+
+    pub fn waiting(missing: &FactId) -> Self {
+        Self::of(Table::Waiting).bytes(&missing.0)
     }
 
     pub fn bytes(mut self, bytes: &[u8]) -> Self {
