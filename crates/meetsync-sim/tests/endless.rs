@@ -5,8 +5,9 @@ use std::sync::Arc;
 use meetsync::meeting::Side;
 use meetsync::meeting::wire::Message;
 use meetsync::platform::MemoryDisk;
-use meetsync::{Device, Platform, Settings};
+use meetsync::{Platform, Settings};
 use meetsync_sim::link::wire;
+use meetsync_sim::node::open_caught_up;
 use meetsync_sim::world::cast::{CAST, Member};
 use rayon::prelude::*;
 
@@ -18,7 +19,7 @@ const MOST_MEMORY: u64 = 4 << 20;
 /// The most memory that the victim needed while `speaker` repeated `message`.
 fn peak_memory(speaker: &Member, side: Side, message: &Message, listens: bool) -> u64 {
     let platform = Platform::on(Arc::new(MemoryDisk::default()));
-    let victim = Device::found(platform, CAST.member("north").identity(), Settings::default()).unwrap();
+    let victim = open_caught_up(platform, CAST.member("north").identity(), Settings::default()).unwrap();
     let mut session = victim.meet(if side == Side::Dialer { Side::Listener } else { Side::Dialer }).unwrap();
     let mut channel = wire::channel(speaker, [1; 32], side, [2; 32]);
     wire::shake_hands(&mut channel, &mut session);

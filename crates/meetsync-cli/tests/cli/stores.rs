@@ -61,6 +61,18 @@ fn pending_facts_neither_stop_provisioning_nor_are_lost_by_it() {
 }
 
 #[test]
+fn a_snapshot_by_a_key_that_the_device_knows_as_revoked_is_refused() {
+    let root = Device::founder();
+    let (phone, stolen) = (root.member(), root.member());
+    let hub = root.serve();
+    stolen.meet(&hub);
+    stolen.ok(&["snapshot", &stolen.path("snapshot")]);
+    root.ok(&["revoke", &stolen.key(), "--yes"]);
+    phone.meet(&hub);
+    assert_eq!(phone.error(&["provision", &stolen.path("snapshot")]), "usage");
+}
+
+#[test]
 fn a_foreign_or_damaged_snapshot_changes_nothing() {
     let root = founder_with_history();
     let (phone, snapshot) = (root.member(), root.path("snapshot"));

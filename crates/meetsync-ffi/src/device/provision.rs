@@ -19,6 +19,7 @@ pub trait Progress: Send + Sync {
 }
 
 /// Fills the empty `folder` from a snapshot of `network`, verifying every fact. Then open a device on it.
+/// It counts as caught up only if a trusted device that had caught up signed the snapshot.
 /// If it fails, delete the folder before trying again.
 #[uniffi::export(default(progress = None, settings = None))]
 pub fn provision(
@@ -45,7 +46,8 @@ pub fn provision(
 
 #[uniffi::export]
 impl Device {
-    /// Writes a snapshot into an empty folder, for `provision`. It holds no secret key.
+    /// Writes a snapshot into an empty folder, for `provision`. It holds no secret key. A device that has
+    /// caught up signs it, so the `KeyStore` is called.
     pub fn snapshot(&self, folder: String) -> Result<()> {
         Ok(self.inner()?.snapshot(&*platform(&folder)?.disk)?)
     }

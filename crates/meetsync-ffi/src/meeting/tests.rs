@@ -17,8 +17,12 @@ fn secret(number: u32) -> SecretKey {
 }
 
 fn device(number: u32, charter: &Fact, chain: Vec<Fact>) -> Device {
-    let identity = Identity { signer: Arc::new(secret(number)), charter: charter.clone(), chain };
-    Device::found(Platform::on(Arc::new(MemoryDisk::default())), identity, Settings::default()).unwrap()
+    let identity =
+        |number, chain| Identity { signer: Arc::new(secret(number)), charter: charter.clone(), chain };
+    // Only a root can found, so the device takes over the root's store.
+    let platform = Platform::on(Arc::new(MemoryDisk::default()));
+    Device::found(platform.clone(), identity(0, Vec::new()), Settings::default()).unwrap();
+    Device::open(platform, identity(number, chain), Settings::default()).unwrap()
 }
 
 /// A root that has enrolled so many keys, and the first of those.

@@ -18,7 +18,7 @@ use crate::checks::Checked;
 use crate::link::Link;
 use crate::link::replay::Recording;
 use crate::machine::{one_in, pick, up_to_bits};
-use crate::node::{Node, Stage};
+use crate::node::{Node, Stage, open_caught_up};
 use crate::record::Record;
 use crate::world::Scribe;
 use crate::world::cast::CAST;
@@ -93,7 +93,7 @@ impl Fleet {
     fn begin(&mut self) -> Checked {
         for node in &mut self.nodes {
             node.witness.may_be_caught_up = !one_in(&mut self.dice, 4);
-            node.start(if node.witness.may_be_caught_up { Device::found } else { Device::open })?;
+            node.start(if node.witness.may_be_caught_up { open_caught_up } else { Device::open })?;
         }
         Ok(())
     }

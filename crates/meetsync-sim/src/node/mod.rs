@@ -14,7 +14,7 @@ use crate::checks::{Checked, Model, Violation, Witness, demand};
 use crate::machine::{DeviceClock, Failure, Image, LyingDisk, SeededEntropy, Time};
 use crate::record::Record;
 use crate::world::Notary;
-use crate::world::cast::Member;
+use crate::world::cast::{CAST, Member};
 
 /// What all the parts of one run share.
 #[derive(Clone)]
@@ -44,6 +44,18 @@ pub struct Node {
     backups: Vec<(Image, BTreeSet<FactId>)>,
     stage: Stage,
     dice: Rng,
+}
+
+/// Opens a new device that has caught up. Only a root can found, so it takes over the store that one founded.
+pub fn open_caught_up(platform: Platform, identity: Identity, settings: Settings) -> Result<Device, Error> {
+    // With randomness of its own, so that the device draws what it would have drawn alone.
+    let entropy = Arc::new(SeededEntropy::new(Rng::with_seed(0)));
+    Device::found(
+        Platform { entropy, ..platform.clone() },
+        CAST.member("root-0").identity(),
+        settings.clone(),
+    )?;
+    Device::open(platform, identity, settings)
 }
 
 impl Stage {

@@ -11,7 +11,7 @@ use meetsync::{Device, Settings};
 use meetsync_sim::checks::Checked;
 use meetsync_sim::link::{Fate, Link};
 use meetsync_sim::machine::{Failure, Injury};
-use meetsync_sim::node::{Node, Stage};
+use meetsync_sim::node::{Node, Stage, open_caught_up};
 use meetsync_sim::record::Record;
 use meetsync_sim::world::cast::{CAST, Member, scope};
 use meetsync_sim::world::pools::{POOLS, TWINS};
@@ -34,7 +34,7 @@ impl Script {
         let settings = Settings { seal_after_facts: 1, disk_reserve_bytes: 0, ..Settings::default() };
         let mut node = Node::new(CAST.member(name).clone(), settings, self.stage.clone(), self.dice.fork());
         node.witness.may_be_caught_up = true;
-        node.start(Device::found).map(|()| node)
+        node.start(open_caught_up).map(|()| node)
     }
 
     fn sign(&self, author: &str, body: Body) -> Fact {

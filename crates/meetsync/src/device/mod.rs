@@ -16,13 +16,14 @@ mod session;
 mod settings;
 mod signing;
 mod status;
+mod voucher;
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::fact::{Fact, FactId, Key, NetworkId, Scope, Signer};
+use crate::fact::{self, Fact, FactId, Key, NetworkId, Scope, Signer};
 use crate::meeting::{FloodWatch, LinkKey};
 use crate::platform::{Disk, Platform};
 use crate::store::{Position, Store};
@@ -41,6 +42,7 @@ pub use session::Session;
 pub use settings::Settings;
 pub use signing::{RevocationPlan, WhenStale};
 pub use status::Status;
+pub use voucher::Voucher;
 
 /// Who a device is. It is all that needs to survive when the store is wiped.
 #[derive(Clone)]
@@ -85,10 +87,8 @@ impl Device {
     /// A damaged store opens too: it gives [`Error::Damaged`] until [`Device::maintain`] has mended it.
     pub fn open(platform: Platform, identity: Identity, settings: Settings) -> Result<Self, Error> {
         let network = identity.charter.id();
-        let store = Store::open(platform.disk.clone(), network, settings.store())?;
-        let floods = FloodWatch::new(&store);
-        let ledger =
-            Ledger::new(store, identity.charter.clone(), settings.ledger()).ok_or(Error::BadCharter)?;
+        let ledger = open_ledger(platform.disk.clone(), &identity.charter, &settings)?;
+        let floods = FloodWatch::new(ledger.store());
         let seed = platform.entropy.seed().map_err(Error::Entropy)?;
         let link_key = LinkKey::new(&*identity.signer, network, seed)?;
         let freshness = Mutex::default();
@@ -98,10 +98,18 @@ impl Device {
         Ok(device)
     }
 
-    /// As [`Device::open`], for the founder of a new network, who has nothing to catch up on.
+    /// As [`Device::open`], for the founder of a new network, who has nothing to catch up on. The key must be
+    /// a root of the charter, and the store hold nothing else. A root whose store was lost calls `open`.
     pub fn found(platform: Platform, identity: Identity, settings: Settings) -> Result<Self, Error> {
+        if !identity.charter.as_charter().ok_or(Error::BadCharter)?.roots.contains(&identity.signer.key()) {
+            return Err(Error::NotEntitled);
+        }
         let device = Self::open(platform, identity, settings)?;
-        device.store().mark_caught_up(device.trust()?.view())?;
+        let view = device.store().view()?;
+        if view.end() > 0 {
+            return Err(Error::NotEmpty);
+        }
+        device.store().mark_caught_up(&view)?;
         Ok(device)
     }
 
@@ -224,9 +232,13 @@ impl Device {
         Ok(worked)
     }
 
-    /// Writes a snapshot to an empty disk, sharing files with it where that is possible.
+    /// Writes a snapshot to an empty disk, sharing files with it where that is possible. A device that has
+    /// caught up signs a [`Voucher`] for it.
     pub fn snapshot(&self, to: &dyn Disk) -> Result<(), Error> {
-        Ok(self.store().snapshot(to, self.charter())?)
+        if let Some(caught_up) = self.store().snapshot(to, self.charter())? {
+            Voucher::sign(&*self.0.identity.signer, &caught_up)?.write(to)?;
+        }
+        Ok(())
     }
 
     /// The verdicts as they stand, fresh or not. For looking, never for deciding.
@@ -274,4 +286,11 @@ impl Device {
             tracing::warn!(%error, "could not store this device's own chain");
         }
     }
+}
+
+/// The charter is checked first, since a new store is bound to its id for good.
+fn open_ledger(disk: Arc<dyn Disk>, charter: &Fact, settings: &Settings) -> Result<Ledger, Error> {
+    let verified = fact::verify(charter.id(), std::slice::from_ref(charter)).into_iter().flatten().next();
+    let charter = verified.filter(|fact| fact.as_charter().is_some()).ok_or(Error::BadCharter)?;
+    Ok(Ledger::new(Store::open(disk, charter.id(), settings.store())?, charter, settings.ledger()))
 }

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use super::{Error, Settings};
+use super::{Error, Settings, Voucher, open_ledger};
 use crate::fact::Fact;
 use crate::platform::Disk;
-use crate::store::{Snapshot, Store, StoreError};
+use crate::store::{Snapshot, StoreError};
 use crate::trust::{Intake, Ledger, Refusal};
 
 const BATCH_FACTS: usize = 16 * 1024;
@@ -20,6 +20,8 @@ pub enum Provenance {
 
 /// Fills an empty disk from a snapshot, and returns the charter that it holds: the caller must check that
 /// this is the network it means to join. `progress` gets the bytes done and the bytes in all.
+///
+/// The store has caught up only if the snapshot has a good [`Voucher`].
 pub fn provision(
     disk: Arc<dyn Disk>,
     snapshot: Arc<dyn Disk>,
@@ -31,22 +33,28 @@ pub fn provision(
         return Err(Error::NotEmpty);
     }
     let snapshot = Snapshot::open(snapshot)?;
-    match provenance {
-        Provenance::ThisMachine => snapshot.share_with(&*disk)?,
-        Provenance::Outside => verify_into(disk, &snapshot, settings, progress)?,
+    let voucher = Voucher::of(&snapshot)?;
+    if provenance == Provenance::ThisMachine {
+        snapshot.share_with(&*disk)?;
+    }
+    let ledger = open_ledger(disk, snapshot.charter(), settings)?;
+    if provenance == Provenance::Outside {
+        verify_into(&ledger, &snapshot, progress)?;
+    }
+    if let Some(voucher) = voucher {
+        let trust = ledger.trust()?;
+        if voucher.holds_for(&trust)? {
+            ledger.store().mark_caught_up(trust.view())?;
+        }
     }
     Ok(snapshot.charter().clone())
 }
 
 fn verify_into(
-    disk: Arc<dyn Disk>,
+    ledger: &Ledger,
     snapshot: &Snapshot,
-    settings: &Settings,
     progress: &mut dyn FnMut(u64, u64),
 ) -> Result<(), Error> {
-    let store = Store::open(disk, snapshot.charter().id(), settings.store())?;
-    let ledger =
-        Ledger::new(store, snapshot.charter().clone(), settings.ledger()).ok_or(Error::BadCharter)?;
     let mut records = snapshot.records()?;
     loop {
         let batch = records.by_ref().take(BATCH_FACTS).collect::<Result<Vec<_>, _>>()?;
@@ -66,9 +74,6 @@ fn verify_into(
         }
         while ledger.store().maintain()? {}
         progress(records.position(), snapshot.end());
-    }
-    if snapshot.is_caught_up() {
-        ledger.store().mark_caught_up(&ledger.store().view()?)?;
     }
     Ok(())
 }

@@ -16,6 +16,7 @@ pub(crate) enum Purpose {
     Cosignature = 3,
     LinkKey = 4,
     Handover = 5,
+    Snapshot = 6,
 }
 
 impl Purpose {

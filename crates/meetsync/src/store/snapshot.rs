@@ -8,15 +8,16 @@ use super::health::Health;
 use super::index::RUNS;
 use super::log::{Extent, Log, Position, Records, SEGMENTS};
 use super::manifest::Manifest;
-use super::{Store, files, opening};
+use super::{Store, View, files, opening};
 use crate::fact::Fact;
 use crate::platform::{self, Disk};
 
 const CHARTER: &str = "charter";
+const VOUCHER: &str = "voucher";
 
 impl Store {
-    /// Writes a snapshot of all that is held to an empty disk.
-    pub fn snapshot(&self, to: &dyn Disk, charter: &Fact) -> Result<()> {
+    /// Writes a snapshot of all that is held to an empty disk. If that has caught up, it returns a view of it.
+    pub fn snapshot(&self, to: &dyn Disk, charter: &Fact) -> Result<Option<View>> {
         if !to.list()?.is_empty() {
             return Err(StoreError::NotEmpty);
         }
@@ -30,21 +31,23 @@ impl Store {
             if view.unsealed > 0 && manifest.indexed < view.end {
                 continue;
             }
-            self.close_segment(&mut manifest)?;
+            let copied = self.close_segment(&mut manifest)?;
             let mut copy = manifest.clone();
             copy.floods.clear();
             share_files(&copy, &*self.disk, to)?;
             files::write_whole(to, CHARTER, charter.bytes().to_vec())?;
-            return copy.write(to);
+            copy.caught_up = false;
+            copy.write(to)?;
+            return Ok(manifest.caught_up.then_some(copied));
         }
     }
 
-    /// Goes on in a new segment, so that the current one never changes again.
-    fn close_segment(&self, manifest: &mut Manifest) -> Result<()> {
+    /// Goes on in a new segment, so that the current one never changes again. Returns all that is then closed.
+    fn close_segment(&self, manifest: &mut Manifest) -> Result<View> {
         let disk = &*self.disk;
         let mut appender = self.appender.lock();
         let mut view = self.view()?;
-        let Some(old) = appender.as_mut().filter(|old| old.end() > old.segment()) else { return Ok(()) };
+        let Some(old) = appender.as_mut().filter(|old| old.end() > old.segment()) else { return Ok(view) };
         old.settle()?;
         let end = old.end();
         let mut changed = manifest.clone();
@@ -54,8 +57,8 @@ impl Store {
         let new = Appender::open(disk, end, end)?;
         view.log = Log::open(disk, &changed.extents(), self.health())?;
         changed.write(disk)?;
-        (*manifest, *appender, *self.current.write()) = (changed, Some(new), view);
-        Ok(())
+        (*manifest, *appender, *self.current.write()) = (changed, Some(new), view.clone());
+        Ok(view)
     }
 }
 
@@ -89,9 +92,14 @@ impl Snapshot {
         &self.charter
     }
 
-    /// Whether the device that took it had caught up.
-    pub fn is_caught_up(&self) -> bool {
-        self.manifest.caught_up
+    /// What the device that took it added, to show that it had caught up. The store does not read it.
+    pub(crate) fn voucher(&self) -> Result<Option<Vec<u8>>> {
+        let has_one = self.disk.list()?.iter().any(|name| name == VOUCHER);
+        has_one.then(|| files::read_whole(&*self.disk, VOUCHER)).transpose()
+    }
+
+    pub(crate) fn add_voucher(disk: &dyn Disk, voucher: Vec<u8>) -> Result<()> {
+        files::write_whole(disk, VOUCHER, voucher)
     }
 
     /// Where its log ends.
@@ -103,9 +111,11 @@ impl Snapshot {
         Ok(Log::open(&*self.disk, &self.manifest.closed, Health::silent())?.records(0, self.end()))
     }
 
-    /// Makes a store of it on an empty disk, sharing its files.
+    /// Makes a store of it on an empty disk, sharing its files. That has not caught up, whatever the manifest says.
     pub fn share_with(&self, to: &dyn Disk) -> Result<()> {
         share_files(&self.manifest, &*self.disk, to)?;
-        opening::create(to, self.manifest.clone()).map(drop)
+        let mut manifest = self.manifest.clone();
+        manifest.caught_up = false;
+        opening::create(to, manifest).map(drop)
     }
 }

@@ -44,11 +44,8 @@ pub enum Delivery {
 }
 
 impl Ledger {
-    /// `None` unless `charter` is a well-signed charter.
-    pub fn new(store: Store, charter: Fact, options: Options) -> Option<Self> {
-        charter.as_charter()?;
-        fact::verify(charter.id(), std::slice::from_ref(&charter)).pop()?.ok()?;
-        Some(Self { store, charter, options, debts: Mutex::default(), memos: Memos::default() })
+    pub(crate) fn new(store: Store, charter: Verified, options: Options) -> Self {
+        Self { store, charter: (*charter).clone(), options, debts: Mutex::default(), memos: Memos::default() }
     }
 
     pub fn store(&self) -> &Store {

@@ -143,7 +143,9 @@ impl Network {
     }
 
     fn found(&self, platform: Platform, member: &Member, history: &[Fact], settings: Settings) -> Device {
-        let device = Device::found(platform, member.identity(), settings).unwrap();
+        // Only a root can found, so the member takes over the root's store.
+        Device::found(platform.clone(), self.root.identity(), settings.clone()).unwrap();
+        let device = Device::open(platform, member.identity(), settings).unwrap();
         give(&device, &self.enrollments());
         give(&device, history);
         device

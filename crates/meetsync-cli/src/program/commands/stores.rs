@@ -6,10 +6,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use indicatif::HumanCount;
-use meetsync::device::{Audit, Provenance};
+use meetsync::device::{Audit, Provenance, Status, Voucher};
 use meetsync::platform::Folder;
 use meetsync::store::Snapshot;
-use meetsync::trust::{Intake, Refusal};
+use meetsync::trust::{Intake, Refusal, Standing};
 use meetsync::{Device, Error, Platform, Settings};
 use meetsync_cli::FolderError;
 use meetsync_cli::api::Activity;
@@ -44,23 +44,28 @@ pub fn provision(context: &Context, snapshot: &Path, same_machine: bool) -> Resu
     let (store, new_store) = (folder.store(), folder.path().join(NEW_STORE));
     remove(&new_store)?;
     let provenance = if same_machine { Provenance::ThisMachine } else { Provenance::Outside };
-    let swapped = build(context, snapshot, provenance, &new_store).and_then(|facts| {
+    let swapped = build(context, snapshot, provenance, &new_store).and_then(|status| {
         renameat_with(CWD, &new_store, CWD, &store, RenameFlags::EXCHANGE).map_err(Into::into).at(&store)?;
         folder.sync_names()?;
-        Ok(facts)
+        Ok(status)
     });
     remove(&new_store)?;
-    let facts = swapped?;
+    let Status { facts, caught_up, .. } = swapped?;
     context.output.result(
         &json!({ "facts": facts }),
         &format!("The store holds {}.", describe::count(facts, "fact")),
     )?;
+    if !caught_up {
+        context.output.advise(
+            "No trusted device that had caught up signed this snapshot, so this one must finish a meeting first.",
+        );
+    }
     context.output.advise("Next: run `meetsync serve`, and meet a device to hear what has happened since.");
     Ok(Exit::Yes)
 }
 
-/// Makes a store at `path` of the snapshot and all that the device holds, and returns how many facts that is.
-fn build(context: &Context, snapshot: &Path, provenance: Provenance, path: &Path) -> Result<u64> {
+/// Makes a store at `path` of the snapshot and all that the device holds, and returns its status.
+fn build(context: &Context, snapshot: &Path, provenance: Provenance, path: &Path) -> Result<Status> {
     let (identity, settings) = (context.folder.identity()?, context.folder.config()?.settings());
     let open = |path: &Path| -> Result<Device> {
         // The device's pending facts were acknowledged, so those of the snapshot must not keep them out.
@@ -72,8 +77,20 @@ fn build(context: &Context, snapshot: &Path, provenance: Provenance, path: &Path
 
     let source = Arc::new(Folder::read_only(snapshot).at(snapshot)?);
     let unusable = |error| unusable(snapshot, error);
-    if *Snapshot::open(source.clone()).map_err(Error::from).map_err(unusable)?.charter() != identity.charter {
+    let opened = Snapshot::open(source.clone()).map_err(Error::from).map_err(unusable)?;
+    if *opened.charter() != identity.charter {
         return Err(FolderError::ForeignSnapshot(snapshot.to_owned()).into());
+    }
+    // A thief leaves its own revocation out of its snapshot, but this device may hold it.
+    if let Some(Voucher { signer, .. }) = Voucher::of(&opened).map_err(unusable)?
+        && matches!(
+            old.trust()?.standing(&signer).map_err(Error::from)?,
+            Standing::Revoked | Standing::CutOff
+        )
+    {
+        return Err(Failure::Usage(format!(
+            "the snapshot is signed by {signer}, which is no longer trusted; take one from another device"
+        )));
     }
     let progress = Progress::start("Provisioning");
     let disk = Arc::new(Folder::lock(path).at(path)?);
@@ -86,7 +103,7 @@ fn build(context: &Context, snapshot: &Path, provenance: Provenance, path: &Path
     let new = open(path)?;
     copy_facts(&old, &new)?;
     copy_pending_facts(&old, &new)?;
-    Ok(new.status()?.facts)
+    Ok(new.status()?)
 }
 
 fn copy_facts(from: &Device, to: &Device) -> std::result::Result<(), Error> {

@@ -2,5 +2,6 @@ mod audit;
 mod explain;
 mod export;
 mod freshness;
+mod opening;
 mod rescue;
 mod signing;

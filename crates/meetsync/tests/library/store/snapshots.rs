@@ -129,3 +129,40 @@ fn neither_a_snapshot_nor_a_device_is_written_over() {
         provision(phone.disk.clone(), snapshot, Provenance::Outside, &settings(), &mut |_, _| {});
     assert!(matches!(result, Err(Error::NotEmpty)));
 }
+
+fn counts_as_caught_up(snapshot: &Arc<dyn Disk>, owner: &Member) -> [bool; 2] {
+    [Provenance::ThisMachine, Provenance::Outside]
+        .map(|provenance| provisioned(snapshot, provenance, owner).unwrap().status().unwrap().caught_up)
+}
+
+#[test]
+fn only_a_trusted_root_admin_or_device_can_vouch_for_a_snapshot() {
+    let (root, _) = history(0);
+    let [admin, stolen] = ["admin", "stolen"].map(|name| root.enroll(name, Role::Admin, "n"));
+    let (device, cut_off) =
+        (admin.enroll("device", Role::Device, "n"), stolen.enroll("cut", Role::Device, "n"));
+    let subkey = device.enroll("subkey", Role::Subkey, "n");
+    let stranger = Member { secret: crate::support::secret("stranger"), ..root.clone() };
+    let facts = [&subkey.chain[..], &cut_off.chain, &[root.revoke(&stolen)]].concat();
+    for (signers, counts) in
+        [(&[&root, &admin, &device][..], true), (&[&subkey, &stolen, &cut_off, &stranger], false)]
+    {
+        for signer in signers {
+            let snapshot = snapshot_of(&Phone::caught_up(signer).holding(&facts));
+            assert_eq!(counts_as_caught_up(&snapshot, &root), [counts; 2], "{}", signer.key());
+        }
+    }
+}
+
+#[test]
+fn a_snapshot_does_not_count_with_no_signature_or_with_that_of_other_facts() {
+    let (root, facts) = history(2);
+    let source = fill(Phone::caught_up(&root), &facts[..3]);
+    let (part, whole) = (snapshot_of(&source), snapshot_of(&fill(source, &facts[3..])));
+    part.remove("voucher").ok();
+    assert_eq!(counts_as_caught_up(&part, &root), [false; 2]);
+
+    part.create("voucher").unwrap().write_at(&tamper::contents(&*whole)["voucher"], 0).unwrap();
+    assert_eq!(counts_as_caught_up(&part, &root), [false; 2]);
+    assert_eq!(counts_as_caught_up(&whole, &root), [true; 2]);
+}

@@ -11,7 +11,7 @@ use meetsync::platform::{Clock, Disk, MemoryDisk};
 use meetsync::trust::{Intake, Standing};
 use meetsync::{Device, Identity, Platform, Settings};
 
-use crate::common::{Member, VirtualClock};
+use crate::common::{Member, VirtualClock, secret};
 
 /// It seals early, so that even a small test reads from runs on disk.
 pub fn settings() -> Settings {
@@ -40,10 +40,13 @@ impl Phone {
         Self::open(disk, Arc::default(), owner.identity(), settings)
     }
 
-    /// A device that counts as caught up, as a founder's does.
+    /// A device that counts as caught up: it takes over a store that the charter's author founded.
     pub fn caught_up(owner: &Member) -> Self {
         let disk = Arc::new(MemoryDisk::default());
-        Device::found(Platform::on(disk.clone()), owner.identity(), settings()).unwrap();
+        let signer =
+            if owner.charter.author() == owner.key() { owner.secret.clone() } else { secret("root0") };
+        let founder = Identity { signer: Arc::new(signer), chain: Vec::new(), ..owner.identity() };
+        Device::found(Platform::on(disk.clone()), founder, settings()).unwrap();
         Self::on(disk, owner, settings())
     }
 
