@@ -25,7 +25,8 @@ impl Appender {
 
     pub fn open(disk: &dyn Disk, segment: Position, end: Position) -> Result<Self> {
         let (file, head) = (files::open(disk, &SEGMENTS.name(segment))?, files::open(disk, HEAD)?);
-        if end.checked_sub(segment).is_none_or(|size| file.size().is_ok_and(|actual| actual < size)) {
+        let actual = file.size()?;
+        if end.checked_sub(segment).is_none_or(|size| actual < size) {
             return Err(damaged("acknowledged facts are missing from the end of the log"));
         }
         Ok(Self { segment, file, head, end, unsettled: true })

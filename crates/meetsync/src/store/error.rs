@@ -2,7 +2,7 @@ use std::io::{self, ErrorKind};
 
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
-    /// Something that was written did not come back as it was.
+    /// Something that was written came back changed. A read that fails says nothing of that: it is [`Self::Io`].
     #[error("the store is damaged: {0}")]
     Damaged(String),
     #[error("the disk is full")]
@@ -23,6 +23,14 @@ impl From<io::Error> for StoreError {
             ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Self::Full,
             _ => Self::Io(error),
         }
+    }
+}
+
+/// For a caller that can do without what is damaged. It cannot do without what may merely be out of reach.
+pub(super) fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(StoreError::Damaged(_)) => Ok(None),
+        result => result.map(Some),
     }
 }
 

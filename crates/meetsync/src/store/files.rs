@@ -1,6 +1,6 @@
-//! What all the store's files have in common: checksums, and damage as an error.
+//! What all the store's files have in common: checksums, and telling damage from a read that fails.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use super::error::{Result, damaged};
@@ -30,13 +30,51 @@ pub fn unstamp(place: u64, stamped: &[u8]) -> Option<&[u8]> {
 
 /// Opens a file that must exist.
 pub fn open(disk: &dyn Disk, name: &str) -> Result<Arc<dyn File>> {
-    disk.open(name).map_err(|error| match error.kind() {
-        ErrorKind::NotFound => damaged(format!("{name} is missing")),
-        _ => error.into(),
-    })
+    match disk.open(name) {
+        Ok(file) => Ok(Arc::new(Retrying { name: name.to_owned(), file })),
+        Err(error) if error.kind() == ErrorKind::NotFound => Err(damaged(format!("{name} is missing"))),
+        Err(error) => Err(error.into()),
+    }
 }
 
-/// Up to `len` bytes. What cannot be read is as good as lost.
+/// Tries a failed read again, so that one hiccup does not undo a long job, and then says where it failed.
+struct Retrying {
+    name: String,
+    file: Arc<dyn File>,
+}
+
+impl File for Retrying {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        // Few, since each may take as long as the disk's own timeout.
+        const ATTEMPTS: usize = 3;
+        let mut result = self.file.read_at(buffer, offset);
+        for _ in 1..ATTEMPTS {
+            result = result.or_else(|_| self.file.read_at(buffer, offset));
+        }
+        result.map_err(|error| {
+            let (name, len) = (&self.name, buffer.len());
+            io::Error::new(error.kind(), format!("could not read {len} bytes at {offset} of {name}: {error}"))
+        })
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.file.write_at(bytes, offset)
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        self.file.size()
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.file.truncate(size)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.file.sync()
+    }
+}
+
+/// Up to `len` bytes.
 pub fn read(file: &dyn File, offset: u64, len: usize) -> Result<Vec<u8>> {
     let mut bytes = vec![0; len];
     let read = read_into(file, offset, &mut bytes)?.len();
@@ -46,7 +84,7 @@ pub fn read(file: &dyn File, offset: u64, len: usize) -> Result<Vec<u8>> {
 
 /// As [`read`], into the start of `buffer`.
 pub fn read_into<'a>(file: &dyn File, offset: u64, buffer: &'a mut [u8]) -> Result<&'a [u8]> {
-    let read = file.read_at(buffer, offset).map_err(|error| damaged(format!("a read failed: {error}")))?;
+    let read = file.read_at(buffer, offset)?;
     Ok(&buffer[..read])
 }
 

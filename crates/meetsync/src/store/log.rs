@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::error::{Result, damaged};
+use super::error::{Result, damaged, unless_damaged};
 use super::files::{self, CHECKSUM_BYTES, Series};
 use super::health::Health;
 use crate::fact::Fact;
@@ -120,8 +120,9 @@ impl Log {
     }
 
     /// Whether reading can start at a position that came from outside. If not, that is no sign of damage.
-    pub fn is_boundary(&self, at: Position) -> bool {
-        self.extents.iter().any(|(extent, _)| extent.end == at) || self.probe(at).is_ok()
+    pub fn is_boundary(&self, at: Position) -> Result<bool> {
+        Ok(self.extents.iter().any(|(extent, _)| extent.end == at)
+            || unless_damaged(self.probe(at))?.is_some())
     }
 
     fn probe(&self, at: Position) -> Result<Record> {
@@ -138,7 +139,7 @@ impl Log {
         record.ok_or_else(|| lost(at))
     }
 
-    /// The records from `start` up to `end`. It stops at the first that is damaged, with an error.
+    /// The records from `start` up to `end`. It stops at the first that is damaged or cannot be read, with an error.
     pub fn records(&self, start: Position, end: Position) -> Records {
         Records { log: self.clone(), position: start, end, buffer: Vec::new(), buffer_start: start }
     }
@@ -156,7 +157,7 @@ pub(super) fn history_at(segment: &dyn File, offset: u64) -> Result<History> {
 }
 
 fn lost(at: Position) -> super::StoreError {
-    damaged(format!("the fact at position {at} is unreadable"))
+    damaged(format!("the fact at position {at} is corrupt"))
 }
 
 /// Reads the log in order.
@@ -174,17 +175,15 @@ impl Records {
         self.position
     }
 
-    /// The next intact record, stepping over whatever is not one.
-    pub(super) fn salvage(&mut self) -> Option<Record> {
-        const SECTOR: u64 = 512;
+    /// The next intact record, stepping only over bytes that were read and are not one.
+    pub(super) fn salvage(&mut self) -> Result<Option<Record>> {
         while self.skip_gap() {
-            match self.parse_here() {
-                Ok(Some(record)) => return Some(record),
-                Ok(None) => self.position += 1,
-                Err(_) => self.position += SECTOR,
+            match self.parse_here()? {
+                Some(record) => return Ok(Some(record)),
+                None => self.position += 1,
             }
         }
-        None
+        Ok(None)
     }
 
     /// Moves over a gap between extents, and says whether anything is left.

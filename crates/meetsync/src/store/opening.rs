@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use super::appender::Appender;
-use super::error::{Result, StoreError, damaged};
+use super::error::{Result, StoreError, damaged, unless_damaged};
 use super::head::Head;
 use super::health::Health;
 use super::index::RUNS;
-use super::log::{Log, Position, Record, SEGMENTS};
+use super::log::{Log, Position, SEGMENTS};
 use super::manifest::Manifest;
 use super::view::View;
 use super::{Options, Store};
@@ -104,7 +104,8 @@ fn whole_commits_after(disk: &dyn Disk, manifest: &Manifest, appender: &Appender
     // A torn record is expected here, so this reader reports to nobody.
     let log = Log::open(disk, &manifest.extents(), Health::silent())?;
     let (mut history, mut bytes, mut whole) = (appender.history()?, Vec::new(), 0);
-    for record in log.records(appender.end(), Position::MAX).map_while(Result::<Record>::ok) {
+    for record in log.records(appender.end(), Position::MAX) {
+        let Some(record) = unless_damaged(record)? else { break };
         record.write(&mut history, &mut bytes);
         whole = if record.ends_commit { bytes.len() } else { whole };
     }

@@ -2,12 +2,13 @@
 //!
 //! No byte of a segment changes, since a snapshot may share it. If any acknowledged fact is gone, the store
 //! is no longer caught up, and so the device answers nothing until a complete meeting has brought it back.
+//! A read that fails ends the repair, to be begun again: only bytes that were seen to be wrong are given up.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use super::appender::Appender;
-use super::error::Result;
+use super::error::{Result, unless_damaged};
 use super::head::Head;
 use super::health::Health;
 use super::index::{Index, RUNS, Run};
@@ -27,14 +28,12 @@ impl Store {
         let mut appender = self.appender.lock();
         let damaged = self.health();
         let what = damaged.damage().cloned().unwrap_or_default();
-        let head = Head::read(disk).ok();
+        let head = unless_damaged(Head::read(disk))?;
         // A head from before the manifest's time cannot say how much of the log was acknowledged.
         let is_current = |head: &Head| head.end >= manifest.indexed.max(manifest.segment);
-        let is_same_log =
-            head.filter(is_current).is_some_and(|head| head.fits(disk, manifest.segment).unwrap_or(false))
-                && manifest
-                    .history_up_to(disk, manifest.indexed)
-                    .is_ok_and(|history| history == manifest.history);
+        let fits = head.filter(is_current).map_or(Ok(false), |head| head.fits(disk, manifest.segment));
+        let is_same_log = unless_damaged(fits)? == Some(true)
+            && unless_damaged(manifest.history_up_to(disk, manifest.indexed))? == Some(manifest.history);
         manifest.update(disk, |manifest| {
             manifest.damage = Some(what.clone());
             manifest.caught_up &= is_same_log;
@@ -99,7 +98,7 @@ impl Store {
         let mut records = Log::open(&*self.disk, &[old], Health::silent())?.records(old.start, old.end);
         let file = self.disk.create(&SEGMENTS.name(start))?;
         let (mut end, mut history) = (start, History::default());
-        while let Some(record) = records.salvage() {
+        while let Some(record) = records.salvage()? {
             let mut bytes = Vec::new();
             Record { at: end, ..record }.write(&mut history, &mut bytes);
             file.write_at(&bytes, end - start)?;
@@ -114,11 +113,10 @@ impl Store {
     /// Records beyond the head are kept too, and they may be in the page cache alone, even marked clean.
     fn make_durable(&self, segment: &Extent, acknowledged: Position) -> Result<()> {
         const CHUNK_BYTES: usize = 1 << 20;
-        let file = self.disk.open(&SEGMENTS.name(segment.segment))?;
+        let file = files::open(&*self.disk, &SEGMENTS.name(segment.segment))?;
         for at in (acknowledged.max(segment.start)..segment.end).step_by(CHUNK_BYTES) {
             let offset = at - segment.segment;
-            // What cannot be read will not be kept either.
-            file.write_at(&files::read(&*file, offset, CHUNK_BYTES).unwrap_or_default(), offset)?;
+            file.write_at(&files::read(&*file, offset, CHUNK_BYTES)?, offset)?;
         }
         Ok(file.sync()?)
     }
@@ -130,7 +128,7 @@ impl Store {
             View::empty(mended.network, Log::open(&*self.disk, segments, Arc::clone(&health))?, health);
         for segment in segments {
             let mut records = view.log.records(segment.start, segment.end);
-            while let Some(record) = records.salvage() {
+            while let Some(record) = records.salvage()? {
                 match mended.closed.last_mut() {
                     Some(last) if (last.segment, last.end) == (segment.segment, record.at) => {
                         last.end = record.end()

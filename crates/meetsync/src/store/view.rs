@@ -227,7 +227,7 @@ impl View {
 
     /// Valid facts in the order of arrival, and where to go on. `None` if no record starts at `after`.
     pub fn arrivals(&self, after: Position, limit: usize) -> Result<Option<(Vec<Fact>, Position)>> {
-        if after > self.end || (![0, self.end].contains(&after) && !self.log.is_boundary(after)) {
+        if after > self.end || (![0, self.end].contains(&after) && !self.log.is_boundary(after)?) {
             return Ok(None);
         }
         // A repair can leave records that were valid waiting for a lost one.

@@ -1,21 +1,12 @@
 //! Damage is found, never answered from, and mended.
 
-use std::sync::Arc;
-
 use meetsync::Error;
 use meetsync::fact::Fact;
-use meetsync::platform::{Disk, MemoryDisk};
+use meetsync::platform::Disk;
 
 use super::{assert_holds, fill, history};
+use crate::support::tamper::copy_of;
 use crate::support::{Phone, settings, tamper};
-
-fn copy_of(disk: &dyn Disk) -> Arc<dyn Disk> {
-    let copy = MemoryDisk::default();
-    for (name, bytes) in tamper::contents(disk) {
-        copy.create(&name).unwrap().write_at(&bytes, 0).unwrap();
-    }
-    Arc::new(copy)
-}
 
 /// Spoils a copy of a store in each of the ways that `spoil` has for each file, given its size.
 fn check_all(spoil: impl Fn(usize) -> Vec<Box<dyn Fn(&dyn Disk, &str)>>) {

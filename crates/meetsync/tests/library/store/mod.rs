@@ -1,4 +1,5 @@
 mod damage;
+mod failed_reads;
 mod keeping;
 mod pending;
 mod snapshots;

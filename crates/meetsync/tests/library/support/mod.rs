@@ -1,9 +1,11 @@
 //! What the tests share: people who sign facts, and phones that hold them.
 
+mod failing_disk;
 mod phone;
 pub mod tamper;
 
 pub use crate::common::{Member, key, roots, scope, secret};
+pub use failing_disk::FailingDisk;
 pub use phone::{Phone, meet, settings};
 
 use rand::SeedableRng;

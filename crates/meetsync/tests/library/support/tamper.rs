@@ -1,9 +1,10 @@
 //! Reading and changing a store's files behind its back.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use meetsync::fact::Fact;
-use meetsync::platform::Disk;
+use meetsync::platform::{Disk, MemoryDisk};
 
 /// Every file's bytes, by name.
 pub fn contents(disk: &dyn Disk) -> BTreeMap<String, Vec<u8>> {
@@ -14,6 +15,14 @@ pub fn contents(disk: &dyn Disk) -> BTreeMap<String, Vec<u8>> {
         (name, bytes)
     };
     disk.list().unwrap().into_iter().map(read).collect()
+}
+
+pub fn copy_of(disk: &dyn Disk) -> Arc<dyn Disk> {
+    let copy = MemoryDisk::default();
+    for (name, bytes) in contents(disk) {
+        copy.create(&name).unwrap().write_at(&bytes, 0).unwrap();
+    }
+    Arc::new(copy)
 }
 
 pub fn flip_bit(disk: &dyn Disk, name: &str, offset: usize) {
