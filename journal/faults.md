@@ -62,6 +62,33 @@ may have been, if the device dies or finds damage in that call), and it no longe
 Bugs 1 to 4, 7 to 10, 16, 18 and 21 to 27 have scripts, and the fuzzer's inputs are kept. Bugs 5, 6, 11, 17 and 19 are guarded only by the long run.
 An independent check took out the fixes of 25, 26 and 27 in turn: the tests of the first two failed, and so did that seed.
 
+## Reads that fail
+
+An independent check let four reads time out, and a store went from 649 facts to 434, an acknowledged revocation among those lost. We had reasoned that what cannot be read
+is as good as lost: a failed read was damage, and the repair stepped over a sector whenever a read failed. The simulator's reads never failed, so nothing tested that reasoning.
+
+Now **only bytes that were read and found wrong are damage**. A read is tried three times, and is then an I/O error that names the file and the place. The same check keeps 649 facts of 649, with 1 to 1,000 failed reads.
+Five more places had taken a failed read for an answer: the head's copies, the commits beyond an old head (which were then cut off), a repair's doubts about the log, its syncing of the tail, and the test of a cursor.
+
+| for a sector that stays unreadable | |
+| --- | --- |
+| give it up after so many tries | No. A card that is loose for a minute looks the same, and the fact may be the only copy. |
+| rebuild the index if the sector is in it | No fact is lost, but today's only rebuild is a repair, which stops all answers and leaves the device stale. A timeout must not do that. A rebuild in the background would be right, and is not built. |
+| **report it, and go on with all that does not need it** | Chosen. The price is that a person must act, as [the promises](../docs/promises.md) describe. If a start or a repair needs the sector, the device takes no revocation until then. |
+
+`library/store/failed_reads.rs` begins an outage at each read in turn of a start, a seal and merge, a repair, an audit and a snapshot. Ten of its first eleven tests failed before the fix, and one
+found a bug in the fix: a repair emptied the head, read it before writing it, and so took an outage for a loss. The simulator missed that, since it lets an injured device doubt itself.
+
+Seeds 0 to 19,999 then passed, with reads failing in 62,522 starts, 16,146 repairs and 8,977 seals and merges. Three bugs were planted:
+
+| planted bug | seeds run | checks that failed (in how many seeds) |
+| --- | --- | --- |
+| A read that fails is taken for damage. | 500 | NoFalseDamage (150) |
+| A repair steps over what it could not read. | 500 | Durable (9) |
+| A start takes a read that fails for the log's torn end. | 6,500 | Durable (1) |
+
+The last needs an old head as well, which seeds seldom bring together with an outage. So it is not among the patches, and a test in that file catches it every time.
+
 ## Planted bugs
 
 `scripts/plant-bugs` applies each patch in `crates/meetsync-sim/planted` and runs seeds from 0, 500 at a time, until one fails. At commit `4bf7b3e` all 17 were caught.

@@ -16,7 +16,7 @@ pub enum Check {
     OnlyValid,
     /// A device that lost facts knows it, unless its whole state was rolled back.
     LossNoticed,
-    /// Losing power, and nothing else, never damages a store.
+    /// Losing power and failing to read, with nothing else, never damage a store.
     NoFalseDamage,
     /// After a complete meeting each side holds what the other held.
     Complete,

@@ -23,7 +23,7 @@ const ORDINARY: [(Event, usize); 5] = [
     (Fleet::sign_on_device, 1),
 ];
 
-const TROUBLES: [Event; 21] = [
+const TROUBLES: [Event; 25] = [
     |fleet| fleet.fail_soon(Failure::PowerLoss),
     |fleet| fleet.fail_soon(Failure::Kill),
     |fleet| fleet.fail_soon(Failure::Error),
@@ -34,6 +34,10 @@ const TROUBLES: [Event; 21] = [
     |fleet| fleet.injure(Injury::MissingFile),
     |fleet| fleet.injure(Injury::OldFile),
     |fleet| fleet.injure(Injury::OldDisk),
+    Fleet::fail_reads,
+    Fleet::fail_reads_in_a_job,
+    Fleet::slow_reads,
+    Fleet::spoil_sector,
     Fleet::evict_cache,
     Fleet::fill_disk,
     Fleet::wipe,
@@ -78,7 +82,7 @@ impl Fleet {
     fn sign_on_device(&mut self) -> Checked {
         let (team, key) = (self.any_team(), self.any_key());
         let (index, revokes) = (self.running()?, one_in(&mut self.dice, 4));
-        let node = &mut self.nodes[index];
+        let (node, asked_at) = (&mut self.nodes[index], self.stage.time.now());
         let signed = node.call(|device| match revokes {
             true => device.revoke(&device.plan_revocation(key)?, Vec::new()),
             false => device.sign_roster(team, None, vec![key], WhenStale::Refuse),
@@ -86,7 +90,7 @@ impl Fleet {
         let Some(Ok(fact)) = signed else { return Ok(()) };
         node.event("signed on a device", &format!("{fact:?}"));
         if !revokes {
-            node.blame(node.witness.check_fresh(self.stage.time.now(), node.settings.stale_after))?;
+            node.blame(node.witness.check_fresh(asked_at, node.settings.stale_after))?;
         }
         node.acknowledged(&[fact], &[Intake::Stored])
     }

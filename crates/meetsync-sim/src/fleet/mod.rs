@@ -4,6 +4,7 @@ mod bulk;
 mod events;
 mod healing;
 mod meetings;
+mod reads;
 mod snapshots;
 
 use std::collections::BTreeSet;

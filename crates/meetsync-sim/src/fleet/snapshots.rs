@@ -24,7 +24,7 @@ impl Fleet {
         let provenance = *pick(&mut self.dice, &[Provenance::ThisMachine, Provenance::Outside]);
         let target = &mut self.nodes[target];
         target.wipe();
-        let errors = target.disk.errors();
+        let (errors, failed_reads) = (target.disk.errors(), target.disk.failed_reads());
         let disk = Arc::new(target.disk.clone());
         let result = provision(disk, Arc::new(snapshot), provenance, &target.settings, &mut |_, _| {});
         target.event("provisioning", &format!("{provenance:?} {result:?}"));
@@ -33,6 +33,7 @@ impl Fleet {
             let has_excuse = is_injured
                 || halted.is_some()
                 || target.disk.errors() > errors
+                || target.disk.failed_reads() > failed_reads
                 || target.disk.troubles().is_none();
             demand!(Progress, has_excuse, "{} refused a sound snapshot: {result:?}", target.name());
             // Half of a snapshot promises no fact, but must not pass for the whole.

@@ -45,6 +45,8 @@ pub struct Link {
     silent_until: Duration,
     began: Duration,
     slept: Duration,
+    /// How much of the fleet's time in slow reads has been seen.
+    stalled: Duration,
     /// Nothing has happened to the link that would excuse a meeting that does not finish.
     is_calm: bool,
     stage: Stage,
@@ -72,6 +74,7 @@ impl Link {
             silent_until: Duration::ZERO,
             began: stage.time.now(),
             slept: Duration::ZERO,
+            stalled: stage.time.stalled(),
             stage: stage.clone(),
             dice,
         }))
@@ -113,6 +116,7 @@ impl Link {
             }
             moved |= self.send(nodes, end)? | self.deliver(nodes, end)? | self.hang_up_if_done(nodes, end)?;
         }
+        self.sleep_through_slow_reads();
         let (age, limit) = (self.stage.time.now() - self.began, self.time_limit(nodes));
         demand!(Bounded, !self.is_open() || age <= limit, "a meeting is still open after {age:?}");
         if !self.is_open() {
@@ -189,6 +193,14 @@ impl Link {
         let facts: u64 = self.ends.iter().map(|end| end.report.facts_sent + end.report.facts_received).sum();
         let earned = Duration::from_secs(facts * LARGEST_GROUP_BYTES / SLOWEST_BYTES_PER_SECOND);
         nodes[self.ends[0].node].settings.meeting_patience + earned + Duration::from_secs(5) + self.slept
+    }
+
+    /// No meeting runs while any device waits for its disk.
+    fn sleep_through_slow_reads(&mut self) {
+        let before = std::mem::replace(&mut self.stalled, self.stage.time.stalled());
+        if self.stalled > before {
+            self.sleep(self.stalled - before);
+        }
     }
 
     /// Both devices sleep through this much time.

@@ -113,7 +113,8 @@ impl Link {
 
     /// Whether facts that were waiting on the node's own disk may be among those that arrived.
     fn may_release(&self, node: &Node) -> bool {
-        node.device.as_ref().and_then(|device| device.trust().ok()?.view().has_waiting().ok()).unwrap_or(true)
+        let has_waiting = || node.device.as_ref()?.trust().ok()?.view().has_waiting().ok();
+        node.disk.undisturbed(has_waiting).unwrap_or(true)
     }
 
     fn check_arrivals(&self, nodes: &[Node], index: usize) -> Checked {

@@ -8,7 +8,8 @@ use fastrand::Rng;
 use meetsync::platform::{Disk, File};
 use parking_lot::Mutex;
 
-use super::file::{Change, Contents};
+use super::file::{Change, Contents, SECTOR};
+use super::reads::{Outage, ReadFaults};
 
 /// Every file's bytes, by name.
 pub type Image = BTreeMap<String, Vec<u8>>;
@@ -44,9 +45,11 @@ struct State {
     errors: u64,
     fillings: u64,
     interruption: Option<Interruption>,
+    reads: ReadFaults,
 }
 
-struct Handle(LyingDisk, Inode);
+/// With the name by which the file was opened.
+struct Handle(LyingDisk, Inode, String);
 
 impl LyingDisk {
     pub fn new(dice: Rng) -> Self {
@@ -61,11 +64,33 @@ impl LyingDisk {
             errors: 0,
             fillings: 0,
             interruption: None,
+            reads: ReadFaults::default(),
         })))
     }
 
     pub fn fail_after(&self, operations: usize, failure: Failure) {
         self.0.lock().fuse = Some((failure, operations));
+    }
+
+    pub fn disturb_reads(&self, outage: Outage) {
+        self.0.lock().reads.outage = Some(outage);
+    }
+
+    /// Makes one sector of some file unreadable in place of the last, and says which.
+    pub fn spoil_sector(&self, dice: &mut Rng) -> Option<String> {
+        let state = &mut *self.0.lock();
+        let (name, inode) = dice.choice(&state.names)?;
+        let start = (dice.usize(..=inode.lock().cached.len()) / SECTOR * SECTOR) as u64;
+        state.reads.bad_sector = Some((name.clone(), start..start + SECTOR as u64));
+        Some(format!("{name} at {start}"))
+    }
+
+    /// Runs `look` with no read failing, and none counting towards an outage.
+    pub fn undisturbed<T>(&self, look: impl FnOnce() -> T) -> T {
+        let before = std::mem::replace(&mut self.0.lock().reads.are_suspended, true);
+        let seen = look();
+        self.0.lock().reads.are_suspended = before;
+        seen
     }
 
     /// Lets another program take all the room but `bytes`, or with `None` give it back.
@@ -83,17 +108,23 @@ impl LyingDisk {
     pub fn stop_failing(&self) {
         let mut state = self.0.lock();
         (state.fuse, state.capacity) = (None, None);
+        (state.reads.outage, state.reads.bad_sector) = (None, None);
     }
 
     /// Changes with every fault. `None` while it is short of room.
     pub fn troubles(&self) -> Option<u64> {
         let state = self.0.lock();
-        state.capacity.is_none().then(|| state.errors + state.fillings)
+        state.capacity.is_none().then(|| state.errors + state.fillings + state.reads.failed)
     }
 
-    /// How many operations have failed while the device went on running.
+    /// How many changes have failed while the device went on running.
     pub fn errors(&self) -> u64 {
         self.0.lock().errors
+    }
+
+    /// These excuse an error, but never damage or a loss.
+    pub fn failed_reads(&self) -> u64 {
+        self.0.lock().reads.failed
     }
 
     /// Why the device that uses it is dead, if it is.
@@ -193,7 +224,7 @@ fn apply(relink: &Relink, names: &mut BTreeMap<String, Inode>) {
 
 impl Disk for LyingDisk {
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(Handle(self.clone(), self.inode(name)?)))
+        Ok(Arc::new(Handle(self.clone(), self.inode(name)?, name.to_owned())))
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
@@ -235,6 +266,7 @@ impl Disk for LyingDisk {
 
 impl File for Handle {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        self.0.0.lock().reads.read(&self.2, offset..offset.saturating_add(buffer.len() as u64))?;
         let contents = self.1.lock();
         io::Read::read(&mut contents.cached.get(offset as usize..).unwrap_or_default(), buffer)
     }

@@ -2,7 +2,7 @@
 
 use fastrand::Rng;
 
-const SECTOR: usize = 512;
+pub const SECTOR: usize = 512;
 
 #[derive(Clone, Default)]
 pub struct Contents {

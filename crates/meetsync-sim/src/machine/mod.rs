@@ -3,6 +3,7 @@
 mod disk;
 mod file;
 mod injury;
+mod reads;
 
 use std::io;
 use std::sync::Arc;
@@ -15,18 +16,36 @@ use parking_lot::Mutex;
 
 pub use disk::{Failure, Image, LyingDisk};
 pub use injury::Injury;
+pub use reads::Outage;
 
 /// True time, which the whole fleet shares. It runs while a device sleeps.
 #[derive(Clone, Default)]
-pub struct Time(Arc<Mutex<Duration>>);
+pub struct Time(Arc<Mutex<Elapsed>>);
+
+#[derive(Default)]
+struct Elapsed {
+    total: Duration,
+    stalled: Duration,
+}
 
 impl Time {
     pub fn now(&self) -> Duration {
-        *self.0.lock()
+        self.0.lock().total
     }
 
     pub fn pass(&self, time: Duration) {
-        *self.0.lock() += time;
+        self.0.lock().total += time;
+    }
+
+    /// Lets time pass in the middle of a call.
+    pub fn stall(&self, time: Duration) {
+        self.pass(time);
+        self.0.lock().stalled += time;
+    }
+
+    /// How much has passed in that way.
+    pub fn stalled(&self) -> Duration {
+        self.0.lock().stalled
     }
 }
 

@@ -101,12 +101,13 @@ impl Node {
             entropy: self.entropy.clone(),
         };
         let signer = self.stage.notary.watch(self.member.secret.clone());
-        let errors = self.disk.errors();
+        let (errors, failed_reads) = (self.disk.errors(), self.disk.failed_reads());
         let opened = open(platform, Identity { signer, ..self.member.identity() }, self.settings.clone());
         (self.link_seed, self.starts) = (self.entropy.last(), self.starts + 1);
         self.witness.restarted(self.dice.bool());
+        let has_failed_read = self.note_failed_reads(failed_reads, "read failed at a start");
         if let Err(error) = &opened {
-            let has_excuse = self.disk.errors() > errors || self.disk.halted().is_some();
+            let has_excuse = self.disk.errors() > errors || has_failed_read || self.disk.halted().is_some();
             demand!(Progress, has_excuse, "{} does not start: {error}", self.name());
         }
         self.device = opened.ok();
@@ -128,6 +129,10 @@ impl Node {
 
     /// Checks all that can be checked at any moment, and says whether the device is still up.
     fn watch(&mut self) -> Checked<bool> {
+        self.disk.clone().undisturbed(|| self.check())
+    }
+
+    fn check(&mut self) -> Checked<bool> {
         self.arrived.clear();
         if let Some(how) = self.disk.halted() {
             self.event("died in a call", "");
@@ -197,7 +202,11 @@ impl Node {
     pub fn maintain(&mut self, jobs: usize) -> Checked {
         for _ in 0..jobs {
             let (troubles, is_repair) = (self.troubles(), self.witness.is_blind);
-            match self.call(Device::maintain)? {
+            let failed_reads = self.disk.failed_reads();
+            let maintained = self.call(Device::maintain)?;
+            let what = if is_repair { "read failed in a repair" } else { "read failed in a seal or merge" };
+            self.note_failed_reads(failed_reads, what);
+            match maintained {
                 Some(Ok(true)) => self.event(if is_repair { "repair" } else { "seal or merge" }, ""),
                 Some(Err(error)) => self.excuse(troubles, &error)?,
                 Some(Ok(false)) | None => break,
@@ -243,6 +252,15 @@ impl Node {
             && self.member.role() != Role::Subkey
             && known.is_trusted_peer(self.member.key())
             && self.member.chain.iter().all(is_good)
+    }
+
+    /// Records `what` if more reads have failed than `before`, and says whether they have.
+    pub fn note_failed_reads(&self, before: u64, what: &'static str) -> bool {
+        let failed = self.disk.failed_reads() - before;
+        if failed > 0 {
+            self.event(what, &format!("{failed} times"));
+        }
+        failed > 0
     }
 
     pub fn event(&self, what: &'static str, detail: &str) {

@@ -7,12 +7,15 @@ use rayon::prelude::*;
 
 /// A simulator that stopped reaching one of these would pass without showing anything. Few seeds end a
 /// meeting honest, so `a_meeting_that_is_cut_inside_a_flood_ends_honest` does that by design.
-const MUST_BE_REACHED: [&str; 12] = [
+const MUST_BE_REACHED: [&str; 15] = [
     "died in a call",
     "call failed",
     "commit during a job",
     "damage found in use",
     "facts lost to damage",
+    "read failed at a start",
+    "read failed in a repair",
+    "read failed in a seal or merge",
     "provisioning",
     "replayed meeting",
     "link stalled",

@@ -193,3 +193,23 @@ fn removing_an_index_file_with_a_bad_sector_costs_nothing() {
     assert_holds(&phone, &facts);
     assert!(phone.status().unwrap().caught_up);
 }
+
+#[test]
+fn a_repair_waits_for_a_bad_sector_until_it_is_replaced_by_zeros() {
+    let (root, facts, store) = sound_store(3);
+    let (last, rest) = facts.split_last().unwrap();
+    let (segment, offset) = tamper::locate(&*store, last);
+    remove_index(&*store);
+    let disk = FailingDisk::over(store);
+    disk.spoil(&segment, offset);
+    let phone = Phone::on(Arc::new(disk.clone()), &root, settings());
+    assert!(tidy(&phone).is_err_and(|error| error.to_string().contains(&segment)));
+    assert!(!phone.needs_maintenance(), "it would spin");
+
+    disk.recover();
+    disk.open(&segment).unwrap().write_at(&[0; 16], offset as u64).unwrap();
+    let phone = phone.restart();
+    phone.tidy();
+    assert_holds(&phone, rest);
+    assert!(!phone.status().unwrap().caught_up);
+}
