@@ -31,6 +31,19 @@ only to bring the charter and the chain. Now the invitation carries the charter,
 The last roster of a stolen admin looks like the natural start for its successor, but the thief may have signed it, and so may have chosen the old key's role. Neither is carried over.
 The successor starts from the roster in force, and the admin is told whom the fallen one also listed.
 
+## Asking, when there is nobody to ask
+
+The first version asked only at a terminal, and otherwise went ahead. An independent check revoked a root with `revoke self </dev/null`. Our tests had no terminal and gave no `--yes`,
+so they depended on the fault. Now silence means no, and the field guide's test types its answers at a terminal.
+
+## Settling a conflict
+
+`roster add` builds on the roster in force, which lies below the conflict, so it brought back a member whom one of the two admins had dropped. We could have merged the lists, with removal winning.
+But one list may be a thief's or a slip, and a merge would give it effect unseen. So the admin is shown both, and decides. `enroll --team` refuses instead, because its `--yes` is about a key.
+
+The alarms leave settled conflicts out. Filtering a page of all conflicts would let ten old ones hide a new one, so the search skips them. It cannot remember them, since a revocation may unsettle any,
+and so it stops after 4,096 settled teams and gives a cursor. That is more than the 2,500 teams of the lab's fleet, and `status` took 0.09 s to pass them (one run, on a busy machine).
+
 ## Bundles
 
 A plain fact file in the order of arrival has a stolen key's enrollment long before its revocation. Cut short between the two, it would make a device trust a key that it had not known.

@@ -53,7 +53,7 @@ def prepare(program, machines, kit):
                 sponsor = device_name(machine, sponsor) if sponsor else f"root{(machine + place) % 3}"
                 guardians = [keys[device_name(machine, guardian)] for guardian in guardians]
                 joined = join(program, Path(scratch, name), run(sponsor, "invite")["invitation"], guardians, len(guardians))
-                enrolled = run(sponsor, "enroll", joined["request"], "--role", role, "--scope", SCOPE, "--even-if-stale")
+                enrolled = run(sponsor, "enroll", joined["request"], "--role", role, "--scope", SCOPE, "--even-if-stale", "--yes")
                 run(name, "accept", enrolled["welcome"])
                 facts.append(enrolled["enrollment"])
                 keys[name], invitations[name] = joined["key"], run(name, "invite")["invitation"]

@@ -52,10 +52,10 @@ def test_a_store_that_the_program_signed(folder):
     invitation, keys = hq.run("invite")["invitation"], []
     for new in (phone, tablet):
         joined = new.run("join", invitation, *(f"--guardian={key}" for key in keys))
-        hq.run("enroll", joined["request"], "--scope", "north", "--even-if-stale")
+        hq.run("enroll", joined["request"], "--scope", "north", "--even-if-stale", "--yes")
         keys.append(joined["key"])
     hq.run("roster", "sign", "north", *keys, "--even-if-stale")
-    hq.run("revoke", keys[1])
+    hq.run("revoke", keys[1], "--yes")
     with hq.serving():
         assert compare(hq, folder)["teams"]["north"]["allowed"] == keys[:1]
 

@@ -51,6 +51,12 @@ impl Default for Config {
 }
 
 impl Config {
+    /// The settings of those lines that make sense on their own.
+    pub fn salvage(text: &str) -> Self {
+        let lines: Vec<_> = text.lines().filter(|line| toml::from_str::<Self>(line).is_ok()).collect();
+        toml::from_str(&lines.join("\n")).unwrap_or_default()
+    }
+
     pub fn settings(&self) -> Settings {
         let defaults = Settings::default();
         Settings {

@@ -47,7 +47,7 @@ pub struct Status {
     pub listen: Option<SocketAddr>,
     /// Whether sealing, merging or repair is under way or waiting.
     pub maintaining: bool,
-    /// The first few roster conflicts.
+    /// The first few roster conflicts that are not settled.
     #[serde(flatten)]
     pub conflicts: Conflicts,
 }
@@ -133,6 +133,9 @@ pub struct RosterAnswer {
 #[serde(deny_unknown_fields)]
 pub struct ConflictsQuery {
     pub team: Option<Scope>,
+    /// Leaves out the settled conflicts: those below the version in force.
+    #[serde(default)]
+    pub unsettled: bool,
     /// The `more_conflicts` of the page before.
     pub from: Option<String>,
     pub limit: Option<usize>,

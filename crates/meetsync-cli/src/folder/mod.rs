@@ -179,6 +179,15 @@ impl DeviceFolder {
             .map_err(|error| FolderError::BadConfig(self.path.join(CONFIG), Box::new(error)))
     }
 
+    /// For a command that opens the folder itself. No mistake here may hold up a revocation, and with no daemon
+    /// the device is stale whatever its settings say. So this only warns, and keeps what it can.
+    pub fn config_despite_mistakes(&self) -> Config {
+        self.config().unwrap_or_else(|error| {
+            tracing::warn!("going on without some settings, though `meetsync serve` will not: {error}");
+            Config::salvage(&String::from_utf8_lossy(&self.read(CONFIG).ok().flatten().unwrap_or_default()))
+        })
+    }
+
     pub fn write_config(&self, config: &Config) -> Result<()> {
         self.replace(CONFIG, config.to_toml().as_bytes())
     }

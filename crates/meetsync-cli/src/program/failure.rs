@@ -31,6 +31,9 @@ pub enum Failure {
     Usage(String),
     #[error("nothing was done; run it again and answer y to go ahead")]
     Declined,
+    /// It holds the question that a person would have been asked.
+    #[error("nothing was done, since there is nobody to ask. To answer yes to this, add --yes:\n{0}")]
+    Unconfirmed(String),
     #[error(transparent)]
     Folder(#[from] FolderError),
     #[error(transparent)]
@@ -62,6 +65,7 @@ impl Failure {
             Self::Client(_) => "no_answer",
             Self::Usage(_) => "usage",
             Self::Declined => "declined",
+            Self::Unconfirmed(_) => "unconfirmed",
             Self::Folder(FolderError::InUse(_)) => "in_use",
             Self::Folder(_) => "bad_folder",
             Self::Listen(..) | Self::System(_) => "failed",

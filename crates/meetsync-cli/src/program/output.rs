@@ -79,9 +79,23 @@ impl Output {
         Ok(Some(matches!(reply.trim().to_lowercase().as_str(), "y" | "yes")))
     }
 
-    /// Asks before something that cannot be undone.
+    /// Asks before something that cannot be undone. With nobody to ask, the answer is no.
     pub fn confirm(self, question: &str) -> Result<()> {
-        if self.ask(question)? == Some(false) { Err(Failure::Declined) } else { Ok(()) }
+        match self.ask(question)? {
+            Some(true) => Ok(()),
+            Some(false) => Err(Failure::Declined),
+            None => Err(Failure::Unconfirmed(question.into())),
+        }
+    }
+
+    /// Standard output, for a result that is not text.
+    pub fn binary(self) -> Result<io::Stdout> {
+        if self.json || io::stdout().is_terminal() {
+            return Err(Failure::usage(
+                "`-` writes raw bytes to standard output; pipe it, and leave out --json",
+            ));
+        }
+        Ok(io::stdout())
     }
 }
 

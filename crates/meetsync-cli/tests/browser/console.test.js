@@ -11,7 +11,7 @@ import Ajv from "ajv/dist/2020.js";
 import axe from "axe-core";
 import { chromium } from "playwright-core";
 
-import { badDay, tearDown } from "./network.js";
+import { badDay, Device, tearDown } from "./network.js";
 
 const SCREENS = { phone: { width: 360, height: 740 }, desktop: { width: 1200, height: 760 } };
 const description = JSON.parse(readFileSync(new URL("../../../../docs/openapi.json", import.meta.url)));
@@ -153,6 +153,22 @@ test("a team shows its roster, and what its conflict is about", () =>
     await open(page, "north/far");
     await sees(page, "version 18446744073709551615");
   }));
+
+test("a settled conflict is history, not an alarm", async () => {
+  const root = new Device();
+  root.run("found");
+  root.signRoster("camp", 1, [root]);
+  root.signRoster("camp", 1, [new Device()]);
+  root.signRoster("camp", 2, [root]);
+  await root.serve();
+  await withConsole(root, async (page) => {
+    await sees(section(page, "Roster conflicts"), "No rosters are in conflict.");
+    await open(page, "camp");
+    await sees(section(page, "Version 1 was in conflict"), "A later version has settled it.");
+    await page.evaluate(() => (location.hash = "#/conflicts/"));
+    await sees(page, "No rosters are in conflict.");
+  });
+});
 
 test("a device that may not revoke alone is told what to do", async () => {
   day.standby.run("meet", day.root.address);

@@ -36,12 +36,14 @@ export class Device {
       this.run("invite").invitation,
       ...guardians.flatMap(({ key }) => ["--guardian", key]),
     );
-    device.run("accept", this.run("enroll", request, "--role", role, "--scope", scope, "--even-if-stale").welcome);
+    const { welcome } = this.run("enroll", request, "--role", role, "--scope", scope, "--even-if-stale", "--yes");
+    device.run("accept", welcome);
     return device;
   }
 
   signRoster(team, version, members) {
-    this.run("roster", "sign", team, ...members.map(({ key }) => key), "--version", `${version}`, "--even-if-stale");
+    const keys = members.map(({ key }) => key);
+    this.run("roster", "sign", team, ...keys, "--version", `${version}`, "--even-if-stale", "--yes");
   }
 
   async serve() {

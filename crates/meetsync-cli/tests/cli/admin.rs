@@ -1,25 +1,10 @@
 //! An admin's tools, where the field guide does not go: mistakes, refusals and the questions that are asked.
 
-use std::fs::File;
-use std::io::Write;
-
 use image::imageops::{FilterType, blur, overlay, resize, rotate90};
 use meetsync::fact::{Role, SecretKey, Signer};
-use rustix::pty::{OpenptFlags, grantpt, openpt, ptsname, unlockpt};
 use serde_json::json;
 
 use crate::harness::*;
-
-/// Runs a command with a person at the terminal, who types `replies`. Returns its exit code and what it asked.
-fn answering(device: &Device, args: &[&str], replies: &str) -> (i32, String) {
-    let keyboard = openpt(OpenptFlags::RDWR | OpenptFlags::NOCTTY).unwrap();
-    grantpt(&keyboard).and_then(|()| unlockpt(&keyboard)).unwrap();
-    let terminal = File::open(ptsname(&keyboard, []).unwrap().to_str().unwrap()).unwrap();
-    let mut keyboard = File::from(keyboard);
-    keyboard.write_all(replies.as_bytes()).unwrap();
-    let output = device.command(args).stdin(terminal).output().unwrap();
-    (output.status.code().unwrap(), String::from_utf8(output.stderr).unwrap())
-}
 
 fn standing(device: &Device, key: &str) -> String {
     let explanation = device.plain(&["--json", "explain", key]).stdout;
@@ -30,7 +15,7 @@ fn standing(device: &Device, key: &str) -> String {
 fn revoking_shows_what_falls_and_what_comes_back_before_it_asks() {
     let root = Device::founder();
     let admin = root.sponsor(&["--name", "alma"], &["--role", "admin"]);
-    let dropped = root.sponsor(&["--name", "dan"], &["--team", "team"]);
+    let dropped = root.sponsor(&["--name", "dan"], &["--team", "team", "--new-team"]);
     let facts = [admin.forge_roster(2), admin.forge_enrollment(&SecretKey::from_seed([1; 32]), Role::Device)];
     root.ok(&["add", &root.file("facts", meetsync::fact::file::encode(facts))]);
 
@@ -42,7 +27,12 @@ fn revoking_shows_what_falls_and_what_comes_back_before_it_asks() {
     assert_eq!((exit, standing(&root, "alma").as_str()), (ERROR, "trusted"));
     assert_eq!(answering(&root, &["revoke", "alma"], "y\n").0, YES);
     assert_eq!(standing(&root, "alma"), "revoked");
-    assert!(dropped.plain(&["revoke", &root.key()]).stderr.contains(&format!("do it on {:.8}", root.key())));
+    assert!(
+        dropped
+            .plain(&["revoke", &root.key(), "--yes"])
+            .stderr
+            .contains(&format!("do it on {:.8}", root.key()))
+    );
 }
 
 #[test]
@@ -65,14 +55,14 @@ fn a_key_is_named_by_a_nickname_or_by_digits_that_fit_no_other() {
     let twins = secrets.filter_map(twin).next().unwrap();
     let enrollments = twins.each_ref().map(|secret| root.forge_enrollment(secret, Role::Device));
     root.ok(&["add", &root.file("twins", meetsync::fact::file::encode(enrollments))]);
-    let refused = root.plain(&["revoke", &format!("{:.6}", twins[0].key())]);
+    let refused = root.plain(&["revoke", &format!("{:.6}", twins[0].key()), "--yes"]);
     assert!(
         refused.exit == ERROR && twins.iter().all(|twin| refused.stderr.contains(&twin.key().to_string()))
     );
 
     std::fs::write(root.dir.join("names.toml"), "damaged").unwrap();
-    assert_eq!(root.error(&["revoke", "ana"]), "bad_folder");
-    assert_eq!(root.plain(&["revoke", &ana.key()]).exit, YES);
+    assert_eq!(root.error(&["revoke", "ana", "--yes"]), "bad_folder");
+    assert_eq!(root.plain(&["revoke", &ana.key(), "--yes"]).exit, YES);
 }
 
 #[test]
@@ -109,7 +99,7 @@ fn a_paper_revokes_nothing_until_someone_agrees_to_import_it() {
     let root = Device::founder();
     let [tablet, finder] = [(); 2].map(|()| root.member());
     let held = root.ok(&["audit"]);
-    let paper = text(&root.ok(&["revoke", &tablet.key(), "--for-later"])["paper"]);
+    let paper = text(&root.ok(&["revoke", &tablet.key(), "--for-later", "--yes"])["paper"]);
     assert_eq!(root.ok(&["audit"]), held);
 
     assert_eq!(answering(&finder, &["import", &paper], "\n").0, ERROR);
@@ -123,7 +113,7 @@ fn a_bundle_is_verified_and_is_no_meeting() {
     let root = Device::founder();
     let [tablet, far] = [(); 2].map(|()| root.member());
     assert_eq!(root.error(&["export", "--urgent"]), "usage");
-    root.ok(&["revoke", &tablet.key()]);
+    root.ok(&["revoke", &tablet.key(), "--yes"]);
     root.ok(&["export", &root.path("all")]);
     assert_eq!(root.error(&["export", "--urgent", "--max-bytes", "237"]), "usage");
 
@@ -146,16 +136,16 @@ fn a_bundle_is_verified_and_is_no_meeting() {
 fn a_rescue_keeps_the_store_and_grants_no_more_than_the_admin_agrees_to() {
     let root = Device::founder();
     let stolen = root.sponsor(&[], &["--role", "admin"]);
-    let deputy = stolen.sponsor(&[], &["--role", "admin", "--scope", "team", "--team", "team"]);
+    let deputy = stolen.sponsor(&[], &["--role", "admin", "--scope", "team", "--team", "team", "--new-team"]);
     let hub = root.serve();
     stolen.meet(&hub);
     deputy.meet(&hub);
     let (old, held) = (deputy.key(), deputy.ok(&["status"])["facts"].clone());
-    root.ok(&["revoke", &stolen.key()]);
+    root.ok(&["revoke", &stolen.key(), "--yes"]);
     let invitation = text(&root.ok(&["invite"])["invitation"]);
 
-    let lost = deputy.ok(&["rescue", &invitation]);
-    assert_eq!(deputy.ok(&["rescue", &invitation]), lost);
+    let lost = deputy.ok(&["rescue", &invitation, "--yes"]);
+    assert_eq!(deputy.ok(&["rescue", &invitation, "--yes"]), lost);
     assert_ne!(deputy.key(), old);
     assert_eq!(deputy.ok(&["status"])["facts"], held);
     let (exit, shown) = answering(&root, &["enroll", &text(&lost["request"]), "--even-if-stale"], "y\nn\n");
@@ -168,15 +158,15 @@ fn a_rescue_keeps_the_store_and_grants_no_more_than_the_admin_agrees_to() {
     deputy.meet(&hub);
     assert_eq!(deputy.folder().credentials().unwrap().unwrap().chain.len(), 1);
 
-    let thiefs = text(&stolen.ok(&["rescue", &invitation])["request"]);
+    let thiefs = text(&stolen.ok(&["rescue", &invitation, "--yes"])["request"]);
     assert_eq!(root.error(&["enroll", &thiefs, "--even-if-stale", "--yes"]), "usage");
-    root.ok(&["enroll", &thiefs, "--even-if-stale", "--even-if-revoked"]);
+    root.ok(&["enroll", &thiefs, "--even-if-stale", "--even-if-revoked", "--yes"]);
 }
 
 #[test]
 fn a_roster_is_changed_one_key_at_a_time() {
     let root = Device::founder();
-    let ana = root.sponsor(&["--name", "ana"], &["--team", "team"]);
+    let ana = root.sponsor(&["--name", "ana"], &["--team", "team", "--new-team"]);
     root.ok(&["roster", "add", "team", "self", "--even-if-stale"]);
     let roster = root.ok(&["roster", "remove", "team", "self", "--even-if-stale"]);
     assert_eq!((&roster["body"]["version"], &roster["body"]["members"]), (&json!(3), &json!([ana.key()])));

@@ -10,7 +10,7 @@ fn a_meeting_says_who_is_now_revoked_and_if_that_is_this_device() {
     phone.meet(&hub);
     phone.ok(&["name", "hq", &root.key()]);
     phone.ok(&["name", "tablet", &tablet.key()]);
-    root.ok(&["revoke", &tablet.key()]);
+    root.ok(&["revoke", &tablet.key(), "--yes"]);
 
     let [news, no_news] = [(); 2].map(|()| phone.plain(&["meet", &hub.address]));
     assert!(
@@ -36,8 +36,9 @@ fn a_meeting_that_cannot_work_says_what_would() {
 fn a_stale_admin_can_look_up_a_key_and_sees_which_are_revoked() {
     let root = Device::founder();
     let [phone, tablet] = [(); 2].map(|()| root.member().key());
-    root.ok(&["revoke", &tablet]);
-    let added = root.plain(&["roster", "add", "north", &phone, &tablet, "--even-if-stale"]).stderr;
+    root.ok(&["revoke", &tablet, "--yes"]);
+    let added =
+        root.plain(&["roster", "add", "north", &phone, &tablet, "--new-team", "--even-if-stale"]).stderr;
     assert_eq!(added, format!("That does not let {tablet:.8} in: it is revoked.\n"));
     assert!(root.plain(&["revoke", &tablet, "--preview"]).stdout.contains("NEW KEY"));
 

@@ -60,7 +60,7 @@ fn in_namespace() {
     shell(&format!("{there} ip link set there up && {there} ip address add 192.0.2.2/24 dev there"));
 
     eventually(|| answers(&phone, &stolen, Answer::Trusted) && answers(&root, &stolen, Answer::Trusted));
-    root.ok(&["revoke", &stolen.key()]);
+    root.ok(&["revoke", &stolen.key(), "--yes"]);
     eventually(|| answers(&phone, &stolen, Answer::Untrusted));
     eventually(|| air.names().len() == 2);
 

@@ -1,9 +1,11 @@
 //! The field guide's commands, taken from the document and run as they are written.
 
 use std::path::Path;
-use std::process::{Command, Stdio};
+use std::process::Command;
 
 use itertools::Itertools;
+
+use crate::harness::terminal;
 
 const GUIDE: &str = include_str!("../../../../docs/field-guide.md");
 const PREAMBLE: &str = "set -e\ntrap 'kill $(jobs -p); wait' EXIT\n";
@@ -28,9 +30,11 @@ fn the_field_guide_works_as_written() {
 
     let (folder, program) = (tempfile::tempdir().unwrap(), Path::new(env!("CARGO_BIN_EXE_meetsync")));
     let path = format!("{}:{}", program.parent().unwrap().display(), std::env::var("PATH").unwrap());
-    let script = PREAMBLE.to_owned() + &lines.into_iter().map(checked).join("");
+    let script = PREAMBLE.to_owned() + &lines.iter().copied().map(checked).join("");
+    // The guide is for a person, who agrees to whatever is asked.
+    let (terminal, _keyboard) = terminal(&"y\n".repeat(lines.len()));
     let mut shell = Command::new("bash");
-    let run = shell.args(["-c", &script]).current_dir(&folder).env("PATH", path).stdin(Stdio::null());
+    let run = shell.args(["-c", &script]).current_dir(&folder).env("PATH", path).stdin(terminal);
     let output = run.output().unwrap();
     println!("{}", String::from_utf8_lossy(&output.stderr));
     assert!(output.status.success(), "the last command above did not do what the guide says");

@@ -1,6 +1,7 @@
 //! Devices in temporary folders, and the daemons that serve them.
 
-use std::io::{BufRead, BufReader};
+use std::fs::File;
+use std::io::{BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 
@@ -8,6 +9,7 @@ use meetsync::fact::{Author, Body, Consent, Enrollment, Fact, Guardians, Role, R
 use meetsync_cli::api::Ready;
 use meetsync_cli::{Client, Config, DeviceFolder};
 use rustix::process::{Pid, Signal, kill_process};
+use rustix::pty::{OpenptFlags, grantpt, openpt, ptsname, unlockpt};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -45,7 +47,7 @@ impl Device {
         let device = Self::new();
         let invitation = text(&self.ok(&["invite"])["invitation"]);
         let request = text(&device.ok(&[&["join", &invitation], join_options].concat())["request"]);
-        let enrolled = self.ok(&[&["enroll", &request, "--even-if-stale"], enroll_options].concat());
+        let enrolled = self.ok(&[&["enroll", &request, "--even-if-stale", "--yes"], enroll_options].concat());
         device.ok(&["accept", &text(&enrolled["welcome"])]);
         device
     }
@@ -139,6 +141,23 @@ impl Device {
             Consent::sign(secret, identity.charter.id(), identity.signer.key(), Guardians::default());
         self.forge(Body::Enrollment(Enrollment::new(consent.unwrap(), role, Default::default())))
     }
+}
+
+/// A terminal at which a person has typed `replies`, and its keyboard, which must stay open meanwhile.
+pub fn terminal(replies: &str) -> (File, File) {
+    let keyboard = openpt(OpenptFlags::RDWR | OpenptFlags::NOCTTY).unwrap();
+    grantpt(&keyboard).and_then(|()| unlockpt(&keyboard)).unwrap();
+    let terminal = File::open(ptsname(&keyboard, []).unwrap().to_str().unwrap()).unwrap();
+    let mut keyboard = File::from(keyboard);
+    keyboard.write_all(replies.as_bytes()).unwrap();
+    (terminal, keyboard)
+}
+
+/// Runs a command with a person at the terminal, who types `replies`. Returns its exit code and what it asked.
+pub fn answering(device: &Device, args: &[&str], replies: &str) -> (i32, String) {
+    let (terminal, _keyboard) = terminal(replies);
+    let output = device.command(args).stdin(terminal).output().unwrap();
+    (output.status.code().unwrap(), String::from_utf8(output.stderr).unwrap())
 }
 
 pub struct Daemon {

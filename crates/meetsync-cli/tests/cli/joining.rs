@@ -17,10 +17,10 @@ fn a_person_can_found_join_and_meet_through_files() {
     // As a messenger would wrap it.
     let request = phone.file("request", format!("{}\r\n  {}", &request[..50], &request[50..]));
 
-    let refused = root.plain(&["enroll", &request]);
+    let refused = root.plain(&["enroll", &request, "--yes"]);
     assert_eq!((refused.exit, refused.stdout.as_str()), (STALE, ""));
     assert!(refused.stderr.contains("--even-if-stale"));
-    let welcome = root.plain(&["enroll", &request, "--even-if-stale", "--scope", "north"]).stdout;
+    let welcome = root.plain(&["enroll", &request, "--even-if-stale", "--scope", "north", "--yes"]).stdout;
     assert_eq!(phone.plain(&["accept", &welcome]).exit, YES);
 
     let (hub, _daemon) = (root.serve(), phone.serve());
@@ -46,7 +46,7 @@ fn a_welcome_is_only_good_for_its_own_key_and_network() {
     let invitation = text(&other_root.ok(&["invite"])["invitation"]);
     assert_eq!(phone.error(&["join", &invitation]), "usage");
     let request = text(&stranger.ok(&["join", &invitation])["request"]);
-    assert_eq!(root.error(&["enroll", &request, "--even-if-stale"]), "usage");
+    assert_eq!(root.error(&["enroll", &request, "--even-if-stale", "--yes"]), "usage");
     assert_eq!(phone.error(&["found"]), "usage");
 }
 
@@ -55,8 +55,8 @@ fn a_device_enrolls_only_subkeys() {
     let phone = Device::founder().member();
     let invitation = text(&phone.ok(&["invite"])["invitation"]);
     let request = text(&Device::new().ok(&["join", &invitation])["request"]);
-    assert_eq!(phone.error(&["enroll", &request, "--even-if-stale"]), "not_entitled");
-    phone.ok(&["enroll", &request, "--even-if-stale", "--role", "subkey"]);
+    assert_eq!(phone.error(&["enroll", &request, "--even-if-stale", "--yes"]), "not_entitled");
+    phone.ok(&["enroll", &request, "--even-if-stale", "--role", "subkey", "--yes"]);
 }
 
 #[test]
@@ -67,7 +67,7 @@ fn credentials_follow_the_live_chain() {
     let hub = root.serve();
     let second = root.forge_enrollment(&phone.folder().secret().unwrap(), Role::Device);
     root.client().add_facts(&[&second]).unwrap();
-    root.ok(&["revoke", &admin.key()]);
+    root.ok(&["revoke", &admin.key(), "--yes"]);
 
     phone.meet(&hub);
     assert_eq!(phone.folder().credentials().unwrap().unwrap().chain, [second]);

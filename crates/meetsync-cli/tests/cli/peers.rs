@@ -23,7 +23,7 @@ fn a_revocation_is_passed_down_a_line_of_devices_with_no_command() {
     let _root_daemon = serve_with_peer(&root, &near_daemon);
     eventually(|| answers(&far, &stolen, Answer::Trusted) && answers(&root, &stolen, Answer::Trusted));
 
-    root.ok(&["revoke", &stolen.key()]);
+    root.ok(&["revoke", &stolen.key(), "--yes"]);
     eventually(|| answers(&far, &stolen, Answer::Untrusted));
 }
 
@@ -38,7 +38,7 @@ fn a_device_backs_off_when_nothing_is_new_but_not_for_a_revocation() {
     eventually(is_pausing);
     assert_eq!(peer().last, Some(Attempt::NothingNew));
 
-    root.ok(&["revoke", &stolen.key()]);
+    root.ok(&["revoke", &stolen.key(), "--yes"]);
     // A device that took it for ordinary news, or for none, would be seen counting down to its next try.
     eventually(|| {
         let peer = peer();

@@ -10,7 +10,7 @@ fn a_revocation_travels_by_carrier_and_outlives_a_crash() {
     far.meet(&hub);
     far.ok(&["check", &tablet.key()]);
 
-    let revocation = text(&root.ok(&["revoke", &tablet.key()])["revocation"]["id"]);
+    let revocation = text(&root.ok(&["revoke", &tablet.key(), "--yes"])["revocation"]["id"]);
     carrier.meet(&hub);
     carrier.meet(&far_daemon);
     assert_eq!(far.expect(NO, &["check", &tablet.key()])["answer"], "untrusted");
@@ -35,18 +35,18 @@ fn guardians_revoke_an_admin_each_on_their_own_device() {
     let (member, stolen) = (admin.member(), admin.key());
     let hub = root.serve();
     admin.meet(&hub);
-    assert_eq!(asker.error(&["revoke", &stolen]), "unknown_key");
+    assert_eq!(asker.error(&["revoke", &stolen, "--yes"]), "unknown_key");
     asker.meet(&hub);
-    assert_eq!(asker.error(&["revoke", &bystander.key()]), "not_entitled");
+    assert_eq!(asker.error(&["revoke", &bystander.key(), "--yes"]), "not_entitled");
 
     let asked = asker.expect(NO, &["revoke", &stolen]);
     assert_eq!((&asked["needed"], &asked["guardians"][0]), (&1.into(), &helper.key().into()));
     let petition = text(&asked["petition"]);
-    assert_eq!(bystander.error(&["cosign", &petition]), "not_entitled");
-    assert_eq!(asker.error(&["cosign", &petition]), "not_entitled");
-    let cosignature = helper.file("cosignature", helper.plain(&["cosign", &petition]).stdout);
-    assert_eq!(asker.error(&["revoke", &member.key(), "--cosignature", &cosignature]), "usage");
-    assert_eq!(asker.ok(&["revoke", &stolen, "--cosignature", &cosignature])["revoked"], true);
+    assert_eq!(bystander.error(&["cosign", &petition, "--yes"]), "not_entitled");
+    assert_eq!(asker.error(&["cosign", &petition, "--yes"]), "not_entitled");
+    let cosignature = helper.file("cosignature", helper.plain(&["cosign", &petition, "--yes"]).stdout);
+    assert_eq!(asker.error(&["revoke", &member.key(), "--cosignature", &cosignature, "--yes"]), "usage");
+    assert_eq!(asker.ok(&["revoke", &stolen, "--cosignature", &cosignature, "--yes"])["revoked"], true);
 
     asker.meet(&hub);
     assert_eq!(root.expect(NO, &["explain", &stolen])["revocation"]["authority"], "guardians");
@@ -63,8 +63,8 @@ fn two_roots_revoke_the_third() {
         root.ok(&["accept", &welcome]);
     }
     let petition = text(&second.expect(NO, &["revoke", &founder.key()])["petition"]);
-    let cosignature = text(&third.ok(&["cosign", &petition])["cosignature"]);
-    second.ok(&["revoke", &founder.key(), "--cosignature", &cosignature]);
+    let cosignature = text(&third.ok(&["cosign", &petition, "--yes"])["cosignature"]);
+    second.ok(&["revoke", &founder.key(), "--cosignature", &cosignature, "--yes"]);
     assert_eq!(second.expect(STALE, &["explain", &founder.key()])["standing"], "revoked");
 }
 

@@ -18,7 +18,7 @@ fn get(device: &Device, target: &str, headers: &str) -> BufReader<UnixStream> {
     BufReader::new(stream)
 }
 
-fn page(device: &Device, target: &str) -> String {
+pub fn page(device: &Device, target: &str) -> String {
     let mut text = String::new();
     get(device, target, "").read_to_string(&mut text).unwrap();
     text
@@ -55,7 +55,7 @@ fn the_stream_tells_of_rosters_conflicts_and_revocations_and_resumes_after_a_res
     assert!(daemon.signal(Signal::TERM).success());
     assert_eq!(events.field("data:"), None, "the stream ends with the daemon");
 
-    root.ok(&["revoke", &phone.key()]);
+    root.ok(&["revoke", &phone.key(), "--yes"]);
     let _daemon = root.serve();
     let missed = Events::open(&root, &format!("Last-Event-ID: {id}\r\n")).next();
     assert_eq!((&missed["event"], &missed["key"]), (&json!("key_revoked"), &json!(phone.key())));

@@ -8,6 +8,10 @@ use super::Device;
 use crate::error::Result;
 use crate::{Arrivals, Fact, Intake};
 
+/// A list of facts' bytes. It has a name so that `uniffi.toml` can let Python give credentials for it.
+pub struct EncodedFacts(Vec<Vec<u8>>);
+uniffi::custom_newtype!(EncodedFacts, Vec<Vec<u8>>);
+
 #[uniffi::export]
 impl Device {
     /// Is this key trusted? A stale device throws `Stale`.
@@ -48,8 +52,8 @@ impl Device {
     }
 
     /// Takes raw facts, in any order, in one commit, and says what became of each.
-    pub fn add_facts(&self, facts: Vec<Vec<u8>>) -> Result<Vec<Intake>> {
-        Ok(self.inner()?.add_facts(&facts)?.into_iter().map(Intake::from).collect())
+    pub fn add_facts(&self, facts: EncodedFacts) -> Result<Vec<Intake>> {
+        Ok(self.inner()?.add_facts(&facts.0)?.into_iter().map(Intake::from).collect())
     }
 
     /// A valid fact, if it is held.

@@ -17,6 +17,14 @@ impl Device {
     }
 }
 
+/// The facts in credentials, not yet verified. Give them to `Device.add_facts` to tell a device of that key.
+#[uniffi::export]
+pub fn read_credentials(credentials: Vec<u8>) -> Result<Vec<crate::Fact>> {
+    let Credentials { charter, chain } = Credentials::decode(&credentials)
+        .ok_or_else(|| MeetsyncError::invalid("the credentials are damaged"))?;
+    Ok([charter].into_iter().chain(chain).map(Into::into).collect())
+}
+
 pub(super) fn identity(signer: &Signer, credentials: &[u8]) -> Result<Identity> {
     let advice = "ask the sponsor for this key's credentials";
     match Credentials::decode(credentials) {

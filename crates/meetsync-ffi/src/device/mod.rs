@@ -16,6 +16,8 @@ use parking_lot::Mutex;
 use crate::background::Background;
 use crate::error::{MeetsyncError, Result};
 use crate::{EventListener, Invitation, Meeting, Settings, Signer, Subscription};
+pub use asking::EncodedFacts;
+pub use credentials::read_credentials;
 pub use provision::{Progress, provision};
 
 /// One key and its store. Any thread may call it, but calls wait for the disk, so keep them off a UI thread.

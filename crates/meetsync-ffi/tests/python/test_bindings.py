@@ -97,6 +97,14 @@ class Stores(NetworkTest):
         self.assertEqual(phone.arrivals(cursor).facts, [enrollment, revocation])
         self.assertEqual(Events(phone, after=cursor).next(Event.KEY_REVOKED).id, revocation.id)
 
+    def test_credentials_are_taken_as_facts(self):
+        phone, newcomer = self.join(), self.join().key()
+        credentials = self.root.credentials(newcomer)
+        self.assertEqual(phone.add_facts(credentials), [Intake.ALREADY_HELD(), Intake.STORED()])
+        self.assertEqual(phone.explain(newcomer).standing, Standing.TRUSTED)
+        with self.assertRaisesRegex(MeetsyncError.InvalidArgument, "damaged"):
+            phone.add_facts(credentials[:-1])
+
     def test_a_device_is_provisioned_shut_down_and_opened_again(self):
         class Steps(Progress, list):
             def on_progress(self, done, in_all):

@@ -50,7 +50,8 @@ class FoundedByTheProgram(NetworkTest):
         signer = new_signer()
         app, request = join_by_invitation(self.folder(name), signer, self.invitation, name)
         self.keep(app)
-        welcome = self.hq("enroll", request, "--scope=north", "--team=north", "--even-if-stale")["welcome"]
+        options = "--scope=north", "--team=north", "--new-team", "--even-if-stale", "--yes"
+        welcome = self.hq("enroll", request, *options)["welcome"]
         self.hq.meet(app)
         return app, signer, welcome
 
@@ -60,14 +61,14 @@ class FoundedByTheProgram(NetworkTest):
         self.assertTrue(phone.is_allowed(tablet.key(), "north"))
         self.assertEqual(self.hq("check", "phone"), {"answer": "trusted"})
         self.assertEqual(signer.accept(welcome), phone.credentials(phone.key()))
-        self.hq("revoke", "tablet")
+        self.hq("revoke", "tablet", "--yes")
         self.hq.meet(phone)
         self.assertFalse(phone.is_trusted(tablet.key()))
         self.assertEqual(meet_over_tcp(tablet, self.hq.address).outcome, Outcome.REFUSED)
 
     def test_an_app_is_rescued_and_keeps_its_folder(self):
         (phone, old, _), new = self.app("phone"), new_signer()
-        self.hq("revoke", "phone")
+        self.hq("revoke", "phone", "--yes")
         phone.shut_down()
         invitation = Invitation.read(self.invitation)
         rescue = "enroll", new.request(invitation, old=old), "--even-if-stale", "--yes"
@@ -80,8 +81,8 @@ class FoundedByTheProgram(NetworkTest):
 
     def test_an_app_takes_a_bundle_and_a_paper(self):
         (phone, _, _), (tablet, _, _) = self.app("phone"), self.app("tablet")
-        paper = self.hq("revoke", "phone", "--for-later")["paper"]
-        self.hq("revoke", "tablet")
+        paper = self.hq("revoke", "phone", "--for-later", "--yes")["paper"]
+        self.hq("revoke", "tablet", "--yes")
         bundle = self.hq("export", "--urgent")["bundle"]
         for facts, key in (read_bundle(bundle), tablet.key()), (read_paper(paper), phone.key()):
             phone.add_facts([fact.encoded for fact in facts])
@@ -108,7 +109,8 @@ class FoundedByTheProgram(NetworkTest):
 class FoundedByAnApp(NetworkTest):
     def program(self, name, guardians=None):
         program = Program(self, name)
-        request = self.root.read_request(program("join", self.root.invite(guardians), "--name", name)["request"])
+        joined = program("join", self.root.invite(guardians), "--name", name, "--yes")
+        request = self.root.read_request(joined["request"])
         self.assertEqual((request.consent.key, request.name, request.old_key), (program.key(), name, None))
         self.root.enroll(request.consent, Role.DEVICE, even_if_stale=True)
         return program
@@ -125,10 +127,10 @@ class FoundedByAnApp(NetworkTest):
         paper = self.root.paper(self.root.plan_revocation(tablet))
         self.root.revoke(self.root.plan_revocation(old))
         for text, key in (self.root.bundle([old]), old), (paper, tablet):
-            laptop("import", text)
+            laptop("import", text, "--yes")
             self.assertEqual(laptop("explain", key, status=3)["standing"], "revoked")
         laptop("accept", self.root.welcome(old), status=1)
-        text = laptop("rescue", self.root.invite())["request"]
+        text = laptop("rescue", self.root.invite(), "--yes")["request"]
         with self.assertRaisesRegex(MeetsyncError.InvalidArgument, "its thief"):
             self.root.read_request(text)
         request = self.root.read_request(text, even_if_revoked=True)
@@ -144,10 +146,10 @@ class FoundedByAnApp(NetworkTest):
 
         petition = laptop("revoke", first, status=1)["petition"]
         answer = phone.answer_petition(phone.read_petition(petition))
-        self.assertTrue(laptop("revoke", first, "--cosignature", answer)["revoked"])
+        self.assertTrue(laptop("revoke", first, "--cosignature", answer, "--yes")["revoked"])
 
         petition = phone.petition(phone.plan_revocation(second))
-        answer = read_cosignature(laptop("cosign", petition)["cosignature"])
+        answer = read_cosignature(laptop("cosign", petition, "--yes")["cosignature"])
         phone.revoke(answer.plan, [answer.cosignature])
         laptop.meet(phone)
         for key in first, second:

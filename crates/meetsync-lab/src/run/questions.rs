@@ -182,6 +182,7 @@ pub fn read_roster(client: &mut Client, team: &Scope) -> Result<RosterSeen, Clie
         page = client.conflicts(&ConflictsQuery {
             team: Some(team.clone()),
             from,
+            unsettled: false,
             limit: Some(api::MAX_CONFLICTS),
         })?;
     }

@@ -16,6 +16,7 @@ mod rosters;
 mod search;
 mod shares;
 mod teams;
+mod unsettled;
 mod validity;
 mod verdicts;
 mod waiting;

@@ -99,7 +99,7 @@ impl Trust<'_> {
         Ok(conflicts)
     }
 
-    fn add_conflicts(
+    pub(super) fn add_conflicts(
         &self,
         team: &Scope,
         highest: u64,
@@ -115,16 +115,19 @@ impl Trust<'_> {
             let window = self.window(self.view.rosters(team)?, highest, size)?;
             let in_conflict = window.iter().rev().filter(|(_, listings)| listings.len() > 1);
             for (version, listings) in in_conflict.take(limit - conflicts.len()) {
-                let document = |listing: &Listing| {
-                    self.view
-                        .read(listing.at)
-                        .map(|record| Document { id: record.fact.id(), signer: record.fact.author() })
-                };
-                let documents = listings.iter().map(document).collect::<Result<_>>()?;
-                conflicts.push(Conflict { team: team.clone(), version: *version, documents });
+                conflicts.push(self.conflict(team, *version, listings)?);
             }
             top = below(&window, size);
         }
         Ok(())
+    }
+
+    pub(super) fn conflict(&self, team: &Scope, version: u64, listings: &[Listing]) -> Result<Conflict> {
+        let document = |listing: &Listing| {
+            let fact = self.view.read(listing.at)?.fact;
+            Ok(Document { id: fact.id(), signer: fact.author() })
+        };
+        let documents = listings.iter().map(document).collect::<Result<_>>()?;
+        Ok(Conflict { team: team.clone(), version, documents })
     }
 }

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::path::PathBuf;
 use std::str::FromStr;
 
-use clap::builder::{PossibleValuesParser, TypedValueParser};
+use clap::builder::{PathBufValueParser, PossibleValuesParser, TypedValueParser};
 use clap::{Args, ValueHint};
 use meetsync::fact::{Role, Scope};
 use meetsync::ticket::Nickname;
@@ -27,7 +27,7 @@ pub struct Carry {
     #[arg(long, display_order = 50)]
     pub qr: bool,
     /// Also write it as a QR code, to a new PNG image
-    #[arg(long, value_name = "FILE", display_order = 50)]
+    #[arg(long, value_name = "FILE", value_parser = new_path(), display_order = 50)]
     pub qr_file: Option<PathBuf>,
 }
 
@@ -76,6 +76,9 @@ pub struct Enroll {
     /// Also sign this team's next roster, with the key in it
     #[arg(long)]
     pub team: Option<Scope>,
+    /// The team has no roster yet, and its name is not a slip
+    #[arg(long, requires = "team")]
+    pub new_team: bool,
     /// The key's nickname on this device [default: the one in the request]
     #[arg(long)]
     pub name: Option<Nickname>,
@@ -123,7 +126,7 @@ pub struct Revoke {
 
 #[derive(Args)]
 pub struct Export {
-    /// A new file. Without one, an urgent bundle is printed as text
+    /// A new file, or - for standard output. Without either, an urgent bundle is printed as text
     #[arg(required_unless_present = "urgent")]
     pub file: Option<PathBuf>,
     /// Only the latest revocations of admins and devices, with the enrollments that they name
@@ -140,6 +143,13 @@ pub struct Export {
     pub max_bytes: Option<usize>,
     #[command(flatten)]
     pub carry: Carry,
+}
+
+/// For output that cannot go to standard output, so that `-` does not become a file's name.
+pub fn new_path() -> impl TypedValueParser<Value = PathBuf> {
+    PathBufValueParser::new().try_map(|path| {
+        if path.as_os_str() == "-" { Err("this cannot go to standard output; give a name") } else { Ok(path) }
+    })
 }
 
 fn role() -> impl TypedValueParser<Value = Role> {

@@ -10,6 +10,7 @@ use clap::{Parser, Subcommand, ValueHint};
 use meetsync::fact::{FactId, Scope};
 use tracing::level_filters::LevelFilter;
 
+use admin::new_path;
 pub use admin::{Carry, ChosenGuardians, Enroll, Export, Join, KeyName, Name, Revoke};
 
 const AFTER_HELP: &str = "\
@@ -17,6 +18,8 @@ A KEY is a nickname, the first 6 or more digits of a key, or `self`.
 
 An INVITATION, REQUEST, WELCOME, PETITION, COSIGNATURE or BUNDLE is the text that another device printed, a \
 file that holds it, an image of its QR code, or - for standard input.
+
+What cannot be undone is asked about first. With no terminal, or with --json, it is refused unless given --yes.
 
 Exit codes: 0 yes or done, 1 no or not done, 2 error, 3 stale.";
 
@@ -97,7 +100,7 @@ pub enum Command {
     Check(Question),
     /// Say why a key is trusted or not. It works when stale, so it is for looking, not for deciding
     Explain(Question),
-    /// Show this device's standing, freshness, floods and roster conflicts
+    /// Show this device's standing, freshness, floods and unsettled roster conflicts
     Status,
     /// Print a link to the running device's console, for a browser on this machine
     Console {
@@ -147,11 +150,14 @@ pub enum Command {
         #[arg(value_name = "ID", required = true, value_parser = fact_id)]
         ids: Vec<FactId>,
         /// Also write them to a new fact file, for `meetsync add`
-        #[arg(long, value_name = "FILE")]
+        #[arg(long, value_name = "FILE", value_parser = new_path())]
         out: Option<PathBuf>,
     },
     /// Write a snapshot of the store to a new folder
-    Snapshot { folder: PathBuf },
+    Snapshot {
+        #[arg(value_parser = new_path())]
+        folder: PathBuf,
+    },
     /// Fill the store from a snapshot, which is far quicker than a first meeting
     Provision {
         snapshot: PathBuf,
@@ -194,17 +200,25 @@ pub enum Roster {
         /// [default: one more than the highest]
         #[arg(long)]
         version: Option<u64>,
-        /// Sign although this device may have missed a revocation or a newer roster
-        #[arg(long)]
-        even_if_stale: bool,
+        #[command(flatten)]
+        signing: RosterSigning,
     },
     /// Sign the next roster: the one in force, and these keys
-    Add(RosterChange),
+    Add {
+        #[command(flatten)]
+        change: RosterChange,
+        /// The team has no roster yet, and its name is not a slip
+        #[arg(long)]
+        new_team: bool,
+    },
     /// Sign the next roster: the one in force, without these keys. A key that must never return is revoked instead
     Remove(RosterChange),
     /// List the versions that were signed with different members, and who signed them
     Conflicts {
         team: Option<Scope>,
+        /// Leave out those that a higher version has settled
+        #[arg(long)]
+        unsettled: bool,
         /// Where the last page ended
         #[arg(long, value_name = "CURSOR")]
         from: Option<String>,
@@ -219,9 +233,18 @@ pub struct RosterChange {
     pub team: Scope,
     #[arg(value_name = "KEY", required = true)]
     pub keys: Vec<KeyName>,
+    #[command(flatten)]
+    pub signing: RosterSigning,
+}
+
+#[derive(Clone, Copy, clap::Args)]
+pub struct RosterSigning {
     /// Sign although this device may have missed a revocation or a newer roster
     #[arg(long)]
     pub even_if_stale: bool,
+    /// Do not ask before settling a conflict, or before signing the last possible version
+    #[arg(long, short)]
+    pub yes: bool,
 }
 
 fn fact_id(text: &str) -> Result<FactId, &'static str> {

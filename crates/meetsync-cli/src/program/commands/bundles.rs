@@ -1,14 +1,16 @@
 //! Carrying facts by a side channel: a USB stick, a radio packet, a QR code, a sheet of paper.
 
 use std::fs::File;
-use std::io::{BufRead, Cursor};
+use std::io::{BufRead, Cursor, Write};
 use std::path::Path;
 
 use indicatif::HumanBytes;
 use itertools::Itertools;
 use meetsync::device::UrgentChoice;
 use meetsync::fact::{Fact, bundle, file};
+use meetsync::store::Position;
 use meetsync::ticket::{self, Bundle, Paper, Ticket};
+use meetsync_cli::Client;
 use meetsync_cli::folder::AtPath;
 use serde_json::json;
 
@@ -33,26 +35,40 @@ pub fn export(context: &Context, args: &Export) -> Result<Exit> {
     }
 }
 
+fn is_stdout(path: &Path) -> bool {
+    path == Path::new("-")
+}
+
 fn export_all(context: &Context, path: &Path) -> Result<Exit> {
     let mut client = context.client()?;
-    let (status, progress) = (client.status()?.device, Progress::start("Exporting"));
-    let mut writer = File::create_new(path).and_then(bundle::Writer::new).at(path)?;
-    // These first, so that even the start of the file brings them.
-    writer.part(&client.export_urgent(&UrgentChoice::default())?.facts).at(path)?;
-    let mut next = Some(0);
-    while let Some(after) = next {
-        progress.set(after, status.cursor);
-        let part = client.export(after)?;
-        writer.part(&part.facts).at(path)?;
-        next = part.next;
-    }
-    let bytes = writer.finish().and_then(|file| file.sync_all().and(file.metadata())).at(path)?.len();
-    drop(progress);
+    let status = client.status()?.device;
     let facts = status.facts - 1;
+    if is_stdout(path) {
+        write_all(&mut client, status.cursor, context.output.binary()?, path)?.flush().at(path)?;
+        context.output.advise(&format!("Wrote {}.", count(facts, "fact")));
+        return Ok(Exit::Yes);
+    }
+    let file = write_all(&mut client, status.cursor, File::create_new(path).at(path)?, path)?;
+    let bytes = file.sync_all().and(file.metadata()).at(path)?.len();
     let text = format!("Wrote {} to {} ({}).", count(facts, "fact"), path.display(), HumanBytes(bytes));
     context.output.result(&json!({ "facts": facts, "bytes": bytes }), &text)?;
     context.output.advise("On the other device, run `meetsync import` with that file.");
     Ok(Exit::Yes)
+}
+
+fn write_all<W: Write>(client: &mut Client, end: Position, to: W, path: &Path) -> Result<W> {
+    let progress = Progress::start("Exporting");
+    let mut writer = bundle::Writer::new(to).at(path)?;
+    // These first, so that even the start of the file brings them.
+    writer.part(&client.export_urgent(&UrgentChoice::default())?.facts).at(path)?;
+    let mut next = Some(0);
+    while let Some(after) = next {
+        progress.set(after, end);
+        let part = client.export(after)?;
+        writer.part(&part.facts).at(path)?;
+        next = part.next;
+    }
+    Ok(writer.finish().at(path)?)
 }
 
 fn export_urgent(context: &Context, args: &Export) -> Result<Exit> {
@@ -78,6 +94,12 @@ fn export_urgent(context: &Context, args: &Export) -> Result<Exit> {
     }
     let mut value = json!({ "revoked": export.revoked, "left_out": export.left_out, "bytes": bytes.len() });
     if let Some(path) = &args.file {
+        if is_stdout(path) {
+            let mut stdout = context.output.binary()?;
+            stdout.write_all(&bytes).and_then(|()| stdout.flush()).at(path)?;
+            context.output.advise(&summary);
+            return context.output.qr(&Bundle { bytes }.to_text(), &args.carry).map(|()| Exit::Yes);
+        }
         output::write_new(path, &bytes)?;
     }
     if is_ticket {

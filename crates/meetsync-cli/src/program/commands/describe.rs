@@ -5,7 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use indicatif::HumanCount;
 use itertools::Itertools;
 use meetsync::fact::{Body, Date, Guardians, Key, Scope};
-use meetsync::trust::Standing;
+use meetsync::trust::{Conflict, Standing};
 use meetsync_cli::ClientError;
 use meetsync_cli::api::{Conflicts, ErrorCode};
 use meetsync_cli::folder::Names;
@@ -71,20 +71,24 @@ pub fn body(body: &Body) -> String {
 }
 
 /// A page of the conflicts of `team`, or of all teams, and how to get the next.
-pub fn conflicts(page: &Conflicts, team: Option<&Scope>) -> String {
+pub fn conflicts(
+    page: &Conflicts,
+    team: Option<&Scope>,
+    only_unsettled: bool,
+    is_settled: impl Fn(&Conflict) -> bool,
+) -> String {
     let mut text = String::new();
-    for conflict in &page.conflicts {
-        text += &format!(
-            "Conflict: version {} of {} has different lists of members\n",
-            conflict.version, conflict.team
-        );
+    for conflict @ Conflict { version, team, .. } in &page.conflicts {
+        let what = if is_settled(conflict) { "Settled conflict" } else { "Conflict" };
+        text += &format!("{what}: version {version} of {team} has different lists of members\n");
         for document in &conflict.documents {
             text += &format!("  signed by {} in the fact {}\n", document.signer, document.id);
         }
     }
     if let Some(cursor) = &page.more_conflicts {
         let team = team.map(|team| format!(" {team}")).unwrap_or_default();
-        text += &format!("There are more: meetsync roster conflicts{team} --from {cursor}\n");
+        let option = if only_unsettled { " --unsettled" } else { "" };
+        text += &format!("The list goes on: meetsync roster conflicts{team}{option} --from {cursor}\n");
     }
     text
 }

@@ -3,14 +3,15 @@
 use std::io::{self, IsTerminal};
 
 use itertools::Itertools;
-use meetsync::device::{ChainLink, SuccessorRoster};
-use meetsync::fact::{Consent, Key, Role, Scope};
+use meetsync::device::{Chain, ChainLink, SuccessorRoster};
+use meetsync::fact::{Consent, Key, Role, Scope, Signer};
 use meetsync::ticket::{Nickname, Request};
 use meetsync::trust::Standing;
-use meetsync_cli::api::{EnrollRequest, FactView, RosterRequest, SuccessorQuery};
+use meetsync_cli::api::{EnrollRequest, Enrolled, FactView, RosterRequest, SuccessorQuery};
 use meetsync_cli::folder::Names;
 use serde_json::json;
 
+use super::settling::Dispute;
 use super::{Context, describe, joining, naming, rosters};
 use crate::args::Enroll;
 use crate::failure::{Exit, Failure, Result};
@@ -26,6 +27,7 @@ struct OldKey {
 pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
     let request = input::ticket::<Request>(&args.request)?;
     let old = check(context, &request, args)?;
+    check_team(context, args, &request, old.as_ref())?;
     let (key, mut names) = (request.consent.key, context.folder.names()?);
     let name = choose_name(context, &names, args, &request, old.as_ref())?;
 
@@ -39,32 +41,32 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
     if let Some(old) = &old {
         context.output.advise(&rescue_notice(&names, old, role));
     }
-    if !args.yes {
-        context.output.confirm(&question(
-            &context.names(),
-            &request.consent,
-            name.as_ref(),
-            role,
-            scope.as_ref(),
-        ))?;
-    }
-
     let request = EnrollRequest { consent: request.consent, role, scope, even_if_stale: args.even_if_stale };
-    let enrolled =
-        context.client()?.enroll(&request).map_err(|error| describe::offer_override(context, error))?;
-    context.output.advise(&format!("Signed: {}", describe::body(&enrolled.enrollment.body)));
+    let enrolled = if let Some(enrolled) = already_enrolled(context, &request)? {
+        context.output.advise(&format!("Already signed: {}", describe::body(&enrolled.enrollment.body)));
+        enrolled
+    } else {
+        if !args.yes {
+            let (consent, scope) = (&request.consent, request.scope.as_ref());
+            context.output.confirm(&question(&context.names(), consent, name.as_ref(), role, scope))?;
+        }
+        let enrolled =
+            context.client()?.enroll(&request).map_err(|error| describe::offer_override(context, error))?;
+        context.output.advise(&format!("Signed: {}", describe::body(&enrolled.enrollment.body)));
+        enrolled
+    };
     if let Some(name) = name {
         names.give(name, key);
         context.folder.write_names(&names)?;
     }
     let (successor, roster) = match (&old, &args.team) {
         (Some(old), _) => offer_successor(context, args, old, key)?,
-        (None, Some(team)) => (None, Some(rosters::change(context, team, &[key], &[], args.even_if_stale)?)),
+        (None, Some(team)) => {
+            let members = [rosters::members(rosters::in_force(context, team)?), vec![key]].concat();
+            (None, Some(put_in_force(context, args, team, members)?))
+        }
         (None, None) => (None, None),
     };
-    roster
-        .iter()
-        .for_each(|roster| context.output.advise(&format!("Signed: {}", describe::body(&roster.body))));
 
     let welcome = joining::welcome_text(&enrolled.credentials);
     let value = json!({ "enrollment": enrolled.enrollment, "welcome": welcome, "successor": successor, "roster": roster });
@@ -96,6 +98,62 @@ fn check(context: &Context, request: &Request, args: &Enroll) -> Result<Option<O
     }
     let enrolled = explanation.chains.first().and_then(|chain| chain.links.last()).cloned();
     Ok(Some(OldKey { key: old, standing: explanation.standing, enrolled }))
+}
+
+/// Before anything is signed, since the enrollment cannot be taken back.
+fn check_team(context: &Context, args: &Enroll, request: &Request, old: Option<&OldKey>) -> Result<()> {
+    let Some(team) = &args.team else { return Ok(()) };
+    if let Some(dispute) = Dispute::of(context, team)? {
+        return Err(dispute.refusal());
+    }
+    if args.new_team || rosters::in_force(context, team)?.is_some() {
+        return Ok(());
+    }
+    // All of a team's rosters may have fallen with the admin above the key that is rescued.
+    let query = old.map(|old| SuccessorQuery { team: team.clone(), old: old.key, new: request.consent.key });
+    match query {
+        Some(query) if context.client()?.successor_roster(&query)?.was_listed => Ok(()),
+        _ => Err(rosters::no_such_team(team)),
+    }
+}
+
+/// A live enrollment by this device that grants just what is asked for.
+fn already_enrolled(context: &Context, request: &EnrollRequest) -> Result<Option<Enrolled>> {
+    let (mut client, own) = (context.client()?, context.folder.secret()?.key());
+    let EnrollRequest { consent, role, scope, .. } = request;
+    let explanation = client.explain(consent.key, None)?;
+    let is_the_same = |chain: &&Chain| {
+        let [.., sponsor, link] = &chain.links[..] else { return false };
+        let scope = scope.as_ref().unwrap_or(&sponsor.scope);
+        chain.live
+            && (sponsor.key, link.role, &link.scope, &link.guardians)
+                == (own, *role, scope, &consent.guardians)
+    };
+    let Some(chain) = explanation.chains.iter().find(is_the_same) else { return Ok(None) };
+    // A root's link names the charter, so these are whole credentials.
+    let facts: Vec<_> = chain.links.iter().map(|link| client.fact(link.enrollment)).try_collect()?;
+    let credentials = facts.iter().flatten().map(|fact| fact.bytes.clone()).collect();
+    Ok(facts.into_iter().last().flatten().map(|enrollment| Enrolled { enrollment, credentials }))
+}
+
+/// Signs the team's next roster, unless the one in force has these members already.
+fn put_in_force(context: &Context, args: &Enroll, team: &Scope, members: Vec<Key>) -> Result<FactView> {
+    let members = members.into_iter().sorted().dedup().collect_vec();
+    if let Some(same) = rosters::in_force(context, team)?.filter(|roster| roster.members == members)
+        && let Some(roster) = context.client()?.fact(same.id)?
+    {
+        context.output.advise(&format!("Already signed: {}", describe::body(&roster.body)));
+        return Ok(roster);
+    }
+    // One may have come in while the admin was comparing keys.
+    if let Some(dispute) = Dispute::of(context, team)? {
+        return Err(dispute.refusal());
+    }
+    let request =
+        RosterRequest { team: team.clone(), version: None, members, even_if_stale: args.even_if_stale };
+    let roster = rosters::signed(context, &request)?;
+    context.output.advise(&format!("Signed: {}", describe::body(&roster.body)));
+    Ok(roster)
 }
 
 /// The admin's choice, or the old key's name, or the one that the request asks for if that is free.
@@ -174,6 +232,10 @@ fn offer_successor(
         return Ok((None, None));
     };
     let SuccessorRoster { team, members, not_carried_over, .. } = successor.clone();
+    if let Some(dispute) = Dispute::of(context, &team)? {
+        output.advise(&format!("It is in no team yet, since {}.", dispute.refusal()));
+        return Ok((Some(successor), None));
+    }
     output.advise(&format!(
         "The next roster of {team} would list {}.",
         describe::some(&names, &members, usize::MAX)
@@ -190,10 +252,7 @@ fn offer_successor(
             .advise(&format!("It is not signed. This would sign it: meetsync roster sign {team} {members}"));
         return Ok((Some(successor), None));
     }
-    let roster = rosters::signed(
-        context,
-        &RosterRequest { team, version: None, members, even_if_stale: args.even_if_stale },
-    )?;
+    let roster = put_in_force(context, args, &team, members)?;
     Ok((Some(successor), Some(roster)))
 }
 

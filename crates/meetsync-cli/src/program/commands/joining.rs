@@ -39,7 +39,11 @@ pub fn found(context: &Context, roots: &[KeyName], quorum: Option<u8>, carry: &C
     let credentials = Credentials { charter: charter.sign(&secret, SystemClock.date())?, chain: Vec::new() };
     // The store first: credentials without it would make a founder who waits for ever to catch up.
     let platform = Platform::system(&folder.store()).at(&folder.store())?;
-    Device::found(platform, credentials.clone().identity(Arc::new(secret)), folder.config()?.settings())?;
+    Device::found(
+        platform,
+        credentials.clone().identity(Arc::new(secret)),
+        folder.config_despite_mistakes().settings(),
+    )?;
     folder.write_credentials(&credentials)?;
 
     let network = credentials.charter.id();

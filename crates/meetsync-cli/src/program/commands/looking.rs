@@ -66,7 +66,13 @@ fn status_text(Status { device, listen, conflicts, .. }: &Status) -> String {
         device.mended.iter().map(|damage| format!("The store was damaged ({damage}) and has been mended.")),
     );
     lines.extend(device.floods.iter().map(flood_text));
-    lines.push(describe::conflicts(conflicts, None));
+    lines.push(describe::conflicts(conflicts, None, true, |_| false));
+    if !conflicts.conflicts.is_empty() {
+        lines.push(
+            "An admin settles a conflict with `meetsync roster sign`, which shows how the lists differ."
+                .into(),
+        );
+    }
     lines.join("\n")
 }
 

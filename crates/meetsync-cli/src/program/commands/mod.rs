@@ -14,14 +14,15 @@ mod naming;
 mod rescue;
 mod revoking;
 mod rosters;
+mod settling;
 mod stores;
 
-use std::cell::OnceCell;
+use std::cell::{LazyCell, OnceCell};
 use std::path::PathBuf;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
-use meetsync_cli::api::Activity;
+use meetsync_cli::api::{Activity, ConflictsQuery};
 use meetsync_cli::{Client, DeviceFolder, FolderError};
 
 use crate::args::{Args, Command, Roster};
@@ -73,17 +74,13 @@ fn dispatch(context: &Context, command: Command) -> Result<Exit> {
         Command::Export(args) => bundles::export(context, &args),
         Command::Import { bundle, yes } => bundles::import(context, &bundle, yes),
         Command::Roster(Roster::Show { team, even_if_stale }) => rosters::show(context, &team, even_if_stale),
-        Command::Roster(Roster::Sign { team, members, version, even_if_stale, empty: _ }) => {
-            let members = context.keys(&members)?;
-            rosters::sign(
-                context,
-                &meetsync_cli::api::RosterRequest { team, version, members, even_if_stale },
-            )
+        Command::Roster(Roster::Sign { team, members, version, signing, empty: _ }) => {
+            rosters::sign(context, &team, version, context.keys(&members)?, signing)
         }
-        Command::Roster(Roster::Add(change)) => rosters::add(context, &change),
+        Command::Roster(Roster::Add { change, new_team }) => rosters::add(context, &change, new_team),
         Command::Roster(Roster::Remove(change)) => rosters::remove(context, &change),
-        Command::Roster(Roster::Conflicts { team, from, limit }) => {
-            rosters::conflicts(context, &meetsync_cli::api::ConflictsQuery { team, from, limit: Some(limit) })
+        Command::Roster(Roster::Conflicts { team, unsettled, from, limit }) => {
+            rosters::conflicts(context, &ConflictsQuery { team, unsettled, from, limit: Some(limit) })
         }
         Command::Add { files, hex } => facts::add(context, &files, &hex),
         Command::Get { ids, out } => facts::get(context, &ids, out.as_deref()),
@@ -117,6 +114,7 @@ impl Context {
     /// A client of the daemon or, if none runs, of one inside this process.
     fn client(&self) -> Result<Client> {
         let deadline = Instant::now() + FOLDER_WAIT;
+        let config = LazyCell::new(|| self.folder.config_despite_mistakes());
         let embedded = loop {
             if let Some(embedded) = self.embedded.get() {
                 break embedded;
@@ -124,7 +122,7 @@ impl Context {
             if self.folder.connect().is_ok() {
                 return Ok(Client::new(self.folder.path()));
             }
-            match Embedded::open(&self.folder) {
+            match Embedded::open(&self.folder, config.clone()) {
                 Ok(embedded) => break self.embedded.get_or_init(|| embedded),
                 Err(Failure::Folder(FolderError::InUse(_))) if Instant::now() < deadline => {
                     std::thread::sleep(Duration::from_millis(20));

@@ -7,7 +7,7 @@ use meetsync::ticket::Invitation;
 use meetsync::trust::Standing;
 use meetsync_cli::Client;
 
-use super::{Context, FOLDER_WAIT, joining};
+use super::{Context, FOLDER_WAIT, describe, joining};
 use crate::args::Join;
 use crate::failure::{Exit, Failure, Result};
 use crate::input;
@@ -43,11 +43,12 @@ pub fn rescue(context: &Context, args: &Join) -> Result<Exit> {
     let mut request = joining::request(&new, &invitation, guardians, args.name.clone())?;
     request.handover = Some(Handover::sign(&old, status.network, new.key())?);
     if !is_under_way {
-        if status.standing == Standing::Trusted && !args.yes {
-            context.output.confirm(
-                "As far as this device knows, its key is still trusted. It will use a new one, which is good for \
-                 nothing until it is enrolled. Go on?",
-            )?;
+        if !args.yes {
+            context.output.confirm(&format!(
+                "As far as this device knows, its key is {}. It will use a new one, which is good for nothing \
+                 until it is enrolled. Go on?",
+                if status.standing == Standing::Trusted { "still trusted" } else { describe::standing(status.standing) }
+            ))?;
         }
         context.folder.replace_secret(&new)?;
     }

@@ -38,7 +38,7 @@ pub fn revoke(context: &Context, args: &Revoke) -> Result<Exit> {
         return petition(context, plan, &signed, &args.carry);
     }
     let request = RevokeRequest { key, plan: Some(plan), cosignatures };
-    if args.for_later { for_later(context, &request, &args.carry) } else { now(context, &request, args) }
+    if args.for_later { for_later(context, &request, args) } else { now(context, &request, args) }
 }
 
 fn now(context: &Context, request: &RevokeRequest, args: &Revoke) -> Result<Exit> {
@@ -61,13 +61,18 @@ fn now(context: &Context, request: &RevokeRequest, args: &Revoke) -> Result<Exit
     Ok(Exit::Yes)
 }
 
-fn for_later(context: &Context, request: &RevokeRequest, carry: &Carry) -> Result<Exit> {
+fn for_later(context: &Context, request: &RevokeRequest, Revoke { yes, carry, .. }: &Revoke) -> Result<Exit> {
+    let label = context.names().label(&request.key);
+    if !yes {
+        context.output.confirm(&format!(
+            "Make a paper with which anyone can revoke {label}? It cannot be withdrawn."
+        ))?;
+    }
     let facts = context.client()?.revoke_later(request)?;
     let paper = Paper { bundle: bundle::encode(&facts).map_err(Failure::System)? }.to_text();
     context.output.advise(&format!(
-        "Nothing is revoked, and nothing was stored. Whoever gives what follows to `meetsync import` revokes {}.\n\
-         It cannot be withdrawn. Print it, lock it up away from that device, and delete every other copy.",
-        context.names().label(&request.key)
+        "Nothing is revoked, and nothing was stored. Whoever gives what follows to `meetsync import` revokes {label}.\n\
+         It cannot be withdrawn. Print it, lock it up away from that device, and delete every other copy."
     ));
     context.output.ticket(&json!({ "revoked": false, "key": request.key, "paper": paper }), &paper, carry)?;
     Ok(Exit::Yes)

@@ -1,13 +1,15 @@
 use std::collections::HashMap;
 
 use itertools::Itertools;
-use meetsync::fact::{Key, Scope, Signer};
-use meetsync::trust::{InForce, Standing};
+use meetsync::fact::{Key, Scope};
+use meetsync::trust::{Conflict, InForce, Standing};
 use meetsync_cli::ClientError;
 use meetsync_cli::api::{ConflictsQuery, ErrorCode, FactView, RosterRequest, TeamView};
+use serde::Serialize;
 
+use super::settling::Dispute;
 use super::{Context, describe};
-use crate::args::RosterChange;
+use crate::args::{RosterChange, RosterSigning};
 use crate::failure::{Exit, Failure, Result};
 
 pub fn show(context: &Context, team: &Scope, even_if_stale: bool) -> Result<Exit> {
@@ -26,7 +28,10 @@ pub fn show(context: &Context, team: &Scope, even_if_stale: bool) -> Result<Exit
         answer => answer?,
     };
     let listing = listing(context, answer.roster.as_ref(), &client.team(team)?);
-    context.output.result(&answer, &(listing + &describe::conflicts(&answer.conflicts, Some(team))))?;
+    let in_force = answer.roster.as_ref().map(|roster| roster.version);
+    let is_settled = |conflict: &Conflict| Some(conflict.version) < in_force;
+    let conflicts = describe::conflicts(&answer.conflicts, Some(team), false, is_settled);
+    context.output.result(&answer, &(listing + &conflicts))?;
     Ok(Exit::of(answer.roster.is_some()))
 }
 
@@ -47,13 +52,46 @@ fn listing(context: &Context, roster: Option<&InForce>, TeamView { team, members
     )
 }
 
-pub fn sign(context: &Context, request: &RosterRequest) -> Result<Exit> {
-    report(context, &signed(context, request)?)
+#[derive(Serialize)]
+struct Signed {
+    #[serde(flatten)]
+    roster: FactView,
+    /// Only if it settles a conflict.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    brought_back: Option<Vec<Key>>,
 }
 
-pub fn add(context: &Context, args: &RosterChange) -> Result<Exit> {
+pub fn sign(
+    context: &Context,
+    team: &Scope,
+    version: Option<u64>,
+    members: Vec<Key>,
+    RosterSigning { even_if_stale, yes }: RosterSigning,
+) -> Result<Exit> {
+    let dispute = Dispute::of(context, team)?;
+    if let Some(dispute) = &dispute {
+        dispute.confirm(context, &members, yes)?;
+    }
+    // The version is fixed, so that a roster which comes while the admin reads is not overridden unseen.
+    let version = version.or_else(|| dispute.as_ref()?.next_version());
+    if version == Some(u64::MAX) && !yes {
+        context.output.confirm("No version can follow this one until its signer is revoked. Sign it?")?;
+    }
+    let brought_back = dispute.map(|dispute| dispute.brought_back(&members));
+    let roster = signed(context, &RosterRequest { team: team.clone(), version, members, even_if_stale })?;
+    let text = format!("Signed: {}\nThe roster is the fact {}", describe::body(&roster.body), roster.id);
+    context.output.result(&Signed { roster, brought_back }, &text)?;
+    Ok(Exit::Yes)
+}
+
+pub fn add(context: &Context, args: &RosterChange, new_team: bool) -> Result<Exit> {
     let keys = context.keys(&args.keys)?;
-    let exit = report(context, &change(context, &args.team, &keys, &[], args.even_if_stale)?)?;
+    let view = context.client()?.team(&args.team)?;
+    if view.roster.is_none() && view.conflicts.is_empty() && !new_team {
+        return Err(no_such_team(&args.team));
+    }
+    let members = [members(view.roster), keys.clone()].concat();
+    let exit = sign(context, &args.team, None, members, args.signing)?;
     for member in context.client()?.team(&args.team)?.members {
         if member.standing != Standing::Trusted && keys.contains(&member.key) {
             let (key, standing) = (context.names().label(&member.key), describe::standing(member.standing));
@@ -63,46 +101,43 @@ pub fn add(context: &Context, args: &RosterChange) -> Result<Exit> {
     Ok(exit)
 }
 
-pub fn remove(context: &Context, args: &RosterChange) -> Result<Exit> {
-    report(context, &change(context, &args.team, &[], &context.keys(&args.keys)?, args.even_if_stale)?)
-}
-
-/// Signs the roster in force again, with some keys more and some fewer.
-pub fn change(
-    context: &Context,
-    team: &Scope,
-    more: &[Key],
-    fewer: &[Key],
-    even_if_stale: bool,
-) -> Result<FactView> {
-    // An explanation has the roster even when the device is stale. Signing is what refuses then.
-    let explanation = context.client()?.explain(context.folder.secret()?.key(), Some(team))?;
-    let mut members =
-        explanation.team.and_then(|team| team.roster).map(|roster| roster.members).unwrap_or_default();
-    if let Some(stranger) = fewer.iter().find(|key| !members.contains(key)) {
+pub fn remove(context: &Context, RosterChange { team, keys, signing }: &RosterChange) -> Result<Exit> {
+    let (keys, mut members) = (context.keys(keys)?, members(in_force(context, team)?));
+    if let Some(stranger) = keys.iter().find(|key| !members.contains(key)) {
         let stranger = context.names().label(stranger);
         return Err(Failure::Usage(format!(
             "{stranger} is not in that roster; see `meetsync roster show {team}`"
         )));
     }
-    members.retain(|key| !fewer.contains(key));
-    members.extend(more);
-    signed(context, &RosterRequest { team: team.clone(), version: None, members, even_if_stale })
+    members.retain(|key| !keys.contains(key));
+    sign(context, team, None, members, *signing)
+}
+
+/// This works when the device is stale. Signing is what refuses then.
+pub fn in_force(context: &Context, team: &Scope) -> Result<Option<InForce>> {
+    Ok(context.client()?.team(team)?.roster)
+}
+
+pub fn members(roster: Option<InForce>) -> Vec<Key> {
+    roster.map(|roster| roster.members).unwrap_or_default()
+}
+
+pub fn no_such_team(team: &Scope) -> Failure {
+    Failure::Usage(format!("{team} has no roster here; check its spelling, or add --new-team to start one"))
 }
 
 pub fn signed(context: &Context, request: &RosterRequest) -> Result<FactView> {
     context.client()?.sign_roster(request).map_err(|error| describe::offer_override(context, error))
 }
 
-fn report(context: &Context, roster: &FactView) -> Result<Exit> {
-    let text = format!("Signed: {}\nThe roster is the fact {}", describe::body(&roster.body), roster.id);
-    context.output.result(roster, &text)?;
-    Ok(Exit::Yes)
-}
-
 pub fn conflicts(context: &Context, query: &ConflictsQuery) -> Result<Exit> {
     let page = context.client()?.conflicts(query)?;
-    let text = describe::conflicts(&page, query.team.as_ref());
+    let mut versions = HashMap::new();
+    for team in page.conflicts.iter().map(|conflict| &conflict.team).dedup() {
+        versions.insert(team, in_force(context, team)?.map(|roster| roster.version));
+    }
+    let is_settled = |conflict: &Conflict| Some(conflict.version) < versions[&conflict.team];
+    let text = describe::conflicts(&page, query.team.as_ref(), query.unsettled, is_settled);
     context.output.result(&page, if text.is_empty() { "No conflicts." } else { &text })?;
     Ok(Exit::Yes)
 }

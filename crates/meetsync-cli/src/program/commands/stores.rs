@@ -66,7 +66,8 @@ pub fn provision(context: &Context, snapshot: &Path, same_machine: bool) -> Resu
 
 /// Makes a store at `path` of the snapshot and all that the device holds, and returns its status.
 fn build(context: &Context, snapshot: &Path, provenance: Provenance, path: &Path) -> Result<Status> {
-    let (identity, settings) = (context.folder.identity()?, context.folder.config()?.settings());
+    let (identity, settings) =
+        (context.folder.identity()?, context.folder.config_despite_mistakes().settings());
     let open = |path: &Path| -> Result<Device> {
         // The device's pending facts were acknowledged, so those of the snapshot must not keep them out.
         let settings = Settings { max_pending_facts: usize::MAX, ..settings.clone() };

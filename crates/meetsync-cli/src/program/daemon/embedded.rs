@@ -6,7 +6,7 @@ use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::time::Duration;
 
-use meetsync_cli::{Client, DeviceFolder};
+use meetsync_cli::{Client, Config, DeviceFolder};
 use tokio::sync::mpsc;
 
 use super::{Node, maintenance, routes};
@@ -18,8 +18,8 @@ pub struct Embedded {
 }
 
 impl Embedded {
-    pub fn open(folder: &DeviceFolder) -> Result<Self> {
-        let node = Arc::new(Node::open(folder)?);
+    pub fn open(folder: &DeviceFolder, config: Config) -> Result<Self> {
+        let node = Arc::new(Node::open(folder, config)?);
         let (connections, waiting) = mpsc::unbounded_channel();
         let (runtime, served) = (super::runtime()?, node.clone());
         let serve = move || {

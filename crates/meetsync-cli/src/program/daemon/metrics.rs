@@ -113,7 +113,7 @@ fn gauges(node: &Node) -> Result<Vec<Reading>, ApiError> {
 
 fn store_gauges(node: &Node) -> Result<Vec<Reading>, meetsync::Error> {
     let status = node.device.status()?;
-    let conflicts = node.device.conflicts(None, None, api::MAX_CONFLICTS)?.conflicts.len();
+    let (conflicts, _) = node.device.trust()?.unsettled_conflicts(None, None, api::MAX_CONFLICTS)?;
     let floods = status.floods.iter().filter(|flood| !flood.revoked).count();
     Ok(vec![
         ("stale", "1 while privileged requests are refused", status.stale.is_some().into()),
@@ -122,7 +122,7 @@ fn store_gauges(node: &Node) -> Result<Vec<Reading>, meetsync::Error> {
         ("facts", "Valid facts held", status.facts),
         ("pending_facts", "Facts that wait for another", status.pending_facts),
         ("floods", "Flooding keys that are not revoked", floods as u64),
-        ("roster_conflicts", "Roster versions in conflict, up to 1000", conflicts as u64),
+        ("roster_conflicts", "Unsettled roster conflicts, up to 1000", conflicts.len() as u64),
         ("disk_full", "1 while only revocations are taken", status.disk_full.into()),
     ])
 }

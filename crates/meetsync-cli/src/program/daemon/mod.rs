@@ -38,7 +38,7 @@ const GRACE: Duration = Duration::from_secs(2);
 
 /// Runs the device until SIGTERM or SIGINT.
 pub fn serve(folder: &DeviceFolder, listen: Option<SocketAddr>, on_ready: impl FnOnce(Ready)) -> Result<()> {
-    let mut node = Node::open(folder)?;
+    let mut node = Node::open(folder, folder.config()?)?;
     let runtime = runtime()?;
     let result = runtime.block_on(async {
         let stop = stop_signal().map_err(Failure::System)?;

@@ -41,9 +41,9 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn open(folder: &DeviceFolder) -> Result<Self, FolderError> {
+    pub fn open(folder: &DeviceFolder, config: Config) -> Result<Self, FolderError> {
         let lock = folder.lock()?;
-        let (identity, config) = (folder.identity()?, folder.config()?);
+        let identity = folder.identity()?;
         let credentials = Credentials { charter: identity.charter.clone(), chain: identity.chain.clone() };
         let platform = Platform::system(&folder.store()).at(&folder.store())?;
         let device = Device::open(platform, identity, config.settings())?;

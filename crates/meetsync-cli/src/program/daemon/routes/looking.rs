@@ -1,10 +1,10 @@
 //! The three privileged questions, and the looks that also work when stale.
 
 use axum::extract::State;
-use meetsync::Device;
 use meetsync::device::Explanation;
 use meetsync::fact::Scope;
 use meetsync::trust::ConflictCursor;
+use meetsync::{Device, Error};
 use meetsync_cli::api::{
     self, Activity, AllowedQuery, Answer, ApiError, Conflicts, ConflictsQuery, ExplainQuery, FactList,
     KeyQuery, RosterAnswer, Status, TeamQuery,
@@ -45,7 +45,7 @@ pub async fn roster(State(node): Shared, Query(TeamQuery { team }): Query<TeamQu
     .await
 }
 
-/// The device's standing, freshness, floods and first conflicts.
+/// The device's standing, freshness, floods and first unsettled conflicts.
 #[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Status)))]
 pub async fn status(State(node): Shared) -> Reply {
     answer(node, |node| {
@@ -53,7 +53,7 @@ pub async fn status(State(node): Shared) -> Reply {
             device: node.device.status()?,
             listen: node.listen,
             maintaining: maintenance::is_under_way(node),
-            conflicts: page(&node.device, None, None, CONFLICTS_IN_STATUS)?,
+            conflicts: unsettled_page(&node.device, None, None, CONFLICTS_IN_STATUS)?,
         })
     })
     .await
@@ -88,6 +88,7 @@ pub async fn credentials(State(node): Shared, Query(KeyQuery { key }): Query<Key
 pub async fn conflicts(State(node): Shared, Query(query): Query<ConflictsQuery>) -> Reply {
     let from = query.from.as_deref().map(parse_cursor).transpose()?;
     let limit = query.limit.unwrap_or(CONFLICTS_IN_PAGE).clamp(1, api::MAX_CONFLICTS);
+    let page = if query.unsettled { unsettled_page } else { page };
     answer(node, move |node| page(&node.device, query.team.as_ref(), from.as_ref(), limit)).await
 }
 
@@ -98,8 +99,21 @@ fn page(
     limit: usize,
 ) -> Result<Conflicts, ApiError> {
     let page = device.conflicts(team, from, limit)?;
-    let more_conflicts = page.next.map(|next| format!("{}:{}", next.team, next.version));
-    Ok(Conflicts { conflicts: page.conflicts, more_conflicts })
+    Ok(Conflicts { conflicts: page.conflicts, more_conflicts: page.next.map(cursor_text) })
+}
+
+fn unsettled_page(
+    device: &Device,
+    team: Option<&Scope>,
+    from: Option<&ConflictCursor>,
+    limit: usize,
+) -> Result<Conflicts, ApiError> {
+    let (conflicts, next) = device.trust()?.unsettled_conflicts(team, from, limit).map_err(Error::from)?;
+    Ok(Conflicts { conflicts, more_conflicts: next.map(cursor_text) })
+}
+
+fn cursor_text(ConflictCursor { team, version }: ConflictCursor) -> String {
+    format!("{team}:{version}")
 }
 
 fn parse_cursor(text: &str) -> Result<ConflictCursor, ApiError> {

@@ -103,20 +103,23 @@ export const conflictRow = ({ team, version, documents }) =>
     badge("warn", "Conflict"),
   );
 
+// A page can end early, with nothing on it but a way to go on.
+const noConflicts = (more) => (more ? "None was found so far." : "No rosters are in conflict.");
+
 function conflicts({ conflicts, more_conflicts }) {
   return card(
     "Roster conflicts",
-    rows(conflicts.map(conflictRow), "No rosters are in conflict."),
+    rows(conflicts.map(conflictRow), noConflicts(more_conflicts)),
     more_conflicts && el("a", { href: "#/conflicts/" }, "All conflicts"),
   );
 }
 
 export async function allConflicts(from) {
-  const page = await get("conflicts", from ? { from } : {});
+  const page = await get("conflicts", { unsettled: true, ...(from && { from }) });
   return el(
     "section.card",
     el("h1", "Roster conflicts"),
-    rows(page.conflicts.map(conflictRow), "No rosters are in conflict."),
+    rows(page.conflicts.map(conflictRow), noConflicts(page.more_conflicts)),
     page.more_conflicts && el("a", { href: `#/conflicts/${page.more_conflicts}` }, "Next page"),
   );
 }

@@ -46,9 +46,9 @@ async function dispute({ version, documents }, roster) {
       : "All of them are on the other lists too.";
     return row([keyLink(signer), ` lists ${count(lists[index].length, "member")}`], detail);
   };
-  const advice =
-    roster && BigInt(roster.version) > BigInt(version)
-      ? "A later version has settled it."
-      : "None of these lists is in force. An admin settles it by signing a later version.";
-  return el("section.card", banner("warn", `Version ${version} is in conflict`, advice), rows(documents.map(listRow)));
+  const details = rows(documents.map(listRow));
+  if (roster && BigInt(roster.version) > BigInt(version))
+    return card(`Version ${version} was in conflict`, el("p.quiet", "A later version has settled it."), details);
+  const advice = "None of these lists is in force. An admin settles it by signing a later version.";
+  return el("section.card", banner("warn", `Version ${version} is in conflict`, advice), details);
 }

@@ -1,0 +1,134 @@
+//! Settling a roster conflict. None of its lists is in force, so a roster that builds on the one in force
+//! would undo their changes. The admin is shown those first.
+
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+use meetsync::fact::{Body, Key, Scope};
+use meetsync::trust::InForce;
+use meetsync_cli::api::ConflictsQuery;
+use meetsync_cli::folder::Names;
+
+use super::{Context, describe};
+use crate::failure::{Failure, Result};
+
+/// More versions in conflict than this are a thief's work, and too many to read.
+const MAX_VERSIONS: usize = 8;
+
+type Members = BTreeSet<Key>;
+
+/// A team's unsettled conflicts, and the roster in force below them.
+pub struct Dispute {
+    team: Scope,
+    in_force: Option<InForce>,
+    /// Lowest version first. There are at least two.
+    lists: Vec<List>,
+    /// Whether lower versions are in conflict too.
+    is_partial: bool,
+}
+
+struct List {
+    version: u64,
+    signer: Key,
+    members: Members,
+}
+
+impl Dispute {
+    pub fn of(context: &Context, team: &Scope) -> Result<Option<Self>> {
+        let mut client = context.client()?;
+        let query = ConflictsQuery {
+            team: Some(team.clone()),
+            unsettled: true,
+            from: None,
+            limit: Some(MAX_VERSIONS),
+        };
+        let page = client.conflicts(&query)?;
+        let mut lists = Vec::new();
+        for conflict in page.conflicts.iter().rev() {
+            for document in &conflict.documents {
+                if let Some(Body::Roster(roster)) = client.fact(document.id)?.map(|fact| fact.body) {
+                    let members = roster.members.into_iter().collect();
+                    lists.push(List { version: conflict.version, signer: document.signer, members });
+                }
+            }
+        }
+        if lists.is_empty() {
+            return Ok(None);
+        }
+        let (in_force, is_partial) = (client.team(team)?.roster, page.more_conflicts.is_some());
+        Ok(Some(Self { team: team.clone(), in_force, lists, is_partial }))
+    }
+
+    /// The version that would settle it.
+    pub fn next_version(&self) -> Option<u64> {
+        self.lists.last()?.version.checked_add(1)
+    }
+
+    /// Those of `members` whom one of the lists dropped: it lacks them, though a lower version had them.
+    pub fn brought_back(&self, members: &[Key]) -> Vec<Key> {
+        let was_dropped_by = |list: &List, key: &Key| {
+            let in_lower = |lower: &List| lower.version < list.version && lower.members.contains(key);
+            !list.members.contains(key)
+                && (self.in_force.iter().any(|roster| roster.lists(key)) || self.lists.iter().any(in_lower))
+        };
+        let dropped = members.iter().filter(|key| self.lists.iter().any(|list| was_dropped_by(list, key)));
+        dropped.copied().sorted().dedup().collect()
+    }
+
+    /// Shows what a roster of `members` would do to it, and asks unless told `yes`.
+    pub fn confirm(&self, context: &Context, members: &[Key], yes: bool) -> Result<()> {
+        let account = self.account(&context.names(), members);
+        if yes {
+            context.output.advise(&account);
+            return Ok(());
+        }
+        context.output.confirm(&format!(
+            "{account}\nFor another list, give every member to `meetsync roster sign {}`.\nSign this one?",
+            self.team
+        ))
+    }
+
+    /// For a command whose main work is another, and whose `--yes` is therefore not about this.
+    pub fn refusal(&self) -> Failure {
+        Failure::Usage(format!(
+            "the roster of {0} is in conflict. Settle that first: `meetsync roster add {0} KEY` and \
+             `meetsync roster sign {0} KEY…` show how the lists differ, and ask before they sign",
+            self.team
+        ))
+    }
+
+    fn account(&self, names: &Names, members: &[Key]) -> String {
+        let all = |keys: Vec<Key>| describe::some(names, &keys, usize::MAX);
+        let base: Members = self.in_force.iter().flat_map(|roster| roster.members.clone()).collect();
+        let mut lines = vec![match &self.in_force {
+            Some(InForce { version, .. }) => {
+                format!(
+                    "The roster of {} is in conflict. Compared with version {version}, in force:",
+                    self.team
+                )
+            }
+            None => format!("The roster of {} is in conflict, and no version is in force:", self.team),
+        }];
+        for List { version, signer, members } in &self.lists {
+            let changes = [("adds", members - &base), ("drops", &base - members)];
+            let changes = changes.into_iter().filter(|(_, keys)| !keys.is_empty());
+            let changes =
+                changes.map(|(verb, keys)| format!("{verb} {}", all(Vec::from_iter(keys)))).join("; ");
+            let changes = if changes.is_empty() { "changes nothing" } else { &changes };
+            lines.push(format!("  version {version} by {} {changes}", names.label(signer)));
+        }
+        if self.is_partial {
+            lines.push("  Lower versions are in conflict too. Whom they drop is NOT shown.".into());
+        }
+        lines.push(match self.brought_back(members) {
+            keys if keys.is_empty() => "The new roster brings nobody back whom these lists dropped.".into(),
+            keys => format!("The new roster BRINGS BACK {}, dropped above.", all(keys)),
+        });
+        let listed: Members = self.lists.iter().flat_map(|list| &list.members).copied().collect();
+        let left_out = Vec::from_iter(&listed - &members.iter().copied().collect());
+        if !left_out.is_empty() {
+            lines.push(format!("It leaves out {}, on at least one of these lists.", all(left_out)));
+        }
+        lines.join("\n")
+    }
+}

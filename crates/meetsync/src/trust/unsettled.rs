@@ -1,0 +1,51 @@
+//! The conflicts that still need an admin. A conflict is settled while a higher version is in force.
+
+use super::quiet::Visit;
+use super::window::MAX_WINDOW;
+use super::{Conflict, ConflictCursor, Trust};
+use crate::fact::Scope;
+use crate::store::Result;
+
+/// A page ends early after passing this many teams whose conflicts are all settled, since a thief can make
+/// any number of them. Nothing is remembered of them: any revocation may unsettle one.
+const MAX_SETTLED_TEAMS: usize = 4096;
+
+impl Trust<'_> {
+    /// As [`Trust::conflicts`], without the settled ones, and with where the next page starts.
+    pub fn unsettled_conflicts(
+        &self,
+        only: Option<&Scope>,
+        from: Option<&ConflictCursor>,
+        limit: usize,
+    ) -> Result<(Vec<Conflict>, Option<ConflictCursor>)> {
+        let first = only.max(from.map(|from| &from.team)).cloned().unwrap_or_default();
+        let limit = limit.min(MAX_WINDOW - 1);
+        let (mut conflicts, mut next, mut settled_teams) = (Vec::new(), None, 0);
+        self.visit_contested(&first, |team| {
+            if next.is_some() || only.is_some_and(|only| only != team) {
+                return Ok(Visit::Enough);
+            }
+            if settled_teams == MAX_SETTLED_TEAMS {
+                next = Some(ConflictCursor { team: team.clone(), version: u64::MAX });
+                return Ok(Visit::Enough);
+            }
+            let mut highest = Vec::new();
+            self.add_conflicts(team, u64::MAX, 1, &mut highest)?;
+            let Some(highest) = highest.pop() else { return Ok(Visit::Quiet) };
+            if self.highest_version(team)? > Some(highest.version) {
+                settled_teams += 1;
+                return Ok(Visit::MayBeInConflict);
+            }
+            let top = from.filter(|from| from.team == *team).map_or(u64::MAX, |from| from.version);
+            let window = self.window(self.view.rosters(team)?, top, limit + 1 - conflicts.len())?;
+            // The first version that is not in conflict is in force, and settles all below it.
+            for (version, listings) in window.iter().rev().take_while(|(_, listings)| listings.len() > 1) {
+                conflicts.push(self.conflict(team, *version, listings)?);
+            }
+            next = conflicts.get(limit).map(Conflict::cursor);
+            Ok(Visit::MayBeInConflict)
+        })?;
+        conflicts.truncate(limit);
+        Ok((conflicts, next))
+    }
+}
