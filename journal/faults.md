@@ -89,6 +89,10 @@ Seeds 0 to 19,999 then passed, with reads failing in 62,522 starts, 16,146 repai
 
 The last needs an old head as well, which seeds seldom bring together with an outage. So it is not among the patches, and a test in that file catches it every time.
 
+**One failure is open.** At `92f23f0`, seeds 20,000 to 49,999 had one: `LossNoticed` in seed 38,916, on a device none of whose reads were disturbed. It was wiped, its provisioning failed halfway,
+and then its manifest from before the wipe came back, saying that it had caught up. A manifest that has indexed nothing fits any log, so the half-filled store passed for a whole one.
+Nothing that it had acknowledged was lost. The mend is to tie the manifest and the head to one life of the store, by a random number in both. The check is unchanged.
+
 ## Planted bugs
 
 `scripts/plant-bugs` applies each patch in `crates/meetsync-sim/planted` and runs seeds from 0, 500 at a time, until one fails. At commit `4bf7b3e` all 17 were caught.
