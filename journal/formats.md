@@ -37,21 +37,23 @@ It must come with the enrollment, and joining must stay two steps: the new devic
 | In the welcome only | no new message | a third step for every device, and one that needs a camera on it |
 | Sealed inside the enrollment | no new ticket | the device must meet to get its enrollment; 80 more bytes, for ever, on every device |
 | In the clear in the welcome | works with any signer | one photograph of a QR code undoes it for the whole network, for good |
-| **A knock before the first meeting, and sealed in the welcome** | two steps, and nothing secret is ever on a screen | two ways in; one more round trip and 258 bytes, once |
+| **A knock before the first meeting, and sealed in the welcome** | two steps, and nothing secret is ever on a screen | two ways in; one more round trip and 260 bytes, once |
 
 The knock alone would not do, because a root that stays offline must be able to start a fleet by tickets. The welcome alone would not do for a key in hardware, which can sign but cannot decrypt.
 
 A welcome is sealed to the Ed25519 key itself, converted to X25519 as age and libsodium do, with the `hpke` crate. A separate key in the request would keep signing and decrypting apart, but further roots make no request,
 and a welcome could not be printed again later. Deriving that key from a signature would work in most hardware, but Apple's Ed25519 signatures are randomised.
 
-Anyone can seal, and anyone with an invitation can pose as a listener. So the charter commits to the secret, and it does not matter who brings it.
-A listener that answered only good knocks would tell whoever replays one that it knows that key, which soon after an enrollment means that it is the sponsor. So it answers every knock, with 80 bytes.
+Anyone can seal, and anyone with an invitation can pose as a peer. So the charter commits to the secret, and it does not matter who brings it.
+A device that answered only good knocks would tell whoever replays one that it knows that key, which soon after an enrollment means that it is the sponsor. So it answers every knock, and always with as many bytes.
+
+At first only a dialer could knock. The tests of the bindings showed that this was too little: an app that only dials could not have brought in a daemon. Now either side does.
 
 ### Limits
 
-- Someone with an invitation who overhears a knock, or is dialed by the new device, learns that device's key. Its later meetings cannot be linked to that.
-- A good knock costs the listener a signature check and a lookup, and a foreign one does not. The answers look alike, but their timing has not been made equal.
-- A new device cannot be dialed until it has the secret, and its first peer must hold its enrollment.
+- Someone with an invitation who overhears a knock, or connects to the new device before its first meeting, learns that device's key. Its later meetings cannot be linked to that.
+- A good knock costs the peer a signature check and a lookup, and a foreign one does not. The answers look alike, but their timing has not been made equal.
+- Unless it has accepted a welcome, a new device's first peer must hold its enrollment.
 - The secret never changes, so every thief keeps it. It hides devices from outsiders, and no verdict rests on it.
 
 ## How they stay frozen

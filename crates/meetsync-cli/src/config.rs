@@ -51,6 +51,12 @@ impl Default for Config {
 }
 
 impl Config {
+    /// The settings of those lines that make sense on their own.
+    pub fn salvage(text: &str) -> Self {
+        let lines: Vec<_> = text.lines().filter(|line| toml::from_str::<Self>(line).is_ok()).collect();
+        toml::from_str(&lines.join("\n")).unwrap_or_default()
+    }
+
     pub fn settings(&self) -> Settings {
         let defaults = Settings::default();
         Settings {
@@ -109,7 +115,7 @@ max_meetings = {max_meetings}
 max_flood_facts = {max_flood_facts}
 max_flood_airtime = "{max_flood_airtime}"
 
-# The most facts that may wait for a missing enrollment.
+# The most facts of one known key that may wait for a missing enrollment. Unknown keys count as one.
 max_pending_facts = {max_pending_facts}
 
 # With less free space than this, only revocations are taken.

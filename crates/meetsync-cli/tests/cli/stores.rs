@@ -47,6 +47,32 @@ fn provisioning_brings_the_snapshot_and_keeps_what_the_device_held() {
 }
 
 #[test]
+fn pending_facts_neither_stop_provisioning_nor_are_lost_by_it() {
+    let root = Device::founder();
+    let (phone, snapshot) = (root.member(), root.path("snapshot"));
+    let early = root.sponsor(&[], &["--role", "admin"]).forge_roster(1);
+    root.ok(&["snapshot", &snapshot]);
+    let late = root.sponsor(&[], &["--role", "admin"]).forge_roster(2);
+    assert_eq!(phone.ok(&["add", &phone.file("facts", file::encode([early.clone(), late]))])["pending"], 2);
+
+    phone.ok(&["provision", &snapshot]);
+    phone.ok(&["get", &early.id().to_string()]);
+    assert_eq!(phone.ok(&["audit"])["pending_facts"], 1);
+}
+
+#[test]
+fn a_snapshot_by_a_key_that_the_device_knows_as_revoked_is_refused() {
+    let root = Device::founder();
+    let (phone, stolen) = (root.member(), root.member());
+    let hub = root.serve();
+    stolen.meet(&hub);
+    stolen.ok(&["snapshot", &stolen.path("snapshot")]);
+    root.ok(&["revoke", &stolen.key(), "--yes"]);
+    phone.meet(&hub);
+    assert_eq!(phone.error(&["provision", &stolen.path("snapshot")]), "usage");
+}
+
+#[test]
 fn a_foreign_or_damaged_snapshot_changes_nothing() {
     let root = founder_with_history();
     let (phone, snapshot) = (root.member(), root.path("snapshot"));

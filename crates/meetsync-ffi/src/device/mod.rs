@@ -16,6 +16,8 @@ use parking_lot::Mutex;
 use crate::background::Background;
 use crate::error::{MeetsyncError, Result};
 use crate::{EventListener, Invitation, Meeting, Settings, Signer, Subscription};
+pub use asking::EncodedFacts;
+pub use credentials::read_credentials;
 pub use provision::{Progress, provision};
 
 /// One key and its store. Any thread may call it, but calls wait for the disk, so keep them off a UI thread.
@@ -44,7 +46,7 @@ impl Device {
     }
 
     /// As `open`, for a key that has answered `invitation` and has no credentials yet. It gets them when
-    /// it dials its sponsor, and cannot be dialed before: keep `credentials(key())` then. After a rescue, give the old folder.
+    /// it meets its sponsor: keep `credentials(key())` then. After a rescue, give the old folder.
     #[uniffi::constructor(default(settings = None))]
     pub fn open_invited(
         folder: String,

@@ -21,13 +21,16 @@ fn members_secret() -> MembersSecret {
 }
 
 fn device(number: u32, charter: &Fact, chain: Vec<Fact>) -> Device {
-    let identity = Identity {
+    let identity = |number, chain| Identity {
         signer: Arc::new(secret(number)),
         charter: charter.clone(),
         chain,
         members_secret: Some(members_secret()),
     };
-    Device::found(Platform::on(Arc::new(MemoryDisk::default())), identity, Settings::default()).unwrap()
+    // Only a root can found, so the device takes over the root's store.
+    let platform = Platform::on(Arc::new(MemoryDisk::default()));
+    Device::found(platform.clone(), identity(0, Vec::new()), Settings::default()).unwrap();
+    Device::open(platform, identity(number, chain), Settings::default()).unwrap()
 }
 
 /// A root that has enrolled so many keys, and the first of those.

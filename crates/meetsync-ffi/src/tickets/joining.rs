@@ -70,7 +70,7 @@ impl Signer {
     }
 
     /// Checks that a welcome enrolls this key, and gives the credentials in it, for `Device.open`. A key
-    /// store cannot open the members' secret in it, so such a device must first dial one that knows its key.
+    /// store cannot open the members' secret in it, so such a device must first meet one that knows its key.
     pub fn accept(&self, welcome: String) -> Result<Vec<u8>> {
         Ok(Welcome::parse(&welcome)?.credentials_for(self.0.clone())?.encode().to_vec())
     }

@@ -1,23 +1,25 @@
 //! How a newly enrolled device gets the members' secret from its first peer, so that nobody need carry a
 //! welcome back to it.
 //!
-//! A dialer without the secret begins with a **knock**: its key, and a reply key that this has signed. The
-//! listener answers with the secret, sealed to the reply key, if it trusts the dialer's key for meetings. The
-//! ordinary meeting follows on the same stream.
+//! A device without the secret begins with a **knock**: its key, and a reply key that this has signed. The
+//! peer answers with the secret, sealed to the reply key, if it trusts that key for meetings. The ordinary
+//! meeting follows on the same stream.
 //!
 //! Any other knock gets an answer of the same size that nobody can open, and no answer names its sender. So
 //! an outsider learns nothing by knocking, or by replaying a knock.
 
-use super::{Device, Error};
+use super::Device;
 use crate::fact::seal::{OVERHEAD_BYTES, Opener, Recipient};
 use crate::fact::signature::Claim;
 use crate::fact::{Key, MembersSecret, NetworkId, Purpose, SignError, Signature, Signer};
 use crate::meeting::Side;
 
-/// A meeting begins with the length of a frame, which is never zero.
+/// Comes before a knock or an answer, in place of a frame's length, which is never zero.
 const MARK: [u8; 2] = [0, 0];
-const KNOCK_BYTES: usize = MARK.len() + 32 + 32 + 64 + OVERHEAD_BYTES;
+const KNOCK_BYTES: usize = 32 + 32 + 64 + OVERHEAD_BYTES;
 const ANSWER_BYTES: usize = 32 + OVERHEAD_BYTES;
+/// What a listener keeps of a meeting that it cannot read yet.
+const MAX_FIRST_FLIGHT_BYTES: usize = 64 * 1024;
 
 /// What a device without the secret knocks with. It is made at the start, so that no meeting needs the signer.
 pub(super) struct Knocker {
@@ -34,7 +36,7 @@ impl Knocker {
     }
 }
 
-/// The first bytes of a link, which may be a knock and its answer.
+/// The first bytes of a link, which may include a knock and its answer.
 pub(super) struct Prelude {
     stage: Stage,
     received: Vec<u8>,
@@ -46,29 +48,30 @@ pub(super) struct Prelude {
 
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
-    Listening,
+    /// The peer's first bytes will tell whether it knocks.
+    Listening {
+        lacks_secret: bool,
+    },
     AwaitingAnswer,
     TurnedAway,
     Over,
 }
 
 impl Prelude {
-    pub fn new(device: &Device, side: Side) -> Result<Self, Error> {
-        let knocker = device.0.knocker.as_ref().filter(|_| device.members_secret().is_none());
-        let (stage, unsent) = match (side, knocker) {
-            (Side::Listener, _) => (Stage::Listening, None),
-            (Side::Dialer, None) => (Stage::Over, None),
-            (Side::Dialer, Some(knocker)) => {
-                let sealed = network_key(device).recipient().seal(&knocker.plaintext, device.seed()?);
-                (Stage::AwaitingAnswer, sealed.map(|sealed| [&MARK[..], &sealed].concat()))
-            }
-        };
-        Ok(Self { stage, received: Vec::new(), unsent, bytes_received: 0, bytes_sent: 0 })
+    pub fn new(device: &Device, side: Side) -> Self {
+        let lacks_secret = device.members_secret().is_none();
+        let stage = Stage::Listening { lacks_secret };
+        let mut prelude =
+            Self { stage, received: Vec::new(), unsent: None, bytes_received: 0, bytes_sent: 0 };
+        if lacks_secret && side == Side::Dialer {
+            prelude.knock(device);
+        }
+        prelude
     }
 
-    /// Whether the meeting must wait, because this device has knocked and has not got the secret.
-    pub fn holds_meeting_back(&self) -> bool {
-        matches!(self.stage, Stage::AwaitingAnswer | Stage::TurnedAway)
+    /// Whether this link began without the secret, and has not brought it.
+    pub fn lacks_secret(&self) -> bool {
+        !matches!(self.stage, Stage::Listening { lacks_secret: false } | Stage::Over)
     }
 
     pub fn is_turned_away(&self) -> bool {
@@ -79,36 +82,66 @@ impl Prelude {
         self.stage == Stage::Over
     }
 
-    pub fn transmit(&mut self) -> Option<Vec<u8>> {
-        self.unsent.take().inspect(|bytes| self.bytes_sent += bytes.len() as u64)
+    pub fn has_unsent(&self) -> bool {
+        self.unsent.is_some()
     }
 
-    /// Takes bytes from the peer, and returns those that belong to the meeting.
-    pub fn receive(&mut self, device: &Device, bytes: &[u8]) -> Vec<u8> {
+    pub fn transmit(&mut self) -> Option<Vec<u8>> {
+        let bytes = [&MARK[..], &self.unsent.take()?].concat();
+        self.bytes_sent += bytes.len() as u64;
+        Some(bytes)
+    }
+
+    /// Takes bytes from the peer. Once it is over, it returns all those that belong to the meeting.
+    pub fn receive(&mut self, device: &Device, bytes: &[u8]) -> Option<Vec<u8>> {
         self.bytes_received += bytes.len() as u64;
         if self.is_turned_away() {
-            return Vec::new();
+            return None;
         }
         self.received.extend(bytes);
-        let taken = match self.stage {
-            Stage::Listening if self.received.iter().zip(MARK).any(|(byte, mark)| *byte != mark) => 0,
-            Stage::Listening if self.received.len() >= KNOCK_BYTES => {
-                self.unsent = answer(device, &self.received[MARK.len()..KNOCK_BYTES]);
-                KNOCK_BYTES
+        self.stage = match self.stage {
+            Stage::Listening { lacks_secret } if *self.received.first_chunk()? == MARK => {
+                self.unsent = answer(device, &self.take_marked(0, KNOCK_BYTES)?);
+                if lacks_secret { Stage::TurnedAway } else { Stage::Over }
             }
-            Stage::AwaitingAnswer if self.received.len() >= ANSWER_BYTES => {
-                let Some(secret) = open_answer(device, &self.received[..ANSWER_BYTES]) else {
-                    self.stage = Stage::TurnedAway;
-                    return Vec::new();
-                };
-                device.0.members_secret.get_or_init(|| secret);
-                ANSWER_BYTES
+            Stage::Listening { lacks_secret: true } => {
+                self.knock(device);
+                return None;
             }
-            _ => return Vec::new(),
+            Stage::AwaitingAnswer => self.read_answer(device)?,
+            _ => Stage::Over,
         };
-        self.stage = Stage::Over;
-        self.bytes_received = taken as u64;
-        std::mem::take(&mut self.received).split_off(taken)
+        let rest = std::mem::take(&mut self.received);
+        self.is_over().then_some(rest).inspect(|rest| self.bytes_received -= rest.len() as u64)
+    }
+
+    fn knock(&mut self, device: &Device) {
+        let seal =
+            |knocker: &Knocker| network_key(device).recipient().seal(&knocker.plaintext, device.seed().ok()?);
+        self.unsent = device.0.knocker.as_ref().and_then(seal);
+        self.stage = if self.has_unsent() { Stage::AwaitingAnswer } else { Stage::TurnedAway };
+    }
+
+    /// The next stage, once that is known. A dialer's answer comes behind the frames that began its meeting.
+    fn read_answer(&mut self, device: &Device) -> Option<Stage> {
+        let mut start = 0;
+        while let len @ 1.. = u16::from_be_bytes(*self.received.get(start..)?.first_chunk()?) {
+            start += MARK.len() + usize::from(len);
+            if start > MAX_FIRST_FLIGHT_BYTES {
+                return Some(Stage::TurnedAway);
+            }
+        }
+        let Some(secret) = open_answer(device, &self.take_marked(start, ANSWER_BYTES)?) else {
+            return Some(Stage::TurnedAway);
+        };
+        device.0.members_secret.get_or_init(|| secret);
+        Some(Stage::Over)
+    }
+
+    /// Removes the mark at `start` and returns the `len` bytes behind it, if they have all come.
+    fn take_marked(&mut self, start: usize, len: usize) -> Option<Vec<u8>> {
+        let end = start + MARK.len() + len;
+        (self.received.len() >= end).then(|| self.received.drain(start..end).skip(MARK.len()).collect())
     }
 }
 

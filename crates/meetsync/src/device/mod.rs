@@ -17,13 +17,14 @@ mod session;
 mod settings;
 mod signing;
 mod status;
+mod voucher;
 
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::fact::{Fact, FactId, Key, MembersSecret, NetworkId, Scope, Signer};
+use crate::fact::{self, Fact, FactId, Key, MembersSecret, NetworkId, Scope, Signer};
 use crate::meeting::{FloodWatch, LinkKey};
 use crate::platform::{Disk, Platform};
 use crate::store::{Position, Store};
@@ -43,6 +44,7 @@ pub use session::Session;
 pub use settings::Settings;
 pub use signing::{RevocationPlan, Terms, WhenStale};
 pub use status::Status;
+pub use voucher::Voucher;
 
 /// Who a device is. It is all that needs to survive when the store is wiped.
 #[derive(Clone)]
@@ -51,8 +53,8 @@ pub struct Identity {
     pub charter: Fact,
     /// The enrollments from a root down to this key. Empty for a root, or before joining.
     pub chain: Vec<Fact>,
-    /// A device without it cannot be dialed. It gets it when it dials a peer that trusts its key, and from
-    /// then on [`Device::credentials`] has it.
+    /// A device without it gets it when it first meets a peer that trusts its key, and from then on
+    /// [`Device::credentials`] has it.
     pub members_secret: Option<MembersSecret>,
 }
 
@@ -98,10 +100,8 @@ impl Device {
         if identity.members_secret.as_ref().is_some_and(is_foreign) {
             return Err(Error::BadCharter);
         }
-        let store = Store::open(platform.disk.clone(), network, settings.store())?;
-        let floods = FloodWatch::new(&store);
-        let ledger =
-            Ledger::new(store, identity.charter.clone(), settings.ledger()).ok_or(Error::BadCharter)?;
+        let ledger = open_ledger(platform.disk.clone(), &identity.charter, &settings)?;
+        let floods = FloodWatch::new(ledger.store());
         let seed = || platform.entropy.seed().map_err(Error::Entropy);
         let link_key = LinkKey::new(&*identity.signer, network, seed()?)?;
         let (members_secret, knocker) = match &identity.members_secret {
@@ -124,10 +124,18 @@ impl Device {
         Ok(device)
     }
 
-    /// As [`Device::open`], for the founder of a new network, who has nothing to catch up on.
+    /// As [`Device::open`], for the founder of a new network, who has nothing to catch up on. The key must be
+    /// a root of the charter, and the store hold nothing else. A root whose store was lost calls `open`.
     pub fn found(platform: Platform, identity: Identity, settings: Settings) -> Result<Self, Error> {
+        if !identity.charter.as_charter().ok_or(Error::BadCharter)?.roots.contains(&identity.signer.key()) {
+            return Err(Error::NotEntitled);
+        }
         let device = Self::open(platform, identity, settings)?;
-        device.store().mark_caught_up(device.trust()?.view())?;
+        let view = device.store().view()?;
+        if view.end() > 0 {
+            return Err(Error::NotEmpty);
+        }
+        device.store().mark_caught_up(&view)?;
         Ok(device)
     }
 
@@ -150,24 +158,24 @@ impl Device {
 
     /// Is this key trusted? A privileged request.
     pub fn is_trusted(&self, key: &Key) -> Result<bool, Error> {
-        Ok(self.fresh_trust()?.is_trusted(key)?)
+        Ok(self.fresh_trust()?.looks_trusted(key)?)
     }
 
     /// May this key act for this team? A privileged request.
     pub fn is_allowed(&self, key: &Key, team: &Scope) -> Result<bool, Error> {
         let trust = self.fresh_trust()?;
-        if !trust.is_trusted(key)? {
+        if !trust.looks_trusted(key)? {
             return Ok(false);
         }
         self.refuse_if_flooded(&trust, team)?;
-        Ok(trust.is_allowed(key, team)?)
+        Ok(trust.looks_allowed(key, team)?)
     }
 
     /// Which roster is in force? A privileged request.
     pub fn roster(&self, team: &Scope) -> Result<Option<InForce>, Error> {
         let trust = self.fresh_trust()?;
         self.refuse_if_flooded(&trust, team)?;
-        Ok(trust.roster(team)?)
+        Ok(trust.apparent_roster(team)?)
     }
 
     /// The roster versions in conflict, of one team or of all: by team, then highest version first.
@@ -199,6 +207,12 @@ impl Device {
     pub fn arrivals(&self, after: Position, limit: usize) -> Result<Arrivals, Error> {
         let (facts, next) = self.trust()?.view().arrivals(after, limit)?.ok_or(Error::UnknownCursor)?;
         Ok(Arrivals { facts, next })
+    }
+
+    /// The facts that wait for others that they name, in the order in which they came.
+    pub fn pending_facts(&self) -> Result<impl Iterator<Item = Result<Fact, Error>> + use<>, Error> {
+        let view = self.store().view()?;
+        Ok(view.pending()?.into_keys().map(move |at| Ok(view.read(at)?.fact)))
     }
 
     /// Calls `listener` after facts arrive, a meeting counts or ends, damage is found, or maintenance changes
@@ -251,12 +265,40 @@ impl Device {
         Ok(worked)
     }
 
-    /// Writes a snapshot to an empty disk, sharing files with it where that is possible.
+    /// Writes a snapshot to an empty disk, sharing files with it where that is possible. A device that has
+    /// caught up signs a [`Voucher`] for it.
     pub fn snapshot(&self, to: &dyn Disk) -> Result<(), Error> {
-        Ok(self.store().snapshot(to, self.charter())?)
+        if let Some(caught_up) = self.store().snapshot(to, self.charter())? {
+            Voucher::sign(&*self.0.identity.signer, &caught_up)?.write(to)?;
+        }
+        Ok(())
     }
 
     /// The verdicts as they stand, fresh or not. For looking, never for deciding.
+    ///
+    /// Nothing on it has the name of a privileged request, so that neither is called in mistake for the other:
+    ///
+    /// ```
+    /// # fn look(device: meetsync::Device, key: meetsync::fact::Key, team: meetsync::fact::Scope) {
+    /// let trust = device.trust().unwrap();
+    /// _ = (trust.looks_trusted(&key), trust.looks_allowed(&key, &team), trust.apparent_roster(&team));
+    /// # }
+    /// ```
+    /// ```compile_fail
+    /// # fn look(device: meetsync::Device, key: meetsync::fact::Key) {
+    /// _ = device.trust().unwrap().is_trusted(&key);
+    /// # }
+    /// ```
+    /// ```compile_fail
+    /// # fn look(device: meetsync::Device, key: meetsync::fact::Key, team: meetsync::fact::Scope) {
+    /// _ = device.trust().unwrap().is_allowed(&key, &team);
+    /// # }
+    /// ```
+    /// ```compile_fail
+    /// # fn look(device: meetsync::Device, team: meetsync::fact::Scope) {
+    /// _ = device.trust().unwrap().roster(&team);
+    /// # }
+    /// ```
     pub fn trust(&self) -> Result<Trust<'_>, Error> {
         Ok(self.0.ledger.trust()?)
     }
@@ -281,4 +323,11 @@ impl Device {
             tracing::warn!(%error, "could not store this device's own chain");
         }
     }
+}
+
+/// The charter is checked first, since a new store is bound to its id for good.
+fn open_ledger(disk: Arc<dyn Disk>, charter: &Fact, settings: &Settings) -> Result<Ledger, Error> {
+    let verified = fact::verify(charter.id(), std::slice::from_ref(charter)).into_iter().flatten().next();
+    let charter = verified.filter(|fact| fact.as_charter().is_some()).ok_or(Error::BadCharter)?;
+    Ok(Ledger::new(Store::open(disk, charter.id(), settings.store())?, charter, settings.ledger()))
 }

@@ -8,7 +8,7 @@ use crate::fact::MembersSecret;
 use crate::meeting::{Host, Meeting, Outcome, Report, Side};
 
 const TURNED_AWAY: &str = "the peer does not trust this device's key, or is in another network; once this \
-                           device is enrolled, let it dial its sponsor";
+                           device is enrolled, let it meet its sponsor";
 
 /// One side of a meeting, over any reliable byte stream.
 ///
@@ -17,6 +17,7 @@ const TURNED_AWAY: &str = "the peer does not trust this device's key, or is in a
 /// When it is over, or the link goes, call [`finish`](Self::finish). What crossed is kept either way.
 pub struct Session {
     device: Device,
+    side: Side,
     prelude: Prelude,
     meeting: Meeting,
 }
@@ -25,7 +26,8 @@ impl Device {
     /// Starts a meeting on a link that has just come up.
     pub fn meet(&self, side: Side) -> Result<Session, Error> {
         Ok(Session {
-            prelude: Prelude::new(self, side)?,
+            prelude: Prelude::new(self, side),
+            side,
             meeting: self.new_meeting(side)?,
             device: self.clone(),
         })
@@ -34,7 +36,7 @@ impl Device {
     fn new_meeting(&self, side: Side) -> Result<Meeting, Error> {
         let secret = match self.members_secret() {
             Some(secret) => secret.clone(),
-            // No handshake succeeds with this.
+            // It stands in until the knock is answered, for the patience and the report.
             None => MembersSecret::from_bytes(self.seed()?),
         };
         Ok(Meeting::new(&self.host(), &secret, side, self.seed()?)?)
@@ -66,7 +68,7 @@ impl Session {
     /// The next bytes for the peer, or `None` until more has been received.
     pub fn transmit(&mut self) -> Option<Vec<u8>> {
         let prelude = self.prelude.transmit();
-        if prelude.is_some() || self.prelude.holds_meeting_back() {
+        if prelude.is_some() || self.prelude.lacks_secret() {
             return prelude;
         }
         let bytes = self.meeting.transmit(&self.device.host());
@@ -81,7 +83,8 @@ impl Session {
 
     /// Whether there is nothing left to send or to wait for.
     pub fn is_over(&self) -> bool {
-        self.meeting.is_over() || self.prelude.is_turned_away() || self.patience().is_zero()
+        let is_over = self.meeting.is_over() || self.prelude.is_turned_away();
+        (is_over && !self.prelude.has_unsent()) || self.patience().is_zero()
     }
 
     /// Whether the peer has proved a key that earns it a full meeting.
@@ -110,13 +113,10 @@ impl Session {
     }
 
     fn receive_prelude(&mut self, bytes: &[u8]) {
-        let has_knocked = self.prelude.holds_meeting_back();
-        let rest = self.prelude.receive(&self.device, bytes);
-        if !self.prelude.is_over() {
-            return;
-        }
-        if has_knocked {
-            match self.device.new_meeting(Side::Dialer) {
+        let lacked_secret = self.prelude.lacks_secret();
+        let Some(rest) = self.prelude.receive(&self.device, bytes) else { return };
+        if lacked_secret {
+            match self.device.new_meeting(self.side) {
                 Ok(meeting) => self.meeting = meeting,
                 Err(error) => tracing::warn!(%error, "could not begin the meeting after the knock"),
             }

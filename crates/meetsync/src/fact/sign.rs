@@ -19,6 +19,7 @@ pub(crate) enum Purpose {
     Handover = 5,
     LargeFact = 6,
     Knock = 7,
+    Snapshot = 8,
 }
 
 impl Purpose {

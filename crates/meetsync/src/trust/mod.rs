@@ -16,8 +16,10 @@ mod rosters;
 mod search;
 mod shares;
 mod teams;
+mod unsettled;
 mod validity;
 mod verdicts;
+mod waiting;
 mod window;
 
 pub use intake::{Intake, Refusal};

@@ -42,7 +42,11 @@ pub fn found(context: &Context, roots: &[KeyName], quorum: Option<u8>, carry: &C
     let credentials = Credentials { charter, chain: Vec::new(), members_secret: Some(members_secret) };
     // The store first: credentials without it would make a founder who waits for ever to catch up.
     let platform = Platform::system(&folder.store()).at(&folder.store())?;
-    Device::found(platform, credentials.clone().identity(Arc::new(secret)), folder.config()?.settings())?;
+    Device::found(
+        platform,
+        credentials.clone().identity(Arc::new(secret)),
+        folder.config_despite_mistakes().settings(),
+    )?;
     folder.write_credentials(&credentials)?;
 
     let network = credentials.charter.id();
@@ -124,7 +128,7 @@ pub fn request(
 pub fn show(context: &Context, request: &Request, carry: &Carry) -> Result<Exit> {
     let (Request { consent, sponsor, .. }, text) = (request, request.to_text());
     context.output.advise(&format!(
-        "This device's key is {}\nOn the sponsor's device, {}, run `meetsync enroll` with this. Then dial that device from this one.",
+        "This device's key is {}\nOn the sponsor's device, {}, run `meetsync enroll` with this. Then meet that device.",
         consent.key,
         context.names().label(sponsor)
     ));

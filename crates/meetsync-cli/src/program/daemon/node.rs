@@ -44,9 +44,9 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn open(folder: &DeviceFolder) -> Result<Self, FolderError> {
+    pub fn open(folder: &DeviceFolder, config: Config) -> Result<Self, FolderError> {
         let lock = folder.lock()?;
-        let (identity, config) = (folder.identity()?, folder.config()?);
+        let identity = folder.identity()?;
         let Identity { signer, charter, chain, members_secret } = identity.clone();
         let credentials = Credentials { charter, chain, members_secret };
         let platform = Platform::system(&folder.store()).at(&folder.store())?;

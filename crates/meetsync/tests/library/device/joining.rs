@@ -41,7 +41,9 @@ fn an_enrolled_device_gets_the_secret_and_catches_up_in_its_first_meeting() {
         let new = invited(&member);
         assert_eq!(meet(&new, &sponsor).map(|report| report.outcome), [Outcome::Complete; 2]);
         assert_eq!(new.credentials(&member.key()).unwrap().members_secret, Some(members_secret()));
-        assert_eq!(meet(&sponsor, &new)[0].outcome, Outcome::Complete);
+        let dialed = invited(&member);
+        assert_eq!(meet(&sponsor, &dialed).map(|report| report.outcome), [Outcome::Complete; 2]);
+        assert_eq!(dialed.members_secret(), Some(&members_secret()));
     }
 }
 
@@ -58,6 +60,7 @@ fn no_stranger_subkey_revoked_or_cut_off_key_gets_the_secret() {
         let new = invited(&member);
         let [dialer, listener] = meet(&new, &sponsor);
         assert_eq!((dialer.outcome, dialer.peer, listener.peer), (Outcome::Refused, None, None));
+        assert_eq!(meet(&sponsor, &new)[1].outcome, Outcome::Refused);
         assert_eq!(new.members_secret(), None);
         assert!(sponsor.credentials(&member.key()).ok().is_none_or(|held| held.members_secret.is_none()));
     }
@@ -93,16 +96,27 @@ fn every_knock_is_answered_alike_and_no_two_answers_are_the_same() {
     let knocks =
         [good.clone(), good.clone(), knock_of(&invited(&Member::founder("other"))), vec![0; good.len()]];
     let answers = knocks.map(|knock| answer_of(&listener, &knock));
-    assert!(answers.iter().all(|answer| answer.len() == 80));
-    assert_ne!(answers[0][..32], answers[1][..32]);
+    assert!(answers.iter().all(|answer| answer.len() == 82));
+    assert_ne!(answers[0][..34], answers[1][..34]);
 }
 
 #[test]
-fn a_device_without_the_secret_cannot_be_dialed_and_a_wrong_secret_is_refused() {
+fn two_devices_without_the_secret_part_and_one_keeps_little_while_it_waits() {
     let [root, second, _] = roots();
-    let reports = meet(&Phone::caught_up(&root), &invited(&second));
-    assert_eq!(reports.map(|report| report.peer), [None; 2]);
+    let reports = meet(&invited(&root), &invited(&second));
+    assert_eq!(reports.map(|report| report.outcome), [Outcome::Refused; 2]);
 
+    let mut session = invited(&second).meet(Side::Listener).unwrap();
+    for _ in 0..70 {
+        session.receive(&[1; 1024]);
+        session.transmit();
+    }
+    assert!(session.is_over());
+}
+
+#[test]
+fn a_wrong_secret_is_refused() {
+    let [root, second, _] = roots();
     let members_secret = Some(MembersSecret::from_bytes([2; 32]));
     assert!(matches!(
         open(Identity { members_secret: members_secret.clone(), ..root.identity() }),

@@ -3,5 +3,6 @@ mod explain;
 mod export;
 mod freshness;
 mod joining;
+mod opening;
 mod rescue;
 mod signing;

@@ -101,8 +101,8 @@ fn facts_still_give_the_same_verdicts() {
     assert_eq!(phone.add(&facts), vec![Intake::Stored; facts.len()]);
     let standings = ["admin", "tablet", "subkey", "stolen"].map(|name| phone.standing(key(name)));
     assert_eq!(standings, [Standing::Trusted, Standing::Trusted, Standing::Revoked, Standing::Revoked]);
-    assert!(phone.trust().unwrap().is_allowed(&key("tablet"), &scope("north/team-17")).unwrap());
-    assert_eq!(phone.trust().unwrap().roster(&scope("north")).unwrap().unwrap().members.len(), 520);
+    assert!(phone.trust().unwrap().looks_allowed(&key("tablet"), &scope("north/team-17")).unwrap());
+    assert_eq!(phone.trust().unwrap().apparent_roster(&scope("north")).unwrap().unwrap().members.len(), 520);
 }
 
 #[test]
