@@ -130,7 +130,7 @@ fn joining_takes_two_steps_and_the_members_secret_survives_a_wipe() {
     let (root, phone) = (Device::founder(), Device::new());
     let members_secret = |device: &Device| device.folder().credentials().unwrap().unwrap().members_secret;
     let request = text(&phone.ok(&["join", &text(&root.ok(&["invite"])["invitation"])])["request"]);
-    root.ok(&["enroll", &request, "--even-if-stale"]);
+    root.ok(&["enroll", &request, "--even-if-stale", "--yes"]);
     assert_eq!(members_secret(&phone), None);
     phone.meet(&root.serve());
     assert_eq!(members_secret(&phone).unwrap(), members_secret(&root).unwrap());
@@ -144,7 +144,7 @@ fn joining_takes_two_steps_and_the_members_secret_survives_a_wipe() {
 fn a_running_device_keeps_the_secret_from_its_welcome() {
     let (root, phone) = (Device::founder(), Device::new());
     let request = text(&phone.ok(&["join", &text(&root.ok(&["invite"])["invitation"])])["request"]);
-    let welcome = text(&root.ok(&["enroll", &request, "--even-if-stale"])["welcome"]);
+    let welcome = text(&root.ok(&["enroll", &request, "--even-if-stale", "--yes"])["welcome"]);
     let daemon = phone.serve();
     phone.ok(&["accept", &welcome]);
     assert!(phone.folder().credentials().unwrap().unwrap().members_secret.is_some());

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use meetsync::fact::{Consent, Fact, FactId, Guardians, Handover, Key};
-use meetsync::platform::SystemEntropy;
 use meetsync::ticket::{self, Ticket, Welcome};
 use meetsync::trust::Standing;
 
@@ -105,6 +104,6 @@ impl Device {
 
     /// The credentials of `key` as a text: for a further root, a subkey, or a device that cannot meet this one.
     pub fn welcome(&self, key: Key) -> Result<String> {
-        Ok(Welcome::new(&self.inner()?.credentials(&key)?, &[key], &SystemEntropy)?.to_text())
+        Ok(Welcome::new(&self.inner()?.credentials(&key)?, &[key]).to_text())
     }
 }

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from meetsync import (
     Authority, Device, Event, EventListener, Guardians, Intake, MeetsyncError, Outcome, Progress, Role,
-    Settings, Side, Signer, Staleness, Standing, provision,
+    Settings, Side, Signer, Staleness, Standing, printable_label, provision,
 )
 from support import GIVE_UP_SECONDS, Events, NetworkTest, OpenSslKey, new_signer
 

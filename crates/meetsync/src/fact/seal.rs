@@ -30,7 +30,7 @@ impl Recipient {
         Some(Self(CompressedEdwardsY(key.0).decompress()?.to_montgomery().0))
     }
 
-    /// `None` if the key has small order. The seed must be random, and used once.
+    /// `None` if the key has small order. The seed must be secret, and never used for another plaintext.
     pub fn seal(&self, plaintext: &[u8], seed: [u8; 32]) -> Option<Vec<u8>> {
         let key = Deserializable::from_bytes(&self.0).ok()?;
         let (ephemeral, ciphertext) =

@@ -15,12 +15,11 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::device::{Credentials, Error, RevocationPlan};
+use crate::device::{Credentials, RevocationPlan};
 use crate::fact::seal::Recipient;
 use crate::fact::{
     self, Consent, Cosignature, Fact, Guardians, Handover, Key, MembersSecret, NetworkId, Signer,
 };
-use crate::platform::Entropy;
 pub use nickname::{BadNickname, MIN_PREFIX_DIGITS, Nickname, OWN_NAME, is_key_prefix};
 
 const PREFIX: &str = "meetsync-";
@@ -108,16 +107,15 @@ pub struct Welcome {
 
 impl Welcome {
     /// If the credentials hold the members' secret, only the `recipients` can read it.
-    pub fn new(credentials: &Credentials, recipients: &[Key], entropy: &dyn Entropy) -> Result<Self, Error> {
-        let mut sealed_secrets = Vec::new();
-        if let Some(secret) = &credentials.members_secret {
+    pub fn new(credentials: &Credentials, recipients: &[Key]) -> Self {
+        let seal = |key: &Key| {
+            let secret = credentials.members_secret.as_ref()?;
+            // So that a welcome printed again is the same. Only those who have the secret can work this out.
+            let seed = blake3::keyed_hash(&secret.derive("meetsync 2 welcome"), &key.0);
             // A key that cannot be sealed to cannot sign either, so no device has it.
-            for recipient in recipients.iter().filter_map(Recipient::of_signing_key) {
-                sealed_secrets
-                    .extend(recipient.seal(secret.expose(), entropy.seed().map_err(Error::Entropy)?));
-            }
-        }
-        Ok(Self { facts: credentials.fact_file(), sealed_secrets })
+            Recipient::of_signing_key(key)?.seal(secret.expose(), seed.into())
+        };
+        Self { facts: credentials.fact_file(), sealed_secrets: recipients.iter().filter_map(seal).collect() }
     }
 
     /// They lack the members' secret if the signer cannot [unseal](Signer::unseal) it.

@@ -50,7 +50,7 @@ pub fn found(context: &Context, roots: &[KeyName], quorum: Option<u8>, carry: &C
     folder.write_credentials(&credentials)?;
 
     let network = credentials.charter.id();
-    let welcome = Welcome::new(&credentials, &others, &SystemEntropy)?.to_text();
+    let welcome = Welcome::new(&credentials, &others).to_text();
     let value = json!({ "network": network, "key": key, "welcome": welcome });
     let summary = format!("Founded the network {network}\nThis device is its root {key}");
     if others.is_empty() {

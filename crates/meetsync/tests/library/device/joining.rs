@@ -5,7 +5,7 @@ use std::sync::Arc;
 use meetsync::device::Credentials;
 use meetsync::fact::{Key, MembersSecret, Role, SecretKey, SignError, Signature, Signer};
 use meetsync::meeting::{Outcome, Side};
-use meetsync::platform::{MemoryDisk, SystemEntropy};
+use meetsync::platform::MemoryDisk;
 use meetsync::ticket::Welcome;
 use meetsync::{Device, Error, Identity, Platform};
 
@@ -125,7 +125,7 @@ fn a_wrong_secret_is_refused() {
     let forged = Credentials { charter: root.charter.clone(), chain: Vec::new(), members_secret };
     assert_eq!(Credentials::decode(&forged.encode()), None);
     assert!(invited(&second).adopt(&forged).is_err());
-    let welcome = Welcome::new(&forged, &[second.key()], &SystemEntropy).unwrap();
+    let welcome = Welcome::new(&forged, &[second.key()]);
     assert_eq!(welcome.credentials_for(second.identity().signer).unwrap().members_secret, None);
 }
 
@@ -133,7 +133,7 @@ fn a_wrong_secret_is_refused() {
 fn only_its_recipient_can_read_the_secret_in_a_welcome() {
     let [root, second, third] = roots();
     let credentials = Phone::of(&root).credentials(&second.key()).unwrap();
-    let welcome = Welcome::new(&credentials, &[second.key()], &SystemEntropy).unwrap();
+    let welcome = Welcome::new(&credentials, &[second.key()]);
     let read_by = |signer| welcome.credentials_for(signer).unwrap().members_secret;
     assert_eq!(read_by(second.identity().signer), Some(members_secret()));
     assert_eq!(read_by(third.identity().signer), None);

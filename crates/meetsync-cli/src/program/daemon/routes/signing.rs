@@ -3,6 +3,7 @@
 use axum::extract::State;
 use meetsync::device::{Credentials, RevocationPlan, Terms, WhenStale};
 use meetsync::fact::Cosignature;
+use meetsync::ticket::{Ticket, Welcome};
 use meetsync::trust::Preview;
 use meetsync::{Device, Error};
 use meetsync_cli::api::{
@@ -10,8 +11,8 @@ use meetsync_cli::api::{
     KeyQuery, RevokeRequest, RosterRequest,
 };
 
+use super::Shared;
 use super::plumbing::{Json, Query, Reply, answer, bad_request};
-use super::{Shared, welcomes};
 
 /// Signs an enrollment.
 #[utoipa::path(
@@ -28,7 +29,7 @@ pub async fn enroll(State(node): Shared, Json(request): Json<EnrollRequest>) -> 
         let credentials = Credentials { chain, ..device.credentials(&key)? };
         Ok(Enrolled {
             enrollment: fact.into(),
-            welcome: welcomes::text(&credentials, key)?,
+            welcome: Welcome::new(&credentials, &[key]).to_text(),
             credentials: [vec![credentials.charter], credentials.chain].concat(),
         })
     })

@@ -2,9 +2,6 @@
 
 use axum::extract::State;
 use meetsync::Error;
-use meetsync::device::Credentials;
-use meetsync::fact::Key;
-use meetsync::platform::SystemEntropy;
 use meetsync::ticket::{Ticket, Welcome};
 use meetsync::trust::Intake;
 use meetsync_cli::api::{ErrorCode, FactList, KeyQuery, WelcomeTicket};
@@ -15,7 +12,10 @@ use super::plumbing::{Json, Query, Reply, answer, bad_request};
 /// The welcome of an enrolled key. It has the members' secret if the key is trusted, and is no subkey.
 #[utoipa::path(get, path = "/v1/welcome", params(KeyQuery), responses((status = OK, body = WelcomeTicket)))]
 pub async fn welcome(State(node): Shared, Query(KeyQuery { key }): Query<KeyQuery>) -> Reply {
-    answer(node, move |node| Ok(WelcomeTicket { welcome: text(&node.device.credentials(&key)?, key)? })).await
+    answer(node, move |node| {
+        Ok(WelcomeTicket { welcome: Welcome::new(&node.device.credentials(&key)?, &[key]).to_text() })
+    })
+    .await
 }
 
 /// Takes a welcome for this device's key, and returns the chain that it held.
@@ -40,8 +40,4 @@ pub async fn accept(State(node): Shared, Json(WelcomeTicket { welcome }): Json<W
         Ok(FactList { facts: credentials.chain })
     })
     .await
-}
-
-pub fn text(credentials: &Credentials, key: Key) -> Result<String, Error> {
-    Ok(Welcome::new(credentials, &[key], &SystemEntropy)?.to_text())
 }
