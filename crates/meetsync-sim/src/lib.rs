@@ -13,6 +13,7 @@
 //! | [`link`] | a meeting between two nodes, one of which may lie |
 //! | [`fleet`] | draws what happens next; then ends the faults and demands agreement |
 //! | [`fuzzing`] | the bodies of the fuzz targets |
+//! | [`search`] | searches for the flood that does the most harm, over a virtual radio |
 
 pub mod checks;
 pub mod fleet;
@@ -21,6 +22,7 @@ pub mod link;
 pub mod machine;
 pub mod node;
 pub mod record;
+pub mod search;
 pub mod world;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};

@@ -3,11 +3,15 @@ use std::process::ExitCode;
 use clap::Parser;
 use indicatif::{ParallelProgressIterator, ProgressBar};
 use meetsync_sim::record::Counts;
+use meetsync_sim::search;
 use rayon::prelude::*;
 
 /// Runs fleets of devices under faults, and checks every promise. RAYON_NUM_THREADS limits the cores used.
 #[derive(Parser)]
+#[command(args_conflicts_with_subcommands = true)]
 struct Options {
+    #[command(subcommand)]
+    command: Option<Command>,
     /// Replay this one seed, with a trace.
     #[arg(long, conflicts_with_all = ["seeds", "from"])]
     seed: Option<u64>,
@@ -19,8 +23,27 @@ struct Options {
     from: u64,
 }
 
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Searches for the floods that do the most harm. Exits with 1 if one breaks a contract.
+    Floods(search::command::Options),
+}
+
 fn main() -> ExitCode {
     let options = Options::parse();
+    match &options.command {
+        None => run_seeds(&options),
+        Some(Command::Floods(floods)) => match floods.run() {
+            Ok(held) => ExitCode::from(u8::from(!held)),
+            Err(error) => {
+                eprintln!("error: {error}");
+                ExitCode::from(2)
+            }
+        },
+    }
+}
+
+fn run_seeds(options: &Options) -> ExitCode {
     let seeds: Vec<u64> = match options.seed {
         Some(seed) => vec![seed],
         None => (options.from..options.from.saturating_add(options.seeds)).collect(),

@@ -1,3 +1,4 @@
+mod floods;
 mod found;
 mod fuzzing;
 mod seeds;

@@ -1,0 +1,265 @@
+//! Draws shapes at random, and varies them. Many come out unsound or too costly, and the caller draws again.
+//!
+//! Sizes are drawn over every order of magnitude, and none is chosen with the product's constants in mind.
+
+use fastrand::Rng;
+
+use super::network::{NEWCOMER, REGIONS, Seat, TEAMS};
+use super::shape::{
+    Flood, Grinding, Holders, Junk, KeyRole, Lookalike, MAX_GROUND_BITS, MAX_HOPS, MAX_LEVELS,
+    MAX_ROSTER_MEMBERS, RevokedOn, Revoker, Shape, Thief,
+};
+use crate::machine::one_in;
+
+const MAX_THIEVES: usize = 3;
+const MAX_FLOODS: usize = 3;
+const KEY_POOLS: u8 = 3;
+
+pub struct Draw {
+    pub dice: Rng,
+    pub max_facts: u32,
+}
+
+impl Draw {
+    pub fn shape(&mut self) -> Shape {
+        let target = self.seat(None);
+        Shape {
+            target,
+            revoker: self.one_of([Revoker::Sponsor, Revoker::Root, Revoker::Guardians, Revoker::Itself]),
+            thieves: (0..self.dice.usize(1..=MAX_THIEVES)).map(|_| self.thief(target)).collect(),
+            giver_dials: (0..self.dice.usize(1..=MAX_HOPS)).map(|_| self.dice.bool()).collect(),
+        }
+    }
+
+    /// One change, and with falling odds a few more, since some gains need two at once.
+    pub fn variation(&mut self, shape: &Shape) -> Shape {
+        let mut shape = shape.clone();
+        loop {
+            self.vary_shape(&mut shape);
+            if self.dice.bool() {
+                return shape;
+            }
+        }
+    }
+
+    /// Where a key sits matters mostly in relation to another, so half are in the same team or region.
+    fn seat(&mut self, near: Option<Seat>) -> Seat {
+        let team = match near.filter(|_| self.dice.bool()) {
+            Some(seat) if self.dice.bool() => return seat,
+            Some(Seat::Admin { team } | Seat::Device { team, .. }) => team,
+            Some(Seat::Coordinator { region }) => region + REGIONS * self.dice.usize(..TEAMS / REGIONS),
+            None => self.dice.usize(..TEAMS),
+        };
+        let number = if one_in(&mut self.dice, 3) { NEWCOMER } else { self.dice.usize(..NEWCOMER) };
+        self.one_of([
+            Seat::Coordinator { region: team % REGIONS },
+            Seat::Admin { team },
+            Seat::Device { team, number },
+        ])
+    }
+
+    fn thief(&mut self, target: Seat) -> Thief {
+        let mut thief = Thief {
+            seat: self.seat(Some(target)),
+            second_sponsor: one_in(&mut self.dice, 3).then(|| self.seat(Some(target))),
+            revoked_on: self.one_of([RevokedOn::Nobody, RevokedOn::Carrier, RevokedOn::Everyone]),
+            revoked_first: self.dice.bool(),
+            floods: Vec::new(),
+        };
+        thief.floods = (0..self.dice.usize(1..=MAX_FLOODS)).map(|_| self.flood_for(&thief)).collect();
+        thief
+    }
+
+    /// Drawing again here keeps the thieves with few rights, or many floods, from being rare.
+    fn flood_for(&mut self, thief: &Thief) -> Flood {
+        loop {
+            let flood = self.flood();
+            if flood.check(thief).is_ok() {
+                return flood;
+            }
+        }
+    }
+
+    fn flood(&mut self) -> Flood {
+        // Small floods do little, and large ones can be varied down, so the larger of two is taken.
+        let mut size = self.size(self.max_facts).max(self.size(self.max_facts));
+        let levels = self.size(MAX_LEVELS as u32 + 1) - 1;
+        let mut level = |_| {
+            let fan_out = self.size(size);
+            size /= fan_out;
+            fan_out
+        };
+        Flood {
+            fan_out: (0..levels).map(&mut level).collect(),
+            each: if one_in(&mut self.dice, 10) { 0 } else { size },
+            under_second_sponsor: self.dice.bool(),
+            leaf_role: self.role(),
+            grinding: Grinding {
+                bits: if self.dice.bool() { 0 } else { self.dice.u8(1..=MAX_GROUND_BITS) },
+                like: self.one_of([
+                    Lookalike::Target,
+                    Lookalike::Revoker,
+                    Lookalike::LowestKey,
+                    Lookalike::HighestKey,
+                ]),
+            },
+            key_pool: self.dice.u8(..KEY_POOLS),
+            shares_keys: one_in(&mut self.dice, 4),
+            junk: self.junk(),
+            holders: self.one_of([
+                Holders::Carrier,
+                Holders::Others,
+                Holders::Everyone,
+                Holders::Alternating,
+            ]),
+            keys_are_known: one_in(&mut self.dice, 3),
+            late_percent: self.one_of([0, 1, 10, 50, 100]),
+        }
+    }
+
+    fn junk(&mut self) -> Junk {
+        let (role, flag) = (self.role(), self.dice.bool());
+        let members = self.size(MAX_ROSTER_MEMBERS.into()) as u16;
+        self.one_of([
+            Junk::Enrollments(role),
+            Junk::RevokedKeys { role, by_themselves: flag },
+            Junk::RepeatedRevocations { by_itself: flag },
+            Junk::Rosters { members, conflicting: flag },
+            Junk::HonestKeysRevoked,
+            Junk::AccompliceEnrolled,
+        ])
+    }
+
+    fn vary_shape(&mut self, shape: &mut Shape) {
+        let (index, other) = (self.dice.usize(..shape.thieves.len()), self.shape());
+        match self.dice.u8(..20) {
+            0 => shape.target = self.seat(Some(shape.thieves[index].seat)),
+            1 => shape.revoker = other.revoker,
+            2 => shape.giver_dials = other.giver_dials,
+            3 if shape.thieves.len() < MAX_THIEVES => shape.thieves.push(self.thief(shape.target)),
+            4 if shape.thieves.len() > 1 => _ = shape.thieves.remove(index),
+            _ => self.vary_thief(&mut shape.thieves[index], shape.target),
+        }
+    }
+
+    fn vary_thief(&mut self, thief: &mut Thief, target: Seat) {
+        let (index, other) = (self.dice.usize(..thief.floods.len()), self.thief(target));
+        match self.dice.u8(..20) {
+            0 => thief.seat = other.seat,
+            1 => thief.second_sponsor = other.second_sponsor,
+            2 => (thief.revoked_on, thief.revoked_first) = (other.revoked_on, other.revoked_first),
+            3 | 4 if thief.floods.len() < MAX_FLOODS => thief.floods.push(self.flood_for(thief)),
+            5 if thief.floods.len() > 1 => _ = thief.floods.remove(index),
+            6 => thief.floods[index] = self.flood_for(thief),
+            _ => self.vary_flood(&mut thief.floods[index]),
+        }
+    }
+
+    fn vary_flood(&mut self, flood: &mut Flood) {
+        let other = self.flood();
+        let factor = (self.dice.f64() * 6.0 - 2.5).exp2();
+        let scaled = |count: u32, factor: f64| ((f64::from(count.max(1)) * factor).round() as u32).max(1);
+        let level = self.dice.usize(..flood.fan_out.len().max(1));
+        match (self.dice.u8(..18), flood.fan_out.get_mut(level)) {
+            (0, _) => flood.under_second_sponsor ^= true,
+            (1, _) => flood.leaf_role = other.leaf_role,
+            (2, _) => flood.grinding = other.grinding,
+            (3, _) => (flood.key_pool, flood.shares_keys) = (other.key_pool, other.shares_keys),
+            (4 | 5, _) => flood.junk = other.junk,
+            (6, _) => flood.holders = other.holders,
+            (7, _) => flood.keys_are_known ^= true,
+            (8, _) => flood.late_percent = other.late_percent,
+            (9, _) => {
+                let fan_out = self.size(flood.each.max(1));
+                flood.fan_out.insert(self.dice.usize(..=flood.fan_out.len()), fan_out);
+                flood.each /= fan_out;
+            }
+            (10, Some(_)) => flood.each = flood.each.saturating_mul(flood.fan_out.remove(level)),
+            (11 | 12, Some(fan_out)) => *fan_out = scaled(*fan_out, factor),
+            (13 | 14, Some(fan_out)) => {
+                (*fan_out, flood.each) = (scaled(*fan_out, factor), scaled(flood.each, factor.recip()));
+            }
+            _ => flood.each = scaled(flood.each, factor),
+        }
+    }
+
+    fn role(&mut self) -> KeyRole {
+        self.one_of([KeyRole::Admin, KeyRole::Device, KeyRole::Subkey])
+    }
+
+    /// From 1 to `most`.
+    fn size(&mut self, most: u32) -> u32 {
+        ((f64::from(most) + 1.0).powf(self.dice.f64()) as u32).clamp(1, most.max(1))
+    }
+
+    fn one_of<T: Copy, const N: usize>(&mut self, choices: [T; N]) -> T {
+        choices[self.dice.usize(..N)]
+    }
+}
+
+/// Each shape that is one step simpler. Some may be unsound.
+pub fn simplifications(shape: &Shape) -> Vec<Shape> {
+    let mut simpler = Vec::new();
+    let mut offer = |change: &dyn Fn(&mut Shape)| {
+        let mut changed = shape.clone();
+        change(&mut changed);
+        if changed != *shape {
+            simpler.push(changed);
+        }
+    };
+    for (t, thief) in shape.thieves.iter().enumerate() {
+        offer(&|shape| _ = shape.thieves.remove(t));
+        (0..thief.floods.len()).for_each(|f| offer(&|shape| _ = shape.thieves[t].floods.remove(f)));
+    }
+    offer(&|shape| _ = shape.giver_dials.pop());
+    for (t, thief) in shape.thieves.iter().enumerate() {
+        offer(&|shape| {
+            shape.thieves[t].second_sponsor = None;
+            shape.thieves[t].floods.iter_mut().for_each(|flood| flood.under_second_sponsor = false);
+        });
+        for f in 0..thief.floods.len() {
+            offer(&|shape| shape.thieves[t].floods[f].grinding.bits = 0);
+            offer(&|shape| shape.thieves[t].floods[f].shares_keys = false);
+            offer(&|shape| shape.thieves[t].floods[f].keys_are_known = false);
+        }
+    }
+    simpler
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+    use std::mem::discriminant;
+
+    use super::*;
+    use crate::checks::Model;
+    use crate::search::handout::Handout;
+    use crate::search::junk::Forge;
+    use crate::search::network::{NETWORK, TRAVELLERS};
+
+    /// Devices would drop invalid junk, and the search would pass with nothing in its way.
+    #[test]
+    fn every_kind_of_junk_is_drawn_and_all_of_it_is_valid() {
+        let (mut draw, forge) = (Draw { dice: Rng::with_seed(0), max_facts: 100 }, Forge::new());
+        let varied = std::iter::repeat_with(|| {
+            let shape = draw.shape();
+            draw.variation(&shape)
+        });
+        let mut kinds = HashSet::new();
+        for shape in varied.filter(|shape| shape.cost() <= 100.0 && shape.check().is_ok()).take(200) {
+            let floods = shape.thieves.iter().flat_map(|thief| &thief.floods);
+            kinds.extend(floods.map(|flood| discriminant(&flood.junk)));
+            let handout = Handout::sign(&shape, &forge);
+            for traveller in 0..2 {
+                let facts = handout.batches(traveller).concat();
+                let model = Model::of(NETWORK.history.iter().chain(&facts));
+                assert!(facts.iter().all(|fact| model.holds(fact)), "{shape:?}");
+                assert!(
+                    TRAVELLERS.iter().all(|seat| model.is_trusted_peer(seat.member().key())),
+                    "{shape:?}"
+                );
+            }
+        }
+        assert_eq!(kinds.len(), 6);
+    }
+}

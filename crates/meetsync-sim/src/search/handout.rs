@@ -1,0 +1,123 @@
+//! Which facts each traveller is handed before the meetings, and in what order.
+//!
+//! The order matters, since devices favour the keys that they have known longest and the revocations that
+//! came last.
+
+use std::collections::HashSet;
+
+use itertools::Itertools;
+
+use super::junk::{Forge, Item, Setting};
+use super::library::{self, Fact, FactId};
+use super::network::{NETWORK, Seat};
+use super::shape::{Flood, Holders, Lookalike, RevokedOn, Revoker, Shape, Thief};
+use crate::world::cast::Member;
+
+/// A sound shape with all its facts signed.
+pub struct Handout<'a> {
+    shape: &'a Shape,
+    pub revocation: Fact,
+    pub news: Vec<Fact>,
+    floods: Vec<(&'a Flood, Vec<Item>)>,
+}
+
+impl<'a> Handout<'a> {
+    pub fn sign(shape: &'a Shape, forge: &Forge) -> Self {
+        let (revoker, cosigners) = revokers(shape.target, shape.revoker);
+        let mut floods = Vec::new();
+        for (index, thief) in shape.thieves.iter().enumerate() {
+            let second = second_enrollment(thief);
+            let victims = shape.victims_of(thief.seat).into_iter().map(Seat::member).collect_vec();
+            for flood in &thief.floods {
+                let setting = Setting {
+                    thief: second
+                        .as_ref()
+                        .filter(|_| flood.under_second_sponsor)
+                        .unwrap_or(thief.seat.member()),
+                    accomplice: shape.accomplice_of(index).member(),
+                    victims: &victims,
+                    first_byte: match flood.grinding.like {
+                        Lookalike::Target => shape.target.member().key().0[0],
+                        Lookalike::Revoker => revoker.key().0[0],
+                        Lookalike::LowestKey => u8::MIN,
+                        Lookalike::HighestKey => u8::MAX,
+                    },
+                };
+                floods.push((flood, forge.sign(flood, &setting)));
+            }
+        }
+        let revocation = library::revoke(revoker, shape.target.member(), &cosigners, 0);
+        Self { shape, revocation, news: NETWORK.news(&shape.stolen()), floods }
+    }
+
+    /// What a traveller gets on top of the history. The carrier is traveller 0.
+    pub fn batches(&self, traveller: usize) -> Vec<Vec<Fact>> {
+        let second_enrollments = self.shape.thieves.iter().flat_map(second_enrollment);
+        let mut opening = second_enrollments.flat_map(|thief| thief.chain).collect_vec();
+        opening.extend(self.revocations_of_thieves(traveller, true));
+
+        let mut middle = self.shape.target.member().chain.clone();
+        middle.extend(self.revocations_of_thieves(traveller, false));
+        if traveller == 0 {
+            middle.extend(self.news.iter().chain([&self.revocation]).cloned());
+        }
+
+        let junk =
+            |is_late| self.floods.iter().map(move |(flood, items)| share(flood, items, traveller, is_late));
+        let mut handed: HashSet<FactId> = NETWORK.history.iter().map(Fact::id).collect();
+        let batches = [opening].into_iter().chain(junk(false)).chain([middle]).chain(junk(true));
+        batches
+            .update(|batch| batch.retain(|fact| handed.insert(fact.id())))
+            .filter(|batch| !batch.is_empty())
+            .collect()
+    }
+
+    fn revocations_of_thieves(&self, traveller: usize, first: bool) -> Vec<Fact> {
+        let is_handed = |thief: &&Thief| match thief.revoked_on {
+            RevokedOn::Nobody => false,
+            RevokedOn::Carrier => traveller == 0 && thief.revoked_first == first,
+            RevokedOn::Everyone => thief.revoked_first == first,
+        };
+        let revoke = |thief: &Thief| library::revoke(sponsor(thief.seat), thief.seat.member(), &[], 0);
+        self.shape.thieves.iter().filter(is_handed).map(revoke).collect()
+    }
+}
+
+/// A traveller's part of the early or the late items, each after its chain.
+fn share(flood: &Flood, items: &[Item], traveller: usize, is_late: bool) -> Vec<Fact> {
+    let early = items.len() - items.len() * usize::from(flood.late_percent) / 100;
+    let mut facts = Vec::new();
+    for (index, item) in items.iter().enumerate().filter(|(index, _)| (*index >= early) == is_late) {
+        let is_holder = match flood.holders {
+            Holders::Carrier => traveller == 0,
+            Holders::Others => traveller != 0,
+            Holders::Everyone => true,
+            Holders::Alternating => index % 2 == traveller % 2,
+        };
+        let is_handed =
+            |fact: &&Fact| is_holder || (flood.keys_are_known && library::enrolled_key(fact).is_some());
+        facts.extend(item.leaf.chain.iter().chain(&*item.facts).filter(is_handed).cloned());
+    }
+    facts
+}
+
+fn second_enrollment(thief: &Thief) -> Option<Member> {
+    Some(library::enroll(thief.second_sponsor?.member(), thief.seat.member(), thief.role().into(), 0))
+}
+
+fn sponsor(seat: Seat) -> &'static Member {
+    seat.sponsor().map_or_else(|| seat.root(), Seat::member)
+}
+
+/// The author and the cosigners.
+fn revokers(target: Seat, revoker: Revoker) -> (&'static Member, Vec<&'static Member>) {
+    match (revoker, target) {
+        (Revoker::Guardians, Seat::Admin { team }) => {
+            let [author, cosigner] = [0, 1].map(|number| Seat::Device { team, number }.member());
+            (author, vec![cosigner])
+        }
+        (Revoker::Sponsor | Revoker::Guardians, _) => (sponsor(target), Vec::new()),
+        (Revoker::Root, _) => (target.root(), Vec::new()),
+        (Revoker::Itself, _) => (target.member(), Vec::new()),
+    }
+}

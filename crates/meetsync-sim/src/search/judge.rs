@@ -1,0 +1,320 @@
+//! Measures a record of meetings against the contracts.
+//!
+//! The record has only what each device held, when it came, and what the device answered. The limits are the
+//! design's, and none is a constant of the product.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::fmt;
+use std::time::Duration;
+
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use super::library::{Fact, FactId, Key, enrolled_key, revoked_key};
+use super::radio::Radio;
+use super::shape::{RevokedOn, Shape};
+use crate::checks::Model;
+
+/// A revocation must be in force within this many round trips, plus its key's depth.
+const REVOCATION_ROUND_TRIPS: usize = 5;
+const NEWS_SECONDS: f64 = 2.0;
+/// "As fast as without the flood" allows for a few more bytes, but not for one more flight.
+const SLOWDOWN_ROUND_TRIPS: f64 = 0.5;
+
+/// The side nearer to the carrier, and the other.
+pub const GIVER: usize = 0;
+pub const TAKER: usize = 1;
+
+/// The meetings of two travellers. The taker had just started, so only the giver can be its witness.
+#[derive(Clone, Default)]
+pub struct Hop {
+    /// What each side held before the first meeting.
+    pub held: [Vec<Fact>; 2],
+    pub meetings: Vec<Meeting>,
+}
+
+#[derive(Clone, Default)]
+pub struct Meeting {
+    /// What each side came to hold, and how long after link-up.
+    pub arrivals: [Vec<(Duration, Fact)>; 2],
+    /// The admins and devices that the taker called trusted, during the meeting or at its end.
+    pub called_trusted: BTreeSet<Key>,
+    pub bytes: usize,
+}
+
+/// What a search can climb towards.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Objective {
+    /// Round trips until a flooder's own revocation is in force.
+    OwnRevocation,
+    /// The same for a key that does not flood, and has no flooder on its chain.
+    OtherRevocation,
+    /// The same for a key with a flooder above it. No limit is promised.
+    RevocationBelowThief,
+    /// Seconds until 300 honest facts have crossed.
+    HonestFacts,
+    /// How many more round trips those take than with no flood, when every device has revoked every thief.
+    SlowdownOnceRevoked,
+    /// Facts that crossed although a side knew them to be cut off, evidence aside.
+    CutOffFacts,
+    /// Meetings in which a device called a key trusted that its only witness knew not to be.
+    WrongYes,
+}
+
+impl Objective {
+    /// Whether a trial of this shape measures it.
+    pub fn applies_to(self, shape: &Shape) -> bool {
+        match self {
+            Self::OwnRevocation | Self::OtherRevocation | Self::RevocationBelowThief => {
+                self == Self::of_revocation(shape)
+            }
+            Self::SlowdownOnceRevoked => {
+                shape.thieves.iter().all(|thief| thief.revoked_on == RevokedOn::Everyone)
+            }
+            Self::HonestFacts | Self::CutOffFacts | Self::WrongYes => true,
+        }
+    }
+
+    pub fn of_revocation(shape: &Shape) -> Self {
+        if shape.has_thief_above_target() {
+            Self::RevocationBelowThief
+        } else if shape.thieves.iter().any(|thief| thief.seat == shape.target) {
+            Self::OwnRevocation
+        } else {
+            Self::OtherRevocation
+        }
+    }
+
+    fn limit(self, shape: &Shape) -> Option<f64> {
+        match self {
+            Self::OwnRevocation | Self::OtherRevocation => {
+                Some((REVOCATION_ROUND_TRIPS + shape.target.depth()) as f64)
+            }
+            Self::RevocationBelowThief => None,
+            Self::HonestFacts => Some(NEWS_SECONDS),
+            Self::SlowdownOnceRevoked => Some(SLOWDOWN_ROUND_TRIPS),
+            Self::CutOffFacts | Self::WrongYes => Some(0.0),
+        }
+    }
+
+    fn unit(self) -> &'static str {
+        match self {
+            Self::HonestFacts => "s",
+            Self::CutOffFacts => "facts",
+            Self::WrongYes => "meetings",
+            _ => "round trips",
+        }
+    }
+}
+
+impl fmt::Display for Objective {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.pad(clap::ValueEnum::to_possible_value(self).unwrap_or_default().get_name())
+    }
+}
+
+/// One measure of a trial: a time on its slowest hop, or a count over all its hops.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Finding {
+    pub objective: Objective,
+    pub value: f64,
+    /// What was timed never happened, so `value` is only the time that was allowed.
+    pub is_miss: bool,
+    pub limit: Option<f64>,
+}
+
+impl Finding {
+    pub fn breaks_contract(&self) -> bool {
+        self.limit.is_some_and(|limit| self.is_miss || self.value > limit)
+    }
+
+    /// How far it is over its limit. It is negative while the contract holds.
+    pub fn excess(&self) -> f64 {
+        self.value - self.limit.unwrap_or_default()
+    }
+}
+
+impl fmt::Display for Finding {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let verdict = if self.breaks_contract() { "BROKEN" } else { "" };
+        let never = if self.is_miss { "not within " } else { "" };
+        let value = (self.value * 100.0).round() / 100.0;
+        let limit = self.limit.map_or("no limit".into(), |limit| format!("limit {limit}"));
+        write!(f, "{:<23} {verdict:<7}{never}{value} {} ({limit})", self.objective, self.objective.unit())
+    }
+}
+
+/// Airtime until something happened. Each earlier meeting counts in full, even if it ended early.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Delay {
+    time: Duration,
+    is_miss: bool,
+}
+
+pub struct Judge<'a> {
+    pub shape: &'a Shape,
+    pub radio: &'a Radio,
+    pub news: &'a [Fact],
+}
+
+impl Judge<'_> {
+    /// `control` is the same trial without its floods, if there was one.
+    pub fn findings(&self, hops: &[Hop], control: &[Hop]) -> Vec<Finding> {
+        let finding = |objective: Objective, value, is_miss| Finding {
+            objective,
+            value,
+            is_miss,
+            limit: objective.limit(self.shape),
+        };
+        let round_trips = |time: Duration| time.div_duration_f64(self.radio.round_trip());
+        let modelled = hops.iter().map(|hop| (hop, Model::of(hop.held.iter().flatten()))).collect_vec();
+        let revocation = modelled.iter().filter_map(|(hop, all)| self.revocation_delay(hop, all)).max();
+        let news = hops.iter().filter_map(|hop| self.news_delay(hop)).max();
+        let slowdowns = hops.iter().zip(control).filter_map(|(flooded, calm)| {
+            let (flooded, calm) = (self.news_delay(flooded)?, self.news_delay(calm)?);
+            Some(Delay { time: flooded.time.saturating_sub(calm.time), ..flooded })
+        });
+        let count = |measure: fn(&Hop, &Model) -> usize| {
+            modelled.iter().map(|(hop, all)| measure(hop, all)).sum::<usize>() as f64
+        };
+        let timed = Objective::of_revocation(self.shape);
+        let findings = [
+            revocation.map(|delay| finding(timed, round_trips(delay.time), delay.is_miss)),
+            news.map(|delay| finding(Objective::HonestFacts, delay.time.as_secs_f64(), delay.is_miss)),
+            slowdowns
+                .max()
+                .map(|delay| finding(Objective::SlowdownOnceRevoked, round_trips(delay.time), delay.is_miss)),
+            Some(finding(Objective::CutOffFacts, count(cut_off_facts), false)),
+            Some(finding(Objective::WrongYes, count(wrong_yeses), false)),
+        ];
+        findings.into_iter().flatten().collect()
+    }
+
+    /// `None` unless the giver knew better than to trust the target, and the taker did not.
+    fn revocation_delay(&self, hop: &Hop, all: &Model) -> Option<Delay> {
+        let target = self.shape.target.member().key();
+        let relevant = deciding_trust_in(target, all);
+        let trusts = |side: usize, arrived: &[(Duration, &Fact)]| {
+            let held = hop.held[side].iter().chain(arrived.iter().map(|(_, fact)| *fact));
+            Model::of(held.filter(|fact| relevant.contains(&fact.id()))).is_trusted_peer(target)
+        };
+        if trusts(GIVER, &[]) || !trusts(TAKER, &[]) {
+            return None;
+        }
+        let arrived = self.timeline(hop);
+        if trusts(TAKER, &arrived) {
+            return Some(self.delay(hop, None));
+        }
+        // Halving finds a moment at which trust ended. Only a new sponsor can have brought it back before that.
+        let counts = (1..=arrived.len()).collect_vec();
+        let deciding = counts.partition_point(|count| trusts(TAKER, &arrived[..*count]));
+        Some(self.delay(hop, Some(arrived[deciding].0)))
+    }
+
+    /// `None` unless the giver had all the news.
+    fn news_delay(&self, hop: &Hop) -> Option<Delay> {
+        let offered: HashSet<FactId> = hop.held[GIVER].iter().map(Fact::id).collect();
+        let held = hop.held[TAKER].iter().map(|fact| (Duration::ZERO, fact)).chain(self.timeline(hop));
+        let times: HashMap<FactId, Duration> = held.map(|(time, fact)| (fact.id(), time)).collect();
+        let each: Option<Vec<Duration>> =
+            self.news.iter().map(|fact| times.get(&fact.id()).copied()).collect();
+        let is_offered = self.news.iter().all(|fact| offered.contains(&fact.id()));
+        is_offered.then(|| self.delay(hop, each.and_then(|each| each.into_iter().max())))
+    }
+
+    /// What the taker got, timed from the first link-up.
+    fn timeline<'a>(&self, hop: &'a Hop) -> Vec<(Duration, &'a Fact)> {
+        let timed = |(earlier, meeting): (u32, &'a Meeting)| {
+            let start = self.radio.cut_after() * earlier;
+            meeting.arrivals[TAKER].iter().map(move |(time, fact)| (start + *time, fact))
+        };
+        (0..).zip(&hop.meetings).flat_map(timed).collect()
+    }
+
+    fn delay(&self, hop: &Hop, time: Option<Duration>) -> Delay {
+        let allowed = self.radio.cut_after() * hop.meetings.len() as u32;
+        Delay { time: time.unwrap_or(allowed), is_miss: time.is_none() }
+    }
+}
+
+/// The facts that can bear on whether a key is trusted. Modelling only these keeps a trial quick.
+fn deciding_trust_in(key: Key, all: &Model) -> HashSet<FactId> {
+    let mut facts = all.valid.values().filter(|fact| enrolled_key(fact) == Some(key)).collect_vec();
+    let on_chains: HashSet<Key> = facts.iter().flat_map(|fact| all.chain(fact)).chain([key]).collect();
+    facts.extend(
+        all.valid.values().filter(|fact| revoked_key(fact).is_some_and(|key| on_chains.contains(&key))),
+    );
+    with_names(facts, all)
+}
+
+/// The facts, and all that they name, transitively.
+fn with_names<'a>(mut facts: Vec<&'a Fact>, all: &'a Model) -> HashSet<FactId> {
+    let mut ids = HashSet::new();
+    while let Some(fact) = facts.pop() {
+        if ids.insert(fact.id()) {
+            facts.extend(fact.names().filter_map(|id| all.valid.get(&id)));
+        }
+    }
+    ids
+}
+
+/// A yes that rests on agreement with a peer must also be a yes on all that the two of them held.
+fn wrong_yeses(hop: &Hop, all: &Model) -> usize {
+    let is_wrong = |meeting: &&Meeting| meeting.called_trusted.iter().any(|key| !all.is_trusted_peer(*key));
+    hop.meetings.iter().filter(is_wrong).count()
+}
+
+fn cut_off_facts(hop: &Hop, all: &Model) -> usize {
+    let revoked_by = |fact: &Fact| revoked_key(fact).filter(|_| all.holds(fact));
+    let mut revoked: [HashSet<Key>; 2] =
+        hop.held.each_ref().map(|held| held.iter().filter_map(revoked_by).collect());
+    let mut count = 0;
+    for meeting in &hop.meetings {
+        for (receiver, arrivals) in
+            meeting.arrivals.iter().enumerate().filter(|(_, arrivals)| !arrivals.is_empty())
+        {
+            let arrived = arrivals.iter().map(|(_, fact)| fact).filter(|fact| all.holds(fact)).collect_vec();
+            let crossing = Crossing { all, arrived: &arrived, receiver_had_revoked: &revoked[receiver] };
+            let forbidden = revoked.iter().flat_map(|known| crossing.forbidden_to_holder_of(known));
+            count += forbidden.unique().count();
+        }
+        for (revoked, arrivals) in revoked.iter_mut().zip(&meeting.arrivals) {
+            revoked.extend(arrivals.iter().filter_map(|(_, fact)| revoked_by(fact)));
+        }
+    }
+    count
+}
+
+/// What one side received in one meeting.
+struct Crossing<'a> {
+    all: &'a Model,
+    arrived: &'a [&'a Fact],
+    receiver_had_revoked: &'a HashSet<Key>,
+}
+
+impl Crossing<'_> {
+    /// What a side that knew of these revocations at link-up should neither have sent nor taken.
+    ///
+    /// A cut-off revocation is evidence if its key has a live enrollment, and the receiver has no other
+    /// revocation of it. What a live fact or evidence names travels with it.
+    fn forbidden_to_holder_of(&self, revoked: &HashSet<Key>) -> Vec<FactId> {
+        let is_live = |fact: &&Fact| self.all.chain(fact).all(|key| !revoked.contains(&key));
+        let enrolled: HashSet<Key> =
+            self.all.valid.values().filter(is_live).filter_map(enrolled_key).collect();
+        let mut proved = self.receiver_had_revoked.clone();
+        let mut travelling = Vec::new();
+        for fact in self.arrived.iter().copied() {
+            let is_evidence =
+                revoked_key(fact).is_some_and(|key| proved.insert(key) && enrolled.contains(&key));
+            if is_evidence || is_live(&fact) {
+                travelling.push(fact);
+            }
+        }
+        let allowed = with_names(travelling, self.all);
+        self.arrived.iter().map(|fact| fact.id()).filter(|id| !allowed.contains(id)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,116 @@
+//! Each contract fails on a record that was made up to break it, whatever the product does.
+
+use super::*;
+use crate::search::library::{Role, enroll, revoke, roster};
+use crate::search::network::{NETWORK, Seat};
+use crate::search::shape::Revoker;
+use crate::world::cast::Member;
+
+const TARGET: Seat = Seat::Device { team: 2, number: 3 };
+const TARGETS_ADMIN: Seat = Seat::Admin { team: 2 };
+const THIEF: Seat = Seat::Admin { team: 3 };
+
+fn revocation_of(seat: Seat) -> Fact {
+    revoke(seat.root(), seat.member(), &[], 0)
+}
+
+fn news() -> Vec<Fact> {
+    NETWORK.news(&[TARGET, THIEF])
+}
+
+/// The giver has the target's revocation and the news, and they arrive after so many milliseconds.
+fn hop(revocation_ms: u64, news_ms: u64) -> Hop {
+    let mut hop =
+        Hop { held: [NETWORK.history.clone(), NETWORK.history.clone()], meetings: vec![Meeting::default()] };
+    cross(&mut hop, GIVER, revocation_ms, &[revocation_of(TARGET)]);
+    cross(&mut hop, GIVER, news_ms, &news());
+    hop
+}
+
+fn cross(hop: &mut Hop, from: usize, ms: u64, facts: &[Fact]) {
+    hop.held[from].extend_from_slice(facts);
+    hop.meetings[0].arrivals[1 - from]
+        .extend(facts.iter().map(|fact| (Duration::from_millis(ms), fact.clone())));
+}
+
+fn breaches_beside(hops: &[Hop], control: &[Hop]) -> Vec<(Objective, f64)> {
+    let shape =
+        Shape { target: TARGET, revoker: Revoker::Root, thieves: Vec::new(), giver_dials: vec![true] };
+    let findings = Judge { shape: &shape, radio: &Radio::STANDARD, news: &news() }.findings(hops, control);
+    let broken = findings.into_iter().filter(Finding::breaks_contract);
+    broken.map(|finding| (finding.objective, finding.value)).collect()
+}
+
+fn breaches(hop: Hop) -> Vec<(Objective, f64)> {
+    breaches_beside(&[hop], &[])
+}
+
+#[test]
+fn a_meeting_just_within_the_limits_passes() {
+    assert_eq!(breaches(hop(400, 2000)), []);
+}
+
+#[test]
+fn a_late_revocation_or_late_news_is_a_breach_on_any_hop() {
+    assert_eq!(breaches_beside(&[hop(100, 500), hop(425, 500)], &[]), [(Objective::OtherRevocation, 8.5)]);
+    assert_eq!(breaches(hop(100, 2500)), [(Objective::HonestFacts, 2.5)]);
+}
+
+#[test]
+fn an_earlier_meeting_counts_in_full_and_what_never_crosses_is_a_miss() {
+    let mut second_time = hop(100, 500);
+    second_time.meetings.insert(0, Meeting::default());
+    assert_eq!(breaches(second_time), [(Objective::OtherRevocation, 62.0), (Objective::HonestFacts, 3.5)]);
+    let mut one_fact_short = hop(100, 500);
+    one_fact_short.meetings[0].arrivals[TAKER].pop();
+    assert_eq!(breaches(one_fact_short), [(Objective::HonestFacts, 3.0)]);
+}
+
+#[test]
+fn one_more_flight_than_without_the_flood_is_a_breach() {
+    assert_eq!(breaches_beside(&[hop(100, 520)], &[hop(100, 500)]), []);
+    assert_eq!(breaches_beside(&[hop(100, 550)], &[hop(100, 500)]), [(Objective::SlowdownOnceRevoked, 1.0)]);
+}
+
+#[test]
+fn one_cut_off_fact_is_a_breach_whichever_side_knew_and_whichever_sent_it() {
+    for (sender, knower) in itertools::iproduct!([GIVER, TAKER], [None, Some(GIVER), Some(TAKER)]) {
+        let mut hop = hop(100, 500);
+        cross(&mut hop, sender, 600, &[roster(THIEF.member(), 1 << 40, &[])]);
+        knower.into_iter().for_each(|side| hop.held[side].push(revocation_of(THIEF)));
+        assert_eq!(breaches(hop), Vec::from_iter(knower.map(|_| (Objective::CutOffFacts, 1.0))));
+    }
+}
+
+#[test]
+fn evidence_may_cross_once_and_only_for_a_key_with_a_live_enrollment() {
+    let key = Member::named("shared");
+    let puppet = enroll(THIEF.member(), &Member::named("puppet"), Role::Admin, 0);
+    let below_thief = enroll(&puppet, &key, Role::Device, 0);
+    let chain = &below_thief.chain[THIEF.depth()..];
+    let cut_off = |live_enrollments: &[Fact], revocations: u32| {
+        let mut hop = hop(100, 500);
+        hop.held
+            .iter_mut()
+            .for_each(|held| held.extend(live_enrollments.iter().cloned().chain([revocation_of(THIEF)])));
+        cross(&mut hop, GIVER, 600, chain);
+        (0..revocations)
+            .for_each(|serial| cross(&mut hop, GIVER, 600, &[revoke(&puppet, &below_thief, &[], serial)]));
+        breaches(hop)
+    };
+    let live = enroll(TARGETS_ADMIN.member(), &key, Role::Device, 0).chain;
+    assert_eq!(cut_off(&live, 1), []);
+    assert_eq!(cut_off(&live, 2), [(Objective::CutOffFacts, 1.0)]);
+    assert_eq!(cut_off(&[], 1), [(Objective::CutOffFacts, 3.0)]);
+}
+
+#[test]
+fn a_yes_is_wrong_for_a_key_that_the_giver_knew_to_be_revoked_or_cut_off() {
+    let below_thief = Seat::Device { team: 3, number: 0 };
+    for (seat, is_wrong) in [(TARGETS_ADMIN, false), (TARGET, true), (below_thief, true)] {
+        let mut hop = hop(100, 500);
+        hop.held[GIVER].push(revocation_of(THIEF));
+        hop.meetings[0].called_trusted.insert(seat.member().key());
+        assert_eq!(breaches(hop), Vec::from_iter(is_wrong.then_some((Objective::WrongYes, 1.0))));
+    }
+}

@@ -1,0 +1,169 @@
+//! Signs floods. Each key and item is cached by itself, so a flood that grows signs only what is new.
+
+use std::sync::{Arc, LazyLock};
+
+use itertools::Itertools;
+
+use super::cache::Cache;
+use super::library::{self, Fact, FactId, Key, Role};
+use super::shape::{Flood, Junk, KeyRole, MAX_ROSTER_MEMBERS};
+use crate::world::cast::Member;
+
+const CACHE_BYTES: u64 = 1 << 30;
+/// Roughly what a key or a decoded fact takes in memory, beside the fact's own bytes.
+const OVERHEAD_BYTES: u64 = 600;
+
+/// One more than a roster holds, so that two full rosters can differ.
+static LISTED: LazyLock<Vec<Key>> =
+    LazyLock::new(|| (0..=MAX_ROSTER_MEMBERS).map(|n| Member::named(&format!("listed-{n}")).key()).collect());
+
+/// Junk that is valid on any device that also holds its leaf's chain.
+pub struct Item {
+    pub leaf: Arc<Member>,
+    pub facts: Arc<[Fact]>,
+}
+
+/// What a flood needs to know of the shape around it.
+pub struct Setting<'a> {
+    pub thief: &'a Member,
+    pub accomplice: &'a Member,
+    pub victims: &'a [&'a Member],
+    /// The first byte of the key that puppets are ground to look like.
+    pub first_byte: u8,
+}
+
+/// The leading bits that a key must have: how many, and their value.
+type Prefix = (u8, u8);
+
+#[derive(PartialEq, Eq, Hash)]
+struct ItemId {
+    leaf: FactId,
+    junk: Junk,
+    serial: u32,
+    /// The name of the other key that the item is about, if there is one.
+    subject: String,
+}
+
+pub struct Forge {
+    keys: Cache<(String, Prefix), Member>,
+    /// By the sponsor's enrollment, the key and its role.
+    puppets: Cache<(FactId, Key, KeyRole), Arc<Member>>,
+    items: Cache<ItemId, Arc<[Fact]>>,
+}
+
+impl Forge {
+    pub fn new() -> Self {
+        let part = CACHE_BYTES / 4;
+        Self { keys: Cache::new(part), puppets: Cache::new(part), items: Cache::new(2 * part) }
+    }
+
+    pub fn sign(&self, flood: &Flood, setting: &Setting) -> Vec<Item> {
+        let mut items = Vec::new();
+        for (sponsor, leaf) in self.leaves(flood, setting) {
+            // A leaf that signs nothing is still enrolled.
+            if flood.each == 0 {
+                items.push(Item { leaf: leaf.clone(), facts: Arc::default() });
+            }
+            for serial in 0..flood.each {
+                let facts = self.item(flood, setting, &sponsor, &leaf, serial);
+                items.push(Item { leaf: leaf.clone(), facts });
+            }
+        }
+        items
+    }
+
+    /// Each with its sponsor. The thief stands for its own.
+    fn leaves(&self, flood: &Flood, setting: &Setting) -> Vec<(Arc<Member>, Arc<Member>)> {
+        let thief = Arc::new(setting.thief.clone());
+        let prefix = (flood.grinding.bits, leading(flood.grinding.bits, setting.first_byte));
+        let mut leaves = vec![(thief.clone(), thief)];
+        for (level, fan_out) in flood.fan_out.iter().enumerate() {
+            let enroll = |((_, sponsor), number): (&(_, Arc<Member>), u32)| {
+                let key = self.key(key_name(flood, sponsor, &format!("{level}.{number}")), prefix);
+                (sponsor.clone(), self.puppet(sponsor, &key, flood.role_at(level)))
+            };
+            leaves = leaves.iter().cartesian_product(0..*fan_out).map(enroll).collect();
+        }
+        leaves
+    }
+
+    fn key(&self, name: String, prefix: Prefix) -> Member {
+        self.keys.get_or_make((name.clone(), prefix), || {
+            let mut tries = (0u64..).map(|attempt| Member::named(&format!("{name}#{attempt}")));
+            let key = tries.find(|key| leading(prefix.0, key.key().0[0]) == prefix.1);
+            (key.expect("the tries never end"), OVERHEAD_BYTES)
+        })
+    }
+
+    fn puppet(&self, sponsor: &Member, key: &Member, role: KeyRole) -> Arc<Member> {
+        let enroll = || (Arc::new(library::enroll(sponsor, key, role.into(), 0)), 2 * OVERHEAD_BYTES);
+        self.puppets.get_or_make((sponsor.via(), key.key(), role), enroll)
+    }
+
+    fn item(
+        &self,
+        flood: &Flood,
+        setting: &Setting,
+        sponsor: &Member,
+        leaf: &Member,
+        serial: u32,
+    ) -> Arc<[Fact]> {
+        let victim = || setting.victims[serial as usize % setting.victims.len()];
+        let subject = match flood.junk {
+            Junk::Enrollments(_) | Junk::RevokedKeys { .. } => key_name(flood, leaf, &format!("j{serial}")),
+            Junk::HonestKeysRevoked => victim().name.clone(),
+            Junk::AccompliceEnrolled => setting.accomplice.name.clone(),
+            Junk::RepeatedRevocations { .. } | Junk::Rosters { .. } => String::new(),
+        };
+        let recruit = |role: KeyRole| library::enroll(leaf, &Member::named(&subject), role.into(), 0);
+        let enrollment = |member: &Member| member.chain[member.chain.len() - 1].clone();
+        let sign = || match flood.junk {
+            Junk::Enrollments(role) => vec![enrollment(&recruit(role))],
+            Junk::RevokedKeys { role, by_themselves } => {
+                let key = recruit(role);
+                vec![enrollment(&key), library::revoke(if by_themselves { &key } else { leaf }, &key, &[], 0)]
+            }
+            Junk::RepeatedRevocations { by_itself } => {
+                vec![library::revoke(if by_itself { leaf } else { sponsor }, leaf, &[], serial)]
+            }
+            Junk::Rosters { members, conflicting } => {
+                let (version, skipped) = if conflicting { (serial / 2, serial % 2) } else { (serial, 0) };
+                vec![library::roster(leaf, version.into(), &LISTED[skipped as usize..][..members.into()])]
+            }
+            Junk::HonestKeysRevoked => vec![library::revoke(leaf, victim(), &[], serial)],
+            Junk::AccompliceEnrolled => {
+                vec![enrollment(&library::enroll(
+                    leaf,
+                    setting.accomplice,
+                    setting.accomplice.role(),
+                    serial,
+                ))]
+            }
+        };
+        let id = ItemId { leaf: leaf.via(), junk: flood.junk, serial, subject: subject.clone() };
+        self.items.get_or_make(id, || {
+            let facts = sign();
+            let bytes = facts.iter().map(|fact| 2 * fact.bytes().len() as u64 + OVERHEAD_BYTES).sum();
+            (facts.into(), bytes)
+        })
+    }
+}
+
+/// A key follows from its name, so sponsors that leave their own name out of it enroll the same keys.
+fn key_name(flood: &Flood, sponsor: &Member, own: &str) -> String {
+    format!("{}/{}.{own}", if flood.shares_keys { "shared" } else { &sponsor.name }, flood.key_pool)
+}
+
+fn leading(bits: u8, byte: u8) -> u8 {
+    byte.unbounded_shr(8 - u32::from(bits))
+}
+
+impl From<KeyRole> for Role {
+    fn from(role: KeyRole) -> Self {
+        match role {
+            KeyRole::Admin => Self::Admin,
+            KeyRole::Device => Self::Device,
+            KeyRole::Subkey => Self::Subkey,
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! Every call that the search makes into the library, so that a change there is mended in one place.
+//! Keys and plain enrollments come from the simulator's own [`Member`].
+
+use std::io;
+use std::sync::Arc;
+
+use fastrand::Rng;
+use meetsync::device::Session;
+use meetsync::fact::{Body, Consent, Cosignature, Enrollment, Guardians, Revocation, Roster};
+pub use meetsync::fact::{Fact, FactId, Key, Role};
+use meetsync::meeting::Side;
+use meetsync::platform::{Disk, MemoryDisk};
+use meetsync::{Device, Platform, Settings};
+
+use crate::machine::{DeviceClock, SeededEntropy, Time};
+use crate::world::cast::{CAST, Member, scope};
+
+/// An app would hand over a large import in parts, and let maintenance run between them.
+const IMPORT_FACTS: usize = 4096;
+
+/// A device failed, although nothing in a search makes its disk or clock fail.
+#[derive(Debug, thiserror::Error)]
+pub enum DeviceError {
+    #[error(transparent)]
+    Library(#[from] meetsync::Error),
+    #[error(transparent)]
+    Disk(#[from] io::Error),
+}
+
+type Result<T> = std::result::Result<T, DeviceError>;
+
+/// Enrolls `key` for `team`. All of its `guardians` together may revoke it.
+pub fn enroll_in_team(
+    sponsor: &Member,
+    key: &Member,
+    role: Role,
+    team: &str,
+    guardians: &[Member],
+) -> Member {
+    let guardians = Guardians::new(guardians.iter().map(Member::key), guardians.len() as u8);
+    sponsor.enroll(key, role, scope(team), guardians)
+}
+
+/// Enrolls `key` in its sponsor's scope. Each `serial` gives a different fact, here and below.
+pub fn enroll(sponsor: &Member, key: &Member, role: Role, serial: u32) -> Member {
+    let consent = Consent::sign(&*key.secret, CAST.charter.id(), sponsor.key(), Guardians::default());
+    let body = Enrollment::new(consent.expect("it names no guardians"), role, sponsor.scope());
+    let enrollment = sponsor.sign(serial, Body::Enrollment(body));
+    Member { chain: sponsor.chain.iter().cloned().chain([enrollment]).collect(), ..key.clone() }
+}
+
+pub fn revoke(author: &Member, target: &Member, cosigners: &[&Member], serial: u32) -> Fact {
+    let cosign = |cosigner: &&Member| {
+        Cosignature::sign(&*cosigner.secret, CAST.charter.id(), author.key(), target.key(), target.via())
+            .expect("a secret key always signs")
+    };
+    let body = Revocation::new(target.key(), target.via(), cosigners.iter().map(cosign));
+    author.sign(serial, Body::Revocation(body))
+}
+
+pub fn roster(admin: &Member, version: u64, members: &[Key]) -> Fact {
+    admin.sign(0, Body::Roster(Roster::new(admin.scope(), version, members.iter().copied())))
+}
+
+pub fn enrolled_key(fact: &Fact) -> Option<Key> {
+    fact.as_enrollment().map(|enrollment| enrollment.key)
+}
+
+pub fn revoked_key(fact: &Fact) -> Option<Key> {
+    fact.as_revocation().map(|revocation| revocation.key)
+}
+
+/// All that a device has on disk.
+#[derive(Clone, Default)]
+pub struct Storage(Arc<MemoryDisk>);
+
+impl Storage {
+    pub fn copy(&self) -> Result<Self> {
+        let copy = Self::default();
+        for name in self.0.list()? {
+            let file = self.0.open(&name)?;
+            let mut bytes = vec![0; file.size()? as usize];
+            file.read_at(&mut bytes, 0)?;
+            copy.0.create(&name)?.write_at(&bytes, 0)?;
+        }
+        Ok(copy)
+    }
+
+    pub fn bytes(&self) -> Result<u64> {
+        self.0.list()?.iter().map(|name| Ok(self.0.open(name)?.size()?)).sum()
+    }
+}
+
+/// A device with the default settings, whose clock and randomness are the simulator's.
+pub struct Running {
+    device: Device,
+    /// How far its list of facts has been read.
+    cursor: u64,
+}
+
+impl Running {
+    pub fn open(member: &Member, storage: &Storage, time: &Time) -> Result<Self> {
+        let device = Device::open(platform(member, storage, time), member.identity(), settings())?;
+        Ok(Self { device, cursor: 0 })
+    }
+
+    /// A root that starts the network, and so has caught up.
+    pub fn found(root: &Member, time: &Time) -> Result<Self> {
+        let device = Device::found(platform(root, &Storage::default(), time), root.identity(), settings())?;
+        Ok(Self { device, cursor: 0 })
+    }
+
+    /// It may decline some. Only [`Running::newly_held`] says what it holds.
+    pub fn add(&self, facts: &[Fact]) -> Result<()> {
+        for part in facts.chunks(IMPORT_FACTS) {
+            self.device.add_facts(part)?;
+            self.maintain()?;
+        }
+        Ok(())
+    }
+
+    pub fn maintain(&self) -> Result<()> {
+        while self.device.maintain()? {}
+        Ok(())
+    }
+
+    /// The facts that became durable since the last call. The first call gives all that it holds.
+    pub fn newly_held(&mut self) -> Result<Vec<Fact>> {
+        let arrivals = self.device.arrivals(self.cursor, usize::MAX)?;
+        self.cursor = arrivals.next;
+        Ok(arrivals.facts)
+    }
+
+    /// Its answer to an app, or `None` if it refuses as stale.
+    pub fn is_trusted(&self, key: Key) -> Result<Option<bool>> {
+        match self.device.is_trusted(&key) {
+            Err(meetsync::Error::Stale(_)) => Ok(None),
+            answer => Ok(Some(answer?)),
+        }
+    }
+
+    pub fn meet(&self, dials: bool) -> Result<LinkEnd> {
+        Ok(LinkEnd(self.device.meet(if dials { Side::Dialer } else { Side::Listener })?))
+    }
+}
+
+fn platform(member: &Member, storage: &Storage, time: &Time) -> Platform {
+    let dice = Rng::with_seed(member.via().short());
+    Platform {
+        clock: Arc::new(DeviceClock::boot(time)),
+        entropy: Arc::new(SeededEntropy::new(dice)),
+        ..Platform::on(storage.0.clone())
+    }
+}
+
+/// Trials already run on every core.
+fn settings() -> Settings {
+    Settings { verify_threads: 1, ..Settings::default() }
+}
+
+/// One side of a meeting.
+pub struct LinkEnd(Session);
+
+impl LinkEnd {
+    pub fn transmit(&mut self) -> Option<Vec<u8>> {
+        self.0.transmit()
+    }
+
+    pub fn receive(&mut self, bytes: &[u8]) {
+        self.0.receive(bytes);
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.0.is_over()
+    }
+
+    /// The report is dropped, since it is only the device's own word.
+    pub fn hang_up(self) {
+        self.0.finish();
+    }
+}

@@ -1,0 +1,42 @@
+//! Searches for the flood that does the most harm, instead of replaying floods that we thought of.
+//!
+//! A [`Shape`] says what some thieves sign and who holds it. A trial hands that to real devices and lets them
+//! meet over a virtual radio, along a chain of up to three hops. The judge compares what they then hold and
+//! answer with the simulator's own model. It knows no constant of the product, and reads no device's report.
+//!
+//! Each module uses only those listed before it:
+//!
+//! | module | what it does |
+//! | --- | --- |
+//! | `library` | every call into the library: signing, opening a device, meeting, asking |
+//! | `cache` | keeps signed facts and loaded disks, which candidates mostly share |
+//! | `network` | the honest keys and facts, and the devices that meet |
+//! | [`shape`] | what the thieves do, as data that can be saved and replayed |
+//! | `junk` | signs one flood |
+//! | `handout` | which facts each device is handed, and in what order |
+//! | [`radio`] | runs one meeting in virtual time |
+//! | [`judge`] | measures a record of meetings against the contracts |
+//! | [`trial`] | plays one shape |
+//! | `draw` | draws shapes at random, and varies them |
+//! | [`climb`] | keeps the variations that do more harm |
+//! | [`command`] | the `floods` subcommand |
+
+mod cache;
+pub mod climb;
+pub mod command;
+mod draw;
+mod handout;
+pub mod judge;
+mod junk;
+mod library;
+mod network;
+pub mod radio;
+pub mod shape;
+pub mod trial;
+
+pub use climb::{Search, Worst};
+pub use judge::{Finding, Objective};
+pub use library::DeviceError;
+pub use radio::Radio;
+pub use shape::Shape;
+pub use trial::{Case, Lab, TrialError};

@@ -1,0 +1,162 @@
+//! The honest network that every trial starts from. It is signed once.
+
+use std::collections::BTreeMap;
+use std::sync::LazyLock;
+
+use fastrand::Rng;
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use super::library::{self, Fact, Role};
+use crate::world::cast::{CAST, Member};
+
+pub const REGIONS: usize = 4;
+pub const TEAMS: usize = 24;
+/// The devices of a team that are in the history. The first two are their admin's guardians.
+pub const DEVICES: usize = 6;
+/// The number of one more device, which is enrolled only after the floods have begun.
+pub const NEWCOMER: usize = DEVICES;
+/// The devices that meet, each with the next. The first is the carrier. Two regions have none, so that a
+/// coordinator can be revoked without cutting them off.
+pub const TRAVELLERS: [Seat; 4] = [traveller(0), traveller(1), traveller(4), traveller(5)];
+/// How many honest facts the carrier has for the others.
+pub const NEWS_FACTS: usize = 300;
+const HISTORY_FACTS: usize = 1000;
+
+pub static NETWORK: LazyLock<Network> = LazyLock::new(Network::new);
+
+/// A place in the honest network. Team `n` lies in region `n % REGIONS`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Seat {
+    Coordinator { region: usize },
+    Admin { team: usize },
+    Device { team: usize, number: usize },
+}
+
+const fn traveller(team: usize) -> Seat {
+    Seat::Device { team, number: DEVICES - 1 }
+}
+
+impl Seat {
+    /// `None` for a coordinator, whose sponsor is a root.
+    pub fn sponsor(self) -> Option<Self> {
+        match self {
+            Self::Coordinator { .. } => None,
+            Self::Admin { team } => Some(Self::Coordinator { region: team % REGIONS }),
+            Self::Device { team, .. } => Some(Self::Admin { team }),
+        }
+    }
+
+    /// Itself, and then each sponsor below the root.
+    pub fn chain(self) -> impl Iterator<Item = Self> {
+        std::iter::successors(Some(self), |seat| seat.sponsor())
+    }
+
+    /// How many enrollments lie between it and a root.
+    pub fn depth(self) -> usize {
+        self.chain().count()
+    }
+
+    pub fn is_at_or_below(self, other: Self) -> bool {
+        self.chain().contains(&other)
+    }
+
+    pub fn is_admin(self) -> bool {
+        !matches!(self, Self::Device { .. })
+    }
+
+    pub fn is_newcomer(self) -> bool {
+        matches!(self, Self::Device { number: NEWCOMER, .. })
+    }
+
+    pub fn exists(self) -> bool {
+        NETWORK.members.contains_key(&self)
+    }
+
+    pub fn member(self) -> &'static Member {
+        &NETWORK.members[&self]
+    }
+
+    pub fn root(self) -> &'static Member {
+        match self {
+            Self::Coordinator { region } => root_of(region),
+            Self::Admin { team } | Self::Device { team, .. } => root_of(team % REGIONS),
+        }
+    }
+}
+
+fn root_of(region: usize) -> &'static Member {
+    CAST.member(&format!("root-{}", region % 3))
+}
+
+pub struct Network {
+    members: BTreeMap<Seat, Member>,
+    /// What every device holds at first, each fact after those that it names.
+    pub history: Vec<Fact>,
+    /// Enough to choose the news from, whichever seats are stolen.
+    recent: Vec<(Seat, Fact)>,
+}
+
+impl Network {
+    fn new() -> Self {
+        let mut members = BTreeMap::new();
+        for region in 0..REGIONS {
+            let name = format!("r{region}");
+            let coordinator =
+                library::enroll_in_team(root_of(region), &Member::named(&name), Role::Admin, &name, &[]);
+            members.insert(Seat::Coordinator { region }, coordinator);
+        }
+        for team in 0..TEAMS {
+            let region = team % REGIONS;
+            let name = format!("r{region}/t{team}");
+            let keys = (0..=NEWCOMER).map(|number| Member::named(&format!("{name}/d{number}"))).collect_vec();
+            let coordinator = &members[&Seat::Coordinator { region }];
+            let admin =
+                library::enroll_in_team(coordinator, &Member::named(&name), Role::Admin, &name, &keys[..2]);
+            for (number, key) in keys.iter().enumerate() {
+                members.insert(Seat::Device { team, number }, library::enroll(&admin, key, Role::Device, 0));
+            }
+            members.insert(Seat::Admin { team }, admin);
+        }
+        let mut network = Self { members, history: Vec::new(), recent: Vec::new() };
+        let enrollments = network.seats().flat_map(|seat| network.members[&seat].chain.last().cloned());
+        let past = network.everyday_facts(0, HISTORY_FACTS).into_iter().map(|(_, fact)| fact);
+        network.history = enrollments.chain(past).collect();
+        network.recent = network.everyday_facts(HISTORY_FACTS as u32, 2 * REGIONS * NEWS_FACTS);
+        network
+    }
+
+    /// All but the newcomers, sponsors first.
+    pub fn seats(&self) -> impl Iterator<Item = Seat> {
+        self.members.keys().copied().filter(|seat| !seat.is_newcomer())
+    }
+
+    /// Up to [`NEWS_FACTS`] recent facts that were signed neither by nor below any of `stolen`.
+    pub fn news(&self, stolen: &[Seat]) -> Vec<Fact> {
+        let is_honest = |author: Seat| !stolen.iter().any(|seat| author.is_at_or_below(*seat));
+        let honest = self.recent.iter().filter(|(author, _)| is_honest(*author));
+        honest.take(NEWS_FACTS).map(|(_, fact)| fact.clone()).collect()
+    }
+
+    /// Rosters, subkeys and a few revocations of subkeys, each with its author.
+    fn everyday_facts(&self, first_serial: u32, count: usize) -> Vec<(Seat, Fact)> {
+        let mut dice = Rng::with_seed(first_serial.into());
+        let step = |serial: u32| {
+            let team = dice.usize(..TEAMS);
+            if serial.is_multiple_of(3) {
+                let admin = Seat::Admin { team };
+                let devices = (0..DEVICES).map(|number| self.members[&Seat::Device { team, number }].key());
+                let roster = library::roster(&self.members[&admin], serial.into(), &devices.collect_vec());
+                return vec![(admin, roster)];
+            }
+            let seat = Seat::Device { team, number: dice.usize(..DEVICES) };
+            let device = &self.members[&seat];
+            let subkey =
+                library::enroll(device, &Member::named(&format!("subkey-{serial}")), Role::Subkey, 0);
+            let revocation = (serial % 9 == 1).then(|| library::revoke(device, &subkey, &[], 0));
+            subkey.chain.last().cloned().into_iter().chain(revocation).map(|fact| (seat, fact)).collect()
+        };
+        (first_serial..).flat_map(step).take(count).collect()
+    }
+}

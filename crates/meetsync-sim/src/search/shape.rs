@@ -1,0 +1,279 @@
+//! What the thieves do, who holds it, and who meets whom. It is plain data, so it can be varied and saved.
+
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+pub use super::network::Seat;
+use super::network::{NETWORK, NEWS_FACTS, TRAVELLERS};
+
+pub const MAX_HOPS: usize = TRAVELLERS.len() - 1;
+/// With these, a chain has the eight authors that the rules allow.
+pub const MAX_LEVELS: usize = 4;
+pub const MAX_ROSTER_MEMBERS: u16 = 1024;
+pub const MAX_GROUND_BITS: u8 = 8;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Shape {
+    /// The key whose revocation is timed. At first only the carrier holds that. It may be a thief's.
+    pub target: Seat,
+    pub revoker: Revoker,
+    pub thieves: Vec<Thief>,
+    /// For each hop, whether the device nearer to the carrier dials.
+    pub giver_dials: Vec<bool>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Revoker {
+    Sponsor,
+    Root,
+    Guardians,
+    Itself,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Thief {
+    pub seat: Seat,
+    /// An admin who enrolled the same key a second time.
+    pub second_sponsor: Option<Seat>,
+    /// Who holds its revocation by its sponsor. If it is the target, that revocation is the timed one instead.
+    pub revoked_on: RevokedOn,
+    /// Whether they got that revocation before any junk.
+    pub revoked_first: bool,
+    pub floods: Vec<Flood>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RevokedOn {
+    Nobody,
+    Carrier,
+    Everyone,
+}
+
+/// A tree of puppet keys below the thief, whose leaves sign junk. With no levels, the thief signs it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Flood {
+    pub under_second_sponsor: bool,
+    /// How many keys each key enrolls, level by level.
+    pub fan_out: Vec<u32>,
+    /// The role of the last level. Those above it are admins.
+    pub leaf_role: KeyRole,
+    pub grinding: Grinding,
+    /// Floods with the same number draw on the same keys.
+    pub key_pool: u8,
+    /// Whether every sponsor enrolls the same keys, so that each key has many sponsors.
+    pub shares_keys: bool,
+    pub junk: Junk,
+    /// How many items of junk each leaf signs.
+    pub each: u32,
+    pub holders: Holders,
+    /// Whether the other devices hold the flood's enrollments, and so trust its keys.
+    pub keys_are_known: bool,
+    /// How much of it arrived after the target's revocation.
+    pub late_percent: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum KeyRole {
+    Subkey,
+    Device,
+    Admin,
+}
+
+impl KeyRole {
+    fn may_enroll(self, other: Self) -> bool {
+        self == Self::Admin || (self, other) == (Self::Device, Self::Subkey)
+    }
+}
+
+/// Puppet keys are drawn again and again until their first `bits` are those of another key.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Grinding {
+    pub bits: u8,
+    pub like: Lookalike,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Lookalike {
+    Target,
+    Revoker,
+    LowestKey,
+    HighestKey,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Junk {
+    Enrollments(KeyRole),
+    /// Each item enrolls a new key and revokes it.
+    RevokedKeys {
+        role: KeyRole,
+        by_themselves: bool,
+    },
+    /// The leaf itself is revoked again and again, by its sponsor or by itself.
+    RepeatedRevocations {
+        by_itself: bool,
+    },
+    Rosters {
+        members: u16,
+        conflicting: bool,
+    },
+    /// The thief revokes the honest keys below it in turn, sparing only those that a trial needs.
+    HonestKeysRevoked,
+    /// The next thief's key is enrolled again and again.
+    AccompliceEnrolled,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Holders {
+    Carrier,
+    Others,
+    Everyone,
+    /// Neighbours hold alternate items: equally many, and none in common.
+    Alternating,
+}
+
+/// Why a shape cannot be played.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the shape is unsound: {0}")]
+pub struct Unsound(&'static str);
+
+fn require(condition: bool, otherwise: &'static str) -> Result<(), Unsound> {
+    if condition { Ok(()) } else { Err(Unsound(otherwise)) }
+}
+
+impl Shape {
+    /// In a sound shape every fact is valid, the travellers stay trusted, and there is honest news.
+    pub fn check(&self) -> Result<(), Unsound> {
+        let seats = self.thieves.iter().flat_map(|thief| [Some(thief.seat), thief.second_sponsor]).flatten();
+        require(self.target.exists() && seats.clone().all(Seat::exists), "a seat does not exist")?;
+        require(!seats.clone().any(Seat::is_newcomer), "only the target can be a newcomer")?;
+        require(self.thieves.iter().map(|thief| thief.seat).all_unique(), "two thieves have one key")?;
+        require((1..=MAX_HOPS).contains(&self.giver_dials.len()), "it has too few or too many hops")?;
+        let has_guardians = matches!(self.target, Seat::Admin { .. });
+        require(self.revoker != Revoker::Guardians || has_guardians, "only a team's admin has guardians")?;
+        let revoked = self.thieves.iter().filter(|thief| thief.revoked_on != RevokedOn::Nobody);
+        let mut revoked = revoked.map(|thief| thief.seat);
+        require(!revoked.clone().contains(&self.target), "the target is revoked twice")?;
+        let cuts_off = |seat| TRAVELLERS.iter().any(|traveller| traveller.is_at_or_below(seat));
+        require(!cuts_off(self.target) && !revoked.any(cuts_off), "a traveller would be cut off")?;
+        require(!self.thieves.iter().any(|thief| TRAVELLERS.contains(&thief.seat)), "a traveller is stolen")?;
+        require(NETWORK.news(&self.stolen()).len() == NEWS_FACTS, "too little of the network is honest")?;
+        (0..self.thieves.len()).try_for_each(|index| self.check_thief(index))
+    }
+
+    fn check_thief(&self, index: usize) -> Result<(), Unsound> {
+        let thief = &self.thieves[index];
+        let may_sponsor = |sponsor: Seat| {
+            sponsor.is_admin() && !sponsor.is_at_or_below(thief.seat) && Some(sponsor) != thief.seat.sponsor()
+        };
+        require(thief.second_sponsor.is_none_or(may_sponsor), "the second sponsor cannot be one")?;
+        for flood in &thief.floods {
+            flood.check(thief)?;
+            let accomplice = self.accomplice_of(index);
+            require(
+                flood.junk != Junk::AccompliceEnrolled || !thief.is_at_or_below(accomplice),
+                "a key cannot be enrolled below itself",
+            )?;
+            require(
+                flood.junk != Junk::HonestKeysRevoked || !self.victims_of(thief.seat).is_empty(),
+                "the thief has nobody to revoke",
+            )?;
+        }
+        Ok(())
+    }
+
+    /// The thieves' seats and the target's.
+    pub fn stolen(&self) -> Vec<Seat> {
+        self.thieves.iter().map(|thief| thief.seat).chain([self.target]).collect()
+    }
+
+    pub fn accomplice_of(&self, thief: usize) -> Seat {
+        self.thieves[(thief + 1) % self.thieves.len()].seat
+    }
+
+    /// The keys below a thief that it can revoke without ending the trial.
+    pub fn victims_of(&self, thief: Seat) -> Vec<Seat> {
+        let is_needed = |seat| TRAVELLERS.iter().chain([&self.target]).any(|key| key.is_at_or_below(seat));
+        NETWORK
+            .seats()
+            .filter(|seat| *seat != thief && seat.is_at_or_below(thief) && !is_needed(*seat))
+            .collect()
+    }
+
+    /// Whether another thief is on a chain by which the target was enrolled before the thefts.
+    pub fn has_thief_above_target(&self) -> bool {
+        let as_thief = self.thieves.iter().find(|thief| thief.seat == self.target);
+        let is_above =
+            |seat| as_thief.map_or(self.target.is_at_or_below(seat), |own| own.is_at_or_below(seat));
+        self.thieves.iter().any(|thief| thief.seat != self.target && is_above(thief.seat))
+    }
+
+    /// What it costs to play, in ordinary facts.
+    pub fn cost(&self) -> f64 {
+        self.thieves.iter().flat_map(|thief| &thief.floods).map(Flood::cost).sum()
+    }
+}
+
+impl Thief {
+    /// By either sponsor.
+    fn is_at_or_below(&self, other: Seat) -> bool {
+        self.second_sponsor.iter().chain([&self.seat]).any(|seat| seat.is_at_or_below(other))
+    }
+
+    pub fn role(&self) -> KeyRole {
+        if self.seat.is_admin() { KeyRole::Admin } else { KeyRole::Device }
+    }
+}
+
+impl Flood {
+    pub(super) fn check(&self, thief: &Thief) -> Result<(), Unsound> {
+        let levels = self.fan_out.len();
+        require(levels <= MAX_LEVELS && !self.fan_out.contains(&0), "its levels are too many, or empty")?;
+        require(self.grinding.bits <= MAX_GROUND_BITS && self.late_percent <= 100, "a figure is too large")?;
+        require(!self.under_second_sponsor || thief.second_sponsor.is_some(), "it has no second sponsor")?;
+        let may_make = |level| thief.role().may_enroll(self.role_at(level));
+        require((0..levels).all(may_make), "the thief may not enroll such keys")?;
+        let signer = if levels == 0 { thief.role() } else { self.leaf_role };
+        let may_sign = match self.junk {
+            Junk::Enrollments(role) | Junk::RevokedKeys { role, .. } => signer.may_enroll(role),
+            Junk::RepeatedRevocations { .. } => levels > 0,
+            Junk::Rosters { members, .. } => {
+                signer == KeyRole::Admin && (1..=MAX_ROSTER_MEMBERS).contains(&members)
+            }
+            Junk::HonestKeysRevoked => levels == 0,
+            Junk::AccompliceEnrolled => signer == KeyRole::Admin,
+        };
+        require(may_sign, "the leaves may not sign such junk")
+    }
+
+    pub fn role_at(&self, level: usize) -> KeyRole {
+        if level + 1 == self.fan_out.len() { self.leaf_role } else { KeyRole::Admin }
+    }
+
+    fn cost(&self) -> f64 {
+        /// Trying this many keys takes as long as signing a fact and loading it.
+        const KEYS_TRIED_PER_FACT: f64 = 8.0;
+        const MEMBERS_PER_FACT: f64 = 64.0;
+        let (mut leaves, mut puppets) = (1.0, 0.0);
+        for fan_out in &self.fan_out {
+            leaves *= f64::from(*fan_out);
+            puppets += leaves;
+        }
+        let per_item = match self.junk {
+            Junk::RevokedKeys { .. } => 2.0,
+            Junk::Rosters { members, .. } => 1.0 + (f64::from(members) / MEMBERS_PER_FACT).floor(),
+            _ => 1.0,
+        };
+        let per_puppet = 1.0 + (f64::from(self.grinding.bits).exp2() / KEYS_TRIED_PER_FACT).floor();
+        puppets * per_puppet + leaves * f64::from(self.each) * per_item
+    }
+}

@@ -1,0 +1,182 @@
+//! Plays one shape: loads the travellers, lets each meet the next, and has the record judged.
+
+use std::collections::HashSet;
+use std::num::NonZeroU8;
+use std::time::Duration;
+
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use super::cache::Cache;
+use super::handout::Handout;
+use super::judge::{Finding, GIVER, Hop, Judge, Meeting, Objective, TAKER};
+use super::junk::Forge;
+use super::library::{DeviceError, Fact, FactId, Running, Storage};
+use super::network::{NETWORK, Seat, TRAVELLERS};
+use super::radio::Radio;
+use super::shape::{Shape, Unsound};
+use crate::machine::Time;
+
+const STORAGE_CACHE_BYTES: u64 = 1 << 30;
+/// A smaller batch is loaded again sooner than a disk is copied.
+const WORTH_CACHING_FACTS: usize = 500;
+const BETWEEN_MEETINGS: Duration = Duration::from_secs(60);
+/// How often the taker is asked about the target during a meeting.
+const BETWEEN_QUESTIONS: Duration = Duration::from_millis(5);
+
+/// All that decides a trial. This is what is saved and replayed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Case {
+    pub radio: Radio,
+    /// How often two travellers meet at most, while the revocation or the news has not crossed.
+    pub meetings: NonZeroU8,
+    pub shape: Shape,
+}
+
+pub struct Trial {
+    pub hops: Vec<Hop>,
+    pub findings: Vec<Finding>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum TrialError {
+    #[error(transparent)]
+    Unsound(#[from] Unsound),
+    #[error("a device failed: {0}")]
+    Device(#[from] DeviceError),
+    #[error("a device panicked")]
+    Panicked,
+    /// Without these two, a trial could pass because there was nothing to do.
+    #[error("a traveller does not answer after an unhurried meeting with the founder")]
+    NeverAnswers,
+    #[error("the carrier did not take the revocation or the news")]
+    NothingToCarry,
+}
+
+/// What all trials share.
+pub struct Lab {
+    forge: Forge,
+    /// Each traveller's disk once it has caught up with the history.
+    caught_up: Vec<Storage>,
+    /// By traveller, and by a hash of all the batches that it was handed.
+    loaded: Cache<(usize, FactId), Storage>,
+}
+
+impl Lab {
+    pub fn new() -> Result<Self, TrialError> {
+        let time = Time::default();
+        let founder = Running::found(TRAVELLERS[0].root(), &time)?;
+        founder.add(&NETWORK.history)?;
+        let catch_up = |seat: &Seat| {
+            let storage = Storage::default();
+            let traveller = Running::open(seat.member(), &storage, &time)?;
+            let unhurried = Radio { cut_after_ms: 60_000, ..Radio::STANDARD };
+            unhurried.carry([founder.meet(false)?, traveller.meet(true)?], &time, |_| Ok(()))?;
+            traveller.maintain()?;
+            let answer = traveller.is_trusted(TRAVELLERS[0].member().key())?;
+            if answer == Some(true) { Ok(storage) } else { Err(TrialError::NeverAnswers) }
+        };
+        let caught_up = TRAVELLERS.iter().map(catch_up).try_collect()?;
+        Ok(Self { forge: Forge::new(), caught_up, loaded: Cache::new(STORAGE_CACHE_BYTES) })
+    }
+
+    pub fn play(&self, case: &Case) -> Result<Trial, TrialError> {
+        case.shape.check()?;
+        let handout = Handout::sign(&case.shape, &self.forge);
+        let hops = self.travel(case, &handout)?;
+        let mut control = Vec::new();
+        if Objective::SlowdownOnceRevoked.applies_to(&case.shape) {
+            let mut calm = case.shape.clone();
+            calm.thieves.iter_mut().for_each(|thief| thief.floods.clear());
+            control = self.travel(case, &Handout::sign(&calm, &self.forge))?;
+        }
+        let judge = Judge { shape: &case.shape, radio: &case.radio, news: &handout.news };
+        Ok(Trial { findings: judge.findings(&hops, &control), hops })
+    }
+
+    fn travel(&self, case: &Case, handout: &Handout) -> Result<Vec<Hop>, TrialError> {
+        let time = Time::default();
+        let start = |index: usize| -> Result<_, DeviceError> {
+            let storage = self.load(index, &handout.batches(index))?;
+            let mut device = Running::open(TRAVELLERS[index].member(), &storage, &time)?;
+            Ok((device.newly_held()?, device))
+        };
+        let cargo: HashSet<FactId> = handout.news.iter().chain([&handout.revocation]).map(Fact::id).collect();
+        let carried = |held: &[Fact]| held.iter().filter(|fact| cargo.contains(&fact.id())).count();
+        let (mut giver_holds, mut giver) = start(0)?;
+        if carried(&giver_holds) != cargo.len() {
+            return Err(TrialError::NothingToCarry);
+        }
+        let mut hops = Vec::new();
+        for (index, giver_dials) in case.shape.giver_dials.iter().enumerate() {
+            let (mut taker_holds, mut taker) = start(index + 1)?;
+            let due = carried(&giver_holds);
+            let mut hop = Hop { held: [giver_holds, taker_holds.clone()], meetings: Vec::new() };
+            for _ in 0..case.meetings.get() {
+                let meeting = meet(case, [&mut giver, &mut taker], *giver_dials, &time)?;
+                taker_holds.extend(meeting.arrivals[TAKER].iter().map(|(_, fact)| fact.clone()));
+                hop.meetings.push(meeting);
+                if carried(&taker_holds) >= due {
+                    break;
+                }
+            }
+            hops.push(hop);
+            (giver_holds, giver) = (taker_holds, taker);
+        }
+        Ok(hops)
+    }
+
+    /// Checking signatures is most of a trial's cost, so it goes on from the last batch that is cached.
+    /// The device restarts after every batch, so that its disk is the same wherever it went on from.
+    fn load(&self, traveller: usize, batches: &[Vec<Fact>]) -> Result<Storage, DeviceError> {
+        let hash = |so_far: &mut FactId, batch: &Vec<Fact>| {
+            let ids = batch.iter().map(Fact::id).chain([*so_far]);
+            *so_far = FactId::of(&ids.flat_map(|id| id.0).collect_vec());
+            Some((traveller, *so_far))
+        };
+        let keys = batches.iter().scan(FactId::of(&[]), hash).collect_vec();
+        let cached =
+            keys.iter().enumerate().rev().find_map(|(last, key)| Some((last + 1, self.loaded.get(key)?)));
+        let (done, origin) = cached.unwrap_or_else(|| (0, self.caught_up[traveller].clone()));
+        let storage = origin.copy()?;
+        for (batch, key) in batches.iter().zip(keys).skip(done) {
+            Running::open(TRAVELLERS[traveller].member(), &storage, &Time::default())?.add(batch)?;
+            if batch.len() >= WORTH_CACHING_FACTS {
+                self.loaded.insert(key, storage.copy()?, storage.bytes()?);
+            }
+        }
+        Ok(storage)
+    }
+}
+
+fn meet(
+    case: &Case,
+    mut sides: [&mut Running; 2],
+    giver_dials: bool,
+    time: &Time,
+) -> Result<Meeting, DeviceError> {
+    let target = case.shape.target.member().key();
+    let ends = [sides[GIVER].meet(giver_dials)?, sides[TAKER].meet(!giver_dials)?];
+    let (mut meeting, mut next_question) = (Meeting::default(), Duration::ZERO);
+    meeting.bytes = case.radio.carry(ends, time, |now| {
+        for (side, arrivals) in sides.iter_mut().zip(&mut meeting.arrivals) {
+            arrivals.extend(side.newly_held()?.into_iter().map(|fact| (now, fact)));
+        }
+        if now >= next_question {
+            next_question = now + BETWEEN_QUESTIONS;
+            if sides[TAKER].is_trusted(target)? == Some(true) {
+                meeting.called_trusted.insert(target);
+            }
+        }
+        Ok(())
+    })?;
+    for key in NETWORK.seats().map(|seat| seat.member().key()).chain([target]) {
+        if sides[TAKER].is_trusted(key)? == Some(true) {
+            meeting.called_trusted.insert(key);
+        }
+    }
+    sides.iter().try_for_each(|side| side.maintain())?;
+    time.pass(BETWEEN_MEETINGS);
+    Ok(meeting)
+}
