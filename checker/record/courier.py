@@ -42,6 +42,8 @@ def send_outsider(clients):
             accept(machine, folder, sponsor.api().post("enrollments", consent=consent, role=role, even_if_stale=True))
         if kind == "thief":
             sponsor.api().post("revocations", key=consent["key"])
+        else:
+            leak_secret(machine.kit_folder / sponsor.name, folder)
         outsider = Daemon(machine, folder)
         try:
             outsider.get("status")
@@ -55,6 +57,12 @@ def accept(machine, folder, enrollment):
     """Leaves the device as after a wipe, so that all that it holds arrives while it is recorded."""
     kit.command(machine.program, folder, "accept", enrollment["welcome"])
     shutil.rmtree(folder / "store")
+
+
+def leak_secret(member, outsider):
+    """With the members' secret an outsider gets through the handshake, so only the rules can keep it out."""
+    header, facts = (member / "credentials").read_bytes()[: 5 + 32], (outsider / "credentials").read_bytes()[5:]
+    (outsider / "credentials").write_bytes(header + facts)
 
 
 def sign_away(clients, courier, own_key, bulk):
