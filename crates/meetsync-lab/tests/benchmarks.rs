@@ -26,6 +26,7 @@ fn devices_catch_up() {
 
 #[test]
 fn verdicts_are_right_under_every_flood() {
-    let table = bench("trust --small 1000 --facts 2000 --flood 1000 --repeats 6");
+    let table = bench("trust --small 1000 --facts 2000 --flood 1000 --allowance 200000 --repeats 6");
     assert!(table.contains("+ conflicting-rosters, revoked"), "{table}");
+    assert!(table.contains("| revoked-signers"), "{table}");
 }

@@ -17,7 +17,8 @@ const COMMIT_FACTS: usize = 16 * 1024;
 pub struct Embedded {
     pub device: Device,
     pub held: FactSet,
-    _folder: TempDir,
+    folder: DeviceFolder,
+    _temporary: TempDir,
 }
 
 impl Embedded {
@@ -34,10 +35,15 @@ impl Embedded {
             &Config::default(),
             Some(&ground.snapshot),
         )?;
-        let device =
-            Device::open(Platform::system(&folder.store())?, folder.identity()?, Settings::default())?;
-        let embedded = Self { device, held: set_of(0..ground.world.end), _folder: temporary };
+        let held = set_of(0..ground.world.end);
+        let embedded = Self { device: open(&folder)?, held, folder, _temporary: temporary };
         embedded.settle().map(|()| embedded)
+    }
+
+    /// Closes the device and opens it again. The system's page cache stays as it is.
+    pub fn restart(self) -> Result<Self> {
+        drop(self.device);
+        Ok(Self { device: open(&self.folder)?, ..self })
     }
 
     /// Stores a few facts in one commit, and does nothing else.
@@ -73,4 +79,8 @@ impl Embedded {
     pub fn verdicts<'a>(&'a self, ground: &'a Ground) -> Verdicts<'a> {
         Verdicts { ledger: &ground.ledger, held: &self.held }
     }
+}
+
+fn open(folder: &DeviceFolder) -> Result<Device> {
+    Ok(Device::open(Platform::system(&folder.store())?, folder.identity()?, Settings::default())?)
 }

@@ -83,7 +83,7 @@ pub fn measure(bench: &Bench, small: &mut Ground, large: &mut Ground, args: &Arg
 }
 
 /// A second admin of the busiest team, so that the team goes on after that one is revoked.
-fn standby_admin(ground: &mut Ground, name: &str) -> (Member, Batch) {
+pub fn standby_admin(ground: &mut Ground, name: &str) -> (Member, Batch) {
     let (team, ledger) = (&ground.world.teams[0], &mut ground.ledger);
     let enrollment = ledger[team.devices[0].enrollment];
     let coordinator = Member { key: enrollment.author, enrollment: enrollment.via };
@@ -183,6 +183,6 @@ impl Subject {
     }
 }
 
-fn team(ground: &Ground) -> Result<Scope> {
+pub fn team(ground: &Ground) -> Result<Scope> {
     Ok(ground.ledger[ground.world.teams[0].scope].parse()?)
 }

@@ -3,6 +3,7 @@
 //! The work is on one thread, so its CPU time is held against the targets: that leaves out the wait for the
 //! disk's sync, which is the same for all and would hide any difference.
 
+mod first_question;
 mod growth;
 mod revoking;
 
@@ -27,8 +28,14 @@ pub struct Args {
     #[arg(long, default_value_t = 1_000_000)]
     flood: u32,
     /// The kinds of flood
-    #[arg(long, value_delimiter = ',', default_values_t = growth::Flood::value_variants().to_vec())]
+    #[arg(long, num_args = 0.., value_delimiter = ',', default_values_t = growth::Flood::value_variants().to_vec())]
     floods: Vec<growth::Flood>,
+    /// The bytes of facts that a stolen admin signs before the first question
+    #[arg(long, default_value_t = 64 << 20)]
+    allowance: u64,
+    /// The shapes in which it signs them
+    #[arg(long, num_args = 0.., value_delimiter = ',', default_values_t = first_question::Shape::value_variants().to_vec())]
+    shapes: Vec<first_question::Shape>,
     /// Facts and questions for each median. Revocations get a tenth as many, each on a fresh store
     #[arg(long, default_value_t = 210)]
     repeats: u32,
@@ -37,5 +44,6 @@ pub struct Args {
 pub fn run(bench: &Bench, args: &Args) -> Result<Vec<Table>> {
     let (mut small, mut large) = (bench.ground(args.small)?, bench.ground(args.facts)?);
     let revoking = revoking::measure(bench, &mut large, args.repeats.div_ceil(10))?;
-    Ok(vec![revoking, growth::measure(bench, &mut small, &mut large, args)?])
+    let growth = growth::measure(bench, &mut small, &mut large, args)?;
+    Ok(vec![revoking, growth, first_question::measure(bench, &mut large, args)?])
 }
