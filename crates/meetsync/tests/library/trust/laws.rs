@@ -68,6 +68,27 @@ proptest! {
         prop_assert_eq!([&whole.accepted_digest; 2], [&part.accepted_digest, &part.valid_digest]);
     }
 
+    /// The compacted device must answer as one that kept everything, then and after each batch of further facts.
+    #[test]
+    fn compaction_is_safe(steps in steps(80), seed: u64) {
+        let (world, mut rng) = (World::of(&steps), rng(seed));
+        let [held, further] = [(); 2].map(|()| {
+            Reference::of(&world.facts().iter().filter(|_| rng.random_bool(0.85)).cloned().collect_vec())
+        });
+        let [whole, compacted] = [held.valid.values().cloned().collect(), held.compacted()]
+            .map(|facts: Vec<Fact>| deliver_roughly(&facts, seed, |_, _| {}));
+        let verdicts = |phone: &Phone| phone.sound_audit().verdicts_digest;
+        prop_assert_eq!(verdicts(&compacted), verdicts(&whole));
+
+        // A peer sends each fact after those that it names, which may be among the dropped.
+        let further = world.facts().iter().filter(|fact| further.valid.contains_key(&fact.id())).cloned().collect_vec();
+        for batch in further.chunks(16) {
+            compacted.add(batch);
+            whole.add(batch);
+            prop_assert_eq!(verdicts(&compacted), verdicts(&whole));
+        }
+    }
+
     #[test]
     fn meetings_end(steps in steps(80), seed: u64) {
         let (world, mut rng) = (World::of(&steps), rng(seed));

@@ -178,8 +178,16 @@ impl Reference {
                 .values()
                 .find(|fact| fact.as_revocation().is_some_and(|r| r.key == *key) && !self.live.contains(fact))
         };
-        let mut wanted =
-            self.live.iter().chain(self.enrolled.iter().filter_map(lowest_cut_off)).collect_vec();
+        self.with_names(self.live.iter().chain(self.enrolled.iter().filter_map(lowest_cut_off)).collect())
+    }
+
+    /// The least that a compaction may keep: the live facts, every revocation, and what those name.
+    pub fn compacted(&self) -> Vec<Fact> {
+        let revocations = self.valid.values().filter(|fact| fact.as_revocation().is_some());
+        self.with_names(self.live.iter().chain(revocations).collect())
+    }
+
+    fn with_names<'a>(&'a self, mut wanted: Vec<&'a Fact>) -> Vec<Fact> {
         let mut accepted = BTreeMap::new();
         while let Some(fact) = wanted.pop() {
             if accepted.insert(fact.id(), fact.clone()).is_none() {
