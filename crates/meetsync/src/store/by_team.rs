@@ -5,20 +5,24 @@ use super::filing::version_entry;
 use super::health::Health;
 use super::index::Scan;
 use super::index::entry::{self, Entry, Table};
-use super::lane::{Lane, own_lane};
+use super::lane::{Lane, STEP_BYTES, own_lane};
 use super::log::{Position, Record};
 use super::view::View;
-use crate::fact::{Roster, Scope};
+use crate::fact::{Key, Roster, Scope};
 
 const VERSION_BYTES: usize = 8;
+/// A skip costs about as much as so many steps. They are tried first, or a thief could make every step a skip.
+const STEPS_PER_SKIP: usize = 16;
 
 /// Moves through a team's rosters: lane by lane, and in each from the highest version down.
 pub struct RosterScan<'a> {
     scan: Scan<'a>,
     health: &'a Health,
-    team: Entry,
-    /// The current lane, as the prefix of its entries.
+    /// The current lane, as the prefix of its entries, and how much of that is the same for all.
     lane: Entry,
+    team_len: usize,
+    /// The scan's entry, if it is in the current lane.
+    next: Option<Listing>,
 }
 
 /// A roster, as far as the index knows it.
@@ -42,12 +46,7 @@ impl View {
     /// A scan that has entered `lane`, and has no other to go on to.
     pub fn rosters_by(&self, team: &Scope, lane: &Lane) -> Result<RosterScan<'_>> {
         let lane = Entry::of(Table::Rosters).team(team).lane(lane);
-        Ok(RosterScan {
-            scan: self.index.scan(&lane)?,
-            health: &self.shared.health,
-            team: lane.clone(),
-            lane,
-        })
+        RosterScan::new(self, lane.clone(), lane)
     }
 
     /// The rosters that were not the first of their version. Of any two in conflict, one is among them.
@@ -96,14 +95,25 @@ impl View {
         Ok(std::iter::from_fn(move || next().transpose()))
     }
 
+    /// The revoked keys that have been enrolled as admins, in order. Reading them takes no look at the log.
+    pub fn revoked_admins(&self) -> Result<Vec<Key>> {
+        let (mut scan, mut keys) = (self.index.scan(&Entry::of(Table::RevokedAdmins))?, Vec::new());
+        while let Some((key, _)) = scan.rest() {
+            let key = key.try_into().map(Key).map_err(|_| damaged("an index entry is malformed"));
+            let key = self.shared.health.watch(key)?;
+            if keys.last() == Some(&key) {
+                scan.skip_group(size_of::<Key>())?;
+            } else {
+                keys.push(key);
+                scan.advance()?;
+            }
+        }
+        Ok(keys)
+    }
+
     fn roster_scan(&self, table: Table, team: &Scope) -> Result<RosterScan<'_>> {
         let team = Entry::of(table).team(team);
-        Ok(RosterScan {
-            scan: self.index.scan(&team)?,
-            health: &self.shared.health,
-            lane: team.clone().byte(0),
-            team,
-        })
+        RosterScan::new(self, team.clone(), team.byte(0))
     }
 }
 
@@ -112,53 +122,86 @@ fn team_at(fields: &[u8]) -> Option<Scope> {
     str::from_utf8(fields.split(|byte| *byte == 0).next()?).ok()?.parse().ok()
 }
 
-impl RosterScan<'_> {
+impl<'a> RosterScan<'a> {
+    fn new(view: &'a View, team: Entry, lane: Entry) -> Result<Self> {
+        let scan = view.index.scan(&team)?;
+        let mut this = Self { scan, health: &view.shared.health, team_len: team.len(), lane, next: None };
+        this.read_next();
+        Ok(this)
+    }
+
     /// Leaves the current lane, and enters the next that has rosters.
     pub fn next_lane(&mut self) -> Result<Option<Lane>> {
-        self.scan.skip_to(&entry::successor(&self.lane))?;
+        self.pass(self.lane.len())?;
         let Some((fields, _)) = self.scan.rest() else { return Ok(None) };
         // Leaving a lane would never get past an entry that is not in it.
         let (lane, own_path) =
             self.health.watch(own_lane(fields).ok_or_else(|| damaged("an index entry is malformed")))?;
-        self.lane.0.truncate(self.team.len());
+        self.lane.0.truncate(self.team_len);
         self.lane.0.extend(own_path);
+        self.read_next();
         Ok(Some(lane))
     }
 
-    /// Passes `lane` with all the lanes below it.
-    pub fn skip_all_in(&mut self, lane: &Lane) -> Result<()> {
-        self.scan.skip_to(&entry::successor(&self.team.clone().bytes(&lane.path().0)))
+    /// Passes all the rosters whose chains begin with the first `keys` keys of the current one.
+    pub fn skip_all_below(&mut self, keys: usize) -> Result<()> {
+        self.next = None;
+        self.pass(self.lane.len().min(self.team_len + keys * STEP_BYTES))
     }
 
     /// Passes the current lane's versions above `version`.
     pub fn skip_down_to(&mut self, version: u64) -> Result<()> {
-        match self.listing() {
-            Some(listing) if listing.version > version => {
-                self.scan.skip_to(&self.lane.clone().descending(version))
+        for step in 0.. {
+            if self.next.as_ref().is_none_or(|next| next.version <= version) {
+                break;
             }
-            _ => Ok(()),
+            if step < STEPS_PER_SKIP {
+                self.scan.advance()?;
+            } else {
+                self.scan.skip_to(&self.lane.clone().descending(version))?;
+            }
+            self.read_next();
         }
+        Ok(())
     }
 
     /// The current lane's next listing. Repeats of the same members under the same version are passed over.
     pub fn next_listing(&mut self) -> Result<Option<Listing>> {
-        let Some(listing) = self.listing() else { return Ok(None) };
-        // A step is cheaper than a skip, and nearly always enough.
-        self.scan.advance()?;
-        let is_repeat = |next: Listing| (next.version, next.members) == (listing.version, listing.members);
-        if let Some((fields, _)) = self.scan.rest().filter(|_| self.listing().is_some_and(is_repeat)) {
-            self.scan.skip_group(fields.len())?;
+        let Some(listing) = self.next else { return Ok(None) };
+        let is_repeat = |next: &Listing| next.version == listing.version && next.members == listing.members;
+        for step in 0.. {
+            match self.scan.rest() {
+                Some((fields, _)) if step >= STEPS_PER_SKIP => self.scan.skip_group(fields.len())?,
+                _ => self.scan.advance()?,
+            }
+            self.read_next();
+            if !self.next.as_ref().is_some_and(is_repeat) {
+                break;
+            }
         }
         Ok(Some(listing))
     }
 
-    fn listing(&self) -> Option<Listing> {
-        let (fields, at) = entry::split(self.scan.entry()?);
-        let (version, members) = fields.strip_prefix(&*self.lane)?.split_first_chunk::<VERSION_BYTES>()?;
-        Some(Listing {
-            version: !u64::from_be_bytes(*version),
-            members: members.try_into().unwrap_or_default(),
-            at,
-        })
+    /// Passes the entries that share `len` bytes with the current lane's. A step is often enough.
+    fn pass(&mut self, len: usize) -> Result<()> {
+        let prefix = &self.lane[..len];
+        let is_within = |scan: &Scan| scan.entry().is_some_and(|entry| entry.starts_with(prefix));
+        if is_within(&self.scan) {
+            self.scan.advance()?;
+            if is_within(&self.scan) {
+                self.scan.skip_to(&entry::successor(prefix))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn read_next(&mut self) {
+        self.next = self.scan.entry().and_then(|entry| {
+            let (fields, at) = entry::split(entry);
+            let (version, members) =
+                fields.strip_prefix(&*self.lane)?.split_first_chunk::<VERSION_BYTES>()?;
+            let members = members.try_into().unwrap_or_default();
+            Some(Listing { version: !u64::from_be_bytes(*version), members, at })
+        });
     }
 }

@@ -54,6 +54,7 @@ impl View {
             Body::Revocation(revocation) => self.revocation_entries(fact, revocation, &lane)?,
             Body::Roster(roster) => self.roster_entries(roster, &lane)?,
         };
+        entries.extend(self.revoked_admin_entry(fact)?);
         entries.push(Entry::filed(self.section_of(fact)?, &Path::of(&lane, &fact.id())));
         entries.push(id_entry(fact));
         Ok(entries)
@@ -85,6 +86,22 @@ impl View {
             entries.push(Entry::of(Table::Latest).descending(self.end));
         }
         Ok(entries)
+    }
+
+    /// A revocation counts against all of a key's enrollments, so the one that it names does not settle this.
+    fn revoked_admin_entry(&self, fact: &Fact) -> Result<Option<Entry>> {
+        let (key, is_both) = match fact.body() {
+            Body::Enrollment(Enrollment { key, role: Role::Admin, .. }) => {
+                (key, self.revocations(key)?.next().transpose()?.is_some())
+            }
+            Body::Revocation(Revocation { key, .. }) => {
+                // A key that only begins like an admin's gets an entry too, which is harmless: it is revoked.
+                let as_admin = Entry::of(Table::Keys).key(key).byte(ENROLLED + Role::Admin as u8);
+                (key, self.index.scan(&as_admin)?.entry().is_some())
+            }
+            _ => return Ok(None),
+        };
+        Ok(is_both.then(|| Entry::of(Table::RevokedAdmins).bytes(&key.0)))
     }
 
     fn roster_entries(&self, roster: &Roster, lane: &Lane) -> Result<Vec<Entry>> {

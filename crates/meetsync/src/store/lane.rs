@@ -17,7 +17,7 @@ pub struct Lane(Arc<[Key]>);
 const BELOW: u8 = 1;
 /// In a path, the byte after the last key. It is the lower, so a lane's own facts precede those below it.
 const OWN: u8 = 0;
-const STEP_BYTES: usize = 1 + size_of::<Key>();
+pub(super) const STEP_BYTES: usize = 1 + size_of::<Key>();
 
 impl Lane {
     pub fn child(&self, key: Key) -> Self {
@@ -111,7 +111,7 @@ pub(super) fn own_lane(bytes: &[u8]) -> Option<(Lane, &[u8])> {
 }
 
 fn split_lane(mut bytes: &[u8]) -> (Lane, &[u8]) {
-    let mut keys = Vec::new();
+    let mut keys = Vec::with_capacity(bytes.len() / STEP_BYTES);
     while let Some(([BELOW, key @ ..], rest)) = bytes.split_first_chunk::<STEP_BYTES>() {
         keys.push(Key(*key));
         bytes = rest;

@@ -50,7 +50,7 @@ pub use snapshot::Snapshot;
 pub use view::{Link, View};
 
 /// Changes whenever a store written before can no longer be read.
-pub const STORE_FORMAT: u32 = 8;
+pub const STORE_FORMAT: u32 = 9;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {

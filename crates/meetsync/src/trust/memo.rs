@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 
 use crate::fact::{Key, Scope};
-use crate::store::{Generation, Lane, Listing, Position, View};
+use crate::store::{Generation, Lane, Position, View};
 
 /// A search of fewer steps is cheaper to repeat than to keep.
 pub const WORTH_KEEPING: usize = 64;
@@ -58,7 +58,7 @@ pub struct Search {
     /// This version and those below it have not been looked at.
     pub unseen_from: Option<u64>,
     /// The versions above it that may be in force: with their roster if that is known, else to be looked at.
-    pub candidates: BTreeMap<u64, Option<Listing>>,
+    pub candidates: BTreeMap<u64, Option<Position>>,
     pub steps: usize,
 }
 

@@ -15,6 +15,8 @@ mod quiet;
 mod rosters;
 mod search;
 mod shares;
+mod sieve;
+mod signers;
 mod teams;
 mod unsettled;
 mod validity;

@@ -57,7 +57,7 @@ impl Conflict {
 impl Trust<'_> {
     /// The highest live version that is not in conflict.
     pub fn apparent_roster(&self, team: &Scope) -> Result<Option<InForce>> {
-        let Some(Listing { version, at, .. }) = self.listing_in_force(team)? else { return Ok(None) };
+        let Some((version, at)) = self.find_in_force(team)? else { return Ok(None) };
         let fact = self.view.read(at)?.fact;
         let members = fact.as_roster().map(|roster| roster.members.clone()).unwrap_or_default();
         Ok(Some(InForce { version, members, id: fact.id(), signer: fact.author() }))

@@ -1,14 +1,15 @@
 //! The search for the roster in force.
 //!
-//! It takes a step or two, unless a thief has put half a million versions in conflict or signed under
-//! thousands of keys. Such a search is kept, and brought up to date from the log. It stands as long as no admin
-//! with rosters of that team in its lane is revoked.
+//! It takes a step or two, unless a thief has put many versions in conflict or signed under many keys. Then it
+//! is one pass over the team's index entries, which the thief's allowance bounds. Such a search is kept, and
+//! brought up to date from the log. It stands until an admin with rosters of that team at or below it is revoked.
 
 use super::Trust;
 use super::memo::{Moment, Search, WORTH_KEEPING};
-use super::window::{MAX_WINDOW, Signers, below};
+use super::sieve::{MAX_VERSIONS, Sieve};
+use super::signers::LiveSigners;
 use crate::fact::{Key, Role, Roster, Scope};
-use crate::store::{Listing, Record, Result};
+use crate::store::{Position, Record, Result, RosterScan};
 
 /// A key with more admin enrollments than this is taken to have rosters below it, unseen.
 const MAX_GRANTS: usize = 8;
@@ -16,33 +17,46 @@ const MAX_GRANTS: usize = 8;
 const MAX_PLACED: usize = 1024;
 
 impl Trust<'_> {
-    /// The highest live version that is not in conflict.
-    pub(super) fn listing_in_force(&self, team: &Scope) -> Result<Option<Listing>> {
+    /// The highest live version that is not in conflict, and a roster of it.
+    pub(super) fn find_in_force(&self, team: &Scope) -> Result<Option<(u64, Position)>> {
         let mut search = self.resume(team)?.unwrap_or_else(|| Search::new(Moment::of(&self.view)));
-        let listing = self.go_on(team, &mut search)?;
+        let found = self.go_on(team, &mut search)?;
         self.keep(team, search);
-        Ok(listing)
+        Ok(found)
     }
 
-    /// Goes on until the highest candidate is known not to be in conflict.
-    fn go_on(&self, team: &Scope, search: &mut Search) -> Result<Option<Listing>> {
-        let (mut signers, mut size) = (Signers::default(), 1);
-        loop {
+    /// Goes on until the highest candidate is known not to be in conflict. It looks at a few versions at a
+    /// time while that is cheap, and then at as many as fit in memory, since each look passes every signer.
+    fn go_on(&self, team: &Scope, search: &mut Search) -> Result<Option<(u64, Position)>> {
+        let (long_from, mut few) = (search.steps + WORTH_KEEPING, 1);
+        'looks: loop {
             let highest = match (search.candidates.last_key_value(), search.unseen_from) {
-                (Some((_, Some(listing))), _) => return Ok(Some(*listing)),
+                (Some((version, Some(at))), _) => return Ok(Some((*version, *at))),
                 (Some((version, None)), _) => *version,
                 (None, Some(unseen)) => unseen,
                 (None, None) => return Ok(None),
             };
-            let window = self.window_with(&mut signers, self.view.rosters(team)?, highest, size)?;
-            search.steps += signers.len() + window.len();
-            let next = below(&window, size);
+            let is_long = search.steps >= long_from;
+            let mut sieve = Sieve::new(if is_long { MAX_VERSIONS } else { few });
+            let mut signers = LiveSigners::new(self, self.view.rosters(team)?);
+            while let Some(is_live) = signers.advance()? {
+                search.steps += 1;
+                if !is_long && search.steps >= long_from {
+                    continue 'looks;
+                }
+                if is_live {
+                    pour(&mut signers.rosters, highest, &mut sieve)?;
+                }
+            }
+            search.steps += few;
+            few = WORTH_KEEPING.min(few * 8);
+            let (mut agreed, dropped_from) = sieve.finish();
+            // Only the highest candidates matter. The others can be found again.
+            let found: Vec<_> = agreed.by_ref().take(WORTH_KEEPING).collect();
+            let next = agreed.next().map(|(version, _)| version).or(dropped_from);
             search.candidates.retain(|version, _| Some(*version) <= next);
+            search.candidates.extend(found.into_iter().map(|(version, at)| (version, Some(at))));
             search.unseen_from = search.unseen_from.min(next);
-            let unconflicted = window.into_iter().filter(|(_, listings)| listings.len() == 1);
-            search.candidates.extend(unconflicted.map(|(version, listings)| (version, Some(listings[0]))));
-            // Each window passes every signer, so one that is smaller than their number saves nothing.
-            size = (size * 8).max(signers.len()).min(MAX_WINDOW);
         }
     }
 
@@ -55,7 +69,6 @@ impl Trust<'_> {
     }
 
     fn keep(&self, team: &Scope, mut search: Search) {
-        // Only the highest candidates matter. The others can be found again.
         while search.candidates.len() > WORTH_KEEPING {
             search.unseen_from = search.candidates.pop_first().map(|(version, _)| version);
         }
@@ -98,21 +111,20 @@ impl Trust<'_> {
         Ok(true)
     }
 
-    /// Settles a new roster's version where a lookup or two can, since a window costs a step for each signer.
+    /// Settles a new roster's version where a lookup or two can, since a look costs a step for each signer.
     fn place(&self, search: &mut Search, new: &Record, roster: &Roster) -> Result<()> {
         let is_live = |record: &Record| self.is_live(&self.view.lane_of(&record.fact)?);
         if !is_live(new)? {
             return Ok(());
         }
-        let listing = Listing { version: roster.version, members: roster.members_hash(), at: new.at };
         match search.candidates.get(&roster.version) {
-            Some(Some(known)) if known.members != listing.members => {
+            Some(Some(known)) if self.view.read(*known)?.fact.as_roster() != Some(roster) => {
                 _ = search.candidates.remove(&roster.version)
             }
             Some(_) => {}
             None => match self.view.first_of_version(roster)? {
                 Some(first) if first.at == new.at => {
-                    _ = search.candidates.insert(roster.version, Some(listing))
+                    _ = search.candidates.insert(roster.version, Some(new.at))
                 }
                 // The version had a live roster and was no candidate, so it was in conflict already.
                 Some(first) if is_live(&first)? => {}
@@ -134,4 +146,20 @@ impl Trust<'_> {
         }
         Ok(false)
     }
+}
+
+/// Adds the current signer's rosters, from `highest` down, for as long as the sieve takes them.
+fn pour(rosters: &mut RosterScan, highest: u64, sieve: &mut Sieve) -> Result<()> {
+    rosters.skip_down_to(highest)?;
+    let mut last = None;
+    while let Some(listing) = rosters.next_listing()?
+        && sieve.add(&listing)
+    {
+        // Two lists are a conflict. A signer can add any number more.
+        if last.replace(listing.version) == Some(listing.version) {
+            let Some(lower) = listing.version.checked_sub(1) else { break };
+            rosters.skip_down_to(lower)?;
+        }
+    }
+    Ok(())
 }

@@ -36,6 +36,8 @@ pub enum Table {
     Bridges,
     /// Pending facts: the missing id, their own id (8), their author. The first is whole, as its signer chooses it.
     Waiting,
+    /// Keys that have both a revocation and an enrollment as admin, under whichever came later: the whole key.
+    RevokedAdmins,
 }
 
 /// An entry, or the prefix of some, as it is put together.

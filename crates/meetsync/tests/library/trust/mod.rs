@@ -7,6 +7,7 @@ mod preview;
 mod properties;
 mod reference;
 mod script;
+mod signers;
 mod worlds;
 
 use meetsync::Settings;

@@ -1,0 +1,63 @@
+//! Going through the admins whose rosters of a team are live. A revoked one takes one step, with all below it.
+
+use super::Trust;
+use crate::fact::Key;
+use crate::store::{Lane, Result, RosterScan};
+
+/// Looking a key up costs about as much as reading a hundred from the list of revoked admins. After so many
+/// signers, that list is read.
+const MAX_LOOKED_UP: usize = 256;
+
+pub struct LiveSigners<'a> {
+    trust: &'a Trust<'a>,
+    /// It stands at the current signer's rosters.
+    pub rosters: RosterScan<'a>,
+    /// How many signers have been come upon, live or not.
+    pub passed: usize,
+    /// The last chain, as far as it is live. The next usually differs only in its last key.
+    known_live: (Lane, usize),
+    revoked_admins: Option<Vec<Key>>,
+}
+
+impl<'a> LiveSigners<'a> {
+    pub fn new(trust: &'a Trust<'a>, rosters: RosterScan<'a>) -> Self {
+        Self { trust, rosters, passed: 0, known_live: Default::default(), revoked_admins: None }
+    }
+
+    /// Moves on to the next signer, and says whether it is live. `None` after the last.
+    pub fn advance(&mut self) -> Result<Option<bool>> {
+        let Some(chain) = self.rosters.next_lane()? else { return Ok(None) };
+        self.passed += 1;
+        if self.passed > MAX_LOOKED_UP && self.revoked_admins.is_none() {
+            self.revoked_admins = Some(self.trust.view.revoked_admins()?);
+        }
+        let (last, known) = &self.known_live;
+        let mut live = chain.iter().zip(&last[..*known]).take_while(|(a, b)| a == b).count();
+        while live < chain.len() && !self.is_revoked(&chain[live], live)? {
+            live += 1;
+        }
+        let is_live = live == chain.len();
+        if !is_live {
+            self.rosters.skip_all_below(live + 1)?;
+        }
+        self.known_live = (chain, live);
+        Ok(Some(is_live))
+    }
+
+    /// Every key on a roster's chain is enrolled as an admin, except for the root.
+    fn is_revoked(&self, key: &Key, depth: usize) -> Result<bool> {
+        match &self.revoked_admins {
+            Some(revoked) if depth > 0 => {
+                let found = revoked
+                    .binary_search_by(|other| head(other).cmp(&head(key)).then_with(|| other.cmp(key)));
+                Ok(found.is_ok() || self.trust.supposed_revoked == Some(*key))
+            }
+            _ => self.trust.is_revoked(key),
+        }
+    }
+}
+
+/// Sorts as the key does, and is several times as fast to compare.
+fn head(key: &Key) -> u64 {
+    u64::from_be_bytes(std::array::from_fn(|i| key.0[i]))
+}
