@@ -21,9 +21,6 @@ pub struct Config {
     #[serde(with = "humantime_serde")]
     pub meeting_patience: Duration,
     pub max_meetings: NonZeroUsize,
-    pub max_flood_facts: u64,
-    #[serde(with = "humantime_serde")]
-    pub max_flood_airtime: Duration,
     pub max_pending_facts: usize,
     pub disk_reserve_bytes: u64,
     /// Zero is one for each core.
@@ -41,8 +38,6 @@ impl Default for Config {
             stale_after: settings.stale_after,
             meeting_patience: settings.meeting_patience,
             max_meetings: const { NonZeroUsize::new(64).unwrap() },
-            max_flood_facts: settings.max_flood_facts,
-            max_flood_airtime: settings.max_flood_airtime,
             max_pending_facts: settings.max_pending_facts,
             disk_reserve_bytes: settings.disk_reserve_bytes,
             verify_threads: 0,
@@ -62,8 +57,6 @@ impl Config {
         Settings {
             stale_after: self.stale_after,
             meeting_patience: self.meeting_patience,
-            max_flood_facts: self.max_flood_facts,
-            max_flood_airtime: self.max_flood_airtime,
             max_pending_facts: self.max_pending_facts,
             disk_reserve_bytes: self.disk_reserve_bytes,
             verify_threads: if self.verify_threads == 0 {
@@ -77,12 +70,11 @@ impl Config {
 
     /// The file, with its comments.
     pub fn to_toml(&self) -> String {
-        let Self { listen, max_meetings, max_flood_facts, max_pending_facts, .. } = self;
+        let Self { listen, max_meetings, max_pending_facts, .. } = self;
         let Self { disk_reserve_bytes, verify_threads, find_peers, .. } = self;
         let peers = toml::Value::from(self.peers.clone());
-        let [meet_every, stale_after, meeting_patience, max_flood_airtime] =
-            [self.meet_every, self.stale_after, self.meeting_patience, self.max_flood_airtime]
-                .map(humantime::format_duration);
+        let [meet_every, stale_after, meeting_patience] =
+            [self.meet_every, self.stale_after, self.meeting_patience].map(humantime::format_duration);
         format!(
             r#"# This device's settings, read when it starts. None of them changes a verdict.
 # Delete a line to get its default. Times are written like "90s", "15m", "12h" or "2days".
@@ -109,11 +101,6 @@ meeting_patience = "{meeting_patience}"
 
 # The most meetings at once that peers may open, and the most that this device dials.
 max_meetings = {max_meetings}
-
-# A flood is far more facts from one key than from its neighbours. These cap how many facts of
-# floods the device takes in all, and how long one meeting spends on them.
-max_flood_facts = {max_flood_facts}
-max_flood_airtime = "{max_flood_airtime}"
 
 # The most facts of one known key that may wait for a missing enrollment. Unknown keys count as one.
 max_pending_facts = {max_pending_facts}
@@ -142,8 +129,6 @@ mod tests {
             stale_after: Duration::from_millis(90_061_001),
             meeting_patience: Duration::from_secs(1),
             max_meetings: NonZeroUsize::MIN,
-            max_flood_facts: 2,
-            max_flood_airtime: Duration::from_secs(3),
             max_pending_facts: 4,
             disk_reserve_bytes: 5,
             verify_threads: 6,

@@ -1,6 +1,6 @@
 use meetsync::Error;
 use meetsync::device::Staleness;
-use meetsync::trust::Refusal;
+use meetsync::ingest::Refusal;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 

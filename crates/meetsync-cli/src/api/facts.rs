@@ -1,8 +1,8 @@
 //! Adding facts, getting them back, and watching them arrive.
 
 use meetsync::fact::{Body, Date, Fact, FactId, FormatError, Key};
+use meetsync::ingest::{Intake, Refusal};
 use meetsync::store::Position;
-use meetsync::trust::{Intake, Refusal};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 

@@ -171,13 +171,15 @@ pub enum Intake {
     },
 }
 
-impl From<trust::Intake> for Intake {
-    fn from(intake: trust::Intake) -> Self {
+impl From<ingest::Intake> for Intake {
+    fn from(intake: ingest::Intake) -> Self {
         match intake {
-            trust::Intake::Stored => Self::Stored,
-            trust::Intake::AlreadyHeld => Self::AlreadyHeld,
-            trust::Intake::Pending => Self::Pending,
-            trust::Intake::Refused(why) => Self::Refused { code: why.code().into(), reason: why.to_string() },
+            ingest::Intake::Stored => Self::Stored,
+            ingest::Intake::AlreadyHeld => Self::AlreadyHeld,
+            ingest::Intake::Pending => Self::Pending,
+            ingest::Intake::Refused(why) => {
+                Self::Refused { code: why.code().into(), reason: why.to_string() }
+            }
         }
     }
 }

@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use meetsync::fact::FactId;
+use meetsync::ingest::Intake;
 use meetsync::platform::Folder;
-use meetsync::trust::Intake;
 use meetsync::{Device, Platform, STORE_FORMAT, Settings};
 
 use super::{GENERATOR_VERSION, World};

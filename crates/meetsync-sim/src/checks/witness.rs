@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use meetsync::fact::{Fact, FactId, Key};
-use meetsync::trust::{Intake, Refusal};
+use meetsync::ingest::{Intake, Refusal};
 use meetsync::{Device, Error};
 
 use super::{Checked, Facts, Model, demand};

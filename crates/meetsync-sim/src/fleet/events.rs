@@ -5,7 +5,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use meetsync::device::WhenStale;
 use meetsync::fact::{Fact, Key, Scope};
-use meetsync::trust::Intake;
+use meetsync::ingest::Intake;
 
 use super::Fleet;
 use crate::checks::Checked;

@@ -24,7 +24,7 @@ impl Link {
         let (node, report) = (&nodes[self.ends[end].node], &self.ends[end].report);
         let what = match report.outcome {
             Outcome::Complete => "ended complete",
-            Outcome::Honest => "ended honest",
+            Outcome::Partial => "ended honest",
             Outcome::Cut => "ended cut",
             Outcome::Refused => "ended refused",
         };
@@ -73,7 +73,7 @@ impl Link {
         let witness = &mut node.witness;
         let outcome = end.report.outcome;
         let is_enough =
-            outcome == Outcome::Complete || (outcome == Outcome::Honest && witness.may_be_caught_up);
+            outcome == Outcome::Complete || (outcome == Outcome::Partial && witness.may_be_caught_up);
         if is_enough && (peer.was_caught_up || !self.is_truthful()) {
             let heard = if self.is_truthful() { peer.last_sent } else { self.stage.time.now() };
             witness.just_met = Some((peer_key, heard + node.settings.meeting_patience));
@@ -139,7 +139,7 @@ impl Link {
         let witnesses = self.ends.each_ref().map(|end| &nodes[end.node].witness);
         let is_intact =
             |end: usize| !witnesses[end].is_blind && witnesses[end].losses == self.ends[end].at_start.losses;
-        if !matches!(outcome, Outcome::Complete | Outcome::Honest) || !is_intact(0) || !is_intact(1) {
+        if !matches!(outcome, Outcome::Complete | Outcome::Partial) || !is_intact(0) || !is_intact(1) {
             return Ok(());
         }
         let busy = &self.fate.busy_keys;
@@ -182,7 +182,7 @@ impl Link {
         let is_untroubled =
             self.ends.iter().all(|end| nodes[end.node].is_untroubled_since(end.at_start.troubles));
         let is_finished =
-            self.outcomes().iter().all(|outcome| matches!(outcome, Outcome::Complete | Outcome::Honest));
+            self.outcomes().iter().all(|outcome| matches!(outcome, Outcome::Complete | Outcome::Partial));
         if !self.is_calm || !self.is_truthful() || !is_untroubled || is_finished {
             return Ok(());
         }

@@ -7,7 +7,7 @@ use std::sync::{Arc, mpsc};
 
 use fastrand::Rng;
 use meetsync::fact::{Fact, FactId, Key, Role, Scope};
-use meetsync::trust::Intake;
+use meetsync::ingest::Intake;
 use meetsync::{Device, Error, Identity, Platform, Settings};
 
 use crate::checks::{Checked, Model, Violation, Witness, demand};

@@ -5,8 +5,9 @@ use zeroize::Zeroizing;
 
 use super::{Device, Error, Identity, Settings};
 use crate::fact::{Fact, Key, MembersSecret, Role, Signer, file};
+use crate::ingest::Intake;
 use crate::platform::{MemoryDisk, Platform};
-use crate::trust::{Intake, Standing};
+use crate::trust::Standing;
 
 const MAGIC: &[u8; 4] = b"MSC2";
 

@@ -2,8 +2,8 @@ use std::io;
 
 use super::Staleness;
 use crate::fact::{Key, SignError};
+use crate::ingest::Refusal;
 use crate::store::StoreError;
-use crate::trust::Refusal;
 
 /// Why a device gave no answer. None of these means yes or no.
 #[derive(Debug, thiserror::Error)]

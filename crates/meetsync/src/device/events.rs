@@ -12,9 +12,8 @@ use std::time::Duration;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::{Device, Error, Staleness};
+use super::{AllowanceWarning, Device, Error, Staleness};
 use crate::fact::{Fact, FactId, Key, Roster, Scope};
-use crate::meeting::FloodWarning;
 use crate::store::{Generation, Position};
 use crate::trust::Trust;
 
@@ -42,11 +41,11 @@ pub enum Event {
     RosterConflict { team: Scope, version: u64 },
     /// One author's revocations or rosters came too thickly to report each. Ask again about all that matters.
     Burst { author: Key, unreported: u64 },
-    /// A flood was found, finished or revoked.
-    Flood { warning: FloodWarning },
+    /// A subtree has come near its allowance.
+    Allowance { warning: AllowanceWarning },
     /// The device has stopped answering privileged requests, or has a new reason not to.
     Stale { why: Staleness },
-    /// The device answers privileged requests.
+    /// The device answers the privileged requests whose grounds it has agreed on.
     Fresh { for_seconds: u64 },
     /// The disk has become so full that only revocations are taken, or has room again.
     DiskFull { full: bool },
@@ -77,14 +76,14 @@ pub struct Watcher {
 #[derive(Default)]
 struct Told {
     staleness: Option<Option<Staleness>>,
-    floods: Vec<FloodWarning>,
+    warned_of: Vec<Key>,
     disk_full: bool,
     damaged: bool,
 }
 
 impl Device {
     /// Watches for what happens from now on. The first poll also tells how things stand: fresh or stale, and
-    /// any flood, full disk or damage.
+    /// any subtree near its allowance, full disk or damage.
     pub fn watch(&self) -> Watcher {
         let place = self.store().view().ok().map(|view| (view.generation(), view.end()));
         Watcher { device: self.clone(), place, told: Told::default() }
@@ -120,7 +119,6 @@ impl Watcher {
     }
 
     fn look(&mut self) -> Result<Changes, Error> {
-        let Device(inner) = &self.device;
         // Freshness first, so that `Fresh` never comes before the revocations of the meeting that gave it.
         let freshness = self.device.freshness(&self.device.store().view()?);
         let trust = self.device.trust()?;
@@ -136,11 +134,11 @@ impl Watcher {
                 return Ok(Changes { events: vec![Event::Mended], wake_in: Some(Duration::ZERO) });
             }
         };
-        let floods = inner.floods.warnings(&trust, inner.platform.clock.uptime())?;
+        let warnings = self.device.allowance_warnings(&trust)?;
 
         self.place = Some((view.generation(), cursor));
         let is_behind = cursor < view.end();
-        self.told.note_floods(floods, &mut events);
+        self.told.note_allowances(warnings, &mut events);
         events.extend(self.told.note_disk(self.device.store().is_tight()));
         if !is_behind || freshness.is_err() {
             events.extend(self.told.note_freshness(&freshness));
@@ -150,12 +148,12 @@ impl Watcher {
 }
 
 impl Told {
-    /// A flood that has only grown is no news.
-    fn note_floods(&mut self, floods: Vec<FloodWarning>, events: &mut Vec<Event>) {
-        let gist = |flood: &FloodWarning| (flood.key, flood.revoked, flood.unfinished);
-        let news = floods.iter().filter(|flood| !self.floods.iter().map(gist).contains(&gist(flood)));
-        events.extend(news.cloned().map(|warning| Event::Flood { warning }));
-        self.floods = floods;
+    /// A subtree that has only grown is no news.
+    fn note_allowances(&mut self, warnings: Vec<AllowanceWarning>, events: &mut Vec<Event>) {
+        let before =
+            std::mem::replace(&mut self.warned_of, warnings.iter().map(|warning| warning.key).collect());
+        let news = warnings.into_iter().filter(|warning| !before.contains(&warning.key));
+        events.extend(news.map(|warning| Event::Allowance { warning }));
     }
 
     fn note_disk(&mut self, full: bool) -> Option<Event> {
@@ -219,7 +217,7 @@ fn roster_event(trust: &Trust, fact: &Fact, roster: &Roster) -> Result<Option<Ev
 fn has_few_signers(trust: &Trust, team: &Scope) -> Result<bool, Error> {
     let mut scan = trust.view().rosters(team)?;
     for _ in 0..=MAX_SIGNERS {
-        if scan.next_lane()?.is_none() {
+        if scan.next_chain()?.is_none() {
             return Ok(true);
         }
     }

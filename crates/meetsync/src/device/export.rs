@@ -71,7 +71,7 @@ impl Device {
             }
             // What lies earlier in the log has gone already. A later revocation is brought forward.
             let here = record.at;
-            for Record { at, fact, .. } in group::around(view, record, |_, link| link.at > here)? {
+            for Record { at, fact, .. } in group::around(&trust, record, |_, link| link.at > here)? {
                 bytes += fact.bytes().len();
                 part.insert(at, fact);
             }
@@ -93,7 +93,7 @@ impl Device {
         let mut chosen = BTreeMap::new();
         for at in &leads {
             let lead = view.read(*at)?;
-            let mut group = if choice.bare { vec![lead] } else { group::whole(view, lead)? };
+            let mut group = if choice.bare { vec![lead] } else { group::whole(&trust, lead)? };
             group.retain(|record| !chosen.contains_key(&record.at));
             let Some(left) = room.checked_sub(group.iter().map(|r| file::entry_bytes(&r.fact)).sum()) else {
                 break;

@@ -1,16 +1,17 @@
-//! When a device may answer. It is kept in memory only: a disk cannot prove that it is not an old copy.
+//! When a device may answer at all, and how it comes to have caught up.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::agreements::Agreements;
 use super::{Device, Error};
-use crate::fact::{Key, Scope};
-use crate::meeting::{Outcome, Proof};
-use crate::store::{Generation, View};
+use crate::fact::Key;
+use crate::meeting::Agreement;
+use crate::store::{Subtree, View};
 use crate::trust::Trust;
 
-/// Why a device refuses privileged requests.
+/// Why a device refuses a privileged request. With the first three it refuses all of them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(tag = "reason", rename_all = "snake_case")]
@@ -21,36 +22,27 @@ pub enum Staleness {
     JustStarted,
     #[error("it last met a trusted device {seconds} s ago; meet one")]
     Expired { seconds: u64 },
-    #[error("a flood by the admin {flooder} is unfinished; finish a longer meeting, or revoke that key")]
-    UnfinishedFlood { flooder: Key },
-}
-
-#[derive(Default)]
-pub(super) struct Freshness {
-    /// When a peer was last met, and with which store: one mended since may have lost what it learnt.
-    met: Option<(Generation, Duration)>,
+    /// `subtree` is the narrowest that holds the first thing missing, unless that is the whole network.
+    #[error("no recent meeting has settled all that this answer rests on; meet a trusted device for longer")]
+    NotAgreed { subtree: Option<Key> },
+    #[error(
+        "it has caught up only from a device under {branch}, and this is about that branch; meet one of another"
+    )]
+    Unconfirmed { branch: Key },
 }
 
 impl Device {
-    /// The verdicts, if they may be acted on.
-    pub(super) fn fresh_trust(&self) -> Result<Trust<'_>, Error> {
-        // Freshness first: verdicts read before it might predate the meeting that granted it.
-        let met = self.0.freshness.lock().met;
-        let trust = self.trust()?;
-        self.fresh_for(met, trust.view()).map_err(Error::Stale)?;
-        Ok(trust)
-    }
-
-    /// How much longer the device stays fresh.
+    /// How much longer the device answers anything.
     pub(super) fn freshness(&self, view: &View) -> Result<Duration, Staleness> {
-        let met = self.0.freshness.lock().met;
-        self.fresh_for(met, view)
+        let agreements = self.0.agreements.lock().clone();
+        self.fresh_for(&agreements, view)
     }
 
-    fn fresh_for(&self, met: Option<(Generation, Duration)>, view: &View) -> Result<Duration, Staleness> {
-        match met.filter(|(generation, _)| *generation == view.generation()) {
-            None if self.store().is_caught_up() => Err(Staleness::JustStarted),
-            None => Err(Staleness::NotCaughtUp),
+    pub(super) fn fresh_for(&self, agreements: &Agreements, view: &View) -> Result<Duration, Staleness> {
+        // A store that was repaired since may have lost what it had agreed on.
+        match agreements.last.filter(|(generation, _)| *generation == view.generation()) {
+            _ if !self.store().is_caught_up() => Err(Staleness::NotCaughtUp),
+            None => Err(Staleness::JustStarted),
             Some((_, at)) => {
                 let age = self.0.platform.clock.uptime().saturating_sub(at);
                 let left = self.0.settings.stale_after.checked_sub(age).filter(|left| !left.is_zero());
@@ -59,32 +51,33 @@ impl Device {
         }
     }
 
-    /// Part of a flood of rosters would give an answer that a neighbour with all of it does not.
-    pub(super) fn refuse_if_flooded(&self, trust: &Trust, team: &Scope) -> Result<(), Error> {
-        match self.0.floods.unfinished_over(trust, team, self.0.platform.clock.uptime())? {
-            Some(flooder) => Err(Error::Stale(Staleness::UnfinishedFlood { flooder })),
-            None => Ok(()),
-        }
-    }
-
-    /// Counts a meeting with a trusted peer that has caught up itself.
-    pub(super) fn refresh(&self, proof: &Proof) -> Result<(), Error> {
+    /// Counts what a meeting has agreed on, if its peer is trusted.
+    pub(super) fn record(&self, agreement: Agreement) -> Result<(), Error> {
         let trust = self.trust()?;
-        if trust.view().generation() != proof.generation {
+        if trust.view().generation() != agreement.generation || !trust.is_witness(&agreement.witness)? {
             return Ok(());
         }
-        if !self.store().is_caught_up() {
-            if proof.outcome != Outcome::Complete {
-                return Ok(());
-            }
-            // Nothing looks for them again once the device has caught up.
-            self.0.ledger.release_overdue()?;
-            self.store().mark_caught_up(trust.view())?;
+        if agreement.is_exhaustive && !self.store().is_confirmed() {
+            self.catch_up(&trust, &agreement.witness)?;
         }
-        let mut freshness = self.0.freshness.lock();
-        freshness.met = freshness.met.max(Some((proof.generation, proof.as_of)));
-        drop(freshness);
+        self.0.agreements.lock().record(agreement);
         self.store().notify();
         Ok(())
+    }
+
+    /// A first witness could be a thief that leaves out its own revocation, or its sponsor's. So until one from
+    /// elsewhere says the same, its branch is in doubt.
+    fn catch_up(&self, trust: &Trust, witness: &Subtree) -> Result<(), Error> {
+        let own = trust.best_grant(&self.key())?.map(|grant| grant.subtree()).unwrap_or_default();
+        let shared = own.iter().zip(witness.iter()).take_while(|(a, b)| a == b).count();
+        let branch = (shared < witness.len()).then(|| witness.up_to(shared + 1));
+        let doubted = match self.store().doubted_branch() {
+            Some(first) if first.holds(witness) => return Ok(()),
+            Some(_) => None,
+            None => branch,
+        };
+        // Nothing looks for them again once the device has caught up.
+        self.0.ledger.release_overdue()?;
+        Ok(self.store().mark_caught_up_doubting(trust.view(), doubted)?)
     }
 }

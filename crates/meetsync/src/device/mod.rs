@@ -3,6 +3,8 @@
 //! Every method blocks, takes `&self`, and may be called from any thread. The device starts no threads
 //! that outlive a call: the app runs [`Device::maintain`] in the background and drives each [`Session`].
 
+mod agreements;
+mod answers;
 mod audit;
 mod credentials;
 mod error;
@@ -18,6 +20,7 @@ mod settings;
 mod signing;
 mod status;
 mod voucher;
+mod warnings;
 
 use std::sync::{Arc, OnceLock};
 
@@ -25,17 +28,19 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::fact::{self, Fact, FactId, Key, MembersSecret, NetworkId, Scope, Signer};
-use crate::meeting::{FloodWatch, LinkKey};
-use crate::platform::{Disk, Platform};
+use crate::ingest::{Intake, Ledger};
+use crate::meeting::LinkKey;
+use crate::platform::{Clock, Disk, Platform};
 use crate::store::{Position, Store};
-use crate::trust::{Conflict, ConflictCursor, InForce, Intake, Ledger, Trust};
+use crate::trust::{Conflict, ConflictCursor, Trust};
 
+use agreements::Agreements;
+pub use answers::Answer;
 pub use audit::Audit;
 pub use credentials::Credentials;
 pub use error::Error;
 pub use explain::{Authority, Chain, ChainLink, Explanation, RevocationDetails, TeamExplanation};
 pub use export::{ExportPart, UrgentChoice, UrgentExport};
-use freshness::Freshness;
 pub use freshness::Staleness;
 use knock::Knocker;
 pub use provision::{Provenance, provision};
@@ -45,6 +50,7 @@ pub use settings::Settings;
 pub use signing::{RevocationPlan, Terms, WhenStale};
 pub use status::Status;
 pub use voucher::Voucher;
+pub use warnings::AllowanceWarning;
 
 /// Who a device is. It is all that needs to survive when the store is wiped.
 #[derive(Clone)]
@@ -71,8 +77,7 @@ struct Inner {
     members_secret: OnceLock<MembersSecret>,
     knocker: Option<Knocker>,
     link_key: LinkKey,
-    floods: FloodWatch,
-    freshness: Mutex<Freshness>,
+    agreements: Mutex<Agreements>,
 }
 
 /// The facts that became durable and in force since a cursor, in the order in which they did.
@@ -100,15 +105,14 @@ impl Device {
         if identity.members_secret.as_ref().is_some_and(is_foreign) {
             return Err(Error::BadCharter);
         }
-        let ledger = open_ledger(platform.disk.clone(), &identity.charter, &settings)?;
-        let floods = FloodWatch::new(ledger.store());
+        let ledger =
+            open_ledger(platform.disk.clone(), &identity.charter, &settings, platform.clock.clone())?;
         let seed = || platform.entropy.seed().map_err(Error::Entropy);
         let link_key = LinkKey::new(&*identity.signer, network, seed()?)?;
         let (members_secret, knocker) = match &identity.members_secret {
             Some(secret) => (OnceLock::from(secret.clone()), None),
             None => (OnceLock::new(), Some(Knocker::new(&*identity.signer, network, seed()?)?)),
         };
-        let freshness = Mutex::default();
         let device = Self(Arc::new(Inner {
             identity,
             platform,
@@ -117,8 +121,7 @@ impl Device {
             members_secret,
             knocker,
             link_key,
-            floods,
-            freshness,
+            agreements: Mutex::default(),
         }));
         device.fill_gaps();
         Ok(device)
@@ -154,28 +157,6 @@ impl Device {
     /// `None` until a welcome or a first meeting has brought it.
     pub fn members_secret(&self) -> Option<&MembersSecret> {
         self.0.members_secret.get()
-    }
-
-    /// Is this key trusted? A privileged request.
-    pub fn is_trusted(&self, key: &Key) -> Result<bool, Error> {
-        Ok(self.fresh_trust()?.looks_trusted(key)?)
-    }
-
-    /// May this key act for this team? A privileged request.
-    pub fn is_allowed(&self, key: &Key, team: &Scope) -> Result<bool, Error> {
-        let trust = self.fresh_trust()?;
-        if !trust.looks_trusted(key)? {
-            return Ok(false);
-        }
-        self.refuse_if_flooded(&trust, team)?;
-        Ok(trust.looks_allowed(key, team)?)
-    }
-
-    /// Which roster is in force? A privileged request.
-    pub fn roster(&self, team: &Scope) -> Result<Option<InForce>, Error> {
-        let trust = self.fresh_trust()?;
-        self.refuse_if_flooded(&trust, team)?;
-        Ok(trust.apparent_roster(team)?)
     }
 
     /// The roster versions in conflict, of one team or of all: by team, then highest version first.
@@ -326,8 +307,14 @@ impl Device {
 }
 
 /// The charter is checked first, since a new store is bound to its id for good.
-fn open_ledger(disk: Arc<dyn Disk>, charter: &Fact, settings: &Settings) -> Result<Ledger, Error> {
+fn open_ledger(
+    disk: Arc<dyn Disk>,
+    charter: &Fact,
+    settings: &Settings,
+    clock: Arc<dyn Clock>,
+) -> Result<Ledger, Error> {
     let verified = fact::verify(charter.id(), std::slice::from_ref(charter)).into_iter().flatten().next();
     let charter = verified.filter(|fact| fact.as_charter().is_some()).ok_or(Error::BadCharter)?;
-    Ok(Ledger::new(Store::open(disk, charter.id(), settings.store())?, charter, settings.ledger()))
+    let roots = charter.as_charter().map(|charter| charter.roots[..].into()).unwrap_or_default();
+    Ok(Ledger::new(Store::open(disk, charter.id(), settings.store(roots))?, charter, settings.ledger(clock)))
 }

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use super::{Error, Settings, Voucher, open_ledger};
 use crate::fact::Fact;
-use crate::platform::Disk;
+use crate::ingest::{Intake, Ledger, Refusal};
+use crate::platform::{Disk, SystemClock};
 use crate::store::{Snapshot, StoreError};
-use crate::trust::{Intake, Ledger, Refusal};
 
 const BATCH_FACTS: usize = 16 * 1024;
 
@@ -37,7 +37,7 @@ pub fn provision(
     if provenance == Provenance::ThisMachine {
         snapshot.share_with(&*disk)?;
     }
-    let ledger = open_ledger(disk, snapshot.charter(), settings)?;
+    let ledger = open_ledger(disk, snapshot.charter(), settings, Arc::new(SystemClock))?;
     if provenance == Provenance::Outside {
         verify_into(&ledger, &snapshot, progress)?;
     }

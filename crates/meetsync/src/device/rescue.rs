@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Device, Error};
 use crate::fact::{Key, Scope};
-use crate::store::Lane;
+use crate::store::Subtree;
 use crate::trust::{Standing, Trust};
 
 /// A roster for an admin to look at, and sign if it is right.
@@ -47,11 +47,11 @@ impl Device {
 /// The members of the last roster by each key on the cut-off part of `key`'s chain.
 fn fallen_members(trust: &Trust, team: &Scope, key: &Key) -> Result<Vec<Key>, Error> {
     let Some(grant) = trust.best_grant(key)? else { return Ok(Vec::new()) };
-    let chain = grant.lane.child(*key);
+    let chain = grant.chain.child(*key);
     let mut members = Vec::new();
     for last in trust.first_revoked(&chain)?.unwrap_or(chain.len())..chain.len() {
-        let lane: Lane = chain[..=last].iter().copied().collect();
-        if let Some(listing) = trust.view().rosters_by(team, &lane)?.next_listing()? {
+        let chain: Subtree = chain[..=last].iter().copied().collect();
+        if let Some(listing) = trust.view().rosters_by(team, &chain)?.next_listing()? {
             let fact = trust.view().read(listing.at)?.fact;
             members.extend(fact.as_roster().iter().flat_map(|roster| &roster.members));
         }

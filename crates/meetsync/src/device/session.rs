@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::knock::Prelude;
 use super::{Device, Error};
 use crate::fact::MembersSecret;
-use crate::meeting::{Host, Meeting, Outcome, Report, Side};
+use crate::meeting::{Findings, Host, Meeting, Outcome, Report, Side};
 
 const TURNED_AWAY: &str = "the peer does not trust this device's key, or is in another network; once this \
                            device is enrolled, let it meet its sponsor";
@@ -47,8 +47,7 @@ impl Device {
         Host {
             ledger: &inner.ledger,
             link_key: &inner.link_key,
-            floods: &inner.floods,
-            limits: inner.settings.meeting(),
+            idle_timeout: inner.settings.meeting_patience,
             now: inner.platform.clock.uptime(),
         }
     }
@@ -62,7 +61,7 @@ impl Session {
             return self.receive_prelude(bytes);
         }
         self.meeting.receive(&self.device.host(), bytes);
-        self.count_proof();
+        self.act_on_findings();
     }
 
     /// The next bytes for the peer, or `None` until more has been received.
@@ -72,7 +71,7 @@ impl Session {
             return prelude;
         }
         let bytes = self.meeting.transmit(&self.device.host());
-        self.count_proof();
+        self.act_on_findings();
         bytes
     }
 
@@ -106,8 +105,8 @@ impl Session {
 
     pub fn finish(mut self) -> Report {
         self.meeting.wind_up(&self.device.host());
-        self.count_proof();
-        // It may have learnt of a flood without taking a fact.
+        self.act_on_findings();
+        // A watcher may be waiting for the meeting to end.
         self.device.store().notify();
         self.report()
     }
@@ -124,9 +123,11 @@ impl Session {
         self.receive(&rest);
     }
 
-    fn count_proof(&mut self) {
-        if let Some(proof) = self.meeting.take_proof()
-            && let Err(error) = self.device.refresh(&proof)
+    fn act_on_findings(&mut self) {
+        let Findings { full, agreement } = self.meeting.take_findings();
+        full.iter().for_each(|subtree| self.device.0.agreements.lock().withdraw(subtree));
+        if let Some(agreement) = agreement
+            && let Err(error) = self.device.record(agreement)
         {
             tracing::warn!(%error, "the meeting could not be counted");
         }

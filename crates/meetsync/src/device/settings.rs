@@ -1,19 +1,20 @@
+use std::sync::Arc;
 use std::time::Duration;
 
-use crate::{meeting, store, trust};
+use crate::fact::Key;
+use crate::ingest::{self, Allowances};
+use crate::platform::Clock;
+use crate::store;
 
 /// What an app may choose. No setting changes a verdict.
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// How long a meeting with a trusted peer keeps the device fresh.
+    /// How long an agreement with a trusted peer lets the device answer.
     pub stale_after: Duration,
     /// A meeting in which nothing has moved for this long is given up.
     pub meeting_patience: Duration,
-    /// The most facts of floods that the device takes from peers, over all floods. A roster counts once more
-    /// for each 2 KiB of it.
-    pub max_flood_facts: u64,
-    /// The most time that one meeting spends on floods.
-    pub max_flood_airtime: Duration,
+    /// How much each subtree may add to the store through meetings.
+    pub allowances: Allowances,
     /// The most facts of one root, admin or device that may wait for others that they name. Unknown keys share
     /// one such cap, as do the subkeys of one key, and the keys that one revocation cut off.
     pub max_pending_facts: usize,
@@ -30,8 +31,7 @@ impl Default for Settings {
         Self {
             stale_after: Duration::from_secs(24 * 60 * 60),
             meeting_patience: Duration::from_secs(30),
-            max_flood_facts: 2_000_000,
-            max_flood_airtime: Duration::from_secs(5 * 60),
+            allowances: Allowances::default(),
             max_pending_facts: 10_000,
             disk_reserve_bytes: 16 << 20,
             verify_threads: std::thread::available_parallelism().map_or(1, usize::from),
@@ -41,22 +41,16 @@ impl Default for Settings {
 }
 
 impl Settings {
-    pub(super) fn store(&self) -> store::Options {
+    pub(super) fn store(&self, roots: Arc<[Key]>) -> store::Options {
         store::Options {
+            roots,
             seal_after_facts: self.seal_after_facts.max(1),
             reserve_bytes: self.disk_reserve_bytes,
         }
     }
 
-    pub(super) fn ledger(&self) -> trust::Options {
-        trust::Options { max_pending_facts: self.max_pending_facts, verify_threads: self.verify_threads }
-    }
-
-    pub(super) fn meeting(&self) -> meeting::Limits {
-        meeting::Limits {
-            patience: self.meeting_patience,
-            max_flood_facts: self.max_flood_facts,
-            max_flood_airtime: self.max_flood_airtime,
-        }
+    pub(super) fn ledger(&self, clock: Arc<dyn Clock>) -> ingest::Options {
+        let Self { allowances, max_pending_facts, verify_threads, .. } = *self;
+        ingest::Options { allowances, clock, max_pending_facts, verify_threads }
     }
 }

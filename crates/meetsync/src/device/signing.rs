@@ -9,9 +9,10 @@ use crate::fact::{
     Author, Body, Consent, Cosignature, Enrollment, Fact, FactId, Guardians, Key, Label, Revocation, Role,
     Roster, Scope,
 };
+use crate::ingest::Intake;
 use crate::meeting::group;
 use crate::store::{Link, Position, Record};
-use crate::trust::{Grant, Intake, Preview, Standing, Trust, may_revoke};
+use crate::trust::{Grant, Preview, Standing, Trust, may_revoke};
 
 /// What a privileged signature does on a stale device.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,7 +66,7 @@ impl Device {
     pub fn enroll_with(&self, consent: Consent, terms: Terms, when_stale: WhenStale) -> Result<Fact, Error> {
         let Terms { role, scope, label, allowance_mb } = terms;
         let fits = |grant: &Grant| grant.may_enroll(role, scope.as_ref().unwrap_or(&grant.scope));
-        let via = self.own_grant(&self.trust_to_sign(when_stale)?, fits)?;
+        let via = self.grant_to_sign(when_stale, None, fits)?;
         let enrollment = Enrollment::new(consent, role, scope.unwrap_or(via.scope));
         self.keep(self.sign(via.id, Body::Enrollment(Enrollment { label, allowance_mb, ..enrollment }))?)
     }
@@ -79,14 +80,15 @@ impl Device {
         allowance_mb: u32,
         when_stale: WhenStale,
     ) -> Result<Fact, Error> {
-        let trust = self.trust_to_sign(when_stale)?;
+        self.grant_to_sign(when_stale, None, |_| true)?;
+        let trust = self.trust()?;
         let mut largest: Option<Arc<Link>> = None;
         for link in trust.view().enrollments(key)? {
             let link = link?;
             let is_larger = largest
                 .as_ref()
                 .is_none_or(|held| link.enrollment().allowance_mb > held.enrollment().allowance_mb);
-            if is_larger && link.fact.author() == self.key() && trust.is_live(&link.lane.child(*key))? {
+            if is_larger && link.fact.author() == self.key() && trust.is_live(&link.chain.child(*key))? {
                 largest = Some(link);
             }
         }
@@ -109,11 +111,8 @@ impl Device {
         members: Vec<Key>,
         when_stale: WhenStale,
     ) -> Result<Fact, Error> {
-        let trust = self.trust_to_sign(when_stale)?;
-        if when_stale == WhenStale::Refuse {
-            self.refuse_if_flooded(&trust, &team)?;
-        }
-        let via = self.own_grant(&trust, |grant| grant.may_sign_roster(&team))?;
+        let via = self.grant_to_sign(when_stale, Some(&team), |grant| grant.may_sign_roster(&team))?;
+        let trust = self.trust()?;
         let version = match version {
             Some(version) => version,
             None => trust.highest_version(&team)?.unwrap_or(0).checked_add(1).ok_or(Error::NoNextVersion)?,
@@ -177,7 +176,7 @@ impl Device {
         let fact = self.sign_revocation(&trust, plan, cosignatures)?;
         self.0.ledger.check(trust.view(), &fact)??;
         let unstored = Record::valid(fact, trust.view().end());
-        Ok(group::whole(trust.view(), unstored)?.into_iter().map(|record| record.fact).collect())
+        Ok(group::whole(&trust, unstored)?.into_iter().map(|record| record.fact).collect())
     }
 
     /// The enrollments from a root down to `key`, by its best way: what a new device needs besides the charter.
@@ -187,18 +186,26 @@ impl Device {
         Ok(trust.ancestry(&grant.id)?)
     }
 
-    fn trust_to_sign(&self, when_stale: WhenStale) -> Result<Trust<'_>, Error> {
-        match when_stale {
-            WhenStale::Refuse => self.fresh_trust(),
-            WhenStale::SignAnyway => self.trust(),
+    /// The enrollment to sign under. Its chain must be agreed on, and for a roster, the team's highest version.
+    fn grant_to_sign(
+        &self,
+        when_stale: WhenStale,
+        team: Option<&Scope>,
+        fits: impl Fn(&Grant) -> bool,
+    ) -> Result<Grant, Error> {
+        if when_stale == WhenStale::SignAnyway {
+            return self.own_grant(&self.trust()?, fits);
         }
+        let grounds = self.grounds()?;
+        let grant = self.own_grant(&grounds.trust, fits)?;
+        grounds.require(&grant, team).map(|()| grant)
     }
 
     /// A live enrollment of this device that `fits`. What it signed under any other would be cut off at once.
     fn own_grant(&self, trust: &Trust, fits: impl Fn(&Grant) -> bool) -> Result<Grant, Error> {
         if !trust.is_revoked(&self.key())? {
             for grant in trust.grants(&self.key())? {
-                if fits(&grant) && trust.is_live(&grant.lane)? {
+                if fits(&grant) && trust.is_live(&grant.chain)? {
                     return Ok(grant);
                 }
             }
@@ -253,5 +260,5 @@ fn cosignatures_needed(target: &Grant, author: &Key) -> Option<u8> {
 /// The lower, the better for a revocation to name: a live enrollment, and then the one held longest. A thief can
 /// add one that no peer has, and the revocation would have to wait for it in every meeting.
 fn rank_as_named(trust: &Trust, grant: &Grant) -> Result<(bool, Option<Position>), Error> {
-    Ok((!trust.is_live(&grant.lane)?, trust.view().link(&grant.id)?.map(|link| link.at)))
+    Ok((!trust.is_live(&grant.chain)?, trust.view().link(&grant.id)?.map(|link| link.at)))
 }

@@ -1,8 +1,7 @@
 use serde::{Deserialize, Serialize};
 
-use super::{Device, Error, Staleness};
+use super::{AllowanceWarning, Device, Error, Staleness};
 use crate::fact::{Key, NetworkId};
-use crate::meeting::FloodWarning;
 use crate::store::Position;
 use crate::trust::Standing;
 
@@ -22,14 +21,17 @@ pub struct Status {
     #[cfg_attr(feature = "openapi", schema(value_type = u64))]
     pub cursor: Position,
     pub caught_up: bool,
-    /// Why privileged requests are refused, if they are.
+    /// Whether it has caught up on more than the word of one branch, and so can be a witness for others.
+    pub confirmed: bool,
+    /// Why all privileged requests are refused, if they are. Otherwise single ones still may be.
     pub stale: Option<Staleness>,
     pub fresh_for_seconds: u64,
     /// Whether the disk is so full that only revocations are taken.
     pub disk_full: bool,
     /// The damage that this store was last mended from, since the device started.
     pub mended: Option<String>,
-    pub floods: Vec<FloodWarning>,
+    /// The subtrees that are near their allowances.
+    pub allowances: Vec<AllowanceWarning>,
 }
 
 impl Device {
@@ -45,11 +47,12 @@ impl Device {
             pending_facts: view.pending()?.len() as u64,
             cursor: view.end(),
             caught_up: self.store().is_caught_up(),
+            confirmed: self.store().is_confirmed(),
             fresh_for_seconds: freshness.as_ref().map_or(0, |left| left.as_secs()),
             stale: freshness.err(),
             disk_full: self.store().is_tight(),
             mended: self.store().mended(),
-            floods: self.0.floods.warnings(&trust, self.0.platform.clock.uptime())?,
+            allowances: self.allowance_warnings(&trust)?,
         })
     }
 }

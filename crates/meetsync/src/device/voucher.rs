@@ -2,10 +2,10 @@
 
 use super::Error;
 use crate::fact::signature::Claim;
-use crate::fact::{Key, Purpose, Role, Signature, Signer};
+use crate::fact::{Key, Purpose, Signature, Signer};
 use crate::platform::Disk;
 use crate::store::sums::{Digest, Sum};
-use crate::store::{self, Path, Section, Snapshot, View};
+use crate::store::{self, Snapshot, View, address};
 use crate::trust::Trust;
 
 /// Without it anyone could leave a revocation out of a snapshot, and pass the rest off as caught up.
@@ -33,16 +33,14 @@ impl Voucher {
         Snapshot::add_voucher(snapshot, [&self.signer.0[..], &self.signature.0].concat())
     }
 
-    /// Whether it is for exactly these facts, and they make its signer a trusted root, admin or device.
+    /// Whether it is for exactly these accepted facts and revoked keys, and they make its signer a trusted root, admin or device.
     pub(super) fn holds_for(&self, trust: &Trust) -> store::Result<bool> {
         let claim = Claim { key: self.signer, message: message(trust.view())?, signature: self.signature };
-        Ok(claim.holds()
-            && trust.looks_trusted(&self.signer)?
-            && trust.best_grant(&self.signer)?.is_some_and(|grant| grant.role != Role::Subkey))
+        Ok(claim.holds() && trust.member_grant(&self.signer)?.is_some())
     }
 }
 
 fn message(facts: &View) -> store::Result<Vec<u8>> {
-    let digest = facts.sum(&Section::ALL, &Path::default(), &Digest::default())?;
+    let digest = facts.sum(&address::everything(), &Digest::default())?;
     Ok(Purpose::Snapshot.message(facts.network(), blake3::hash(&digest.to_bytes()).as_bytes()))
 }

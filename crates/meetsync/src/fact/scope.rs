@@ -21,6 +21,17 @@ impl Scope {
             || path.0.strip_prefix(&self.0).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
     }
 
+    pub fn segments(&self) -> usize {
+        self.0.split_terminator('/').count()
+    }
+
+    /// Every scope that holds this one, from the empty scope down to itself.
+    pub fn and_above(&self) -> impl Iterator<Item = Self> + use<'_> {
+        let ends =
+            self.0.match_indices('/').map(|(end, _)| end).chain((!self.0.is_empty()).then_some(self.0.len()));
+        [0].into_iter().chain(ends).map(|end| Self(self.0[..end].to_owned()))
+    }
+
     pub fn as_str(&self) -> &str {
         &self.0
     }

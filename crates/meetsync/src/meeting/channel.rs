@@ -3,6 +3,11 @@
 //! The handshake is Noise IX: after one message each way both sides know who the other is, so the listener's
 //! first flight can already carry a sketch. The members' secret is mixed in from the start, which hides the
 //! dialer's key from outsiders. Noise proves an X25519 **link key**, which the device's key has signed.
+//!
+//! Anyone can replay the dialer's first message. So until the dialer has answered, the listener sends one frame
+//! of a fixed size, whatever it has to say, and does not count the call as a meeting.
+
+use std::ops::RangeInclusive;
 
 use rand_chacha::ChaCha20Rng;
 use rand_core::{Rng, SeedableRng};
@@ -12,20 +17,53 @@ use snow::types::{Cipher, Dh, Hash, Random};
 use snow::{Builder, HandshakeState, TransportState};
 use zeroize::Zeroizing;
 
+use super::limits::{FIRST_FLIGHT_BYTES, FIRST_OPTIONAL_MESSAGE, MAX_LIST, MAX_MESSAGE_BYTES, VERSIONS};
 use super::message::Message;
 use super::{Failure, Result, Side};
 use crate::fact::signature::Claim;
 use crate::fact::{Key, MembersSecret, NetworkId, Purpose, SignError, Signature, Signer};
 
 const PATTERN: &str = "Noise_IXpsk0_25519_ChaChaPoly_BLAKE2s";
-const PROLOGUE: &[u8] = b"meetsync meeting 1";
+const PROLOGUE: &[u8] = b"meetsync meeting";
 const TAG_BYTES: usize = 16;
 const MAX_FRAME_BYTES: usize = u16::MAX as usize;
 /// Nothing in a frame can be read until all of it has come, so only small messages share one.
 const SHARED_FRAME_BYTES: usize = 400;
-/// Both handshake messages have this size: two keys, two tags, and a certificate.
-const HANDSHAKE_BYTES: usize = 2 * (32 + TAG_BYTES) + 96;
-const MAX_MESSAGE_BYTES: usize = 1 << 20;
+/// Both handshake messages have this size: two keys, two tags, a certificate and an offer.
+const HANDSHAKE_BYTES: usize = 2 * (32 + TAG_BYTES) + CERTIFICATE_BYTES + 6;
+const CERTIFICATE_BYTES: usize = 96;
+
+/// What a device can speak. It is part of the handshake, so nobody in between can talk two devices down.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Offer {
+    pub versions: RangeInclusive<u8>,
+    /// One bit for each optional feature. There are none yet.
+    pub features: u32,
+}
+
+impl Default for Offer {
+    fn default() -> Self {
+        Self { versions: VERSIONS, features: 0 }
+    }
+}
+
+impl Offer {
+    /// The highest version that both speak.
+    pub fn version_with(&self, other: &Self) -> Option<u8> {
+        let highest = *self.versions.end().min(other.versions.end());
+        (self.versions.contains(&highest) && other.versions.contains(&highest)).then_some(highest)
+    }
+
+    fn to_bytes(&self) -> Vec<u8> {
+        [&[*self.versions.start(), *self.versions.end()][..], &self.features.to_be_bytes()].concat()
+    }
+
+    fn from_bytes([lowest, highest, features @ ..]: [u8; 6]) -> Self {
+        Self { versions: lowest..=highest, features: u32::from_be_bytes(features) }
+    }
+}
+
+const UNENCODABLE: Failure = Failure::GaveUp("a message could not be encoded");
 
 /// A Noise key for as long as the device runs, so that the device's own key signs once, not at every meeting.
 pub struct LinkKey {
@@ -51,13 +89,18 @@ pub struct Channel {
     network: NetworkId,
     certificate: Vec<u8>,
     state: State,
-    peer: Option<Key>,
+    side: Side,
+    offer: Offer,
+    peer: Option<(Key, Offer)>,
     salt: [u8; 32],
     is_confirmed: bool,
+    has_spoken: bool,
     /// Bytes of frames, and of messages, that have not fully arrived.
     ciphertext: Vec<u8>,
     plaintext: Vec<u8>,
     unsent: Vec<u8>,
+    /// What did not fit the listener's first frame.
+    held_back: Vec<u8>,
 }
 
 enum State {
@@ -85,18 +128,32 @@ impl Channel {
             network,
             certificate: [link_key.owner.0.as_slice(), &link_key.signature.0].concat(),
             state: start().map_or(State::Broken, |handshake| State::Handshake(Box::new(handshake))),
+            side,
+            offer: Offer::default(),
             peer: None,
             salt: [0; 32],
             is_confirmed: false,
+            has_spoken: false,
             ciphertext: Vec::new(),
             plaintext: Vec::new(),
             unsent: Vec::new(),
+            held_back: Vec::new(),
         }
+    }
+
+    /// Speaks as another release would.
+    pub fn offering(self, offer: Offer) -> Self {
+        Self { offer, ..self }
     }
 
     /// The key that the other side has proved. Only its holder can read what is sent from here on.
     pub fn peer(&self) -> Option<Key> {
-        self.peer
+        self.peer.as_ref().map(|(key, _)| *key)
+    }
+
+    /// What the peer speaks, if that has nothing in common with what this side does.
+    pub fn foreign_offer(&self) -> Option<&Offer> {
+        self.peer.as_ref().map(|(_, offer)| offer).filter(|offer| self.offer.version_with(offer).is_none())
     }
 
     /// A value that both sides know, and that nobody knew before this meeting.
@@ -104,6 +161,7 @@ impl Channel {
         self.salt
     }
 
+    /// Whether the peer has answered something of this meeting's, and so is no recording.
     pub fn is_confirmed(&self) -> bool {
         self.is_confirmed
     }
@@ -117,7 +175,7 @@ impl Channel {
             rest.split_first_chunk().map(|(len, after)| (u16::from_be_bytes(*len), after))
         {
             if self.peer.is_none() && usize::from(len) != HANDSHAKE_BYTES {
-                return Err(Failure::Protocol("it does not speak this version of meetsync"));
+                return Err(Failure::Protocol("it does not speak meetsync"));
             }
             let Some((frame, after)) = after.split_at_checked(len.into()) else { break };
             self.read_frame(frame)?;
@@ -130,18 +188,31 @@ impl Channel {
 
     /// The bytes to send: whatever the handshake needs, and then `messages`.
     pub fn write(&mut self, messages: impl Iterator<Item = Message>) -> Result<Vec<u8>> {
+        let encode = |message| postcard::to_stdvec(&message).map_err(|_| UNENCODABLE);
+        self.write_encoded(messages.map(encode).collect::<Result<_>>()?)
+    }
+
+    pub fn write_encoded(&mut self, messages: Vec<Vec<u8>>) -> Result<Vec<u8>> {
         self.advance_handshake()?;
         let mut bytes = std::mem::take(&mut self.unsent);
         let State::Transport(transport) = &mut self.state else { return Ok(bytes) };
-        let mut frames: Vec<Vec<u8>> = Vec::new();
-        for message in messages {
-            let encoded = postcard::to_stdvec(&message)
-                .and_then(|body| postcard::to_stdvec(serde_bytes::Bytes::new(&body)));
-            let encoded = encoded.map_err(|_| Failure::GaveUp("a message could not be encoded"))?;
+        let mut frames = vec![std::mem::take(&mut self.held_back)];
+        for body in messages {
+            let encoded = postcard::to_stdvec(serde_bytes::Bytes::new(&body)).map_err(|_| UNENCODABLE)?;
             match frames.last_mut().filter(|frame| frame.len() + encoded.len() <= SHARED_FRAME_BYTES) {
                 Some(frame) => frame.extend(encoded),
                 None => frames.push(encoded),
             }
+        }
+        // Padding is zeros, each an empty message. The dialer's one byte shows that it is there.
+        let is_first = !std::mem::replace(&mut self.has_spoken, true);
+        if self.side == Side::Listener && !self.is_confirmed {
+            let (mut first, room) = (frames.concat(), if is_first { FIRST_FLIGHT_BYTES } else { 0 });
+            self.held_back = first.split_off(room.min(first.len()));
+            first.resize(room, 0);
+            frames = vec![first];
+        } else if is_first && frames.iter().all(Vec::is_empty) {
+            frames = vec![vec![0]];
         }
         for chunk in frames.iter().flat_map(|frame| frame.chunks(MAX_FRAME_BYTES - TAG_BYTES)) {
             transport.write_message(chunk, frame_in(&mut bytes, chunk.len() + TAG_BYTES))?;
@@ -170,7 +241,10 @@ impl Channel {
                     self.state = State::Broken;
                     return Err(Failure::Protocol("its key did not sign its link key"));
                 }
-                self.peer = Some(claim.key);
+                let offer = Offer::from_bytes(std::array::from_fn(|i| payload[CERTIFICATE_BYTES + i]));
+                self.peer = Some((claim.key, offer));
+                // The listener has answered this side's fresh key.
+                self.is_confirmed = self.side == Side::Dialer;
                 self.advance_handshake()
             }
             State::Broken => Err(Failure::GaveUp("the link could not be secured")),
@@ -180,10 +254,11 @@ impl Channel {
     fn advance_handshake(&mut self) -> Result<()> {
         let State::Handshake(handshake) = &mut self.state else { return Ok(()) };
         if handshake.is_my_turn() && !handshake.is_handshake_finished() {
-            handshake.write_message(&self.certificate, frame_in(&mut self.unsent, HANDSHAKE_BYTES))?;
+            let payload = [self.certificate.clone(), self.offer.to_bytes()].concat();
+            handshake.write_message(&payload, frame_in(&mut self.unsent, HANDSHAKE_BYTES))?;
         }
         if handshake.is_handshake_finished() {
-            self.salt = blake3::derive_key("meetsync 1 meeting salt", handshake.get_handshake_hash());
+            self.salt = blake3::derive_key("meetsync 2 meeting salt", handshake.get_handshake_hash());
             if let State::Handshake(handshake) = std::mem::replace(&mut self.state, State::Broken) {
                 self.state = State::Transport(Box::new(handshake.into_transport_mode()?));
             }
@@ -192,13 +267,16 @@ impl Channel {
     }
 
     fn parse_messages(&mut self, messages: &mut Vec<Message>) -> Result<()> {
-        // Small messages take far more room decoded than they do on the wire.
-        const MAX_AT_ONCE: usize = 16 * 1024;
         let mut rest = self.plaintext.as_slice();
         while let Ok((body, after)) = postcard::take_from_bytes::<&[u8]>(rest) {
-            let message = postcard::from_bytes(body).ok().filter(|_| messages.len() < MAX_AT_ONCE);
-            messages.push(message.ok_or(Failure::Protocol("a message is malformed"))?);
             rest = after;
+            if body.first().is_none_or(|number| *number >= FIRST_OPTIONAL_MESSAGE) {
+                continue;
+            }
+            // Small messages take far more room decoded than they do on the wire.
+            let fits = messages.len() < MAX_LIST && body.len() <= MAX_MESSAGE_BYTES;
+            let message = fits.then(|| postcard::from_bytes(body).ok()).flatten();
+            messages.push(message.ok_or(Failure::Protocol("a message is malformed"))?);
         }
         if rest.len() > MAX_MESSAGE_BYTES {
             return Err(Failure::Protocol("a message is too long"));

@@ -1,160 +1,195 @@
 //! A meeting between two devices that have admitted each other: it hands each message to its part.
 
-use std::collections::VecDeque;
-
-use super::message::Message;
-use super::offers::Offers;
+use super::codec::{List, Short};
+use super::limits::MAX_FULL_SUBTREES;
+use super::message::{Message, SpanId, Step};
+use super::probe::Probes;
+use super::progress::Progress;
 use super::reconcile::{Follower, Leader};
-use super::report::Conclusion;
-use super::table::Table;
-use super::urgent::Urgent;
-use super::{Failure, Host, Report, Result, Side, rumours};
-use crate::fact::Key;
-use crate::store::Position;
-
-/// Each may take hundreds of bytes, and an honest peer's window never leaves so many to be acknowledged.
-const MAX_UNSENT_MESSAGES: usize = 1024;
+use super::transfer::{Inbox, Outbox};
+use super::{Failure, Host, Result, Side, eager};
+use crate::fact::limits::MAX_CHAIN;
+use crate::store::{Position, Subtree};
 
 pub struct Exchange {
-    table: Table,
-    urgent: Urgent,
-    role: Role,
-    /// The peer was not revoked when the log ended here.
-    peer_checked_at: Position,
+    pub shared: Shared,
+    part: Part,
+    /// The revocations that came before the log ended here are no news to this meeting.
+    told_up_to: Position,
 }
 
-enum Role {
-    Leader(Box<Leader>),
-    Follower(Box<Follower>),
+enum Part {
+    Leader(Leader),
+    Follower(Follower),
+}
+
+/// What the leader and the follower both work with.
+pub struct Shared {
+    /// The peer's key, under the chain by which it was admitted.
+    pub peer: Subtree,
+    pub salt: [u8; 32],
+    pub inbox: Inbox,
+    pub outbox: Outbox,
+    pub probes: Probes,
+    pub progress: Progress,
+    pub outgoing: Vec<Message>,
+    pub peer_facts: u64,
+    pub peer_has_finished: bool,
 }
 
 impl Exchange {
-    pub fn new(host: &Host, side: Side, peer: Key, salt: [u8; 32]) -> Result<Self> {
-        let view = host.ledger.store().view()?;
-        let mut table = Table::new(host, peer, salt);
-        let mut urgent = Urgent::new(&view);
-        let role = match side {
-            Side::Dialer => Role::Follower(Box::default()),
+    pub fn new(host: &Host, side: Side, peer: Subtree, salt: [u8; 32]) -> Result<Self> {
+        let told_up_to = host.view()?.end();
+        let mut shared = Shared {
+            peer,
+            salt,
+            inbox: Inbox::default(),
+            outbox: Outbox::new(&salt),
+            probes: Probes::default(),
+            progress: Progress::default(),
+            outgoing: Vec::new(),
+            peer_facts: 0,
+            peer_has_finished: false,
+        };
+        let part = match side {
+            Side::Dialer => Part::Follower(Follower::default()),
             Side::Listener => {
-                urgent.begin(host, &mut table)?;
-                let leader = Leader::begin(host, &mut table)?;
-                table.outgoing.extend(rumours::tell(host, rumours::FEW)?);
-                Role::Leader(Box::new(leader))
+                shared.outgoing.extend(eager::tell(host)?);
+                Part::Leader(Leader::begin(host, &mut shared)?)
             }
         };
-        Ok(Self { table, urgent, role, peer_checked_at: Position::MAX })
-    }
-
-    pub fn peer(&self) -> &Key {
-        &self.table.peer
-    }
-
-    /// The peer, if it is revoked by now.
-    pub fn revoked_peer(&mut self, host: &Host) -> Result<Option<Key>> {
-        let trust = host.ledger.trust()?;
-        let is_revoked = self.peer_checked_at != trust.view().end() && trust.is_revoked(self.peer())?;
-        if !is_revoked {
-            self.peer_checked_at = trust.view().end();
-        }
-        Ok(is_revoked.then_some(self.table.peer))
+        Ok(Self { shared, part, told_up_to })
     }
 
     /// Takes all the facts among `messages` in one commit, and their acknowledgements. Returns the others.
     pub fn take_transfers(&mut self, host: &Host, messages: Vec<Message>) -> Result<Vec<Message>> {
+        let shared = &mut self.shared;
         let (mut parcels, mut others) = (Vec::new(), Vec::new());
         for message in messages {
             match message {
-                Message::Facts { groups, retry } => parcels.push((groups, retry)),
-                Message::Ack { messages, again, declined } => {
-                    self.table.outbox.acknowledge(host, messages, &again.0, declined)?;
+                Message::Facts(groups) => parcels.push(groups),
+                Message::Probe(marks) => {
+                    parcels.push(Default::default());
+                    shared.send_named(host, None, Step::Rest, &marks.0)?;
+                }
+                Message::Ack { messages, failed, full } => {
+                    if full.0.len() > MAX_FULL_SUBTREES
+                        || full.0.iter().any(|full| full.len() > MAX_CHAIN + 1)
+                    {
+                        return Err(Failure::Protocol("it names subtrees that cannot be"));
+                    }
+                    full.0.iter().for_each(|full| shared.progress.note_full(full));
+                    shared.outbox.acknowledge(host, messages, &failed.0, full.0)?;
                 }
                 other => others.push(other),
             }
         }
-        if !parcels.is_empty() {
-            let ack = self.table.inbox.take(host, &parcels)?;
-            self.table.outgoing.push(ack);
-            self.table.outbox.push_urgent(self.table.inbox.rebuttals.drain(..))?;
+        if parcels.is_empty() {
+            return Ok(others);
         }
-        if self.table.outgoing.len() > MAX_UNSENT_MESSAGES {
-            return Err(Failure::Protocol("it sends faster than it listens"));
+        let receipt = shared.inbox.take(host, &parcels)?;
+        for full in &receipt.full {
+            shared.progress.note_full(full);
+            shared.probes.start(full);
         }
+        // Ahead of the acknowledgement, or the peer could agree on a key that is revoked here, and trust it.
+        for revocation in receipt.unknown_to_peer {
+            shared.outgoing.push(shared.outbox.send_now(host, revocation)?);
+        }
+        let (messages, failed, full) = (parcels.len() as u32, List(receipt.failed), List(receipt.full));
+        shared.outgoing.push(Message::Ack { messages, failed, full });
         Ok(others)
     }
 
     pub fn handle(&mut self, host: &Host, message: Message) -> Result<()> {
-        let table = &mut self.table;
-        match (message, &mut self.role) {
-            (Message::Urgent { aside, gauge, cells }, _) => {
-                self.urgent.on_attempt(host, table, aside.0, &gauge, &cells)
-            }
-            (Message::UrgentWant(ids), _) => self.urgent.on_want(host, table, &ids.0),
-            (Message::Rumours(packed), _) => rumours::hear(host, &mut table.inbox, &packed),
-            (Message::Offer(keys), _) => {
-                Offers::answer(host, &keys.0).map(|answer| table.outgoing.push(answer))
-            }
-            (Message::Accept { indices, more }, _) => {
-                table.offers.on_accept(host, &mut table.outbox, &mut table.outgoing, &indices.0, more)
-            }
-            (message, Role::Leader(leader)) => leader.handle(host, table, message),
-            (message, Role::Follower(follower)) => follower.handle(host, table, message),
+        self.pass_on_news(host)?;
+        let shared = &mut self.shared;
+        match (message, &mut self.part) {
+            (Message::Latest(packed), _) => shared.inbox.take_revocations(host, &eager::hear(host, &packed)?),
+            (message, Part::Leader(leader)) => leader.handle(host, shared, message),
+            (message, Part::Follower(follower)) => follower.handle(host, shared, message),
         }
     }
 
-    /// Adds what can be sent now. Anything slow waits until nothing else is to be sent or handled.
-    pub fn poll(&mut self, host: &Host, outgoing: &mut VecDeque<Message>, is_idle: bool) -> Result<()> {
-        let table = &mut self.table;
-        self.urgent.pass_on_news(host, table)?;
-        outgoing.extend(table.outbox.next_urgent(host)?);
-        outgoing.extend(table.outgoing.drain(..));
-        // Whatever else went now would be in the way of revocations that are still being looked for.
-        if !outgoing.is_empty() || !is_idle || !self.urgent.is_settled() {
-            return Ok(());
-        }
-        self.work(host)?;
-        self.flush(outgoing);
-        Ok(())
-    }
-
-    /// The role and the outbox each make room for the other, and either may take a step that sends nothing.
-    /// No message would come to wake them after that, so they take turns until one sends or neither can move.
-    fn work(&mut self, host: &Host) -> Result<()> {
-        let table = &mut self.table;
-        while table.outgoing.is_empty() {
-            match &mut self.role {
-                _ if table.is_done => {}
-                Role::Leader(leader) => leader.advance(host, table)?,
-                Role::Follower(follower) => follower.advance(host, table)?,
+    /// What can be sent now.
+    pub fn poll(&mut self, host: &Host) -> Result<Vec<Message>> {
+        self.pass_on_news(host)?;
+        let shared = &mut self.shared;
+        // Emptying the outbox can end a span without sending anything, and no message would come to wake it.
+        let mut may_go_on = true;
+        while may_go_on {
+            match &mut self.part {
+                Part::Leader(leader) => leader.advance(host, shared)?,
+                Part::Follower(follower) => follower.advance(shared),
             }
-            if table.outgoing.is_empty() && !table.outbox.next(host, &mut table.outgoing)? {
-                break;
-            }
+            may_go_on = shared.send_facts(host)? && shared.outgoing.is_empty();
         }
-        Ok(())
-    }
-
-    pub fn flush(&mut self, outgoing: &mut VecDeque<Message>) {
-        outgoing.extend(self.table.outgoing.drain(..));
-    }
-
-    /// Copies what has been counted into `report`, and returns how many bytes of facts have crossed in all.
-    pub fn account(&self, report: &mut Report) -> u64 {
-        let Table { inbox, outbox, peer_facts, .. } = &self.table;
-        (report.facts_received, report.facts_sent) = (inbox.facts, outbox.facts);
-        report.peer_facts = *peer_facts;
-        if self.table.has_declined() {
-            report
-                .reason
-                .get_or_insert_with(|| "facts were declined, for a full disk or a cap on floods".into());
-        }
-        inbox.bytes + outbox.bytes
-    }
-
-    pub fn take_conclusion(&mut self) -> Option<Conclusion> {
-        self.table.conclusion.take()
+        Ok(std::mem::take(&mut shared.outgoing))
     }
 
     pub fn is_done(&self) -> bool {
-        self.table.is_done
+        let shared = &self.shared;
+        let has_given_up =
+            matches!(self.part, Part::Leader(_)) && shared.peer_has_finished && shared.is_idle();
+        shared.progress.is_complete() || has_given_up
+    }
+
+    /// What is left to send once it is done.
+    pub fn last_messages(&mut self) -> impl Iterator<Item = Message> + use<> {
+        let bye = matches!(self.part, Part::Leader(_)).then_some(Message::Bye);
+        std::mem::take(&mut self.shared.outgoing).into_iter().chain(bye)
+    }
+
+    /// Sends the revocations that have come from elsewhere meanwhile. Their spans may be agreed already.
+    fn pass_on_news(&mut self, host: &Host) -> Result<()> {
+        let trust = host.ledger.trust()?;
+        let since = std::mem::replace(&mut self.told_up_to, trust.view().end());
+        if since < self.told_up_to && self.shared.outbox.has_room_for_news() {
+            for revocation in eager::latest(&trust, since)? {
+                if !self.shared.inbox.brought(&revocation.fact.id()) {
+                    self.shared.outgoing.push(self.shared.outbox.send_now(host, revocation)?);
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Shared {
+    /// The bytes of facts that have crossed in either direction, whatever became of them.
+    pub fn bytes_on_link(&self) -> u64 {
+        self.inbox.packed_bytes + self.outbox.packed_bytes
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.outbox.is_empty() && self.probes.is_done()
+    }
+
+    /// Queues the items that the peer means by some short ids.
+    pub fn send_named(
+        &mut self,
+        host: &Host,
+        id: Option<SpanId>,
+        step: Step,
+        shorts: &[Short],
+    ) -> Result<()> {
+        let (view, mut items) = (host.view()?, Vec::new());
+        for short in shorts {
+            items.extend(view.items_named(short)?);
+        }
+        self.outbox.push(id, step, items);
+        Ok(())
+    }
+
+    /// Adds the next message of facts or probes that the window has room for. Says whether any work was done.
+    pub fn send_facts(&mut self, host: &Host) -> Result<bool> {
+        if !self.probes.is_done() && self.outbox.has_room_for_probe() {
+            let marks = self.probes.next(&host.view()?)?;
+            if !marks.is_empty() {
+                self.outgoing.push(self.outbox.send_probe(host, marks));
+            }
+            return Ok(true);
+        }
+        self.outbox.next(host, &mut self.outgoing)
     }
 }

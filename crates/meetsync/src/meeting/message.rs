@@ -4,170 +4,137 @@
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use super::list::{List, Short};
-use super::sets::{Gauge, Selection};
-use crate::fact::FactId;
-use crate::store::{Path, Section};
+use super::codec::{Bound, List, Short, WireSpan};
+use super::estimator::Estimator;
+use crate::store::Subtree;
 
 /// Facts as a fact file, each after those that it names.
 pub type Bundle = ByteBuf;
+/// The leader's number for a span that is under way. Using it again ends whatever it stood for.
+pub type SpanId = u8;
 
 #[derive(Clone, Debug, Serialize, Deserialize, strum::IntoStaticStr)]
 pub enum Message {
-    /// The sender holds no enrollment that earns the receiver a meeting.
+    /// A revocation with all that it names, where there is no full meeting. This and `Bye` are the same in every
+    /// version of the protocol.
+    Revocation(Bundle),
+    Bye,
+
+    /// The sender holds no live enrollment that earns the receiver a meeting.
     ShowChain,
     Chain(Bundle),
-    /// The sender will say no more. If the receiver is revoked, this has the revocation.
+    /// The sender will say no more. If the receiver is revoked or cut off, this has the revocation that decides it.
     Refuse {
         revocation: Bundle,
         listening: bool,
     },
-    /// From a device that was refused: a revocation that the other may lack.
-    LastWords(Bundle),
-    Bye,
+    /// The sender's latest revocations of admins and devices, packed. They are not acknowledged.
+    Latest(ByteBuf),
 
-    /// An attempt to find the urgent revocations that differ, outside some crowded lanes.
-    Urgent {
-        aside: List<Path>,
-        gauge: Gauge,
-        cells: ByteBuf,
+    /// From the leader, who is the listener. It is answered by `Contents` or by `Parts`.
+    Ask(Ask),
+    Contents(Contents),
+    /// The span differs too much for one sketch. There is one more part than there are cuts.
+    Parts {
+        id: SpanId,
+        cuts: List<Bound>,
+        parts: List<Estimator>,
     },
-    /// The last word on that: the ids that the sender lacks, if it could tell.
-    UrgentWant(List<Short>),
-    /// The sender's latest urgent revocations, packed. They are not acknowledged.
-    Rumours(ByteBuf),
-    /// Keys whose revocations lie in a flood.
-    Offer(List<Short>),
-    /// Which of the oldest unanswered offer's keys are news to the sender, and whether to go on offering.
-    Accept {
-        indices: List<u16>,
-        more: bool,
+    /// Asks for the cells that follow those sent so far.
+    More(SpanId),
+    /// There are none if the follower has no more.
+    Cells(SpanId, ByteBuf),
+    Want {
+        id: SpanId,
+        step: Step,
+        items: List<Short>,
     },
+    /// All that will be sent for a `Want` has been acknowledged.
+    Served(SpanId),
+    /// The digests of a span agree, and all that differed is durable on both sides.
+    Agreed {
+        span: WireSpan,
+        vouches: bool,
+    },
+    /// Very many members differ in being revoked there, so the follower should ask about those that it trusts.
+    Crowded(Subtree),
+    /// The marks of keys that the sender trusts, in case the receiver has them. It is acknowledged like `Facts`.
+    Probe(List<Short>),
+    /// The sender has nothing more to do, though not all is agreed.
+    Finished,
 
-    /// Groups of packed facts, each to be committed whole. A retry holds groups that were asked for again.
-    Facts {
-        groups: ByteBuf,
-        retry: bool,
-    },
-    /// The oldest unanswered `Facts` messages are durable, but for the groups to send `again` with more.
+    /// Groups of packed facts, each to be committed whole.
+    Facts(ByteBuf),
+    /// The oldest unanswered messages are durable, but for some groups, which are counted through them from zero.
     Ack {
         messages: u32,
-        again: List<u32>,
-        declined: bool,
+        failed: List<(u32, Fault)>,
+        /// Subtrees that have just been found full. The empty one stands for a full disk.
+        full: List<Subtree>,
     },
-    /// All that the oldest unanswered `Want` or `Swap` asked for has been sent.
-    Served,
-
-    /// Starts a round. This and all that ask something below are the listener's.
-    Open(Open),
-    Opened(Opened),
-    /// Asks for the round's cells from one index up to another.
-    MoreCells {
-        from: u16,
-        to: u16,
-    },
-    /// Asks for the first cells of a selection.
-    Slice {
-        selection: Selection,
-        cells: u16,
-    },
-    Cells(ByteBuf),
-    /// Asks how a selection of one path divides.
-    Survey {
-        selection: Selection,
-        coarse: bool,
-        careful: bool,
-    },
-    Parts {
-        parts: List<(ByteBuf, Gauge)>,
-        coarse: bool,
-    },
-    /// Asks for the ids in a selection.
-    ListIds(Selection),
-    /// Asks for at `most` so many facts of a selection, but for those that the sender has.
-    Swap {
-        selection: Selection,
-        have: List<FactId>,
-        most: u16,
-    },
-    /// After `ListIds`, those that the sender has. After `Swap`, those of `have` that it lacks.
-    Ids(List<FactId>),
-    Want(List<Short>),
-    /// The round's digests agree, and all is durable. It has a gauge for each flood that was set aside.
-    Close {
-        floods: List<Gauge>,
-        last: bool,
-    },
-    /// Whether the sender has news for another round, and how many facts of floods it will take.
-    Closed {
-        again: bool,
-        allowance: u64,
-    },
-    /// In place of `Opened`: the dialer holds exactly what the listener does, and the meeting is over.
-    Agreed {
-        caught_up: bool,
-    },
-    /// The floods in the round's `Want`. The dialer serves all but these, and a new round can set them aside.
-    Withheld(List<Path>),
 }
 
-/// The listener's side of a round. The gauge and the imprint are of all that it holds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Open {
-    pub caught_up: bool,
-    pub gauge: Gauge,
-    pub floods: List<Proposal>,
-    pub imprint: [u8; 16],
-}
-
-/// A flood that the listener would set aside.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Proposal {
-    pub path: Path,
-    pub gauge: Gauge,
-    /// It was found in this meeting. Otherwise it is only remembered, and may no longer differ.
-    pub insist: bool,
-}
-
-/// The dialer's side of a round. All but the floods' own gauges leave the floods out.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Opened {
-    pub caught_up: bool,
-    pub floods: List<(Path, Gauge)>,
-    pub gauge: Gauge,
-    pub sections: [Gauge; Section::ALL.len()],
-    pub imprint: [u8; 16],
+pub struct Ask {
+    pub id: SpanId,
+    pub span: WireSpan,
+    pub estimator: Estimator,
+    /// If more items than this seem to differ, the span is to be divided.
+    pub most: u16,
+    /// A sketch has failed here, so the span is to be divided unless it is short enough to list.
+    pub divide: bool,
+    /// The leader's first cells, if any. A follower that can decode them sends its part of the difference at once.
     pub cells: ByteBuf,
-    /// How many more `Cells` messages follow unasked.
-    pub pieces: u8,
+}
+
+/// The follower's items in a span, at one moment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Contents {
+    pub id: SpanId,
+    pub count: u64,
+    /// The salted fingerprint of their digest.
+    pub fingerprint: [u8; 16],
+    /// Whether the sender has caught up, so that agreeing with it says something.
+    pub vouches: bool,
+    pub items: Items,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Items {
+    Sketched(ByteBuf),
+    Listed(List<Short>),
+}
+
+/// The two halves into which the airtime is divided.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Step {
+    OwnTeams,
+    Rest,
+}
+
+/// Why a group was not stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fault {
+    /// It names an enrollment that is not held. It is to be sent again, with more.
+    Missing,
+    /// It was not rebuilt into valid facts. It is to be sent again, less packed.
+    Garbled,
+    /// There is no room for it.
+    Declined,
 }
 
 impl Message {
-    /// Whether it only leads to more ordinary facts. Those in hand leave first, or the peer would stand idle
-    /// while these are looked up.
-    pub fn can_wait(&self) -> bool {
-        matches!(self, Self::Cells(_) | Self::Want(_))
-    }
-
     /// Its encoded size.
     pub fn size(&self) -> usize {
         postcard::serialize_with_flavor(self, postcard::ser_flavors::Size::default()).unwrap_or(0)
     }
 
-    /// About how much memory it takes. An empty path or gauge is a byte or a few on the air, and far more here.
+    /// About how much memory it takes. An empty part is two bytes on the link, and far more here.
     pub fn room(&self) -> usize {
-        const BYTES_PER_PIECE: usize = 128;
+        const BYTES_PER_PIECE: usize = 64;
         let pieces = match self {
-            Self::Urgent { aside, .. } => aside.0.len(),
-            Self::Withheld(floods) => floods.0.len(),
-            Self::Open(open) => open.floods.0.len(),
-            Self::Opened(opened) => opened.floods.0.len(),
-            Self::Close { floods, .. } => floods.0.len(),
-            Self::Parts { parts, .. } => parts.0.len(),
-            Self::Slice { selection, .. }
-            | Self::Survey { selection, .. }
-            | Self::Swap { selection, .. }
-            | Self::ListIds(selection) => selection.branch_count(),
+            Self::Parts { cuts, parts, .. } => cuts.0.len() + parts.0.len(),
+            Self::Ack { failed, full, .. } => failed.0.len() / 8 + full.0.len(),
             _ => 0,
         };
         self.size() + pieces * BYTES_PER_PIECE
@@ -177,7 +144,7 @@ impl Message {
     pub fn is_about_peer(&self) -> bool {
         matches!(
             self,
-            Self::ShowChain | Self::Chain(_) | Self::Refuse { .. } | Self::LastWords(_) | Self::Bye
+            Self::ShowChain | Self::Chain(_) | Self::Refuse { .. } | Self::Revocation(_) | Self::Bye
         )
     }
 }

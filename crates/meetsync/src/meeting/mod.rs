@@ -1,65 +1,59 @@
 //! The meeting, as a state machine with no sockets, threads or clock. `docs/protocol.md` has the messages.
 //!
-//! 1. `channel`: a one-round-trip Noise handshake proves both keys.
-//! 2. `peer`: each side decides what the other may have.
-//! 3. `urgent`: the revocations of admins and devices cross first, by a short path of their own, and
-//!    the latest as `rumours` before they are asked for.
-//! 4. `reconcile`: the listener finds the rest of the difference, and proves by a digest that none is left.
+//! 1. `channel`: a one-round-trip Noise handshake proves both keys, and agrees on a version.
+//! 2. `admission`: each side decides whether the other gets a meeting.
+//! 3. `eager`: the listener's latest revocations go unasked, in its first flight.
+//! 4. `reconcile`: the difference is found span by span, and a digest proves of each that none is left.
 //! 5. `transfer`: facts cross in groups, each committed whole, so a cut meeting keeps what it got.
 //!
-//! `flood` finds the lanes that must wait until all the others have crossed, and `offers` gets the
-//! revocations that matter out of them.
-//!
-//! Each part uses only those before it here: `failure`, `report`, `pace`, `list`, `sets`, `message`, `channel`,
-//! `flood`, `host`, `transfer`, `offers`, `table`, `rumours`, `urgent`, `reconcile`, `exchange`, `peer`, `stages`.
+//! Spans and facts wait their turn in `schedule`, which gives every subtree a fair share. Nothing recognises a
+//! flood. Where a subtree is too large to finish, `probe` still gets the revocations that matter out of it.
+//! All the numbers are in `limits`.
 
+mod admission;
 mod channel;
+mod codec;
+mod eager;
+mod estimator;
 mod exchange;
 mod failure;
-mod flood;
 mod host;
-mod list;
+mod limits;
 mod message;
-mod offers;
 mod pace;
-mod peer;
+mod probe;
+mod progress;
 mod reconcile;
 mod report;
-mod rumours;
-mod sets;
+mod schedule;
 mod stages;
-mod table;
 mod transfer;
-mod urgent;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::fact::MembersSecret;
-use crate::store::{self, Generation};
+use crate::store::{self, Generation, Position, Subtree};
 use channel::Channel;
 pub use channel::LinkKey;
 use failure::{Failure, Result};
-pub use flood::{FloodWarning, FloodWatch};
-pub use host::{Host, Limits};
+pub use host::Host;
+use limits::{MAX_STRANGERS_BYTES, MAX_WAITING_BYTES, MAX_WAITING_MESSAGES};
 use message::Message;
 use pace::Pace;
-pub use report::{Outcome, Proof, Report, Side};
+pub use report::{Agreement, Outcome, Report, Side};
 use stages::Stage;
 pub(crate) use transfer::group;
 
 /// The channel and its messages, for tests that speak the protocol themselves. No part of the stable API.
 #[doc(hidden)]
 pub mod wire {
-    pub use super::channel::Channel;
-    pub use super::message::{Message, Open, Opened, Proposal};
+    pub use super::channel::{Channel, Offer};
+    pub use super::codec::{Bound, List, WireSpan};
+    pub use super::estimator::Estimator;
+    pub use super::message::{Ask, Contents, Fault, Items, Message, Step};
     pub use super::transfer::Packed;
 }
-
-/// An honest peer never has this many messages unanswered. Each flood can cause five offers, and as many answers.
-const MAX_WAITING_MESSAGES: usize = 128 + 10 * sets::Aside::MAX_PATHS;
-/// Nor so much in them: it is more than a full list of ids for each question that may be in flight.
-const MAX_WAITING_ROOM: usize = 5 << 20;
 
 pub struct Meeting {
     channel: Channel,
@@ -76,9 +70,22 @@ pub struct Meeting {
     strangers_bytes: Option<usize>,
     /// Facts that came with a refusal or as last words, and so outside the exchange.
     taken_on_parting: u64,
+    has_shown_chain: bool,
     pace: Pace,
     report: Report,
-    proof: Option<Proof>,
+    /// The peer's chain was live when the log ended here.
+    peer_checked_at: Option<Position>,
+    /// How many changes of agreement have been passed on.
+    changes_seen: u64,
+    findings: Findings,
+}
+
+/// What a meeting has found out, for the device to act on.
+#[derive(Default)]
+pub struct Findings {
+    /// Subtrees of which this device has declined facts. They come before `agreement`.
+    pub full: Vec<Subtree>,
+    pub agreement: Option<Agreement>,
 }
 
 impl Meeting {
@@ -92,10 +99,13 @@ impl Meeting {
             outgoing: VecDeque::new(),
             refused: None,
             taken_on_parting: 0,
-            strangers_bytes: Some(peer::MAX_STRANGERS_BYTES),
+            strangers_bytes: Some(MAX_STRANGERS_BYTES),
+            has_shown_chain: false,
             pace: Pace::new(host.now),
             report: Report::default(),
-            proof: None,
+            peer_checked_at: None,
+            changes_seen: 0,
+            findings: Findings::default(),
         })
     }
 
@@ -114,7 +124,7 @@ impl Meeting {
     }
 
     pub fn transmit(&mut self, host: &Host) -> Option<Vec<u8>> {
-        self.guarded(host, |meeting| meeting.prepare(host));
+        self.guarded(host, |meeting| meeting.watch_peer(host).and_then(|()| meeting.prepare(host)));
         self.outgoing.iter().for_each(|message| tracing::trace!(%message, "sending"));
         let bytes =
             self.channel.write(self.outgoing.drain(..)).map_err(|failure| self.fail(&failure)).ok()?;
@@ -140,19 +150,20 @@ impl Meeting {
     }
 
     pub fn patience(&self, host: &Host) -> Duration {
-        self.pace.patience(host.now, host.limits.patience, self.is_admitted())
+        self.pace.patience(host.now, host.idle_timeout, self.is_admitted())
     }
 
     pub fn report(&self, host: &Host) -> Report {
         Report {
-            millis: self.pace.elapsed(host.now).as_millis() as u64,
+            millis: host.now.saturating_sub(self.pace.started()).as_millis() as u64,
             facts_received: self.report.facts_received + self.taken_on_parting,
+            peer: self.channel.peer().filter(|_| self.channel.is_confirmed()),
             ..self.report.clone()
         }
     }
 
-    pub fn take_proof(&mut self) -> Option<Proof> {
-        self.proof.take()
+    pub fn take_findings(&mut self) -> Findings {
+        std::mem::take(&mut self.findings)
     }
 
     /// Runs one step, unless the meeting has ended, and ends it if that fails.
@@ -161,9 +172,9 @@ impl Meeting {
             return;
         }
         let timed_out = self.patience(host).is_zero();
-        self.pace.wake(host.now);
         let result = if timed_out { Err(Failure::GaveUp("nothing moved for too long")) } else { step(self) };
-        if let Err(failure) = result.and_then(|()| self.take_stock(host)) {
+        self.take_stock(host);
+        if let Err(failure) = result {
             self.fail(&failure);
         }
     }
@@ -174,19 +185,21 @@ impl Meeting {
         let read = self.channel.read(bytes, &mut messages);
         self.watch_peer(host)?;
         if let (Stage::Handshake, Some(peer)) = (&self.stage, self.channel.peer()) {
-            self.report.peer = Some(peer);
-            self.consider(host, peer, peer::by_store(host, &peer)?)?;
+            self.begin(host, peer)?;
         }
         if let Stage::Exchanging(exchange) = &mut self.stage {
             messages = exchange.take_transfers(host, messages)?;
         }
-        let has_grown = !messages.is_empty();
         self.waiting.extend(messages);
         if !matches!(self.stage, Stage::Exchanging(_)) {
-            peer::limit_waiting(&mut self.waiting, matches!(self.stage, Stage::Parting(_)))?;
+            admission::limit_waiting(&mut self.waiting, matches!(self.stage, Stage::Parting(_)))?;
         }
-        let room = || self.waiting.iter().map(Message::room).sum::<usize>();
-        if self.waiting.len() > MAX_WAITING_MESSAGES || (has_grown && room() > MAX_WAITING_ROOM) {
+        let unsent = match &self.stage {
+            Stage::Exchanging(exchange) => &exchange.shared.outgoing[..],
+            _ => &[],
+        };
+        let room = self.waiting.iter().chain(unsent).map(Message::room).sum::<usize>();
+        if self.waiting.len().max(unsent.len()) > MAX_WAITING_MESSAGES || room > 2 * MAX_WAITING_BYTES {
             return Err(Failure::Protocol("it asks faster than it listens"));
         }
         read
@@ -195,13 +208,13 @@ impl Meeting {
     /// Works until there is something to send, or nothing left to do.
     fn prepare(&mut self, host: &Host) -> Result<()> {
         loop {
-            // At every step, since a rumour may be of the peer itself.
+            let has_handled = self.handle_next(host)?;
+            // At every step, since what was just taken may be the peer's own revocation.
             self.watch_peer(host)?;
             if let Stage::Exchanging(exchange) = &mut self.stage {
-                let is_idle = self.waiting.iter().all(Message::can_wait);
-                exchange.poll(host, &mut self.outgoing, is_idle)?;
+                self.outgoing.extend(exchange.poll(host)?);
             }
-            if !self.outgoing.is_empty() || !self.handle_next(host)? {
+            if !self.outgoing.is_empty() || !has_handled {
                 return Ok(());
             }
         }
@@ -218,19 +231,22 @@ impl Meeting {
         };
         match (message, &mut self.stage) {
             (_, Stage::Over) => {}
-            (Message::Bye, _) => self.end(host)?,
-            (Message::ShowChain, _) => self.outgoing.push_back(peer::own_chain(host)?),
+            (Message::Bye, _) => self.end(host),
+            (Message::ShowChain, _) if !self.has_shown_chain => {
+                self.has_shown_chain = true;
+                self.outgoing.push_back(admission::own_chain(host)?);
+            }
             (Message::Chain(chain), &mut Stage::AwaitingChain(peer)) => {
-                self.consider(host, peer, peer::by_chain(host, &peer, &chain)?)?;
+                self.consider(host, peer, admission::by_chain(host, &peer, &chain)?)?;
             }
             (Message::Refuse { revocation, listening }, _) => {
-                self.taken_on_parting += peer::take_own_revocation(host, &revocation)?;
+                self.taken_on_parting += admission::take_own_revocation(host, &revocation)?;
                 self.refused = Some(listening);
                 self.answer_refusal(host)?;
             }
-            (Message::LastWords(group), Stage::Parting(left @ 1..)) => {
+            (Message::Revocation(group), Stage::Parting(left @ 1..)) => {
                 *left -= 1;
-                self.taken_on_parting += peer::take_last_words(host, &group)?;
+                self.taken_on_parting += admission::take_last_words(host, &group)?;
             }
             (_, Stage::Parting(_)) => {}
             (message, Stage::Exchanging(exchange)) => exchange.handle(host, message)?,
@@ -240,36 +256,45 @@ impl Meeting {
     }
 
     /// Brings the report up to date with the exchange, and ends the meeting if that is done.
-    fn take_stock(&mut self, host: &Host) -> Result<()> {
-        let Stage::Exchanging(exchange) = &mut self.stage else { return Ok(()) };
-        self.pace.moved(host.now, exchange.account(&mut self.report));
-        if let Some(conclusion) = exchange.take_conclusion() {
-            self.report.outcome = conclusion.outcome;
-            let trust = host.ledger.trust()?;
-            if conclusion.peer_caught_up && peer::counts(&trust, exchange.peer())? {
-                let as_of = host.now.saturating_sub(self.pace.longest_silence());
-                self.proof =
-                    Some(Proof { outcome: conclusion.outcome, as_of, generation: conclusion.generation });
-            }
+    fn take_stock(&mut self, host: &Host) {
+        let Stage::Exchanging(exchange) = &mut self.stage else { return };
+        let shared = &mut exchange.shared;
+        self.pace.moved(host.now, shared.inbox.bytes + shared.outbox.useful_bytes);
+        (self.report.facts_received, self.report.facts_sent) = (shared.inbox.facts, shared.outbox.facts);
+        self.report.peer_facts = shared.peer_facts;
+        self.findings.full.append(&mut shared.inbox.found_full);
+        let progress = &shared.progress;
+        if std::mem::replace(&mut self.changes_seen, progress.changes) != progress.changes {
+            (self.report.outcome, self.report.unsettled) = match progress.unsettled() {
+                Some(none) if none.is_empty() => (Outcome::Complete, none),
+                Some(subtrees) => (Outcome::Partial, subtrees),
+                None => (Outcome::Cut, Vec::new()),
+            };
+            self.findings.agreement = (!progress.vouched().is_empty()).then(|| Agreement {
+                witness: shared.peer.clone(),
+                as_of: self.pace.started(),
+                generation: self.generation,
+                spans: progress.vouched().clone(),
+                is_exhaustive: progress.is_exhaustive(),
+            });
         }
         if exchange.is_done() {
-            exchange.flush(&mut self.outgoing);
+            self.report.reason = exchange.shared.progress.obstacle().map(String::from);
+            self.outgoing.extend(exchange.last_messages());
             self.stage = Stage::Over;
         }
-        Ok(())
     }
 
-    fn end(&mut self, host: &Host) -> Result<()> {
-        self.take_stock(host)?;
+    fn end(&mut self, host: &Host) {
+        self.take_stock(host);
+        if let Stage::Exchanging(exchange) = &self.stage {
+            self.report.reason = exchange.shared.progress.obstacle().map(String::from);
+        }
         self.stage = Stage::Over;
-        Ok(())
     }
 
     fn fail(&mut self, failure: &Failure) {
-        tracing::debug!(%failure, peer = ?self.report.peer, "a meeting failed");
-        if let Stage::Exchanging(exchange) = &mut self.stage {
-            exchange.account(&mut self.report);
-        }
+        tracing::debug!(%failure, peer = ?self.channel.peer(), "a meeting failed");
         self.report.reason.get_or_insert_with(|| failure.to_string());
         self.outgoing.clear();
         self.stage = Stage::Over;

@@ -2,33 +2,17 @@
 
 use std::time::Duration;
 
-/// Strangers get less time, so that they cannot cheaply hold all of a device's attention.
-const STRANGER_PATIENCE: Duration = Duration::from_secs(10);
-/// A meeting that averages less than this is dribbling. No radio that can hold a meeting is so slow.
-const LEAST_BYTES_PER_SECOND: u64 = 200;
+use super::limits::{LEAST_BYTES_PER_SECOND, STRANGER_PATIENCE};
 
 pub struct Pace {
     started: Duration,
     last_moved: Duration,
     bytes_moved: u64,
-    last_woken: Duration,
-    longest_silence: Duration,
 }
 
 impl Pace {
     pub fn new(now: Duration) -> Self {
-        Self {
-            started: now,
-            last_moved: now,
-            bytes_moved: 0,
-            last_woken: now,
-            longest_silence: Duration::ZERO,
-        }
-    }
-
-    pub fn wake(&mut self, now: Duration) {
-        self.longest_silence = self.longest_silence.max(now.saturating_sub(self.last_woken));
-        self.last_woken = now;
+        Self { started: now, last_moved: now, bytes_moved: 0 }
     }
 
     /// Notes how many bytes of facts have crossed in all.
@@ -44,12 +28,7 @@ impl Pace {
         self.last_moved.min(earned).saturating_add(patience).saturating_sub(now)
     }
 
-    pub fn elapsed(&self, now: Duration) -> Duration {
-        now.saturating_sub(self.started)
-    }
-
-    /// What the peer said may be this much older than it seems: the device may have slept on it.
-    pub fn longest_silence(&self) -> Duration {
-        self.longest_silence
+    pub fn started(&self) -> Duration {
+        self.started
     }
 }

@@ -5,7 +5,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::fact::Key;
-use crate::store::Generation;
+use crate::store::address::Spans;
+use crate::store::{Generation, Subtree};
 
 /// The two ends of a link must take different sides.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,14 +19,14 @@ pub enum Side {
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
-    /// Each side holds all that the other held, but for the floods of revoked keys.
+    /// Both sides hold the same accepted facts, and know the same keys to be revoked.
     Complete,
-    /// All but the floods has crossed.
-    Honest,
-    /// It ended early. What crossed is kept.
+    /// Reconciled, except for the subtrees that the report names.
+    Partial,
+    /// It ended early. What crossed is kept, and what was agreed stands.
     #[default]
     Cut,
-    /// One side is revoked, or unknown to the other.
+    /// One side is revoked, cut off or unknown to the other, or they have no version in common.
     Refused,
 }
 
@@ -33,32 +34,31 @@ pub enum Outcome {
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Report {
     pub outcome: Outcome,
-    /// Why it was cut or refused, where that is known.
+    /// Why it was not complete, where that is known.
     pub reason: Option<String>,
-    /// The key that the peer proved.
+    /// The key that the peer proved. Without one this was no meeting: the caller may have been a recording.
     pub peer: Option<Key>,
+    /// In a partial meeting, the keys whose subtrees are not reconciled.
+    pub unsettled: Vec<Key>,
     /// Facts that were new here.
     pub facts_received: u64,
     pub facts_sent: u64,
-    /// How many facts the peer said it held at the start, for showing progress.
+    /// About how many facts the peer said it held at the start, for showing progress.
     pub peer_facts: u64,
     pub bytes_received: u64,
     pub bytes_sent: u64,
     pub millis: u64,
 }
 
-/// A round whose digests agreed.
-pub struct Conclusion {
-    pub outcome: Outcome,
-    pub peer_caught_up: bool,
-    pub generation: Generation,
-}
-
-/// Evidence that this device holds what a trusted, caught-up peer held.
-#[derive(Clone, Copy, Debug)]
-pub struct Proof {
-    /// Complete or honest.
-    pub outcome: Outcome,
+/// What one meeting has settled so far with a peer that has caught up.
+#[derive(Clone, Debug)]
+pub struct Agreement {
+    /// The peer's key, under the chain by which it was admitted.
+    pub witness: Subtree,
+    /// When the link came up. The peer held nothing in these spans then that is not held here now.
     pub as_of: Duration,
     pub generation: Generation,
+    pub spans: Spans,
+    /// Whether nothing is left but subtrees that are full.
+    pub is_exhaustive: bool,
 }

@@ -1,8 +1,9 @@
 //! How a meeting moves between its stages, as each side makes up its mind about the other.
 
+use super::admission::{self, Admission};
 use super::exchange::Exchange;
+use super::limits::MAX_LAST_WORDS;
 use super::message::Message;
-use super::peer::{self, Admission};
 use super::{Failure, Host, Meeting, Outcome, Result};
 use crate::fact::Key;
 
@@ -16,22 +17,39 @@ pub enum Stage {
 }
 
 impl Meeting {
+    /// The peer has proved its key.
+    pub(super) fn begin(&mut self, host: &Host, peer: Key) -> Result<()> {
+        let Some(theirs) = self.channel.foreign_offer() else {
+            return self.consider(host, peer, admission::by_store(host, &peer)?);
+        };
+        self.report.outcome = Outcome::Refused;
+        self.report.reason = Some(format!(
+            "only revocations were swapped: the peer speaks versions {:?} of the protocol and this device {:?}, so update the older",
+            theirs.versions,
+            super::limits::VERSIONS
+        ));
+        self.outgoing.extend(admission::last_words(host)?);
+        self.outgoing.push_back(Message::Bye);
+        self.stage = Stage::Parting(MAX_LAST_WORDS);
+        Ok(())
+    }
+
     pub(super) fn consider(&mut self, host: &Host, peer: Key, admission: Admission) -> Result<()> {
         match admission {
             Admission::Unknown => {
                 self.outgoing.push_back(Message::ShowChain);
                 self.stage = Stage::AwaitingChain(peer);
             }
-            Admission::Full => {
+            Admission::Full(chain) => {
                 self.strangers_bytes = None;
                 self.stage =
-                    Stage::Exchanging(Box::new(Exchange::new(host, self.side, peer, self.channel.salt())?));
+                    Stage::Exchanging(Box::new(Exchange::new(host, self.side, chain, self.channel.salt())?));
             }
             Admission::Refused { revocation, listening, reason } => {
-                self.take_stock(host)?;
+                self.take_stock(host);
                 self.outgoing.push_back(Message::Refuse { revocation, listening });
-                self.stage = Stage::Parting(if listening { peer::MAX_LAST_WORDS } else { 0 });
-                self.report.outcome = Outcome::Refused;
+                self.stage = Stage::Parting(if listening { MAX_LAST_WORDS } else { 0 });
+                (self.report.outcome, self.report.unsettled) = (Outcome::Refused, Vec::new());
                 self.report.reason = Some(reason.into());
             }
         }
@@ -47,14 +65,12 @@ impl Meeting {
             self.watch_peer(host)?;
         }
         if listening && matches!(self.stage, Stage::Exchanging(_)) {
-            self.outgoing.extend(peer::last_words(host)?);
+            self.outgoing.extend(admission::last_words(host)?);
         }
         self.outgoing.push_back(Message::Bye);
-        self.end(host)?;
+        self.end(host);
         self.report.outcome = Outcome::Refused;
         self.report.reason.get_or_insert_with(|| "the peer does not trust this device".into());
-        // A round that closed just now would refresh the device by a meeting that only ever showed as refused.
-        self.proof = None;
         Ok(())
     }
 
@@ -63,10 +79,15 @@ impl Meeting {
         if !matches!(self.stage, Stage::Over) && host.ledger.store().view()?.generation() != self.generation {
             return Err(Failure::GaveUp("the store was mended meanwhile"));
         }
-        if let Stage::Exchanging(exchange) = &mut self.stage
-            && let Some(peer) = exchange.revoked_peer(host)?
+        let Stage::Exchanging(exchange) = &mut self.stage else { return Ok(()) };
+        let (trust, chain) = (host.ledger.trust()?, exchange.shared.peer.clone());
+        if self.peer_checked_at.replace(trust.view().end()) != Some(trust.view().end())
+            && let (Some(cut), Some(peer)) = (trust.first_revoked(&chain)?, chain.last())
         {
-            self.consider(host, peer, peer::by_store(host, &peer)?)?;
+            match trust.member_grant(peer)? {
+                Some(another) => exchange.shared.peer = another.subtree(),
+                None => self.consider(host, *peer, Admission::fallen_with(&trust, &chain[cut], peer)?)?,
+            }
         }
         Ok(())
     }

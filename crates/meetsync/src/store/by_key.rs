@@ -1,24 +1,32 @@
 //! Looking facts up by the key that they speak of.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use itertools::Itertools;
 
 use super::error::Result;
-use super::filing::{ENROLLED, REVOKED};
-use super::index::entry::{self, Entry, POSITION_BYTES, SHORT_BYTES, Table};
-use super::lane::{Lane, Section};
+use super::index::entry::{Entry, SHORT_BYTES, Table};
 use super::log::Record;
 use super::view::{Link, View};
 use crate::fact::{Fact, Key};
 
 impl View {
-    /// The valid revocations of `key`, by the first eight bytes of their ids.
+    /// The valid revocations of `key`, in the order in which they came.
     pub fn revocations(&self, key: &Key) -> Result<impl Iterator<Item = Result<Record>> + use<'_>> {
         let key = *key;
-        let listed = self.listed(Entry::of(Table::Keys).key(&key).byte(REVOKED))?;
-        Ok(listed.filter_ok(move |record| record.fact.as_revocation().is_some_and(|r| r.key == key)))
+        let listed = self.listed(Entry::of(Table::Revocations).key(&key))?;
+        Ok(listed.filter_ok(move |record| record.fact.subject() == Some(key)))
+    }
+
+    /// Whether any valid revocation names `key`. The filters nearly always suffice for a no.
+    pub fn is_revoked(&self, key: &Key) -> Result<bool> {
+        let confirm = |at| Ok((self.read(at)?.fact.subject() == Some(*key)).then_some(()));
+        Ok(self.index.find(&Entry::of(Table::Revocations).key(key), confirm)?.is_some())
+    }
+
+    /// Where a chain is cut.
+    pub fn first_revoked(&self, chain: &[Key]) -> Result<Option<usize>> {
+        chain.iter().map(|key| self.is_revoked(key)).process_results(|mut revoked| revoked.position(|is| is))
     }
 
     /// The valid enrollments of `key`: as admin, then as device, then as subkey.
@@ -39,9 +47,7 @@ impl View {
         key: Key,
         distinct: bool,
     ) -> Result<impl Iterator<Item = Result<Arc<Link>>> + use<'_>> {
-        let prefix = Entry::of(Table::Keys).key(&key);
-        let mut scan = self.index.scan(&prefix)?;
-        scan.skip_to(&prefix.byte(ENROLLED))?;
+        let mut scan = self.index.scan(&Entry::of(Table::Keys).key(&key))?;
         let mut next = move || {
             while let Some((group_len, at)) = scan.rest().map(|(group, at)| (group.len(), at)) {
                 let link = self.link_from(self.read(at)?)?.filter(|link| link.enrollment().key == key);
@@ -55,22 +61,10 @@ impl View {
         Ok(std::iter::from_fn(move || next().transpose()))
     }
 
-    /// The revocations signed by `key` itself, or else by those below it, one for each enrollment that they
-    /// name. Those held longest come first, each with a rank to go on `from`. A hint: others may slip in.
-    pub fn revocations_under(
-        &self,
-        key: &Key,
-        section: Section,
-        own: bool,
-        from: u64,
-    ) -> Result<impl Iterator<Item = Result<(u64, Record)>> + use<'_>> {
-        let prefix = Entry::targets(key, section, own);
-        let mut scan = self.index.scan(&prefix)?;
-        scan.skip_to(&prefix.position(from))?;
-        Ok(std::iter::from_fn(move || {
-            let (rank, at) = scan.rest().map(|(rank, at)| (entry::number(rank), at))?;
-            Some(scan.skip_group(POSITION_BYTES).and_then(|()| Ok((rank, self.read(at)?))))
-        }))
+    /// The enrollments that `sponsor` signed: of admins and devices, then of subkeys, each those held longest
+    /// first. Those of a key that was ground to begin alike may slip in.
+    pub fn enrollments_by(&self, sponsor: &Key) -> Result<impl Iterator<Item = Result<Record>> + use<'_>> {
+        self.listed(Entry::of(Table::Children).key(sponsor))
     }
 
     /// An enrolled key that begins with up to eight given bytes.
@@ -92,22 +86,8 @@ impl View {
         Ok(std::iter::from_fn(move || next().transpose()))
     }
 
-    /// Urgent revocations, the last to arrive first.
+    /// The first revocation of each root, admin and device, the last to arrive first.
     pub fn latest_urgent(&self) -> Result<impl Iterator<Item = Result<Record>> + use<'_>> {
         self.listed(Entry::of(Table::Latest))
-    }
-
-    /// The keys that are enrolled or revoked both inside `lane` and outside it, the charter apart.
-    pub fn keys_shared_by(&self, lane: &Lane) -> Result<BTreeSet<Key>> {
-        let mut keys = BTreeSet::new();
-        for fork in 0..lane.len() {
-            let mut scan =
-                self.index.scan(&Entry::of(Table::Bridges).byte(fork as u8).bytes(&lane.path().0))?;
-            while let Some((fields, _)) = scan.rest() {
-                keys.extend(fields.last_chunk().copied().map(Key));
-                scan.skip_group(fields.len())?;
-            }
-        }
-        Ok(keys)
     }
 }

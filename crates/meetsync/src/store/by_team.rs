@@ -1,12 +1,12 @@
-//! Looking rosters up by team. They are filed by lane, so that any number in a dead one take one step to pass.
+//! Looking rosters up by team. They are filed by subtree, so that any number in a dead one take one step to pass.
 
 use super::error::{Result, damaged};
 use super::filing::version_entry;
 use super::health::Health;
 use super::index::Scan;
 use super::index::entry::{self, Entry, Table};
-use super::lane::{Lane, STEP_BYTES, own_lane};
 use super::log::{Position, Record};
+use super::subtree::{STEP_BYTES, Subtree, own_chain};
 use super::view::View;
 use crate::fact::{Key, Roster, Scope};
 
@@ -14,14 +14,14 @@ const VERSION_BYTES: usize = 8;
 /// A skip costs about as much as so many steps. They are tried first, or a thief could make every step a skip.
 const STEPS_PER_SKIP: usize = 16;
 
-/// Moves through a team's rosters: lane by lane, and in each from the highest version down.
+/// Moves through a team's rosters: subtree by subtree, and in each from the highest version down.
 pub struct RosterScan<'a> {
     scan: Scan<'a>,
     health: &'a Health,
-    /// The current lane, as the prefix of its entries, and how much of that is the same for all.
-    lane: Entry,
+    /// The current subtree, as the prefix of its entries, and how much of that is the same for all.
+    chain: Entry,
     team_len: usize,
-    /// The scan's entry, if it is in the current lane.
+    /// The scan's entry, if it is in the current subtree.
     next: Option<Listing>,
 }
 
@@ -39,14 +39,14 @@ impl View {
         self.roster_scan(Table::Rosters, team)
     }
 
-    pub fn has_rosters_in(&self, team: &Scope, lane: &Lane) -> Result<bool> {
-        Ok(self.index.scan(&Entry::of(Table::Rosters).team(team).bytes(&lane.path().0))?.entry().is_some())
+    pub fn has_rosters_in(&self, team: &Scope, chain: &Subtree) -> Result<bool> {
+        Ok(self.index.scan(&Entry::of(Table::Rosters).team(team).bytes(&chain.path().0))?.entry().is_some())
     }
 
-    /// A scan that has entered `lane`, and has no other to go on to.
-    pub fn rosters_by(&self, team: &Scope, lane: &Lane) -> Result<RosterScan<'_>> {
-        let lane = Entry::of(Table::Rosters).team(team).lane(lane);
-        RosterScan::new(self, lane.clone(), lane)
+    /// A scan that has entered `chain`, and has no other to go on to.
+    pub fn rosters_by(&self, team: &Scope, chain: &Subtree) -> Result<RosterScan<'_>> {
+        let chain = Entry::of(Table::Rosters).team(team).chain(chain);
+        RosterScan::new(self, chain.clone(), chain)
     }
 
     /// The rosters that were not the first of their version. Of any two in conflict, one is among them.
@@ -71,20 +71,20 @@ impl View {
         }))
     }
 
-    /// The teams that have rosters in `lane` or below it, by name. Only names that begin like `scope` are read.
+    /// The teams that have rosters in `chain` or below it, by name. Only names that begin like `scope` are read.
     pub fn teams_with_rosters_in(
         &self,
-        lane: &Lane,
+        chain: &Subtree,
         scope: &Scope,
     ) -> Result<impl Iterator<Item = Result<Scope>> + use<'_>> {
         let mut scan = self.index.scan(&Entry::of(Table::Rosters).bytes(scope.as_str().as_bytes()))?;
-        let path = lane.path();
+        let path = chain.path();
         let mut next = move || {
             while let Some(team) = scan.entry().and_then(|entry| team_at(&entry[1..])) {
                 let rosters = Entry::of(Table::Rosters).team(&team);
-                let in_lane = rosters.clone().bytes(&path.0);
-                scan.skip_to(&in_lane)?;
-                let is_signed = scan.entry().is_some_and(|entry| entry.starts_with(&in_lane));
+                let in_chain = rosters.clone().bytes(&path.0);
+                scan.skip_to(&in_chain)?;
+                let is_signed = scan.entry().is_some_and(|entry| entry.starts_with(&in_chain));
                 scan.skip_to(&entry::successor(&rosters))?;
                 if is_signed {
                     return Ok(Some(team));
@@ -123,33 +123,33 @@ fn team_at(fields: &[u8]) -> Option<Scope> {
 }
 
 impl<'a> RosterScan<'a> {
-    fn new(view: &'a View, team: Entry, lane: Entry) -> Result<Self> {
+    fn new(view: &'a View, team: Entry, chain: Entry) -> Result<Self> {
         let scan = view.index.scan(&team)?;
-        let mut this = Self { scan, health: &view.shared.health, team_len: team.len(), lane, next: None };
+        let mut this = Self { scan, health: &view.shared.health, team_len: team.len(), chain, next: None };
         this.read_next();
         Ok(this)
     }
 
-    /// Leaves the current lane, and enters the next that has rosters.
-    pub fn next_lane(&mut self) -> Result<Option<Lane>> {
-        self.pass(self.lane.len())?;
+    /// Leaves the current subtree, and enters the next that has rosters.
+    pub fn next_chain(&mut self) -> Result<Option<Subtree>> {
+        self.pass(self.chain.len())?;
         let Some((fields, _)) = self.scan.rest() else { return Ok(None) };
-        // Leaving a lane would never get past an entry that is not in it.
-        let (lane, own_path) =
-            self.health.watch(own_lane(fields).ok_or_else(|| damaged("an index entry is malformed")))?;
-        self.lane.0.truncate(self.team_len);
-        self.lane.0.extend(own_path);
+        // Leaving a subtree would never get past an entry that is not in it.
+        let (chain, own_path) =
+            self.health.watch(own_chain(fields).ok_or_else(|| damaged("an index entry is malformed")))?;
+        self.chain.0.truncate(self.team_len);
+        self.chain.0.extend(own_path);
         self.read_next();
-        Ok(Some(lane))
+        Ok(Some(chain))
     }
 
     /// Passes all the rosters whose chains begin with the first `keys` keys of the current one.
     pub fn skip_all_below(&mut self, keys: usize) -> Result<()> {
         self.next = None;
-        self.pass(self.lane.len().min(self.team_len + keys * STEP_BYTES))
+        self.pass(self.chain.len().min(self.team_len + keys * STEP_BYTES))
     }
 
-    /// Passes the current lane's versions above `version`.
+    /// Passes the current subtree's versions above `version`.
     pub fn skip_down_to(&mut self, version: u64) -> Result<()> {
         for step in 0.. {
             if self.next.as_ref().is_none_or(|next| next.version <= version) {
@@ -158,14 +158,14 @@ impl<'a> RosterScan<'a> {
             if step < STEPS_PER_SKIP {
                 self.scan.advance()?;
             } else {
-                self.scan.skip_to(&self.lane.clone().descending(version))?;
+                self.scan.skip_to(&self.chain.clone().descending(version))?;
             }
             self.read_next();
         }
         Ok(())
     }
 
-    /// The current lane's next listing. Repeats of the same members under the same version are passed over.
+    /// The current subtree's next listing. Repeats of the same members under the same version are passed over.
     pub fn next_listing(&mut self) -> Result<Option<Listing>> {
         let Some(listing) = self.next else { return Ok(None) };
         let is_repeat = |next: &Listing| next.version == listing.version && next.members == listing.members;
@@ -182,9 +182,9 @@ impl<'a> RosterScan<'a> {
         Ok(Some(listing))
     }
 
-    /// Passes the entries that share `len` bytes with the current lane's. A step is often enough.
+    /// Passes the entries that share `len` bytes with the current subtree's. A step is often enough.
     fn pass(&mut self, len: usize) -> Result<()> {
-        let prefix = &self.lane[..len];
+        let prefix = &self.chain[..len];
         let is_within = |scan: &Scan| scan.entry().is_some_and(|entry| entry.starts_with(prefix));
         if is_within(&self.scan) {
             self.scan.advance()?;
@@ -199,7 +199,7 @@ impl<'a> RosterScan<'a> {
         self.next = self.scan.entry().and_then(|entry| {
             let (fields, at) = entry::split(entry);
             let (version, members) =
-                fields.strip_prefix(&*self.lane)?.split_first_chunk::<VERSION_BYTES>()?;
+                fields.strip_prefix(&*self.chain)?.split_first_chunk::<VERSION_BYTES>()?;
             let members = members.try_into().unwrap_or_default();
             Some(Listing { version: !u64::from_be_bytes(*version), members, at })
         });

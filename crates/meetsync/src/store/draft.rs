@@ -52,12 +52,19 @@ impl Draft<'_> {
         attempt: impl FnOnce(&mut Self) -> Result<Result<T, E>>,
     ) -> Result<Result<T, E>> {
         let view = &self.view;
-        let saved = (view.index.clone(), view.totals.clone(), view.end, view.unsealed);
+        let saved = (
+            view.index.clone(),
+            view.totals.clone(),
+            view.usage.clone(),
+            view.backlog.clone(),
+            view.end,
+            view.unsealed,
+        );
         let staged = view.staged.len();
         let result = attempt(self);
         if !matches!(result, Ok(Ok(_))) {
             let view = &mut self.view;
-            (view.index, view.totals, view.end, view.unsealed) = saved;
+            (view.index, view.totals, view.usage, view.backlog, view.end, view.unsealed) = saved;
             view.staged.truncate(staged);
         }
         result
@@ -91,9 +98,8 @@ impl Draft<'_> {
 
     fn stage(&mut self, fact: &Fact, pending: bool) -> Result<()> {
         let record = Record { fact: fact.clone(), at: self.view.end, pending, ends_commit: false };
-        self.view.file(&record)?;
-        self.view.staged.push(record);
-        Ok(())
+        self.view.staged.push(record.clone());
+        self.view.file(&record)
     }
 }
 

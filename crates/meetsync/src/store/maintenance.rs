@@ -1,4 +1,4 @@
-//! Sealing and merging. Both write a new run beside the readers and the writer, and then swap it in.
+//! Work in the background. Sealing and merging write a new run beside the readers and the writer, and swap it in.
 
 use std::sync::Arc;
 
@@ -7,11 +7,15 @@ use super::error::Result;
 use super::index::{Index, RUNS, Run};
 use super::view::View;
 
+/// The backlog adds entries without adding facts, so those in memory are counted too.
+const MAX_ENTRIES_PER_FACT: usize = 8;
+
 /// Which work is under way.
 #[derive(Default)]
 pub(super) struct Jobs {
     sealing: bool,
     repairing: bool,
+    working_off: bool,
     merging: Vec<u64>,
     /// The last job failed, as on a full disk. Trying again at once would only spin.
     stalled: bool,
@@ -21,6 +25,7 @@ pub(super) struct Jobs {
 enum Job {
     Repair,
     Seal,
+    Backlog,
     Merge(Vec<Arc<Run>>),
 }
 
@@ -33,6 +38,7 @@ impl Jobs {
         match job {
             Job::Repair => self.repairing = busy,
             Job::Seal => self.sealing = busy,
+            Job::Backlog => self.working_off = busy,
             Job::Merge(runs) if busy => self.merging.extend(numbers(runs)),
             Job::Merge(runs) => self.merging.retain(|number| !numbers(runs).contains(number)),
         }
@@ -65,6 +71,7 @@ impl Store {
         let result = match &job {
             Job::Repair => self.repair(),
             Job::Seal => self.view().and_then(|view| self.seal(&view)),
+            Job::Backlog => self.work_off_backlog(),
             Job::Merge(runs) => self.view().and_then(|view| self.merge(&view, runs)),
         };
         let mut jobs = self.jobs.lock();
@@ -78,17 +85,31 @@ impl Store {
 
     fn next_job(&self, jobs: &Jobs) -> Option<Job> {
         let Ok(view) = self.view() else {
-            let is_quiet = !jobs.repairing && !jobs.sealing && jobs.merging.is_empty();
+            let is_quiet = !jobs.repairing && !jobs.sealing && !jobs.working_off && jobs.merging.is_empty();
             return is_quiet.then_some(Job::Repair);
         };
-        if !jobs.sealing && view.unsealed >= self.options.seal_after_facts && !self.is_tight() {
+        let most = self.options.seal_after_facts;
+        let has_many_entries = view.index.entries_in_memory() >= most.saturating_mul(MAX_ENTRIES_PER_FACT);
+        if !jobs.sealing && (view.unsealed >= most || has_many_entries) && !self.is_tight() {
             return Some(Job::Seal);
         }
+        // On a tight disk nothing is sealed. Then only marks are worth the memory: a witness must have them all.
+        let has_backlog =
+            !view.backlog.is_empty() && (!has_many_entries || (self.is_tight() && !view.has_all_marks()));
         let runs = &view.index.runs;
         let free = runs.iter().rposition(|run| jobs.merging.contains(&run.number)).map_or(0, |busy| busy + 1);
         let inputs = due_to_merge(&runs[free..]);
         let fits = || self.has_room_for(inputs.iter().map(|run| run.bytes).sum());
-        (!inputs.is_empty() && fits()).then(|| Job::Merge(inputs.to_vec()))
+        let merge = (!inputs.is_empty() && fits()).then(|| Job::Merge(inputs.to_vec()));
+        merge.or((has_backlog && !jobs.working_off).then_some(Job::Backlog))
+    }
+
+    pub(super) fn work_off_backlog(&self) -> Result<()> {
+        let _no_commit = self.appender.lock();
+        let mut view = self.view()?;
+        view.work_off_backlog()?;
+        *self.current.write() = view;
+        Ok(())
     }
 
     /// Writes out what `view` has in memory. Of two that race, the later has nothing to add and is dropped.
@@ -96,7 +117,7 @@ impl Store {
         let run = view.index.unsealed().write_run(&*self.disk, self.new_run_number(), view.shared.clone())?;
         let mut manifest = self.manifest.lock();
         view.check()?;
-        if manifest.indexed != view.indexed {
+        if (manifest.indexed, manifest.fingerprint) != (view.indexed, Run::fingerprint(&view.index.runs)) {
             return Ok(self.disk.remove(&RUNS.name(run.number))?);
         }
         let history = self.health().watch(manifest.history_up_to(&*self.disk, view.end))?;
@@ -104,9 +125,10 @@ impl Store {
             manifest.runs.push(run.number);
             manifest.fingerprint =
                 manifest.fingerprint.wrapping_add(Run::fingerprint(std::slice::from_ref(&run)));
-            (manifest.indexed, manifest.history) = (view.end, history);
+            (manifest.indexed, manifest.history, manifest.backlog) =
+                (view.end, history, view.backlog.clone());
         })?;
-        self.swap(|current| current.seal(run, view.end, view.unsealed));
+        self.swap(|current| current.seal(run, view));
         drop(manifest);
         self.keep_reserve();
         Ok(())

@@ -1,14 +1,17 @@
 //! The manifest: which files make up the store. Replacing it is what puts a new file in force.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use super::STORE_FORMAT;
+use super::backlog::Backlog;
 use super::error::{Result, StoreError, damaged};
 use super::files;
 use super::index::RUNS;
-use super::lane::Path;
 use super::log::{Extent, Position, SEGMENTS, history_at};
-use crate::fact::NetworkId;
+use super::subtree::Subtree;
+use crate::fact::{Date, NetworkId};
 use crate::platform::Disk;
 
 const MANIFEST: &str = "manifest";
@@ -29,12 +32,24 @@ pub struct Manifest {
     pub indexed: Position,
     /// Tells the log up to there from an old copy that went another way, which the runs would misread.
     pub history: u32,
+    /// What was left to do to the index when the last run was written.
+    pub backlog: Arc<Backlog>,
     /// The store has held all that a peer held, and lost nothing since.
     pub caught_up: bool,
+    /// It has caught up only from peers in this branch.
+    pub doubted: Option<Subtree>,
     /// Damage that was found and is not yet mended, so that a restart does not forget it.
     pub damage: Option<String>,
-    /// Where meetings found floods. Only a hint, which saves finding them again.
-    pub floods: Vec<(Path, u64)>,
+    /// The subtrees that have neared their allowances. Only a hint, which saves searching the tree for them.
+    pub watched: Vec<Watched>,
+}
+
+/// A subtree that neared its allowance, what it cost then, and when that was.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Watched {
+    pub subtree: Subtree,
+    pub cost: u64,
+    pub since: Date,
 }
 
 impl Manifest {
@@ -48,9 +63,11 @@ impl Manifest {
             fingerprint: 0,
             indexed: 0,
             history: 0,
+            backlog: Arc::default(),
             caught_up: false,
+            doubted: None,
             damage: None,
-            floods: Vec::new(),
+            watched: Vec::new(),
         }
     }
 

@@ -4,9 +4,12 @@
 //! runs, plus the log's newest records in memory; a manifest says which files are in force. Readers work on
 //! an immutable [`View`], and the one writer on a [`Draft`]. `journal/storage.md` has the reasons.
 
+pub mod address;
 mod appender;
+mod backlog;
+mod by_address;
 mod by_key;
-mod by_path;
+mod by_scope;
 mod by_team;
 mod cache;
 mod draft;
@@ -16,7 +19,6 @@ mod filing;
 mod head;
 mod health;
 mod index;
-mod lane;
 mod log;
 mod lookahead;
 mod maintenance;
@@ -26,34 +28,43 @@ mod pending;
 mod repair;
 mod reserve;
 mod snapshot;
+mod subtree;
 pub mod sums;
+mod usage;
 mod view;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Mutex, RwLock};
 
+use crate::fact::Key;
 use crate::platform::Disk;
 use appender::Appender;
+pub use by_address::Item;
+pub use by_scope::Onward;
 pub use by_team::{Listing, RosterScan};
 pub use draft::Draft;
 pub use error::{Result, StoreError};
 pub use health::Generation;
-pub use lane::{Lane, Path, Section};
 pub use log::{Position, Record, Records};
 pub use lookahead::Lookahead;
 use maintenance::Jobs;
 use manifest::Manifest;
+pub use manifest::Watched;
 pub use reserve::Reserve;
 pub use snapshot::Snapshot;
+pub use subtree::Subtree;
+pub use usage::Usage;
 pub use view::{Link, View};
 
 /// Changes whenever a store written before can no longer be read.
-pub const STORE_FORMAT: u32 = 9;
+pub const STORE_FORMAT: u32 = 10;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Options {
+    /// Those of the charter, which have slots without enrollments.
+    pub roots: Arc<[Key]>,
     pub seal_after_facts: usize,
     pub reserve_bytes: u64,
 }
@@ -68,9 +79,25 @@ pub struct Store {
     appender: Mutex<Option<Appender>>,
     jobs: Mutex<Jobs>,
     current: RwLock<View>,
-    /// The manifest's flag, readable while that is being written.
-    caught_up: AtomicBool,
+    notes: RwLock<Notes>,
     next_run: AtomicU64,
+}
+
+/// The parts of the manifest that must be readable while it is being written.
+struct Notes {
+    caught_up: bool,
+    doubted: Option<Subtree>,
+    watched: Vec<Watched>,
+}
+
+impl Notes {
+    fn of(manifest: &Manifest) -> Self {
+        Self {
+            caught_up: manifest.caught_up,
+            doubted: manifest.doubted.clone(),
+            watched: manifest.watched.clone(),
+        }
+    }
 }
 
 impl Store {
@@ -82,27 +109,44 @@ impl Store {
 
     /// Whether the store has held all that a peer held, and lost nothing since.
     pub fn is_caught_up(&self) -> bool {
-        self.caught_up.load(Ordering::Acquire)
+        self.notes.read().caught_up
+    }
+
+    /// Whether it has caught up, and on more than the word of one branch.
+    pub fn is_confirmed(&self) -> bool {
+        let notes = self.notes.read();
+        notes.caught_up && notes.doubted.is_none()
+    }
+
+    /// The one branch from which it has caught up, until another confirms that.
+    pub fn doubted_branch(&self) -> Option<Subtree> {
+        let notes = self.notes.read();
+        notes.doubted.clone().filter(|_| notes.caught_up)
     }
 
     /// Records that `view` has caught up, unless damage has been found since.
     pub fn mark_caught_up(&self, view: &View) -> Result<()> {
+        self.mark_caught_up_doubting(view, None)
+    }
+
+    pub fn mark_caught_up_doubting(&self, view: &View, branch: Option<Subtree>) -> Result<()> {
+        self.note(view, |manifest| (manifest.caught_up, manifest.doubted) = (true, branch))
+    }
+
+    pub fn watched(&self) -> Vec<Watched> {
+        self.notes.read().watched.clone()
+    }
+
+    pub fn set_watched(&self, watched: Vec<Watched>) -> Result<()> {
+        self.note(&self.view()?, |manifest| manifest.watched = watched)
+    }
+
+    fn note(&self, view: &View, change: impl FnOnce(&mut Manifest)) -> Result<()> {
         let mut manifest = self.manifest.lock();
         view.check()?;
-        manifest.update(&*self.disk, |manifest| manifest.caught_up = true)?;
-        self.caught_up.store(true, Ordering::Release);
+        manifest.update(&*self.disk, change)?;
+        *self.notes.write() = Notes::of(&manifest);
         Ok(())
-    }
-
-    /// Where floods were found before, and how many facts were held there then.
-    pub fn floods(&self) -> Vec<(Path, u64)> {
-        self.manifest.lock().floods.clone()
-    }
-
-    pub fn remember_floods(&self, floods: Vec<(Path, u64)>) -> Result<()> {
-        let mut manifest = self.manifest.lock();
-        self.view()?;
-        manifest.update(&*self.disk, |manifest| manifest.floods = floods)
     }
 
     pub fn on_change(&self, listener: Box<dyn Fn() + Send + Sync>) {

@@ -10,7 +10,7 @@ use super::index::RUNS;
 use super::log::{Log, Position, SEGMENTS};
 use super::manifest::Manifest;
 use super::view::View;
-use super::{Options, Store};
+use super::{Notes, Options, Store};
 use crate::fact::NetworkId;
 use crate::platform::Disk;
 
@@ -27,18 +27,19 @@ impl Store {
             Err(StoreError::Damaged(what)) => Manifest::empty(network).damaged_by(what),
             Err(error) => return Err(error),
         };
-        let (view, appender) = match health.watch(load(&*disk, &manifest, &health)) {
+        let (view, appender) = match health.watch(load(&*disk, &manifest, &options, &health)) {
             Ok((view, appender)) => (view, Some(appender)),
-            Err(StoreError::Damaged(_)) => {
-                (View::empty(network, Log::open(&*disk, &[], health.clone())?, health), None)
-            }
+            Err(StoreError::Damaged(_)) => (
+                View::empty(network, options.roots.clone(), Log::open(&*disk, &[], health.clone())?, health),
+                None,
+            ),
             Err(error) => return Err(error),
         };
         let last_run = RUNS.list(&*disk)?.into_iter().chain(manifest.runs.iter().copied()).max();
         let store = Self {
             disk,
             options,
-            caught_up: manifest.caught_up.into(),
+            notes: Notes::of(&manifest).into(),
             manifest: manifest.into(),
             appender: appender.into(),
             jobs: Default::default(),
@@ -68,7 +69,12 @@ pub(super) fn create(disk: &dyn Disk, manifest: Manifest) -> Result<Manifest> {
     Ok(manifest)
 }
 
-pub(super) fn load(disk: &dyn Disk, manifest: &Manifest, health: &Arc<Health>) -> Result<(View, Appender)> {
+pub(super) fn load(
+    disk: &dyn Disk,
+    manifest: &Manifest,
+    options: &Options,
+    health: &Arc<Health>,
+) -> Result<(View, Appender)> {
     if let Some(what) = &manifest.damage {
         return Err(damaged(what));
     }
@@ -78,7 +84,7 @@ pub(super) fn load(disk: &dyn Disk, manifest: &Manifest, health: &Arc<Health>) -
     if manifest.history_up_to(disk, manifest.indexed)? != manifest.history {
         return Err(damaged("the log is not the one that was indexed"));
     }
-    let mut view = View::open(disk, manifest, health.clone())?;
+    let mut view = View::open(disk, manifest, options.roots.clone(), health.clone())?;
     let head = Head::read(disk)?;
     let mut appender = Appender::open(disk, manifest.segment, head.end.max(manifest.indexed))?;
     if !head.fits(disk, manifest.segment)? {

@@ -5,7 +5,6 @@
 //! A read that fails ends the repair, to be begun again: only bytes that were seen to be wrong are given up.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use super::appender::Appender;
 use super::error::{Result, unless_damaged};
@@ -16,7 +15,7 @@ use super::log::{Extent, History, Log, Position, Record, SEGMENTS};
 use super::maintenance::{due_to_merge, numbers};
 use super::manifest::Manifest;
 use super::view::View;
-use super::{Store, files, opening};
+use super::{Notes, Store, files, opening};
 
 /// A repair is in a hurry, and can spare more memory than a device at rest.
 const SEAL_FACTOR: usize = 8;
@@ -55,7 +54,8 @@ impl Store {
         // Records beyond the head may be half of a commit, such as an enrollment without its revocation.
         let has_fragments = mended.closed.last().is_some_and(|last| last.end > acknowledged);
         mended.caught_up = manifest.caught_up && is_whole && !has_fragments;
-        mended.floods.clone_from(&manifest.floods);
+        (mended.doubted, mended.watched) = (manifest.doubted.clone(), manifest.watched.clone());
+        mended.backlog = view.backlog.clone();
         (mended.runs, mended.fingerprint) = (numbers(&view.index.runs), Run::fingerprint(&view.index.runs));
         mended.segment = segments.iter().map(|segment| segment.end).fold(acknowledged, Position::max) + 1;
         (mended.indexed, mended.history) = (mended.segment, mended.history_up_to(disk, mended.segment)?);
@@ -63,9 +63,9 @@ impl Store {
         manifest.update(disk, |manifest| manifest.caught_up = mended.caught_up)?;
         *manifest = opening::create(disk, mended)?;
 
-        let (view, reopened) = opening::load(disk, &manifest, &Arc::new(damaged.successor()))?;
+        let (view, reopened) = opening::load(disk, &manifest, &self.options, &Arc::new(damaged.successor()))?;
         tracing::warn!(what, facts = view.len(), lost_some = !is_whole, "the store is mended");
-        self.caught_up.store(manifest.caught_up, Ordering::Release);
+        *self.notes.write() = Notes::of(&manifest);
         self.jobs.lock().mended = Some(what);
         *appender = Some(reopened);
         *self.current.write() = view;
@@ -124,8 +124,12 @@ impl Store {
     /// Indexes every intact record, and notes in `mended` where they are.
     fn reindex(&self, segments: &[Extent], mended: &mut Manifest) -> Result<View> {
         let health = Arc::new(Default::default());
-        let mut view =
-            View::empty(mended.network, Log::open(&*self.disk, segments, Arc::clone(&health))?, health);
+        let mut view = View::empty(
+            mended.network,
+            self.options.roots.clone(),
+            Log::open(&*self.disk, segments, Arc::clone(&health))?,
+            health,
+        );
         for segment in segments {
             let mut records = view.log.records(segment.start, segment.end);
             while let Some(record) = records.salvage()? {

@@ -22,6 +22,10 @@ impl Store {
             return Err(StoreError::NotEmpty);
         }
         loop {
+            // Whoever verifies the snapshot marks every slot, and must get the same digest.
+            while !self.view()?.has_all_marks() {
+                self.work_off_backlog()?;
+            }
             let view = self.view()?;
             if view.unsealed > 0 {
                 self.seal(&view)?;
@@ -33,12 +37,11 @@ impl Store {
             }
             let copied = self.close_segment(&mut manifest)?;
             let mut copy = manifest.clone();
-            copy.floods.clear();
             share_files(&copy, &*self.disk, to)?;
             files::write_whole(to, CHARTER, charter.bytes().to_vec())?;
             copy.caught_up = false;
             copy.write(to)?;
-            return Ok(manifest.caught_up.then_some(copied));
+            return Ok(self.is_confirmed().then_some(copied));
         }
     }
 

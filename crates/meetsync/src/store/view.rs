@@ -7,16 +7,19 @@ use itertools::Itertools;
 use quick_cache::UnitWeighter;
 use quick_cache::sync::Cache;
 
+use super::address::{self, Tier};
+use super::backlog::Backlog;
 use super::cache;
 use super::error::{Result, damaged};
 use super::health::{Generation, Health};
 use super::index::entry::{Entry, ID_BYTES, Table};
 use super::index::{Index, Run, Shared};
-use super::lane::Lane;
 use super::log::{Log, Position, Record, Records};
 use super::manifest::Manifest;
-use super::sums::{Tally, Totals};
-use crate::fact::{Enrollment, Fact, FactId, NetworkId};
+use super::subtree::Subtree;
+use super::sums::{Sum, Tally, Totals};
+use super::usage::Usage;
+use crate::fact::{Enrollment, Fact, FactId, Key, NetworkId};
 use crate::platform::Disk;
 
 /// Enough for the admins of a large network and the keys of one meeting, in about 3 MB.
@@ -25,9 +28,13 @@ const CACHED_LINKS: usize = 3584;
 #[derive(Clone)]
 pub struct View {
     pub(super) network: NetworkId,
+    pub(super) roots: Arc<[Key]>,
     pub(super) log: Log,
     pub(super) index: Index,
-    pub(super) totals: Arc<Totals>,
+    /// For each tier, the sums over all its entries.
+    pub(super) totals: [Arc<Totals>; Tier::ALL.len()],
+    pub(super) usage: Arc<Usage>,
+    pub(super) backlog: Arc<Backlog>,
     pub(super) end: Position,
     /// The runs cover the log up to here.
     pub(super) indexed: Position,
@@ -45,7 +52,7 @@ pub struct View {
 pub struct Link {
     pub fact: Fact,
     pub at: Position,
-    pub lane: Lane,
+    pub chain: Subtree,
 }
 
 impl Link {
@@ -60,9 +67,18 @@ impl Link {
 
 impl View {
     /// All that the manifest's runs cover.
-    pub(super) fn open(disk: &dyn Disk, manifest: &Manifest, health: Arc<Health>) -> Result<Self> {
-        let mut view =
-            Self::empty(manifest.network, Log::open(disk, &manifest.extents(), health.clone())?, health);
+    pub(super) fn open(
+        disk: &dyn Disk,
+        manifest: &Manifest,
+        roots: Arc<[Key]>,
+        health: Arc<Health>,
+    ) -> Result<Self> {
+        let mut view = Self::empty(
+            manifest.network,
+            roots,
+            Log::open(disk, &manifest.extents(), health.clone())?,
+            health,
+        );
         let runs =
             manifest.runs.iter().map(|number| Run::open(disk, *number, view.shared.clone()).map(Arc::new));
         view.index = Index::of(runs.collect::<Result<Vec<_>>>()?);
@@ -70,8 +86,15 @@ impl View {
             return Err(damaged("an index is not the one that the manifest names"));
         }
         for run in view.index.runs.iter() {
-            Arc::make_mut(&mut view.totals).add(&run.totals()?);
+            Arc::make_mut(&mut view.usage).add(&run.usage()?);
         }
+        for (tier, totals) in Tier::ALL.iter().zip(&mut view.totals) {
+            let (totals, empty) = (Arc::make_mut(totals), Totals::default());
+            view.index.add_to(&mut totals.tally, &tier.span(), &empty.tally)?;
+            view.index.add_to(&mut totals.sketch, &tier.span(), &empty.sketch)?;
+            view.index.add_to(&mut totals.digest, &tier.span(), &empty.digest)?;
+        }
+        view.backlog = manifest.backlog.clone();
         if view.len() > manifest.indexed {
             return Err(damaged("the index counts more facts than the log has room for"));
         }
@@ -79,12 +102,15 @@ impl View {
         Ok(view)
     }
 
-    pub(super) fn empty(network: NetworkId, log: Log, health: Arc<Health>) -> Self {
+    pub(super) fn empty(network: NetworkId, roots: Arc<[Key]>, log: Log, health: Arc<Health>) -> Self {
         Self {
             network,
+            roots,
             log,
             index: Index::default(),
-            totals: Arc::default(),
+            totals: Default::default(),
+            usage: Arc::default(),
+            backlog: Arc::default(),
             end: 0,
             indexed: 0,
             unsealed: 0,
@@ -95,17 +121,17 @@ impl View {
         }
     }
 
-    /// Takes in a run that covers the `records` next after those that were sealed, up to `end`.
-    pub(super) fn seal(&mut self, run: Arc<Run>, end: Position, records: usize) {
-        self.index.seal(run, end);
-        self.indexed = end;
-        self.unsealed -= records;
+    /// Takes in a run that was written from what `source`, an earlier view, had in memory.
+    pub(super) fn seal(&mut self, run: Arc<Run>, source: &Self) {
+        self.index.seal(run, &source.index);
+        self.indexed = source.end;
+        self.unsealed -= source.unsealed;
     }
 
     /// How many valid facts there are, besides the charter.
     #[expect(clippy::len_without_is_empty, reason = "a store always has its charter")]
     pub fn len(&self) -> u64 {
-        self.totals.tally.count
+        self.usage.facts
     }
 
     /// The position that the next fact will get.
@@ -115,6 +141,10 @@ impl View {
 
     pub fn network(&self) -> NetworkId {
         self.network
+    }
+
+    pub fn roots(&self) -> &[Key] {
+        &self.roots
     }
 
     pub fn generation(&self) -> Generation {
@@ -163,7 +193,7 @@ impl View {
         if fact.as_enrollment().is_none() {
             return Ok(None);
         }
-        let link = Arc::new(Link { lane: self.lane_of(&fact)?, fact, at });
+        let link = Arc::new(Link { chain: self.chain_of(&fact)?, fact, at });
         // A draft may yet fail, and the cache outlives it.
         if self.staged.first().is_none_or(|first| at < first.at) {
             self.links.insert(link.fact.id(), link.clone());
@@ -172,8 +202,8 @@ impl View {
     }
 
     /// The chain of a valid fact.
-    pub fn lane_of(&self, fact: &Fact) -> Result<Lane> {
-        let above = self.named_link(&fact.via())?.map(|link| link.lane.clone());
+    pub fn chain_of(&self, fact: &Fact) -> Result<Subtree> {
+        let above = self.named_link(&fact.via())?.map(|link| link.chain.clone());
         Ok(above.unwrap_or_default().child(fact.author()))
     }
 
@@ -203,15 +233,15 @@ impl View {
     }
 
     /// Reads every block of the index from the disk, to find damage that no question has come upon yet.
-    /// Returns the tally of the facts that it lists, counted one by one.
+    /// Returns the tally of the items that it lists, counted one by one.
     pub fn read_whole_index(&self) -> Result<Tally> {
-        let mut listed = Tally::default();
-        self.index.unsealed().add_to(
-            &mut listed,
-            &[Entry::of(Table::Paths).0..Entry::of(Table::Ids).0],
-            &Tally::default(),
-        )?;
+        let (mut listed, mut cut_off) = (Tally::default(), Tally::default());
+        self.index.unsealed().add_to(&mut listed, &address::everything(), &Tally::default())?;
         self.index.runs.iter().try_for_each(|run| run.read_whole(&mut listed))?;
+        for span in self.backlog.retiring.iter() {
+            self.index.add_to(&mut cut_off, span, &Tally::default())?;
+        }
+        listed.subtract(&cut_off);
         Ok(listed)
     }
 

@@ -1,15 +1,15 @@
 //! What is remembered of searches that a thief has made long.
 //!
-//! It is in memory only, and each piece is brought up to date from the log before it is used. `search.rs`,
-//! `accepted.rs` and `quiet.rs` do that, and say why it is sound.
+//! It is in memory only, and each piece is brought up to date from the log before it is used. `search.rs`
+//! and `quiet.rs` do that, and say why it is sound.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 
-use crate::fact::{Key, Scope};
-use crate::store::{Generation, Lane, Position, View};
+use crate::fact::Scope;
+use crate::store::{Generation, Position, View};
 
 /// A search of fewer steps is cheaper to repeat than to keep.
 pub const WORTH_KEEPING: usize = 64;
@@ -17,17 +17,15 @@ pub const WORTH_KEEPING: usize = 64;
 const MAX_LOG_BYTES: u64 = 8 << 20;
 /// A flood that is spread over more teams than this is small in each.
 const MAX_TEAMS: usize = 128;
-const MAX_DEAD_LANES: usize = 64;
 
 pub struct Memos {
     pub rosters: Cache<Scope, Box<Search>>,
-    pub accepted: Cache<Lane, Accepted>,
     pub quiet: Mutex<Option<Quiet>>,
 }
 
 impl Default for Memos {
     fn default() -> Self {
-        Self { rosters: Cache::new(MAX_TEAMS), accepted: Cache::new(MAX_DEAD_LANES), quiet: Mutex::default() }
+        Self { rosters: Cache::new(MAX_TEAMS), quiet: Mutex::default() }
     }
 }
 
@@ -66,13 +64,6 @@ impl Search {
     pub fn new(now: Moment) -> Self {
         Self { since: now, as_of: now, unseen_from: Some(u64::MAX), candidates: BTreeMap::new(), steps: 0 }
     }
-}
-
-/// The keys whose accepted revocations lay in a dead lane.
-#[derive(Clone)]
-pub struct Accepted {
-    pub as_of: Moment,
-    pub keys: BTreeSet<Key>,
 }
 
 #[derive(Clone)]

@@ -1,7 +1,7 @@
 //! What a revocation would change, worked out before anyone signs it.
 //!
 //! It asks the ordinary rules twice, the second time supposing the key revoked. Only what lies in the key's
-//! lanes can differ. A thief can put any amount there, so the look is bounded, and says when it was cut short.
+//! subtrees can differ. A thief can put any amount there, so the look is bounded, and says when it was cut short.
 
 use std::collections::{BTreeSet, HashSet, VecDeque};
 
@@ -11,13 +11,13 @@ use serde::{Deserialize, Serialize};
 use super::memo::Memos;
 use super::{Grant, InForce, Standing, Trust};
 use crate::fact::{Key, Role, Scope};
+use crate::store::address::Tier;
 use crate::store::sums::Tally;
-use crate::store::{Lane, Path, Result, Section};
+use crate::store::{Record, Result, Subtree};
 
 const MAX_FACTS_READ: usize = 40_000;
 /// So that one flooding key leaves room for the others.
 const MAX_FACTS_READ_PER_KEY: usize = 8_000;
-const MAX_SIGNERS: usize = 16_000;
 const MAX_TEAMS_READ: usize = 4096;
 const MAX_LISTED: usize = 32;
 
@@ -27,7 +27,7 @@ pub struct Preview {
     pub key: Key,
     /// As it is now.
     pub standing: Standing,
-    /// The facts signed by the key or below it, on chains that are live down to it.
+    /// The live facts that the key signed, or that were signed below it.
     pub facts: u64,
     /// The other keys that would lose trust.
     pub falling: Falling,
@@ -87,15 +87,14 @@ impl Trust<'_> {
 
         let grants: Vec<_> = self.live_grants(key)?.take(MAX_LISTED + 1).try_collect()?;
         look.preview.exact = grants.len() <= MAX_LISTED;
-        let lanes = grants.iter().map(|grant| grant.lane.child(*key)).unique().collect_vec();
-        for lane in &lanes {
-            look.preview.facts += self.view.sum(&Section::ALL, &lane.path(), &Tally::default())?.count;
+        let chains = grants.iter().map(|grant| grant.chain.child(*key)).unique().collect_vec();
+        for chain in &chains {
+            for tier in [Tier::Members, Tier::Rest] {
+                look.preview.facts += self.view.sum(&tier.subtree(chain), &Tally::default())?.count;
+            }
         }
         look.at_rosters(&grants)?;
-        // An enrollment is hard to find among a busy sponsor's other facts, so two quicker ways come first.
-        look.at_members()?;
-        look.at_signers(lanes.clone())?;
-        look.at_enrollments(lanes)?;
+        look.at_enrollments(chains)?;
         Ok(look.preview)
     }
 }
@@ -112,7 +111,7 @@ impl Look<'_> {
         let mut teams = BTreeSet::new();
         for grant in grants.iter().filter(|grant| grant.role == Role::Admin) {
             let signed =
-                self.before.view.teams_with_rosters_in(&grant.lane.child(grant.key), &grant.scope)?;
+                self.before.view.teams_with_rosters_in(&grant.chain.child(grant.key), &grant.scope)?;
             signed.take(MAX_TEAMS_READ + 1).process_results(|signed| teams.extend(signed))?;
         }
         self.preview.exact &= teams.len() <= MAX_TEAMS_READ;
@@ -141,62 +140,28 @@ impl Look<'_> {
         Ok(keys)
     }
 
-    /// Counts the members of the rosters that go, if they fall too.
-    fn at_members(&mut self) -> Result<()> {
-        let rosters = self.preview.rosters.iter().flat_map(|change| &change.before);
-        for key in rosters.flat_map(|roster| roster.members.clone()).take(MAX_SIGNERS).collect_vec() {
-            if self.before.looks_trusted(&key)? && !self.after.looks_trusted(&key)? {
-                self.count(key)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Counts the keys that have signed anything under an admin in `lanes`. The index lists those.
-    fn at_signers(&mut self, lanes: Vec<Lane>) -> Result<()> {
-        let (mut admins, mut left) = (VecDeque::from(lanes), MAX_SIGNERS);
-        while let Some(path) = admins.pop_front().map(|lane| lane.path()) {
-            let Some(branches) =
-                self.before.view.branches(&Section::ALL, &path, path.bytes_to_next_lane(), left)?
-            else {
-                break;
-            };
-            left -= branches.len();
-            for lane in branches.iter().filter_map(Path::as_lane) {
-                if let Some(key) = lane.last()
-                    && self.before.looks_trusted(key)?
-                    && let Some(grant) = self.before.best_grant(key)?
-                {
-                    self.count(*key)?;
-                    admins.extend((grant.role == Role::Admin).then_some(lane));
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// Goes down from `lanes`, all admins before any device, so that if it must stop it has left out subkeys.
-    fn at_enrollments(&mut self, lanes: Vec<Lane>) -> Result<()> {
+    /// Goes down from `chains`, all admins before any device, so that if it must stop it has left out subkeys.
+    fn at_enrollments(&mut self, chains: Vec<Subtree>) -> Result<()> {
         let view = &self.before.view;
-        let mut queued: HashSet<Lane> = lanes.iter().cloned().collect();
-        let (mut admins, mut devices) = (VecDeque::from(lanes), VecDeque::new());
+        let mut queued: HashSet<Subtree> = chains.iter().cloned().collect();
+        let (mut admins, mut devices) = (VecDeque::from(chains), VecDeque::new());
         let mut left = MAX_FACTS_READ;
-        while let Some(lane) = admins.pop_front().or_else(|| devices.pop_front()) {
+        while let Some(chain) = admins.pop_front().or_else(|| devices.pop_front()) {
             let most = left.min(MAX_FACTS_READ_PER_KEY);
-            let filed = view.filed(Section::Rest, &lane.own_path(), &[], most + 1)?;
-            self.preview.exact &= filed.len() <= most;
-            if filed.len() > left {
+            let Some(sponsor) = chain.last() else { continue };
+            let enrolled: Vec<Record> = view.enrollments_by(sponsor)?.take(most + 1).try_collect()?;
+            self.preview.exact &= enrolled.len() <= most;
+            if enrolled.len() > left {
                 (admins, devices) = Default::default();
             }
-            for (_, at) in filed.into_iter().take(most) {
+            for Record { fact, .. } in enrolled.into_iter().take(most) {
                 left -= 1;
-                let fact = view.read(at)?.fact;
                 let Some(enrollment) = fact.as_enrollment() else { continue };
-                if self.before.is_revoked(&enrollment.key)? {
+                if self.before.is_revoked(&enrollment.key)? || view.chain_of(&fact)? != chain {
                     continue;
                 }
                 self.count(enrollment.key)?;
-                let below = lane.child(enrollment.key);
+                let below = chain.child(enrollment.key);
                 match enrollment.role {
                     Role::Admin if queued.insert(below.clone()) => admins.push_back(below),
                     Role::Device if queued.insert(below.clone()) => devices.push_back(below),

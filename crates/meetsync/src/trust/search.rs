@@ -113,7 +113,7 @@ impl Trust<'_> {
 
     /// Settles a new roster's version where a lookup or two can, since a look costs a step for each signer.
     fn place(&self, search: &mut Search, new: &Record, roster: &Roster) -> Result<()> {
-        let is_live = |record: &Record| self.is_live(&self.view.lane_of(&record.fact)?);
+        let is_live = |record: &Record| self.is_live(&self.view.chain_of(&record.fact)?);
         if !is_live(new)? {
             return Ok(());
         }
@@ -140,7 +140,7 @@ impl Trust<'_> {
             if grant.role != Role::Admin {
                 break;
             }
-            if seen == MAX_GRANTS || self.view.has_rosters_in(team, &grant.lane.child(*key))? {
+            if seen == MAX_GRANTS || self.view.has_rosters_in(team, &grant.chain.child(*key))? {
                 return Ok(true);
             }
         }

@@ -2,7 +2,7 @@
 
 use super::Trust;
 use crate::fact::Key;
-use crate::store::{Lane, Result, RosterScan};
+use crate::store::{Result, RosterScan, Subtree};
 
 /// Looking a key up costs about as much as reading a hundred from the list of revoked admins. After so many
 /// signers, that list is read.
@@ -15,7 +15,7 @@ pub struct LiveSigners<'a> {
     /// How many signers have been come upon, live or not.
     pub passed: usize,
     /// The last chain, as far as it is live. The next usually differs only in its last key.
-    known_live: (Lane, usize),
+    known_live: (Subtree, usize),
     revoked_admins: Option<Vec<Key>>,
 }
 
@@ -26,7 +26,7 @@ impl<'a> LiveSigners<'a> {
 
     /// Moves on to the next signer, and says whether it is live. `None` after the last.
     pub fn advance(&mut self) -> Result<Option<bool>> {
-        let Some(chain) = self.rosters.next_lane()? else { return Ok(None) };
+        let Some(chain) = self.rosters.next_chain()? else { return Ok(None) };
         self.passed += 1;
         if self.passed > MAX_LOOKED_UP && self.revoked_admins.is_none() {
             self.revoked_admins = Some(self.trust.view.revoked_admins()?);

@@ -2,7 +2,7 @@
 
 use super::Trust;
 use crate::fact::Scope;
-use crate::store::{Lane, Result};
+use crate::store::{Result, Subtree};
 
 /// A thief can make up any number of teams.
 const MAX_TEAMS_READ: usize = 10_000;
@@ -11,7 +11,7 @@ impl Trust<'_> {
     /// Up to `limit` teams that have ever had a roster: those that begin with `text`, then those that hold it
     /// further in. Also says whether all teams were looked at.
     pub fn search_teams(&self, text: &str, limit: usize) -> Result<(Vec<Scope>, bool)> {
-        let everyone = Lane::default();
+        let everyone = Subtree::default();
         let mut found = Vec::new();
         // The first pass reads only names that begin alike, so made-up teams elsewhere hide none of them.
         for start in text.trim_end_matches('/').parse().into_iter().chain([Scope::ALL]) {

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::fact::limits::MAX_CHAIN;
 use crate::fact::{Body, Cosignature, Fact, FactId, Guardians, Key, Role, Scope};
-use crate::store::{Lane, Link, Result, View};
+use crate::store::{Link, Result, Subtree, View};
 
 /// What an enrollment gives its key. The charter gives one to each root.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,7 +15,7 @@ pub struct Grant {
     pub scope: Scope,
     pub guardians: Guardians,
     /// The enrollment's chain, which is empty for a root.
-    pub lane: Lane,
+    pub chain: Subtree,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -45,12 +45,12 @@ impl Grant {
             role: Role::Admin,
             scope: Scope::ALL,
             guardians,
-            lane: Lane::default(),
+            chain: Subtree::default(),
         })
     }
 
-    /// The grant that `enrollment` makes if it is valid, with `lane` as its chain.
-    fn of_enrollment(enrollment: &Fact, lane: Lane) -> Option<Self> {
+    /// The grant that `enrollment` makes if it is valid, with `chain` as its chain.
+    fn of_enrollment(enrollment: &Fact, chain: Subtree) -> Option<Self> {
         let body = enrollment.as_enrollment()?.clone();
         Some(Self {
             id: enrollment.id(),
@@ -58,12 +58,12 @@ impl Grant {
             role: body.role,
             scope: body.scope,
             guardians: body.guardians,
-            lane,
+            chain,
         })
     }
 
     pub(super) fn of_link(link: &Link) -> Option<Self> {
-        Self::of_enrollment(&link.fact, link.lane.clone())
+        Self::of_enrollment(&link.fact, link.chain.clone())
     }
 
     /// What a chain grants its last key, judged from the charter alone. It counts only if its signatures are good.
@@ -71,8 +71,13 @@ impl Grant {
         chain.iter().try_fold(Self::of_root(charter, &chain.first()?.author())?, |author, fact| {
             let follows = (fact.via(), fact.author()) == (author.id, author.key);
             (follows && permits(&author, fact, None).is_ok()).then_some(())?;
-            Self::of_enrollment(fact, author.lane.child(author.key))
+            Self::of_enrollment(fact, author.chain.child(author.key))
         })
+    }
+
+    /// All that the key signs under this grant.
+    pub fn subtree(&self) -> Subtree {
+        self.chain.child(self.key)
     }
 
     pub fn may_enroll(&self, role: Role, scope: &Scope) -> bool {
@@ -89,7 +94,7 @@ pub fn may_revoke(target: &Grant, author: &Key, cosignatures: &[Cosignature]) ->
     let signed = |guardian: &&Key| *guardian == author || cosignatures.iter().any(|c| c.signer == **guardian);
     let votes = target.guardians.keys.iter().filter(signed).count();
     *author == target.key
-        || target.lane.contains(author)
+        || target.chain.contains(author)
         || (1..=votes).contains(&target.guardians.quorum.into())
 }
 
@@ -102,7 +107,7 @@ pub(super) fn grant(view: &View, charter: &Fact, id: &FactId, key: &Key) -> Resu
 }
 
 /// Judges a fact all of whose names are held.
-pub(super) fn check(view: &View, charter: &Fact, fact: &Fact) -> Result<Result<(), Unauthorised>> {
+pub(crate) fn check(view: &View, charter: &Fact, fact: &Fact) -> Result<Result<(), Unauthorised>> {
     let Some(author) = grant(view, charter, &fact.via(), &fact.author())? else {
         return Ok(Err(Unauthorised::WrongVia));
     };
@@ -119,9 +124,9 @@ fn permits(author: &Grant, fact: &Fact, target: Option<&Grant>) -> Result<(), Un
         Body::Charter(_) => Err(Unauthorised::WrongVia),
         Body::Enrollment(enrollment) => {
             require(author.may_enroll(enrollment.role, &enrollment.scope), Unauthorised::MayNotEnroll)?;
-            require(author.lane.len() < MAX_CHAIN, Unauthorised::ChainTooLong)?;
+            require(author.chain.len() < MAX_CHAIN, Unauthorised::ChainTooLong)?;
             require(
-                enrollment.key != author.key && !author.lane.contains(&enrollment.key),
+                enrollment.key != author.key && !author.chain.contains(&enrollment.key),
                 Unauthorised::KeyOnChain,
             )
         }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::memo::Memos;
 use super::{Grant, validity};
 use crate::fact::{Fact, FactId, Key, Role, Scope};
-use crate::store::{Lane, Result, View};
+use crate::store::{Record, Result, Subtree, View};
 
 /// More enrollments of one key than this are not listed.
 const MAX_GRANTS_LISTED: usize = 256;
@@ -34,6 +34,12 @@ pub enum Standing {
     Unknown,
 }
 
+impl<'a> Trust<'a> {
+    pub(crate) fn new(view: View, charter: &'a Fact, memos: &'a Memos) -> Self {
+        Self { view, charter, memos, supposed_revoked: None }
+    }
+}
+
 impl Trust<'_> {
     pub fn view(&self) -> &View {
         &self.view
@@ -53,7 +59,7 @@ impl Trust<'_> {
     }
 
     pub fn is_revoked(&self, key: &Key) -> Result<bool> {
-        Ok(self.supposed_revoked == Some(*key) || self.revocation(key)?.is_some())
+        Ok(self.supposed_revoked == Some(*key) || self.view.is_revoked(key)?)
     }
 
     /// Whether the facts of this chain are live.
@@ -88,7 +94,7 @@ impl Trust<'_> {
         let lists = |member: &Key| roster.lists(member);
         let lets_in = |grant: Grant| match grant.role {
             Role::Admin | Role::Device => lists(key),
-            Role::Subkey => grant.lane.last().is_some_and(lists),
+            Role::Subkey => grant.chain.last().is_some_and(lists),
         };
         Ok(!self.is_revoked(key)?
             && self.live_grants(key)?.process_results(|mut grants| grants.any(lets_in))?)
@@ -115,12 +121,6 @@ impl Trust<'_> {
             ancestry.insert(0, link.fact.clone());
         }
         Ok(ancestry)
-    }
-
-    /// A root or an enrolled key that begins with up to eight given bytes.
-    pub(crate) fn key_with_prefix(&self, prefix: &[u8]) -> Result<Option<Key>> {
-        let root = self.roots().iter().find(|root| root.0.starts_with(prefix));
-        root.map_or_else(|| self.view.key_with_prefix(prefix), |root| Ok(Some(*root)))
     }
 
     /// Up to `limit` roots and enrolled keys that begin with these hex digits, in order. Enrolled keys are told
@@ -150,15 +150,37 @@ impl Trust<'_> {
         Grant::of_chain(self.charter, chain)
     }
 
-    /// Whether `lane`'s key is an admin, under that chain, of a scope that holds `team`.
-    pub(crate) fn governs(&self, lane: &Lane, team: &Scope) -> Result<bool> {
-        let Some((key, above)) = lane.split_last() else { return Ok(false) };
-        Ok(self.grants(key)?.iter().any(|grant| *grant.lane == *above && grant.may_sign_roster(team)))
+    /// The revocation of `key` to send to a peer: a live one if there is one, and else evidence.
+    pub(crate) fn travelling_revocation(&self, key: &Key) -> Result<Option<Record>> {
+        // Any of them will do as evidence, so a thief gains nothing by putting more in front.
+        const MAX_TRIED: usize = 8;
+        let mut first = None;
+        for record in self.view.revocations(key)?.take(MAX_TRIED) {
+            let record = record?;
+            if self.is_live(&self.view.chain_of(&record.fact)?)? {
+                return Ok(Some(record));
+            }
+            first = first.or(Some(record));
+        }
+        Ok(first)
+    }
+
+    /// The live grant by which `key` is trusted as a root, an admin or a device.
+    pub(crate) fn member_grant(&self, key: &Key) -> Result<Option<Grant>> {
+        if self.is_revoked(key)? {
+            return Ok(None);
+        }
+        Ok(self.live_grants(key)?.next().transpose()?.filter(|grant| grant.role != Role::Subkey))
+    }
+
+    /// Whether a peer that was met under `chain` is still trusted as a root, an admin or a device.
+    pub(crate) fn is_witness(&self, chain: &Subtree) -> Result<bool> {
+        chain.last().map_or(Ok(false), |key| Ok(self.member_grant(key)?.is_some()))
     }
 
     pub(crate) fn live_grants(&self, key: &Key) -> Result<impl Iterator<Item = Result<Grant>> + use<'_>> {
         let keep_if_live =
-            |grant: Result<Grant>| grant.and_then(|g| Ok(self.is_live(&g.lane)?.then_some(g))).transpose();
+            |grant: Result<Grant>| grant.and_then(|g| Ok(self.is_live(&g.chain)?.then_some(g))).transpose();
         Ok(self.distinct_grants(key)?.filter_map(keep_if_live))
     }
 

@@ -28,7 +28,7 @@ impl Trust<'_> {
     }
 }
 
-/// Adds the listings of the scan's current lane.
+/// Adds the listings of the scan's current subtree.
 fn fill(window: &mut Window, scan: &mut RosterScan, size: usize) -> Result<()> {
     while let Some(listing) = scan.next_listing()? {
         if window.len() == size

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use meetsync::fact::{Body, Fact, FactId, Guardians, Role, Roster, Scope, SecretKey, Signer};
+use meetsync::ingest::Intake;
 use meetsync::platform::{Disk, MemoryDisk};
-use meetsync::trust::Intake;
 use meetsync::{Device, Platform, Settings};
 
 pub use crate::common::Member;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use indicatif::HumanDuration;
-use meetsync::meeting::FloodWarning;
+use meetsync::device::AllowanceWarning;
 use meetsync::trust::Standing;
 use meetsync_cli::api::{Answer, Status};
 
@@ -65,7 +65,7 @@ fn status_text(Status { device, listen, conflicts, .. }: &Status) -> String {
     lines.extend(
         device.mended.iter().map(|damage| format!("The store was damaged ({damage}) and has been mended.")),
     );
-    lines.extend(device.floods.iter().map(flood_text));
+    lines.extend(device.allowances.iter().map(allowance_text));
     lines.push(describe::conflicts(conflicts, None, true, |_| false));
     if !conflicts.conflicts.is_empty() {
         lines.push(
@@ -76,11 +76,6 @@ fn status_text(Status { device, listen, conflicts, .. }: &Status) -> String {
     lines.join("\n")
 }
 
-fn flood_text(FloodWarning { key, facts, revoked, unfinished }: &FloodWarning) -> String {
-    let advice = match (revoked, unfinished) {
-        (true, _) => "The key is revoked, so its flood spreads no further.",
-        (false, true) => "Not all of it has crossed. If the key is stolen, revoke it.",
-        (false, false) => "If the key is stolen, revoke it.",
-    };
-    format!("Flood: {} from {key}\n  {advice}", describe::count(*facts, "fact"))
+fn allowance_text(AllowanceWarning { key, used_bytes, allowance_bytes, .. }: &AllowanceWarning) -> String {
+    format!("The subtree of {key} holds {used_bytes} of the {allowance_bytes} bytes that it is allowed")
 }

@@ -53,7 +53,7 @@ pub fn meet(context: &Context, address: &str, limit: Option<Duration>) -> Result
 
     let outcome = match report.outcome {
         Outcome::Complete => "Complete",
-        Outcome::Honest => "Complete but for a flood, which `meetsync status` names",
+        Outcome::Partial => "Complete but for a flood, which `meetsync status` names",
         Outcome::Cut => "Cut short",
         Outcome::Refused => "Refused",
     };
@@ -66,7 +66,7 @@ pub fn meet(context: &Context, address: &str, limit: Option<Duration>) -> Result
     if before.is_some() {
         next_steps(&report, &client.status()?.device).for_each(|step| context.output.advise(step));
     }
-    Ok(Exit::of(matches!(report.outcome, Outcome::Complete | Outcome::Honest)))
+    Ok(Exit::of(matches!(report.outcome, Outcome::Complete | Outcome::Partial)))
 }
 
 /// Revocations cross first, so the first part of what arrived is enough to look at.

@@ -7,9 +7,10 @@ use std::sync::Arc;
 
 use indicatif::HumanCount;
 use meetsync::device::{Audit, Provenance, Status, Voucher};
+use meetsync::ingest::{Intake, Refusal};
 use meetsync::platform::Folder;
 use meetsync::store::Snapshot;
-use meetsync::trust::{Intake, Refusal, Standing};
+use meetsync::trust::Standing;
 use meetsync::{Device, Error, Platform, Settings};
 use meetsync_cli::FolderError;
 use meetsync_cli::api::Activity;
@@ -179,7 +180,7 @@ pub fn audit(context: &Context) -> Result<Exit> {
 
 fn audit_text(audit: &Audit) -> String {
     let [facts, live, accepted, pending] =
-        [audit.facts, audit.live_facts, audit.accepted_facts, audit.pending_facts].map(HumanCount);
+        [audit.facts, audit.live_facts, audit.live_facts, audit.pending_facts].map(HumanCount);
     let mut lines = vec![
         format!("facts     {facts} valid, {live} live, {accepted} accepted, {pending} pending"),
         format!(

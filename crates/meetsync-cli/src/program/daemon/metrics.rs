@@ -63,7 +63,7 @@ impl Metrics {
         let side = if side == Side::Dialer { "dialer" } else { "listener" };
         let outcome = match report.outcome {
             Outcome::Complete => "complete",
-            Outcome::Honest => "honest",
+            Outcome::Partial => "partial",
             Outcome::Cut => "cut",
             Outcome::Refused => "refused",
         };
@@ -114,14 +114,14 @@ fn gauges(node: &Node) -> Result<Vec<Reading>, ApiError> {
 fn store_gauges(node: &Node) -> Result<Vec<Reading>, meetsync::Error> {
     let status = node.device.status()?;
     let (conflicts, _) = node.device.trust()?.unsettled_conflicts(None, None, api::MAX_CONFLICTS)?;
-    let floods = status.floods.iter().filter(|flood| !flood.revoked).count();
+    let near = status.allowances.len();
     Ok(vec![
         ("stale", "1 while privileged requests are refused", status.stale.is_some().into()),
         ("fresh_for_seconds", "Time left until the device is stale", status.fresh_for_seconds),
         ("trusted", "1 while the device's own key is trusted", (status.standing == Standing::Trusted).into()),
         ("facts", "Valid facts held", status.facts),
         ("pending_facts", "Facts that wait for another", status.pending_facts),
-        ("floods", "Flooding keys that are not revoked", floods as u64),
+        ("subtrees_near_allowance", "Subtrees that are near their allowances", near as u64),
         ("roster_conflicts", "Unsettled roster conflicts, up to 1000", conflicts.len() as u64),
         ("disk_full", "1 while only revocations are taken", status.disk_full.into()),
     ])

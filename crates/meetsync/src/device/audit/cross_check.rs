@@ -11,7 +11,7 @@ use super::verdicts::Verdicts;
 use crate::fact::Role;
 use crate::platform::in_parallel;
 use crate::store::sums::{Digest, Sketch, Sum, Tally, Totals};
-use crate::store::{Path, Result, Section, View};
+use crate::store::{Result, View, address};
 use crate::trust::{Standing, Trust};
 
 /// How many subkeys are asked about, and how many facts are fetched by id. A small store has all its checked.
@@ -20,25 +20,31 @@ const SAMPLE: usize = 16 * 1024;
 const SAMPLE_IN_TEAM: usize = 16;
 const CONFLICTS_COMPARED: usize = 1024;
 
-/// Reads all of the index, and checks that it lists and sums exactly the valid facts.
-pub fn index(view: &View, set: &ValidSet, threads: usize) -> Result<Vec<String>> {
+/// Reads all of the index, and checks that it lists and sums exactly the live facts and the marks.
+pub fn index(view: &View, set: &ValidSet, verdicts: &Verdicts, threads: usize) -> Result<Vec<String>> {
     let listed = view.read_whole_index()?;
     let ids = &set.ids.values()[1..];
+    let live = ids.iter().zip(&verdicts.live[1..]).filter(|(_, live)| **live).map(|(id, _)| *id);
+    let items = live.chain(verdicts.marks(set)).collect_vec();
     let mut totals = Totals::default();
     let sum_share = |ids: &[_]| {
         let mut totals = Totals::default();
         ids.iter().for_each(|id| totals.insert(id));
         totals
     };
-    in_parallel(threads, ids, sum_share).iter().for_each(|share| totals.add(share));
+    in_parallel(threads, &items, sum_share).iter().for_each(|share| totals.add(share));
 
     let mut found = Findings::default();
-    found.compare("the number of valid facts", view.len(), totals.tally.count);
-    found.compare("whether just the valid facts are listed", listed == totals.tally, true);
-    let sums_agree = agrees::<Tally>(view, &totals)?
-        && agrees::<Sketch>(view, &totals)?
-        && agrees::<Digest>(view, &totals)?;
-    found.compare("whether the sums are those of the valid facts", sums_agree, true);
+    found.compare("the number of valid facts", view.len(), ids.len() as u64);
+    // While maintenance is still marking a key's slots, the sums are known to be behind.
+    if view.has_all_marks() {
+        let is_right = |tally: &Tally| (tally.count, tally.ones) == (totals.tally.count, totals.tally.ones);
+        found.compare("whether just the live facts and the marks are listed", is_right(&listed), true);
+        let sums_agree = is_right(&view.sum(&address::everything(), &Tally::default())?)
+            && agrees::<Sketch>(view, &totals)?
+            && agrees::<Digest>(view, &totals)?;
+        found.compare("whether the sums are theirs", sums_agree, true);
+    }
     found.0.extend(check_each(threads, &sample(ids.iter(), SAMPLE).collect_vec(), |id, found| {
         found.compare(format_args!("whether the fact {id} is held"), view.get(id)?.is_some(), true);
         Ok(())
@@ -47,7 +53,7 @@ pub fn index(view: &View, set: &ValidSet, threads: usize) -> Result<Vec<String>>
 }
 
 fn agrees<S: Sum + Default + PartialEq>(view: &View, totals: &Totals) -> Result<bool> {
-    Ok(view.sum(&Section::ALL, &Path::default(), &S::default())? == *S::of(totals))
+    Ok(view.sum(&address::everything(), &S::default())? == *S::of(totals))
 }
 
 /// Asks for the standing of every key that was ever more than a subkey, and of a sample of the rest.

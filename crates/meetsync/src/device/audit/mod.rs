@@ -27,13 +27,13 @@ const MAX_DISAGREEMENTS: usize = 32;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Audit {
-    /// Valid facts. The charter is among them, and among the live and the accepted.
+    /// Valid facts. The charter is among them, and among the live.
     pub facts: u64,
     pub enrollments: u64,
     pub revocations: u64,
     pub rosters: u64,
+    /// These are the accepted facts.
     pub live_facts: u64,
-    pub accepted_facts: u64,
     pub pending_facts: u64,
     pub trusted_keys: u64,
     pub revoked_keys: u64,
@@ -41,9 +41,9 @@ pub struct Audit {
     pub teams: u64,
     /// Roster versions in conflict.
     pub conflicts: u64,
-    /// Equal after a complete meeting, unless a revoked key's flood was left behind.
+    /// Of all valid facts. Those that are cut off do not travel, so two devices can differ in it for good.
     pub valid_digest: String,
-    /// Equal after every complete meeting.
+    /// Of the accepted facts, and the revoked keys among those that they enroll. Equal after a complete meeting.
     pub accepted_digest: String,
     /// Of the trusted keys, and each team's roster in force, conflicts and allowed keys.
     pub verdicts_digest: String,
@@ -68,8 +68,10 @@ impl Device {
         let mut set = ValidSet::new(self.charter()).ok_or(Error::BadCharter)?;
         let mut disagreements = read_log(view, self.network(), threads, &mut set, progress)?;
         let verdicts = Verdicts::of(&set);
-        let (audit, in_index) =
-            side_by_side(|| summarize(&set, &verdicts, view), || cross_check::index(view, &set, threads));
+        let (audit, in_index) = side_by_side(
+            || summarize(&set, &verdicts, view),
+            || cross_check::index(view, &set, &verdicts, threads),
+        );
         disagreements.extend(in_index?);
         disagreements.extend(cross_check::keys(&trust, &set, &verdicts, threads)?);
         disagreements.extend(cross_check::teams(&trust, &set, &verdicts, threads)?);
@@ -119,13 +121,17 @@ fn next_batch(records: &mut Records) -> Result<Vec<Record>> {
 fn summarize(set: &ValidSet, verdicts: &Verdicts, view: &View) -> Result<Audit> {
     let count = |flags: &[bool]| flags.iter().filter(|flag| **flag).count() as u64;
     let saying = |is: fn(&Says) -> bool| set.rows.iter().filter(|row| is(&row.says)).count() as u64;
-    let accepted = verdicts.accepted(set);
     let (mut valid_digest, mut accepted_digest) = (blake3::Hasher::new(), blake3::Hasher::new());
     for fact in set.ids.ascending() {
         valid_digest.update(&set.ids[fact].0);
-        if accepted[fact as usize] {
+        if verdicts.live[fact as usize] {
             accepted_digest.update(&set.ids[fact].0);
         }
+    }
+    for key in
+        set.keys.ascending().filter(|key| verdicts.revoked[*key as usize] && verdicts.enrolled[*key as usize])
+    {
+        accepted_digest.update(&set.keys[key].0);
     }
 
     let mut verdicts_digest = blake3::Hasher::new();
@@ -150,7 +156,6 @@ fn summarize(set: &ValidSet, verdicts: &Verdicts, view: &View) -> Result<Audit> 
         revocations: saying(|says| matches!(says, Says::Revocation { .. })),
         rosters: saying(|says| matches!(says, Says::Roster)),
         live_facts: count(&verdicts.live),
-        accepted_facts: count(&accepted),
         pending_facts: set.pending_count() as u64,
         trusted_keys: count(&verdicts.trusted),
         revoked_keys: count(&verdicts.revoked),

@@ -35,7 +35,7 @@ pub struct Row {
 pub enum Says {
     Charter,
     Enrollment { key: Number, terms: Number },
-    Revocation { key: Number, enrollment: Number },
+    Revocation { key: Number },
     Roster,
     Unknown,
 }
@@ -139,7 +139,7 @@ impl ValidSet {
                 let by_guardians = target.quorum > 0 && votes >= target.quorum.into();
                 let by_chain = self.chain(enrollment).chain([revocation.key]).any(|key| key == fact.author());
                 (by_guardians || by_chain).then_some(())?;
-                Says::Revocation { key: self.keys.find(&revocation.key)?, enrollment }
+                Says::Revocation { key: self.keys.find(&revocation.key)? }
             }
             Body::Roster(roster) => {
                 (given.role == Role::Admin && given.scope.holds(&roster.team)).then_some(Says::Roster)?

@@ -6,8 +6,9 @@ use itertools::Itertools;
 use serde::Serialize;
 
 use super::numbering::Number;
-use super::valid_set::{Says, ValidSet};
-use crate::fact::{Key, Role};
+use super::valid_set::{Row, Says, ValidSet};
+use crate::fact::{FactId, Key, Role};
+use crate::store::address::mark_id;
 use crate::store::{Result, View};
 
 pub struct Verdicts {
@@ -17,7 +18,7 @@ pub struct Verdicts {
     pub revoked: Vec<bool>,
     pub trusted: Vec<bool>,
     /// It is a root or has a live enrollment.
-    enrolled: Vec<bool>,
+    pub enrolled: Vec<bool>,
     /// It is a root or has a live `admin` or `device` enrollment.
     is_device: Vec<bool>,
     /// The keys of live `subkey` enrollments, by sponsor.
@@ -67,28 +68,23 @@ impl Verdicts {
         Self { live, revoked, trusted, enrolled, is_device, subkeys, live_rosters }
     }
 
-    /// Which facts are accepted, by number.
-    pub fn accepted(&self, set: &ValidSet) -> Vec<bool> {
-        let cut_off_revocations = set.rows.iter().zip(0..).filter_map(|(row, fact)| match row.says {
-            Says::Revocation { key, .. } if !self.live[fact as usize] && self.enrolled[key as usize] => {
-                Some((key, fact))
-            }
-            _ => None,
-        });
-        let mut accepted = self.live.clone();
-        for lowest in
-            cut_off_revocations.into_grouping_map().min_by_key(|_, fact| set.ids[*fact]).into_values()
-        {
-            accepted[lowest as usize] = true;
-        }
-        // A fact names only earlier ones, so one sweep backwards reaches them all.
-        for (fact, row) in set.rows.iter().enumerate().rev() {
-            accepted[row.via as usize] |= accepted[fact];
-            if let Says::Revocation { enrollment, .. } = row.says {
-                accepted[enrollment as usize] |= accepted[fact];
+    /// The ids of the marks: one for each root, and each chain and role of a live enrollment, whose key is revoked.
+    pub fn marks(&self, set: &ValidSet) -> BTreeSet<FactId> {
+        let is_revoked = |key: &Key| set.keys.find(key).is_some_and(|key| self.revoked[key as usize]);
+        let roots = set.charter.roots.iter().filter(|root| is_revoked(root));
+        let mut marks: BTreeSet<FactId> = roots.map(|root| mark_id(&[], Role::Admin, root)).collect();
+        for (row, _) in set.rows.iter().zip(&self.live).filter(|(_, live)| **live) {
+            if let Says::Enrollment { key, terms } = row.says
+                && self.revoked[key as usize]
+            {
+                let above = |row: &&Row| (row.via != 0).then(|| &set.rows[row.via as usize]);
+                let mut chain =
+                    std::iter::successors(Some(row), above).map(|row| set.keys[row.author]).collect_vec();
+                chain.reverse();
+                marks.insert(mark_id(&chain, set.terms[terms].role, &set.keys[key]));
             }
         }
-        accepted
+        marks
     }
 
     /// `log` is only for reading the members of the roster in force.

@@ -95,17 +95,15 @@ pub struct TeamExplanation {
 impl Device {
     /// Explains the verdict on a key, and with a team, whether it may act for that. It works when stale.
     pub fn explain(&self, key: &Key, team: Option<&Scope>) -> Result<Explanation, Error> {
-        let (trust, mut stale) = match self.fresh_trust() {
-            Err(Error::Stale(why)) => (self.trust()?, Some(why)),
-            trust => (trust?, None),
+        let (trust, answer) = match self.grounds() {
+            Ok(grounds) => (grounds.trust.clone(), grounds.verdict(key, team)),
+            Err(error) => (self.trust()?, Err(error)),
+        };
+        let stale = match answer {
+            Err(Error::Stale(why)) => Some(why),
+            answer => answer.map(|_| None)?,
         };
         let standing = trust.standing(key)?;
-        if let Some(team) = team.filter(|_| stale.is_none() && standing == Standing::Trusted) {
-            match self.refuse_if_flooded(&trust, team) {
-                Err(Error::Stale(why)) => stale = Some(why),
-                checked => checked?,
-            }
-        }
         let grants = trust.grants(key)?.into_iter().take(MAX_LISTED);
         let chains: Vec<Chain> = grants.map(|grant| chain(&trust, self.charter(), &grant)).try_collect()?;
         let cut =
@@ -134,7 +132,7 @@ fn chain(trust: &Trust, charter: &Fact, grant: &Grant) -> Result<Chain> {
             revocation,
         })
     };
-    let root = grant.lane.first().copied().unwrap_or(grant.key);
+    let root = grant.chain.first().copied().unwrap_or(grant.key);
     let guardians = charter.as_charter().map(|charter| charter.guardians_of(&root)).unwrap_or_default();
     let mut links = vec![link(charter, root, Role::Admin, Scope::ALL, guardians)?];
     for fact in trust.ancestry(&grant.id)? {
@@ -142,7 +140,7 @@ fn chain(trust: &Trust, charter: &Fact, grant: &Grant) -> Result<Chain> {
             links.push(link(&fact, body.key, body.role, body.scope, body.guardians)?);
         }
     }
-    Ok(Chain { live: trust.is_live(&grant.lane)?, links })
+    Ok(Chain { live: trust.is_live(&grant.chain)?, links })
 }
 
 fn revocation(trust: &Trust, key: &Key) -> Result<Option<RevocationDetails>> {
@@ -164,7 +162,7 @@ fn explain_team(trust: &Trust, key: &Key, team: &Scope) -> Result<TeamExplanatio
     let (allowed, roster) = (trust.looks_allowed(key, team)?, trust.apparent_roster(team)?);
     let is_listed = |member: &Key| allowed && roster.as_ref().is_some_and(|roster| roster.lists(member));
     let stands_for =
-        |grant: Grant| if grant.role == Role::Subkey { grant.lane.last().copied() } else { Some(*key) };
+        |grant: Grant| if grant.role == Role::Subkey { grant.chain.last().copied() } else { Some(*key) };
     let through =
         trust.live_grants(key)?.filter_map_ok(stands_for).filter_ok(is_listed).next().transpose()?;
     let conflicts = trust.conflicts(Some(team), None, MAX_LISTED)?;

@@ -1,20 +1,31 @@
 //! Finding the difference, and proving that none is left.
 //!
-//! The listener leads and the dialer answers. In a **round**, each side fixes a view of its store; a sketch
-//! gives the difference between the two; and when that has crossed, the digests must account for it exactly.
-//! Facts that arrive from elsewhere meanwhile cannot spoil the proof, and are left for the next round.
-//!
-//! A difference too large for a sketch is worked off in slices by a [`descent`] of the tree of lanes, which
-//! also finds the floods. If ground ids defeat the cheap sums, the descent compares digests and lists ids.
+//! The listener leads, and there is one step. It asks about a span. If little differs there, the follower answers
+//! with a sketch; the leader decodes it, the missing facts cross, and the digests show that the span is agreed.
+//! Otherwise the follower divides the span by child, the leader takes the parts that differ little together, and
+//! all go back into the fair queue. The usual meeting is this step once for each tier.
 
-mod descent;
+mod difference;
 mod follower;
 mod leader;
-mod requests;
-mod round;
+mod open;
+mod task;
 
 pub use follower::Follower;
 pub use leader::Leader;
 
-/// The largest difference that one sketch is trusted with.
-const MAX_SKETCHED: u64 = 1200;
+use itertools::Itertools;
+
+use super::limits::{MAX_PARTS, USUAL_PARTS};
+use crate::store::address::{Address, Span, Tier};
+use crate::store::{Result, View};
+
+/// Where this side's items divide a span.
+fn cuts(view: &View, span: &Span) -> Result<Vec<Address>> {
+    view.cuts(span, if Tier::of(&span.start) == Tier::RevokedMembers { MAX_PARTS } else { USUAL_PARTS })
+}
+
+fn parts(span: &Span, cuts: &[Address]) -> Vec<Span> {
+    let bounds = [&span.start].into_iter().chain(cuts).chain([&span.end]);
+    bounds.tuple_windows().map(|(start, end)| start.clone()..end.clone()).collect()
+}

@@ -6,7 +6,6 @@
 
 pub mod group;
 mod inbox;
-mod order;
 mod outbox;
 mod packing;
 mod unpacking;
@@ -16,7 +15,7 @@ use std::collections::HashSet;
 use std::hash::Hash;
 
 pub use inbox::Inbox;
-pub use outbox::{Knowledge, Outbox};
+pub use outbox::Outbox;
 pub use packing::{Packed, Packer, Style};
 pub use unpacking::{Groups, Unpacker};
 
@@ -30,10 +29,8 @@ impl<T> Default for Recent<T> {
 }
 
 impl<T: Eq + Hash> Recent<T> {
-    const HALF: usize = 48 * 1024;
-
     fn insert(&mut self, item: T) {
-        if self.0[0].len() == Self::HALF {
+        if self.0[0].len() == super::limits::MAX_REMEMBERED {
             self.0.swap(0, 1);
             self.0[0].clear();
         }

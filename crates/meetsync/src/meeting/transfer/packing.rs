@@ -8,9 +8,11 @@ use std::collections::HashMap;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::fact::{Body, Cosignature, Date, Fact, FactId, Guardians, Key, Role, Roster, Scope, Signature};
-use crate::meeting::list::List;
-use crate::store::{Lane, Listing, Position, Result, View};
+use crate::fact::{
+    Body, Cosignature, Date, Fact, FactId, Guardians, Key, Label, Role, Roster, Scope, Signature,
+};
+use crate::meeting::codec::List;
+use crate::store::{Listing, Position, Result, Subtree, View};
 
 /// The first bytes of an id or a key. Among three million facts, one in 1,400 is ambiguous.
 pub type Prefix = [u8; 4];
@@ -25,7 +27,7 @@ pub enum Packed {
     /// The next so many facts are one group. Any other fact is a group of its own.
     Group(u8),
     Raw(ByteBuf),
-    /// With the scope of its sponsor, and no guardians.
+    /// With the scope of its sponsor, and no guardians, label or allowance.
     Subkey {
         via: Prefix,
         date: i32,
@@ -41,6 +43,8 @@ pub enum Packed {
         role: Role,
         scope: Option<Scope>,
         guardians: Guardians,
+        label: Option<Label>,
+        allowance_mb: u32,
         consent: Halves,
         signature: Halves,
     },
@@ -86,14 +90,14 @@ pub fn prefix<const N: usize, const WHOLE: usize>(bytes: &[u8; WHOLE]) -> [u8; N
     std::array::from_fn(|i| bytes[i])
 }
 
-/// The rosters of `lane` around `version`, highest first. The receiver looks further than the sender.
+/// The rosters of `chain` around `version`, highest first. The receiver looks further than the sender.
 pub fn nearby<'a>(
     view: &'a View,
     team: &Scope,
-    lane: &Lane,
+    chain: &Subtree,
     version: u64,
 ) -> Result<impl Iterator<Item = Result<Listing>> + use<'a>> {
-    let mut scan = view.rosters_by(team, lane)?;
+    let mut scan = view.rosters_by(team, chain)?;
     scan.skip_down_to(version.saturating_add(2))?;
     Ok(std::iter::from_fn(move || scan.next_listing().transpose()))
 }
@@ -142,15 +146,9 @@ impl<'a> Packer<'a> {
     /// `None` for what is left raw, which is also all that involves a root.
     fn pack(&mut self, fact: &Fact, style: &Style) -> Result<Option<Packed>> {
         let names_charter = fact.names().any(|id| id == self.view.network());
-        let has_packed_form = match fact.body() {
-            Body::Enrollment(body) => body.label.is_none() && body.allowance_mb == 0,
-            body => !matches!(body, Body::Unknown { .. }),
-        };
-        let author = if names_charter || !has_packed_form || matches!(style, Style::Raw) {
-            None
-        } else {
-            self.view.link(&fact.via())?
-        };
+        let is_raw =
+            names_charter || matches!(style, Style::Raw) || matches!(fact.body(), Body::Unknown { .. });
+        let author = if is_raw { None } else { self.view.link(&fact.via())? };
         let Some(author) = author else { return Ok(None) };
         let unless_authors = |scope: &Scope| (*scope != author.enrollment().scope).then(|| scope.clone());
         let date = fact.date().wrapping_sub(std::mem::replace(&mut self.last_date, fact.date())) as i32;
@@ -159,13 +157,25 @@ impl<'a> Packer<'a> {
             Body::Charter(_) | Body::Unknown { .. } => return Ok(None),
             Body::Enrollment(body) => {
                 let (key, consent) = (body.key.0, halves(body.consent));
+                let (label, allowance_mb) = (body.label.clone(), body.allowance_mb);
                 match (body.role, unless_authors(&body.scope), body.guardians.clone()) {
-                    (Role::Subkey, None, Guardians { quorum: 0, .. }) => {
+                    (Role::Subkey, None, Guardians { quorum: 0, .. })
+                        if label.is_none() && allowance_mb == 0 =>
+                    {
                         Packed::Subkey { via, date, key, consent, signature }
                     }
-                    (role, scope, guardians) => {
-                        Packed::Enrollment { via, date, key, role, scope, guardians, consent, signature }
-                    }
+                    (role, scope, guardians) => Packed::Enrollment {
+                        via,
+                        date,
+                        key,
+                        role,
+                        scope,
+                        guardians,
+                        label,
+                        allowance_mb,
+                        consent,
+                        signature,
+                    },
                 }
             }
             Body::Revocation(body) => {
@@ -189,7 +199,7 @@ impl<'a> Packer<'a> {
                 let members = self.members(
                     body,
                     last.as_ref().and_then(Fact::as_roster),
-                    &author.lane.child(fact.author()),
+                    &author.chain.child(fact.author()),
                     style,
                 )?;
                 Packed::Roster {
@@ -205,7 +215,13 @@ impl<'a> Packer<'a> {
     }
 
     /// `last` is the roster before it in this message with the same `via`.
-    fn members(&self, roster: &Roster, last: Option<&Roster>, lane: &Lane, style: &Style) -> Result<Members> {
+    fn members(
+        &self,
+        roster: &Roster,
+        last: Option<&Roster>,
+        chain: &Subtree,
+        style: &Style,
+    ) -> Result<Members> {
         let Style::Brief(is_unsent) = style else {
             let added = roster.members.iter().map(|key| Member::Spelt(key.0)).collect();
             return Ok(Members::Changed { base: None, dropped: List(Vec::new()), added });
@@ -218,7 +234,7 @@ impl<'a> Packer<'a> {
             return Ok(Members::Like(prefix(&hash)));
         }
         let mut base: Option<Listing> = None;
-        for listing in nearby(self.view, &roster.team, lane, roster.version)?.take(NEARBY) {
+        for listing in nearby(self.view, &roster.team, chain, roster.version)?.take(NEARBY) {
             let listing = listing?;
             if is_unsent(listing.at) {
                 continue;

@@ -4,12 +4,13 @@ use std::collections::HashMap;
 
 use itertools::Itertools;
 
-use super::group::MAX_FACTS;
 use super::packing::{ListPrefix, Member, Members, NEARBY, Packed, Prefix, joined, nearby, prefix};
 use crate::fact::limits::MAX_MEMBERS;
 use crate::fact::{
-    Body, Date, Enrollment, Fact, FactId, Guardians, Key, Revocation, Role, Roster, Scope, Statement,
+    Body, Consent, Date, Enrollment, Fact, FactId, Guardians, Key, Revocation, Role, Roster, Scope, Statement,
 };
+use crate::meeting::limits::{MAX_GROUP_FACTS, MAX_MESSAGE_BYTES};
+use crate::meeting::message::Fault;
 use crate::meeting::{Failure, Result};
 use crate::store::{Record, View};
 
@@ -36,6 +37,8 @@ pub struct Groups<'a> {
 
 /// The fact cannot be rebuilt from what is held here.
 enum Unbuilt {
+    /// No enrollment is held that it could name.
+    Missing,
     Unresolved,
     Failed(Failure),
 }
@@ -74,23 +77,28 @@ impl Unpacker {
         Self { view, enrollments: HashMap::new(), rosters: HashMap::new(), keys: HashMap::new(), bytes: 0 }
     }
 
-    /// The next group, or `None` if any of it cannot be rebuilt.
-    pub fn group(&mut self, groups: &mut Groups) -> Result<Option<Vec<Fact>>> {
+    /// The next group, unless any of it cannot be rebuilt.
+    pub fn group(&mut self, groups: &mut Groups) -> Result<Result<Vec<Fact>, Fault>> {
         let items = match groups.item()? {
-            Packed::Group(len) if (1..=MAX_FACTS).contains(&len.into()) => {
+            Packed::Group(len) if (1..=MAX_GROUP_FACTS).contains(&len.into()) => {
                 (0..len).map(|_| groups.item()).try_collect()?
             }
             single => vec![single],
         };
-        let mut group = Some(Vec::new());
+        let (mut group, bytes_before) = (Ok(Vec::new()), self.bytes);
         for packed in items {
             match self.rebuild(packed, groups) {
                 Ok(fact) => {
                     self.remember(&fact);
                     group.iter_mut().for_each(|group| group.push(fact.clone()));
                 }
-                Err(Unbuilt::Unresolved) => group = None,
+                Err(Unbuilt::Missing) => group = Err(Fault::Missing),
+                Err(Unbuilt::Unresolved) => group = group.and(Err(Fault::Garbled)),
                 Err(Unbuilt::Failed(failure)) => return Err(failure),
+            }
+            // Counted as it grows, since a few hundred bytes can unpack into megabytes of rosters.
+            if self.bytes - bytes_before > MAX_MESSAGE_BYTES {
+                return Err(MALFORMED);
             }
         }
         Ok(group)
@@ -125,16 +133,8 @@ impl Unpacker {
     /// The `via`, author and body of a fact.
     fn statement(&mut self, packed: Packed) -> Result<(FactId, Key, Body), Unbuilt> {
         let enrollment = |author: &Enrollment, key, role, scope: Option<Scope>, guardians, consent| {
-            let scope = scope.unwrap_or_else(|| author.scope.clone());
-            Body::Enrollment(Enrollment {
-                key: Key(key),
-                role,
-                scope,
-                guardians,
-                label: None,
-                allowance_mb: 0,
-                consent: joined(consent),
-            })
+            let consent = Consent { key: Key(key), guardians, signature: joined(consent) };
+            Enrollment::new(consent, role, scope.unwrap_or_else(|| author.scope.clone()))
         };
         let revocation = |target: &Fact, cosignatures| {
             Ok::<_, Unbuilt>(Body::Revocation(Revocation {
@@ -148,12 +148,12 @@ impl Unpacker {
             Packed::Subkey { via, key, consent, .. } => {
                 let via = self.enrollment(via)?;
                 let body = enrollment(body(&via)?, key, Role::Subkey, None, Guardians::default(), consent);
-                (via, body)
+                (via, Body::Enrollment(body))
             }
-            Packed::Enrollment { via, key, role, scope, guardians, consent, .. } => {
+            Packed::Enrollment { via, key, role, scope, guardians, label, allowance_mb, consent, .. } => {
                 let via = self.enrollment(via)?;
                 let body = enrollment(body(&via)?, key, role, scope, guardians, consent);
-                (via, body)
+                (via, Body::Enrollment(Enrollment { label, allowance_mb, ..body }))
             }
             Packed::SponsorsRevocation { enrollment, .. } => {
                 let target = self.enrollment(enrollment)?;
@@ -185,7 +185,7 @@ impl Unpacker {
                 return Ok(link.fact.clone());
             }
         }
-        Err(Unbuilt::Unresolved)
+        Err(Unbuilt::Missing)
     }
 
     fn members(&self, members: Members, via: &Fact, team: &Scope, version: u64) -> Result<Vec<Key>, Unbuilt> {
@@ -216,8 +216,8 @@ impl Unpacker {
             return members(fact);
         }
         let author = self.view.link(&via.id())?.ok_or(Unbuilt::Unresolved)?;
-        let lane = author.lane.child(author.enrollment().key);
-        for listing in nearby(&self.view, team, &lane, version)?.take(4 * NEARBY) {
+        let chain = author.chain.child(author.enrollment().key);
+        for listing in nearby(&self.view, team, &chain, version)?.take(4 * NEARBY) {
             let listing = listing?;
             if listing.members.starts_with(&base) {
                 return members(&self.view.read(listing.at)?.fact);

@@ -1,11 +1,11 @@
 //! What the index holds. An entry is a byte string: a table, fields to sort by, and a fact's position.
 //!
-//! Entries say where facts are and how they relate. None says who is trusted, and none ever changes.
+//! Entries say where facts are and how they relate. No answer is read from one, and none ever changes.
 //! A field of 6 or 8 bytes is a prefix, which can be ground to collide: a hit is confirmed against the fact.
 
 use crate::fact::{FactId, Key, Scope};
-use crate::store::lane::{Lane, Path, Section};
 use crate::store::log::Position;
+use crate::store::subtree::Subtree;
 
 /// A terabyte.
 pub const POSITION_BYTES: usize = 5;
@@ -15,25 +15,26 @@ pub const SHORT_BYTES: usize = 8;
 
 #[derive(Clone, Copy)]
 pub enum Table {
-    /// Every valid fact: section, path. The sums are kept over this table.
-    Paths,
-    /// Every valid fact: id (6).
+    /// Every valid fact and every mark: its address, and a [`Posting`]. The sums are kept over this table.
+    Items,
+    /// Every valid fact and every mark: id (6).
     Ids,
-    /// Key (8), then for a revocation 0 and its id (8), or for an enrollment 1 + role and its `via`.
+    /// Enrollments: key (8), role, `via`.
     Keys,
-    /// Team, lane, version (highest first), hash of the members.
+    /// Revocations: the revoked key (8).
+    Revocations,
+    /// Team, subtree, version (highest first), hash of the members.
     Rosters,
     /// Rosters: hash of team and version (6).
     Versions,
-    /// Rosters that were not the first of their version, and so may be in conflict: team, lane, version.
+    /// Rosters that were not the first of their version, and so may be in conflict: team, subtree, version.
     Contested,
-    /// Revocations, once for each key on their chain: that key (8), section, whether it is the author, and
-    /// the seniority of what is revoked: 0 for the charter, else one more than the enrollment's position.
-    Targets,
-    /// Urgent revocations, newest first.
+    /// Enrollments: the sponsor (8), and whether it is of a subkey.
+    Children,
+    /// Enrollments of admins: scope, the admin's subtree.
+    Admins,
+    /// The first revocation of each root, admin and device, newest first.
     Latest,
-    /// Keys that facts in different lanes speak of: the depth at which the lanes part, one of them, the key.
-    Bridges,
     /// Pending facts: the missing id, their own id (8), their author. The first is whole, as its signer chooses it.
     Waiting,
     /// Keys that have both a revocation and an enrollment as admin, under whichever came later: the whole key.
@@ -51,12 +52,8 @@ impl Entry {
         Self(bytes)
     }
 
-    pub fn filed(section: Section, path: &Path) -> Self {
-        Self::of(Table::Paths).byte(section as u8).bytes(&path.0)
-    }
-
-    pub fn targets(key: &Key, section: Section, own: bool) -> Self {
-        Self::of(Table::Targets).key(key).byte(section as u8).byte(own.into())
+    pub fn item(address: &[u8]) -> Self {
+        Self::of(Table::Items).bytes(address)
     }
 
     pub fn waiting(missing: &FactId) -> Self {
@@ -85,8 +82,8 @@ impl Entry {
         self.bytes(team.as_str().as_bytes()).byte(0)
     }
 
-    pub fn lane(self, lane: &Lane) -> Self {
-        self.bytes(&lane.own_path().0)
+    pub fn chain(self, chain: &Subtree) -> Self {
+        self.bytes(&chain.own_path().0)
     }
 
     pub fn descending(self, number: u64) -> Self {
@@ -116,10 +113,40 @@ pub fn number(bytes: &[u8]) -> u64 {
     bytes.iter().fold(0, |number, byte| number << 8 | u64::from(*byte))
 }
 
-/// The id in an entry of [`Table::Paths`].
-pub fn filed_id(entry: &[u8]) -> Option<FactId> {
-    let id = split(entry).0.last_chunk().copied().map(FactId);
-    id.filter(|_| entry[0] == Table::Paths as u8)
+/// An entry of [`Table::Items`], but for its address, which ends in `id`.
+#[derive(Clone, Copy, Debug)]
+pub struct Posting {
+    pub id: FactId,
+    pub state: State,
+    /// What it counts against allowances.
+    pub cost: u16,
+    pub at: Position,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum State {
+    /// Cancels the live entry of the same address, which has been cut off since. It sorts just before that one.
+    Retired,
+    Live,
+    /// It was cut off when it came, so it never was an item.
+    CutOff,
+}
+
+impl Posting {
+    pub(in crate::store) fn entry(&self, address: &[u8]) -> Entry {
+        Entry::item(address).byte(self.state as u8).bytes(&self.cost.to_be_bytes())
+    }
+
+    /// The address and the rest, if `entry` is of [`Table::Items`].
+    pub fn parse(entry: &[u8]) -> Option<(&[u8], Self)> {
+        let (fields, at) = split(entry.strip_prefix(&[Table::Items as u8])?);
+        let (address, [state, cost @ ..]) = fields.split_last_chunk::<3>()?;
+        let state = *[State::Retired, State::Live, State::CutOff].get(usize::from(*state))?;
+        Some((
+            address,
+            Self { id: FactId(*address.last_chunk()?), state, cost: u16::from_be_bytes(*cost), at },
+        ))
+    }
 }
 
 /// The least string above all that begin with `prefix`, which begins with a table.

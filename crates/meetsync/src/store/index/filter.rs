@@ -12,7 +12,7 @@ use crate::platform::File;
 use crate::store::error::{Result, damaged};
 use crate::store::files::{self, CHECKSUM_BYTES};
 
-const TABLES: [Table; 3] = [Table::Ids, Table::Keys, Table::Versions];
+const TABLES: [Table; 4] = [Table::Ids, Table::Keys, Table::Revocations, Table::Versions];
 const LINE_BYTES: usize = 64;
 const BIT_BYTES: usize = LINE_BYTES - CHECKSUM_BYTES;
 /// Twelve bits an entry, of which each sets six: about one false hit in a hundred.

@@ -13,15 +13,15 @@ mod scan;
 mod tests;
 mod tree;
 
-use std::ops::Range;
 use std::sync::Arc;
 
+use super::address::Span;
 use super::error::Result;
 use super::log::Position;
 use super::sums::Sum;
 use crate::platform::Disk;
 pub(super) use absent::Absent;
-use entry::Entry;
+use entry::{Entry, Posting, Table};
 use filter::Filter;
 use recent::Recent;
 use run::RunWriter;
@@ -50,7 +50,12 @@ impl Index {
 
     /// The entries that begin with `prefix`, in order.
     pub fn scan(&self, prefix: &[u8]) -> Result<Scan<'_>> {
-        Scan::new(self, prefix)
+        Scan::new(self, prefix, prefix)
+    }
+
+    /// The entries of [`Table::Items`], from an address on.
+    pub fn scan_items(&self, start: &[u8]) -> Result<Scan<'_>> {
+        Scan::new(self, &[Table::Items as u8], &Entry::item(start))
     }
 
     /// What `confirm` makes of the first position that it takes, among the entries that begin with `prefix`.
@@ -65,7 +70,7 @@ impl Index {
                 return Ok(Some(found));
             }
         }
-        for cursor in self.seek_each(prefix) {
+        for cursor in self.seek_each(prefix, prefix) {
             let mut cursor = cursor?;
             while let Some(entry) = cursor.key().filter(|entry| entry.starts_with(prefix)) {
                 if let Some(found) = confirm(entry::split(entry).1)? {
@@ -77,10 +82,10 @@ impl Index {
         Ok(None)
     }
 
-    /// A cursor at `prefix` in each run that may have entries that begin so, oldest first.
-    fn seek_each<'a>(&'a self, prefix: &[u8]) -> impl Iterator<Item = Result<Cursor<'a>>> {
+    /// A cursor at `start` in each run that may have entries that begin with `prefix`, oldest first.
+    fn seek_each<'a>(&'a self, prefix: &[u8], start: &[u8]) -> impl Iterator<Item = Result<Cursor<'a>>> {
         let passed_over = self.absent.as_ref().map_or(&[][..], |absent| absent.runs_without(prefix));
-        let seek = |run: &'a Arc<Run>| run.may_hold(prefix)?.then(|| run.seek(prefix)).transpose();
+        let seek = |run: &'a Arc<Run>| run.may_hold(prefix)?.then(|| run.seek(start)).transpose();
         self.runs
             .iter()
             .filter(|run| !passed_over.contains(&run.number))
@@ -88,13 +93,16 @@ impl Index {
             .filter_map(Result::transpose)
     }
 
-    /// Adds the facts whose path entries lie in `ranges`.
-    pub fn add_to<S: Sum>(&self, sum: &mut S, ranges: &[Range<Vec<u8>>], empty: &S) -> Result<()> {
-        let recent = ranges
-            .iter()
-            .flat_map(|range| self.recent.starting_at(&range.start).take_while(|entry| **entry < *range.end));
-        recent.filter_map(entry::filed_id).for_each(|id| sum.insert(&id));
-        self.runs.iter().try_for_each(|run| run.add_to(sum, ranges, empty))
+    /// Takes the entries of `span` into `sum`.
+    pub fn add_to<S: Sum>(&self, sum: &mut S, span: &Span, empty: &S) -> Result<()> {
+        let (start, end) = (Entry::item(&span.start), Entry::item(&span.end));
+        let recent = self.recent.starting_at(&start).take_while(|entry| **entry < *end);
+        recent.filter_map(Posting::parse).for_each(|(_, posting)| sum.post(&posting));
+        self.runs.iter().try_for_each(|run| run.add_to(sum, &start, &end, empty))
+    }
+
+    pub fn entries_in_memory(&self) -> usize {
+        self.recent.len()
     }
 
     /// The part that is in memory.
@@ -121,10 +129,10 @@ impl Index {
         write().inspect_err(|_| drop(disk.remove(&RUNS.name(number))))
     }
 
-    /// Puts `run` in the place of the entries in memory whose facts lie before `end`.
-    pub fn seal(&mut self, run: Arc<Run>, end: Position) {
+    /// Puts `run` in the place of the entries in memory that it was written from, which are those of `source`.
+    pub fn seal(&mut self, run: Arc<Run>, source: &Self) {
         self.runs = self.runs.iter().cloned().chain([run]).collect();
-        self.recent = self.recent.filter(|entry| entry::split(entry).1 >= end);
+        self.recent = self.recent.without(&source.recent);
     }
 
     /// Puts `merged` in the place of the runs that it was made from.

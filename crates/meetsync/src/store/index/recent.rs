@@ -38,8 +38,12 @@ impl Recent {
         self.0.get_next(&Probe(head(prefix), prefix)).is_some_and(|slot| slot.1.starts_with(prefix))
     }
 
-    pub fn filter(&self, keep: impl Fn(&[u8]) -> bool) -> Self {
-        Self(self.0.iter().filter(|slot| keep(&slot.1)).cloned().collect())
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn without(&self, other: &Self) -> Self {
+        Self(self.0.iter().filter(|slot| !other.0.contains(*slot)).cloned().collect())
     }
 }
 

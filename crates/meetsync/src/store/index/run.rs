@@ -1,31 +1,33 @@
 //! A run: the index entries for one stretch of the log, in an immutable file.
 //!
-//! Beside the entries it keeps running totals of each [`Sum`] over the facts in path order.
+//! Beside the entries it keeps running totals of each [`Sum`] over the items in order of address.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::entry;
+use super::entry::Posting;
 use super::filter::{Filter, FilterReader, FilterWriter};
-use super::tree::{BlockSink, BlockSource, Cursor, Root, Shared, TreeWriter};
-use crate::fact::FactId;
+use super::tree::{BlockSink, BlockSource, Cursor, Place, Root, Shared, TreeWriter};
 use crate::platform::Disk;
 use crate::store::error::{Result, damaged};
 use crate::store::files::{self, Series};
 use crate::store::sums::{Digest, Sketch, Sum, Tally, Totals};
+use crate::store::usage::Usage;
 
 pub const RUNS: Series = Series("index");
 
 /// The key of the grand totals. It is above every entry.
 const END: &[u8] = &[u8::MAX];
+/// Each tier begins with running totals, since a start adds up every tier, unless no more than this lies before it.
+const UNMARKED_TIER_ENTRIES: u64 = 256;
 
 #[derive(Serialize, Deserialize)]
 struct Footer {
     filter: Filter,
     entries: Root,
     totals: [Root; 3],
+    usage: Place,
     fingerprint: u64,
 }
 
@@ -72,14 +74,15 @@ impl Run {
         Cursor::seek(&self.source, self.footer.entries, target)
     }
 
-    /// Reads every block from the disk, which checks its checksum, and adds the facts that it lists.
+    /// Reads every block from the disk, which checks its checksum, and takes in the items that it lists.
     pub fn read_whole(&self, listed: &mut Tally) -> Result<()> {
         let source = self.source.uncached();
         source.shared.health.watch(source.footer())?;
         source.shared.health.watch(self.filter.check())?;
+        source.shared.health.watch(self.usage())?;
         let mut entries = Cursor::seek(&source, self.footer.entries, &[])?;
         while let Some(entry) = entries.key() {
-            entry::filed_id(entry).inspect(|id| listed.insert(id));
+            Posting::parse(entry).inspect(|(_, posting)| listed.post(posting));
             entries.advance()?;
         }
         for root in self.footer.totals {
@@ -91,36 +94,23 @@ impl Run {
         Ok(())
     }
 
-    pub fn totals(&self) -> Result<Totals> {
-        Ok(Totals { tally: self.mark(END)?.1, sketch: self.mark(END)?.1, digest: self.mark(END)?.1 })
+    pub fn usage(&self) -> Result<Usage> {
+        postcard::from_bytes(&self.source.read(self.footer.usage)?)
+            .ok()
+            .filter(Usage::is_whole)
+            .ok_or_else(|| damaged("an index lacks its usage"))
     }
 
-    /// Adds the facts whose path entries lie in `ranges`. Those with nothing between them are taken as one.
-    pub fn add_to<S: Sum>(&self, sum: &mut S, ranges: &[Range<Vec<u8>>], empty: &S) -> Result<()> {
-        let mut ranges = ranges.iter().peekable();
-        while let Some(Range { start, end }) = ranges.next() {
-            let mut end = end;
-            while let Some(next) = ranges.peek().filter(|next| *end <= next.start)
-                && self.ids(end, &next.start)?.next().transpose()?.is_none()
-            {
-                end = &next.end;
-                ranges.next();
-            }
-            self.add_range(sum, start, end, empty)?;
-        }
-        Ok(())
-    }
-
-    /// Its cost is bounded by the stride.
-    fn add_range<S: Sum>(&self, sum: &mut S, start: &[u8], end: &[u8], empty: &S) -> Result<()> {
+    /// Takes the entries from `start` up to `end` into `sum`. Its cost is bounded by the stride.
+    pub fn add_to<S: Sum>(&self, sum: &mut S, start: &[u8], end: &[u8], empty: &S) -> Result<()> {
         // Most ranges are short, and the running totals of a sketch are long to read.
         const SHORT: usize = 96;
-        let first: Vec<FactId> = self.ids(start, end)?.take(SHORT).collect::<Result<_>>()?;
+        let first: Vec<Posting> = self.postings(start, end)?.take(SHORT).collect::<Result<_>>()?;
         if first.len() < SHORT {
-            first.iter().for_each(|id| sum.insert(id));
+            first.iter().for_each(|posting| sum.post(posting));
             return Ok(());
         }
-        let [from, to] = [start, end].map(|key| self.mark::<Tally>(key).map(|(_, tally)| tally.count));
+        let [from, to] = [start, end].map(|key| self.mark::<Tally>(key).map(|(_, tally)| tally.entries));
         let (from, to) = (from?, to?);
         if to.wrapping_sub(from) <= S::STRIDE {
             return self.insert_range(sum, start, end);
@@ -130,10 +120,10 @@ impl Run {
         Ok(())
     }
 
-    /// The sum of all the facts before `key`, which are about `count`.
+    /// The sum of all the entries before `key`, which are about `count`.
     fn before<S: Sum>(&self, key: &[u8], count: u64, empty: &S) -> Result<S> {
         let mut edge = empty.clone();
-        if count <= S::STRIDE / 2 {
+        if count <= UNMARKED_TIER_ENTRIES {
             return self.insert_range(&mut edge, &[], key).map(|()| edge);
         }
         let (mark, mut sum) = self.mark::<S>(key)?;
@@ -142,7 +132,7 @@ impl Run {
         Ok(sum)
     }
 
-    /// The first mark at or after `target`: a key, and the sum of all the facts before that key.
+    /// The first mark at or after `target`: a key, and the sum of all the entries before that key.
     fn mark<S: Sum>(&self, target: &[u8]) -> Result<(Vec<u8>, S)> {
         let cursor = Cursor::seek(&self.source, self.footer.totals[S::TREE], target)?;
         let mark = cursor.entry().and_then(|(key, value)| Some((key.to_vec(), S::from_bytes(value)?)));
@@ -150,18 +140,18 @@ impl Run {
     }
 
     fn insert_range(&self, sum: &mut impl Sum, start: &[u8], end: &[u8]) -> Result<()> {
-        self.ids(start, end)?.try_for_each(|id| id.map(|id| sum.insert(&id)))
+        self.postings(start, end)?.try_for_each(|posting| posting.map(|posting| sum.post(&posting)))
     }
 
-    fn ids<'a>(
+    fn postings<'a>(
         &'a self,
         start: &[u8],
         end: &'a [u8],
-    ) -> Result<impl Iterator<Item = Result<FactId>> + use<'a>> {
+    ) -> Result<impl Iterator<Item = Result<Posting>> + use<'a>> {
         let mut cursor = self.seek(start)?;
         Ok(std::iter::from_fn(move || {
-            let id = cursor.key().filter(|key| *key < end).and_then(entry::filed_id)?;
-            Some(cursor.advance().map(|()| id))
+            let (_, posting) = cursor.key().filter(|key| *key < end).and_then(Posting::parse)?;
+            Some(cursor.advance().map(|()| posting))
         }))
     }
 }
@@ -178,6 +168,8 @@ pub struct RunWriter {
     entries: TreeWriter,
     marks: [TreeWriter; 3],
     totals: Totals,
+    usage: Usage,
+    tier: u8,
     fingerprint: u64,
 }
 
@@ -192,15 +184,20 @@ impl RunWriter {
             entries: TreeWriter::default(),
             marks: Default::default(),
             totals: Totals::default(),
+            usage: Usage::default(),
+            tier: 0,
             fingerprint: 0,
         })
     }
 
     pub fn push(&mut self, entry: &[u8]) -> Result<()> {
-        if let Some(id) = entry::filed_id(entry) {
-            let count = self.totals.tally.count;
-            self.mark_if(entry, |stride| count > 0 && count.is_multiple_of(stride))?;
-            self.totals.insert(&id);
+        if let Some((address, posting)) = Posting::parse(entry) {
+            let count = self.totals.tally.entries;
+            let is_new_tier = std::mem::replace(&mut self.tier, address[0]) != address[0];
+            let is_due = |stride| count > 0 && count.is_multiple_of(stride);
+            self.mark_if(entry, |stride| is_due(stride) || (is_new_tier && count > UNMARKED_TIER_ENTRIES))?;
+            self.totals.post(&posting);
+            self.usage.post(address, &posting);
         }
         self.fingerprint = self.fingerprint.wrapping_add(crc32fast::hash(entry).into());
         self.filter.push(entry)?;
@@ -210,10 +207,11 @@ impl RunWriter {
     pub fn finish(mut self) -> Result<()> {
         self.mark_if(END, |_| true)?;
         self.filter.finish()?;
-        let Self { filter, mut sink, entries, marks: [a, b, c], fingerprint, .. } = self;
+        let Self { filter, mut sink, entries, marks: [a, b, c], usage, fingerprint, .. } = self;
+        let usage = sink.push(&postcard::to_stdvec(&usage).map_err(std::io::Error::other)?)?;
         let totals = [a.finish(&mut sink)?, b.finish(&mut sink)?, c.finish(&mut sink)?];
         let footer =
-            Footer { filter: filter.filter, entries: entries.finish(&mut sink)?, totals, fingerprint };
+            Footer { filter: filter.filter, entries: entries.finish(&mut sink)?, totals, usage, fingerprint };
         sink.finish(&postcard::to_stdvec(&footer).map_err(std::io::Error::other)?)
     }
 

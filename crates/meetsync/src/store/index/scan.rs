@@ -33,12 +33,12 @@ impl<'a> Source<'a> {
 }
 
 impl<'a> Scan<'a> {
-    pub(super) fn new(index: &'a Index, prefix: &[u8]) -> Result<Self> {
+    pub(super) fn new(index: &'a Index, prefix: &[u8], start: &[u8]) -> Result<Self> {
         let mut scan = Self { index, prefix: prefix.to_vec(), sources: Vec::new() };
         if index.recent.has_prefix(prefix) {
-            scan.keep(Source::recent(index, prefix));
+            scan.keep(Source::recent(index, start));
         }
-        for cursor in index.seek_each(prefix) {
+        for cursor in index.seek_each(prefix, start) {
             scan.keep(Source::Run(cursor?));
         }
         Ok(scan)

@@ -98,7 +98,7 @@ proptest! {
         let (mut index, mut all) = (Index::default(), BTreeSet::new());
         for (number, batch) in (0..).zip(&batches) {
             let at = all.len() as u64;
-            index.seal(index.unsealed().write_run(&disk, number, shared.clone()).unwrap(), at);
+            index.seal(index.unsealed().write_run(&disk, number, shared.clone()).unwrap(), &index.clone());
             for (at, key) in (at..).zip(batch) {
                 index.insert(Entry::of(Table::Ids).bytes(key), at);
                 all.insert(Entry::of(Table::Ids).bytes(key).position(at).0);

@@ -178,7 +178,7 @@ impl BlockSource {
         self.read(Place::from_bytes(&place)?)
     }
 
-    fn read(&self, place: Place) -> Result<Vec<u8>> {
+    pub fn read(&self, place: Place) -> Result<Vec<u8>> {
         let mut bytes = files::read(&*self.file, place.offset, place.len.into())?;
         let len = files::unstamp(self.salt ^ place.offset, &bytes).map(<[u8]>::len);
         bytes.truncate(len.ok_or_else(|| damaged("an index block fails its checksum"))?);

@@ -9,10 +9,14 @@ pub struct Digest(Box<LtHash>);
 
 impl Digest {
     /// Stands for the digest on the wire. The salt keeps anyone from searching for a collision beforehand.
-    pub fn imprint(&self, salt: &[u8; 32]) -> [u8; 16] {
+    pub fn fingerprint(&self, salt: &[u8; 32]) -> [u8; 16] {
         let hash = blake3::keyed_hash(salt, &self.to_bytes());
         std::array::from_fn(|i| hash.as_bytes()[i])
     }
+}
+
+fn element(id: &FactId) -> LtHash {
+    LtHash::with(blake3::Hasher::new_keyed(b"meetsync 1: element of a set....").update(&id.0))
 }
 
 impl Default for Digest {
@@ -22,13 +26,15 @@ impl Default for Digest {
 }
 
 impl Sum for Digest {
-    const STRIDE: u64 = 2048;
+    const STRIDE: u64 = 512;
     const TREE: usize = 2;
 
     fn insert(&mut self, id: &FactId) {
-        self.0.mix_in(&LtHash::with(
-            blake3::Hasher::new_keyed(b"meetsync 1: element of a set....").update(&id.0),
-        ));
+        self.0.mix_in(&element(id));
+    }
+
+    fn remove(&mut self, id: &FactId) {
+        self.0.mix_out(&element(id));
     }
 
     fn add(&mut self, other: &Self) {

@@ -86,6 +86,10 @@ impl Sum for Sketch {
         cells_of(id.short(), self.cells()).for_each(|index| self.0[index].toggle(cell));
     }
 
+    fn remove(&mut self, id: &FactId) {
+        self.insert(id);
+    }
+
     /// `other` may be longer.
     fn add(&mut self, other: &Self) {
         self.0.iter_mut().zip(&other.0).for_each(|(cell, other)| cell.toggle(*other));

@@ -1,48 +1,62 @@
 use super::{Sum, Totals};
 use crate::fact::FactId;
+use crate::store::index::entry::Posting;
 
-const COUNTERS: usize = 64;
-
-/// A cheap sum that says how large a set is, whether it seems to differ from another, and by about how much.
+/// A cheap sum that says how large a set is, and by about how much it differs from another.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Tally {
     pub count: u64,
-    /// Ids can be chosen to cancel here, so equal fingerprints are only a hint.
-    pub fingerprint: u64,
-    /// For each of 64 bits of an id, how many ids have it set. Shared ids cancel between two sets, and the
-    /// rest leave a random walk whose length is the size of the difference, even if the counts are equal.
-    pub ones: [u16; COUNTERS],
+    /// For each of 64 bits of an id, how many ids have it set, modulo 256. Shared ids cancel between two sets, and
+    /// the rest leave a random walk whose length is the size of the difference, even if the counts are equal.
+    pub ones: [u8; Self::COUNTERS],
+    /// The index's entries and their cost, whether they count as items or not.
+    pub(in crate::store) entries: u64,
+    pub(in crate::store) cost: u64,
 }
 
 impl Default for Tally {
     fn default() -> Self {
-        Self { count: 0, fingerprint: 0, ones: [0; COUNTERS] }
+        Self { count: 0, ones: [0; Self::COUNTERS], entries: 0, cost: 0 }
     }
 }
 
 impl Tally {
-    fn combine(&mut self, other: &Self, op: fn(u64, u64) -> u64) {
+    pub const COUNTERS: usize = 64;
+
+    fn step(&mut self, id: &FactId, by: i8) {
+        // The first word is the sketch's, and spans are cut by it, so it is not random within a part.
+        let bits = u64::from_le_bytes(id.0.as_chunks().0[2]);
+        self.count = self.count.wrapping_add_signed(by.into());
+        for (bit, ones) in self.ones.iter_mut().enumerate() {
+            *ones = ones.wrapping_add_signed(by * ((bits >> bit) as i8 & 1));
+        }
+    }
+
+    fn combine(&mut self, other: &Self, op: impl Fn(u64, u64) -> u64) {
         self.count = op(self.count, other.count);
-        self.fingerprint = op(self.fingerprint, other.fingerprint);
+        self.entries = op(self.entries, other.entries);
+        self.cost = op(self.cost, other.cost);
         for (ones, other) in self.ones.iter_mut().zip(other.ones) {
-            *ones = op((*ones).into(), other.into()) as u16;
+            *ones = op((*ones).into(), other.into()) as u8;
         }
     }
 }
 
 impl Sum for Tally {
-    const STRIDE: u64 = 192;
+    const STRIDE: u64 = 128;
     const TREE: usize = 0;
 
     fn insert(&mut self, id: &FactId) {
-        // The first word is the sketch's, and paths are cut by it, so it is not random within a part.
-        let word = |n: usize| u64::from_le_bytes(id.0.as_chunks().0[n]);
-        self.count += 1;
-        self.fingerprint = self.fingerprint.wrapping_add(word(1));
-        let bits = word(2);
-        for (bit, ones) in self.ones.iter_mut().enumerate() {
-            *ones = ones.wrapping_add((bits >> bit) as u16 & 1);
-        }
+        self.step(id, 1);
+    }
+
+    fn remove(&mut self, id: &FactId) {
+        self.step(id, -1);
+    }
+
+    fn count_entry(&mut self, posting: &Posting) {
+        self.entries = self.entries.wrapping_add(1);
+        self.cost = self.cost.wrapping_add(posting.cost.into());
     }
 
     fn add(&mut self, other: &Self) {
@@ -54,19 +68,18 @@ impl Sum for Tally {
     }
 
     fn to_bytes(&self) -> Vec<u8> {
-        let words = [self.count, self.fingerprint].into_iter().flat_map(u64::to_le_bytes);
-        words.chain(self.ones.into_iter().flat_map(u16::to_le_bytes)).collect()
+        [self.count, self.entries, self.cost]
+            .into_iter()
+            .flat_map(u64::to_le_bytes)
+            .chain(self.ones)
+            .collect()
     }
 
     fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        let (count, bytes) = bytes.split_first_chunk()?;
-        let (fingerprint, bytes) = bytes.split_first_chunk()?;
-        let ones: &[[u8; 2]; COUNTERS] = bytes.as_chunks().0.try_into().ok()?;
-        Some(Self {
-            count: u64::from_le_bytes(*count),
-            fingerprint: u64::from_le_bytes(*fingerprint),
-            ones: ones.map(u16::from_le_bytes),
-        })
+        let (words, ones) = bytes.split_last_chunk()?;
+        let words: [[u8; 8]; 3] = words.as_chunks().0.try_into().ok()?;
+        let [count, entries, cost] = words.map(u64::from_le_bytes);
+        Some(Self { count, ones: *ones, entries, cost })
     }
 
     fn of(totals: &Totals) -> &Self {

@@ -4,7 +4,8 @@ use itertools::Itertools;
 use meetsync::Error;
 use meetsync::device::UrgentChoice;
 use meetsync::fact::{Guardians, Role, bundle, file};
-use meetsync::trust::{Intake, Standing};
+use meetsync::ingest::Intake;
+use meetsync::trust::Standing;
 
 use crate::support::{Phone, key, roots};
 

@@ -5,7 +5,8 @@ use meetsync::fact::{
     Author, Body, Consent, Cosignature, Enrollment, Fact, FormatError, Guardians, Revocation, Role,
     VerifyError,
 };
-use meetsync::trust::{Intake, Refusal, Unauthorised};
+use meetsync::ingest::{Intake, Refusal};
+use meetsync::trust::Unauthorised;
 
 use crate::support::{Member, Phone, key, roots, scope, secret, tamper};
 

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use meetsync::fact::limits::{MAX_FACT_BYTES, MAX_MEMBERS, MAX_SCOPE_BYTES};
 use meetsync::fact::{Body, Enrollment, Fact, Guardians, Key, Role, Roster, file};
-use meetsync::trust::Intake;
+use meetsync::ingest::Intake;
 use proptest::prelude::*;
 use proptest::sample::Index;
 

@@ -2,8 +2,9 @@
 
 use meetsync::fact::limits::{MAX_FACT_BYTES, MAX_SIGNED_BYTES};
 use meetsync::fact::{Author, Body, Fact, Key, Role, SecretKey, SignError, Signature, Signer};
+use meetsync::ingest::{Intake, Refusal};
 use meetsync::meeting::Outcome;
-use meetsync::trust::{Intake, Refusal, Unauthorised};
+use meetsync::trust::Unauthorised;
 
 use crate::support::{Member, Phone, meet, roots};
 

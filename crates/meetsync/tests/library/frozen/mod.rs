@@ -8,12 +8,13 @@ use std::sync::{Arc, LazyLock};
 
 use meetsync::device::Credentials;
 use meetsync::fact::{Body, Enrollment, Fact, Guardians, Key, Role, Roster, bundle, file};
+use meetsync::ingest::Intake;
 use meetsync::meeting::Side;
 use meetsync::platform::{Entropy, MemoryDisk};
 use meetsync::ticket::{
     Bundle, Cosigned, Invitation, Paper, Petition, Request, Ticket, TicketError, Welcome,
 };
-use meetsync::trust::{Intake, Standing};
+use meetsync::trust::Standing;
 use meetsync::{Device, Identity, Platform};
 use serde::Deserialize;
 

@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use itertools::Itertools;
 use meetsync::fact::{Fact, Role};
+use meetsync::ingest::{Intake, Refusal};
 use meetsync::platform::Folder;
-use meetsync::trust::{Intake, Refusal};
 use meetsync::{Device, Error, Platform, Settings};
 
 use super::{assert_holds, fill, history};

@@ -2,7 +2,8 @@
 
 use meetsync::Settings;
 use meetsync::fact::{Author, Body, Fact, FactId, Role, Roster, Scope};
-use meetsync::trust::{Intake, Refusal, Standing};
+use meetsync::ingest::{Intake, Refusal};
+use meetsync::trust::Standing;
 
 use crate::support::{Member, Phone, roots, secret, settings};
 

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use meetsync::device::Audit;
 use meetsync::fact::{Fact, Key};
+use meetsync::ingest::Intake;
 use meetsync::meeting::{Report, Side};
 use meetsync::platform::{Clock, Disk, MemoryDisk};
-use meetsync::trust::{Intake, Standing};
+use meetsync::trust::Standing;
 use meetsync::{Device, Identity, Platform, Settings};
 
 use crate::common::{Member, VirtualClock, secret};

@@ -53,7 +53,7 @@ proptest! {
         deliver_roughly(World::of(&steps).facts(), seed, |phone, given| {
             let trust = phone.trust().unwrap();
             let held = given.iter().filter(|fact| trust.fact(&fact.id()).unwrap().is_some());
-            let dead = held.filter(|fact| !trust.is_live(&trust.view().lane_of(fact).unwrap()).unwrap());
+            let dead = held.filter(|fact| !trust.is_live(&trust.view().chain_of(fact).unwrap()).unwrap());
             let now = (standing_as(Standing::Revoked, phone), dead.map(Fact::id).collect::<BTreeSet<_>>());
             assert!(revoked.is_subset(&now.0) && cut_off.is_subset(&now.1));
             (revoked, cut_off) = now;

@@ -1,7 +1,8 @@
 //! The incremental verdicts, and all that is said about them, against the plain evaluation.
 
 use meetsync::fact::{self, Fact};
-use meetsync::trust::{Intake, Standing};
+use meetsync::ingest::Intake;
+use meetsync::trust::Standing;
 use proptest::prelude::*;
 use rand::seq::SliceRandom;
 

@@ -13,7 +13,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use meetsync::fact::Key;
 use meetsync::meeting::{Report, Side};
-use meetsync::store::Lane;
+use meetsync::store::Subtree;
 use meetsync_cli::api::{ApiError, ErrorCode, MeetRequest, OpenMeeting, PastMeeting};
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
@@ -76,7 +76,7 @@ impl Meetings {
         self.dialed.lock().iter().for_each(|link| link.cut());
     }
 
-    fn admit(&self, link: &Arc<Link>, sponsors: &Lane, peer: Key) {
+    fn admit(&self, link: &Arc<Link>, sponsors: &Subtree, peer: Key) {
         self.strangers.lock().leave(link);
         let mut admitted = self.admitted.lock();
         link.turns.join(peer, admitted.guests().map(|other| &other.turns));
@@ -124,7 +124,7 @@ fn answer(node: &Arc<Node>, stream: TcpStream, from: SocketAddr) -> io::Result<(
         let Seat { node, link } = &seat;
         let admit = |key| {
             let grant = node.device.trust().ok().and_then(|trust| trust.best_grant(&key).ok().flatten());
-            let sponsors = grant.map(|grant| grant.lane).unwrap_or_default();
+            let sponsors = grant.map(|grant| grant.chain).unwrap_or_default();
             node.meetings.admit(link, &sponsors, key);
             None
         };

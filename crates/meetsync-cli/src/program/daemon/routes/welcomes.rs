@@ -2,8 +2,8 @@
 
 use axum::extract::State;
 use meetsync::Error;
+use meetsync::ingest::Intake;
 use meetsync::ticket::{Ticket, Welcome};
-use meetsync::trust::Intake;
 use meetsync_cli::api::{ErrorCode, FactList, KeyQuery, WelcomeTicket};
 
 use super::Shared;

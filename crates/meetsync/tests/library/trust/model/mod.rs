@@ -63,7 +63,7 @@ fn answers(phone: &Phone, lines: &[Line], facts: &[Fact]) -> Answers {
     let teams = ["n", "n/a", "n/ab", "s"].map(|name| (name.to_owned(), team(name)));
     Answers {
         valid: ids(&is_valid),
-        live: ids(&|fact| is_valid(fact) && trust.is_live(&trust.view().lane_of(fact).unwrap()).unwrap()),
+        live: ids(&|fact| is_valid(fact) && trust.is_live(&trust.view().chain_of(fact).unwrap()).unwrap()),
         trusted: cast().filter(|who| trust.looks_trusted(&key(who)).unwrap()).collect(),
         teams: teams.into_iter().filter(|(_, team)| *team != Team::default()).collect(),
     }

@@ -1,0 +1,196 @@
+//! The privileged questions. A yes is given only where the device has agreed with a witness on all that it rests on.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Device, Error, Staleness};
+use crate::fact::{Key, Role, Scope};
+use crate::meeting::Agreement;
+use crate::store::Subtree;
+use crate::store::address::{self, Span, Spans, Tier};
+use crate::trust::{Grant, InForce, Standing, Trust};
+
+/// A key with more live enrollments than this is answered for by the first, which are those held longest.
+const MAX_GRANTS_TRIED: usize = 16;
+
+/// An answer, with the oldest agreement that it rests on. It says nothing of what has been signed since.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Answer<T> {
+    pub value: T,
+    pub witness: Key,
+    pub age_seconds: u64,
+}
+
+/// The verdicts at one moment, with the agreements that were in the period then.
+pub(super) struct Grounds<'a> {
+    pub trust: Trust<'a>,
+    /// Newest first.
+    agreements: Arc<Vec<Arc<Agreement>>>,
+    now: Duration,
+    period: Duration,
+    doubted: Option<Subtree>,
+}
+
+/// The oldest agreement that something rests on, by its place in the list, or why there is none.
+type Support = Result<usize, Staleness>;
+
+impl Device {
+    /// Is this key trusted? A privileged request.
+    pub fn is_trusted(&self, key: &Key) -> Result<bool, Error> {
+        Ok(self.verdict(key, None)?.value)
+    }
+
+    /// May this key act for this team? A privileged request.
+    pub fn is_allowed(&self, key: &Key, team: &Scope) -> Result<bool, Error> {
+        Ok(self.verdict(key, Some(team))?.value)
+    }
+
+    /// Which roster is in force? A privileged request.
+    pub fn roster(&self, team: &Scope) -> Result<Option<InForce>, Error> {
+        Ok(self.roster_in_force(team)?.value)
+    }
+
+    /// As [`Device::is_trusted`], or with a team as [`Device::is_allowed`], saying what the answer rests on.
+    pub fn verdict(&self, key: &Key, team: Option<&Scope>) -> Result<Answer<bool>, Error> {
+        self.grounds()?.verdict(key, team)
+    }
+
+    /// As [`Device::roster`], saying what the answer rests on.
+    pub fn roster_in_force(&self, team: &Scope) -> Result<Answer<Option<InForce>>, Error> {
+        let grounds = self.grounds()?;
+        let roster = grounds.trust.apparent_roster(team)?;
+        let support = grounds.for_team(team, roster.as_ref().map_or(0, |roster| roster.version))?;
+        grounds.answer(roster, support)
+    }
+
+    /// Fails if the device may answer nothing at all.
+    pub(super) fn grounds(&self) -> Result<Grounds<'_>, Error> {
+        // Agreements first: verdicts read before them might predate the meeting that made one.
+        let agreements = self.0.agreements.lock().clone();
+        let doubted = self.store().doubted_branch();
+        let trust = self.trust()?;
+        self.fresh_for(&agreements, trust.view()).map_err(Error::Stale)?;
+        let (now, period) = (self.0.platform.clock.uptime(), self.0.settings.stale_after);
+        Ok(Grounds { trust, agreements: agreements.kept, now, period, doubted })
+    }
+}
+
+impl Grounds<'_> {
+    pub fn verdict(&self, key: &Key, team: Option<&Scope>) -> Result<Answer<bool>, Error> {
+        let trust = &self.trust;
+        let (value, support) = match (trust.standing(key)?, team) {
+            // No further fact can undo a revocation.
+            (Standing::Revoked | Standing::CutOff, _) => (false, Ok(0)),
+            (Standing::Unknown, _) => (false, self.for_everything()?),
+            (Standing::Trusted, None) => (true, self.for_key(key, |_| true)?.unwrap_or(Ok(0))),
+            (Standing::Trusted, Some(team)) => {
+                let roster = trust.apparent_roster(team)?;
+                let lists = |member: &Key| roster.as_ref().is_some_and(|roster| roster.lists(member));
+                let lets_in = |grant: &Grant| match grant.role {
+                    Role::Admin | Role::Device => lists(key),
+                    Role::Subkey => grant.chain.last().is_some_and(lists),
+                };
+                let of_team = self.for_team(team, roster.as_ref().map_or(0, |roster| roster.version))?;
+                match self.for_key(key, lets_in)? {
+                    Some(of_key) => (true, of_team.and_then(|of_team| Ok(of_key?.max(of_team)))),
+                    None => (false, of_team),
+                }
+            }
+        };
+        self.answer(value, support)
+    }
+
+    /// Fails unless the chain of `grant` is agreed on, and with a team, its rosters from its highest version up.
+    pub fn require(&self, grant: &Grant, team: Option<&Scope>) -> Result<(), Error> {
+        self.for_grant(grant)?.map_err(Error::Stale)?;
+        if let Some(team) = team {
+            self.for_team(team, self.trust.highest_version(team)?.unwrap_or(0))?.map_err(Error::Stale)?;
+        }
+        Ok(())
+    }
+
+    fn answer<T>(&self, value: T, support: Support) -> Result<Answer<T>, Error> {
+        let agreement = self.agreements.get(support.map_err(Error::Stale)?);
+        let rests_on = agreement.and_then(|agreement| Some((*agreement.witness.last()?, agreement.as_of)));
+        let (witness, as_of) = rests_on.ok_or(Error::Stale(Staleness::JustStarted))?;
+        Ok(Answer { value, witness, age_seconds: self.now.saturating_sub(as_of).as_secs() })
+    }
+
+    /// The support for one live enrollment of `key` that `fits`. `None` if none fits.
+    fn for_key(&self, key: &Key, fits: impl Fn(&Grant) -> bool) -> Result<Option<Support>, Error> {
+        let mut first_refusal = None;
+        let fitting = self.trust.live_grants(key)?.filter(|grant| grant.as_ref().map_or(true, &fits));
+        for grant in fitting.take(MAX_GRANTS_TRIED) {
+            match self.for_grant(&grant?)? {
+                Ok(agreement) => return Ok(Some(Ok(agreement))),
+                refusal => first_refusal = first_refusal.or(Some(refusal)),
+            }
+        }
+        Ok(first_refusal)
+    }
+
+    fn for_grant(&self, grant: &Grant) -> Result<Support, Error> {
+        if let Some(doubted) = self.doubted.as_ref().filter(|doubted| doubted.holds(&grant.subtree())) {
+            return Ok(Err(unconfirmed(doubted)));
+        }
+        self.unless_all_agreed(|| Ok(self.trust.basis_of_grant(grant)?))
+    }
+
+    fn for_team(&self, team: &Scope, lowest: u64) -> Result<Support, Error> {
+        self.unless_all_agreed(|| {
+            let is_settled = |subtree: &Subtree| {
+                Ok(self.for_spans(Tier::ALL.map(|tier| tier.subtree(subtree)).into())?.is_ok())
+            };
+            Ok(self.trust.basis_of_team(team, lowest, is_settled)?)
+        })
+    }
+
+    /// Any fact at all could be of a key that was never heard of, so only a complete meeting rules that out.
+    fn for_everything(&self) -> Result<Support, Error> {
+        for (index, agreement) in self.agreements.iter().enumerate() {
+            if agreement.is_complete() && self.stands(agreement)? {
+                return Ok(Ok(index));
+            }
+        }
+        Ok(Err(Staleness::NotAgreed { subtree: None }))
+    }
+
+    /// On most days the last meeting was complete, and then it does not matter what an answer rests on.
+    fn unless_all_agreed(&self, basis: impl Fn() -> Result<Vec<Span>, Error>) -> Result<Support, Error> {
+        match self.agreements.first() {
+            Some(last) if self.doubted.is_none() && last.is_complete() && self.stands(last)? => Ok(Ok(0)),
+            _ => Ok(self.for_spans(basis()?)?),
+        }
+    }
+
+    fn for_spans(&self, needed: Vec<Span>) -> crate::store::Result<Support> {
+        let mut missing: Spans = needed.into_iter().collect();
+        if let Some(doubted) = &self.doubted
+            && Tier::ALL.iter().any(|tier| missing.overlaps(&tier.subtree(doubted)))
+        {
+            return Ok(Err(unconfirmed(doubted)));
+        }
+        for (index, agreement) in self.agreements.iter().enumerate() {
+            if missing.iter().any(|span| agreement.spans.overlaps(span)) && self.stands(agreement)? {
+                missing = missing.iter().flat_map(|span| agreement.spans.gaps(span)).collect();
+                if missing.is_empty() {
+                    return Ok(Ok(index));
+                }
+            }
+        }
+        let subtree = missing.iter().next().and_then(|span| address::subtree_around(span).last().copied());
+        Ok(Err(Staleness::NotAgreed { subtree }))
+    }
+
+    fn stands(&self, agreement: &Agreement) -> crate::store::Result<bool> {
+        Ok(agreement.generation == self.trust.view().generation()
+            && self.now.saturating_sub(agreement.as_of) < self.period
+            && self.trust.is_witness(&agreement.witness)?)
+    }
+}
+
+fn unconfirmed(doubted: &Subtree) -> Staleness {
+    doubted.last().map_or(Staleness::NotCaughtUp, |branch| Staleness::Unconfirmed { branch: *branch })
+}

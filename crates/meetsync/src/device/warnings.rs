@@ -1,0 +1,43 @@
+//! Telling the operator of a subtree that nears its allowance.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Device, Error};
+use crate::fact::{Date, Key};
+use crate::trust::Trust;
+
+/// A subtree holds three quarters of its allowance or more. That accuses nobody: it may be a busy team, whose
+/// sponsor should raise its allowance, or a stolen key, which should be revoked. Either ends the warning.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct AllowanceWarning {
+    pub key: Key,
+    pub used_bytes: u64,
+    pub allowance_bytes: u64,
+    /// How much it has grown since this device first warned of it.
+    pub grown_bytes: u64,
+    /// When that was, in seconds since 1970 by this device's clock.
+    #[cfg_attr(feature = "openapi", schema(value_type = u32))]
+    pub since: Date,
+}
+
+impl Device {
+    pub(super) fn allowance_warnings(&self, trust: &Trust) -> Result<Vec<AllowanceWarning>, Error> {
+        let mut warnings = Vec::new();
+        for watched in self.store().watched() {
+            if trust.is_live(&watched.subtree)?
+                && let Some(level) = self.0.settings.allowances.level(trust.view(), &watched.subtree)?
+                && let Some(key) = watched.subtree.last().filter(|_| level.is_nearly_full())
+            {
+                warnings.push(AllowanceWarning {
+                    key: *key,
+                    used_bytes: level.used,
+                    allowance_bytes: level.allowance,
+                    grown_bytes: level.used.saturating_sub(watched.cost),
+                    since: watched.since,
+                });
+            }
+        }
+        Ok(warnings)
+    }
+}

@@ -1,0 +1,121 @@
+//! How much of the disk each subtree may take, through what peers send.
+
+use std::collections::HashMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::fact::{Enrollment, Fact, Key, Role};
+use crate::store::{Result, Subtree, View};
+
+const MB: u64 = 1_000_000;
+/// A sponsor that repeats an enrollment more often than this, to raise its figure, is not heard.
+const MAX_REPEATS: usize = 64;
+
+/// The least that a subtree is allowed, in bytes of facts. In a large store it is allowed a share of the rest
+/// instead, and its sponsor can raise it by enrolling the key again with a larger figure.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Allowances {
+    /// For a device, or else 0.5%.
+    pub device_bytes: u64,
+    /// For an admin whose scope has two segments or more, or else 4%.
+    pub team_bytes: u64,
+    /// For an admin whose scope has one segment, or else 16%. The empty scope has no limit.
+    pub region_bytes: u64,
+}
+
+impl Default for Allowances {
+    fn default() -> Self {
+        Self { device_bytes: 8 * MB, team_bytes: 64 * MB, region_bytes: 256 * MB }
+    }
+}
+
+/// A subtree's cost, against its allowance.
+#[derive(Clone, Copy, Debug)]
+pub struct Level {
+    pub used: u64,
+    pub allowance: u64,
+}
+
+impl Level {
+    pub fn is_nearly_full(self) -> bool {
+        self.used >= self.allowance - self.allowance / 4
+    }
+}
+
+impl Allowances {
+    /// How full the subtree of an enrolled key is. `None` if it has no limit.
+    pub(crate) fn level(&self, view: &View, subtree: &Subtree) -> Result<Option<Level>> {
+        let Some((key, sponsor)) = subtree.split_last() else { return Ok(None) };
+        let used = view.cost_of_subtree(subtree)?;
+        let mut allowance = None;
+        for link in view.enrollments(key)?.take(MAX_REPEATS) {
+            let link = link?;
+            if *link.chain == *sponsor {
+                allowance = allowance.max(Some(self.under(link.enrollment(), view.usage().cost - used)));
+            }
+        }
+        Ok(allowance.filter(|allowance| *allowance < u64::MAX).map(|allowance| Level { used, allowance }))
+    }
+
+    /// What an enrollment allows, where all other subtrees together cost `rest`.
+    fn under(&self, enrollment: &Enrollment, rest: u64) -> u64 {
+        let (floor, thousandths) = match (enrollment.role, enrollment.scope.segments()) {
+            (Role::Device | Role::Subkey, _) => (self.device_bytes, 5),
+            (Role::Admin, 0) => (u64::MAX, 0),
+            (Role::Admin, 1) => (self.region_bytes, 160),
+            (Role::Admin, _) => (self.team_bytes, 40),
+        };
+        floor.max(rest / 1000 * thousandths).max(u64::from(enrollment.allowance_mb) * MB)
+    }
+}
+
+/// The allowances, during one commit.
+pub(super) struct Meter {
+    allowances: Allowances,
+    /// The subtrees that were worth measuring exactly.
+    levels: HashMap<Subtree, Level>,
+}
+
+impl Meter {
+    pub fn new(allowances: Allowances) -> Self {
+        Self { allowances, levels: HashMap::new() }
+    }
+
+    /// Counts a valid fact that is about to be added. Returns the widest subtree that it would overfill, if any.
+    ///
+    /// The subtree of a key that is revoked, or is `ending` along with this fact, refuses nothing: else a thief
+    /// could keep out its own revocation by filling the subtree in which its guardians lie.
+    pub fn charge(&mut self, view: &View, fact: &Fact, ending: &[Key]) -> Result<Option<Subtree>> {
+        let cost = u64::from(view.cost_of(fact)?);
+        let (mut next, mut overfilled) = (fact.via(), None);
+        while let Some(link) = view.named_link(&next)?.filter(|_| cost > 0) {
+            next = link.fact.via();
+            let enrollment = link.enrollment();
+            if ending.contains(&enrollment.key) {
+                overfilled = None;
+                continue;
+            }
+            let used = view.usage().at_most(&enrollment.key);
+            let allowance = self.allowances.under(enrollment, view.usage().cost.saturating_sub(used));
+            if !(Level { used: used + cost, allowance }).is_nearly_full() {
+                continue;
+            }
+            let subtree = link.chain.child(enrollment.key);
+            let level = match self.levels.get(&subtree) {
+                Some(level) => *level,
+                None => self.allowances.level(view, &subtree)?.unwrap_or(Level { used, allowance }),
+            };
+            // What is declined is counted too, which only makes the rest of this commit stop a little sooner.
+            let level = Level { used: level.used + cost, ..level };
+            if level.used > level.allowance {
+                overfilled = Some(subtree.clone());
+            }
+            self.levels.insert(subtree, level);
+        }
+        Ok(overfilled)
+    }
+
+    pub fn nearly_full(self) -> impl Iterator<Item = Subtree> {
+        self.levels.into_iter().filter(|(_, level)| level.is_nearly_full()).map(|(subtree, _)| subtree)
+    }
+}

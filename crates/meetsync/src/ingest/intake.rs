@@ -1,0 +1,46 @@
+use crate::fact::{FormatError, VerifyError};
+use crate::trust::Unauthorised;
+
+/// What became of a fact that was handed in.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Intake {
+    /// It is valid, durable and in force.
+    Stored,
+    AlreadyHeld,
+    /// It is durable, but has no effect and is not passed on until the facts that it names have come.
+    Pending,
+    /// It changed nothing.
+    Refused(Refusal),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error(transparent)]
+    Format(#[from] FormatError),
+    #[error(transparent)]
+    Signature(#[from] VerifyError),
+    #[error("unauthorised: {0}")]
+    Unauthorised(#[from] Unauthorised),
+    #[error("it names a fact that is not held, and too many like it are waiting; add what it names first")]
+    TooManyPending,
+    #[error("the disk has room only for a fair share of revocations; free some space and try again")]
+    DiskFull,
+}
+
+impl Refusal {
+    /// A name for programs to match on.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::Format(
+                FormatError::Malformed(_) | FormatError::UnknownVersion(_) | FormatError::UnknownAlgorithm(_),
+            ) => "malformed",
+            Self::Format(FormatError::Oversized(_)) => "oversized",
+            Self::Format(FormatError::NonCanonical(_)) => "non_canonical",
+            Self::Signature(VerifyError::Foreign) => "foreign",
+            Self::Signature(_) => "badly_signed",
+            Self::Unauthorised(_) => "unauthorised",
+            Self::TooManyPending => "too_many_pending",
+            Self::DiskFull => "disk_full",
+        }
+    }
+}

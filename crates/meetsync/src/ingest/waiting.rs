@@ -1,0 +1,55 @@
+//! The caps on pending facts.
+//!
+//! Nothing tells a pending fact from junk, and one that was acknowledged cannot be dropped to make room. So
+//! each author fills only a queue of its own, and keys that cost nothing to make share one.
+
+use std::collections::HashMap;
+
+use itertools::Itertools;
+
+use crate::fact::{Key, Role};
+use crate::store::Result;
+use crate::trust::Trust;
+
+/// Whose cap a pending fact counts against. It follows the author's standing at the time of asking.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Queue {
+    Strangers,
+    /// A root, admin or device.
+    Own(Key),
+    /// The subkeys of this key, and the keys that its revocation cut off.
+    Below(Key),
+}
+
+/// How many facts wait in each queue, during one commit.
+pub(super) struct Queues<'a> {
+    trust: Trust<'a>,
+    cap: usize,
+    lengths: HashMap<Queue, usize>,
+}
+
+impl<'a> Queues<'a> {
+    pub fn count(trust: Trust<'a>, cap: usize) -> Result<Self> {
+        let mut lengths = HashMap::new();
+        for (author, count) in trust.view().pending()?.into_values().counts() {
+            *lengths.entry(queue_of(&trust, author)?).or_default() += count;
+        }
+        Ok(Self { trust, cap, lengths })
+    }
+
+    /// Takes a place for one more fact by `author`, and says whether there was one.
+    pub fn take_place(&mut self, author: Key) -> Result<bool> {
+        let length = self.lengths.entry(queue_of(&self.trust, author)?).or_default();
+        *length += 1;
+        Ok(*length <= self.cap)
+    }
+}
+
+fn queue_of(trust: &Trust, author: Key) -> Result<Queue> {
+    let Some(grant) = trust.best_grant(&author)? else { return Ok(Queue::Strangers) };
+    Ok(match (trust.first_revoked(&grant.chain)?, grant.chain.last()) {
+        (Some(cut), _) => Queue::Below(grant.chain[cut]),
+        (None, Some(sponsor)) if grant.role == Role::Subkey => Queue::Below(*sponsor),
+        (None, _) => Queue::Own(author),
+    })
+}

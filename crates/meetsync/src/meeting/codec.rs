@@ -1,0 +1,92 @@
+//! The bounded pieces that messages are made of.
+
+use serde::{Deserialize, Deserializer, Serialize};
+use serde_bytes::ByteBuf;
+
+use super::limits::{MAX_ADDRESS_BYTES, MAX_LIST};
+use super::{Failure, Result};
+use crate::fact::FactId;
+use crate::store::address::{self, Address, Span};
+
+/// The first eight bytes of an id.
+pub type Short = [u8; 8];
+
+pub fn short(id: &FactId) -> Short {
+    id.short().to_be_bytes()
+}
+
+/// An address, as what it shares with the one before it and the rest.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Bound {
+    shared: u16,
+    rest: ByteBuf,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WireSpan {
+    start: ByteBuf,
+    end: Bound,
+}
+
+const OUT_OF_ORDER: Failure = Failure::Protocol("a span is empty, or out of bounds");
+
+impl Bound {
+    pub fn after(before: &[u8], address: &[u8]) -> Self {
+        let shared = before.iter().zip(address).take_while(|(a, b)| a == b).count();
+        Self { shared: shared as u16, rest: address[shared..].to_vec().into() }
+    }
+
+    /// The address, which must lie above `before`.
+    pub fn resolve(&self, before: &[u8]) -> Result<Address> {
+        let address = [before.get(..self.shared.into()).ok_or(OUT_OF_ORDER)?, &self.rest].concat();
+        if *before < *address && address.len() <= MAX_ADDRESS_BYTES { Ok(address) } else { Err(OUT_OF_ORDER) }
+    }
+}
+
+impl WireSpan {
+    pub fn of(span: &Span) -> Self {
+        Self { start: span.start.clone().into(), end: Bound::after(&span.start, &span.end) }
+    }
+
+    pub fn resolve(&self) -> Result<Span> {
+        let (span, all) = (self.start.to_vec()..self.end.resolve(&self.start)?, address::everything());
+        let is_within = all.start <= span.start && span.end <= all.end;
+        if is_within && span.start.len() <= MAX_ADDRESS_BYTES { Ok(span) } else { Err(OUT_OF_ORDER) }
+    }
+}
+
+/// A list that is refused as soon as it proves longer than [`MAX_LIST`].
+#[derive(Clone, Debug, Serialize)]
+pub struct List<T>(pub Vec<T>);
+
+impl<T> FromIterator<T> for List<T> {
+    fn from_iter<I: IntoIterator<Item = T>>(items: I) -> Self {
+        Self(items.into_iter().collect())
+    }
+}
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for List<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        struct Capped<T>(Vec<T>);
+
+        impl<'de, T: Deserialize<'de>> serde::de::Visitor<'de> for Capped<T> {
+            type Value = List<T>;
+
+            fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+                write!(f, "at most {MAX_LIST} items")
+            }
+
+            fn visit_seq<A: serde::de::SeqAccess<'de>>(mut self, mut items: A) -> Result<List<T>, A::Error> {
+                while let Some(item) = items.next_element()? {
+                    if self.0.len() == MAX_LIST {
+                        return Err(serde::de::Error::invalid_length(MAX_LIST + 1, &self));
+                    }
+                    self.0.push(item);
+                }
+                Ok(List(self.0))
+            }
+        }
+
+        deserializer.deserialize_seq(Capped(Vec::new()))
+    }
+}

@@ -1,0 +1,97 @@
+//! Every limit of a meeting. None of them decides what may travel: they bound memory, and pace the link.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+// What a peer may send. These are part of the protocol.
+
+/// The versions of the protocol that this release speaks.
+pub const VERSIONS: RangeInclusive<u8> = 2..=2;
+/// A message with this number or a higher one is optional, and is skipped by a device that does not know it.
+pub const FIRST_OPTIONAL_MESSAGE: u8 = 64;
+/// Room for the largest group of facts, unpacked.
+pub const MAX_MESSAGE_BYTES: usize = 192 << 10;
+pub const MAX_LIST: usize = 4096;
+/// The longest address has 9 keys, a team and a version.
+pub const MAX_ADDRESS_BYTES: usize = 512;
+/// A revocation with two whole chains, and the revocations of the keys on them.
+pub const MAX_GROUP_FACTS: usize = 64;
+/// All that the listener sends until the dialer has shown that it is no recording. The size tells nothing.
+pub const FIRST_FLIGHT_BYTES: usize = 1040;
+/// How many spans may be under way at once. Their numbers are below this.
+pub const MAX_OPEN_SPANS: u8 = 32;
+/// The most parts into which a span is divided, apart from a few empty ones around them.
+pub const MAX_PARTS: usize = 128;
+/// The most revocations that a refused peer may hand over.
+pub const MAX_LAST_WORDS: usize = 32;
+/// The most sponsors that a device shows to a stranger.
+pub const MAX_CHAINS: usize = 8;
+/// All that a peer may send unless it is admitted. The largest chain fits.
+pub const MAX_STRANGERS_BYTES: usize = 256 << 10;
+/// The most packed revocations that are pushed unasked in one message.
+pub const MAX_LATEST_BYTES: usize = 576;
+
+// Memory, for each meeting.
+
+/// Messages that wait to be handled, and the same for those that wait to be sent.
+pub const MAX_WAITING_MESSAGES: usize = 256;
+pub const MAX_WAITING_BYTES: usize = 512 << 10;
+/// Spans that wait for their turn. Beyond it, the subtree with the most loses one until the next sweep.
+pub const MAX_QUEUED_SPANS: usize = 1024;
+/// Facts that wait for their turn. What is asked for beyond it is not served, and is asked for again.
+pub const MAX_QUEUED_FACTS: usize = 8192;
+/// A set of recently sent facts forgets its older half at this size. Forgetting only costs a repeat.
+pub const MAX_REMEMBERED: usize = 7168;
+/// Unpacked facts in one commit. A packed roster can be hundreds of times smaller than the fact.
+pub const MAX_COMMIT_BYTES: usize = 1 << 20;
+/// Separate stretches of agreement. An honest leader leaves no more gaps than it has spans queued.
+pub const MAX_AGREED_SPANS: usize = 2 * MAX_QUEUED_SPANS;
+/// Full subtrees that are noted. Facts of any others are still declined, one message at a time.
+pub const MAX_FULL_SUBTREES: usize = 64;
+
+// The search for the difference.
+
+/// The first sketch of a tier is used if about so many items differ at most.
+pub const WHOLE_TIER_DIFFERENCE: u64 = 640;
+/// A larger difference is cut into slices of about so many items, or more on a fast link. A cut meeting wastes
+/// the sketches of the slices that are under way.
+pub const SLICE_DIFFERENCE: RangeInclusive<u64> = 256..=640;
+/// With more than this to move, the two devices' own teams are agreed on apart from the rest.
+pub const OWN_TEAMS_FIRST_FROM: u64 = 384;
+/// The parts of a span outside the tier of revoked members. There, fewer round trips matter more than bytes.
+pub const USUAL_PARTS: usize = 32;
+/// A span that must be divided is listed instead, if it has no more items than this.
+pub const MAX_LISTED: u64 = 32;
+/// The cells of the listener's unasked sketch of revoked members: enough for about a dozen.
+pub const EAGER_CELLS: usize = 24;
+/// About what an item and its share of a sketch take on the link.
+pub const BYTES_PER_ITEM: u64 = 150;
+/// A span that is expected to move no more than this never waits for the larger ones to finish.
+pub const SMALL_SPAN_BYTES: u64 = 4 << 10;
+/// The least that the leader keeps asked for and not yet moved, so that the link does not run dry.
+pub const MIN_LOOKAHEAD_BYTES: u64 = 32 << 10;
+/// Other facts wait while revoked members are searched for, up to so many levels down and so many questions.
+pub const URGENT_LEVELS: u8 = 4;
+pub const URGENT_ASKS: usize = 24;
+/// A difference this small is sent even then.
+pub const NEGLIGIBLE_DIFFERENCE: usize = 4;
+/// How far ahead of its siblings a subtree may be served, while it has revocations of members to send.
+pub const URGENT_CREDIT_BYTES: u64 = 16 << 10;
+/// How many trusted keys are asked about: for each sponsor, in one subtree, and in one meeting.
+pub const PROBES_PER_SPONSOR: usize = 256;
+pub const PROBES_PER_SUBTREE: usize = 2048;
+pub const PROBES_PER_MEETING: usize = 4096;
+/// A meeting is reported as partial, not as cut, if no more subtrees than this are left.
+pub const MAX_UNSETTLED_NAMED: usize = 16;
+
+// The link.
+
+/// Unacknowledged bytes: at first, and as the link proves slower or faster.
+pub const FIRST_WINDOW_BYTES: usize = 11 << 10;
+pub const WINDOW_BYTES: RangeInclusive<usize> = (5 << 10)..=(256 << 10);
+/// The window holds what the link has carried in this time, or in one and a half round trips if that is longer.
+pub const WINDOW_HORIZON: Duration = Duration::from_millis(120);
+/// Strangers get less time, so that they cannot cheaply hold all of a device's attention.
+pub const STRANGER_PATIENCE: Duration = Duration::from_secs(10);
+/// A meeting that moves fewer bytes of facts than this each second is given up.
+pub const LEAST_BYTES_PER_SECOND: u64 = 200;

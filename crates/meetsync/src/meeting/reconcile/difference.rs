@@ -1,0 +1,70 @@
+//! What two sides' items in a span differ by.
+
+use std::collections::HashSet;
+
+use crate::meeting::codec::{Short, short};
+use crate::store::address::{self, Span};
+use crate::store::sums::{Sketch, Sum};
+use crate::store::{Item, Result, View};
+
+#[derive(Default)]
+pub struct Difference {
+    pub mine: Vec<Item>,
+    /// Theirs, and not held here.
+    pub missing: Vec<Short>,
+    /// Theirs, and cut off here by a revocation that they have yet to get.
+    pub cut_off: Vec<Short>,
+}
+
+impl Difference {
+    /// `None` if `theirs` has too few cells. One without cells stands for no difference.
+    pub fn from_sketch(view: &View, span: &Span, theirs: &Sketch) -> Result<Option<Self>> {
+        let mut difference = Self::default();
+        if theirs.cells() == 0 {
+            return Ok(Some(difference));
+        }
+        let mut sketch = view.sum(span, &Sketch::empty(theirs.cells()))?;
+        sketch.subtract(theirs);
+        let Some(shorts) = sketch.decode() else { return Ok(None) };
+        for short in shorts.into_iter().map(u64::to_be_bytes) {
+            match held(view, span, &short)?.pop() {
+                None => difference.missing.push(short),
+                Some(item) if is_live(view, &item)? => difference.mine.push(item),
+                Some(_) => difference.cut_off.push(short),
+            }
+        }
+        Ok(Some(difference))
+    }
+
+    /// `None` if more than `most` items would be left over on this side.
+    pub fn from_list(view: &View, span: &Span, theirs: &[Short], most: usize) -> Result<Option<Self>> {
+        let mut mine = view.items(span, theirs.len() + most + 1)?;
+        let ours: HashSet<Short> = mine.iter().map(|item| short(&item.id)).collect();
+        let listed: HashSet<&Short> = theirs.iter().collect();
+        mine.retain(|item| !listed.contains(&short(&item.id)));
+        if mine.len() > most {
+            return Ok(None);
+        }
+        let mut difference = Self { mine, ..Self::default() };
+        for short in itertools::Itertools::unique(theirs.iter()).filter(|short| !ours.contains(*short)) {
+            match held(view, span, short)?.is_empty() {
+                true => difference.missing.push(*short),
+                false => difference.cut_off.push(*short),
+            }
+        }
+        Ok(Some(difference))
+    }
+
+    pub fn len(&self) -> usize {
+        self.mine.len() + self.missing.len()
+    }
+}
+
+/// The items of `span` with this short id, live or not.
+pub fn held(view: &View, span: &Span, short: &Short) -> Result<Vec<Item>> {
+    Ok(view.items_named(short)?.into_iter().filter(|item| span.contains(&item.address)).collect())
+}
+
+fn is_live(view: &View, item: &Item) -> Result<bool> {
+    Ok(view.first_revoked(&address::chain_at(&item.address))?.is_none())
+}

@@ -1,0 +1,332 @@
+//! The listener's part: it keeps the queue of spans, and decides what is asked about when.
+
+use std::collections::BTreeMap;
+
+use itertools::Itertools;
+
+use super::open::{End, Open, State};
+use super::task::{Size, Task};
+use crate::meeting::codec::{Bound, WireSpan};
+use crate::meeting::estimator::Estimator;
+use crate::meeting::exchange::Shared;
+use crate::meeting::limits::{
+    BYTES_PER_ITEM, EAGER_CELLS, MAX_OPEN_SPANS, MAX_PARTS, MAX_QUEUED_SPANS, MIN_LOOKAHEAD_BYTES,
+    NEGLIGIBLE_DIFFERENCE, OWN_TEAMS_FIRST_FROM, SLICE_DIFFERENCE, URGENT_ASKS, URGENT_LEVELS,
+    WHOLE_TIER_DIFFERENCE,
+};
+use crate::meeting::message::{Ask, Message, SpanId, Step};
+use crate::meeting::schedule::{FairQueue, Work};
+use crate::meeting::{Failure, Host, Result};
+use crate::store::address::{self, Span, Spans, Tier};
+use crate::store::sums::{Sketch, Sum, Tally};
+
+pub struct Leader {
+    queue: FairQueue<Task>,
+    open: BTreeMap<SpanId, Open>,
+    urgent_asks: usize,
+    /// What had crossed when `expected_bytes` was last brought up to date.
+    bytes_accounted: u64,
+    /// The changes of agreement and the facts moved, when the queue last ran empty.
+    swept_at: (u64, u64),
+    has_finished: bool,
+}
+
+impl Leader {
+    /// Asks about the revoked members, the members, and all the rest.
+    pub fn begin(host: &Host, shared: &mut Shared) -> Result<Self> {
+        let mut leader = Self {
+            queue: FairQueue::new(&shared.salt),
+            open: BTreeMap::new(),
+            urgent_asks: 0,
+            bytes_accounted: 0,
+            swept_at: (0, 0),
+            has_finished: false,
+        };
+        let rest = Tier::RevokedSubkeys.span().start..Tier::Rest.span().end;
+        for span in [Tier::RevokedMembers.span(), Tier::Members.span(), rest] {
+            leader.ask(host, shared, Task::new(span, Step::Rest))?;
+        }
+        Ok(leader)
+    }
+
+    pub fn handle(&mut self, host: &Host, shared: &mut Shared, message: Message) -> Result<()> {
+        let (id, end) = match message {
+            Message::Contents(contents) => {
+                let (id, open) = (contents.id, self.asked(contents.id)?);
+                if open.task.level == 0 {
+                    shared.peer_facts = shared.peer_facts.saturating_add(contents.count);
+                }
+                (id, open.on_contents(host, shared, contents)?)
+            }
+            Message::Cells(id, cells) => {
+                (id, self.open.get_mut(&id).ok_or(Failure::OUT_OF_TURN)?.on_cells(host, shared, &cells)?)
+            }
+            Message::Parts { id, cuts, parts } => return self.on_parts(host, shared, id, &cuts.0, &parts.0),
+            Message::Served(id) => {
+                self.open.get_mut(&id).map(Open::on_served);
+                return Ok(());
+            }
+            Message::Finished if self.has_finished => {
+                shared.peer_has_finished = true;
+                return Ok(());
+            }
+            _ => return Err(Failure::OUT_OF_TURN),
+        };
+        end.map_or(Ok(()), |end| self.close(host, shared, id, end))
+    }
+
+    /// Concludes what can be, and starts what there is room for.
+    pub fn advance(&mut self, host: &Host, shared: &mut Shared) -> Result<()> {
+        self.account(shared);
+        let is_searching = self.is_searching_for_revocations();
+        for id in self.open.keys().copied().collect_vec() {
+            let ahead = self.bytes_ahead();
+            let Some(open) = self.open.get_mut(&id) else { continue };
+            if let State::Found(difference, _) = &open.state
+                && (!is_searching || difference.len() <= NEGLIGIBLE_DIFFERENCE)
+            {
+                let may_be_cut = open.task.level == 0 && difference.len() as u64 > OWN_TEAMS_FIRST_FROM;
+                let span = may_be_cut.then(|| open.task.span.clone());
+                open.start(id, shared, ahead);
+                span.map_or(Ok(()), |span| self.queue_own_teams(host, shared, &span))?;
+            }
+        }
+        let view = host.view()?;
+        for id in self.open.keys().copied().collect_vec() {
+            if let Some(end) =
+                self.open.get_mut(&id).map_or(Ok(None), |open| open.conclude(id, &view, shared))?
+            {
+                self.close(host, shared, id, end)?;
+            }
+        }
+        self.start_tasks(host, shared)?;
+        if self.open.is_empty() && !self.has_finished && !shared.progress.is_complete() {
+            self.sweep(shared);
+            self.start_tasks(host, shared)?;
+            if self.open.is_empty() {
+                self.has_finished = true;
+                shared.outgoing.push(Message::Finished);
+            }
+        }
+        Ok(())
+    }
+
+    fn asked(&mut self, id: SpanId) -> Result<&mut Open> {
+        self.open.get_mut(&id).filter(|open| matches!(open.state, State::Asked)).ok_or(Failure::OUT_OF_TURN)
+    }
+
+    fn start_tasks(&mut self, host: &Host, shared: &mut Shared) -> Result<()> {
+        while self.open.len() < MAX_OPEN_SPANS.into() {
+            let window = shared.outbox.window_bytes();
+            // Answers queue on the link like facts, and a revocation's next step would wait behind them.
+            let unanswered = self.open.values().filter(|open| open.is_unanswered());
+            if unanswered.map(|open| open.task.answer_bytes()).sum::<u64>() >= window {
+                break;
+            }
+            let has_room = self.bytes_ahead() < MIN_LOOKAHEAD_BYTES.max(3 * window);
+            let Some((flow, task)) = self.queue.pop(|task| has_room || task.is_small()) else { break };
+            let pieces = shared.progress.outside_full(&task.span);
+            let bytes = if shared.progress.covers(&task.span) {
+                0
+            } else if pieces != [task.span.clone()] {
+                pieces.into_iter().for_each(|span| self.push(Task { span, size: Size::default(), ..task }));
+                0
+            } else if self.divide_alone(host, shared, &task)? {
+                0
+            } else {
+                let bytes = task.expected_bytes();
+                self.ask(host, shared, task)?;
+                bytes
+            };
+            self.queue.charge(&flow, bytes);
+        }
+        Ok(())
+    }
+
+    fn ask(&mut self, host: &Host, shared: &mut Shared, task: Task) -> Result<()> {
+        let view = host.view()?;
+        let id = (0..MAX_OPEN_SPANS).find(|id| !self.open.contains_key(id)).expect("the caller saw room");
+        let is_first = task.level == 0;
+        let is_fine = task.size.difference > 0 || (is_first && task.tier() > Tier::Members);
+        let counters = if is_fine { Estimator::FINE } else { 2 * Estimator::ROUGH };
+        let cells = if is_first && task.is_urgent() { EAGER_CELLS } else { 0 };
+        let most = match (is_first, task.size.is_large) {
+            (true, _) => WHOLE_TIER_DIFFERENCE,
+            (_, true) => slice(shared),
+            // The estimates of its parts were rough.
+            (_, false) => 2 * slice(shared),
+        };
+        shared.outgoing.push(Message::Ask(Ask {
+            id,
+            span: WireSpan::of(&task.span),
+            estimator: Estimator::of(&view.sum(&task.span, &Tally::default())?, counters),
+            most: most as u16,
+            divide: task.must_divide(),
+            cells: if cells == 0 {
+                Vec::new()
+            } else {
+                view.sum(&task.span, &Sketch::empty(cells))?.to_bytes()
+            }
+            .into(),
+        }));
+        self.urgent_asks += usize::from(task.is_urgent());
+        self.open.insert(id, Open::new(task));
+        Ok(())
+    }
+
+    fn on_parts(
+        &mut self,
+        host: &Host,
+        shared: &mut Shared,
+        id: SpanId,
+        bounds: &[Bound],
+        theirs: &[Estimator],
+    ) -> Result<()> {
+        let mut task = self.asked(id)?.task.clone();
+        self.open.remove(&id);
+        let mut cuts: Vec<Vec<u8>> = Vec::new();
+        for bound in bounds.iter().take(2 * MAX_PARTS) {
+            cuts.push(bound.resolve(cuts.last().unwrap_or(&task.span.start))?);
+        }
+        if theirs.len() != cuts.len() + 1 || cuts.last().is_some_and(|last| *last >= task.span.end) {
+            return Err(Failure::Protocol("its parts do not make up the span"));
+        }
+        if task.level == 0 {
+            shared.peer_facts =
+                theirs.iter().map(Estimator::count).fold(shared.peer_facts, u64::saturating_add);
+            self.queue_own_teams(host, shared, &task.span)?;
+        }
+        let (view, slice) = (host.view()?, slice(shared));
+        let mut parts = Vec::new();
+        for (span, theirs) in super::parts(&task.span, &cuts).into_iter().zip(theirs) {
+            let mine = view.sum(&span, &Tally::default())?;
+            let difference = theirs.difference(&mine);
+            let size =
+                Size { mine: mine.count, theirs: theirs.count(), difference, is_large: difference > slice };
+            parts.push((span, size));
+        }
+        // Where the sums have misled, each part that differs stands alone and the others are at least quartered.
+        let (is_suspect, quarter) = (task.must_divide(), parts.len().div_ceil(4));
+        let fits = |size: Size, count| match is_suspect {
+            true => size.difference == 0 && count <= quarter,
+            false => size.difference <= slice,
+        };
+        task.level = task.level.saturating_add(1);
+        self.push_parts(shared, task.divide(parts, fits));
+        Ok(())
+    }
+
+    /// Divides a span of which most lies on this side. The follower could not: it does not know those children.
+    fn divide_alone(&mut self, host: &Host, shared: &mut Shared, task: &Task) -> Result<bool> {
+        let (Size { mine, theirs, .. }, slice) = (task.size, slice(shared));
+        if !task.size.is_large || mine <= 2 * theirs {
+            return Ok(false);
+        }
+        let view = host.view()?;
+        let cuts = super::cuts(&view, &task.span)?;
+        if cuts.is_empty() {
+            return Ok(false);
+        }
+        let mut parts = Vec::new();
+        for span in super::parts(&task.span, &cuts) {
+            let mine = view.sum(&span, &Tally::default())?.count;
+            let difference = mine.saturating_sub(theirs);
+            parts.push((span, Size { mine, theirs, difference, is_large: difference > slice }));
+        }
+        self.push_parts(shared, task.divide(parts, |size, _| size.mine <= theirs + slice));
+        Ok(true)
+    }
+
+    fn push_parts(&mut self, shared: &mut Shared, tasks: Vec<Task>) {
+        // Several slices of revoked members under one sponsor: those that matter may be in any of them.
+        let heavy = tasks.iter().filter(|task| task.is_urgent() && (task.size.is_large || !task.is_small()));
+        for sponsor in heavy.map(|task| address::subtree_around(&task.span)).duplicates() {
+            if shared.probes.start(&sponsor) {
+                shared.outgoing.push(Message::Crowded(sponsor));
+            }
+        }
+        tasks.into_iter().for_each(|task| self.push(task));
+    }
+
+    fn push(&mut self, task: Task) {
+        self.queue.push(task.step, &address::subtree_around(&task.span), task);
+        if self.queue.len() > MAX_QUEUED_SPANS {
+            self.queue.evict();
+        }
+    }
+
+    /// `span` may not be agreed before the link goes, so what the two devices' own teams need of it goes apart.
+    fn queue_own_teams(&mut self, host: &Host, shared: &Shared, span: &Span) -> Result<()> {
+        let trust = host.ledger.trust()?;
+        let mut needed = Spans::new();
+        for key in [&host.link_key.owner()].into_iter().chain(shared.peer.last()) {
+            needed.extend(
+                trust.basis_of_own_teams(key)?.iter().filter_map(|part| address::overlap(part, span)),
+            );
+        }
+        needed.into_iter().for_each(|span| self.push(Task { level: 1, ..Task::new(span, Step::OwnTeams) }));
+        Ok(())
+    }
+
+    fn close(&mut self, host: &Host, shared: &mut Shared, id: SpanId, end: End) -> Result<()> {
+        let Some(Open { task, .. }) = self.open.remove(&id) else { return Ok(()) };
+        shared.outbox.cancel(id);
+        let failures = match end {
+            End::Agreed { peer_vouches } => {
+                let vouches = host.vouches_for(&host.view()?);
+                shared.outgoing.push(Message::Agreed { span: WireSpan::of(&task.span), vouches });
+                shared.progress.agree(task.span, peer_vouches);
+                return Ok(());
+            }
+            End::GivenUp => return Ok(()),
+            End::Failed if shared.progress.outside_full(&task.span) != [task.span.clone()] => task.failures,
+            End::Failed => task.failures.saturating_add(1),
+            End::MustDivide => Task::FAILURES_TO_DIVIDE,
+        };
+        self.push(Task { failures, level: task.level.saturating_add(1), size: Size::default(), ..task });
+        Ok(())
+    }
+
+    /// Queues again whatever was dropped or given up, if anything has changed since the last time.
+    fn sweep(&mut self, shared: &mut Shared) {
+        let (changes, facts) = (shared.progress.changes, shared.inbox.facts + shared.outbox.facts_taken());
+        let (changes_before, facts_before) = std::mem::replace(&mut self.swept_at, (changes, facts));
+        if facts - facts_before > MAX_QUEUED_SPANS as u64 * 256 {
+            shared.progress.forget_full();
+            shared.outbox.forget_full();
+        }
+        if (changes, facts) != (changes_before, facts_before) {
+            for span in shared.progress.open_spans() {
+                self.push(Task { level: 1, ..Task::new(span, Step::Rest) });
+            }
+        }
+    }
+
+    /// Whether other facts should stay off the link, where each next step of the search would wait behind them.
+    fn is_searching_for_revocations(&self) -> bool {
+        let is_step = |open: &Open| open.task.is_urgent() && open.task.level <= URGENT_LEVELS;
+        self.urgent_asks <= URGENT_ASKS
+            && self.open.values().any(|open| open.is_unanswered() && is_step(open))
+    }
+
+    fn bytes_ahead(&self) -> u64 {
+        self.open.values().map(|open| open.expected_bytes).sum()
+    }
+
+    /// Takes what has crossed off what is expected, whichever span it was for. So spans start at the link's own
+    /// rate, even while one that has huge facts is slow to end.
+    fn account(&mut self, shared: &Shared) {
+        let mut crossed =
+            shared.bytes_on_link() - std::mem::replace(&mut self.bytes_accounted, shared.bytes_on_link());
+        for open in self.open.values_mut().filter(|open| matches!(open.state, State::Moving(_))) {
+            let part = crossed.min(open.expected_bytes);
+            open.expected_bytes -= part;
+            crossed -= part;
+        }
+    }
+}
+
+/// How many differing items make one slice on this link.
+fn slice(shared: &Shared) -> u64 {
+    (shared.outbox.window_bytes() / BYTES_PER_ITEM).clamp(*SLICE_DIFFERENCE.start(), *SLICE_DIFFERENCE.end())
+}

@@ -1,0 +1,173 @@
+//! One span, from the leader's question until it is agreed or has failed.
+//!
+//! Agreement is an equation, not a state: the leader's digest, less what it sent, plus what it got, must be the
+//! digest that the follower had when it answered. So facts that arrive from other meetings meanwhile do no harm.
+
+use super::difference::{self, Difference};
+use super::task::Task;
+use crate::meeting::codec::{List, Short};
+use crate::meeting::exchange::Shared;
+use crate::meeting::limits::{BYTES_PER_ITEM, MAX_LIST, MIN_LOOKAHEAD_BYTES};
+use crate::meeting::message::{Contents, Items, Message, SpanId};
+use crate::meeting::schedule::Work;
+use crate::meeting::{Failure, Host, Result};
+use crate::store::sums::{Digest, Sketch, Sum};
+use crate::store::{Position, View};
+
+pub struct Open {
+    pub task: Task,
+    /// How much is still expected to cross for it.
+    pub expected_bytes: u64,
+    pub state: State,
+}
+
+pub enum State {
+    Asked,
+    /// The sketch had too few cells, and more are asked for.
+    Short(Contents),
+    /// The difference is known, and waits for its turn on the link.
+    Found(Difference, Equation),
+    Moving(Moving),
+}
+
+pub struct Equation {
+    /// The leader's digest, so far.
+    digest: Digest,
+    theirs: [u8; 16],
+    peer_vouches: bool,
+    /// The follower listed its items, so dividing further cannot help.
+    was_listed: bool,
+}
+
+pub struct Moving {
+    equation: Equation,
+    /// The follower's items that are not in the digest yet, as of this end of the log.
+    awaited: Vec<Short>,
+    looked_at: Option<Position>,
+    is_served: bool,
+    has_moved_facts: bool,
+    /// When so many bytes have crossed in the whole meeting, this is taking far longer than its items should.
+    overdue_at: u64,
+}
+
+/// How a span ended.
+pub enum End {
+    Agreed {
+        peer_vouches: bool,
+    },
+    /// It may succeed if it is asked about again.
+    Failed,
+    /// Only its parts can succeed, or succeed soon.
+    MustDivide,
+    GivenUp,
+}
+
+impl Open {
+    pub fn new(task: Task) -> Self {
+        Self { expected_bytes: task.expected_bytes(), task, state: State::Asked }
+    }
+
+    pub fn is_unanswered(&self) -> bool {
+        matches!(self.state, State::Asked | State::Short(_))
+    }
+
+    pub fn on_contents(
+        &mut self,
+        host: &Host,
+        shared: &mut Shared,
+        contents: Contents,
+    ) -> Result<Option<End>> {
+        let (view, span) = (host.view()?, &self.task.span);
+        let difference = match &contents.items {
+            Items::Listed(theirs) => Difference::from_list(&view, span, &theirs.0, MAX_LIST)?,
+            Items::Sketched(cells) => {
+                let theirs = Sketch::from_bytes(cells).ok_or(Failure::Protocol("a sketch is malformed"))?;
+                Difference::from_sketch(&view, span, &theirs)?
+            }
+        };
+        let was_listed = matches!(contents.items, Items::Listed(_));
+        match difference {
+            Some(difference) => {
+                let mut digest = view.sum(span, &Digest::default())?;
+                difference.mine.iter().for_each(|item| digest.remove(&item.id));
+                let (theirs, peer_vouches) = (contents.fingerprint, contents.vouches);
+                self.expected_bytes = difference.len() as u64 * BYTES_PER_ITEM;
+                self.state = State::Found(difference, Equation { digest, theirs, peer_vouches, was_listed });
+            }
+            // If the sketch is jammed, more cells would only cost a revocation more round trips.
+            None if was_listed || self.task.is_urgent() => return Ok(Some(End::MustDivide)),
+            None => {
+                shared.outgoing.push(Message::More(contents.id));
+                self.state = State::Short(contents);
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn on_cells(&mut self, host: &Host, shared: &mut Shared, more: &[u8]) -> Result<Option<End>> {
+        let State::Short(mut contents) = std::mem::replace(&mut self.state, State::Asked) else {
+            return Err(Failure::OUT_OF_TURN);
+        };
+        match &mut contents.items {
+            Items::Sketched(cells) if !more.is_empty() => cells.extend(more),
+            _ => return Ok(Some(End::MustDivide)),
+        }
+        self.on_contents(host, shared, contents)
+    }
+
+    pub fn on_served(&mut self) {
+        if let State::Moving(moving) = &mut self.state {
+            (moving.is_served, moving.looked_at) = (true, None);
+        }
+    }
+
+    /// Sets a difference that was found moving, behind `ahead` bytes that are expected for all spans.
+    pub fn start(&mut self, id: SpanId, shared: &mut Shared, ahead: u64) {
+        let State::Found(difference, equation) = std::mem::replace(&mut self.state, State::Asked) else {
+            return;
+        };
+        let (step, has_moved_facts) = (self.task.step, difference.len() > 0);
+        let Difference { mine, missing, cut_off } = difference;
+        let is_served = missing.is_empty();
+        if !is_served {
+            shared.outgoing.push(Message::Want { id, step, items: List(missing.clone()) });
+        }
+        shared.outbox.push(Some(id), step, mine);
+        let overdue_at = shared.bytes_on_link() + 2 * ahead + MIN_LOOKAHEAD_BYTES;
+        let awaited = [missing, cut_off].concat();
+        let moving = Moving { equation, awaited, looked_at: None, is_served, has_moved_facts, overdue_at };
+        self.state = State::Moving(moving);
+    }
+
+    /// How it has ended, if it has.
+    pub fn conclude(&mut self, id: SpanId, view: &View, shared: &Shared) -> Result<Option<End>> {
+        let State::Moving(moving) = &mut self.state else { return Ok(None) };
+        if moving.looked_at.replace(view.end()) != Some(view.end()) {
+            while let Some(short) = moving.awaited.last() {
+                let arrived = difference::held(view, &self.task.span, short)?;
+                if arrived.is_empty() {
+                    break;
+                }
+                arrived.iter().for_each(|item| moving.equation.digest.insert(&item.id));
+                moving.awaited.pop();
+            }
+        }
+        let Equation { digest, theirs, peer_vouches, was_listed } = &moving.equation;
+        let is_last_resort = *was_listed && self.task.must_divide();
+        let has_all = moving.awaited.is_empty();
+        let Some(sent_all) = shared.outbox.delivered(id).filter(|_| has_all || moving.is_served) else {
+            // A few huge facts must not keep the rest of a span from being agreed.
+            let is_overdue = shared.bytes_on_link() > moving.overdue_at && !is_last_resort;
+            return Ok(is_overdue.then_some(End::MustDivide));
+        };
+        Ok(Some(if has_all && sent_all && digest.fingerprint(&shared.salt) == *theirs {
+            End::Agreed { peer_vouches: *peer_vouches }
+        } else if is_last_resort || shared.progress.is_disk_full {
+            End::GivenUp
+        } else if moving.has_moved_facts {
+            End::Failed
+        } else {
+            End::MustDivide
+        }))
+    }
+}

@@ -1,0 +1,210 @@
+//! The fair scheduler: start-time fair queueing, at every level of the tree.
+//!
+//! The leader's spans and each side's facts both wait here. Every subtree gets an equal share of its sponsor's
+//! bytes, however many keys it has and however much it has queued. So a flood needs no name: it is a subtree that
+//! is still queued when the link goes.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+
+use super::limits::URGENT_CREDIT_BYTES;
+use super::message::Step;
+use crate::fact::Key;
+
+/// Within one key's own work, the least goes first.
+pub trait Work: Ord {
+    /// Whether it is about revoked admins and devices.
+    fn is_urgent(&self) -> bool;
+}
+
+/// The way down the tree to one key's own work.
+pub struct Flow(Vec<u64>);
+
+pub struct FairQueue<T> {
+    root: Node<T>,
+    /// Breaks ties differently in each meeting, so that no key can be ground to go first every time.
+    salt: u64,
+}
+
+struct Node<T> {
+    /// The work below it, and how much of that is urgent.
+    len: usize,
+    urgent: usize,
+    /// Bytes, on its parent's clock.
+    served: u64,
+    /// Where a child starts that was idle. It cannot save up a share that it did not use.
+    clock: u64,
+    children: BTreeMap<u64, Node<T>>,
+    /// Only in a leaf.
+    work: BTreeSet<T>,
+}
+
+impl<T: Work> FairQueue<T> {
+    pub fn new(salt: &[u8; 32]) -> Self {
+        Self { root: Node::new(), salt: u64::from_le_bytes(salt.as_chunks().0[0]) }
+    }
+
+    pub fn len(&self) -> usize {
+        self.root.len
+    }
+
+    pub fn push(&mut self, step: Step, chain: &[Key], work: T) {
+        let below = chain.iter().map(|key| (u64::from_le_bytes(key.0.as_chunks().0[0]) ^ self.salt) | 1);
+        let flow: Vec<u64> = [step as u64].into_iter().chain(below).chain([0]).collect();
+        self.root.push(&flow, work);
+    }
+
+    /// The next work of the least served subtree, among those whose next work `may_start`.
+    pub fn pop(&mut self, may_start: impl Fn(&T) -> bool) -> Option<(Flow, T)> {
+        let mut flow = Vec::new();
+        let work = self.root.pop(&may_start, &mut flow)?;
+        flow.reverse();
+        Some((Flow(flow), work))
+    }
+
+    pub fn charge(&mut self, Flow(flow): &Flow, bytes: u64) {
+        self.root.charge(flow, bytes);
+    }
+
+    /// Drops the last work of the subtree that has the most.
+    pub fn evict(&mut self) {
+        self.root.evict();
+    }
+}
+
+impl<T: Work> Node<T> {
+    fn new() -> Self {
+        Self { len: 0, urgent: 0, served: 0, clock: 0, children: BTreeMap::new(), work: BTreeSet::new() }
+    }
+
+    fn push(&mut self, flow: &[u64], work: T) -> bool {
+        let is_urgent = work.is_urgent();
+        let is_new = match flow.split_first() {
+            None => self.work.insert(work),
+            Some((id, below)) => {
+                let child = self.children.entry(*id).or_insert_with(Self::new);
+                if child.len == 0 {
+                    child.served = child.served.max(self.clock);
+                }
+                child.push(below, work)
+            }
+        };
+        self.len += usize::from(is_new);
+        self.urgent += usize::from(is_new && is_urgent);
+        is_new
+    }
+
+    fn pop(&mut self, may_start: &impl Fn(&T) -> bool, flow: &mut Vec<u64>) -> Option<T> {
+        if self.work.first().is_some_and(may_start) {
+            return self.work.pop_first().inspect(|work| self.forget(work));
+        }
+        let busy = || self.children.iter().filter(|(_, child)| child.len > 0);
+        let least = busy().map(|(_, child)| child.served).min()?;
+        let mut turns: BinaryHeap<_> = busy().map(|(id, child)| Reverse((child.turn(), *id))).collect();
+        while let Some(Reverse((_, id))) = turns.pop() {
+            if let Some(work) = self.children.get_mut(&id)?.pop(may_start, flow) {
+                self.clock = self.clock.max(least);
+                self.forget(&work);
+                flow.push(id);
+                return Some(work);
+            }
+        }
+        None
+    }
+
+    fn turn(&self) -> u64 {
+        self.served + if self.urgent > 0 { 0 } else { URGENT_CREDIT_BYTES }
+    }
+
+    fn charge(&mut self, flow: &[u64], bytes: u64) {
+        // Idle children are remembered only so that they do not start afresh at every pause.
+        const IDLE_KEPT: usize = 32;
+        self.served += bytes;
+        if let Some((id, below)) = flow.split_first()
+            && let Some(child) = self.children.get_mut(id)
+        {
+            child.charge(below, bytes);
+        }
+        if self.len == 0 || self.children.len() > 2 * self.len + IDLE_KEPT {
+            self.children.retain(|_, child| child.len > 0);
+        }
+    }
+
+    fn evict(&mut self) -> Option<T> {
+        let evicted = match self.children.values_mut().max_by_key(|child| child.len) {
+            Some(child) => child.evict(),
+            None => self.work.pop_last(),
+        };
+        self.children.retain(|_, child| child.len > 0);
+        evicted.inspect(|work| self.forget(work))
+    }
+
+    fn forget(&mut self, work: &T) {
+        self.len -= 1;
+        self.urgent -= usize::from(work.is_urgent());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether it is ordinary, who it belongs to, and a serial number.
+    impl Work for (bool, char, u32) {
+        fn is_urgent(&self) -> bool {
+            !self.0
+        }
+    }
+
+    fn key(number: u32) -> Key {
+        Key(crate::fact::FactId::of(&number.to_le_bytes()).0)
+    }
+
+    fn serve(queue: &mut FairQueue<(bool, char, u32)>, turns: usize, bytes: u64) -> String {
+        let turn = |_| {
+            let (flow, (_, owner, _)) = queue.pop(|_| true).unwrap();
+            queue.charge(&flow, bytes);
+            owner
+        };
+        (0..turns).map(turn).collect()
+    }
+
+    #[test]
+    fn many_keys_under_one_sponsor_get_one_share() {
+        let mut queue = FairQueue::new(&[7; 32]);
+        for number in 0..500 {
+            queue.push(Step::Rest, &[key(0), key(10 + number)], (true, 't', number));
+            queue.push(Step::Rest, &[key(1)], (true, 'h', number));
+        }
+        assert_eq!(serve(&mut queue, 100, 100).matches('h').count(), 50);
+    }
+
+    #[test]
+    fn a_latecomer_gets_its_share_and_no_more() {
+        let mut queue = FairQueue::new(&[7; 32]);
+        (0..500).for_each(|number| queue.push(Step::Rest, &[key(0)], (true, 'e', number)));
+        serve(&mut queue, 200, 100);
+        (0..500).for_each(|number| queue.push(Step::Rest, &[key(1)], (true, 'l', number)));
+        assert!((49..=51).contains(&serve(&mut queue, 100, 100).matches('l').count()));
+    }
+
+    #[test]
+    fn urgent_work_has_a_bounded_head_start() {
+        let mut queue = FairQueue::new(&[7; 32]);
+        for number in 0..500 {
+            queue.push(Step::Rest, &[key(0)], (false, 'u', number));
+            queue.push(Step::Rest, &[key(1)], (true, 'o', number));
+        }
+        assert_eq!(serve(&mut queue, 16, URGENT_CREDIT_BYTES / 16), "u".repeat(16));
+        assert_eq!(serve(&mut queue, 100, 100).matches('o').count(), 50);
+    }
+
+    #[test]
+    fn eviction_falls_on_the_fullest_subtree() {
+        let mut queue = FairQueue::new(&[7; 32]);
+        queue.push(Step::Rest, &[key(1)], (true, 'h', 0));
+        (0..50).for_each(|number| queue.push(Step::Rest, &[key(0), key(10 + number)], (true, 't', number)));
+        (0..49).for_each(|_| queue.evict());
+        assert_eq!(serve(&mut queue, 2, 100).matches('h').count(), 1);
+    }
+}

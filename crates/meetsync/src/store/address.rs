@@ -1,0 +1,160 @@
+//! The items that two devices reconcile, and the order in which they are filed.
+//!
+//! An **item** is a live fact, or a **mark** that says that the key of a live enrollment is revoked. A mark lies
+//! beside that enrollment, under the sponsor, whoever signed the revocation. So it lies above all that the key
+//! signed, and two devices that hold different revocations of one key have the same mark.
+//!
+//! An item's **address** is its tier, its chain, its class, a field to sort by, and its id. Within a tier every
+//! subtree is therefore one range of addresses, the same on every device.
+
+use std::ops::Range;
+
+use super::index::entry::successor;
+use super::subtree::{Subtree, split_chain};
+use crate::fact::{Body, Fact, FactId, Key, Role, Scope};
+
+pub type Address = Vec<u8>;
+/// The items whose addresses lie between two byte strings.
+pub type Span = Range<Address>;
+/// A union of spans. It takes no empty one.
+pub type Spans = rangemap::RangeSet<Address>;
+
+/// Enough of a key to keep its slot apart from nearly all others. A span that holds too much does no harm.
+const SLOT_BYTES: usize = 4;
+
+/// The first byte of an address, most important first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Tier {
+    /// The marks of roots, admins and devices.
+    RevokedMembers,
+    /// The enrollments of admins and devices.
+    Members,
+    RevokedSubkeys,
+    Rest,
+}
+
+/// The byte after the chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Class {
+    Admin,
+    Device,
+    Roster,
+    Subkey,
+    /// Revocations, which have done their work as marks, and facts of unknown kinds.
+    Other,
+}
+
+impl Tier {
+    pub const ALL: [Self; 4] = [Self::RevokedMembers, Self::Members, Self::RevokedSubkeys, Self::Rest];
+
+    /// The tier in which an address or a bound lies.
+    pub fn of(address: &[u8]) -> Self {
+        Self::ALL.get(address.first().map_or(0, |byte| usize::from(*byte))).copied().unwrap_or(Self::Rest)
+    }
+
+    pub fn of_mark(role: Role) -> Self {
+        if role == Role::Subkey { Self::RevokedSubkeys } else { Self::RevokedMembers }
+    }
+
+    pub fn of_enrollment(role: Role) -> Self {
+        if role == Role::Subkey { Self::Rest } else { Self::Members }
+    }
+
+    pub fn holds_marks(self) -> bool {
+        matches!(self, Self::RevokedMembers | Self::RevokedSubkeys)
+    }
+
+    pub fn span(self) -> Span {
+        self.subtree(&Subtree::default())
+    }
+
+    pub fn subtree(self, subtree: &Subtree) -> Span {
+        starting_with([&[self as u8][..], &subtree.path().0].concat())
+    }
+
+    /// The slots in which `sponsor` has enrolled keys in one role.
+    pub fn slots(self, sponsor: &Subtree, role: Role) -> Span {
+        starting_with(self.class(sponsor, role.into()))
+    }
+
+    pub fn slot(self, sponsor: &Subtree, role: Role, key: &Key) -> Span {
+        starting_with([&self.class(sponsor, role.into()), &key.0[..SLOT_BYTES]].concat())
+    }
+
+    fn class(self, chain: &Subtree, class: Class) -> Address {
+        [&[self as u8][..], &chain.own_path().0, &[class as u8]].concat()
+    }
+}
+
+impl From<Role> for Class {
+    fn from(role: Role) -> Self {
+        match role {
+            Role::Admin => Self::Admin,
+            Role::Device => Self::Device,
+            Role::Subkey => Self::Subkey,
+        }
+    }
+}
+
+/// Every item.
+pub fn everything() -> Span {
+    Tier::RevokedMembers.span().start..Tier::Rest.span().end
+}
+
+/// The rosters of `team` that the last key of `signer` signed, from version `lowest` up.
+pub fn rosters(signer: &Subtree, team: &Scope, lowest: u64) -> Span {
+    roster_prefix(signer, team, u64::MAX)..successor(&roster_prefix(signer, team, lowest))
+}
+
+/// What two spans have in common, if anything.
+pub fn overlap(a: &Span, b: &Span) -> Option<Span> {
+    let (start, end) = ((&a.start).max(&b.start), (&a.end).min(&b.end));
+    (start < end).then(|| start.clone()..end.clone())
+}
+
+/// The chain with which an address begins.
+pub fn chain_at(address: &[u8]) -> Subtree {
+    split_chain(address.get(1..).unwrap_or_default()).0
+}
+
+/// The narrowest subtree that holds all of `span`.
+pub fn subtree_around(span: &Span) -> Subtree {
+    let (tier, chain) = (Tier::of(&span.start), chain_at(&span.start));
+    let mut subtrees = (1..=chain.len()).rev().map(|depth| chain.up_to(depth));
+    subtrees.find(|subtree| span.end <= tier.subtree(subtree).end).unwrap_or_default()
+}
+
+/// The id of the mark that `key`, enrolled in `role` by the last key of `sponsor`, is revoked.
+pub fn mark_id(sponsor: &[Key], role: Role, key: &Key) -> FactId {
+    let mut hasher = blake3::Hasher::new_keyed(b"meetsync 2: a key is revoked....");
+    hasher.update(&[role as u8]);
+    for key in sponsor.iter().chain([key]) {
+        hasher.update(&key.0);
+    }
+    FactId(hasher.finalize().into())
+}
+
+pub(super) fn of_mark(sponsor: &Subtree, role: Role, key: &Key, id: &FactId) -> Address {
+    [&Tier::of_mark(role).slot(sponsor, role, key).start, &id.0[..]].concat()
+}
+
+pub(super) fn of_fact(chain: &Subtree, fact: &Fact) -> Address {
+    let mut address = match fact.body() {
+        Body::Enrollment(body) => Tier::of_enrollment(body.role).slot(chain, body.role, &body.key).start,
+        Body::Roster(body) => roster_prefix(chain, &body.team, body.version),
+        _ => Tier::Rest.class(chain, Class::Other),
+    };
+    address.extend(fact.id().0);
+    address
+}
+
+/// No scope holds a zero byte. The highest version comes first.
+fn roster_prefix(signer: &Subtree, team: &Scope, version: u64) -> Address {
+    let class = Tier::Rest.class(signer, Class::Roster);
+    [&class, team.as_str().as_bytes(), &[0], &(!version).to_be_bytes()].concat()
+}
+
+pub(super) fn starting_with(prefix: Address) -> Span {
+    let end = successor(&prefix);
+    prefix..end
+}

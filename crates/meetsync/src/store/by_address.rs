@@ -1,0 +1,162 @@
+//! Summing, listing and dividing the items of a span, as a meeting does.
+
+use itertools::Itertools;
+
+use super::address::{self, Address, Span, Tier, overlap};
+use super::error::Result;
+use super::index::entry::{Entry, ID_BYTES, Posting, State, Table, successor};
+use super::log::{Position, Record};
+use super::subtree::{STEP_BYTES, Subtree, split_chain};
+use super::sums::{Sum, Tally};
+use super::view::View;
+use crate::fact::{FactId, Role};
+
+/// A subtree with more children than this is divided by the first byte of their keys.
+const MAX_CHILDREN: usize = 256;
+
+#[derive(Clone, Debug)]
+pub struct Item {
+    pub id: FactId,
+    pub address: Address,
+    /// The fact. For a mark, an enrollment of its slot, or for that of a root, a revocation.
+    pub at: Position,
+}
+
+impl View {
+    /// The sum over the items of `span`. `empty` says which sum, and of what size.
+    pub fn sum<S: Sum>(&self, span: &Span, empty: &S) -> Result<S> {
+        let (mut sum, mut dead) = (empty.clone(), empty.clone());
+        for tier in Tier::ALL {
+            match overlap(span, &tier.span()) {
+                Some(part) if part == tier.span() => sum.add(S::of(&self.totals[tier as usize])),
+                Some(part) => self.index.add_to(&mut sum, &part, empty)?,
+                None => {}
+            }
+        }
+        for part in self.backlog.retiring.overlapping(span).filter_map(|cut_off| overlap(span, cut_off)) {
+            self.index.add_to(&mut dead, &part, empty)?;
+        }
+        sum.subtract(&dead);
+        Ok(sum)
+    }
+
+    /// What the facts of a subtree count against its allowance, those that are cut off included.
+    pub fn cost_of_subtree(&self, subtree: &Subtree) -> Result<u64> {
+        let mut tally = Tally::default();
+        for tier in [Tier::Members, Tier::Rest] {
+            self.index.add_to(&mut tally, &tier.subtree(subtree), &Tally::default())?;
+        }
+        Ok(tally.cost)
+    }
+
+    /// The first items of `span`, in order. A subtree that is cut off takes one step, whatever is in it.
+    pub fn items(&self, span: &Span, most: usize) -> Result<Vec<Item>> {
+        let mut items = Vec::new();
+        for live in self.backlog.retiring.gaps(span) {
+            let mut scan = self.index.scan_items(&live.start)?;
+            while let Some((address, posting)) = scan.entry().and_then(Posting::parse)
+                && *address < *live.end
+                && items.len() < most
+            {
+                if posting.state == State::Live {
+                    items.push(Item { id: posting.id, address: address.to_vec(), at: posting.at });
+                    scan.advance()?;
+                    continue;
+                }
+                let chain = address::chain_at(address);
+                let next = match self.first_revoked(&chain)? {
+                    Some(cut) => Tier::of(address).subtree(&chain.up_to(cut + 1)).end,
+                    None => successor(address),
+                };
+                scan.skip_to(&Entry::item(&next))?;
+            }
+        }
+        Ok(items)
+    }
+
+    /// The items whose ids begin with `short`, and those that have been cut off since. There is nearly always one
+    /// at most: five would take 2^51 tries to make.
+    pub fn items_named(&self, short: &[u8; 8]) -> Result<Vec<Item>> {
+        const MOST: usize = 4;
+        let mut items = Vec::new();
+        for record in self.listed(Entry::of(Table::Ids).bytes(&short[..ID_BYTES]))? {
+            let Record { fact, at, .. } = record?;
+            if fact.id().0.starts_with(short) {
+                items.push(Item {
+                    id: fact.id(),
+                    address: address::of_fact(&self.chain_of(&fact)?, &fact),
+                    at,
+                });
+            } else if let Some(key) = fact.subject() {
+                let (sponsor, role) = match fact.as_enrollment() {
+                    Some(enrollment) => (self.chain_of(&fact)?, enrollment.role),
+                    None => (Subtree::default(), Role::Admin),
+                };
+                let id = address::mark_id(&sponsor, role, &key);
+                if id.0.starts_with(short) {
+                    items.push(Item { id, address: address::of_mark(&sponsor, role, &key, &id), at });
+                }
+            }
+            if items.len() == MOST {
+                break;
+            }
+        }
+        Ok(items)
+    }
+
+    /// Where to cut `span` into parts, in order. In each tier it goes down to the first subtree in which the items
+    /// lie under several children, and cuts between those, about `most` times.
+    pub fn cuts(&self, span: &Span, most: usize) -> Result<Vec<Address>> {
+        let mut cuts = Vec::new();
+        for part in Tier::ALL.iter().filter_map(|tier| overlap(span, &tier.span())) {
+            let mut prefix = vec![Tier::of(&part.start) as u8];
+            let mut branches = self.branches(&part, &prefix)?;
+            while let [only] = &branches[..]
+                && only.len() > prefix.len()
+            {
+                prefix = only.clone();
+                branches = self.branches(&part, &prefix)?;
+            }
+            let stride = branches.len().div_ceil(most).max(1);
+            let between = branches.array_windows().skip(stride - 1).step_by(stride);
+            cuts.extend(between.map(|[before, after]| shortest_above(before, after)));
+            cuts.extend([part.start, successor(&prefix), prefix]);
+        }
+        Ok(cuts.into_iter().filter(|cut| span.start < *cut && *cut < span.end).sorted().dedup().collect())
+    }
+
+    /// The ways in which the addresses of `span` go on after `prefix`: by child if they can, else by a byte.
+    fn branches(&self, span: &Span, prefix: &[u8]) -> Result<Vec<Address>> {
+        let is_subtree = split_chain(&prefix[1..]).1.is_empty();
+        let by_child = if is_subtree { self.branches_by(span, prefix, STEP_BYTES)? } else { Vec::new() };
+        if (1..=MAX_CHILDREN).contains(&by_child.len()) {
+            return Ok(by_child);
+        }
+        self.branches_by(span, prefix, if is_subtree { 2 } else { 1 })
+    }
+
+    fn branches_by(&self, span: &Span, prefix: &[u8], width: usize) -> Result<Vec<Address>> {
+        let Some(within) = overlap(span, &address::starting_with(prefix.to_vec())) else {
+            return Ok(Vec::new());
+        };
+        let mut scan = self.index.scan_items(&within.start)?;
+        let mut branches = Vec::new();
+        while let Some((address, _)) = scan.entry().and_then(Posting::parse)
+            && *address < *within.end
+            && branches.len() <= MAX_CHILDREN
+        {
+            // A key's own items are one branch, and begin with a zero.
+            let width = if address.get(prefix.len()) == Some(&0) { 1 } else { width };
+            let branch = address[..address.len().min(prefix.len() + width)].to_vec();
+            scan.skip_to(&Entry::item(&successor(&branch)))?;
+            branches.push(branch);
+        }
+        Ok(branches)
+    }
+}
+
+/// The shortest prefix of `after` that is above all that begins with `before`.
+fn shortest_above(before: &[u8], after: &[u8]) -> Address {
+    let shared = before.iter().zip(after).take_while(|(a, b)| a == b).count();
+    after[..after.len().min(shared + 1)].to_vec()
+}

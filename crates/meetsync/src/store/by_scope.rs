@@ -1,0 +1,38 @@
+//! Looking admins up by their scope.
+
+use super::error::{Result, damaged};
+use super::index::entry::{Entry, Table, successor};
+use super::subtree::{Subtree, own_chain};
+use super::view::View;
+use crate::fact::Scope;
+
+/// Where a walk over admins goes next.
+pub enum Onward {
+    Next,
+    /// Past all that lies below so many keys of the present admin's chain.
+    Past(usize),
+    Stop,
+}
+
+impl View {
+    /// Visits the subtrees of the admins whose scope is exactly `scope`, live or not. No root is among them.
+    pub fn visit_admins(
+        &self,
+        scope: &Scope,
+        mut visit: impl FnMut(&Subtree) -> Result<Onward>,
+    ) -> Result<()> {
+        let admins = Entry::of(Table::Admins).team(scope);
+        let mut scan = self.index.scan(&admins)?;
+        while let Some((fields, _)) = scan.rest() {
+            let found = own_chain(fields).ok_or_else(|| damaged("an index entry is malformed"));
+            let (subtree, _) = self.shared.health.watch(found)?;
+            let passed = match visit(&subtree)? {
+                Onward::Next => subtree.own_path(),
+                Onward::Past(depth) => subtree.up_to(depth).path(),
+                Onward::Stop => break,
+            };
+            scan.skip_to(&successor(&admins.clone().bytes(&passed.0)))?;
+        }
+        Ok(())
+    }
+}
