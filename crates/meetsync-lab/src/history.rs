@@ -24,6 +24,9 @@ pub struct Record {
     pub seen: Seen,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub learnt: Vec<Learnt>,
+    /// Taken before a disk is wiped or restored, and at the end of the run.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub flood_bytes: Vec<FloodBytes>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub violations: Vec<String>,
 }
@@ -72,6 +75,15 @@ pub struct Learnt {
     pub at_ms: f64,
 }
 
+/// How much of a flooder's junk a node holds that it took from peers, in the facts' own bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FloodBytes {
+    pub flooder: String,
+    pub node: String,
+    pub facts: u64,
+    pub bytes: u64,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MeetingRecord {
     pub a: String,
@@ -85,7 +97,7 @@ pub struct MeetingRecord {
     pub bytes: u64,
     pub facts: u64,
     pub fact_bytes: u64,
-    /// The facts, other than a flood's, that only one side held at link-up.
+    /// The accepted facts and evidence, other than a flood's, that only one side held at link-up.
     pub differing: u64,
     pub carried: u64,
     pub revoked_ms: Option<f64>,

@@ -19,6 +19,18 @@ fn the_budget_is_measured() {
 }
 
 #[test]
+fn hostile_peers_are_measured() {
+    let table = bench("budget --facts 2000 --only hostile --peers 4");
+    assert!(table.contains("4 hostile peers at once: the victim's peak memory"), "{table}");
+}
+
+#[test]
+fn answers_are_right_beside_revoked_keys() {
+    let table = bench("revoked --facts 2000 --keys 200 --enrollments 200 --repeats 2");
+    assert!(table.contains("a sponsor each: the meeting that carries it"), "{table}");
+}
+
+#[test]
 fn devices_catch_up() {
     let table = bench("catch-up --facts 2000 --backlog 1000 --cores 1");
     assert!(table.contains("| empty"), "{table}");

@@ -134,6 +134,32 @@ fn a_revocation_that_does_not_cross_counts_as_a_miss() {
 }
 
 #[test]
+fn junk_counts_as_taken_only_if_it_came_from_a_peer_and_a_wipe_does_not_hide_it() {
+    let lab = Lab::new();
+    let scenario = lab.scenario(&[
+        json!({"do": "flood", "by": "d5", "count": 40, "shape": "enrollments", "to": "d0"}),
+        json!({"do": "meet", "a": "d0", "b": "d1", "seconds": 30, "expect": "partial"}),
+        json!({"do": "wipe", "node": "d1"}),
+    ]);
+    assert_eq!(lab.run(&scenario), [0; 0]);
+    let report: Value = serde_json::from_slice(&fs::read(lab.path("out/report.json")).unwrap()).unwrap();
+    let bytes = &lab.line(3)["fact_bytes"];
+    assert_eq!(report["flood_bytes"], json!([{"flooder": "d5", "node": "d1", "facts": 40, "bytes": bytes}]));
+}
+
+#[test]
+fn a_wipe_leaves_no_copy_of_the_revocations_and_a_restore_brings_back_the_whole_disk() {
+    let lab = Lab::new();
+    let same = json!({"do": "same", "nodes": ["d0", "d1"]});
+    let meet = json!({"do": "meet", "a": "d0", "b": "d1", "seconds": 30, "expect": "complete"});
+    let revoke = json!({"do": "revoke", "by": "d4", "key": "d5", "to": "d1"});
+    let ask = json!({"do": "ask", "node": "d0", "key": "d5", "expect": "trusted"});
+    let [backup, restore, wipe] = ["backup", "restore", "wipe"].map(|verb| json!({"do": verb, "node": "d1"}));
+    let events = [backup, revoke.clone(), restore, same.clone(), revoke, wipe, meet.clone(), meet, same, ask];
+    assert_eq!(lab.run(&lab.scenario(&events)), [0; 0]);
+}
+
+#[test]
 fn a_mistake_in_a_scenario_is_an_error_that_names_its_line() {
     let lab = Lab::new();
     let output = lab.command(&lab.scenario(&[json!({"do": "kill", "node": "d7"})])).output().unwrap();

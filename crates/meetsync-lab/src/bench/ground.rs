@@ -8,7 +8,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::Bench;
 use super::usage::{Cost, timed};
-use crate::ledger::{CHARTER, FactRef, FactSet, Grant, Ledger, ListRef, ScopeRef};
+use crate::ledger::{CHARTER, FactSet, Grant, Ledger, ListRef, ScopeRef};
 use crate::world::{
     self, Filler, FloodShape, Junk, Member, Random, SECONDS_PER_FACT, START, World, WorldSpec,
 };
@@ -103,11 +103,6 @@ impl Ground {
             hands[side].bytes.push(bytes);
         }
         hands
-    }
-
-    /// The sum of the facts' own sizes.
-    pub fn bytes_of(&self, facts: &FactSet) -> u64 {
-        facts.iter().map(|fact: FactRef| u64::from(self.ledger.stamp(fact).size)).sum()
     }
 }
 

@@ -7,6 +7,7 @@ mod catch_up;
 mod embedded;
 mod ground;
 mod phone;
+mod revoked;
 #[cfg(feature = "rivals")]
 mod rivals;
 mod table;
@@ -33,6 +34,8 @@ pub enum Benchmark {
     CatchUp(catch_up::Args),
     /// Revoking, taking one more fact and answering a question, in large stores and under floods
     Trust(trust::Args),
+    /// Everyday work beside 10,000 revoked keys, and revoking a key that has 100,000 enrollments
+    Revoked(revoked::Args),
     /// Meetings against the `negentropy` crate on the same stores and link, with a plot
     #[cfg(feature = "rivals")]
     Alternatives(rivals::alternatives::Args),
@@ -65,6 +68,7 @@ impl Bench {
             Benchmark::Budget(args) => budget::run(self, args)?,
             Benchmark::CatchUp(args) => catch_up::run(self, args)?,
             Benchmark::Trust(args) => trust::run(self, args)?,
+            Benchmark::Revoked(args) => revoked::run(self, args)?,
             #[cfg(feature = "rivals")]
             Benchmark::Alternatives(args) => rivals::alternatives::run(self, args)?,
             #[cfg(feature = "rivals")]

@@ -18,7 +18,7 @@ use crate::link::{Link, Shape, Traffic};
 use crate::processes::Daemon;
 use crate::world::Member;
 
-/// No meeting of a benchmark is meant to be cut.
+/// For a meeting that is not meant to be cut.
 pub const PATIENCE: Duration = Duration::from_secs(3600);
 
 pub struct Phone {
@@ -30,10 +30,11 @@ pub struct Phone {
 }
 
 impl Phone {
-    /// A running device that holds the world.
+    /// A running device that holds the world, and its own chain.
     pub fn provisioned(bench: &Bench, ground: &Ground, who: Member) -> Result<Self> {
         let mut phone = Self::start(bench, ground, who, true)?;
         (phone.held, phone.cursor) = (set_of(0..ground.world.end), phone.client.status()?.device.cursor);
+        phone.held.extend(ground.ledger.path(who.enrollment));
         phone.confirm(ground, &FactSet::new())?;
         Ok(phone)
     }
@@ -45,11 +46,7 @@ impl Phone {
 
     fn start(bench: &Bench, ground: &Ground, who: Member, has_world: bool) -> Result<Self> {
         let daemon = bench.site.daemon(&bench.new_name());
-        let config = Config {
-            listen: (Ipv4Addr::LOCALHOST, 0).into(),
-            max_flood_airtime: PATIENCE,
-            ..Config::default()
-        };
+        let config = Config { listen: (Ipv4Addr::LOCALHOST, 0).into(), ..Config::default() };
         let (secret, credentials) =
             (ground.ledger.keys.secret(who.key), ground.ledger.credentials(who.enrollment)?);
         let snapshot = has_world.then_some(ground.snapshot.as_path());
@@ -111,6 +108,32 @@ impl Phone {
         let facts = self.client.status()?.device.facts;
         ensure!(facts == self.held.len(), "a node counts {facts} facts, not {}", self.held.len());
         Ok(())
+    }
+
+    /// Reads its feed to the end, and returns what is new.
+    pub fn gains(&mut self, ground: &Ground) -> Result<FactSet> {
+        let mut new = FactSet::new();
+        loop {
+            let page = self.client.arrivals(self.cursor, Duration::ZERO)?;
+            if page.ids.is_empty() {
+                self.held |= &new;
+                return Ok(new);
+            }
+            for id in &page.ids {
+                new.insert(ground.ledger.find(id).context("a node holds a fact that nobody signed")?);
+            }
+            self.cursor = page.next;
+        }
+    }
+
+    /// An unshaped meeting that may end in any way, and is cut after `limit`.
+    pub fn dial(&self, peer: &Self, limit: Duration) -> Result<Traffic> {
+        let (link, mut client) = (Link::new(Shape::default())?, self.client.clone());
+        let address = link.address()?;
+        thread::scope(|scope| {
+            let report = scope.spawn(move || client.meet(address, None));
+            Ok(link.connect(peer.address()?, || !report.is_finished())?.carry(limit, [true; 2])?)
+        })
     }
 
     /// A complete meeting, straight over loopback.
@@ -182,6 +205,11 @@ impl Pair {
     pub fn confirm(&mut self, ground: &Ground) -> Result<()> {
         let all = &self.0[0].held | &self.0[1].held;
         self.0.iter_mut().try_for_each(|phone| phone.confirm(ground, &all))
+    }
+
+    /// Of both together.
+    pub fn cpu_ms(&self) -> Result<f64> {
+        Ok(self.usage()?.iter().map(|usage| usage.cpu_ms).sum())
     }
 
     pub fn usage(&self) -> Result<[Usage; 2]> {

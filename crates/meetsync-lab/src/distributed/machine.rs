@@ -169,8 +169,7 @@ impl Machine<'_> {
             let mut sample = Sample { at: self.clock.at(Instant::now()), ..meter.read(pids()) };
             for device in self.devices.values() {
                 let news = device.news();
-                let flood: u64 =
-                    self.script.floods.iter().map(|flood| news.range_cardinality(flood.facts.clone())).sum();
+                let flood: u64 = news.intersection_len(&self.script.junk);
                 sample.facts += news.len() - flood;
                 sample.flood_facts += flood;
                 device.report_violations();

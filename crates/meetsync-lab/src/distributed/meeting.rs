@@ -80,8 +80,11 @@ impl Machine<'_> {
         };
 
         let sides = [self.side(dialer, &ours, began[0])?, self.side(peer, &theirs, began[1])?];
-        let is_flooded =
-            self.script.floods.iter().any(|flood| sides.iter().any(|side| flood.has_reached(&side.after)));
+        let is_flooded = self
+            .script
+            .flooders
+            .iter()
+            .any(|flooder| sides.iter().any(|side| flooder.has_reached(&side.after)));
         let observation = Observation::among_others(self.script, sides, call);
         for promise in observation.broken_promises() {
             self.journal.add(Entry::Violation(format!("line {}: {promise}", self.script.steps[step].line)));

@@ -104,6 +104,8 @@ pub struct Ledger {
     lists: indexmap::IndexSet<Vec<KeyRef>>,
     /// The enrollments and revocations of each named key.
     about_key: HashMap<KeyRef, Vec<FactRef>>,
+    /// A key without a name has one enrollment, and at most this one revocation.
+    unnamed_revocations: hashbrown::HashMap<KeyRef, FactRef>,
     rosters: HashMap<ScopeRef, Vec<FactRef>>,
     tampered: FactSet,
     /// For the entries signed so far.
@@ -126,6 +128,7 @@ impl Ledger {
             scopes: [String::new()].into(),
             lists: [Vec::new()].into(),
             about_key: HashMap::new(),
+            unnamed_revocations: hashbrown::HashMap::new(),
             rosters: HashMap::new(),
             tampered: FactSet::new(),
             stamps: Vec::new(),
@@ -145,6 +148,7 @@ impl Ledger {
             Says::Enrollment(Grant { key, .. }) | Says::Revocation { key, .. } if key.is_named() => {
                 self.about_key.entry(key).or_default().push(fact);
             }
+            Says::Revocation { key, .. } => _ = self.unnamed_revocations.insert(key, fact),
             Says::Roster { team, .. } => self.rosters.entry(team).or_default().push(fact),
             _ => {}
         }
@@ -190,9 +194,10 @@ impl Ledger {
         key.is_root().then_some(CHARTER).into_iter().chain(enrollments)
     }
 
-    /// A named key's revocations, valid or not.
+    /// A key's revocations, valid or not.
     pub fn revocations(&self, key: KeyRef) -> impl Iterator<Item = FactRef> {
-        self.about(key).filter(|&fact| self[fact].revoked_key().is_some())
+        let named = self.about(key).filter(|&fact| self[fact].revoked_key().is_some());
+        named.chain(self.unnamed_revocations.get(&key).copied())
     }
 
     /// `fact` and the enrollments above it, short of the charter. Their authors are its chain.
@@ -212,6 +217,11 @@ impl Ledger {
 
     pub fn stamp(&self, fact: FactRef) -> Stamp {
         self.stamps[fact as usize]
+    }
+
+    /// The sum of the facts' own sizes.
+    pub fn bytes_of(&self, facts: &FactSet) -> u64 {
+        facts.iter().map(|fact| u64::from(self.stamp(fact).size)).sum()
     }
 
     pub fn find(&self, id: &FactId) -> Option<FactRef> {

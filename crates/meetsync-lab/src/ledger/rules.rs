@@ -57,7 +57,7 @@ impl Ledger {
     }
 }
 
-/// What follows from holding a set of valid facts. It can be asked only about named keys.
+/// What follows from holding a set of valid facts. It knows the enrollments of named keys only.
 #[derive(Clone, Copy)]
 pub struct Verdicts<'a> {
     pub ledger: &'a Ledger,
@@ -84,28 +84,23 @@ impl Verdicts<'_> {
         self.ledger.revocations(key).any(|fact| self.held.contains(fact))
     }
 
-    /// Nothing hangs on a revoked key that has no name, so those need no look.
     pub fn is_live(self, fact: FactRef) -> bool {
         !self.ledger.chain(fact).any(|author| self.is_revoked(author))
     }
 
     /// The enrollments of `key` that are held, live or not, with the role that each gives.
-    fn roles(self, key: KeyRef) -> impl Iterator<Item = (FactRef, Role)> {
+    pub fn roles(self, key: KeyRef) -> impl Iterator<Item = (FactRef, Role)> {
         let held = self.ledger.enrollments(key).filter(move |&fact| self.held.contains(fact));
         held.filter_map(move |fact| Some((fact, self.ledger.grant(fact, key)?.role)))
     }
 
-    pub fn is_trusted(self, key: KeyRef) -> bool {
-        !self.is_revoked(key) && self.roles(key).any(|(fact, _)| self.is_live(fact))
+    /// Whether `key` is a root or has a live enrollment. It may be revoked.
+    pub fn is_enrolled(self, key: KeyRef) -> bool {
+        self.roles(key).any(|(fact, _)| self.is_live(fact))
     }
 
-    /// Whether a cut-off fact is accepted all the same: the lowest such revocation of a key with a live enrollment.
-    pub fn is_accepted_revocation(self, fact: FactRef) -> bool {
-        self.ledger[fact].revoked_key().is_some_and(|key| {
-            let cut_off = self.ledger.revocations(key).filter(|&f| self.held.contains(f) && !self.is_live(f));
-            self.roles(key).any(|(enrollment, _)| self.is_live(enrollment))
-                && cut_off.min_by_key(|&f| self.ledger.stamp(f).id) == Some(fact)
-        })
+    pub fn is_trusted(self, key: KeyRef) -> bool {
+        !self.is_revoked(key) && self.is_enrolled(key)
     }
 
     pub fn roster(self, team: ScopeRef) -> RosterVerdict {
@@ -133,12 +128,17 @@ impl Verdicts<'_> {
     }
 
     pub fn is_allowed(self, key: KeyRef, team: ScopeRef) -> bool {
-        let Some((_, members)) = self.roster(team).in_force else { return false };
-        !self.is_revoked(key)
-            && self.roles(key).any(|(fact, role)| {
-                let must_be_listed = if role == Role::Subkey { self.ledger[fact].author } else { key };
-                self.is_live(fact) && self.ledger[members].contains(&must_be_listed)
-            })
+        !self.is_revoked(key) && !self.allowing(key, team).is_empty()
+    }
+
+    /// The live enrollments by which the roster in force lets `key` act for `team`.
+    pub fn allowing(self, key: KeyRef, team: ScopeRef) -> Vec<FactRef> {
+        let Some((_, members)) = self.roster(team).in_force else { return Vec::new() };
+        let allows = |&(fact, role): &(FactRef, Role)| {
+            let must_be_listed = if role == Role::Subkey { self.ledger[fact].author } else { key };
+            self.is_live(fact) && self.ledger[members].contains(&must_be_listed)
+        };
+        self.roles(key).filter(allows).map(|(fact, _)| fact).collect()
     }
 
     pub fn standing(self, peer: KeyRef) -> Standing {

@@ -6,7 +6,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use meetsync_cli::Credentials;
+use meetsync_cli::{Credentials, DeviceFolder};
 
 use super::Daemon;
 
@@ -26,11 +26,13 @@ impl Daemon {
         replace(&self.backup(), self.folder.path())
     }
 
-    /// Leaves it down, with only its key, its settings and `credentials`.
+    /// Leaves it down, with only its key, its settings and `credentials`. Whatever it kept beside the store goes too.
     pub fn wipe(&self, credentials: &Credentials) -> Result<()> {
         self.kill();
-        remove(&self.folder.store()).context("cannot wipe a node's store")?;
-        Ok(self.folder.write_credentials(credentials)?)
+        let (secret, config) = (self.folder.secret()?, self.folder.config()?);
+        remove(self.folder.path()).context("cannot wipe a node's folder")?;
+        DeviceFolder::create(self.folder.path(), &secret, credentials, &config, None)?;
+        Ok(())
     }
 
     fn backup(&self) -> PathBuf {

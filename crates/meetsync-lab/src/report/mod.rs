@@ -4,6 +4,7 @@ mod figures;
 pub(crate) mod page;
 pub(crate) mod plots;
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashSet};
 use std::fs;
 use std::path::Path;
@@ -12,12 +13,14 @@ use anyhow::{Context, Result};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::history::{MeetingRecord, Record, Seen};
+use crate::history::{FloodBytes, MeetingRecord, Record, Seen};
 use crate::link::Shape;
 use crate::scenario::Header;
 use crate::world::WorldSpec;
 
 pub use figures::{Distribution, Figures, LARGE_DIFFERENCE, median};
+
+const FLOOD_ROWS_IN_SUMMARY: usize = 6;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
@@ -35,6 +38,8 @@ pub struct Report {
     /// The same figures for each kind of link, the most used first.
     pub by_link: Vec<LinkFigures>,
     pub revocations: Vec<Spread>,
+    /// For each flooder and node, the most of its junk from peers that the node held at once. The largest first.
+    pub flood_bytes: Vec<FloodBytes>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -69,7 +74,7 @@ impl Report {
                 LinkFigures { link, figures: Figures::of(&on_link) }
             })
             .collect();
-        by_link.sort_by_key(|link| std::cmp::Reverse(link.figures.meetings));
+        by_link.sort_by_key(|link| Reverse(link.figures.meetings));
         let violations = history.iter().flat_map(|record| {
             record.violations.iter().map(|what| Violation { line: record.line, what: what.clone() })
         });
@@ -86,6 +91,11 @@ impl Report {
             figures: Figures::of(&meetings),
             by_link,
             revocations: spreads(history),
+            flood_bytes: (history.iter().flat_map(|record| &record.flood_bytes))
+                .sorted_by_key(|taken| Reverse(taken.bytes))
+                .unique_by(|taken| (&taken.flooder, &taken.node))
+                .cloned()
+                .collect(),
         }
     }
 
@@ -107,12 +117,24 @@ impl Report {
         }
     }
 
+    fn flood_rows(&self) -> Vec<(String, String)> {
+        let row = |FloodBytes { flooder, node, facts, bytes }: &FloodBytes| {
+            (format!("by {node}, of {flooder}"), format!("{:.3} MB in {facts} facts", *bytes as f64 / 1e6))
+        };
+        self.flood_bytes.iter().map(row).collect()
+    }
+
     pub fn summary(&self) -> String {
         let Self { scenario, nodes, events, seconds, .. } = self;
         let mut lines = vec![format!("{scenario}: {events} events on {nodes} nodes in {seconds:.1} s")];
         for LinkFigures { link, figures } in &self.by_link {
             lines.push(format!("{link}:"));
             lines.extend(figures.rows().into_iter().map(|(label, value)| format!("  {label:31}{value}")));
+        }
+        if !self.flood_bytes.is_empty() {
+            lines.push("the most junk taken from peers:".into());
+            let rows = self.flood_rows().into_iter().take(FLOOD_ROWS_IN_SUMMARY);
+            lines.extend(rows.map(|(label, value)| format!("  {label:31}{value}")));
         }
         lines.extend(self.violations.iter().map(|Violation { line, what }| format!("line {line}: {what}")));
         lines.push(self.verdict());

@@ -75,6 +75,11 @@ fn heading(report: &Report) -> Markup {
             h2 { "Link: " (link.link) }
             (table(&link.figures.rows()))
         }
+        @if !report.flood_bytes.is_empty() {
+            h2 { "Junk taken from peers" }
+            p { "What each node took of each flooder's facts in meetings, counted in the facts' own bytes." }
+            (table(&report.flood_rows()))
+        }
     }
 }
 

@@ -95,7 +95,7 @@ fn thefts(spreading: &Spreading) -> Markup {
 }
 
 fn by_size(meetings: &Meetings) -> Markup {
-    const OUTCOMES: [Outcome; 3] = [Outcome::Complete, Outcome::Honest, Outcome::Cut];
+    const OUTCOMES: [Outcome; 3] = [Outcome::Complete, Outcome::Partial, Outcome::Cut];
     html! {
         table.grid {
             tr {

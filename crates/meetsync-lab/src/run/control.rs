@@ -13,8 +13,15 @@ impl Stage<'_> {
         let watch = &mut *node.watch();
         // Before a kill can cover it up.
         node.note_death();
+        if matches!(control, Control::Restore | Control::Wipe { .. }) {
+            node.note_junk(watch);
+            watch.testimonies.clear();
+        }
         match control {
-            Control::Kill => node.daemon.kill(),
+            Control::Kill => {
+                node.catch_up(watch);
+                node.daemon.kill();
+            }
             Control::Start => node.start(watch)?,
             Control::Pause => node.daemon.set_paused(true)?,
             Control::Resume => node.daemon.set_paused(false)?,

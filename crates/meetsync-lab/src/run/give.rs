@@ -56,6 +56,7 @@ impl Node<'_> {
     pub fn hand(&self, watch: &mut Watch, facts: &[FactRef]) -> Result<Option<u64>> {
         let ledger = &self.script.ledger;
         let bytes = facts.iter().map(|&fact| self.script.bytes(fact)).collect::<Result<Vec<_>>>()?;
+        watch.disk.handed.extend(facts.iter().filter(|&&fact| !watch.disk.held.contains(fact)));
         let Some(results) = self.request(watch, |client| client.add_facts(&bytes)) else { return Ok(None) };
         let (mut acknowledged, mut complaint) = (0, None);
         for (&fact, result) in facts.iter().zip(results) {

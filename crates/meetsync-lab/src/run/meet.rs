@@ -79,9 +79,11 @@ impl Stage<'_> {
                 record.outcome
             ));
         }
-        for (_, watch) in watches.iter_mut().enumerate().filter(|(side, _)| observation.may_refresh(*side)) {
-            watch.refreshed = Some(Instant::now());
-            watch.disk.may_have_caught_up = true;
+        for (side, (node, watch)) in nodes.iter().zip(&mut watches).enumerate() {
+            if let Some(testimony) = observation.testimony(side) {
+                watch.disk.footing = watch.disk.footing.after(&testimony, node.holder(&watch.disk.held));
+                watch.testimonies.push(testimony);
+            }
         }
         Ok(record)
     }

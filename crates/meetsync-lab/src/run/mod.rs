@@ -1,5 +1,6 @@
 //! Plays a scenario on real nodes, and holds what they do against the promises.
 
+mod agreement;
 pub(crate) mod call;
 mod control;
 mod give;
@@ -8,6 +9,8 @@ pub(crate) mod node;
 pub(crate) mod outcome;
 pub(crate) mod questions;
 mod schedule;
+#[cfg(test)]
+mod tests;
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -62,7 +65,10 @@ pub fn run(scenario: &Scenario, options: &Options, observer: &mut dyn FnMut(&Rec
     })?;
     history.sort_by_key(|record| record.line);
     if let Some(last) = history.last_mut() {
-        (0..stage.nodes.len()).for_each(|node| stage.collect_notes(node, last));
+        for (number, node) in stage.nodes.iter().enumerate() {
+            node.note_junk(&mut node.watch());
+            stage.collect_notes(number, last);
+        }
     }
     fs::write(&path, json_lines(&history)?).with_context(unwritable)?;
     let report = Report::new(&scenario.header, *speed, &history);
@@ -136,7 +142,8 @@ impl Stage<'_> {
 
     fn record(&self, line: usize, verb: &str, start: Instant, seen: Seen) -> Record {
         let (start_ms, ms) = (ms(start - self.began), ms(start.elapsed()));
-        Record { line, verb: verb.into(), start_ms, ms, seen, learnt: Vec::new(), violations: Vec::new() }
+        let (learnt, flood_bytes, violations) = Default::default();
+        Record { line, verb: verb.into(), start_ms, ms, seen, learnt, flood_bytes, violations }
     }
 
     /// Moves what was noticed about a node during an event into the event's record.
@@ -144,6 +151,7 @@ impl Stage<'_> {
         let node = &self.nodes[node];
         let notes = node.end_event();
         record.violations.extend(notes.violations);
+        record.flood_bytes.extend(notes.flood_bytes);
         record.learnt.extend(notes.learnt.into_iter().filter_map(|(fact, at)| {
             Some(Learnt {
                 node: node.name().into(),

@@ -12,6 +12,8 @@ use meetsync_cli::{Client, ClientError, Config, Credentials, DeviceFolder};
 use parking_lot::{Mutex, MutexGuard};
 use rayon::prelude::*;
 
+use super::agreement::{Footing, Holder, Testimony};
+use crate::history::FloodBytes;
 use crate::ledger::{CHARTER, FactRef, FactSet, KeyRef, Verdicts, set_of};
 use crate::processes::{Daemon, Site};
 use crate::progress;
@@ -31,8 +33,8 @@ pub struct Watch {
     pub client: Client,
     pub disk: Disk,
     pub backup: Option<Disk>,
-    /// The end of the last meeting since its start that could have made it fresh.
-    pub refreshed: Option<Instant>,
+    /// Its meetings with witnesses since its start, oldest first.
+    pub testimonies: Vec<Testimony>,
 }
 
 /// What a node's disk is known to hold. It is backed up, restored and wiped with the disk.
@@ -45,20 +47,21 @@ pub struct Disk {
     pub owed: FactSet,
     /// Where the world ends in its feed. `None` once it has been wiped.
     pub world_ends: Option<Position>,
-    /// False from a wipe until a meeting that could have been complete.
-    pub may_have_caught_up: bool,
+    /// What the lab has handed it, and it did not hold already.
+    pub handed: FactSet,
+    pub footing: Footing,
 }
 
 impl Disk {
     /// The world, which ends at `cursor` in the node's feed.
     pub fn of_world(script: &Script, cursor: Position) -> Self {
-        let (held, owed) = (set_of(0..script.world.end), FactSet::new());
-        Self { held, cursor, owed, world_ends: Some(cursor), may_have_caught_up: true }
+        let held = set_of(0..script.world.end);
+        Self { held, cursor, world_ends: Some(cursor), footing: Footing::Confirmed, ..Self::wiped() }
     }
 
     pub fn wiped() -> Self {
-        let (held, owed) = (FactSet::from([CHARTER]), FactSet::new());
-        Self { held, cursor: 0, owed, world_ends: None, may_have_caught_up: false }
+        let (held, owed, handed) = (FactSet::from([CHARTER]), FactSet::new(), FactSet::new());
+        Self { held, cursor: 0, owed, world_ends: None, handed, footing: Footing::Behind }
     }
 }
 
@@ -68,6 +71,7 @@ pub struct Notes {
     pub violations: Vec<String>,
     /// The facts of `revoke` events that it came to hold.
     pub learnt: Vec<(FactRef, Instant)>,
+    pub flood_bytes: Vec<FloodBytes>,
 }
 
 impl<'a> Node<'a> {
@@ -98,7 +102,8 @@ impl<'a> Node<'a> {
     }
 
     pub fn new(script: &'a Script, key: KeyRef, daemon: Daemon, disk: Disk) -> Self {
-        let watch = Mutex::new(Watch { client: daemon.client(), disk, backup: None, refreshed: None });
+        let watch =
+            Mutex::new(Watch { client: daemon.client(), disk, backup: None, testimonies: Vec::new() });
         Self { script, key, daemon, is_struck: false.into(), watch, notes: Mutex::default() }
     }
 
@@ -111,7 +116,11 @@ impl<'a> Node<'a> {
     }
 
     pub fn verdicts<'b>(&'b self, held: &'b FactSet) -> Verdicts<'b> {
-        Verdicts { ledger: &self.script.ledger, held }
+        self.script.verdicts(held)
+    }
+
+    pub fn holder<'b>(&'b self, held: &'b FactSet) -> Holder<'b> {
+        Holder { script: self.script, key: self.key, held }
     }
 
     pub fn blame(&self, what: impl Display) {
@@ -180,8 +189,8 @@ impl<'a> Node<'a> {
         if self.daemon.address().is_some() {
             return Ok(());
         }
+        let last_testimony = std::mem::take(&mut watch.testimonies).pop();
         self.daemon.start()?;
-        watch.refreshed = None;
         // The strike may have come before there was a process.
         if self.is_struck.load(Ordering::SeqCst) {
             self.daemon.kill();
@@ -195,7 +204,14 @@ impl<'a> Node<'a> {
         self.notes.lock().learnt.retain(|(fact, _)| !before.held.contains(*fact));
         if !is_relearnt {
             watch.disk = before;
-        } else if let Some(status) = self.request(watch, Client::status)
+            return Ok(());
+        }
+        // Killed in its last meeting, it may have got further than its feed could show.
+        if let Some(mut last) = last_testimony {
+            last.lacking -= &watch.disk.held;
+            watch.disk.footing = watch.disk.footing.after(&last, self.holder(&watch.disk.held));
+        }
+        if let Some(status) = self.request(watch, Client::status)
             && status.device.facts != watch.disk.held.len()
         {
             self.blame(format_args!(
@@ -205,6 +221,21 @@ impl<'a> Node<'a> {
             ));
         }
         Ok(())
+    }
+
+    /// Notes how much of each flooder's junk it has taken from peers.
+    pub fn note_junk(&self, watch: &mut Watch) {
+        self.catch_up(watch);
+        let (ledger, from_peers) = (&self.script.ledger, &watch.disk.held - &watch.disk.handed);
+        for flooder in self.script.flooders.iter().filter(|flooder| flooder.has_reached(&from_peers)) {
+            let junk = &flooder.junk & &from_peers;
+            self.notes.lock().flood_bytes.push(FloodBytes {
+                flooder: ledger.keys.name(flooder.key).into(),
+                node: self.name().into(),
+                facts: junk.len(),
+                bytes: ledger.bytes_of(&junk),
+            });
+        }
     }
 
     pub fn strike(&self) {

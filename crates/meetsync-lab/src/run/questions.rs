@@ -10,9 +10,10 @@ use meetsync_cli::{Client, ClientError};
 use rayon::prelude::*;
 
 use super::Stage;
+use super::agreement::{Backing, Subject};
 use super::node::Node;
 use crate::history::Seen;
-use crate::ledger::{ListRef, ScopeRef, Verdicts};
+use crate::ledger::{FactSet, ListRef, ScopeRef, Verdicts};
 use crate::scenario::{Answer, Version};
 use crate::script::{NodeRef, Question, RosterQuestion};
 
@@ -47,7 +48,7 @@ impl Stage<'_> {
             Some(team) if verdicts.is_allowed(key, team) => Answer::Allowed,
             Some(_) => Answer::Denied,
         };
-        let answer = match self.privileged(node, ask, truth, Answer::to_string) {
+        let answer = match self.privileged(node, Subject::Key { key, team }, ask, truth, Answer::to_string) {
             Reply::Given(answer) => answer,
             Reply::Stale => Answer::Stale,
             Reply::Unreachable => Answer::Unreachable,
@@ -67,14 +68,15 @@ impl Stage<'_> {
             format!("{roster} with {} in conflict", conflicts.len())
         };
         let ask = |client: &mut Client| read_roster(client, &self.scope(question.team));
-        let (version, conflicts) = match self.privileged(node, ask, truth, describe) {
-            Reply::Given((roster, conflicts)) => (
-                roster.map_or(Version::None, |(version, _)| Version::InForce(relative(&version))),
-                conflicts.iter().map(relative).collect(),
-            ),
-            Reply::Stale => (Version::Stale, Vec::new()),
-            Reply::Unreachable => (Version::Unreachable, Vec::new()),
-        };
+        let (version, conflicts) =
+            match self.privileged(node, Subject::Roster(question.team), ask, truth, describe) {
+                Reply::Given((roster, conflicts)) => (
+                    roster.map_or(Version::None, |(version, _)| Version::InForce(relative(&version))),
+                    conflicts.iter().map(relative).collect(),
+                ),
+                Reply::Stale => (Version::Stale, Vec::new()),
+                Reply::Unreachable => (Version::Unreachable, Vec::new()),
+            };
         violations.extend(unexpected(&question.expect, &version));
         if let Some(expected) = question.conflicts.as_ref().filter(|&expected| *expected != conflicts) {
             violations.push(format!("expected conflicts at {expected:?}, but got {conflicts:?}"));
@@ -82,11 +84,12 @@ impl Stage<'_> {
         Seen::Roster { node: node.name().into(), version, conflicts }
     }
 
-    /// Makes a privileged request. A node may always say that it is stale; if it answers, it must have met a
-    /// peer lately, and must say the `truth` that follows from its facts.
+    /// Makes a privileged request. Only the scenario's `expect` can object to `stale`. Any other answer needs
+    /// agreement with a witness, and must be the `truth` that follows from the node's facts.
     fn privileged<T: PartialEq>(
         &self,
         node: &Node,
+        subject: Subject,
         ask: impl FnOnce(&mut Client) -> Result<T, ClientError>,
         truth: impl Fn(Verdicts) -> T,
         describe: impl Fn(&T) -> String,
@@ -99,12 +102,11 @@ impl Stage<'_> {
             result => result.map(Reply::Given),
         });
         if let Some(Reply::Given(answer)) = &reply {
-            match watch.refreshed.map(|refreshed| asked - refreshed) {
-                None => node.blame("answered before it had caught up with a trusted peer"),
-                Some(age) if age > self.stale_after => {
-                    node.blame(format_args!("answered {age:.1?} after its last peer"))
-                }
-                Some(_) => {}
+            let (device, footing) = (node.holder(&watch.disk.held), watch.disk.footing);
+            let backing =
+                Backing { device, footing, testimonies: &watch.testimonies, period: self.stale_after, asked };
+            if let Err(why) = backing.check(subject) {
+                node.blame(format_args!("answered {}, but {why}", describe(answer)));
             }
             let truth = truth(node.verdicts(&watch.disk.held));
             if *answer != truth {
@@ -123,8 +125,12 @@ impl Stage<'_> {
             .flat_map(|some| some.par_iter().map(|&node| self.audit(&self.nodes[node])).collect::<Vec<_>>())
             .collect();
         let names = nodes.iter().map(|&node| self.script.name(node).to_owned()).collect_vec();
-        let equal = digests.iter().all(Option::is_some) && digests.iter().all_equal();
-        if !equal {
+        let are_audits_equal = digests.iter().all(Option::is_some) && digests.iter().all_equal();
+        let differences = self.differences(nodes);
+        let equal = are_audits_equal && differences.is_empty();
+        if are_audits_equal {
+            violations.extend(differences);
+        } else {
             let audits = names.iter().zip(&digests).map(|(name, digests)| match digests {
                 Some((accepted, verdicts)) => format!("{name} has {accepted:.8} and {verdicts:.8}"),
                 None => format!("{name} gave no audit"),
@@ -133,6 +139,20 @@ impl Stage<'_> {
                 .push(format!("the accepted facts and verdicts are not the same: {}", audits.format(", ")));
         }
         Seen::Same { nodes: names, equal }
+    }
+
+    /// By the lab's own rules, so that no audit can vouch for itself. It leaves out nodes whose feed cannot be read.
+    fn differences(&self, nodes: &[NodeRef]) -> Vec<String> {
+        let read = |node: &'_ Node| {
+            let watch = &mut *node.watch();
+            node.catch_up(watch).then(|| (node.name().to_owned(), watch.disk.held.clone()))
+        };
+        let stores = nodes.iter().filter_map(|&node| read(&self.nodes[node])).collect_vec();
+        let differ = |((a, ours), (b, theirs)): (&(String, FactSet), &(String, FactSet))| {
+            let count = self.script.difference(ours, theirs).len();
+            (count > 0).then(|| format!("the audits agree, but only one of {a} and {b} holds {count} facts"))
+        };
+        stores.iter().tuple_windows().filter_map(differ).collect()
     }
 
     /// The digests of a node's accepted facts and of its verdicts. One that is down has its disk audited.

@@ -12,7 +12,9 @@ use serde::{Deserialize, Serialize};
 #[strum(serialize_all = "snake_case")]
 pub enum Outcome {
     Complete,
-    Honest,
+    /// All crossed but a flood's own facts. The format keeps the word that its first version used.
+    #[serde(rename = "honest", alias = "partial")]
+    Partial,
     Cut,
     Refused,
     Unreachable,
@@ -21,12 +23,12 @@ pub enum Outcome {
 impl Outcome {
     /// Whether this is at least what was `expected`.
     pub fn meets(self, expected: Self) -> bool {
-        self == expected || (self, expected) == (Self::Complete, Self::Honest)
+        self == expected || (self, expected) == (Self::Complete, Self::Partial)
     }
 
     /// Whether all but a flood's own facts crossed.
     pub fn is_synced(self) -> bool {
-        self.meets(Self::Honest)
+        self.meets(Self::Partial)
     }
 }
 

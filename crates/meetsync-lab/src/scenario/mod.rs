@@ -83,7 +83,6 @@ pub struct Header {
     pub nodes: Nodes,
     pub link: Option<Shape>,
     pub stale_after_s: Option<f64>,
-    pub max_flood_facts: Option<u64>,
 }
 
 impl Header {
@@ -96,7 +95,6 @@ impl Header {
             listen: (Ipv4Addr::LOCALHOST, 0).into(),
             stale_after: Duration::try_from_secs_f64(stale_after_s / speed)
                 .context("`stale_after_s` is no time")?,
-            max_flood_facts: self.max_flood_facts.unwrap_or(usual.max_flood_facts),
             ..usual
         })
     }

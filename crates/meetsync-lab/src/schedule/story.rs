@@ -19,8 +19,6 @@ const WAVES: u32 = u64::BITS;
 const THEFTS: u32 = 8;
 const RESTARTS_PER_DEVICE: f64 = 0.05;
 const SURGE_TEMPO: f64 = 10.0;
-/// The flooder's lane has 53,000 facts before the flood. With this cap 40 devices still fit on a small disk.
-const MAX_FLOOD_FACTS: u64 = 100_000;
 
 /// When things happen, as shares of the whole time.
 const THEFTS_DURING: Range<f64> = 0.01..0.5;
@@ -112,7 +110,7 @@ impl Story {
         };
         let header = json!({
             "scenario": name, "seed": self.seed, "world": world, "nodes": devices,
-            "link": Radio::Standard.shape(), "max_flood_facts": MAX_FLOOD_FACTS,
+            "link": Radio::Standard.shape(),
         });
         writeln!(out, "{header}")?;
         let meetings = contacts.iter().filter(|contact| !is_away(contact)).map(meeting);

@@ -6,20 +6,22 @@ mod compile;
 mod floods;
 mod signing;
 mod spool;
+mod subtrees;
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
+use indexmap::IndexMap;
 
-use crate::ledger::{FactRef, FactSet, KeyRef, Ledger, ScopeRef};
+use crate::ledger::{FactRef, FactSet, KeyRef, Ledger, ScopeRef, set_of};
 use crate::link::Shape;
 use crate::scenario::{Answer, Outcome, Scenario, Version};
 use crate::world::{Cache, World};
 
 pub use compile::Compiled;
-pub use floods::Flood;
+pub use floods::Flooder;
 use spool::Spool;
 
 /// A node's place in the header's list.
@@ -32,9 +34,13 @@ pub struct Script {
     pub ledger: Ledger,
     pub nodes: Vec<KeyRef>,
     pub steps: Vec<Step>,
-    pub floods: Vec<Flood>,
+    /// All that `flood` events sign.
+    pub junk: FactSet,
+    pub flooders: Vec<Flooder>,
     /// The facts that `revoke` events sign, with their lines.
-    pub revocations: indexmap::IndexMap<FactRef, usize>,
+    pub revocations: IndexMap<FactRef, usize>,
+    /// The subtree of each key that they name.
+    revocable: IndexMap<KeyRef, FactSet>,
     spool: Spool,
 }
 
@@ -142,8 +148,17 @@ impl Script {
         let snapshot = cache.snapshot(&world, &mut ledger)?;
         let spool = spool(&mut ledger)?;
         let Compiled { nodes, steps, floods, revocations } = compiled;
-        let floods = floods.into_iter().map(|facts| Flood::new(&ledger, facts, &revocations)).collect();
-        Ok(Self { world, snapshot, ledger, nodes, steps, floods, revocations, spool })
+        let junk = floods.iter().fold(FactSet::new(), |junk, facts| junk | set_of(facts.clone()));
+        // A flood's first fact is signed by the flooder itself.
+        let authors = floods.iter().map(|facts| ledger[facts.start].author);
+        let flooders = Flooder::all(&ledger, authors, &junk, &revocations.keys().collect());
+        let revoked_keys = revocations.keys().filter_map(|&fact| ledger[fact].revoked_key());
+        let revocable = subtrees::subtrees(&ledger, revoked_keys);
+        Ok(Self { world, snapshot, ledger, nodes, steps, junk, flooders, revocations, revocable, spool })
+    }
+
+    pub fn revoke_events(&self) -> FactSet {
+        self.revocations.keys().collect()
     }
 
     pub fn name(&self, node: NodeRef) -> &str {

@@ -36,9 +36,9 @@ pub fn measure(bench: &Bench, grounds: &mut [Ground], repeats: u32, table: &mut 
     }
     memory_rows(&mut pairs, "meetings", table)?;
 
-    let before = pairs.iter().map(cpu_ms).collect::<Result<Vec<_>>>()?;
+    let before = pairs.iter().map(Pair::cpu_ms).collect::<Result<Vec<_>>>()?;
     thread::sleep(IDLE_WATCH);
-    let idle = pairs.iter().zip(before).map(|(pair, before)| Ok(cpu_ms(pair)? - before));
+    let idle = pairs.iter().zip(before).map(|(pair, before)| Ok(pair.cpu_ms()? - before));
     table.capped_row(format!("idle: CPU ms in {IDLE_WATCH:?}"), &idle.collect::<Result<Vec<_>>>()?, 0.0);
     Ok(())
 }
@@ -50,16 +50,12 @@ fn meet(ground: &mut Ground, pair: &mut Pair, shape: Option<Shape>) -> Result<Sa
     pair.settle()?;
     let verify = |side: usize| Ok(bare_verification(ground.network(), &hands[side].decode()?)?.cpu_ms);
     let verify_ms = (0..2).map(verify).sum::<Result<f64>>()?;
-    let before = cpu_ms(pair)?;
+    let before = pair.cpu_ms()?;
     match shape {
         Some(shape) => drop(pair.0[0].call(&pair.0[1], shape)?()?),
         None => drop(pair.meet()?),
     }
-    let sample = Sample { cpu_ms: cpu_ms(pair)? - before, verify_ms };
+    let sample = Sample { cpu_ms: pair.cpu_ms()? - before, verify_ms };
     pair.confirm(ground)?;
     Ok(sample)
-}
-
-fn cpu_ms(pair: &Pair) -> Result<f64> {
-    Ok(pair.usage()?.iter().map(|usage| usage.cpu_ms).sum())
 }

@@ -1,6 +1,7 @@
 //! The phone's budget: what real processes cost, and whether that grows with the store.
 
 mod flood;
+mod hostile;
 mod meetings;
 mod month;
 mod start;
@@ -29,7 +30,7 @@ pub struct Args {
     #[arg(long, value_delimiter = ',', default_value = "100000,3000000,10000000")]
     facts: Vec<u32>,
     /// The parts to run
-    #[arg(long, value_delimiter = ',', default_value = "start,meetings,flood,month")]
+    #[arg(long, value_delimiter = ',', default_value = "start,meetings,flood,hostile,month")]
     only: Vec<Part>,
     /// Starts and meetings for each median
     #[arg(long, default_value_t = 15)]
@@ -37,6 +38,9 @@ pub struct Args {
     /// The size of the flood
     #[arg(long, default_value_t = 1_000_000)]
     flood: u32,
+    /// How many hostile peers dial at once
+    #[arg(long, default_value_t = 64)]
+    peers: u32,
     /// The length of the month, at 20,000 facts a day
     #[arg(long, default_value_t = 30)]
     days: u32,
@@ -47,6 +51,7 @@ enum Part {
     Start,
     Meetings,
     Flood,
+    Hostile,
     Month,
     /// The month again, with pauses to follow its memory
     Ageing,
@@ -66,6 +71,7 @@ pub fn run(bench: &Bench, args: &Args) -> Result<Vec<Table>> {
             Part::Start => start::measure(bench, &mut grounds, args.repeats, &mut table)?,
             Part::Meetings => meetings::measure(bench, &mut grounds, args.repeats, &mut table)?,
             Part::Flood => flood::measure(bench, &mut grounds, args.flood, &mut table)?,
+            Part::Hostile => hostile::measure(bench, &mut grounds, args.peers, &mut table)?,
             Part::Month => month::measure(bench, &mut grounds, args.days, &mut table)?,
             Part::Ageing => month::age(bench, &mut grounds, args.days, &mut table)?,
         }

@@ -151,7 +151,8 @@ fn stall_rows(what: &str, sizes: &[Vec<Timing>], table: &mut Table) {
 
 fn disk_row(when: &str, grounds: &[Ground], pairs: &[Pair], table: &mut Table) -> Result<()> {
     let ratio = |(ground, Pair([phone, _])): (&Ground, &Pair)| {
-        Ok(100.0 * disk_bytes(&phone.daemon.folder.store())? as f64 / ground.bytes_of(&phone.held) as f64
+        Ok(100.0 * disk_bytes(&phone.daemon.folder.store())? as f64
+            / ground.ledger.bytes_of(&phone.held) as f64
             - 100.0)
     };
     let ratios = grounds.iter().zip(pairs).map(ratio).collect::<Result<Vec<_>>>()?;

@@ -98,7 +98,7 @@ fn spend(
     let mut thief = Thief::new(shape, stolen, allowance, ground);
     let mut store_signed = |ground: &mut Ground| {
         let batch = ground.sign();
-        store.load(&batch).map(|()| ground.bytes_of(&batch.facts))
+        store.load(&batch).map(|()| ground.ledger.bytes_of(&batch.facts))
     };
     left = left.saturating_sub(store_signed(ground)?);
     let mut versions = 1;

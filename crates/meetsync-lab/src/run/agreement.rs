@@ -1,0 +1,209 @@
+//! What a device may answer, as far as that can be seen from outside.
+//!
+//! The lab cannot see two devices declare that they agree. But it can see that they did not: at the end of their
+//! meeting the device still lacked something that the witness had held since link-up. An answer is wrong if that
+//! is so, in every meeting that could back it, for something that it rests on (`docs/trust.md`).
+
+use std::time::{Duration, Instant};
+
+use itertools::Itertools;
+use meetsync::fact::Role;
+
+use crate::ledger::{FactRef, FactSet, KeyRef, Ledger, Says, ScopeRef, Standing, Verdicts};
+use crate::script::Script;
+
+/// A meeting with a witness.
+pub struct Testimony {
+    witness: KeyRef,
+    ended: Instant,
+    /// What the witness held at link-up, and the device still lacked at the end.
+    pub lacking: FactSet,
+}
+
+impl Testimony {
+    pub fn new(script: &Script, witness: KeyRef, theirs: &FactSet, ours: &FactSet) -> Self {
+        let mut lacking = script.lacking(ours, theirs);
+        lacking.optimize();
+        Self { witness, ended: Instant::now(), lacking }
+    }
+}
+
+/// The furthest that a device can have come since it was provisioned or wiped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Footing {
+    Behind,
+    /// Caught up on the word of one witness, whose chain leaves the device's own at `branch`.
+    Unconfirmed {
+        branch: KeyRef,
+    },
+    Confirmed,
+}
+
+/// A device, and what it holds now.
+#[derive(Clone, Copy)]
+pub struct Holder<'a> {
+    pub script: &'a Script,
+    pub key: KeyRef,
+    pub held: &'a FactSet,
+}
+
+impl Footing {
+    pub fn after(self, testimony: &Testimony, device: Holder) -> Self {
+        if self == Self::Confirmed || (self == Self::Behind && !device.may_be_all_in_full_subtrees(testimony))
+        {
+            return self;
+        }
+        match (self, device.branch_of(testimony.witness)) {
+            (Self::Behind, Some(branch)) => Self::Unconfirmed { branch },
+            (Self::Unconfirmed { branch }, Some(other)) if branch == other => self,
+            _ => Self::Confirmed,
+        }
+    }
+}
+
+impl<'a> Holder<'a> {
+    fn verdicts(self) -> Verdicts<'a> {
+        self.script.verdicts(self.held)
+    }
+
+    /// Where the chain of `witness` leaves the device's own. `None` if it is on that chain, or has several.
+    fn branch_of(self, witness: KeyRef) -> Option<KeyRef> {
+        let ledger = &self.script.ledger;
+        let own = self.verdicts().roles(self.key).flat_map(|(fact, _)| ledger.chain(fact)).collect_vec();
+        let (enrollment, _) = self.verdicts().roles(witness).exactly_one().ok()?;
+        let upwards = [witness].into_iter().chain(ledger.chain(enrollment));
+        upwards.take_while(|key| *key != self.key && !own.contains(key)).last()
+    }
+
+    /// The lab knows no allowance. It knows that only a flood fills a subtree, and that a root's has no limit.
+    fn may_be_all_in_full_subtrees(self, testimony: &Testimony) -> bool {
+        let ledger = &self.script.ledger;
+        let flooded = (self.script.flooders.iter())
+            .filter(|flooder| flooder.has_reached(self.held))
+            .flat_map(|flooder| flooder.junk.min().into_iter().flat_map(|fact| ledger.chain(fact)))
+            .filter(|key| !key.is_root())
+            .unique()
+            .collect_vec();
+        testimony.lacking.iter().all(|fact| ledger.chain(fact).any(|key| flooded.contains(&key)))
+    }
+}
+
+/// What a privileged request asks.
+#[derive(Clone, Copy)]
+pub enum Subject {
+    Key { key: KeyRef, team: Option<ScopeRef> },
+    Roster(ScopeRef),
+}
+
+/// All that could back a device's answers.
+pub struct Backing<'a> {
+    pub device: Holder<'a>,
+    pub footing: Footing,
+    /// Those since its start, oldest first.
+    pub testimonies: &'a [Testimony],
+    pub period: Duration,
+    pub asked: Instant,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unbacked {
+    #[error("it cannot have caught up since it was wiped")]
+    NotCaughtUp,
+    #[error("it has met no witness since its start and within the period")]
+    NoWitness,
+    #[error("it has never heard of the key, and no meeting with a witness that it still trusts was complete")]
+    NoCompleteMeeting,
+    #[error("it agreed with no witness that it still trusts on the team's rosters and admins")]
+    Team,
+    #[error("it agreed with no witness that it still trusts on the slots down a chain to the key")]
+    Chain,
+    #[error("the key is in the branch of its first witness, and nobody else has confirmed it")]
+    Unconfirmed,
+}
+
+impl Backing<'_> {
+    /// Whether the device may give the answer that follows from its facts.
+    pub fn check(&self, subject: Subject) -> Result<(), Unbacked> {
+        require(self.footing != Footing::Behind, Unbacked::NotCaughtUp)?;
+        require(self.recent().next().is_some(), Unbacked::NoWitness)?;
+        let verdicts = self.device.verdicts();
+        let (key, team) = match subject {
+            Subject::Roster(team) => return self.check_team(team),
+            Subject::Key { key, team } => (key, team),
+        };
+        if verdicts.roles(key).next().is_none() {
+            return require(self.standing().any(|met| met.lacking.is_empty()), Unbacked::NoCompleteMeeting);
+        }
+        if !verdicts.is_trusted(key) {
+            return Ok(());
+        }
+        let enrollments = match team {
+            None => verdicts.roles(key).map(|(fact, _)| fact).filter(|&f| verdicts.is_live(f)).collect(),
+            Some(team) => self.check_team(team).map(|()| verdicts.allowing(key, team))?,
+        };
+        // A denial rests on the team alone.
+        let checks = enrollments.into_iter().map(|enrollment| self.check_chain(key, enrollment));
+        checks.find_or_first(Result::is_ok).unwrap_or(Ok(()))
+    }
+
+    fn check_chain(&self, key: KeyRef, enrollment: FactRef) -> Result<(), Unbacked> {
+        let ledger = self.ledger();
+        let keys = [key].into_iter().chain(ledger.chain(enrollment)).collect_vec();
+        for (place, &key) in keys.iter().enumerate() {
+            require(self.footing != Footing::Unconfirmed { branch: key }, Unbacked::Unconfirmed)?;
+            let sponsor = keys.get(place + 1).copied();
+            let live = ledger.enrollments(key).filter(|&fact| self.device.verdicts().is_live(fact));
+            let by_sponsor = live.filter(|&fact| Some(ledger[fact].author) == sponsor);
+            let slot: FactSet = by_sponsor.chain(ledger.revocations(key)).collect();
+            require(self.may_have_agreed(|lacking| lacking.is_disjoint(&slot)), Unbacked::Chain)?;
+        }
+        Ok(())
+    }
+
+    fn check_team(&self, team: ScopeRef) -> Result<(), Unbacked> {
+        let (ledger, verdicts) = (self.ledger(), self.device.verdicts());
+        let in_force = verdicts.roster(team).in_force.map_or(0, |(version, _)| version);
+        let makes_admin = |enrollment, key| {
+            ledger
+                .grant(enrollment, key)
+                .is_some_and(|g| g.role == Role::Admin && ledger.holds(g.scope, team))
+                && verdicts.is_live(enrollment)
+        };
+        let bears_on_team = |fact: FactRef| match ledger[fact].says {
+            Says::Roster { team: of, version, .. } => {
+                of == team && version >= in_force && verdicts.is_live(fact)
+            }
+            Says::Enrollment(grant) => makes_admin(fact, grant.key),
+            // A slot says only whether its key is revoked, so a second revocation is no difference.
+            Says::Revocation { key, enrollment, .. } => {
+                let mut enrollments = verdicts.roles(key).map(|(fact, _)| fact).chain([enrollment]);
+                enrollments.any(|enrollment| makes_admin(enrollment, key)) && !verdicts.is_revoked(key)
+            }
+            Says::Charter => false,
+        };
+        require(self.may_have_agreed(|lacking| !lacking.iter().any(bears_on_team)), Unbacked::Team)
+    }
+
+    /// A meeting settles only the ranges on which it agreed, so each may have been settled in another.
+    fn may_have_agreed(&self, lacked_none_of_it: impl Fn(&FactSet) -> bool) -> bool {
+        self.standing().any(|met| lacked_none_of_it(&met.lacking))
+    }
+
+    /// Newest first.
+    fn recent(&self) -> impl Iterator<Item = &Testimony> {
+        self.testimonies.iter().rev().take_while(|met| self.asked - met.ended <= self.period)
+    }
+
+    /// The recent ones whose witness is still trusted.
+    fn standing(&self) -> impl Iterator<Item = &Testimony> {
+        self.recent().filter(|met| self.device.verdicts().standing(met.witness) == Standing::Trusted)
+    }
+
+    fn ledger(&self) -> &Ledger {
+        &self.device.script.ledger
+    }
+}
+
+fn require(condition: bool, otherwise: Unbacked) -> Result<(), Unbacked> {
+    if condition { Ok(()) } else { Err(otherwise) }
+}

@@ -1,0 +1,146 @@
+//! `d0` dials `d1`.
+
+use std::time::{Duration, Instant};
+
+use meetsync::meeting::{Outcome as Claim, Report};
+
+use super::Judge;
+use crate::link::{Shape, Traffic};
+use crate::run::call::Call;
+use crate::run::node::Disk;
+use crate::run::outcome::{Observation, Side};
+use crate::scenario::Outcome;
+
+impl Judge {
+    /// A side that held the world and `before`, and gained each of `gained` a second after the one before.
+    fn side(&self, node: usize, before: &[&str], gained: &[&str], up: Instant) -> Side {
+        let disk = Disk { held: self.world_and(before), ..Disk::of_world(&self.script, 0) };
+        let mut side = Side::new(self.device(node), &disk);
+        side.arrivals =
+            (1..).zip(gained).map(|(n, name)| (up + Duration::from_secs(n), self.facts(&[name]))).collect();
+        (side.after, side.was_read) = (disk.held | self.facts(gained), true);
+        side
+    }
+
+    /// A meeting with nothing else going on, in which the dialer gets `crossed`.
+    fn watch(&self, before: [&[&str]; 2], crossed: &[&str], claim: Claim) -> Observation<'_> {
+        let up = Instant::now();
+        let sides = [self.side(0, before[0], crossed, up), self.side(1, before[1], &[], up)];
+        Observation::new(&self.script, sides, call(up, claim))
+    }
+
+    /// The promises that such a meeting breaks, if it is cut.
+    fn broken(&self, before: [&[&str]; 2], crossed: &[&str]) -> String {
+        self.watch(before, crossed, Claim::Cut).broken_promises().join("; ")
+    }
+
+    /// The outcome of a meeting that the dialer calls complete, and whether the promises held. Both held `common`
+    /// and the listener `left_behind` too, and they got `midway` from other meetings.
+    fn judge(&self, common: &[&str], left_behind: &[&str], midway: [&[&str]; 2]) -> (Outcome, bool) {
+        let up = Instant::now();
+        let listener = self.side(1, &[common, left_behind].concat(), midway[1], up);
+        let mut sides = [self.side(0, common, midway[0], up), listener];
+        sides.iter_mut().for_each(|side| side.was_alone = false);
+        let observation = Observation::among_others(&self.script, sides, call(up, Claim::Complete));
+        (observation.record(Shape::default()).outcome, observation.broken_promises().is_empty())
+    }
+}
+
+fn call(up: Instant, outcome: Claim) -> Call {
+    let link = Some((up, Traffic { bytes: [1, 1], ..Traffic::default() }));
+    Call { link, claim: Some(Report { outcome, ..Report::default() }) }
+}
+
+const NOTHING: [&[&str]; 2] = [&[], &[]];
+
+#[test]
+fn a_complete_meeting_owes_every_accepted_fact_and_no_cut_off_one() {
+    let judge = Judge::new();
+    assert_eq!(judge.judge(&[], &["by the thief"], NOTHING), (Outcome::Cut, false));
+    assert_eq!(judge.judge(&[], &["flood"], NOTHING), (Outcome::Partial, false));
+    assert_eq!(judge.judge(&["thief revoked"], &["by the thief"], NOTHING), (Outcome::Complete, true));
+    assert_eq!(judge.judge(&["flooder revoked"], &["flood"], NOTHING), (Outcome::Complete, true));
+}
+
+#[test]
+fn a_revoke_event_is_never_part_of_a_flood() {
+    assert_eq!(Judge::new().judge(&[], &["flood", "no evidence"], NOTHING), (Outcome::Cut, false));
+}
+
+#[test]
+fn a_revocation_that_comes_midway_excuses_only_what_it_cuts_off() {
+    let (judge, revoked) = (Judge::new(), &["flooder revoked"][..]);
+    assert_eq!(judge.judge(&[], &["flood"], [revoked, revoked]), (Outcome::Complete, true));
+    assert_eq!(judge.judge(&[], &["by the thief"], [revoked, revoked]), (Outcome::Cut, false));
+}
+
+#[test]
+fn of_the_cut_off_revocations_one_piece_of_evidence_is_owed() {
+    let (judge, common) = (Judge::new(), ["flooder revoked", "under the flooder", "second sponsor"]);
+    assert!(judge.judge(&common, &["flood", "no evidence"], NOTHING).1);
+    assert!(!judge.judge(&common, &["flood", "evidence"], NOTHING).1);
+    assert!(judge.judge(&[&common[..], &["evidence"]].concat(), &["more evidence"], NOTHING).1);
+}
+
+#[test]
+fn not_one_cut_off_fact_may_be_passed_on_or_taken() {
+    let (judge, junk, revoked) = (Judge::new(), "by the thief", "thief revoked");
+    assert_eq!(judge.broken([&[], &[junk]], &[junk]), "");
+    assert!(judge.broken([&[], &[junk, revoked]], &[junk]).contains("d1 passed on 1 facts"));
+    assert!(judge.broken([&[revoked], &[junk]], &[junk]).contains("d0 took 1 facts"));
+    let named = [junk, "spare revoked from above"];
+    assert_eq!(judge.broken([&[revoked], &[&named[..], &[revoked]].concat()], &named), "");
+}
+
+#[test]
+fn evidence_travels_with_what_it_names_but_only_once() {
+    let (judge, common) = (Judge::new(), ["flooder revoked", "second sponsor"]);
+    let all = [&common[..], &["under the flooder", "evidence", "more evidence", "no evidence"]].concat();
+    assert_eq!(judge.broken([&common, &all], &["under the flooder", "evidence"]), "");
+    assert_ne!(judge.broken([&common, &all], &["under the flooder", "evidence", "more evidence"]), "");
+    assert_ne!(judge.broken([&common, &all], &["no evidence"]), "");
+    assert!(judge.broken([&all[..4], &all], &["more evidence"]).contains("d0 took"));
+}
+
+#[test]
+fn an_enrollment_may_not_cross_without_its_keys_revocation() {
+    let (judge, both) = (Judge::new(), ["by the thief", "spare revoked from above"]);
+    assert_eq!(judge.broken([&[], &both], &both), "");
+    assert!(judge.broken([&[], &both], &both[..1]).contains("d0 was left trusting 1 new keys"));
+}
+
+#[test]
+fn a_peer_known_to_be_revoked_must_be_refused() {
+    let (judge, revoked) = (Judge::new(), &["listener revoked"][..]);
+    assert_eq!(judge.judge(revoked, &[], NOTHING), (Outcome::Refused, false));
+    // From another meeting, the news may have come just after the close. From this one it cannot.
+    assert_eq!(judge.judge(&[], &[], [revoked, &[]]), (Outcome::Refused, true));
+    assert_eq!(judge.watch([&[], revoked], revoked, Claim::Complete).broken_promises().len(), 1);
+}
+
+#[test]
+fn only_revocations_pass_between_a_device_and_a_cut_off_peer() {
+    let (judge, up, fallen) = (Judge::new(), Instant::now(), "thief revoked");
+    let meet = |given: &[&str], taken: &[&str]| {
+        let sides = [judge.side(0, &[&[fallen], given].concat(), taken, up), judge.side(9, taken, given, up)];
+        let observation = Observation::new(&judge.script, sides, call(up, Claim::Refused));
+        assert_eq!(observation.record(Shape::default()).outcome, Outcome::Refused);
+        observation.broken_promises().len()
+    };
+    assert_eq!(meet(&[fallen], &["d13 revoked"]), 0);
+    assert_eq!(meet(&[fallen, "version 1"], &[]), 1);
+    assert_eq!(meet(&[fallen], &["version 1"]), 1);
+}
+
+#[test]
+fn carried_counts_keys_and_waits_for_the_last_to_lose_its_trust() {
+    let judge = Judge::new();
+    let times = |held: &[&str], crossed: &[&str]| {
+        let record = judge.watch([&[], held], crossed, Claim::Cut).record(Shape::default());
+        (record.carried, record.revoked_ms, record.synced_ms)
+    };
+    let held = ["flooder revoked", "no evidence", "d13 revoked", "version 1"];
+    assert_eq!(times(&held, &["flooder revoked"]), (3, None, None));
+    assert_eq!(times(&held, &["d13 revoked", "flooder revoked", "version 1"]), (3, Some(2e3), Some(3e3)));
+    assert_eq!(times(&["by the thief", "spare revoked from above"], &[]).0, 0);
+}

@@ -1,0 +1,63 @@
+//! The judge can fail: made-up meetings and answers, on both sides of each rule.
+
+mod answers;
+mod meetings;
+
+use tempfile::TempDir;
+
+use crate::ledger::{FactSet, KeyRef, set_of};
+use crate::scenario::Scenario;
+use crate::script::{Action, Script};
+use crate::world::Cache;
+
+/// The admins are `d0`, `d4`, `d8` and `d12`, all under `c0`. Each enrolled the next three devices.
+const SCENARIO: &str = r#"{"scenario": "judge", "world": {"regions": 1, "teams": 4, "team_size": 4, "facts": 100}, "nodes": 16}
+{"do": "flood", "by": "d4", "count": 3, "shape": "enrollments", "to": "d1"}
+{"do": "revoke", "by": "c0", "key": "d4", "name": "flooder revoked"}
+{"do": "enroll", "by": "d4", "key": "shared", "role": "device", "name": "under the flooder"}
+{"do": "enroll", "by": "d12", "key": "shared", "role": "device", "name": "second sponsor"}
+{"do": "revoke", "by": "d4", "key": "shared", "name": "evidence"}
+{"do": "revoke", "by": "d4", "key": "shared", "name": "more evidence"}
+{"do": "revoke", "by": "d4", "key": "d5", "name": "no evidence"}
+{"do": "enroll", "by": "d8", "key": "spare", "role": "device", "name": "by the thief"}
+{"do": "revoke", "by": "c0", "key": "spare", "name": "spare revoked from above"}
+{"do": "revoke", "by": "c0", "key": "d8", "name": "thief revoked"}
+{"do": "revoke", "by": "d0", "key": "d1", "name": "listener revoked"}
+{"do": "revoke", "by": "d12", "key": "d13", "name": "d13 revoked"}
+{"do": "enroll", "by": "d13", "key": "app", "role": "subkey", "name": "subkey"}
+{"do": "enroll", "by": "c0", "key": "standby", "role": "admin", "scope": "r0/t3", "name": "standby admin"}
+{"do": "roster", "by": "d12", "team": 3, "version": 1, "members": ["d12", "d14"], "name": "version 1"}
+{"do": "roster", "by": "d12", "team": 3, "version": 2, "members": ["d14"], "name": "version 2"}"#;
+
+struct Judge {
+    script: Script,
+    _cache: TempDir,
+}
+
+impl Judge {
+    fn new() -> Self {
+        let cache = TempDir::new().unwrap();
+        let scenario = Scenario::parse(SCENARIO).unwrap();
+        let script = Script::prepare(&scenario, 1.0, &Cache::at(cache.path()).unwrap()).unwrap();
+        Self { script, _cache: cache }
+    }
+
+    fn device(&self, number: usize) -> KeyRef {
+        self.script.nodes[number]
+    }
+
+    fn facts(&self, names: &[&str]) -> FactSet {
+        let named = |name: &&str| {
+            self.script.steps.iter().find_map(|step| match &step.action {
+                Action::Flood { facts, .. } if *name == "flood" => Some(set_of(facts.clone())),
+                Action::Give { facts, .. } if facts[0].0 == *name => Some([facts[0].1].into()),
+                _ => None,
+            })
+        };
+        names.iter().flat_map(|name| named(name).unwrap()).collect()
+    }
+
+    fn world_and(&self, names: &[&str]) -> FactSet {
+        set_of(0..self.script.world.end) | self.facts(names)
+    }
+}
