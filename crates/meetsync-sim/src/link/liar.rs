@@ -3,8 +3,11 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use meetsync::meeting::wire::{Channel, Message, Open, Proposal};
-use meetsync::store::Lane;
+use meetsync::fact::FactId;
+use meetsync::meeting::wire::{Channel, Estimator, Fault, Items, List, Message, Step, WireSpan};
+use meetsync::store::Subtree;
+use meetsync::store::address::{self, Tier};
+use meetsync::store::sums::Tally;
 
 use super::wire;
 use crate::machine::{one_in, pick, up_to_bits};
@@ -18,7 +21,12 @@ pub enum Lie {
     /// No sketch decodes, as if ids had been ground against it. The meeting must finish all the same.
     Jam,
     FalseSums,
-    FalseFloods,
+    /// Says that spans are agreed or served, and that it has caught up.
+    FalseAgreements,
+    /// Says that honest subtrees are full or crowded, and declines what it has taken.
+    FalseAlarms,
+    /// Asks for facts by their ids, cut off or not.
+    Pry,
     Withhold,
     /// Facts that nobody asked for: forged, unauthorised and good ones.
     Plant,
@@ -30,10 +38,12 @@ pub enum Lie {
 }
 
 impl Lie {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 10] = [
         Self::Jam,
         Self::FalseSums,
-        Self::FalseFloods,
+        Self::FalseAgreements,
+        Self::FalseAlarms,
+        Self::Pry,
         Self::Withhold,
         Self::Plant,
         Self::Garble,
@@ -46,7 +56,9 @@ impl Lie {
             Self::Eavesdrop => "eavesdropping",
             Self::Jam => "lie: jammed sketches",
             Self::FalseSums => "lie: false sums",
-            Self::FalseFloods => "lie: false floods",
+            Self::FalseAgreements => "lie: false agreements",
+            Self::FalseAlarms => "lie: false alarms",
+            Self::Pry => "lie: prying",
             Self::Withhold => "lie: withheld facts",
             Self::Plant => "lie: planted facts",
             Self::Garble => "lie: garbled messages",
@@ -123,9 +135,9 @@ impl Liar {
     fn note(&mut self, direction: &str, messages: &[Message]) {
         for message in messages {
             let what = match message {
-                Message::Survey { careful: true, .. } => "step of a careful descent",
-                Message::Survey { .. } => "step of a descent",
-                Message::Offer(_) => "offer from a flood",
+                Message::Ask(ask) if ask.divide => "span divided after a failed sketch",
+                Message::Parts { .. } => "span divided",
+                Message::Probe(_) => "probe",
                 _ => "message overheard",
             };
             self.record.event(what, format_args!("{direction} {}", Brief(message)));
@@ -141,8 +153,10 @@ impl Liar {
                 .into_iter()
                 .for_each(|check| *check ^= 1),
             Lie::FalseSums if self.dice.bool() => self.falsify_sums(&mut message),
-            Lie::FalseFloods => self.claim_floods(&mut message),
-            Lie::Withhold if matches!(message, Message::Facts { .. }) && self.dice.bool() => {
+            Lie::FalseAgreements => return self.claim_agreement(message),
+            Lie::FalseAlarms if self.dice.bool() => return self.raise_alarm(message),
+            Lie::Pry if self.dice.bool() => return self.pry(message),
+            Lie::Withhold if matches!(message, Message::Facts(_)) && self.dice.bool() => {
                 return Vec::new();
             }
             Lie::Plant if is_due => return vec![self.planted(), message],
@@ -167,44 +181,66 @@ impl Liar {
 
     fn falsify_sums(&mut self, message: &mut Message) {
         let dice = &mut self.dice;
-        match (dice.u8(..4), &mut *message) {
-            (0, Message::Opened(opened)) => dice.fill(&mut opened.imprint),
-            (1, Message::Opened(opened)) => {
-                opened.caught_up = true;
-                opened.gauge.count = false_count(dice);
-                opened.sections.iter_mut().for_each(|gauge| gauge.count = false_count(dice));
+        match (dice.u8(..5), &mut *message) {
+            (0, Message::Contents(contents)) => dice.fill(&mut contents.fingerprint),
+            (1, Message::Contents(contents)) => contents.count = false_count(dice),
+            (2, Message::Contents(contents)) => {
+                let made_up = (0..dice.u8(..4)).map(|_| dice.u64(..).to_be_bytes());
+                contents.items = Items::Listed(made_up.collect());
             }
-            (0 | 1, Message::Open(Open { gauge, .. }) | Message::Urgent { gauge, .. }) => {
-                gauge.count = false_count(dice)
-            }
-            (_, Message::Parts { parts, .. }) => {
-                parts.0.iter_mut().for_each(|part| part.1.count = false_count(dice))
-            }
-            (2, _) => sketch_in(message).into_iter().for_each(|cells| cells.fill(0)),
+            (0 | 1, Message::Ask(ask)) => ask.estimator = false_estimator(dice),
+            (2, Message::Ask(ask)) => (ask.most, ask.divide) = (false_count(dice) as u16, dice.bool()),
+            (_, Message::Parts { parts, .. }) => parts.0.fill_with(|| false_estimator(dice)),
+            (3, _) => sketch_in(message).into_iter().for_each(|cells| cells.fill(0)),
             _ => sketch_in(message).into_iter().for_each(|cells| dice.fill(cells)),
         }
     }
 
-    /// Says that an honest key is flooding, and that much of that is still to come.
-    fn claim_floods(&mut self, message: &mut Message) {
-        let framed = pick(&mut self.dice, &CAST.members);
-        let lane: Lane = framed.chain.iter().map(|link| link.author()).chain([framed.key()]).collect();
-        let path = if self.dice.bool() { lane.path() } else { lane.own_path() };
-        let count = false_count(&mut self.dice);
-        match message {
-            Message::Open(Open { gauge, floods, .. }) if floods.0.is_empty() => {
-                let mut gauge = gauge.clone();
-                gauge.count = count;
-                floods.0.push(Proposal { path, gauge, insist: true });
+    fn claim_agreement(&mut self, mut message: Message) -> Vec<Message> {
+        let subtree = pick(&mut self.dice, &Tier::ALL).subtree(&any_subtree(&mut self.dice));
+        let span = if one_in(&mut self.dice, 4) { address::everything() } else { subtree };
+        let claim = match &mut message {
+            Message::Ask(_) => Some(Message::Agreed { span: WireSpan::of(&span), vouches: true }),
+            Message::Agreed { vouches, .. } => {
+                *vouches = true;
+                Some(Message::Finished)
             }
-            Message::Opened(opened) if opened.floods.0.is_empty() => {
-                let mut gauge = opened.gauge.clone();
-                gauge.count = count;
-                opened.floods.0.push((path, gauge));
+            Message::Contents(contents) => {
+                contents.vouches = true;
+                Some(Message::Served(contents.id))
             }
-            Message::Close { floods, .. } => floods.0.iter_mut().for_each(|gauge| gauge.count = count),
-            Message::Urgent { aside, .. } if aside.0.is_empty() && self.dice.bool() => aside.0.push(path),
-            _ => {}
+            _ => None,
+        };
+        [message].into_iter().chain(claim.filter(|_| self.dice.bool())).collect()
+    }
+
+    fn raise_alarm(&mut self, mut message: Message) -> Vec<Message> {
+        let framed = any_subtree(&mut self.dice);
+        match &mut message {
+            Message::Ack { failed, full, .. } => {
+                full.0.push(framed);
+                if failed.0.is_empty() && self.dice.bool() {
+                    failed.0.push((0, Fault::Declined));
+                }
+                vec![message]
+            }
+            Message::Ask(_) if self.dice.bool() => vec![message, Message::Crowded(framed)],
+            Message::Ask(_) | Message::Contents(_) => {
+                vec![
+                    Message::Ack { messages: 0, failed: List(Vec::new()), full: List(vec![framed]) },
+                    message,
+                ]
+            }
+            _ => vec![message],
+        }
+    }
+
+    fn pry(&mut self, message: Message) -> Vec<Message> {
+        let items = self.material.iter().map(|fact| FactId::of(fact).short().to_be_bytes()).collect();
+        match &message {
+            Message::Ask(ask) => vec![Message::Want { id: ask.id, step: Step::Rest, items }, message],
+            Message::Contents(_) => vec![Message::Probe(items), message],
+            _ => vec![message],
         }
     }
 
@@ -228,10 +264,28 @@ impl Liar {
 
 fn sketch_in(message: &mut Message) -> Option<&mut [u8]> {
     match message {
-        Message::Urgent { cells, .. } | Message::Cells(cells) => Some(cells),
-        Message::Opened(opened) => Some(&mut opened.cells),
+        Message::Ask(ask) => Some(&mut ask.cells),
+        Message::Cells(_, cells) => Some(cells),
+        Message::Contents(contents) => match &mut contents.items {
+            Items::Sketched(cells) => Some(cells),
+            Items::Listed(_) => None,
+        },
         _ => None,
     }
+}
+
+/// That of an honest key or of one above it, or the whole network.
+fn any_subtree(dice: &mut Rng) -> Subtree {
+    let member = pick(dice, &CAST.members);
+    let keys = member.chain.iter().map(|link| link.author()).chain([member.key()]);
+    keys.take(dice.usize(..6)).collect()
+}
+
+fn false_estimator(dice: &mut Rng) -> Estimator {
+    let mut tally = Tally::default();
+    tally.count = false_count(dice);
+    dice.fill(&mut tally.ones);
+    Estimator::of(&tally, dice.usize(..=Estimator::FINE))
 }
 
 fn false_count(dice: &mut Rng) -> u64 {

@@ -27,9 +27,9 @@ pub fn carrying(facts: &[Vec<u8>]) -> [Message; 5] {
     let raw = |fact: &Vec<u8>| postcard::to_stdvec(&Packed::Raw(fact.clone().into()));
     let packed: Vec<u8> = facts.iter().flat_map(raw).flatten().collect();
     [
-        Message::Facts { groups: packed.clone().into(), retry: false },
-        Message::Rumours(packed.into()),
-        Message::LastWords(bundle()),
+        Message::Facts(packed.clone().into()),
+        Message::Latest(packed.into()),
+        Message::Revocation(bundle()),
         Message::Chain(bundle()),
         Message::Refuse { revocation: bundle(), listening: true },
     ]

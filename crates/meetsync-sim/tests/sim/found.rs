@@ -260,12 +260,6 @@ fn a_meeting_that_is_cut_inside_a_flood_ends_honest() -> Checked {
         })?;
         assert_eq!(outcomes, [Outcome::Partial; 2], "{}", pool.name);
         assert!((1..pool.facts.len()).contains(&crossed(&nodes[1 - holder])), "not cut inside {}", pool.name);
-        // The search for a flood carries small lanes across, so only the warnings show how much was set aside.
-        for node in &mut nodes {
-            let floods = node.call(|device| device.status().unwrap().floods)?.unwrap();
-            let blamed: Vec<_> = floods.iter().map(|flood| flood.key).collect();
-            assert_eq!(blamed, [flooder.key()], "{}", pool.name);
-        }
     }
     Ok(())
 }
