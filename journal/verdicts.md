@@ -50,7 +50,7 @@ the machine's other work moved the absolute times by a factor of two. Each quest
 
 Revoking an admin with 53,149 facts below it, up to the first changed answer, takes 331 µs: 1.17 times what one device takes.
 
-## The first question under a flood of rosters: a miss
+## The first question under a flood of rosters
 
 The medians hide one slow answer. Rosters are filed by lane, so that a revoked admin's are passed in one step. The price is that the search for
 the roster in force takes a step for every live signer of the team, and one for every version in conflict above the answer. A stolen admin can make
@@ -72,17 +72,68 @@ The first row's gain is within the machine's noise: at 3 million facts it is sti
   was 1,253, and is now under 30. A question from just before the last commit did the same.
 - Only 8 teams were remembered, so a flood spread over nine could make every question a first one. Now 128 are.
 
-**What is left is a miss.** One question is still as long as the flood, and only for the flooded team. It comes again after a restart, after 8 MB of new facts with no question
-about that team, and when the thief sends a fact made to that end, such as the revocation of one of its own signers. Signing a roster for that team and listing its conflicts
-are not remembered, and can pass every signer each time. Revoking the flooder ends it all: the slowest question then takes 0.7 ms.
+That left one question as long as the flood: after a restart, after 8 MB of new facts with no question about that team, and whenever the thief revoked
+one of its own signers. We called it a miss.
 
-Three ways out were considered and not built.
+## The first question within an allowance
+
+Allowances bound the flood: a team's admin gets 64 MiB, which is 400,000 of the smallest rosters or 160,000 admins with one each. The aim became
+100 ms for the first question, in whichever shape the thief spends that.
+
+### Looking for a design without a search
 
 | way | why not |
 | --- | --- |
 | keep the search on disk | It is a verdict, and none may be stored: a stale one would be a wrong answer. |
-| a second table, by version | Then a revoked flood is no longer passed in one step, so both tables must be searched in turn. A thief who floods with signers and conflicts at once defeats both. |
-| search in the background at each start | The same work, asked for or not, and then start-up grows with the flood instead. An app that wants that can ask `device.trust()?.apparent_roster(team)` early. |
+| file rosters by version instead | One stream from the top, in constant memory, and the remembered search would shrink to one number. But a revoked flood is then read in full after every start, where now it is one step. |
+| file them both ways, and choose | About 70 more bytes for each roster, two searches to maintain, and a thief with many signers and conflicts still makes both long. |
+| mark conflicts as the rosters arrive | Only a conflict between two rosters of one chain is permanent. One between two signers ends when either is revoked, and the thief would sign only those. |
+| search in the background at each start | The same work, asked for or not, and a question just after the start still waits for it. |
+| change the rule: no roster is in force below 64 conflicts | It gives a thief no new power, since it can sign an empty roster anyway. But it changes verdicts, and the step for each signer remains. |
+
+None of these was built, so the reasons are arguments and not measurements. A revocation can settle any subset of the conflicts, and no index that is written
+before it can say which. So the search stays linear in the flood, and **the remembered search stays too**: without it every question about that team would cost what the first does.
+
+### What was built: one pass
+
+- **All the versions at once** (`trust/sieve.rs`). A window held 16,384 versions in a tree of lists, and each window passed every signer again. Now a roster is
+  24 bytes in a vector that is sorted once. It holds 262,144 versions, more than an admin can put in conflict, in at most 9.4 MB for the length of the question.
+  To fit, members are compared by a 64-bit SipHash of their hash, under a random key that lasts for one pass. A plain prefix could be ground to collide.
+  Holding whole hashes would take 19 MB. The price is a chance of 2⁻⁶⁴ that a conflict is overlooked.
+- **A list of revoked admins** (`trust/signers.rs`). Looking up a signer's key took microseconds, the most when it was revoked and the log had to confirm that. A new table holds
+  the whole key of each admin that has a revocation. It is read in one scan once a team has shown 256 signers. It is an index of facts like any other, and is rebuilt from the log.
+- **A step before a skip** (`store/by_team.rs`). Skipping in the index costs many steps, so a thief could have made every second roster cost a skip.
+
+An ordinary question looks at 1 version, then 8, then 64, and takes the long pass only after 64 steps.
+
+    meetsync-lab bench --seed 1 trust --floods
+
+CPU time of the first question after a restart, with 3 million facts and a warm page cache. Medians of 5 restarts, on 32 cores under a load of 15 to 45.
+The last column is a second run, after facts had grown slightly with version 2 of their format.
+
+| how the 64 MiB are spent | facts | before, ms | after | again (slowest) |
+| --- | --- | --- | --- | --- |
+| one signer, two rosters of each version | 394,756 | 140 | 75 | 75 (85) |
+| 3,000 signers, each conflict between two of them | 393,444 | 882 | 93 | 95 (98) |
+| the same at the end of the longest chain, with repeats | 406,086 | 815 | 82 | 54 (55) |
+| an admin for each roster | 324,976 | 1,558 | 65 | 66 (71) |
+| the same at the end of the longest chain | 324,977 | 1,611 | 71 | 77 (78) |
+| a revoked admin for each roster | 335,541 | 1,695 | 62 | 61 (61) |
+| the thief, a new admin and a revoked one for each version | 340,356 | 1,142 | 69 | 73 (76) |
+
+The second question takes 0.15 ms, and the first after the thief's revocation under 0.5 ms, as before. The floods of a million facts above went from 0.4, 3.4 and 6.5 s to 0.22 to 0.24 s.
+The first version of the pass took 60 to 102 ms; a profile showed each entry parsed twice, and several allocations for each revoked signer. The profile is flat now.
+
+Ordinary work is unchanged within the noise. Run side by side, a question at 3 million facts took 204 and 214 µs before and 219 and 212 after, and one more fact 444 and 468 against 467 and 464.
+Signing and storing 300,000 facts took 44.0 to 46.9 s of CPU before and 44.0 to 46.8 after. Three early pairs had questions under a flood of rosters 15% slower. Six more pairs did not bear that out
+(1.37 to 1.75 times an unflooded store before, 1.33 to 1.47 after).
+
+### What is left
+
+- The margin is thin, and this is a server's core. A phone, or a cold page cache, will take longer than 100 ms; neither was measured.
+- A coordinator's 256 MiB take 0.68 s with 12,000 signers, 0.47 s with an admin for each roster, and 0.25 s with revoked ones. Its conflicts need several passes.
+- The thief can still bring the first question back by revoking one of its signers, for as long as its allowance has room for revocations.
+- Signing a roster for that team and listing its conflicts are not remembered, and pass every signer each time.
 
 ## Beside Keyline
 
