@@ -14,6 +14,8 @@ use super::trial::{Case, Lab, TrialError};
 
 /// A climber spends this fraction of its trials on random shapes, and climbs from the worst of them.
 const RANDOM_SHARE: u32 = 4;
+/// A thief, a flood or a hop is kept only if it adds this much. Idle ones would soak up most variations.
+const PART_MUST_GAIN: f64 = 1.03;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Search {
@@ -40,6 +42,7 @@ pub struct Search {
 pub struct Scored {
     pub case: Case,
     pub findings: Vec<Finding>,
+    near_miss: f64,
 }
 
 /// What the search for one objective found.
@@ -66,12 +69,13 @@ impl Scored {
         self.findings.iter().find(|finding| finding.objective == objective).copied()
     }
 
-    /// Higher is worse. A yes is either right or wrong, so there a late revocation shows the way up.
-    fn harm(&self, objective: Objective) -> (f64, f64) {
-        let excess =
-            |objective| self.finding(objective).map_or(f64::NEG_INFINITY, |finding| finding.excess());
-        let revocation = Objective::of_revocation(&self.case.shape);
-        (excess(objective), if objective == Objective::WrongYes { excess(revocation) } else { 0.0 })
+    /// Higher is worse, and any breach is worse than none.
+    fn harm(&self, objective: Objective) -> (bool, f64) {
+        let Some(finding) = self.finding(objective) else { return (false, 0.0) };
+        // A yes is either right or wrong, so something else must show the way up to the first wrong one.
+        let is_level = objective == Objective::WrongYes && !finding.breaks_contract();
+        let height = if is_level { self.near_miss } else { finding.severity() };
+        (finding.breaks_contract(), height / PART_MUST_GAIN.powi(self.case.shape.parts() as i32))
     }
 }
 
@@ -119,7 +123,7 @@ impl Search {
     fn play(&self, lab: &Lab, shape: Shape) -> Result<Scored> {
         let case = Case { radio: self.radio, meetings: self.meetings, shape };
         match catch_unwind(AssertUnwindSafe(|| lab.play(&case))).unwrap_or(Err(TrialError::Panicked)) {
-            Ok(trial) => Ok(Scored { case, findings: trial.findings }),
+            Ok(trial) => Ok(Scored { case, findings: trial.findings, near_miss: trial.near_miss }),
             Err(error) => Err(Box::new(FailedCase { error, case })),
         }
     }
@@ -127,7 +131,7 @@ impl Search {
 
 /// Keeps one case for each objective.
 pub fn keep_if_worst(breaches: &mut Vec<(Finding, Case)>, finding: Finding, case: &Case) {
-    let rank = |finding: &Finding| (finding.breaks_contract(), finding.excess());
+    let rank = |finding: &Finding| (finding.breaks_contract(), finding.severity());
     match breaches.iter_mut().find(|(kept, _)| kept.objective == finding.objective) {
         Some(kept) if rank(&finding) > rank(&kept.0) => *kept = (finding, case.clone()),
         Some(_) => {}

@@ -26,8 +26,8 @@ impl Draw {
         Shape {
             target,
             revoker: self.one_of([Revoker::Sponsor, Revoker::Root, Revoker::Guardians, Revoker::Itself]),
-            thieves: (0..self.dice.usize(1..=MAX_THIEVES)).map(|_| self.thief(target)).collect(),
-            giver_dials: (0..self.dice.usize(1..=MAX_HOPS)).map(|_| self.dice.bool()).collect(),
+            thieves: (0..self.size(MAX_THIEVES as u32)).map(|_| self.thief(target)).collect(),
+            giver_dials: (0..self.size(MAX_HOPS as u32)).map(|_| self.dice.bool()).collect(),
         }
     }
 
@@ -42,19 +42,23 @@ impl Draw {
         }
     }
 
-    /// Where a key sits matters mostly in relation to another, so half are in the same team or region.
+    /// Where a key sits matters mostly in relation to another, so half are on that key's chain, and half of
+    /// the rest in its team or region.
     fn seat(&mut self, near: Option<Seat>) -> Seat {
+        if let Some(seat) = near.filter(|_| self.dice.bool()) {
+            return seat.chain().nth(self.dice.usize(..seat.depth())).unwrap_or(seat);
+        }
         let team = match near.filter(|_| self.dice.bool()) {
-            Some(seat) if self.dice.bool() => return seat,
             Some(Seat::Admin { team } | Seat::Device { team, .. }) => team,
             Some(Seat::Coordinator { region }) => region + REGIONS * self.dice.usize(..TEAMS / REGIONS),
             None => self.dice.usize(..TEAMS),
         };
-        let number = if one_in(&mut self.dice, 3) { NEWCOMER } else { self.dice.usize(..NEWCOMER) };
+        let number = self.dice.usize(..NEWCOMER);
         self.one_of([
             Seat::Coordinator { region: team % REGIONS },
             Seat::Admin { team },
             Seat::Device { team, number },
+            Seat::Device { team, number: NEWCOMER },
         ])
     }
 
@@ -66,7 +70,7 @@ impl Draw {
             revoked_first: self.dice.bool(),
             floods: Vec::new(),
         };
-        thief.floods = (0..self.dice.usize(1..=MAX_FLOODS)).map(|_| self.flood_for(&thief)).collect();
+        thief.floods = (0..self.size(MAX_FLOODS as u32)).map(|_| self.flood_for(&thief)).collect();
         thief
     }
 

@@ -39,6 +39,8 @@ pub struct Meeting {
     pub arrivals: [Vec<(Duration, Fact)>; 2],
     /// The admins and devices that the taker called trusted, during the meeting or at its end.
     pub called_trusted: BTreeSet<Key>,
+    /// When the taker first gave an answer about the carrier's key, instead of refusing.
+    pub first_answer: Option<Duration>,
     pub bytes: usize,
 }
 
@@ -129,9 +131,9 @@ impl Finding {
         self.limit.is_some_and(|limit| self.is_miss || self.value > limit)
     }
 
-    /// How far it is over its limit. It is negative while the contract holds.
-    pub fn excess(&self) -> f64 {
-        self.value - self.limit.unwrap_or_default()
+    /// The value as a multiple of the limit, where there is one above zero.
+    pub fn severity(&self) -> f64 {
+        self.value / self.limit.filter(|limit| *limit > 0.0).unwrap_or(1.0)
     }
 }
 
@@ -189,6 +191,18 @@ impl Judge<'_> {
             Some(finding(Objective::WrongYes, count(wrong_yeses), false)),
         ];
         findings.into_iter().flatten().collect()
+    }
+
+    /// How near the trial came to a wrong yes: the revocation's delay, as a share of the time until the first
+    /// taker began to answer. It guides a search, and decides nothing.
+    pub fn near_miss(&self, hops: &[Hop], findings: &[Finding]) -> Option<f64> {
+        let timed = Objective::of_revocation(self.shape);
+        let revocation = findings.iter().find(|finding| finding.objective == timed)?;
+        let answered = |(earlier, meeting): (u32, &Meeting)| {
+            Some(self.radio.cut_after() * earlier + meeting.first_answer?)
+        };
+        let first_answer = (0..).zip(&hops.first()?.meetings).find_map(answered)?;
+        Some(revocation.value / first_answer.div_duration_f64(self.radio.round_trip()))
     }
 
     /// `None` unless the giver knew better than to trust the target, and the taker did not.

@@ -217,6 +217,11 @@ impl Shape {
         self.thieves.iter().any(|thief| thief.seat != self.target && is_above(thief.seat))
     }
 
+    /// How many thieves, floods and hops it has.
+    pub fn parts(&self) -> usize {
+        self.thieves.iter().map(|thief| 1 + thief.floods.len()).sum::<usize>() + self.giver_dials.len()
+    }
+
     /// What it costs to play, in ordinary facts.
     pub fn cost(&self) -> f64 {
         self.thieves.iter().flat_map(|thief| &thief.floods).map(Flood::cost).sum()

@@ -37,6 +37,8 @@ pub struct Case {
 pub struct Trial {
     pub hops: Vec<Hop>,
     pub findings: Vec<Finding>,
+    /// See [`Judge::near_miss`].
+    pub near_miss: f64,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -92,7 +94,8 @@ impl Lab {
             control = self.travel(case, &Handout::sign(&calm, &self.forge))?;
         }
         let judge = Judge { shape: &case.shape, radio: &case.radio, news: &handout.news };
-        Ok(Trial { findings: judge.findings(&hops, &control), hops })
+        let findings = judge.findings(&hops, &control);
+        Ok(Trial { near_miss: judge.near_miss(&hops, &findings).unwrap_or_default(), findings, hops })
     }
 
     fn travel(&self, case: &Case, handout: &Handout) -> Result<Vec<Hop>, TrialError> {
@@ -156,7 +159,7 @@ fn meet(
     giver_dials: bool,
     time: &Time,
 ) -> Result<Meeting, DeviceError> {
-    let target = case.shape.target.member().key();
+    let [target, carrier] = [case.shape.target, TRAVELLERS[0]].map(|seat| seat.member().key());
     let ends = [sides[GIVER].meet(giver_dials)?, sides[TAKER].meet(!giver_dials)?];
     let (mut meeting, mut next_question) = (Meeting::default(), Duration::ZERO);
     meeting.bytes = case.radio.carry(ends, time, |now| {
@@ -167,6 +170,9 @@ fn meet(
             next_question = now + BETWEEN_QUESTIONS;
             if sides[TAKER].is_trusted(target)? == Some(true) {
                 meeting.called_trusted.insert(target);
+            }
+            if meeting.first_answer.is_none() && sides[TAKER].is_trusted(carrier)?.is_some() {
+                meeting.first_answer = Some(now);
             }
         }
         Ok(())

@@ -1,0 +1,57 @@
+# Searching for floods
+
+Our tests replayed floods that we had thought of, and [missed the ones that broke the meeting](blind-spots.md). So the simulator now draws the thief's whole shape
+and climbs towards the most harm. [Testing](../docs/testing.md#the-flood-search) has its objectives and limits. Before we trust it on a new meeting, it had to find the known breaks
+in the old one (that of `7e9863d`), from random starts. It knows none of their shapes, and none of the product's constants.
+
+## What it found in the first meeting
+
+Each command is `meetsync-sim floods --max-facts 20000` with the options below: seed 0, eight climbers, the standard link, and at most four meetings of 3 s on each hop.
+Each was run once, at the commit that added this page, whose meeting is that of `7e9863d` but for a renamed call. The cases are in `crates/meetsync-sim/floods/`, and `meetsync-sim floods --replay FILE` plays one in a few seconds.
+
+| | options | worst found | limit | climbers that broke the limit | CPU |
+| --- | --- | --- | --- | --- | --- |
+| **M1** | `--objective own-revocation --budget 2400` | **not within 4 meetings** (240 round trips) | 6 round trips | at least 7, but only one beyond 10 round trips | 32 min |
+| **M2** | `--objective wrong-yes --budget 1600` | **`trusted` in 4 meetings**; the revocation took 195 round trips | 0 | 2 | 19 min |
+| **M3** | `--objective cut-off-facts --budget 800` | **39,615 cut-off facts** over three hops | 0 | 8 | 19 min |
+| | `--objective other-revocation --budget 1200` | 18.0 round trips | 8 | at least 1 | 20 min |
+
+The shapes, after the search had taken out what did not add to the harm:
+
+- **M1, `own-revocation.json`.** A stolen coordinator makes 3 admins with 3 devices each, and each device revokes itself 189 times. A second stolen coordinator makes 172 admins with 28 devices each,
+  which both sides trust. They all revoke themselves, and each side holds half of those revocations. The first coordinator's revocation never crosses. This is M1's effect by another route:
+  it takes two thieves, but 11,500 facts where the reproduction used 313,910, and no ground keys.
+- **M2, `wrong-yes.json`.** A team's stolen admin enrolls and revokes 3,837 devices. A real device is enrolled and revoked just before the last hundredth of that. The peer becomes fresh, and calls that device trusted in four meetings in a row.
+- **M3, `cut-off-facts.json`.** A stolen coordinator makes 95 admins, and each revokes itself 140 times. All 13,205 of those that are not evidence cross each of three hops, and 300 honest facts take 11 s.
+- **M3 with the thief revoked everywhere, `slowdown-once-revoked.json`**, seen during the same run. 793 devices with 12 revocations each, and a small second flood: 33,446 cut-off facts cross three hops,
+  and the honest facts do not cross the first in four meetings.
+- **`honest-facts.json`**, seen during the run for M2. Beside a stolen coordinator's tree of 21 × 4 × 3 keys, 300 honest facts do not cross in 12 s. Every run found such a shape.
+- **`other-revocation.json`.** A coordinator with two sponsors floods both sides with keys that revoke themselves, and delays the revocation of a device that is not below it.
+
+Climbing does most of the work. The worst random shapes took 22.7 round trips for M1, gave no wrong yes, and passed on 7,504 facts.
+
+## Choices
+
+- **Hill climbing, from several starts.** A shape is a small tree of counts and choices, and most changes move the result a little. We did not try annealing or a coverage-guided fuzzer.
+  A trial costs about a second, so the budget is thousands of trials, and not the millions that a fuzzer expects.
+- **The judge reads a record.** It has what each device held, when that came, and what the device answered. So its tests can break each contract with a made-up record, whatever the product does.
+- **Every taker has just restarted.** Its only possible witness is then the giver, so a yes can be judged without asking the device whom it agreed with.
+- **Evidence is judged a little leniently.** One cut-off revocation may cross for a key with a live enrollment, even if the sender also has a live one. That is one fact and its chains for each such key.
+- **Candidates share their work.** Every key and item of junk is signed once, and a device's disk is kept after each large batch. Much of what remains is the devices checking signatures.
+  A test checks that the caches change no result.
+
+## What did not work
+
+We changed the search twice after it had missed M2, so M1 to M3 are not a blind test of it.
+
+| version | result |
+| --- | --- |
+| The way up to a wrong yes was a later revocation. Shapes began with up to three thieves and nine floods | No wrong yes in 400 trials. A stalled meeting delays the revocation, but keeps the device from answering too. Most variations fell on floods that did nothing. M1 reached 54 round trips in 800 trials, and never crossed in 1,600 |
+| The way up is the revocation's delay as a share of the time until the device answers. Shapes begin smaller, and a thief, flood or hop must add 3% to stay | No wrong yes in 800 trials: a thief was seldom drawn above a newly enrolled target. M1 reached 15 round trips in 800. M3 was found with 33 and 37 keys ground to share a byte, just past the product's cap of 32 |
+| Half of the thieves are drawn on the target's chain, and a quarter of the seats are newcomers' | The results above, with larger budgets too. We did not separate the two effects |
+
+## What a clean run does not show
+
+A breach that needs several things at once is found by one or two climbers in eight, after a thousand trials or more. So a short run that finds nothing is weak evidence: use several seeds,
+and replay the saved cases. The search also cannot find what a shape cannot say. It has no thief that takes part in a meeting, no subkey as a target, no ids ground to collide, and no failing disk.
+It does not measure disk space (M4) or time spent computing, and the honest network has only 1,172 facts.
