@@ -130,7 +130,8 @@ Signing and storing 300,000 facts took 44.0 to 46.9 s of CPU before and 44.0 to 
 
 ### What is left
 
-- The margin is thin, and this is a server's core. A phone, or a cold page cache, will take longer than 100 ms; neither was measured.
+- The margin is thin. A third run, on the second design's index and under a load of 50, had medians of 57 to 89 ms, but its slowest restart with 3,000 signers was just over
+  100 ms: **a miss**. And this is a server's core. A phone, or a cold page cache, will take longer than 100 ms; neither was measured.
 - A coordinator's 256 MiB take 0.68 s with 12,000 signers, 0.47 s with an admin for each roster, and 0.25 s with revoked ones. Its conflicts need several passes.
 - The thief can still bring the first question back by revoking one of its signers, for as long as its allowance has room for revocations.
 - Signing a roster for that team and listing its conflicts are not remembered, and pass every signer each time.
