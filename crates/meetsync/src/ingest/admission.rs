@@ -116,6 +116,12 @@ impl<'a> Admission<'a> {
                 match check(draft, charter, essential, fact)? {
                     Check::Valid => {}
                     Check::Settled(Attempt::Missing(_)) => return Ok(Err(Delivery::Incomplete)),
+                    // Only the enrollment that it names can tell whether a full disk has room for it.
+                    Check::Settled(Attempt::Refused(Refusal::DiskFull))
+                        if fact.as_revocation().is_some() && !draft.missing(fact)?.is_empty() =>
+                    {
+                        return Ok(Err(Delivery::Incomplete));
+                    }
                     Check::Settled(Attempt::Refused(refusal)) => return Ok(Err(Delivery::Refused(refusal))),
                     Check::Settled(Attempt::New | Attempt::Held) => continue,
                 }
