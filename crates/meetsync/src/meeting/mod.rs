@@ -52,7 +52,7 @@ pub mod wire {
     pub use super::codec::{Bound, List, WireSpan};
     pub use super::estimator::Estimator;
     pub use super::message::{Ask, Contents, Fault, Items, Message, Step};
-    pub use super::transfer::Packed;
+    pub use super::transfer::{Members, Packed};
 }
 
 pub struct Meeting {

@@ -16,7 +16,7 @@ use std::hash::Hash;
 
 pub use inbox::Inbox;
 pub use outbox::Outbox;
-pub use packing::{Packed, Packer, Style};
+pub use packing::{Members, Packed, Packer, Style};
 pub use unpacking::{Groups, Unpacker};
 
 /// A set that forgets its older half when it grows large.

@@ -8,7 +8,7 @@ use meetsync::meeting::wire::Message;
 use tracing::field::{Field, Visit};
 use tracing_subscriber::layer::{Context, Layer, SubscriberExt};
 
-use super::tell;
+use crate::by_hand::tell;
 use crate::network::{Network, is_revoked};
 
 /// Adds up the facts that the ledger says it is verifying.
@@ -31,7 +31,7 @@ impl Visit for Verified {
     fn record_debug(&mut self, _: &Field, _: &dyn std::fmt::Debug) {}
 }
 
-fn verified_during(work: impl FnOnce()) -> u64 {
+pub fn verified_during(work: impl FnOnce()) -> u64 {
     let verified = Verified::default();
     // With one subscriber alone, `tracing` lets a thread that has none turn an event off for all threads.
     let _second = tracing::Dispatch::new(tracing_subscriber::registry());
@@ -44,11 +44,12 @@ fn a_peer_that_gets_no_meeting_cannot_have_a_bundle_of_junk_verified() {
     let net = Network::new();
     let (thief, member) = (&net.teams[3][0], &net.teams[20][4]);
     let (victim, stranger) = (net.device(member, &[net.depose(3)]), net.enroll(thief, Role::Device));
-    let junk: Vec<Fact> = (0..100).map(|_| net.revoke(thief, member)).collect();
+    // A bundle of more than 64 facts is not even read.
+    let junk: Vec<Fact> = (0..60).map(|_| net.revoke(thief, member)).collect();
     let bundle = || file::encode(stranger.chain.iter().chain(&junk)).into();
     let refusal = Message::Refuse { revocation: bundle(), listening: false };
     for (peer, message) in
-        [(&stranger, Message::Chain(bundle())), (&stranger, refusal), (thief, Message::LastWords(bundle()))]
+        [(&stranger, Message::Chain(bundle())), (&stranger, refusal), (thief, Message::Revocation(bundle()))]
     {
         let verified = verified_during(|| drop(tell(&net, peer, &victim, vec![vec![message]])));
         assert!(verified <= 3, "{verified} facts");
@@ -58,7 +59,7 @@ fn a_peer_that_gets_no_meeting_cannot_have_a_bundle_of_junk_verified() {
     let (admin, stolen) = (&net.teams[4][0], &net.teams[5][3]);
     let again =
         net.enroll_key(admin, stolen.secret.clone(), Role::Device, admin.scope.clone(), Default::default());
-    let words = Message::LastWords(file::encode([&again.enrollment(), &net.revoke(admin, &again)]).into());
+    let words = Message::Revocation(file::encode([&again.enrollment(), &net.revoke(admin, &again)]).into());
     assert!(verified_during(|| drop(tell(&net, thief, &victim, vec![vec![words]]))) >= 2);
     assert!(is_revoked(&victim, stolen));
 }

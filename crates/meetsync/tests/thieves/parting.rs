@@ -6,15 +6,18 @@ use std::time::Duration;
 use meetsync::fact::{Role, file};
 use meetsync::meeting::wire::Message;
 
-use super::spy::SpyDisk;
-use super::tell;
+use crate::by_hand::tell;
 use crate::network::{Network, count_held, is_revoked};
+use crate::spy::SpyDisk;
 
 #[test]
 fn a_revoked_admin_cannot_slip_a_new_key_in_beside_a_members_revocation() {
     let net = Network::new();
     let [thief, .., member] = &net.teams[3][..] else { unreachable!() };
-    let victim = net.device(member, &[net.depose(3)]);
+    // Without a second sponsor it would be cut off, and would have no use for its own revocation.
+    let (secret, scope) = (member.secret.clone(), member.scope.clone());
+    let rescued = net.enroll_key(&net.coordinators[0], secret, Role::Device, scope, Default::default());
+    let victim = net.device(member, &[net.depose(3), rescued.enrollment()]);
     let (new_key, revocation) = (net.enroll(thief, Role::Device), net.revoke(thief, member));
     let refuse = |facts: &[_]| {
         let refusal = Message::Refuse { revocation: file::encode(facts).into(), listening: false };
@@ -22,7 +25,7 @@ fn a_revoked_admin_cannot_slip_a_new_key_in_beside_a_members_revocation() {
     };
 
     refuse(&[new_key.enrollment(), revocation.clone()]);
-    assert_eq!(count_held(&victim, &[new_key.enrollment()]), 0, "once held, it would earn meetings");
+    assert_eq!(count_held(&victim, &[new_key.enrollment()]), 0);
 
     refuse(&[revocation]);
     assert!(is_revoked(&victim, member), "its revocations still count");
@@ -49,7 +52,7 @@ fn last_words_about_a_key_with_very_many_sponsors_hold_up_no_commit() {
         // Only so that a commit which waits for this very read fails the test instead of hanging it.
         outcome.send(is_done.recv_timeout(Duration::from_secs(60))).unwrap();
     });
-    let words = Message::LastWords(file::encode([&net.revoke(thief, &decoy)]).into());
+    let words = Message::Revocation(file::encode([&net.revoke(thief, &decoy)]).into());
     tell(&net, thief, &victim, vec![vec![words]]);
     assert_eq!(committed.try_recv(), Ok(Ok(true)));
 }

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use meetsync::fact::{Fact, Role};
+use meetsync::ingest::Allowances;
 use meetsync::meeting::Outcome;
 use meetsync::{Device, Settings};
 
-use super::spy::SpyDisk;
 use crate::link::both_ways;
 use crate::network::{Member, Network, give, is_revoked, settings};
+use crate::spy::SpyDisk;
 
 const KEYS: usize = 2000;
 
@@ -32,14 +33,15 @@ fn revocations_of_thieves(net: &Network) -> Vec<Fact> {
     net.teams[..2].iter().map(|team| net.revoke(&team[0], &team[2])).collect()
 }
 
-/// Setting any flood aside costs some reads, so a second meeting is compared with one in which no key is shared.
+/// Leaving any flood out costs some reads, so a second meeting is compared with one in which no key is shared.
 /// Work for every key of a flood would be in both, so it is also compared with one whose floods are larger.
 fn assert_sharing_costs_nothing(history: fn(&Network) -> Vec<Fact>, outcome: Outcome) {
     both_ways(|order| {
         let cases = [(KEYS, false), (KEYS, true), (4 * KEYS, true)];
         let [(apart, _), (shared, log_bytes), (larger, more_log_bytes)] = cases.map(|(keys, are_shared)| {
             let (net, disk) = (Network::new(), Arc::<SpyDisk>::default());
-            let (history, takes_none) = (history(&net), Settings { max_flood_facts: 0, ..settings() });
+            let allowances = Allowances { device_bytes: 0, ..Allowances::default() };
+            let (history, takes_none) = (history(&net), Settings { allowances, ..settings() });
             let holder = net.device_on(disk.clone(), &net.teams[20][4], &history);
             let other = net.device_with(&net.teams[21][4], &history, takes_none);
             give(&holder, &floods(&net, keys, are_shared));
@@ -67,11 +69,11 @@ fn keys_shared_between_two_revoked_floods_are_not_gone_through_in_every_meeting(
 
 #[test]
 fn keys_shared_between_two_live_floods_are_not_gone_through_in_every_meeting() {
-    assert_sharing_costs_nothing(|_| Vec::new(), Outcome::Honest);
+    assert_sharing_costs_nothing(|_| Vec::new(), Outcome::Partial);
 }
 
 #[test]
-fn a_kept_search_misses_no_revocation_that_is_accepted_later() {
+fn a_cut_off_revocation_travels_once_its_key_has_a_live_enrollment() {
     both_ways(|order| {
         let net = Network::new();
         let (thief, (holder, other)) = (&net.teams[0][2], net.pair(&revocations_of_thieves(&net)));
@@ -95,10 +97,10 @@ fn a_kept_search_misses_no_revocation_that_is_accepted_later() {
     });
 }
 
-/// A revocation also travels with its key's enrollment, and is offered if that key was held long. Here neither
-/// helps: both sides have the enrollment, and the key is the flood's last.
+/// A revocation also travels with its key's enrollment. Here that is no help, since both sides have the
+/// enrollment.
 #[test]
-fn a_revocation_that_only_the_kept_search_can_find_reaches_every_peer() {
+fn a_cut_off_revocation_reaches_every_peer_that_holds_the_live_enrollment() {
     both_ways(|order| {
         let net = Network::new();
         let (thief, (holder, other)) = (&net.teams[0][2], net.pair(&revocations_of_thieves(&net)));

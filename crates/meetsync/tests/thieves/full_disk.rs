@@ -3,16 +3,15 @@
 use std::sync::Arc;
 
 use meetsync::fact::{Body, Fact, Revocation, Role};
+use meetsync::ingest::Intake;
 use meetsync::meeting::Outcome;
-use meetsync::meeting::wire::{Message, Packed};
 use meetsync::platform::Disk;
-use meetsync::trust::Intake;
 use meetsync::{Device, Settings};
 
-use super::spy::SpyDisk;
-use super::tell;
+use crate::by_hand::{raw, tell};
 use crate::link::both_ways;
 use crate::network::{Member, Network, count_held, give, is_revoked, settings};
+use crate::spy::SpyDisk;
 
 const RESERVE: u64 = 64 << 10;
 /// With the file of zeros.
@@ -46,10 +45,8 @@ impl<'a> Victim<'a> {
 
     /// `thief` hands over facts, so many in each meeting.
     fn is_given(&self, thief: &Member, facts: &[Fact], at_once: usize) {
-        let pack = |fact: &Fact| postcard::to_stdvec(&Packed::Raw(fact.bytes().to_vec().into())).unwrap();
         for facts in facts.chunks(at_once) {
-            let groups = facts.iter().flat_map(pack).collect::<Vec<u8>>().into();
-            tell(self.net, thief, &self.device, vec![vec![Message::Facts { groups, retry: false }]]);
+            tell(self.net, thief, &self.device, vec![vec![raw(facts)]]);
         }
     }
 

@@ -6,10 +6,12 @@ use meetsync::Device;
 use meetsync::fact::{Fact, Role};
 use meetsync::trust::Trust;
 
-use super::spy::SpyDisk;
 use crate::network::{Network, give};
+use crate::spy::SpyDisk;
 
 const SIGNERS: usize = 300;
+/// Half of what a search that passes them all takes.
+const FEW_READS: usize = 10;
 
 #[test]
 fn many_revocations_of_a_key_with_many_sponsors_cost_no_more_than_their_sum() {
@@ -42,7 +44,7 @@ fn searched(net: &Network, disk: &Arc<SpyDisk>) -> Device {
     let honest = net.roster(&net.teams[0][0], 1, &[]);
     let facts: Vec<Fact> = (0..SIGNERS).flat_map(signed).chain([honest]).collect();
     let victim = net.device_on(disk.clone(), &net.teams[20][4], &facts);
-    assert!(disk.reads_during(|| assert_eq!(version(net, &victim.trust().unwrap()), 1)) >= SIGNERS);
+    assert!(disk.reads_during(|| assert_eq!(version(net, &victim.trust().unwrap()), 1)) >= 2 * FEW_READS);
     victim
 }
 
@@ -57,7 +59,7 @@ fn a_new_roster_does_not_cost_a_step_for_each_made_up_admin() {
     for (signed, members, in_force) in [(2, 0, 2), (20, 0, 2), (900, 0, 900), (900, 0, 900), (900, 1, 2)] {
         give(&victim, &[net.roster(&net.teams[0][0], signed, &net.teams[members])]);
         let reads = disk.reads_during(|| assert_eq!(version(&net, &victim.trust().unwrap()), in_force));
-        assert!(reads < SIGNERS / 10, "{reads} reads after version {signed}");
+        assert!(reads < FEW_READS, "{reads} reads after version {signed}");
     }
 }
 
@@ -77,5 +79,5 @@ fn questions_that_overlap_share_the_kept_search() {
     });
     assert_eq!(version(&net, &victim.trust().unwrap()), 1);
     let reads = [within.recv().unwrap(), disk.reads_during(|| assert_eq!(version(&net, &earlier), 1))];
-    assert!(reads.iter().all(|reads| *reads < SIGNERS / 10), "{reads:?} reads");
+    assert!(reads.iter().all(|reads| *reads < FEW_READS), "{reads:?} reads");
 }

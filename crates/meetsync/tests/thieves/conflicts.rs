@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use meetsync::fact::{Fact, Scope};
 
-use super::spy::SpyDisk;
 use crate::network::{Member, Network, give};
+use crate::spy::SpyDisk;
 
 #[test]
 fn a_revoked_admins_made_up_teams_are_not_gone_through_in_every_list_of_conflicts() {

@@ -1,0 +1,84 @@
+//! A peer that speaks the protocol by hand.
+
+use meetsync::Device;
+use meetsync::device::Session;
+use meetsync::fact::Fact;
+use meetsync::meeting::wire::{Channel, Message, Packed};
+use meetsync::meeting::{LinkKey, Report, Side};
+use meetsync::store::Subtree;
+
+use crate::common::members_secret;
+use crate::network::{Member, Network};
+
+/// The thief's end of a link, and the victim's session at the other.
+pub struct Call {
+    pub channel: Channel,
+    pub session: Session,
+    /// All that the victim has said.
+    pub heard: Vec<Message>,
+}
+
+impl Call {
+    /// `side` is the thief's.
+    pub fn new(net: &Network, thief: &Member, side: Side, victim: &Device) -> Self {
+        Self::over(channel_of(net, thief, side), side, victim)
+    }
+
+    /// Goes through the handshake.
+    pub fn over(channel: Channel, side: Side, victim: &Device) -> Self {
+        let session = victim.meet(if side == Side::Dialer { Side::Listener } else { Side::Dialer }).unwrap();
+        let mut call = Self { channel, session, heard: Vec::new() };
+        call.listen().say([]).listen();
+        call
+    }
+
+    /// Says one flight, and takes no answer.
+    pub fn say(&mut self, messages: impl IntoIterator<Item = Message>) -> &mut Self {
+        self.session.receive(&self.channel.write(messages.into_iter()).unwrap());
+        self
+    }
+
+    pub fn listen(&mut self) -> &mut Self {
+        while let Some(bytes) = self.session.transmit() {
+            self.channel.read(&bytes, &mut self.heard).unwrap();
+        }
+        self
+    }
+
+    pub fn count_heard(&self, is_wanted: impl Fn(&Message) -> bool) -> usize {
+        self.heard.iter().filter(|message| is_wanted(message)).count()
+    }
+}
+
+pub fn channel_of(net: &Network, thief: &Member, side: Side) -> Channel {
+    let link_key = LinkKey::new(&thief.secret, net.charter.id(), [7; 32]).unwrap();
+    Channel::new(&link_key, net.charter.id(), &members_secret(), side, [8; 32])
+}
+
+/// `victim` dials `thief`, who says each of `flights` in turn and ignores the answers.
+pub fn tell(net: &Network, thief: &Member, victim: &Device, flights: Vec<Vec<Message>>) -> Report {
+    let mut call = Call::new(net, thief, Side::Listener, victim);
+    for flight in flights {
+        call.say(flight).listen();
+    }
+    call.session.finish()
+}
+
+/// Each fact as a group of its own.
+pub fn raw(facts: &[Fact]) -> Message {
+    packed(facts.iter().map(|fact| Packed::Raw(fact.bytes().to_vec().into())))
+}
+
+pub fn packed(items: impl IntoIterator<Item = Packed>) -> Message {
+    let bytes = items.into_iter().flat_map(|item| postcard::to_stdvec(&item).unwrap());
+    Message::Facts(bytes.collect::<Vec<u8>>().into())
+}
+
+pub fn subtree_of(member: &Member) -> Subtree {
+    member.chain.iter().map(Fact::author).chain([member.key()]).collect()
+}
+
+#[track_caller]
+pub fn assert_ended_because(report: Report, why: &str) {
+    assert!(report.reason.as_ref().is_some_and(|reason| reason.contains(why)), "{report:?}");
+}

@@ -1,0 +1,28 @@
+//! What a thief with the source would try. `journal/attacks.md` tells each story.
+
+#[path = "../common/mod.rs"]
+mod common;
+#[allow(dead_code, reason = "the tests of honest meetings use the rest")]
+#[path = "../meetings/link.rs"]
+mod link;
+#[allow(dead_code, reason = "the tests of honest meetings use the rest")]
+#[path = "../meetings/network.rs"]
+mod network;
+
+mod by_hand;
+mod spy;
+
+mod claims;
+mod conflicts;
+mod decoys;
+mod full_disk;
+mod large_rosters;
+mod liars;
+mod memory;
+mod outsiders;
+mod parting;
+mod roster_search;
+mod shared_keys;
+mod signatures;
+mod twins;
+mod versions;
