@@ -46,7 +46,7 @@ def report(store):
 
     return {
         "valid_digest": digest_of_ids(store.facts).hex(),
-        "accepted_digest": digest_of_ids(verdicts.accepted()).hex(),
+        "accepted_digest": verdicts.accepted_digest().hex(),
         "keys": {key.hex(): verdicts.standing(key) for key in sorted(verdicts.known)},
         "teams": {team: team_report(team) for team in sorted(verdicts.documents)},
     }

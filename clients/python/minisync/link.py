@@ -1,4 +1,4 @@
-"""The dialer's handshake, and the stream of messages after it."""
+"""The handshake, and the stream of messages after it."""
 
 from blake3 import blake3
 from nacl.public import PrivateKey
@@ -8,8 +8,11 @@ from .postcard import BYTES
 from .reader import Reader, Refused
 from .signatures import Purpose, is_good, message
 
+VERSIONS = 2, 2
+FIRST_FLIGHT_BYTES = 1040
+FIRST_OPTIONAL_MESSAGE = 64
 MAX_PLAINTEXT = 65535 - 16
-MAX_MESSAGE = 2**20
+MAX_MESSAGE = 192 * 1024
 
 
 class MeetingFailed(Exception):
@@ -21,46 +24,70 @@ def pre_shared_key(members_secret):
 
 
 def meeting_salt(handshake_hash):
-    return blake3(handshake_hash, derive_key_context="meetsync 1 meeting salt").digest()
+    return blake3(handshake_hash, derive_key_context="meetsync 2 meeting salt").digest()
 
 
 class Link:
-    def __init__(self, stream, signer, network, members_secret):
+    def __init__(self, stream, signer, network, members_secret, is_dialer):
         self.stream, self.plaintext = stream, b""
+        self.frames = []  # the size of each plaintext received
+        self.held_back = None if is_dialer else b""  # what a listener has to say before it has heard the dialer
         static = PrivateKey.generate()
         self.noise = NoiseConnection.from_name(b"Noise_IXpsk0_25519_ChaChaPoly_BLAKE2s")
-        self.noise.set_as_initiator()
-        self.noise.set_prologue(b"meetsync meeting 1")
+        self.noise.set_as_initiator() if is_dialer else self.noise.set_as_responder()
+        self.noise.set_prologue(b"meetsync meeting")
         self.noise.set_psks(pre_shared_key(members_secret))
         self.noise.set_keypair_from_private_bytes(Keypair.STATIC, bytes(static))
         self.noise.start_handshake()
         # The package forgets this state, and the peer's static key with it, when the handshake ends.
         handshake = self.noise.noise_protocol.handshake_state
         proof = signer.sign(message(Purpose.LINK_KEY, network, bytes(static.public_key)))
-        self._write_frame(self.noise.write_message(signer.key + proof))
-        payload = Reader(bytes(self.noise.read_message(self._read_frame())))
-        self.peer = payload.take(32)
-        if not is_good(self.peer, message(Purpose.LINK_KEY, network, handshake.rs.public_bytes), payload.take(64)):
+        ours = signer.key + proof + bytes(VERSIONS) + bytes(4)
+        if is_dialer:
+            self._write_frame(self.noise.write_message(ours))
+        theirs = Reader(bytes(self.noise.read_message(self._read_frame())))
+        self.peer = theirs.take(32)
+        if not is_good(self.peer, message(Purpose.LINK_KEY, network, handshake.rs.public_bytes), theirs.take(64)):
             raise MeetingFailed("the peer did not prove its key; do not trust this address")
+        lowest, highest = theirs.take(2)
+        self.shares_a_version = max(lowest, VERSIONS[0]) <= min(highest, VERSIONS[1])
+        self._write_frame(self.noise.encrypt(b"\0") if is_dialer else self.noise.write_message(ours))
         self.salt = meeting_salt(self.noise.get_handshake_hash())
 
     def send(self, data):
-        data = BYTES.write(data)
-        for start in range(0, len(data), MAX_PLAINTEXT):
-            self._write_frame(self.noise.encrypt(data[start : start + MAX_PLAINTEXT]))
+        if self.held_back is None:
+            self._write(BYTES.write(data))
+        else:
+            self.held_back += BYTES.write(data)
 
     def receive(self):
+        """The next message that is neither padding nor optional."""
+        if self.held_back is not None:
+            said, self.held_back = self.held_back, None
+            self._write(said[:FIRST_FLIGHT_BYTES].ljust(FIRST_FLIGHT_BYTES, b"\0"))
+            self._read_more()
+            self._write(said[FIRST_FLIGHT_BYTES:])
         while True:
             reader = Reader(self.plaintext)
             try:
                 data = BYTES.read(reader)
             except Refused:
                 if len(self.plaintext) > MAX_MESSAGE + 3:
-                    raise MeetingFailed("the peer sent a message of over 1 MiB") from None
-                self.plaintext += self.noise.decrypt(self._read_frame())
-            else:
-                self.plaintext = reader.take(reader.left())
+                    raise MeetingFailed("the peer sent a message of over 192 KiB") from None
+                self._read_more()
+                continue
+            self.plaintext = reader.take(reader.left())
+            if data and data[0] < FIRST_OPTIONAL_MESSAGE:
                 return data
+
+    def _write(self, plaintext):
+        for start in range(0, len(plaintext), MAX_PLAINTEXT):
+            self._write_frame(self.noise.encrypt(plaintext[start : start + MAX_PLAINTEXT]))
+
+    def _read_more(self):
+        plaintext = self.noise.decrypt(self._read_frame())
+        self.frames.append(len(plaintext))
+        self.plaintext += plaintext
 
     def _write_frame(self, frame):
         self.stream.write(len(frame).to_bytes(2, "big") + frame)

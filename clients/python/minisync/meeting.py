@@ -1,176 +1,188 @@
-"""The dialer's side of a meeting with a trusted listener, where there are no floods."""
+"""A meeting in either role: admission, and the messages that both roles handle alike."""
 
-import copy
 import logging
 import socket
-from collections import defaultdict
+from collections import deque
 
-from . import sets
-from .facts import Enrollment, Revocation, read_file, write_file
+from . import follower, groups, leader
+from .facts import Enrollment, Role, read_file, write_file
+from .items import EVERYTHING, Items
 from .link import Link, MeetingFailed
-from .messages import MESSAGE, gauge
-from .packing import Unpacker, groups_of, pack
-from .reader import Reader, Refused
-from .verdicts import Verdicts
+from .messages import MESSAGE
+from .reader import Reader
+from .transfer import Transfer
 
-FIRST_CELLS = 16
-GROUPS_PER_MESSAGE = 32
+MAX_LAST_WORDS = 32
+MAX_CHAINS = 8
+MAX_EARLY_MESSAGES = 4
+ABOUT_THE_PEER = {"Revocation", "Bye", "ShowChain", "Chain", "Refuse"}
 log = logging.getLogger(__name__)
 
 
-def meet(address, signer, members_secret, store, caught_up=False):
-    """Dials (host, port), adds what it learns to the store, and returns the finished Meeting."""
-    with socket.create_connection(address, timeout=120) as connection, connection.makefile("rwb") as stream:
-        meeting = Meeting(Link(stream, signer, store.network, members_secret), signer, store, caught_up)
-        meeting.run()
+def dial(address, signer, members_secret, store, vouches=False):
+    """Meets (host, port), adds what it learns to the store, and returns the finished Meeting."""
+    return _meet(socket.create_connection(address), signer, members_secret, store, vouches, is_dialer=True)
+
+
+def listen(server, signer, members_secret, store, vouches=False):
+    """The same with the next caller on a listening socket."""
+    return _meet(server.accept()[0], signer, members_secret, store, vouches, is_dialer=False)
+
+
+def _meet(connection, signer, members_secret, store, vouches, is_dialer):
+    connection.settimeout(120)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    with connection, connection.makefile("rwb") as stream:
+        meeting = Meeting(Link(stream, signer, store.network, members_secret, is_dialer), signer.key, store, vouches)
+        meeting.run(follower.follow if is_dialer else leader.lead)
         # Closing with bytes unread would reset the connection, and could lose our last message.
         connection.shutdown(socket.SHUT_WR)
         stream.read()
         return meeting
 
 
+class Over(Exception):
+    """Unwinds whatever was waiting for a message."""
+
+
 class Meeting:
-    def __init__(self, link, signer, store, caught_up):
-        self.link, self.signer, self.store, self.caught_up = link, signer, store, caught_up
-        self.outcome = None
+    def __init__(self, link, key, store, vouches):
+        self.link, self.key, self.store, self.vouches = link, key, store, vouches
+        self.items, self.transfer = Items(store), Transfer(store, self.send)
+        self.outcome = "cut"  # or "complete" or "refused"; this client names no subtrees, so never "partial"
+        self.agreed = []
         self.heard = []  # every message of the peer's
-        self.items = []  # the form in which each new fact came
-        self.view = []
+        self.early = deque()  # those that came before its chain
+        self.is_admitted = False
 
-    def run(self):
-        self._require_trusted_peer()
-        while self.outcome is None:
-            message = MESSAGE.read(Reader(self.link.receive()))
-            log.debug("< %.300r", message)
-            self.heard.append(message)
-            handler = getattr(self, "on_" + message[0].lower(), None)
-            if handler is None:
-                self._give_up(f"this client cannot answer {message[0]}")
-            handler(*message[1:])
-
-    def on_showchain(self):
-        own = [fact for fact in self.store.of_kind(Enrollment) if fact.body.key == self.signer.key]
-        self._send("Chain", write_file(list(self.store.ancestry(own[:1]).values())[1:]))
-
-    def on_refuse(self, bundle, _listening):
-        for fact in read_file(bundle):
-            self.store.add(fact)
-        self._send("Bye")
-        self.outcome = "refused"
-
-    def on_bye(self):
-        self.outcome = "cut"
-
-    def on_urgent(self, set_aside, _gauge, cells):
-        ours = self._ids(section=0)
-        differing = None if set_aside else sets.difference(ours, cells)
-        differing = differing or set()  # An empty want gives up, and leaves the revocations to the round.
-        self._send_facts(id for id in ours if id[:8] in differing)
-        self._send("UrgentWant", sorted(differing - {id[:8] for id in ours}))
-
-    def on_rumours(self, _packed):
-        """Only a head start: the same revocations come again."""
-
-    def on_open(self, _caught_up, _gauge, floods, their_imprint):
-        self.view = self._ids()
-        imprint = sets.imprint(self.view, self.link.salt)
-        if imprint == their_imprint:
-            self._send("Agreed", self.caught_up)
-            self.outcome = "complete"
-            return
-        if floods:
-            self._give_up("this client cannot set floods aside")
-        sections = [gauge(self._ids(section), 8) for section in range(3)]
-        cells = sets.sketch(self.view, FIRST_CELLS)
-        self._send("Opened", self.caught_up, [], gauge(self.view), sections, imprint, cells, 0)
-
-    def on_morecells(self, start, end):
-        self._send("Cells", sets.sketch(self.view, min(end, sets.MAX_CELLS))[start * sets.CELL_BYTES :])
-
-    def on_survey(self, selection, coarse, careful):
-        _, base, (rest,), _ = selection
-        prefix, parts = base + rest, defaultdict(list)
-        for id in self._select(selection):
-            parts[sets.step(prefix, sets.path(self.store, self.store.facts[id]), coarse)].append(id)
-        gauges = {step: gauge(ids, 8) for step, ids in parts.items()}
-        if careful:
-            for step, ids in parts.items():
-                gauges[step][1] = sets.imprint(ids, self.link.salt)[:4]
-        self._send("Parts", sorted(gauges.items()), coarse or sets.is_within_own(prefix))
-
-    def on_slice(self, selection, cells):
-        self._send("Cells", sets.sketch(self._select(selection), min(cells, sets.MAX_CELLS)))
-
-    def on_listids(self, selection):
-        self._send("Ids", self._select(selection))
-
-    def on_swap(self, selection, held, most):
-        self._send("Ids", [id for id in held if id not in self.store.facts])
-        self._send_facts([id for id in self._select(selection) if id not in held][:most])
-        self._send("Served")
-
-    def on_want(self, short_ids):
-        self._send_facts(id for id in self._ids() if id[:8] in short_ids)
-        self._send("Served")
-
-    def on_facts(self, packed, _retry):
-        again = [index for index, group in enumerate(groups_of(packed)) if not self._take(group)]
-        self._send("Ack", 1, again, False)
-        self._require_trusted_peer()
-
-    def on_ack(self, _messages, again, declined):
-        if again or declined:
-            self._give_up("the peer did not take raw facts that came with all their ancestry")
-
-    def on_close(self, _gauges, last):
-        self._send("Closed", False, 0)
-        if last:
-            self.outcome = "complete"
-
-    def _take(self, group):
-        """Stores all of the group, or none of it."""
-        trial = copy.copy(self.store)
-        trial.facts = dict(trial.facts)
+    def run(self, part):
         try:
-            self.items += [item[0] for item in group if trial.add(Unpacker(trial).rebuild(item))]
-        except Refused as refusal:
-            log.debug("a group must come again: %s", refusal)
-            return False
-        self.store.facts = trial.facts
-        return True
+            self._admit()
+            part(self)
+        except Over:
+            pass
 
-    def _send_facts(self, ids):
-        """Each with all its ancestry, and with the revocations of the keys in that, so that no retry is needed."""
-        revocations = {fact.body.key: fact for fact in self.store.of_kind(Revocation)}
-        groups = []
-        for id in ids:
-            group, size = self.store.ancestry([self.store.facts[id]]), 0
-            while size < len(group):
-                size = len(group)
-                keys = [fact.body.key for fact in group.values() if isinstance(fact.body, Enrollment)]
-                group |= self.store.ancestry(revocations[key] for key in keys if key in revocations)
-            groups.append(list(group.values())[1:])
-        for start in range(0, len(groups), GROUPS_PER_MESSAGE):
-            self._send("Facts", pack(groups[start : start + GROUPS_PER_MESSAGE]), False)
-
-    def _select(self, selection):
-        sections, base, continuations, _with_floods = selection
-        prefixes = tuple(base + rest for rest in continuations)
-        ids = (id for section in sections for id in self._ids(section))
-        return [id for id in ids if sets.path(self.store, self.store.facts[id]).startswith(prefixes)]
-
-    def _ids(self, section=None):
-        facts = list(self.store.facts.values())[1:]
-        return [fact.id for fact in facts if section in (None, sets.section(self.store, fact))]
-
-    def _require_trusted_peer(self):
-        if self.link.peer not in Verdicts(self.store).trusted:
-            self._give_up("this client meets only devices that it already trusts")
-
-    def _give_up(self, why):
-        self._send("Bye")
-        raise MeetingFailed(f"{why}; use the meetsync program for this meeting")
-
-    def _send(self, *message):
+    def send(self, *message):
         log.debug("> %.300r", message)
         self.link.send(MESSAGE.write(message))
+
+    def step(self):
+        """Handles one message, or returns it if it is for the leader or the follower."""
+        name, *fields = message = self.early.popleft() if self.early else self._receive()
+        if name in ABOUT_THE_PEER:
+            self._about_the_peer(*message)
+        elif name == "Probe":
+            self.transfer.push(self.items.named(*fields))
+            self.send("Ack", 1, [], [])
+        elif name == "Ack":
+            self.transfer.on_ack(*fields)
+        elif name in ("Facts", "Latest"):
+            revoked = len(self.store.revocations)
+            (self.transfer.on_facts if name == "Facts" else self.transfer.on_latest)(*fields)
+            if len(self.store.revocations) > revoked and not self._is_member(self.link.peer):
+                self._refuse(self.store.enrollments(self.link.peer))
+        else:
+            return message
+        return None
+
+    def agree(self, span):
+        self.agreed.append(span)
+        reached = EVERYTHING[0]
+        for start, end in sorted(self.agreed):
+            reached = max(reached, end) if start <= reached else reached
+        if reached == EVERYTHING[1]:
+            self.outcome = "complete"
+
+    def _receive(self):
+        message = MESSAGE.read(Reader(self.link.receive()))
+        log.debug("< %.300r", message)
+        self.heard.append(message)
+        return message
+
+    def _admit(self):
+        peer = self.link.peer
+        if not self.link.shares_a_version:
+            self._say_last_words()
+            self.send("Bye")
+            self._part(listening=True)
+        if peer == self.key or peer in self.store.revocations:
+            self._refuse([])
+        if not self._is_member(peer):
+            self._judge_chain()
+        self.is_admitted = True
+
+    def _judge_chain(self):
+        self.send("ShowChain")
+        refusal = None
+        while (message := self._receive())[0] != "Chain":
+            if message[0] == "Refuse":
+                refusal = message  # Whether it gets our last words depends on its chain.
+            elif message[0] in ABOUT_THE_PEER:
+                self._about_the_peer(*message)
+            elif len(self.early) < MAX_EARLY_MESSAGES:
+                self.early.append(message)
+            else:
+                raise MeetingFailed("the peer says too much before it has shown its chain")
+        shown = list(read_file(message[1]))
+        trial = self.store.copy()
+        for fact in shown:
+            trial.add(fact)
+        chains = [fact for fact in trial.enrollments(self.link.peer) if fact.body.role != Role.SUBKEY]
+        live = [fact for fact in chains if trial.is_live(fact) and self.link.peer not in trial.revocations]
+        if not live:
+            self._refuse(chains, trial)
+        groups.take(self.store, trial, live[:1])
+        self.early.extend([refusal] if refusal else [])
+
+    def _is_member(self, key):
+        live = [fact.body.role for fact in self.store.enrollments(key) if self.store.is_live(fact)]
+        is_root = key in self.store.charter.body.roots.keys
+        return key not in self.store.revocations and (is_root or any(role != Role.SUBKEY for role in live))
+
+    def _about_the_peer(self, name, *fields):
+        if name == "Bye":
+            raise Over
+        if name == "ShowChain":
+            own = sorted(self.store.enrollments(self.key), key=self.store.is_live, reverse=True)[:MAX_CHAINS]
+            shown = {fact.id: fact for enrollment in own for fact in groups.whole(self.store, enrollment)}
+            self.send("Chain", write_file(shown.values()))
+        elif name == "Refuse":
+            bundle, listening = fields
+            own = {self.key, *(key for fact in self.store.enrollments(self.key) for key in self.store.chain(fact))}
+            groups.take_revocation(self.store, list(read_file(bundle)), own.__contains__)
+            if listening and self.is_admitted:
+                self._say_last_words()
+            self.send("Bye")
+            self.outcome = "refused"
+            raise Over
+        elif self.outcome != "refused":
+            raise MeetingFailed(f"the peer said {name} out of turn")
+
+    def _refuse(self, enrollments, known=None):
+        """`known` is the store with the chains that the peer has shown."""
+        above = (key for fact in enrollments for key in (known or self.store).chain(fact))
+        fallen = self.store.first_revoked([self.link.peer, *above])
+        reason = groups.whole(self.store, groups.revocation_of(self.store, fallen)) if fallen else []
+        self.send("Refuse", write_file(reason), bool(fallen))
+        self._part(listening=bool(fallen))
+
+    def _part(self, listening):
+        self.outcome, self.is_admitted, left = "refused", False, MAX_LAST_WORDS * listening
+        while True:
+            name, *fields = self._receive()
+            if name == "Revocation" and left:
+                left -= 1
+                groups.take_revocation(self.store, list(read_file(*fields)), lambda _: True)
+            elif name in ABOUT_THE_PEER:
+                self._about_the_peer(name, *fields)
+
+    def _say_last_words(self):
+        """The latest revocations of admins and devices."""
+
+        def is_of_member(revocation):
+            named = self.store.facts[revocation.body.enrollment].body
+            return not isinstance(named, Enrollment) or named.role != Role.SUBKEY
+
+        revocations = (groups.revocation_of(self.store, key) for key in reversed(self.store.revocations))
+        for revocation in list(filter(is_of_member, revocations))[:MAX_LAST_WORDS]:
+            self.send("Revocation", write_file(groups.whole(self.store, revocation)))

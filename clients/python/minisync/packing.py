@@ -1,9 +1,9 @@
-"""Rebuilding facts from packed items. This side sends only raw items, which every device takes."""
+"""Rebuilding packed facts. This side sends only raw facts, which every device takes."""
 
 from blake3 import blake3
 
 from .facts import Enrollment, Fact, Quorum, Revocation, Role, Roster, decode
-from .messages import ITEM
+from .messages import PACKED
 from .reader import Reader, Refused
 
 
@@ -11,15 +11,15 @@ def pack(groups):
     items = []
     for group in groups:
         items += [("group", len(group))] * (len(group) > 1) + [("raw", fact.encode()) for fact in group]
-    return b"".join(map(ITEM.write, items))
+    return b"".join(map(PACKED.write, items))
 
 
 def groups_of(packed):
     """Lists of (name, *fields), with the dates made absolute."""
     reader, date = Reader(packed), 0
     while reader.left():
-        first = ITEM.read(reader)
-        group = [list(ITEM.read(reader)) for _ in range(first[1])] if first[0] == "group" else [list(first)]
+        first = PACKED.read(reader)
+        group = [list(PACKED.read(reader)) for _ in range(first[1])] if first[0] == "group" else [list(first)]
         for item in group:
             if item[0] != "raw":
                 at = 3 if item[0] == "revocation" else 2
@@ -43,12 +43,12 @@ class Unpacker:
         return decode(data)
 
     def subkey(self, via, date, key, consent, signature):
-        return self.enrollment(via, date, key, Role.SUBKEY, None, [], 0, consent, signature)
+        return self.enrollment(via, date, key, Role.SUBKEY, None, ([], 0), None, 0, consent, signature)
 
-    def enrollment(self, via, date, key, role, scope, guardians, quorum, consent, signature):
+    def enrollment(self, via, date, key, role, scope, guardians, label, allowance_mb, consent, signature):
         via = self._named(via)
         scope = via.body.scope if scope is None else scope
-        body = Enrollment(key, role, scope, Quorum(quorum, tuple(guardians)), consent)
+        body = Enrollment(key, role, scope, Quorum(guardians[1], tuple(guardians[0])), consent, label or b"", allowance_mb)
         return self._fact(via, date, body, signature)
 
     def plain_revocation(self, enrollment, date, signature):
@@ -71,7 +71,7 @@ class Unpacker:
         return decode(Fact(self.store.network[:4], via.body.key, via.id, date, body, signature).encode())
 
     def _named(self, prefix):
-        return _first(fact for fact in self.store.of_kind(Enrollment) if fact.id.startswith(prefix))
+        return _first((fact for fact in self.store.of_kind(Enrollment) if fact.id.startswith(prefix)), "pending")
 
     def _enrolled(self, prefix):
         return _first(fact.body.key for fact in self.store.of_kind(Enrollment) if fact.body.key.startswith(prefix))
@@ -83,7 +83,7 @@ class Unpacker:
         return _first(members for members in lists if blake3(b"".join(members)).digest(3) == prefix)
 
 
-def _first(candidates):
+def _first(candidates, code="malformed"):
     for candidate in candidates:
         return candidate
-    raise Refused("pending", "a packed fact refers to one that is not held")
+    raise Refused(code, "a packed fact refers to one that is not held")

@@ -1,47 +1,26 @@
-"""Sections, paths, and the three sums over sets of ids: tally, sketch and digest."""
+"""The three sums over sets of ids: estimator, sketch and digest."""
 
 import math
 import struct
 
 from blake3 import blake3
 
-from .facts import Revocation, Role
-
 MAX_CELLS = 2048
 CELL_BYTES = 11
-LINK_BYTES = 33
 U64 = 2**64 - 1
 
 
-def section(store, fact):
-    if not isinstance(fact.body, Revocation):
-        return 2
-    return 1 if store.grant(fact.body.enrollment, fact.body.key).role == Role.SUBKEY else 0
+def estimator(ids, counters=64):
+    words = [int.from_bytes(id[16:24], "little") for id in ids]
+    return [len(words), bytes(sum(word >> j & 1 for word in words) % 256 for j in range(counters))]
 
 
-def path(store, fact):
-    return b"".join(b"\1" + key for key in store.chain(fact)) + b"\0" + fact.id
-
-
-def step(prefix, path, coarse):
-    """How a path goes on after a prefix, for a survey. Past a lane's 00, it is always one byte."""
-    if is_within_own(prefix):
-        return path[len(prefix) :][:1]
-    rest, into_link = path[len(prefix) :], len(prefix) % LINK_BYTES
-    if into_link == 0 and rest[0] == 0:
-        return rest[:1]
-    return rest[: 1 + (into_link == 0)] if coarse else rest[: LINK_BYTES - into_link]
-
-
-def is_within_own(prefix):
-    return 0 in prefix[::LINK_BYTES]
-
-
-def tally(ids):
-    """(count, sum, counters)"""
-    bits = [int.from_bytes(id[16:24], "little") for id in ids]
-    total = sum(int.from_bytes(id[8:16], "little") for id in ids) & U64
-    return len(ids), total, [sum(word >> j & 1 for word in bits) % 2**16 for j in range(64)]
+def estimate(ids, their_estimator):
+    """About how many items only one side has."""
+    their_count, theirs = their_estimator
+    count, ours = estimator(ids, len(theirs))
+    walks = [(2 * (a - b) - (count - their_count) + 256) % 512 - 256 for a, b in zip(ours, theirs)]
+    return max(abs(count - their_count), sum(walk**2 for walk in walks) // max(1, len(walks)))
 
 
 def sketch(ids, size):
@@ -59,7 +38,7 @@ def difference(ids, their_sketch):
     found = set()
     while lone := next((cell for cell in cells if cell and cell == _entry(cell >> 24)), None):
         short = (lone >> 24).to_bytes(8, "big")
-        if short in found:
+        if short in found or len(found) == len(cells):
             return None
         found.add(short)
         _toggle(cells, lone >> 24)
@@ -67,14 +46,11 @@ def difference(ids, their_sketch):
 
 
 def digest(ids):
-    lanes = [0] * 1024
-    for id in ids:
-        element = struct.unpack("<1024H", blake3(id, key=b"meetsync 1: element of a set....").digest(2048))
-        lanes = [(a + b) % 2**16 for a, b in zip(lanes, element)]
-    return struct.pack("<1024H", *lanes)
+    elements = (struct.unpack("<1024H", blake3(id, key=b"meetsync 1: element of a set....").digest(2048)) for id in ids)
+    return struct.pack("<1024H", *(sum(column) % 2**16 for column in zip([0] * 1024, *elements)))
 
 
-def imprint(ids, salt):
+def fingerprint(ids, salt):
     return blake3(digest(ids), key=salt).digest(16)
 
 

@@ -1,5 +1,7 @@
 """The valid facts of one network, in memory: the table of docs/trust.md."""
 
+import copy
+
 from .facts import Charter, Enrollment, Quorum, Revocation, Role, Roster, Unknown
 from .reader import Refused
 
@@ -15,6 +17,12 @@ class Store:
         self.charter, self.network = charter, charter.id
         charter.verify(self.network)
         self.facts = {charter.id: charter}  # each after those that it names
+        self.revocations = {}  # by the key that they revoke
+
+    def copy(self):
+        other = copy.copy(self)
+        other.facts, other.revocations = dict(self.facts), dict(self.revocations)
+        return other
 
     def add(self, fact):
         """Returns whether the fact is new. Nothing waits here: give each fact after those that it names."""
@@ -25,8 +33,30 @@ class Store:
             raise Refused("pending", "it names a fact that is not held; add that one first")
         if not self._is_authorised(fact):
             raise Refused("unauthorised", "its signers have no right to say it")
-        self.facts[fact.id] = fact
+        self.insert(fact)
         return True
+
+    def insert(self, fact):
+        """For a new fact that is known to be valid."""
+        self.facts[fact.id] = fact
+        if isinstance(fact.body, Revocation):
+            self.revocations[fact.body.key] = (*self.revocations.get(fact.body.key, ()), fact)
+
+    def is_live(self, fact):
+        return self.first_revoked(self.chain(fact)) is None
+
+    def first_revoked(self, keys):
+        return next((key for key in keys if key in self.revocations), None)
+
+    def enrollments(self, key):
+        return [fact for fact in self.of_kind(Enrollment) if fact.body.key == key]
+
+    def is_enrolled(self, key):
+        """Whether it is a root or has a live enrollment, revoked or not."""
+        return key in self.charter.body.roots.keys or any(map(self.is_live, self.enrollments(key)))
+
+    def is_trusted(self, key):
+        return key not in self.revocations and self.is_enrolled(key)
 
     def of_kind(self, kind):
         return [fact for fact in self.facts.values() if isinstance(fact.body, kind)]

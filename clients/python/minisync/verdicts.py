@@ -1,4 +1,4 @@
-"""The five verdicts of docs/trust.md, and the accepted facts, worked out from scratch."""
+"""The five verdicts of docs/trust.md, and the live facts, worked out from scratch."""
 
 from collections import defaultdict
 
@@ -47,12 +47,9 @@ class Verdicts:
         acts_as = {fact.author if fact.body.role == Role.SUBKEY else key for fact in self.live_enrollments.get(key, ())}
         return not (acts_as | {key} & self.roots).isdisjoint(members)
 
-    def accepted(self):
-        lowest = {}
-        for fact in sorted(self.store.of_kind(Revocation), key=lambda fact: fact.id):
-            if fact.id not in self.live and (fact.body.key in self.roots or fact.body.key in self.live_enrollments):
-                lowest.setdefault(fact.body.key, fact.id)
-        return set(self.store.ancestry(self.store.facts[id] for id in (*self.live, *lowest.values())))
+    def accepted_digest(self):
+        enrolled = self.roots | set(self.live_enrollments)
+        return blake3(b"".join([*sorted(self.live), *sorted(self.revoked & enrolled)])).digest()
 
     def _live(self, kind):
         return [fact for fact in self.store.of_kind(kind) if fact.id in self.live]

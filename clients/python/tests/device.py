@@ -5,12 +5,28 @@ import json
 import os
 import socket
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from urllib.parse import urlencode
 
 from world import MEMBERS_SECRET
 
 from minisync.facts import write_credentials
+from minisync.meeting import dial, listen
+
+
+def call(device, signer, store, **options):
+    """Python dials and follows."""
+    return dial(device.address, signer, MEMBERS_SECRET, store, **options)
+
+
+def listen_to(device, signer, store, **options):
+    """Python listens and leads. The device must report the same outcome, or a narrower one than cut."""
+    with socket.create_server(("127.0.0.1", 0)) as server, ThreadPoolExecutor(1) as pool:
+        report = pool.submit(device.post, "meetings", address=f"127.0.0.1:{server.getsockname()[1]}")
+        meeting = listen(server, signer, MEMBERS_SECRET, store, **options)
+    assert report.result()["outcome"].replace("partial", "cut") == meeting.outcome
+    return meeting
 
 
 class Device:

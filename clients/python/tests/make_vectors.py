@@ -10,7 +10,9 @@ from world import DATE, MEMBERS_SECRET, World, keys, signer
 
 from minisync import facts, link, sets
 from minisync.facts import ZERO, Enrollment, Quorum, Role, Unknown
-from minisync.messages import GAUGE, gauge
+from minisync.items import EVERYTHING, Items, write_bound, write_span
+from minisync.messages import DECLINED, MESSAGE, MISSING
+from minisync.packing import pack
 from minisync.signatures import IDENTITY, ORDER, Purpose, message
 from minisync.store import Store
 
@@ -136,8 +138,7 @@ def vectors():
     store = Store(world.charter)
     for fact in world.facts:
         store.add(fact)
-    ids, handshake_hash = [fact.id for fact in world.facts], bytes(range(32))
-    count, total, counters = sets.tally(ids)
+    handshake_hash = bytes(range(32))
     return {
         "keys": {name: {"seed": signer(name).seed, "key": signer(name).key} for name in NAMES},
         "network": world.network,
@@ -153,21 +154,68 @@ def vectors():
             "handshake_hash": handshake_hash,
             "salt": link.meeting_salt(handshake_hash),
         },
+        **set_and_messages(link.meeting_salt(handshake_hash)),
+    }
+
+
+def set_and_messages(salt):
+    """A set with items of every tier and class, the mark of a root, evidence, and facts that are cut off."""
+    world = World()
+    a, b, c = world.roots
+    admin = world.enroll(a, "admin", Role.ADMIN)
+    tablet, stolen = world.enroll(admin, "tablet"), world.enroll(admin, "stolen")
+    world.revoke(tablet, world.enroll(tablet, "subkey", Role.SUBKEY))
+    world.enroll(stolen, "cut-off", Role.SUBKEY)
+    world.revoke(stolen, stolen)
+    world.revoke(a, c, [b])
+    world.sign(tablet, Unknown(4, b""))
+    world.roster(admin, "north", 1, [tablet])
+    roster = world.roster(admin, "north", 2, [admin, tablet])
+    store = Store(world.charter)
+    for fact in world.facts:
+        store.add(fact)
+    items = Items(store).within(EVERYTHING)
+    ids = [item.id for item in items]
+    bundle, shorts, subtree = facts.write_file(world.facts[7:8]), [ids[0][:8], ids[1][:8]], [a.key, admin.key]
+    span, cut = (items[2].address[:34], b"\4"), items[3].address[:36]
+    messages = [
+        ("Revocation", bundle),
+        ("Bye",),
+        ("ShowChain",),
+        ("Chain", facts.write_file(world.facts[:2])),
+        ("Refuse", bundle, True),
+        ("Latest", pack([world.facts[7:8]])),
+        ("Ask", 1, write_span(span), sets.estimator(ids, 8), 640, False, sets.sketch(ids, 2)),
+        ("Contents", 1, len(ids), sets.fingerprint(ids, salt), True, ("sketched", sets.sketch(ids, 2))),
+        ("Contents", 1, 2, sets.fingerprint(ids[:2], salt), False, ("listed", shorts)),
+        ("Parts", 1, [write_bound(span[0], cut)], [sets.estimator(part, 8) for part in (ids[2:3], ids[3:])]),
+        ("More", 1),
+        ("Cells", 1, sets.sketch(ids, 4)[2 * sets.CELL_BYTES :]),
+        ("Want", 1, 1, shorts),
+        ("Served", 1),
+        ("Agreed", write_span(EVERYTHING), True),
+        ("Crowded", subtree),
+        ("Probe", shorts),
+        ("Finished",),
+        ("Facts", pack([[world.facts[0], roster]])),
+        ("Ack", 2, [(0, MISSING), (300, DECLINED)], [subtree]),
+    ]
+    return {
         "set": {
-            "ids": ids,
-            "tally": {"count": count, "sum": str(total), "counters": counters},
-            "gauge": GAUGE.write(gauge(ids)),
+            "facts": [fact.encode() for fact in world.facts],
+            "items": [{"id": item.id, "address": item.address, "mark_of": item.revoked} for item in items],
+            "counters": sets.estimator(ids)[1],
             "sketch": sets.sketch(ids, 32),
             "digest": sets.digest(ids),
-            "imprint": sets.imprint(ids, link.meeting_salt(handshake_hash)),
+            "fingerprint": sets.fingerprint(ids, salt),
         },
+        "messages": [{"name": each[0], "fields": each[1:], "bytes": MESSAGE.write(each)} for each in messages],
     }
 
 
 def describe(note, fact, store):
     signatures = [dict(zip(("key", "message", "signature"), each)) for each in fact.signatures(store.network)]
-    place = {} if fact is store.charter else {"section": sets.section(store, fact), "path": sets.path(store, fact)}
-    return {"note": note, "id": fact.id, "bytes": fact.encode(), **place, "signatures": signatures}
+    return {"note": note, "id": fact.id, "bytes": fact.encode(), "signatures": signatures}
 
 
 def text():

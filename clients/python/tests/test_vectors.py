@@ -5,13 +5,13 @@ from pathlib import Path
 
 import make_vectors
 import pytest
+from device import listen_to
 from nacl.exceptions import BadSignatureError
 from nacl.signing import VerifyKey
-from world import MEMBERS_SECRET, signer
+from world import signer
 
-from minisync import facts, sets
-from minisync.meeting import meet
-from minisync.messages import GAUGE
+from minisync import facts, leader, sets
+from minisync.items import EVERYTHING, write_span
 from minisync.reader import Refused
 from minisync.store import Store
 
@@ -53,17 +53,33 @@ def test_the_equation_without_the_eight_fails_on_mixed_order(case):
         VerifyKey(key).verify(message, signature)
 
 
-def test_a_device_agrees_with_the_sums_of_the_set(device, store, monkeypatch):
-    """It must find the two facts that it lacks from the sketch alone, and closes only on the digest's imprint."""
-    expected = VECTORS["set"]
+def test_a_device_has_the_items_and_the_sums_of_the_set(world, device, monkeypatch):
+    """It is asked about everything, and about the narrowest span around each address."""
+    expected, store = VECTORS["set"], Store(world.charter)
+    assert set(device.add(map(bytes.fromhex, expected["facts"]))) == {"stored"}
     monkeypatch.setattr(sets, "digest", lambda _: bytes.fromhex(expected["digest"]))
-    monkeypatch.setattr(sets, "sketch", lambda *_: bytes.fromhex(expected["sketch"]))
-    device.add(VALID[:-2])
+    count, counters, sketch = len(expected["items"]), *map(bytes.fromhex, (expected["counters"], expected["sketch"]))
+    extra = world.roster(world.roots[0], "extra", 1, [])
 
-    def heard():
-        return {name: fields for name, *fields in meet(device.address, signer("root-b"), MEMBERS_SECRET, store).heard}
+    def lead(meeting):
+        def ask(span, estimator, divide=False):
+            meeting.send("Ask", 0, write_span(span), estimator, 640, divide, b"")
+            return meeting.step()[2:]
 
-    first = heard()
-    assert set(first) - {"Rumours"} == {"Urgent", "Open", "Want", "Ack", "Close"}
-    assert {short.hex() for short in first["Want"][0]} == {id[:16] for id in expected["ids"][-2:]}
-    assert GAUGE.write(heard()["Open"][1]).hex() == expected["gauge"]
+        fingerprint = sets.fingerprint([], meeting.link.salt)
+        # Only the device's own counters make it think that nothing differs.
+        assert ask(EVERYTHING, [count, counters]) == (count, fingerprint, False, ("sketched", b""))
+        for item in expected["items"]:
+            address = bytes.fromhex(item["address"])
+            after = (int.from_bytes(address) + 1).to_bytes(len(address))
+            assert ask((address, after), [0, b""], True)[-1] == ("listed", [bytes.fromhex(item["id"])[:8]])
+        # From the sketch alone it finds the one fact that is not in the set, and sends it.
+        device.add([extra.encode()])
+        meeting.send("Ask", 0, write_span(EVERYTHING), [count, b""], 640, False, sketch[: 24 * sets.CELL_BYTES])
+        while meeting.step() is None:
+            pass
+        assert meeting.transfer.forms == ["raw"] and extra.id in store.facts
+        meeting.send("Bye")
+
+    monkeypatch.setattr(leader, "lead", lead)
+    listen_to(device, signer("root-b"), store)

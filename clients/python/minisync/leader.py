@@ -1,0 +1,91 @@
+"""The listener's part, in the simplest way: one span at a time, asked about until the fingerprints are equal."""
+
+from . import sets
+from .items import TIERS, divided, read_bound, write_span
+from .link import MeetingFailed
+
+SPAN_ID = 0
+MOST_DIFFERING = 600
+TRIES = 4
+MAX_DEPTH = 64
+STEP_REST = 1
+
+
+def lead(meeting):
+    for tier in TIERS:
+        _reconcile(meeting, tier, depth=0)
+    _drain(meeting)
+    if meeting.outcome != "complete":
+        meeting.send("Finished")
+        _await(meeting, "Finished")
+    meeting.send("Bye")
+
+
+def _reconcile(meeting, span, depth):
+    divide, declined = False, meeting.transfer.declined
+    for tries_left in reversed(range(TRIES if depth < MAX_DEPTH else 0)):
+        estimator = sets.estimator(meeting.items.ids(span))
+        meeting.send("Ask", SPAN_ID, write_span(span), estimator, MOST_DIFFERING, divide, b"")
+        name, _, *fields = _await(meeting, "Contents", "Parts")
+        if name == "Parts":
+            for part in _parts(meeting, span, *fields):
+                _reconcile(meeting, part, depth + 1)
+            return
+        _count, fingerprint, _vouches, theirs = fields
+        # The follower's revocations may still be on their way, or ours to it.
+        _drain(meeting)
+        if fingerprint == sets.fingerprint(meeting.items.ids(span), meeting.link.salt):
+            meeting.send("Agreed", write_span(span), meeting.vouches)
+            meeting.agree(span)
+            return
+        differing = _difference(meeting, span, *theirs)
+        _swap(meeting, span, differing)
+        if meeting.transfer.declined > declined:
+            return
+        divide = not differing or tries_left <= 2
+
+
+def _parts(meeting, span, bounds, estimators):
+    cuts = []
+    for bound in bounds:
+        cuts.append(read_bound(cuts[-1] if cuts else span[0], bound))
+    if len(estimators) != len(cuts) + 1 or any(cut >= span[1] for cut in cuts):
+        raise MeetingFailed("the follower's parts do not make up the span")
+    for part, (their_count, _) in zip(divided(span, cuts), estimators):
+        is_mostly_ours = len(meeting.items.within(part)) > their_count + MOST_DIFFERING // 2
+        yield from divided(part, meeting.items.cuts(part) if is_mostly_ours or not cuts else [])
+
+
+def _difference(meeting, span, form, theirs):
+    """The short ids that only one side has; none if they cannot be found."""
+    ids = meeting.items.ids(span)
+    if form == "listed":
+        return {id[:8] for id in ids} ^ set(theirs)
+    while theirs and (found := sets.difference(ids, theirs)) is None:
+        meeting.send("More", SPAN_ID)
+        _, _, more = _await(meeting, "Cells")
+        theirs = theirs + more if more and len(theirs + more) <= sets.MAX_CELLS * sets.CELL_BYTES else b""
+    return found if theirs else set()
+
+
+def _swap(meeting, span, differing):
+    ours = [item for item in meeting.items.within(span) if item.id[:8] in differing]
+    meeting.transfer.push(ours)
+    if wanted := differing - {item.id[:8] for item in ours}:
+        meeting.send("Want", SPAN_ID, STEP_REST, sorted(wanted))
+        _await(meeting, "Served")
+    _drain(meeting)
+
+
+def _await(meeting, *names):
+    while (message := meeting.step()) is None:
+        pass
+    if message[0] not in names:
+        raise MeetingFailed(f"the follower said {message[0]} out of turn")
+    return message
+
+
+def _drain(meeting):
+    while not meeting.transfer.is_idle():
+        if message := meeting.step():
+            raise MeetingFailed(f"the follower said {message[0]} out of turn")
