@@ -112,6 +112,29 @@ pub fn overlap(a: &Span, b: &Span) -> Option<Span> {
     (start < end).then(|| start.clone()..end.clone())
 }
 
+/// The same items as `span`, with no bound that goes on after a whole address. In the index other fields follow an
+/// address, so such a bound would fall before or after its item by chance.
+pub(super) fn trimmed(span: &Span) -> Span {
+    let trim = |bound: &Address| match address_len(bound) {
+        Some(len) if len < bound.len() => successor(&bound[..len]),
+        _ => bound.clone(),
+    };
+    trim(&span.start)..trim(&span.end)
+}
+
+/// The length of the addresses that begin as `bytes` do, if they say.
+fn address_len(bytes: &[u8]) -> Option<usize> {
+    let [0, class, fields @ ..] = split_chain(bytes.get(1..)?).1 else { return None };
+    let sorted_by = match *class {
+        class if class == Class::Other as u8 => 0,
+        class if class == Class::Roster as u8 => {
+            fields.iter().position(|byte| *byte == 0)? + 1 + size_of::<u64>()
+        }
+        _ => SLOT_BYTES,
+    };
+    Some(bytes.len() - fields.len() + sorted_by + size_of::<FactId>())
+}
+
 /// The chain with which an address begins.
 pub fn chain_at(address: &[u8]) -> Subtree {
     split_chain(address.get(1..).unwrap_or_default()).0

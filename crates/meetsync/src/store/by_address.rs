@@ -25,6 +25,7 @@ pub struct Item {
 impl View {
     /// The sum over the items of `span`. `empty` says which sum, and of what size.
     pub fn sum<S: Sum>(&self, span: &Span, empty: &S) -> Result<S> {
+        let span = &address::trimmed(span);
         let (mut sum, mut dead) = (empty.clone(), empty.clone());
         for tier in Tier::ALL {
             match overlap(span, &tier.span()) {
@@ -52,7 +53,7 @@ impl View {
     /// The first items of `span`, in order. A subtree that is cut off takes one step, whatever is in it.
     pub fn items(&self, span: &Span, most: usize) -> Result<Vec<Item>> {
         let mut items = Vec::new();
-        for live in self.backlog.retiring.gaps(span) {
+        for live in self.backlog.retiring.gaps(&address::trimmed(span)) {
             let mut scan = self.index.scan_items(&live.start)?;
             while let Some((address, posting)) = scan.entry().and_then(Posting::parse)
                 && *address < *live.end
@@ -108,7 +109,7 @@ impl View {
     /// lie under several children, and cuts between those, about `most` times.
     pub fn cuts(&self, span: &Span, most: usize) -> Result<Vec<Address>> {
         let mut cuts = Vec::new();
-        for part in Tier::ALL.iter().filter_map(|tier| overlap(span, &tier.span())) {
+        for part in Tier::ALL.iter().filter_map(|tier| overlap(&address::trimmed(span), &tier.span())) {
             let mut prefix = vec![Tier::of(&part.start) as u8];
             let mut branches = self.branches(&part, &prefix)?;
             while let [only] = &branches[..]

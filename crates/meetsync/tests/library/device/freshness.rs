@@ -50,9 +50,10 @@ fn a_meeting_keeps_both_sides_fresh_for_a_day() {
 
 #[test]
 fn the_period_is_a_setting() {
-    let [root, second, _] = roots();
-    let phone = Phone::with(&root, Settings { stale_after: 10 * SECOND, ..settings() });
-    meet(&phone, &Phone::caught_up(&second));
+    let [root, ..] = roots();
+    let phone =
+        Phone::on(Phone::caught_up(&root).disk, &root, Settings { stale_after: 10 * SECOND, ..settings() });
+    meet(&phone, &two_roots()[1]);
     assert_eq!(staleness(&phone), None);
     phone.wait(10 * SECOND);
     assert_eq!(staleness(&phone), Some(Staleness::Expired { seconds: 10 }));

@@ -1,117 +1,272 @@
-//! Sums over ranges of the index, against adding up the same facts one by one.
+//! The index's items, and the sums over them, against a plain list of the live facts and the marks.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, HashMap, HashSet};
 
-use itertools::Itertools;
+use itertools::{EitherOrBoth, Itertools};
 use meetsync::Settings;
-use meetsync::fact::{Fact, FactId, Role};
+use meetsync::fact::{Body, Fact, FactId, Guardians, Key, Role};
+use meetsync::store::address::{self, Address, Span, Spans, Tier};
 use meetsync::store::sums::{Digest, Sketch, Sum, Tally};
-use meetsync::store::{Lane, Path, Section, View};
+use meetsync::store::{Subtree, View};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
+use rand_chacha::ChaCha8Rng;
 
 use crate::support::{Member, Phone, rng, roots, settings};
 
-/// A fact, and where the test expects it to be filed.
-struct Filed {
-    fact: Fact,
-    section: Section,
-    path: Path,
+/// What the index should hold, worked out from the valid facts in the order of their arrival.
+struct Model {
+    items: BTreeMap<Address, FactId>,
+    /// For the address of each mark, the subtree that it ends.
+    marks: HashMap<Address, Subtree>,
+    /// The chain and the cost of every fact, live or not.
+    costs: Vec<(Subtree, u64)>,
 }
 
-fn filed(by: &Member, section: Section, fact: Fact) -> Filed {
-    let lane: Lane = by.chain.iter().map(Fact::author).chain([by.key()]).collect();
-    Filed { path: Path::of(&lane, &fact.id()), section, fact }
+impl Model {
+    fn of(facts: &[Fact], roots: &[Key]) -> Self {
+        let revoked: HashSet<Key> = facts.iter().filter_map(|f| Some(f.as_revocation()?.key)).collect();
+        let mut model = Self { items: BTreeMap::new(), marks: HashMap::new(), costs: Vec::new() };
+        for root in roots.iter().filter(|root| revoked.contains(root)) {
+            model.mark(&Subtree::default(), Role::Admin, root);
+        }
+        let (mut chains, mut revoked_before) = (HashMap::<FactId, Subtree>::new(), HashSet::new());
+        for fact in facts {
+            let chain = chains.get(&fact.via()).cloned().unwrap_or_default().child(fact.author());
+            // No key here has guardians but the roots, whose revocations are free.
+            let (bytes, advance) = (fact.bytes().len() as u64, 208);
+            let cost = match fact.body() {
+                Body::Enrollment(_) => bytes + advance,
+                Body::Revocation(body) if revoked_before.insert(body.key) => {
+                    if chains.contains_key(&body.enrollment) { bytes.saturating_sub(advance) } else { 0 }
+                }
+                _ => bytes,
+            };
+            model.costs.push((chain.clone(), cost));
+            if !chain.iter().any(|key| revoked.contains(key)) {
+                model.items.insert(address_of(&chain, fact), fact.id());
+                if let Some(body) = fact.as_enrollment().filter(|body| revoked.contains(&body.key)) {
+                    model.mark(&chain, body.role, &body.key);
+                }
+            }
+            chains.insert(fact.id(), chain);
+        }
+        model
+    }
+
+    fn mark(&mut self, sponsor: &Subtree, role: Role, key: &Key) {
+        let id = address::mark_id(sponsor, role, key);
+        let address = [&Tier::of_mark(role).slot(sponsor, role, key).start, &id.0[..]].concat();
+        self.marks.insert(address.clone(), sponsor.child(*key));
+        self.items.insert(address, id);
+    }
+
+    /// Drops the marks that the store lacks, and returns what lies below them. Until a slot is marked, the store
+    /// may count or list what is cut off there, and is no witness.
+    fn drop_late_marks(&mut self, view: &View) -> Spans {
+        let listed = view.items(&address::everything(), usize::MAX).unwrap();
+        let listed: HashSet<Address> = listed.into_iter().map(|item| item.address).collect();
+        let late = self.marks.iter().filter(|(address, _)| !listed.contains(*address)).collect_vec();
+        late.iter().for_each(|(address, _)| _ = self.items.remove(*address));
+        late.iter().flat_map(|(_, below)| Tier::ALL.map(|tier| tier.subtree(below))).collect()
+    }
 }
 
-/// Lanes from a few facts to more than two of the longest stride. The enrollments of authors come first.
-fn lanes() -> (Vec<Filed>, Vec<Filed>) {
-    let (mut authors, mut rest) = (Vec::new(), Vec::new());
-    let sizes = [0, 1, 127, 129, 700, 1100, 2500, 2 * Sketch::STRIDE + 100];
-    for (n, (size, root)) in sizes.into_iter().zip(roots().iter().cycle()).enumerate() {
-        let admin = root.enroll(&format!("admin{n}"), Role::Admin, "n");
-        authors.push(filed(root, Section::Rest, admin.enrollment()));
-        rest.extend((0..size).map(|version| filed(&admin, Section::Rest, admin.roster("n", version, &[]))));
-        for m in 0..40 {
-            let device = admin.enroll(&format!("device{n}/{m}"), Role::Device, "n");
-            let subkey = device.enroll(&format!("subkey{n}/{m}"), Role::Subkey, "n");
-            authors.push(filed(&admin, Section::Rest, device.enrollment()));
-            authors.push(filed(&device, Section::Rest, subkey.enrollment()));
-            rest.push(filed(&device, Section::SubkeyRevocations, device.revoke(&subkey)));
-            rest.push(filed(&admin, Section::Urgent, admin.revoke(&device)));
+fn address_of(chain: &Subtree, fact: &Fact) -> Address {
+    let own = [&[Tier::Rest as u8][..], &chain.own_path().0].concat();
+    let prefix = match fact.body() {
+        Body::Enrollment(body) => Tier::of_enrollment(body.role).slot(chain, body.role, &body.key).start,
+        Body::Roster(body) => {
+            [&own, &[2][..], body.team.as_str().as_bytes(), &[0], &(!body.version).to_be_bytes()].concat()
+        }
+        _ => [&own, &[4][..]].concat(),
+    };
+    [&prefix, &fact.id().0[..]].concat()
+}
+
+/// Valid facts over so few keys that each has several sponsors, the roots too. Revocations are late, so that dead
+/// subtrees are large and lie inside each other.
+fn world(rng: &mut ChaCha8Rng, size: usize) -> Vec<Fact> {
+    let (mut members, mut facts) = (roots().to_vec(), Vec::new());
+    for step in 0..size {
+        let by = members.choose(rng).unwrap().clone();
+        let role = by.chain.last().map_or(Role::Admin, |fact| fact.as_enrollment().unwrap().role);
+        let name = match rng.random_range(0..10) {
+            0 => format!("root{}", rng.random_range(0..3)),
+            1..4 => "much enrolled".to_owned(),
+            _ => format!("key{}", rng.random_range(0..size / 4)),
+        };
+        if rng.random_bool(0.25 * (step as f64 / size as f64).powi(2)) {
+            let below = |member: &&Member| member.chain.iter().any(|fact| fact.author() == by.key());
+            let targets = members.iter().filter(below).chain([&by]).collect_vec();
+            let target = targets.choose(rng).unwrap();
+            let via = members.iter().filter(|member| member.key() == by.key()).collect_vec();
+            facts.push(via.choose(rng).unwrap().revoke(target));
+        } else if role == Role::Admin && rng.random_bool(0.25) {
+            facts.push(by.roster("n", rng.random_range(0..4), &[members.choose(rng).unwrap()]));
+        } else if role != Role::Subkey && by.chain.len() < 6 {
+            let roles = [Role::Subkey, Role::Device, Role::Admin, Role::Admin, Role::Admin];
+            let given = if role == Role::Admin { *roles.choose(rng).unwrap() } else { Role::Subkey };
+            let new = by.enroll_guarded(&name, given, "n", Guardians::default());
+            if new.chain.iter().all(|fact| fact.author() != new.key()) {
+                facts.push(new.enrollment());
+                members.push(new);
+            }
         }
     }
-    (authors, rest)
+    facts
 }
 
-fn agrees<S: Sum + PartialEq>(
-    view: &View,
-    sections: &[Section],
-    path: &Path,
-    ids: &[FactId],
-    empty: S,
-) -> bool {
-    let mut expected = empty.clone();
-    ids.iter().for_each(|id| expected.insert(id));
-    view.sum(sections, path, &empty).unwrap() == expected
+/// Whole subtrees, and spans whose ends fall anywhere in or between addresses.
+fn spans(rng: &mut ChaCha8Rng, model: &Model, count: usize) -> Vec<Span> {
+    let mut spans = vec![address::everything()];
+    let addresses = model.items.keys().collect_vec();
+    for _ in 0..count {
+        if let Some((chain, _)) = model.costs.choose(rng) {
+            let subtree = chain.up_to(rng.random_range(0..=chain.len()));
+            spans.push(Tier::ALL.choose(rng).unwrap().subtree(&subtree));
+        }
+        let mut bound = || {
+            let full = addresses.choose(rng)?;
+            let mut bound = full[..rng.random_range(1..=full.len())].to_vec();
+            bound.extend([None, None, Some(0), Some(0xff)].choose(rng).unwrap());
+            Some(bound)
+        };
+        if let (Some(a), Some(b)) = (bound(), bound())
+            && a != b
+        {
+            spans.push(a.clone().min(b.clone())..a.max(b));
+        }
+    }
+    spans
 }
 
-fn check_range(view: &View, all: &[Filed], sections: &[Section], path: &Path) {
-    let inside = all.iter().filter(|filed| sections.contains(&filed.section) && path.holds(&filed.path));
-    let inside = inside.sorted_by_key(|filed| (filed.section, &filed.path)).collect_vec();
-    let ids = inside.iter().map(|filed| filed.fact.id()).collect_vec();
-    let listed = sections.iter().flat_map(|section| view.filed(*section, path, &[], usize::MAX).unwrap());
-    assert!(listed.map(|(id, _)| id).eq(ids.iter().copied()), "the list of {sections:?} {path:?}");
-    assert!(agrees(view, sections, path, &ids, Tally::default()), "the tally of {sections:?} {path:?}");
-    assert!(agrees(view, sections, path, &ids, Digest::default()), "the digest of {sections:?} {path:?}");
-    for cells in [40, Sketch::MAX_CELLS] {
-        assert!(
-            agrees(view, sections, path, &ids, Sketch::empty(cells)),
-            "a sketch of {sections:?} {path:?}"
-        );
+fn sum_of<S: Sum>(ids: &[FactId], empty: &S) -> S {
+    let mut sum = empty.clone();
+    ids.iter().for_each(|id| sum.insert(id));
+    sum
+}
+
+fn check_span(view: &View, model: &Model, span: &Span) {
+    let expected = model.items.range(span.clone()).map(|(address, id)| (address.clone(), *id)).collect_vec();
+    let list = |most| view.items(span, most).unwrap().into_iter().map(|item| (item.address, item.id));
+    let first_wrong = list(usize::MAX).zip_longest(&expected).find(|pair| match pair {
+        EitherOrBoth::Both(listed, expected) => listed != *expected,
+        _ => true,
+    });
+    assert_eq!(first_wrong, None, "the items of {span:?}");
+    assert!(list(3).eq(expected.iter().take(3).cloned()), "the first items of {span:?}");
+
+    let ids = expected.iter().map(|(_, id)| *id).collect_vec();
+    let (tally, plain) = (view.sum(span, &Tally::default()).unwrap(), sum_of(&ids, &Tally::default()));
+    assert_eq!((tally.count, tally.ones), (plain.count, plain.ones), "the tally of {span:?}");
+    let digest = Digest::default();
+    assert!(view.sum(span, &digest).unwrap() == sum_of(&ids, &digest), "the digest of {span:?}");
+    for sketch in [40, Sketch::MAX_CELLS].map(Sketch::empty) {
+        assert!(view.sum(span, &sketch).unwrap() == sum_of(&ids, &sketch), "a sketch of {span:?}");
     }
-    if path.is_own() {
-        let branches = inside
-            .iter()
-            .filter_map(|filed| filed.path.0.get(..=path.0.len()))
-            .map(|bytes| Path(bytes.to_vec()));
-        assert_eq!(view.branches(sections, path, 1, 256).unwrap(), Some(branches.collect::<BTreeSet<_>>()));
+
+    // A meeting cuts a span until its parts are small, so cuts must lie inside it, and make progress.
+    let cuts = view.cuts(span, 8).unwrap();
+    assert!([&span.start].into_iter().chain(&cuts).chain([&span.end]).is_sorted_by(|a, b| a < b));
+    assert!(ids.len() < 2 || !cuts.is_empty(), "{span:?} has several items and no cut");
+}
+
+/// Says whether the store had all its marks.
+fn check(phone: &Phone, rng: &mut ChaCha8Rng, span_count: usize) -> bool {
+    let trust = phone.trust().unwrap();
+    let view = trust.view();
+    let mut model = Model::of(&phone.arrivals(0, usize::MAX).unwrap().facts, view.roots());
+    let unmarked = if view.has_all_marks() { Spans::new() } else { model.drop_late_marks(view) };
+    for span in spans(rng, &model, span_count) {
+        unmarked.gaps(&span).for_each(|span| check_span(view, &model, &span));
     }
+    for (address, id) in &model.items {
+        let named = view.items_named(&id.short().to_be_bytes()).unwrap();
+        assert!(named.iter().map(|item| (&item.address, &item.id)).eq([(address, id)]), "{id:?} by name");
+    }
+    for (chain, _) in model.costs.sample(rng, span_count) {
+        let subtree = chain.up_to(rng.random_range(0..=chain.len()));
+        let inside = model.costs.iter().filter(|(chain, _)| subtree.holds(chain));
+        assert_eq!(view.cost_of_subtree(&subtree).unwrap(), inside.map(|(_, cost)| cost).sum::<u64>());
+    }
+    view.has_all_marks()
+}
+
+/// Hands `facts` in by batches, with some of the maintenance that is due and restarts between them, and checks
+/// after each. Returns how many checks fell on a store that lacked marks.
+fn feed_and_check(rng: &mut ChaCha8Rng, facts: &[Fact], batch_size: usize, seal_after_facts: usize) -> usize {
+    let mut phone = Phone::with(&roots()[0], Settings { seal_after_facts, ..settings() });
+    let mut lacked_marks = 0;
+    for batch in facts.chunks(batch_size) {
+        phone.add(batch);
+        for _ in 0..3 {
+            lacked_marks += usize::from(!check(&phone, rng, 4));
+            for _ in 0..rng.random_range(0..3) {
+                phone.maintain().unwrap();
+            }
+            phone = if rng.random_bool(0.3) { phone.restart() } else { phone };
+        }
+    }
+    phone.tidy();
+    assert!(check(&phone, rng, 40));
+    assert_eq!(phone.status().unwrap().facts, facts.iter().map(Fact::id).unique().count() as u64 + 1);
+    phone.sound_audit();
+    lacked_marks
 }
 
 #[test]
-fn the_sum_of_any_range_is_that_of_its_facts() {
-    let mut rng = rng(0);
-    let (mut all, mut rest) = lanes();
-    rest.shuffle(&mut rng);
-    all.extend(rest);
-    let facts = all.iter().map(|filed| filed.fact.clone()).collect_vec();
-    // One run that passes every stride more than once, smaller ones beside it, and some facts in memory.
-    let mut phone = Phone::with(&roots()[0], Settings { seal_after_facts: 100, ..settings() });
-    let (most, last) = (facts.len() - 2050, facts.len() - 50);
-    for batch in [&facts[..most]].into_iter().chain(facts[most..last].chunks(400)).chain([&facts[last..]]) {
-        phone = phone.holding(batch);
-        phone.tidy();
+fn items_and_sums_are_those_of_the_live_facts_and_marks_in_random_worlds() {
+    let mut lacked_marks = 0;
+    for seed in 0..24 {
+        let rng = &mut rng(seed);
+        let mut facts = world(rng, 300);
+        if seed % 2 == 0 {
+            facts.shuffle(rng);
+        }
+        let seal_after_facts = *[3, 20, 1000].choose(rng).unwrap();
+        lacked_marks += feed_and_check(rng, &facts, 30, seal_after_facts);
     }
-    let phone = phone.restart();
-    let trust = phone.trust().unwrap();
+    assert!(lacked_marks > 0, "no key had more slots than one commit marks");
+}
 
-    let whole_lanes = all.iter().map(|filed| filed.path.split().0).filter(|lane| lane.len() <= 2).unique();
-    let mut paths =
-        whole_lanes.flat_map(|lane| [lane.path(), lane.own_path()]).chain([Path::default()]).collect_vec();
-    for _ in 0..150 {
-        let full = &all.choose(&mut rng).unwrap().path.0;
-        let len = if rng.random() { rng.random_range(1..=full.len()) } else { full.len() - 31 };
-        let mut path = Path(full[..len].to_vec());
-        if rng.random_bool(0.2) {
-            path.0[len - 1] = *[0, 0xff].choose(&mut rng).unwrap();
-        }
-        paths.push(path);
+/// Runs that pass every stride of the running totals, dead subtrees inside each other that take many steps to
+/// retire, and a key whose slots take several steps to mark.
+#[test]
+fn items_and_sums_are_right_while_a_large_backlog_is_worked_off() {
+    let [root, other, _] = roots();
+    let [outer, honest] = ["outer", "honest"].map(|name| root.enroll(name, Role::Admin, "n"));
+    let inner = outer.enroll("inner", Role::Admin, "n");
+    let mut facts = vec![outer.enrollment(), inner.enrollment(), honest.enrollment()];
+    for (admin, count) in [(&outer, 1200), (&inner, 2500), (&honest, 2 * Sketch::STRIDE + 100)] {
+        facts.extend((0..count).map(|version| admin.roster("n", version, &[])));
     }
-    for path in &paths {
-        for sections in [&Section::ALL[..], &Section::ALL[..1], &Section::ALL[1..]] {
-            check_range(trust.view(), &all, sections, path);
-        }
+    let mut slots = Vec::new();
+    for (n, above) in [&other, &inner].into_iter().cycle().take(300).enumerate() {
+        let sponsor = above.enroll(&format!("sponsor{n}"), Role::Admin, "n");
+        let slot = sponsor.enroll("much enrolled", Role::Device, "n");
+        facts.extend([sponsor.enrollment(), slot.enrollment()].into_iter().chain(slot.subkeys(1)));
+        slots.push(slot);
     }
+    let revocations = [outer.revoke(&inner), slots[7].revoke(&slots[7]), root.revoke(&outer)];
+
+    let rng = &mut rng(0);
+    let mut phone = Phone::with(&root, Settings { seal_after_facts: 100, ..settings() });
+    let (most, rest) = facts.split_at(facts.len() - 2050);
+    for batch in [most].into_iter().chain(rest.chunks(500)) {
+        phone.tidy();
+        phone = phone.holding(batch);
+    }
+    let mut lacked_marks = 0;
+    for revocation in revocations {
+        phone = phone.holding(&[revocation]);
+        lacked_marks += usize::from(!check(&phone, rng, 4));
+        phone.maintain().unwrap();
+    }
+    while phone.maintain().unwrap() {
+        phone = if rng.random_bool(0.15) { phone.restart() } else { phone };
+        lacked_marks += usize::from(!check(&phone, rng, 2));
+    }
+    assert!(check(&phone, rng, 20) && lacked_marks > 1);
     phone.sound_audit();
 }

@@ -63,9 +63,11 @@ proptest! {
     #[test]
     fn accepted_is_enough(steps in steps(80), seed: u64) {
         let world = World::of(&steps);
-        let (whole, part) = (audit(world.facts(), seed), audit(&Reference::of(world.facts()).accepted(), seed));
+        let travelling = Reference::of(world.facts()).accepted();
+        let (whole, part) = (audit(world.facts(), seed), audit(&travelling, seed));
         prop_assert_eq!(whole.verdicts_digest, part.verdicts_digest);
-        prop_assert_eq!([&whole.accepted_digest; 2], [&part.accepted_digest, &part.valid_digest]);
+        prop_assert_eq!(whole.accepted_digest, part.accepted_digest);
+        prop_assert_eq!(part.facts, travelling.len() as u64 + 1);
     }
 
     /// The compacted device must answer as one that kept everything, then and after each batch of further facts.

@@ -171,14 +171,13 @@ impl Reference {
         (self.trusted(), TEAMS.map(|team| self.team(team)))
     }
 
-    /// In the order of their ids, without the charter.
+    /// The live facts and the evidence, in the order of their ids, without the charter.
     pub fn accepted(&self) -> Vec<Fact> {
-        let lowest_cut_off = |key: &Key| {
-            self.valid
-                .values()
-                .find(|fact| fact.as_revocation().is_some_and(|r| r.key == *key) && !self.live.contains(fact))
+        let evidence = |key: &Key| {
+            let revokes = |fact: &&Fact| fact.as_revocation().is_some_and(|r| r.key == *key);
+            self.valid.values().find(revokes).filter(|_| !self.live.iter().any(|fact| revokes(&fact)))
         };
-        self.with_names(self.live.iter().chain(self.enrolled.iter().filter_map(lowest_cut_off)).collect())
+        self.with_names(self.live.iter().chain(self.enrolled.iter().filter_map(evidence)).collect())
     }
 
     /// The least that a compaction may keep: the live facts, every revocation, and what those name.
@@ -234,15 +233,17 @@ impl Reference {
     }
 
     pub fn judge_audit(&self, audit: &Audit) {
-        let digest = |facts: Vec<&Fact>| {
-            let ids = facts.into_iter().chain([&self.charter]).map(|fact| fact.id().0).sorted().collect_vec();
-            blake3::hash(ids.as_flattened()).to_string()
+        let digest = |facts: Vec<&Fact>, keys: &BTreeSet<Key>| {
+            let ids = facts.into_iter().chain([&self.charter]).map(|fact| fact.id().0).sorted();
+            blake3::hash(ids.chain(keys.iter().map(|key| key.0)).collect_vec().as_flattened()).to_string()
         };
-        let accepted = self.accepted();
-        assert_eq!(audit.valid_digest, digest(self.valid.values().collect()));
-        assert_eq!(audit.accepted_digest, digest(accepted.iter().collect()));
-        let facts = [self.valid.len(), self.live.len(), accepted.len()].map(|count| count as u64 + 1);
-        assert_eq!([audit.facts, audit.live_facts, audit.accepted_facts], facts);
+        assert_eq!(audit.valid_digest, digest(self.valid.values().collect(), &BTreeSet::new()));
+        assert_eq!(
+            audit.accepted_digest,
+            digest(self.live.iter().collect(), &(&self.revoked & &self.enrolled))
+        );
+        let facts = [self.valid.len(), self.live.len()].map(|count| count as u64 + 1);
+        assert_eq!([audit.facts, audit.live_facts], facts);
         assert_eq!(audit.facts, 1 + audit.enrollments + audit.revocations + audit.rosters);
         let conflicts = TEAMS.iter().map(|team| self.team(team).conflicts.len()).sum();
         let counts = [self.pending.len(), self.trusted().len(), self.revoked.len(), conflicts]
