@@ -5,6 +5,7 @@ use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use meetsync::Settings;
+use meetsync::ingest::Allowances;
 use serde::Deserialize;
 
 /// The file's own comments, in [`Config::to_toml`], say what each setting does.
@@ -21,6 +22,9 @@ pub struct Config {
     #[serde(with = "humantime_serde")]
     pub meeting_patience: Duration,
     pub max_meetings: NonZeroUsize,
+    pub device_allowance_bytes: u64,
+    pub team_allowance_bytes: u64,
+    pub region_allowance_bytes: u64,
     pub max_pending_facts: usize,
     pub disk_reserve_bytes: u64,
     /// Zero is one for each core.
@@ -38,6 +42,9 @@ impl Default for Config {
             stale_after: settings.stale_after,
             meeting_patience: settings.meeting_patience,
             max_meetings: const { NonZeroUsize::new(64).unwrap() },
+            device_allowance_bytes: settings.allowances.device_bytes,
+            team_allowance_bytes: settings.allowances.team_bytes,
+            region_allowance_bytes: settings.allowances.region_bytes,
             max_pending_facts: settings.max_pending_facts,
             disk_reserve_bytes: settings.disk_reserve_bytes,
             verify_threads: 0,
@@ -57,6 +64,11 @@ impl Config {
         Settings {
             stale_after: self.stale_after,
             meeting_patience: self.meeting_patience,
+            allowances: Allowances {
+                device_bytes: self.device_allowance_bytes,
+                team_bytes: self.team_allowance_bytes,
+                region_bytes: self.region_allowance_bytes,
+            },
             max_pending_facts: self.max_pending_facts,
             disk_reserve_bytes: self.disk_reserve_bytes,
             verify_threads: if self.verify_threads == 0 {
@@ -72,6 +84,7 @@ impl Config {
     pub fn to_toml(&self) -> String {
         let Self { listen, max_meetings, max_pending_facts, .. } = self;
         let Self { disk_reserve_bytes, verify_threads, find_peers, .. } = self;
+        let Self { device_allowance_bytes, team_allowance_bytes, region_allowance_bytes, .. } = self;
         let peers = toml::Value::from(self.peers.clone());
         let [meet_every, stale_after, meeting_patience] =
             [self.meet_every, self.stale_after, self.meeting_patience].map(humantime::format_duration);
@@ -92,7 +105,7 @@ peers = {peers}
 # The longest pause between meetings with a peer when nothing is new. A revocation goes at once.
 meet_every = "{meet_every}"
 
-# How long a meeting with a trusted device keeps this one fresh. After that it refuses to say
+# How long what was agreed with a trusted device lets this one answer. After that it refuses to say
 # who is trusted, since a revocation may be on its way.
 stale_after = "{stale_after}"
 
@@ -101,6 +114,13 @@ meeting_patience = "{meeting_patience}"
 
 # The most meetings at once that peers may open, and the most that this device dials.
 max_meetings = {max_meetings}
+
+# How many bytes of facts peers may add below one device, one admin of a team (such as north/team-17)
+# and one admin of a region (such as north). In a large store each is allowed more. To give a single
+# key more on every device, have its sponsor run `meetsync allowance raise` instead.
+device_allowance_bytes = {device_allowance_bytes}
+team_allowance_bytes = {team_allowance_bytes}
+region_allowance_bytes = {region_allowance_bytes}
 
 # The most facts of one known key that may wait for a missing enrollment. Unknown keys count as one.
 max_pending_facts = {max_pending_facts}
@@ -129,6 +149,9 @@ mod tests {
             stale_after: Duration::from_millis(90_061_001),
             meeting_patience: Duration::from_secs(1),
             max_meetings: NonZeroUsize::MIN,
+            device_allowance_bytes: 1,
+            team_allowance_bytes: 2,
+            region_allowance_bytes: 3,
             max_pending_facts: 4,
             disk_reserve_bytes: 5,
             verify_threads: 6,

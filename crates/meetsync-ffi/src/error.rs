@@ -13,7 +13,7 @@ pub type Result<T, E = MeetsyncError> = std::result::Result<T, E>;
 /// Why there is no answer. None of these means yes or no. `reason` says what happened and what to do next.
 #[derive(Debug, thiserror::Error, uniffi::Error)]
 pub enum MeetsyncError {
-    /// The device may have missed a revocation, so it will not answer until it has met a trusted peer.
+    /// The device may have missed a revocation, so it will not answer this until it has agreed with a trusted peer.
     #[error("{reason}")]
     Stale { why: Staleness, reason: String },
     /// The store is being mended. It answers again after that, and a meeting.

@@ -18,6 +18,6 @@ pub use meeting::Meeting;
 pub use signer::{KeyStore, Signer, random_seed};
 pub use subscription::{EventListener, Subscription};
 pub use tickets::{Invitation, Request, read_bundle, read_cosignature, read_paper};
-pub use types::{Arrivals, Content, Fact, Intake, Settings};
+pub use types::{Arrivals, Content, Fact, Intake, RosterAnswer, Settings, Verdict};
 
 uniffi::setup_scaffolding!("meetsync");

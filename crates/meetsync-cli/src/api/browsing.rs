@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use meetsync::fact::{Key, Role, Scope};
+use meetsync::fact::{Key, Label, Role, Scope};
 use meetsync::trust::{Conflict, InForce, Standing};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -30,6 +30,8 @@ pub struct KeySummary {
     /// From its best enrollment, if it has one.
     pub role: Option<Role>,
     pub scope: Option<Scope>,
+    /// Anyone can copy a label, so show it only with the scope and the key.
+    pub label: Option<Label>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -109,7 +109,7 @@ pub struct ExplainQuery {
 
 /// A yes or a no. Stale is an error, so that no caller can take it for either.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(tag = "answer", rename_all = "snake_case")]
+#[serde(rename_all = "snake_case")]
 pub enum Answer {
     Trusted,
     Untrusted,
@@ -123,9 +123,33 @@ impl Answer {
     }
 }
 
+/// The oldest agreement that an answer rests on. The answer says nothing of what has been signed since.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Agreed {
+    /// The peer with which it was reached.
+    pub witness: Key,
+    /// How long ago that meeting began.
+    pub age_seconds: u64,
+}
+
+impl<T> From<&meetsync::device::Answer<T>> for Agreed {
+    fn from(answer: &meetsync::device::Answer<T>) -> Self {
+        Self { witness: answer.witness, age_seconds: answer.age_seconds }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Verdict {
+    pub answer: Answer,
+    #[serde(flatten)]
+    pub agreed: Agreed,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct RosterAnswer {
     pub roster: Option<InForce>,
+    #[serde(flatten)]
+    pub agreed: Agreed,
     /// The first page of the team's conflicts.
     #[serde(flatten)]
     pub conflicts: Conflicts,

@@ -107,6 +107,11 @@ impl Client {
 
     /// Is the key trusted or, with a team, allowed to act for it? A privileged request.
     pub fn check(&mut self, key: Key, team: Option<&Scope>) -> Result<api::Answer> {
+        Ok(self.verdict(key, team)?.answer)
+    }
+
+    /// As [`Client::check`], saying how old the agreement behind the answer is, and with whom.
+    pub fn verdict(&mut self, key: Key, team: Option<&Scope>) -> Result<api::Verdict> {
         match team.cloned() {
             None => self.get("/v1/trusted", api::KeyQuery { key }),
             Some(team) => self.get("/v1/allowed", api::AllowedQuery { key, team }),

@@ -1,6 +1,7 @@
 //! The daemon as a process: its folder, its sockets and its end.
 
 use std::fs::{self, Permissions};
+use std::io::Read;
 use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
@@ -60,7 +61,8 @@ fn a_signal_ends_it_cleanly_with_a_meeting_under_way() {
     for signal in [Signal::TERM, Signal::INT] {
         let (daemon, mut client, address) = (root.serve(), root.client(), silent_peer.local_addr().unwrap());
         let meeting = std::thread::spawn(move || client.meet(address, None));
-        eventually(|| !root.client().activity().unwrap().meetings.is_empty());
+        let (mut link, _) = silent_peer.accept().unwrap();
+        link.read_exact(&mut [0]).expect("the daemon has begun its handshake");
         assert!(daemon.signal(signal).success());
         assert_eq!(meeting.join().unwrap().unwrap().outcome, Outcome::Cut);
         assert!(!root.folder().socket().exists());

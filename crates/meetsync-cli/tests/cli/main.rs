@@ -2,6 +2,8 @@
 
 mod admin;
 mod advice;
+mod agreement;
+mod allowances;
 mod api;
 mod bad_input;
 mod confirming;
@@ -18,4 +20,5 @@ mod peers;
 mod revoking;
 mod slips;
 mod stores;
+mod strangers;
 mod watching;

@@ -67,21 +67,3 @@ fn two_roots_revoke_the_third() {
     second.ok(&["revoke", &founder.key(), "--cosignature", &cosignature, "--yes"]);
     assert_eq!(second.expect(STALE, &["explain", &founder.key()])["standing"], "revoked");
 }
-
-#[test]
-fn status_names_the_key_that_floods() {
-    let root = Device::founder();
-    let [thief, honest] = [(); 2].map(|()| root.sponsor(&[], &["--role", "admin"]));
-    let hub = root.serve();
-    let _daemon = honest.serve();
-    honest.meet(&hub);
-    root.client()
-        .add_facts(&(0..5000).map(|version| thief.forge_roster(version)).collect::<Vec<_>>())
-        .unwrap();
-    honest.meet(&hub);
-
-    let flood = &honest.ok(&["status"])["floods"][0];
-    assert_eq!(flood["key"], thief.key());
-    assert!(flood["facts"].as_u64().unwrap() >= 5000);
-    assert!(honest.plain(&["status"]).stdout.contains(&format!("facts from {}", thief.key())));
-}

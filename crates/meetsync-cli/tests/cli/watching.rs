@@ -24,10 +24,10 @@ pub fn page(device: &Device, target: &str) -> String {
     text
 }
 
-struct Events(Lines<BufReader<UnixStream>>);
+pub struct Events(Lines<BufReader<UnixStream>>);
 
 impl Events {
-    fn open(device: &Device, headers: &str) -> Self {
+    pub fn open(device: &Device, headers: &str) -> Self {
         Self(get(device, "/v1/events", headers).lines())
     }
 
@@ -35,7 +35,7 @@ impl Events {
         self.0.find_map(|line| line.unwrap().strip_prefix(name).map(|value| value.trim().to_owned()))
     }
 
-    fn next(&mut self) -> Value {
+    pub fn next(&mut self) -> Value {
         serde_json::from_str(&self.field("data:").unwrap()).unwrap()
     }
 }

@@ -1,12 +1,12 @@
 //! The privileged questions, the looks that work when stale, and raw facts.
 
-use meetsync::device::{ConflictPage, Explanation, Status};
+use meetsync::device::{Answer, ConflictPage, Explanation, Status};
 use meetsync::fact::{FactId, Key, Scope};
 use meetsync::trust::{ConflictCursor, InForce};
 
 use super::Device;
 use crate::error::Result;
-use crate::{Arrivals, Fact, Intake};
+use crate::{Arrivals, Fact, Intake, RosterAnswer, Verdict};
 
 /// A list of facts' bytes. It has a name so that `uniffi.toml` can let Python give credentials for it.
 pub struct EncodedFacts(Vec<Vec<u8>>);
@@ -27,6 +27,19 @@ impl Device {
     /// Which roster is in force? A stale device throws `Stale`.
     pub fn roster(&self, team: Scope) -> Result<Option<InForce>> {
         Ok(self.inner()?.roster(&team)?)
+    }
+
+    /// As `is_trusted`, or with a team as `is_allowed`, saying how old the agreement behind it is, and with whom.
+    #[uniffi::method(default(team = None))]
+    pub fn verdict(&self, key: Key, team: Option<Scope>) -> Result<Verdict> {
+        let Answer { value, witness, age_seconds } = self.inner()?.verdict(&key, team.as_ref())?;
+        Ok(Verdict { yes: value, witness, age_seconds })
+    }
+
+    /// As `roster`, saying how old the agreement behind it is, and with whom.
+    pub fn roster_in_force(&self, team: Scope) -> Result<RosterAnswer> {
+        let Answer { value, witness, age_seconds } = self.inner()?.roster_in_force(&team)?;
+        Ok(RosterAnswer { roster: value, witness, age_seconds })
     }
 
     /// Why a key is trusted or not, and with a team, why it may act for that or not. It works when stale, so

@@ -6,7 +6,8 @@ mod mirrored;
 use std::time::Duration;
 
 use meetsync::fact::{self, Body, FactId, Guardians, Key, Label, Role, Scope, Signature};
-use meetsync::trust;
+use meetsync::ingest::{self, Allowances};
+use meetsync::trust::InForce;
 
 use crate::MeetsyncError;
 
@@ -46,18 +47,21 @@ pub fn printable_label(label: Label) -> String {
 /// What an app may choose. What it leaves out has the library's default. No setting changes a verdict.
 #[derive(Clone, Debug, Default, uniffi::Record)]
 pub struct Settings {
-    /// How long a meeting with a trusted peer keeps the device fresh.
+    /// How long an agreement with a trusted peer lets the device answer.
     #[uniffi(default = None)]
     pub stale_after: Option<Duration>,
     /// A meeting in which nothing has moved for this long is given up.
     #[uniffi(default = None)]
     pub meeting_patience: Option<Duration>,
-    /// The most facts of floods that the device takes from peers, over all floods.
+    /// The least that peers may add to the store below one device, in bytes of facts.
     #[uniffi(default = None)]
-    pub max_flood_facts: Option<u64>,
-    /// The most time that one meeting spends on floods.
+    pub device_allowance_bytes: Option<u64>,
+    /// The same, below an admin whose scope has two segments or more.
     #[uniffi(default = None)]
-    pub max_flood_airtime: Option<Duration>,
+    pub team_allowance_bytes: Option<u64>,
+    /// The same, below an admin whose scope has one segment.
+    #[uniffi(default = None)]
+    pub region_allowance_bytes: Option<u64>,
     /// With less free space than this, only revocations are taken.
     #[uniffi(default = None)]
     pub disk_reserve_bytes: Option<u64>,
@@ -72,13 +76,35 @@ impl Settings {
         meetsync::Settings {
             stale_after: chosen.stale_after.unwrap_or(default.stale_after),
             meeting_patience: chosen.meeting_patience.unwrap_or(default.meeting_patience),
-            max_flood_facts: chosen.max_flood_facts.unwrap_or(default.max_flood_facts),
-            max_flood_airtime: chosen.max_flood_airtime.unwrap_or(default.max_flood_airtime),
+            allowances: Allowances {
+                device_bytes: chosen.device_allowance_bytes.unwrap_or(default.allowances.device_bytes),
+                team_bytes: chosen.team_allowance_bytes.unwrap_or(default.allowances.team_bytes),
+                region_bytes: chosen.region_allowance_bytes.unwrap_or(default.allowances.region_bytes),
+            },
             disk_reserve_bytes: chosen.disk_reserve_bytes.unwrap_or(default.disk_reserve_bytes),
             verify_threads: chosen.verify_threads.map_or(default.verify_threads, |n| n.max(1).into()),
             ..default
         }
     }
+}
+
+/// A yes or a no, with the oldest agreement that it rests on. It says nothing of what was signed since.
+#[derive(Clone, Debug, PartialEq, Eq, uniffi::Record)]
+pub struct Verdict {
+    /// Trusted or, if a team was asked about, allowed.
+    pub yes: bool,
+    /// The peer with which that agreement was reached.
+    pub witness: Key,
+    pub age_seconds: u64,
+}
+
+/// The roster in force, if there is one, with the oldest agreement that the answer rests on.
+#[derive(Clone, Debug, PartialEq, Eq, uniffi::Record)]
+pub struct RosterAnswer {
+    pub roster: Option<InForce>,
+    /// The peer with which that agreement was reached.
+    pub witness: Key,
+    pub age_seconds: u64,
 }
 
 /// A fact. Those that a `Device` gives are valid.

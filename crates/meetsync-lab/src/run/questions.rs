@@ -194,7 +194,7 @@ pub fn true_roster(verdicts: Verdicts, team: ScopeRef) -> RosterSeen {
 }
 
 pub fn read_roster(client: &mut Client, team: &Scope) -> Result<RosterSeen, ClientError> {
-    let api::RosterAnswer { roster, conflicts: mut page } = client.roster(team)?;
+    let api::RosterAnswer { roster, conflicts: mut page, .. } = client.roster(team)?;
     let mut conflicts = Vec::new();
     loop {
         conflicts.extend(page.conflicts.iter().map(|conflict| conflict.version));

@@ -23,12 +23,27 @@ pub enum Staleness {
     #[error("it last met a trusted device {seconds} s ago; meet one")]
     Expired { seconds: u64 },
     /// `subtree` is the narrowest that holds the first thing missing, unless that is the whole network.
-    #[error("no recent meeting has settled all that this answer rests on; meet a trusted device for longer")]
+    #[error("{}", not_agreed(.subtree))]
     NotAgreed { subtree: Option<Key> },
     #[error(
-        "it has caught up only from a device under {branch}, and this is about that branch; meet one of another"
+        "it has caught up only from the branch of {branch:.8}, and does not take that branch's word about itself; \
+         meet this device's sponsor or a device of another branch, or provision it from a snapshot"
     )]
     Unconfirmed { branch: Key },
+}
+
+fn not_agreed(subtree: &Option<Key>) -> String {
+    match subtree {
+        Some(key) => format!(
+            "no recent meeting has settled the subtree of {key:.8}, on which this answer rests; meet a trusted \
+             device for longer. If that subtree has used up its allowance, its sponsor must raise that or revoke the key"
+        ),
+        None => {
+            "no recent meeting has settled all that this answer rests on; meet a trusted device until the \
+                 meeting is complete"
+                .into()
+        }
+    }
 }
 
 impl Device {

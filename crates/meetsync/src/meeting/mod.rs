@@ -294,7 +294,9 @@ impl Meeting {
     }
 
     fn fail(&mut self, failure: &Failure) {
-        tracing::debug!(%failure, peer = ?self.channel.peer(), "a meeting failed");
+        if self.channel.is_confirmed() {
+            tracing::debug!(%failure, peer = ?self.channel.peer(), "a meeting failed");
+        }
         self.report.reason.get_or_insert_with(|| failure.to_string());
         self.outgoing.clear();
         self.stage = Stage::Over;

@@ -100,7 +100,7 @@ pub enum Command {
     Check(Question),
     /// Say why a key is trusted or not. It works when stale, so it is for looking, not for deciding
     Explain(Question),
-    /// Show this device's standing, freshness, floods and unsettled roster conflicts
+    /// Show this device's standing, freshness, allowance warnings and unsettled roster conflicts
     Status,
     /// Print a link to the running device's console, for a browser on this machine
     Console {

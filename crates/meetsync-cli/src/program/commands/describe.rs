@@ -2,12 +2,12 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use indicatif::HumanCount;
+use indicatif::{HumanCount, HumanDuration};
 use itertools::Itertools;
 use meetsync::fact::{Body, Date, Guardians, Key, Label, Role, Scope};
 use meetsync::trust::{Conflict, Standing};
 use meetsync_cli::ClientError;
-use meetsync_cli::api::{Conflicts, ErrorCode};
+use meetsync_cli::api::{Agreed, Conflicts, ErrorCode};
 use meetsync_cli::folder::Names;
 
 use super::Context;
@@ -50,6 +50,11 @@ pub fn guardians(names: &Names, Guardians { keys, quorum }: &Guardians) -> Strin
 
 pub fn day(date: Date) -> String {
     format!("{:.10}", humantime::format_rfc3339(UNIX_EPOCH + Duration::from_secs(date.into())).to_string())
+}
+
+pub fn agreed(names: &Names, Agreed { witness, age_seconds }: Agreed) -> String {
+    let age = HumanDuration(Duration::from_secs(age_seconds));
+    format!("As agreed with {} {age} ago.", names.label(&witness))
 }
 
 /// To follow a key or its fingerprint. A thief can copy a label, so it never stands without those and the scope.

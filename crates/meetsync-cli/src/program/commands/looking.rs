@@ -3,24 +3,24 @@
 use std::time::Duration;
 
 use indicatif::HumanDuration;
-use meetsync::device::AllowanceWarning;
 use meetsync::trust::Standing;
-use meetsync_cli::api::{Answer, Status};
+use meetsync_cli::api::{Answer, Status, Verdict};
 
-use super::{Context, describe};
+use super::{Context, allowances, describe};
 use crate::args::Question;
 use crate::failure::{Exit, Result};
 
 pub fn check(context: &Context, Question { key, team }: &Question) -> Result<Exit> {
     let key = context.key(key)?;
-    let answer = context.client()?.check(key, team.as_ref())?;
+    let verdict @ Verdict { answer, agreed } = context.client()?.verdict(key, team.as_ref())?;
     let word = match answer {
         Answer::Trusted => "trusted",
         Answer::Untrusted => "untrusted",
         Answer::Allowed => "allowed",
         Answer::Denied => "denied",
     };
-    context.output.result(&answer, word)?;
+    context.output.result(&verdict, word)?;
+    context.output.advise(&describe::agreed(&context.names(), agreed));
     if !answer.is_yes() {
         context.output.advise("`meetsync explain`, with the same arguments, says why.");
     }
@@ -28,12 +28,16 @@ pub fn check(context: &Context, Question { key, team }: &Question) -> Result<Exi
 }
 
 pub fn status(context: &Context) -> Result<Exit> {
-    let status = context.client()?.status()?;
-    context.output.result(&status, &status_text(&status))?;
+    let (mut client, names) = (context.client()?, context.names());
+    let status = client.status()?;
+    let warnings =
+        status.device.allowances.iter().map(|warning| allowances::warn(&mut client, &names, warning));
+    let warnings = warnings.collect::<Result<_>>()?;
+    context.output.result(&status, &status_text(&status, warnings))?;
     Ok(Exit::Yes)
 }
 
-fn status_text(Status { device, listen, conflicts, .. }: &Status) -> String {
+fn status_text(Status { device, listen, conflicts, .. }: &Status, warnings: Vec<String>) -> String {
     let pending = if device.pending_facts > 0 {
         format!(", and {} pending", device.pending_facts)
     } else {
@@ -43,15 +47,21 @@ fn status_text(Status { device, listen, conflicts, .. }: &Status) -> String {
         Some(why) => format!("no, it is STALE: {why}"),
         None => format!("yes, fresh for {}", HumanDuration(Duration::from_secs(device.fresh_for_seconds))),
     };
+    let confirmed = match (device.confirmed, device.caught_up) {
+        (true, _) => "yes, so a meeting with it lets others answer",
+        (false, true) => "no, it has caught up on the word of one branch only",
+        (false, false) => "no, it has not caught up",
+    };
     let daemon =
         listen.map_or("not running; `meetsync serve` starts it".into(), |at| format!("listening on {at}"));
     let mut lines = vec![
-        format!("network   {}", device.network),
-        format!("key       {}", device.key),
-        format!("standing  {}", describe::standing(device.standing)),
-        format!("holds     {}{pending}", describe::count(device.facts, "fact")),
-        format!("answers   {answers}"),
-        format!("daemon    {daemon}"),
+        format!("network    {}", device.network),
+        format!("key        {}", device.key),
+        format!("standing   {}", describe::standing(device.standing)),
+        format!("holds      {}{pending}", describe::count(device.facts, "fact")),
+        format!("answers    {answers}"),
+        format!("confirmed  {confirmed}"),
+        format!("daemon     {daemon}"),
         String::new(),
     ];
     match device.standing {
@@ -59,13 +69,20 @@ fn status_text(Status { device, listen, conflicts, .. }: &Status) -> String {
         Standing::Unknown => lines.push("Once its request is enrolled, meet the sponsor's device.".into()),
         _ => lines.push("`meetsync explain self` says why, and `meetsync rescue` is the way back.".into()),
     }
+    if device.caught_up && !device.confirmed {
+        lines.push(
+            "Until it is confirmed, it vouches for nothing in that branch, and is no witness for others. Meet its sponsor\n\
+             or a device of another branch, or run `meetsync provision` with a snapshot."
+                .into(),
+        );
+    }
     if device.disk_full {
         lines.push("The disk is nearly full, so only revocations are taken. Free some space.".into());
     }
     lines.extend(
         device.mended.iter().map(|damage| format!("The store was damaged ({damage}) and has been mended.")),
     );
-    lines.extend(device.allowances.iter().map(allowance_text));
+    lines.extend(warnings);
     lines.push(describe::conflicts(conflicts, None, true, |_| false));
     if !conflicts.conflicts.is_empty() {
         lines.push(
@@ -74,8 +91,4 @@ fn status_text(Status { device, listen, conflicts, .. }: &Status) -> String {
         );
     }
     lines.join("\n")
-}
-
-fn allowance_text(AllowanceWarning { key, used_bytes, allowance_bytes, .. }: &AllowanceWarning) -> String {
-    format!("The subtree of {key} holds {used_bytes} of the {allowance_bytes} bytes that it is allowed")
 }

@@ -53,7 +53,8 @@ pub fn meet(context: &Context, address: &str, limit: Option<Duration>) -> Result
 
     let outcome = match report.outcome {
         Outcome::Complete => "Complete",
-        Outcome::Partial => "Complete but for a flood, which `meetsync status` names",
+        Outcome::Partial => "Partial",
+        Outcome::Cut if report.peer.is_none() => "No meeting",
         Outcome::Cut => "Cut short",
         Outcome::Refused => "Refused",
     };
@@ -61,6 +62,10 @@ pub fn meet(context: &Context, address: &str, limit: Option<Duration>) -> Result
     let names = context.names();
     let peer = report.peer.map(|peer| format!("Met {}: ", names.label(&peer))).unwrap_or_default();
     let mut text = format!("{outcome}{reason}.\n{peer}{} in {} ms.", traffic(&report), report.millis);
+    if !report.unsettled.is_empty() {
+        let keys = describe::some(&names, &report.unsettled, FEW);
+        text += &format!("\nReconciled, except for the subtrees of: {keys}.");
+    }
     text.extend(before.as_ref().and_then(|before| revoked_since(&mut client, &names, before)));
     context.output.result(&report, &text)?;
     if before.is_some() {
@@ -84,11 +89,19 @@ fn next_steps(report: &Report, now: &Status) -> impl Iterator<Item = &'static st
             "The other end said nothing. It may be busy, or belong to another network: compare the first line of \
              `meetsync status` on both.",
         ),
+        Outcome::Cut if report.peer.is_none() => Some("The other end proved no key. Try again."),
         Outcome::Cut => Some("What crossed is kept. Meet again to go on from there."),
-        Outcome::Complete if now.stale.is_some() => Some(
-            "This device is still stale: a peer counts only if it is trusted, and had caught up before the \
-             meeting. If this was the peer's first, meet it once more.",
+        Outcome::Partial => Some(
+            "Meet again to go on with those subtrees. If one has used up its allowance, `meetsync status` shows \
+             that on the device that declines it.",
         ),
+        Outcome::Complete if now.stale.is_some() => Some(
+            "This device is still stale: a peer counts only if it is trusted, and was confirmed before the \
+             meeting. If `meetsync status` on the peer says that it is now, meet it once more. If not, meet another.",
+        ),
+        Outcome::Complete if !now.confirmed => {
+            Some("This device has caught up, but is not confirmed yet. `meetsync status` says what it needs.")
+        }
         _ => None,
     };
     let for_device = match now.standing {

@@ -1,5 +1,6 @@
 //! The commands. Those that need the store reach it through a [`Client`], daemon or no daemon.
 
+mod allowances;
 mod bundles;
 mod consequences;
 mod console;

@@ -32,6 +32,7 @@ pub fn show(context: &Context, team: &Scope, even_if_stale: bool) -> Result<Exit
     let is_settled = |conflict: &Conflict| Some(conflict.version) < in_force;
     let conflicts = describe::conflicts(&answer.conflicts, Some(team), false, is_settled);
     context.output.result(&answer, &(listing + &conflicts))?;
+    context.output.advise(&describe::agreed(&context.names(), answer.agreed));
     Ok(Exit::of(answer.roster.is_some()))
 }
 

@@ -179,10 +179,9 @@ pub fn audit(context: &Context) -> Result<Exit> {
 }
 
 fn audit_text(audit: &Audit) -> String {
-    let [facts, live, accepted, pending] =
-        [audit.facts, audit.live_facts, audit.live_facts, audit.pending_facts].map(HumanCount);
+    let [facts, accepted, pending] = [audit.facts, audit.live_facts, audit.pending_facts].map(HumanCount);
     let mut lines = vec![
-        format!("facts     {facts} valid, {live} live, {accepted} accepted, {pending} pending"),
+        format!("facts     {facts} valid, {accepted} accepted, {pending} pending"),
         format!(
             "keys      {} trusted, {} revoked",
             HumanCount(audit.trusted_keys),

@@ -22,6 +22,7 @@ use super::{Node, maintenance};
 pub struct Metrics {
     meetings: Family<Meeting, Counter>,
     meeting_seconds: Histogram,
+    unproved_calls: Counter,
     facts: Family<Direction, Counter>,
     bytes: Family<Direction, Counter>,
     request_seconds: Family<Answer, Histogram, fn() -> Histogram>,
@@ -49,6 +50,7 @@ impl Default for Metrics {
         Self {
             meetings: Family::default(),
             meeting_seconds: Histogram::new(exponential_buckets(0.01, 4.0, 9)),
+            unproved_calls: Counter::default(),
             facts: Family::default(),
             bytes: Family::default(),
             request_seconds: Family::new_with_constructor(|| {
@@ -78,12 +80,17 @@ impl Metrics {
         }
     }
 
+    pub fn count_unproved_call(&self) {
+        self.unproved_calls.inc();
+    }
+
     pub fn render(&self, node: &Node) -> Result<String, ApiError> {
         let mut registry = Registry::with_prefix("meetsync");
         registry.register("meetings", "Meetings that have ended", self.meetings.clone());
         registry.register("meeting_seconds", "How long meetings took", self.meeting_seconds.clone());
         registry.register("meeting_facts", "Facts that crossed in meetings", self.facts.clone());
         registry.register("meeting_bytes", "Bytes that crossed in meetings", self.bytes.clone());
+        registry.register("unproved_calls", "Calls in which no key was proved", self.unproved_calls.clone());
         registry.register("request_seconds", "How long the API took to answer", self.request_seconds.clone());
         for (name, help, value) in gauges(node)? {
             registry.register(name, help, ConstGauge::new(i64::try_from(value).unwrap_or(i64::MAX)));
@@ -116,8 +123,9 @@ fn store_gauges(node: &Node) -> Result<Vec<Reading>, meetsync::Error> {
     let (conflicts, _) = node.device.trust()?.unsettled_conflicts(None, None, api::MAX_CONFLICTS)?;
     let near = status.allowances.len();
     Ok(vec![
-        ("stale", "1 while privileged requests are refused", status.stale.is_some().into()),
+        ("stale", "1 while all privileged requests are refused", status.stale.is_some().into()),
         ("fresh_for_seconds", "Time left until the device is stale", status.fresh_for_seconds),
+        ("confirmed", "1 once the device can be a witness for others", status.confirmed.into()),
         ("trusted", "1 while the device's own key is trusted", (status.standing == Standing::Trusted).into()),
         ("facts", "Valid facts held", status.facts),
         ("pending_facts", "Facts that wait for another", status.pending_facts),

@@ -1,19 +1,28 @@
 //! How a device and its meetings stand.
 
 use meetsync::device::events::Event;
-use meetsync::device::{Staleness, Status};
-use meetsync::fact::{FactId, Key, NetworkId, Scope};
-use meetsync::meeting::{FloodWarning, Outcome, Report, Side};
+use meetsync::device::{AllowanceWarning, Staleness, Status};
+use meetsync::fact::{Date, FactId, Key, NetworkId, Scope};
+use meetsync::meeting::{Outcome, Report, Side};
 use meetsync::store::Position;
 use meetsync::trust::Standing;
 
-/// Why a device refuses privileged requests.
+/// Why a device refuses a privileged request. With the first three it refuses all of them.
 #[uniffi::remote(Enum)]
 enum Staleness {
     NotCaughtUp,
     JustStarted,
-    Expired { seconds: u64 },
-    UnfinishedFlood { flooder: Key },
+    Expired {
+        seconds: u64,
+    },
+    /// No recent meeting has settled all that the answer rests on. `subtree` holds the first thing missing.
+    NotAgreed {
+        subtree: Option<Key>,
+    },
+    /// The device has caught up only from this branch, and the question is about it.
+    Unconfirmed {
+        branch: Key,
+    },
 }
 
 /// A look at a device. It works when the device is stale.
@@ -29,26 +38,30 @@ struct Status {
     /// Where `Device.arrivals` goes on from now.
     cursor: Position,
     caught_up: bool,
-    /// Why privileged requests are refused, if they are.
+    /// Whether it has caught up on more than the word of one branch, and so can be a witness for others.
+    confirmed: bool,
+    /// Why all privileged requests are refused, if they are. Otherwise single ones still may be.
     stale: Option<Staleness>,
     fresh_for_seconds: u64,
     /// Whether the disk is so full that only revocations are taken.
     disk_full: bool,
     /// The damage that this store was last mended from, since the device started.
     mended: Option<String>,
-    floods: Vec<FloodWarning>,
+    /// The subtrees that are near their allowances.
+    allowances: Vec<AllowanceWarning>,
 }
 
+/// A subtree holds three quarters of its allowance or more. That accuses nobody. Its sponsor can call
+/// `Device.raise_allowance`.
 #[uniffi::remote(Record)]
-struct FloodWarning {
-    /// The key that is flooding.
+struct AllowanceWarning {
     key: Key,
-    /// The facts of its lane that are held here, or that a peer has, if that is more.
-    facts: u64,
-    /// It, or a key above it, is revoked, so the flood spreads no further.
-    revoked: bool,
-    /// A peer has some of it that this device lacks.
-    unfinished: bool,
+    used_bytes: u64,
+    allowance_bytes: u64,
+    /// How much it has grown since this device first warned of it.
+    grown_bytes: u64,
+    /// When that was, in seconds since 1970 by this device's clock.
+    since: Date,
 }
 
 /// Something that a person may want to hear of.
@@ -63,11 +76,11 @@ enum Event {
     RosterConflict { team: Scope, version: u64 },
     /// One author's revocations or rosters came too thickly to report each. Ask again about all that matters.
     Burst { author: Key, unreported: u64 },
-    /// A flood was found, finished or revoked.
-    Flood { warning: FloodWarning },
+    /// A subtree has come near its allowance.
+    Allowance { warning: AllowanceWarning },
     /// The device has stopped answering privileged requests, or has a new reason not to.
     Stale { why: Staleness },
-    /// The device answers privileged requests.
+    /// The device answers the privileged requests whose grounds it has agreed on.
     Fresh { for_seconds: u64 },
     /// The disk has become so full that only revocations are taken, or has room again.
     DiskFull { full: bool },
@@ -86,27 +99,29 @@ enum Side {
 
 #[uniffi::remote(Enum)]
 enum Outcome {
-    /// Each side holds all that the other held, but for the floods of revoked keys.
+    /// Both sides hold the same accepted facts, and know the same keys to be revoked.
     Complete,
-    /// All but the floods has crossed.
-    Honest,
-    /// It ended early. What crossed is kept.
+    /// Reconciled, except for the subtrees that the report names.
+    Partial,
+    /// It ended early. What crossed is kept, and what was agreed stands.
     Cut,
-    /// One side is revoked, or unknown to the other.
+    /// One side is revoked, cut off or unknown to the other, or they have no version in common.
     Refused,
 }
 
 #[uniffi::remote(Record)]
 struct Report {
     outcome: Outcome,
-    /// Why it was cut or refused, where that is known.
+    /// Why it was not complete, where that is known.
     reason: Option<String>,
-    /// The key that the peer proved.
+    /// The key that the peer proved. Without one this was no meeting: the caller may have been a recording.
     peer: Option<Key>,
+    /// In a partial meeting, the keys whose subtrees are not reconciled.
+    unsettled: Vec<Key>,
     /// Facts that were new here.
     facts_received: u64,
     facts_sent: u64,
-    /// How many facts the peer said it held at the start, for showing progress.
+    /// About how many facts the peer said it held at the start, for showing progress.
     peer_facts: u64,
     bytes_received: u64,
     bytes_sent: u64,

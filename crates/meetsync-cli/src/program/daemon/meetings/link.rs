@@ -61,8 +61,9 @@ impl Link {
         self.side
     }
 
+    /// `None` until the peer has proved its key.
     pub fn describe(&self) -> Option<OpenMeeting> {
-        let report = self.so_far.lock().clone()?;
+        let report = self.so_far.lock().clone().filter(|report| report.peer.is_some())?;
         Some(OpenMeeting { address: self.address.clone(), dialed: self.side == Side::Dialer, report })
     }
 

@@ -177,9 +177,12 @@ fn hold(
     if report.facts_received > 0 || node.has_unkept_secret() {
         node.keep_credentials();
     }
-    node.metrics.count_meeting(link.side(), &report);
+    // Without a proved key this was no meeting: anyone can call, or replay a recording.
     if report.peer.is_some() {
+        node.metrics.count_meeting(link.side(), &report);
         node.meetings.remember(link, report.clone());
+    } else {
+        node.metrics.count_unproved_call();
     }
     link.hang_up();
     node.worked.notify_one();

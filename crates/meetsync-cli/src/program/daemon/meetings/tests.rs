@@ -6,7 +6,7 @@ use meetsync::device::WhenStale;
 use meetsync::fact::{Charter, Consent, Guardians, MembersSecret, Role, SecretKey, Signer};
 use meetsync::meeting::{Outcome, Side};
 use meetsync::platform::MemoryDisk;
-use meetsync::store::Lane;
+use meetsync::store::Subtree;
 use meetsync::{Device, Identity, Platform, Settings};
 
 use super::{Link, Meetings};
@@ -45,7 +45,7 @@ fn a_callers_facts_are_taken_in_its_turn() {
 
     // Another call of the same key, which gives up when it has to wait.
     let meetings = Meetings::new(8.try_into().unwrap());
-    meetings.admit(&beside, &Lane::default(), caller.key());
+    meetings.admit(&beside, &Subtree::default(), caller.key());
     beside.turns.leave();
     let ((tell, had_to_wait), device) = (channel(), hub.clone());
     let before = hub.arrivals(0, 10).unwrap().facts.len();
@@ -58,7 +58,7 @@ fn a_callers_facts_are_taken_in_its_turn() {
     let report = std::thread::scope(|scope| {
         scope.spawn(|| dialed.carry(caller.meet(Side::Dialer).unwrap(), None, |_| None));
         called.carry(hub.meet(Side::Listener).unwrap(), None, |key| {
-            meetings.admit(&called, &Lane::default(), key);
+            meetings.admit(&called, &Subtree::default(), key);
             None
         })
     });
@@ -70,7 +70,7 @@ fn nothing_is_made_for_a_caller_out_of_its_turn() {
     let ([caller, hub], [waiting, working]) = (two_roots(), connection());
     let meetings = Meetings::new(8.try_into().unwrap());
     for link in [&working, &waiting] {
-        meetings.admit(link, &Lane::default(), caller.key());
+        meetings.admit(link, &Subtree::default(), caller.key());
     }
     waiting.turns.leave();
     // As a dialer it has something to say at once.

@@ -110,7 +110,7 @@ fn attempt_of(report: &Report) -> Attempt {
     match report.outcome {
         Outcome::Refused => Attempt::Refused,
         _ if report.facts_received > 0 => Attempt::News,
-        // A peer that will not take what is sent, such as a flood, must not keep the pauses short.
+        // A peer that will not take what is sent, as when a subtree is full, must not keep the pauses short.
         Outcome::Complete if report.facts_sent > 0 => Attempt::News,
         Outcome::Complete | Outcome::Partial => Attempt::NothingNew,
         Outcome::Cut => Attempt::Unreachable,

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use axum::extract::State;
 use itertools::Itertools;
-use meetsync::Error;
 use meetsync::fact::Key;
 use meetsync::trust::Trust;
+use meetsync::{Device, Error};
 use meetsync_cli::api::{
     ApiError, ConsoleLink, ConsoleRequest, ErrorCode, Found, KeySummary, Nicknames, SearchQuery, TeamQuery,
     TeamView,
@@ -34,7 +34,7 @@ pub async fn search(State(node): Shared, Query(SearchQuery { text }): Query<Sear
         let (teams, all_teams) = trust.search_teams(&text, MAX_FOUND).map_err(Error::from)?;
         let more = keys.len() > MAX_FOUND || !all_teams;
         keys.truncate(MAX_FOUND);
-        Ok(Found { keys: summaries(&trust, &keys)?, teams, more })
+        Ok(Found { keys: summaries(&node.device, &trust, &keys)?, teams, more })
     })
     .await
 }
@@ -57,17 +57,20 @@ pub async fn team(State(node): Shared, Query(TeamQuery { team }): Query<TeamQuer
     answer(node, move |node| {
         let trust = node.device.trust()?;
         let roster = trust.apparent_roster(&team).map_err(Error::from)?;
-        let members = summaries(&trust, roster.as_ref().map_or(&[], |roster| &roster.members))?;
+        let members = summaries(&node.device, &trust, roster.as_ref().map_or(&[], |roster| &roster.members))?;
         let conflicts = trust.conflicts(Some(&team), None, CONFLICTS_IN_TEAM).map_err(Error::from)?;
         Ok(TeamView { team, roster, members, conflicts })
     })
     .await
 }
 
-fn summaries(trust: &Trust, keys: &[Key]) -> Result<Vec<KeySummary>, Error> {
+fn summaries(device: &Device, trust: &Trust, keys: &[Key]) -> Result<Vec<KeySummary>, Error> {
     let summary = |key: &Key| {
-        let (role, scope) = trust.best_grant(key)?.map(|grant| (grant.role, grant.scope)).unzip();
-        Ok(KeySummary { key: *key, standing: trust.standing(key)?, role, scope })
+        let grant = trust.best_grant(key)?;
+        let enrollment = grant.as_ref().map(|grant| device.fact(&grant.id)).transpose()?.flatten();
+        let label = enrollment.and_then(|fact| fact.as_enrollment()?.label.clone());
+        let (role, scope) = grant.map(|grant| (grant.role, grant.scope)).unzip();
+        Ok(KeySummary { key: *key, standing: trust.standing(key)?, role, scope, label })
     };
     keys.iter().map(summary).try_collect()
 }

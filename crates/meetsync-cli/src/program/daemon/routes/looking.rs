@@ -6,8 +6,8 @@ use meetsync::fact::Scope;
 use meetsync::trust::ConflictCursor;
 use meetsync::{Device, Error};
 use meetsync_cli::api::{
-    self, Activity, AllowedQuery, Answer, ApiError, Conflicts, ConflictsQuery, ExplainQuery, FactList,
-    KeyQuery, RosterAnswer, Status, TeamQuery,
+    self, Activity, Agreed, AllowedQuery, Answer, ApiError, Conflicts, ConflictsQuery, ExplainQuery,
+    FactList, KeyQuery, RosterAnswer, Status, TeamQuery, Verdict,
 };
 
 use super::Shared;
@@ -18,19 +18,23 @@ const CONFLICTS_IN_STATUS: usize = 10;
 const CONFLICTS_IN_PAGE: usize = 100;
 
 /// Is this key trusted? Refused when stale.
-#[utoipa::path(get, path = "/v1/trusted", params(KeyQuery), responses((status = OK, body = Answer)))]
+#[utoipa::path(get, path = "/v1/trusted", params(KeyQuery), responses((status = OK, body = Verdict)))]
 pub async fn trusted(State(node): Shared, Query(KeyQuery { key }): Query<KeyQuery>) -> Reply {
     answer(node, move |node| {
-        Ok(if node.device.is_trusted(&key)? { Answer::Trusted } else { Answer::Untrusted })
+        let found = node.device.verdict(&key, None)?;
+        let answer = if found.value { Answer::Trusted } else { Answer::Untrusted };
+        Ok(Verdict { answer, agreed: Agreed::from(&found) })
     })
     .await
 }
 
 /// May this key act for this team? Refused when stale.
-#[utoipa::path(get, path = "/v1/allowed", params(AllowedQuery), responses((status = OK, body = Answer)))]
+#[utoipa::path(get, path = "/v1/allowed", params(AllowedQuery), responses((status = OK, body = Verdict)))]
 pub async fn allowed(State(node): Shared, Query(AllowedQuery { key, team }): Query<AllowedQuery>) -> Reply {
     answer(node, move |node| {
-        Ok(if node.device.is_allowed(&key, &team)? { Answer::Allowed } else { Answer::Denied })
+        let found = node.device.verdict(&key, Some(&team))?;
+        let answer = if found.value { Answer::Allowed } else { Answer::Denied };
+        Ok(Verdict { answer, agreed: Agreed::from(&found) })
     })
     .await
 }
@@ -39,13 +43,14 @@ pub async fn allowed(State(node): Shared, Query(AllowedQuery { key, team }): Que
 #[utoipa::path(get, path = "/v1/roster", params(TeamQuery), responses((status = OK, body = RosterAnswer)))]
 pub async fn roster(State(node): Shared, Query(TeamQuery { team }): Query<TeamQuery>) -> Reply {
     answer(node, move |node| {
-        let roster = node.device.roster(&team)?;
-        Ok(RosterAnswer { roster, conflicts: page(&node.device, Some(&team), None, CONFLICTS_IN_PAGE)? })
+        let found = node.device.roster_in_force(&team)?;
+        let conflicts = page(&node.device, Some(&team), None, CONFLICTS_IN_PAGE)?;
+        Ok(RosterAnswer { agreed: Agreed::from(&found), roster: found.value, conflicts })
     })
     .await
 }
 
-/// The device's standing, freshness, floods and first unsettled conflicts.
+/// The device's standing, freshness, allowance warnings and first unsettled conflicts.
 #[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Status)))]
 pub async fn status(State(node): Shared) -> Reply {
     answer(node, |node| {

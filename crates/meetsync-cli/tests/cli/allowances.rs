@@ -1,0 +1,174 @@
+//! Warnings are figures: honest bulk work raises none, and none lets a key silence more than its own subtree.
+
+use itertools::Itertools;
+use meetsync::fact::{
+    Author, Body, Consent, Enrollment, Fact, Guardians, NetworkId, Role, Roster, SecretKey, Signer,
+};
+use meetsync_cli::Config;
+use serde_json::json;
+
+use crate::harness::*;
+use crate::watching::{Events, page};
+
+/// A key that has no device, so that a test can have hundreds.
+struct Member {
+    secret: SecretKey,
+    network: NetworkId,
+    enrollment: Fact,
+}
+
+impl Member {
+    fn of(device: &Device) -> Self {
+        let identity = device.folder().identity().unwrap();
+        let enrollment = identity.chain.last().unwrap_or(&identity.charter).clone();
+        Self { secret: device.folder().secret().unwrap(), network: identity.charter.id(), enrollment }
+    }
+
+    fn sign(&self, body: Body) -> Fact {
+        Author { signer: &self.secret, network: self.network, via: self.enrollment.id() }
+            .sign(0, body)
+            .unwrap()
+    }
+
+    fn enroll(&self, role: Role, scope: &str) -> Self {
+        let mut seed = [0; 32];
+        getrandom::fill(&mut seed).unwrap();
+        let secret = SecretKey::from_seed(seed);
+        let consent = Consent::sign(&secret, self.network, self.secret.key(), Guardians::default()).unwrap();
+        let enrollment = self.sign(Body::Enrollment(Enrollment::new(consent, role, scope.parse().unwrap())));
+        Self { secret, network: self.network, enrollment }
+    }
+
+    fn roster(&self, team: &str, version: u64, members: &[Self]) -> Fact {
+        let keys = members.iter().map(|member| member.secret.key());
+        self.sign(Body::Roster(Roster::new(team.parse().unwrap(), version, keys)))
+    }
+}
+
+fn add(device: &Device, facts: &[Fact]) {
+    let before = device.client().status().unwrap().device.facts;
+    device.client().add_facts(facts).unwrap();
+    assert_eq!(device.client().status().unwrap().device.facts, before + facts.len() as u64);
+}
+
+#[test]
+fn forty_new_teams_and_five_hundred_tablets_raise_no_alarm() {
+    let root = Device::founder();
+    let coordinator = root.sponsor(&[], &["--role", "admin", "--scope", "north"]);
+    let phone = root.member();
+    let (hub, office, _daemon) = (root.serve(), coordinator.serve(), phone.serve());
+    phone.meet(&hub);
+    coordinator.meet(&hub);
+
+    let (lead, founder) = (Member::of(&coordinator), Member::of(&root));
+    let mut facts = Vec::new();
+    for team in (0..40).map(|number| format!("north/team-{number}")) {
+        let admin = lead.enroll(Role::Admin, &team);
+        let members = (0..15).map(|_| admin.enroll(Role::Device, &team)).collect_vec();
+        facts.push(admin.roster(&team, 1, &members));
+        facts.extend(members.into_iter().chain([admin]).map(|member| member.enrollment));
+    }
+    let depot = lead.enroll(Role::Admin, "north/depot");
+    let tablets = [&founder, &lead, &depot]
+        .map(|sponsor| (0..500).map(|_| sponsor.enroll(Role::Device, "north/depot")).collect_vec());
+    facts.extend([depot.roster("north/depot", 1, &tablets[2]), depot.enrollment]);
+    facts.extend(tablets.iter().flatten().map(|tablet| tablet.enrollment.clone()));
+    add(&coordinator, &facts);
+    root.meet(&office);
+    phone.meet(&hub);
+
+    for device in [&root, &coordinator, &phone] {
+        assert_eq!(device.ok(&["status"])["allowances"], json!([]));
+        assert!(page(device, "/v1/metrics").contains("\nmeetsync_subtrees_near_allowance 0\n"));
+    }
+    for device in [&root, &phone] {
+        device.ok(&["check", &tablets[2][499].secret.key().to_string(), "--team", "north/depot"]);
+        device.ok(&["roster", "show", "north/team-39"]);
+    }
+}
+
+/// A root and a phone, and a tablet whose 200 subkeys are twice what the phone allows it.
+struct Overfull {
+    root: Device,
+    phone: Device,
+    tablet: Device,
+    subkeys: Vec<Member>,
+    hub: Daemon,
+    _daemon: Daemon,
+}
+
+fn overfull() -> Overfull {
+    let root = Device::founder();
+    let phone = root.member();
+    let tablet = root.sponsor(&[], &["--scope", "north", "--label", "Tablet 3"]);
+    root.ok(&["roster", "sign", "north", &phone.key(), &tablet.key(), "--even-if-stale"]);
+    let busy = Member::of(&tablet);
+    let subkeys = (0..200).map(|_| busy.enroll(Role::Subkey, "north")).collect_vec();
+    let facts = subkeys.iter().map(|subkey| subkey.enrollment.clone()).collect_vec();
+    let bytes = facts.iter().map(|fact| fact.bytes().len() as u64).sum::<u64>();
+    phone.configure(Config { device_allowance_bytes: bytes / 2, ..Config::default() });
+    phone.ok(&["name", "hq", &root.key()]);
+    let (hub, _daemon) = (root.serve(), phone.serve());
+    phone.meet(&hub);
+    add(&root, &facts);
+    Overfull { root, phone, tablet, subkeys, hub, _daemon }
+}
+
+#[test]
+fn a_full_subtree_is_named_and_the_command_that_status_gives_ends_the_warning() {
+    let Overfull { root, phone, tablet, hub, .. } = &overfull();
+    let mut events = Events::open(phone, "");
+    let report = phone.ok(&["meet", &hub.address]);
+    assert_eq!((&report["outcome"], &report["unsettled"]), (&json!("partial"), &json!([tablet.key()])));
+    let told = phone.plain(&["meet", &hub.address]).stdout;
+    assert!(told.contains(&format!("except for the subtrees of: {:.8}.", tablet.key())), "{told}");
+
+    assert_eq!(events.next()["event"], "fresh");
+    assert_eq!(events.next()["warning"]["key"], tablet.key());
+    let status = phone.client().status().unwrap().device;
+    let [warning] = &status.allowances[..] else { panic!("{status:?}") };
+    assert!(warning.used_bytes <= warning.allowance_bytes);
+    let metrics = page(phone, "/v1/metrics");
+    assert!(
+        metrics.contains("\nmeetsync_subtrees_near_allowance 1\n")
+            && metrics.contains(r#"outcome="partial"} 2"#)
+    );
+
+    let shown = phone.plain(&["status"]).stdout;
+    assert!(
+        shown.contains(r#"a device of north, labelled "Tablet 3""#) && shown.contains("its sponsor hq ("),
+        "{shown}"
+    );
+    assert!(
+        !["flood", "stolen", "thief", "revoke"].iter().any(|word| shown.to_lowercase().contains(word)),
+        "{shown}"
+    );
+
+    let command = shown.lines().find_map(|line| line.trim().strip_prefix("meetsync ")).unwrap();
+    root.ok(&command.split(' ').collect_vec());
+    phone.meet(hub);
+    assert_eq!(phone.ok(&["status"])["allowances"], json!([]));
+    assert_eq!(phone.ok(&["audit"]), root.ok(&["audit"]));
+}
+
+#[test]
+fn a_device_that_fills_its_subtree_stops_no_question_about_the_team() {
+    let Overfull { root, phone, tablet, subkeys, hub, .. } = &overfull();
+    assert_eq!(phone.ok(&["meet", &hub.address])["outcome"], "partial");
+
+    phone.ok(&["roster", "show", "north"]);
+    for member in [phone, tablet] {
+        phone.ok(&["check", &member.key(), "--team", "north"]);
+    }
+    let status = phone.ok(&["status"]);
+    assert_eq!(status["stale"], json!(null));
+    assert!(!status["allowances"].to_string().contains(&root.key()));
+
+    let refused = phone.expect(STALE, &["check", &subkeys[0].secret.key().to_string()]);
+    assert_eq!(refused["error"]["stale"]["reason"], "not_agreed");
+
+    root.ok(&["revoke", &tablet.key(), "--yes"]);
+    phone.meet(hub);
+    phone.expect(NO, &["check", &tablet.key()]);
+    assert_eq!(phone.ok(&["status"])["allowances"], json!([]));
+}
