@@ -1,11 +1,19 @@
 //! What must hold, and who keeps track of it.
 
+mod allowances;
+mod answers;
+mod catching_up;
 mod model;
+mod news;
+mod observer;
+mod travel;
 mod verdicts;
-mod witness;
 
+pub use answers::Question;
+pub use catching_up::CatchUp;
 pub use model::{Facts, Model};
-pub use witness::Witness;
+pub use news::{Contact, Item, Says};
+pub use observer::Observer;
 
 /// Each belongs to one of the five promises, or to the limits on a liar. `docs/testing.md` has the list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,8 +26,17 @@ pub enum Check {
     LossNoticed,
     /// Losing power and failing to read, with nothing else, never damage a store.
     NoFalseDamage,
-    /// After a complete meeting each side holds what the other held.
+    /// After a complete meeting each side holds the other's accepted facts and revoked keys. After a partial one,
+    /// all those outside the subtrees that it names.
     Complete,
+    /// Only accepted facts and evidence are sent.
+    CutOffSent,
+    /// Only those are taken from a peer.
+    CutOffTaken,
+    /// No peer takes a subtree over its allowance.
+    Allowance,
+    /// However full a subtree is, a meeting brings the revocations of the keys that the device trusted.
+    RevocationKeptOut,
     /// The standing of keys, and who may act for a team, are as the rules say.
     Verdicts,
     /// A key that was known to be revoked is not trusted.
@@ -28,9 +45,15 @@ pub enum Check {
     RevokedOnArrival,
     /// The roster in force and the conflicts are as the rules say.
     Rosters,
-    /// A device answers only after meeting a trusted, caught-up peer, since it started and recently.
+    /// A device answers only after meeting a witness, since it started and recently, and says truly when that was.
     Freshness,
-    /// A revoked key, a stranger and a recording get no meeting.
+    /// No answer rests on something that the device lacks and its witnesses held.
+    Agreement,
+    /// A device catches up only on all that a witness held, and doubts that branch until another confirms it.
+    CatchingUp,
+    /// Nothing that a peer says makes a device refuse what it answered before.
+    Lapse,
+    /// A revoked or cut-off key, a stranger and a recording get no meeting.
     Admission,
     /// No peer can hold a meeting open.
     Bounded,

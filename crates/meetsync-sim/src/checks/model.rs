@@ -1,6 +1,6 @@
 //! The trust rules, worked out from scratch over a set of well-signed facts. It shares no logic with the library.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 
 use meetsync::fact::{Body, Fact, FactId, Key, Role, Scope};
 use meetsync::trust::Standing;
@@ -18,13 +18,30 @@ pub struct Model {
     grants: BTreeMap<(Key, FactId), Grant>,
 }
 
-struct Grant {
-    role: Role,
-    scope: Scope,
+pub struct Grant {
+    pub role: Role,
+    pub scope: Scope,
+    pub allowance_mb: u32,
     guardians: Vec<Key>,
     quorum: usize,
     /// The authors of the enrollment's chain.
-    above: Vec<Key>,
+    pub above: Vec<Key>,
+}
+
+impl Grant {
+    /// From a root down to `key`, which it enrolls.
+    pub fn chain_to(&self, key: Key) -> Vec<Key> {
+        [&self.above[..], &[key]].concat()
+    }
+
+    /// Whom a roster must list for `key` to act by this grant.
+    pub fn listed_as(&self, key: Key) -> Key {
+        if self.role == Role::Subkey { self.above[self.above.len() - 1] } else { key }
+    }
+
+    pub fn may_sign_for(&self, team: &Scope) -> bool {
+        self.role == Role::Admin && is_within(team, &self.scope)
+    }
 }
 
 impl Model {
@@ -34,7 +51,8 @@ impl Model {
         for root in &charter.roots {
             let guardians = charter.roots.iter().copied().filter(|other| other != root).collect();
             let quorum = charter.quorum.into();
-            let grant = Grant { role: Role::Admin, scope: Scope::ALL, guardians, quorum, above: Vec::new() };
+            let (role, scope, above) = (Role::Admin, Scope::ALL, Vec::new());
+            let grant = Grant { role, scope, allowance_mb: 0, guardians, quorum, above };
             model.grants.insert((*root, CAST.charter.id()), grant);
         }
         let mut pending: Vec<&Fact> = facts.into_iter().collect();
@@ -57,9 +75,7 @@ impl Model {
         match fact.body() {
             Body::Charter(_) => return None,
             Body::Unknown { .. } => {}
-            Body::Roster(roster) => {
-                (author.role == Role::Admin && is_within(&roster.team, &author.scope)).then_some(())?;
-            }
+            Body::Roster(roster) => author.may_sign_for(&roster.team).then_some(())?,
             Body::Enrollment(enrollment) => {
                 let above = [&author.above[..], &[fact.author()]].concat();
                 let may =
@@ -71,6 +87,7 @@ impl Model {
                 let grant = Grant {
                     role: enrollment.role,
                     scope: enrollment.scope.clone(),
+                    allowance_mb: enrollment.allowance_mb,
                     guardians,
                     quorum,
                     above,
@@ -105,12 +122,36 @@ impl Model {
         self.chain(fact).all(|key| !self.revoked.contains(&key))
     }
 
-    fn grants_of(&self, key: Key) -> impl Iterator<Item = &Grant> {
+    /// Whether none of `keys` is revoked.
+    pub fn spares(&self, keys: &[Key]) -> bool {
+        keys.iter().all(|key| !self.revoked.contains(key))
+    }
+
+    pub fn lies_in(&self, fact: &Fact, subtree: &[Key]) -> bool {
+        self.chain(fact).take(subtree.len()).eq(subtree.iter().copied())
+    }
+
+    pub fn grants_of(&self, key: Key) -> impl Iterator<Item = &Grant> {
         self.grants.range((key, FactId([0; 32]))..=(key, FactId([255; 32]))).map(|(_, grant)| grant)
     }
 
-    fn live_grants(&self, key: Key) -> impl Iterator<Item = &Grant> {
-        self.grants_of(key).filter(|grant| grant.above.iter().all(|key| !self.revoked.contains(key)))
+    pub fn live_grants(&self, key: Key) -> impl Iterator<Item = &Grant> {
+        self.grants_of(key).filter(|grant| self.spares(&grant.above))
+    }
+
+    /// Those of the last key of `subtree`, by the one before it.
+    pub fn grants_at(&self, subtree: &[Key]) -> impl Iterator<Item = &Grant> {
+        let (key, above) = subtree.split_last().expect("a subtree has a key");
+        self.grants_of(*key).filter(move |grant| grant.above == above)
+    }
+
+    /// The chains, live or not, by which `key` is a root, an admin or a device. Each ends with that key.
+    pub fn member_chains(&self, key: Key) -> impl Iterator<Item = Vec<Key>> + use<'_> {
+        self.grants_of(key).filter(|grant| grant.role != Role::Subkey).map(move |grant| grant.chain_to(key))
+    }
+
+    pub fn is_trusted(&self, key: Key) -> bool {
+        self.standing(key) == Standing::Trusted
     }
 
     pub fn standing(&self, key: Key) -> Standing {
@@ -125,11 +166,6 @@ impl Model {
     /// Whether it is trusted as a root, an admin or a device.
     pub fn is_trusted_peer(&self, key: Key) -> bool {
         !self.revoked.contains(&key) && self.live_grants(key).any(|grant| grant.role != Role::Subkey)
-    }
-
-    /// Whether it was ever a root, an admin or a device.
-    pub fn was_ever_peer(&self, key: Key) -> bool {
-        self.grants_of(key).any(|grant| grant.role != Role::Subkey)
     }
 
     /// A team's live versions, each with its distinct lists of members.
@@ -151,28 +187,18 @@ impl Model {
 
     /// Whether a roster that lists `members` lets `key` act.
     pub fn is_allowed(&self, key: Key, members: &[Key]) -> bool {
-        let listed_as =
-            |grant: &Grant| if grant.role == Role::Subkey { grant.above[grant.above.len() - 1] } else { key };
-        !self.revoked.contains(&key) && self.live_grants(key).any(|grant| members.contains(&listed_as(grant)))
+        self.is_trusted(key) && self.live_grants(key).any(|grant| members.contains(&grant.listed_as(key)))
     }
 
-    pub fn accepted(&self) -> BTreeSet<FactId> {
-        let (mut next, cut_off): (Vec<&Fact>, Vec<&Fact>) =
-            self.valid.values().partition(|fact| self.is_live(fact));
-        let mut lowest = HashMap::new();
-        // From the highest id down, so that the lowest stays.
-        for fact in cut_off.into_iter().rev() {
-            let key = fact.as_revocation().map(|revocation| revocation.key);
-            lowest.extend(key.filter(|key| self.live_grants(*key).next().is_some()).map(|key| (key, fact)));
-        }
-        next.extend(lowest.into_values());
-        let mut accepted = BTreeSet::new();
+    /// `facts`, and all that they name, transitively.
+    pub fn with_names<'a>(&'a self, facts: impl IntoIterator<Item = &'a Fact>) -> BTreeSet<FactId> {
+        let (mut next, mut all) = (Vec::from_iter(facts), BTreeSet::new());
         while let Some(fact) = next.pop() {
-            if accepted.insert(fact.id()) {
+            if all.insert(fact.id()) {
                 next.extend(fact.names().filter_map(|id| self.valid.get(&id)));
             }
         }
-        accepted
+        all
     }
 }
 

@@ -1,22 +1,17 @@
-//! Holding a device's answers against the model. It may decline to answer; it may never be wrong.
-
-use std::time::Duration;
+//! Holding what a device shows to whoever looks against the model. That works however stale it is.
 
 use meetsync::Device;
 use meetsync::fact::{Key, Scope};
-use meetsync::trust::{InForce, Standing};
+use meetsync::trust::Standing;
 
-use super::{Checked, Witness, demand};
+use super::{Checked, Observer, demand};
 
-impl Witness {
-    /// Asks about `keys` and `team`, as a look and as privileged requests. Says whether all were answered.
-    pub fn question(&self, device: &Device, keys: &[Key], team: &Scope) -> Checked<bool> {
-        let Ok(trust) = device.trust() else { return Ok(false) };
+impl Observer {
+    pub fn look(&self, device: &Device, keys: &[Key], team: &Scope) -> Checked {
+        let Ok(trust) = device.trust() else { return Ok(()) };
         let roster = self.model.roster(team);
-        let summary = |roster: Option<InForce>| roster.map(|roster| (roster.version, roster.members));
-        let privileged = device.roster(team).ok();
-        let mut answered = privileged.is_some();
-        for given in [trust.apparent_roster(team).ok(), privileged].into_iter().flatten().map(summary) {
+        if let Ok(given) = trust.apparent_roster(team) {
+            let given = given.map(|roster| (roster.version, roster.members));
             demand!(Rosters, given == roster, "{team} has {given:?} in force, not {roster:?}");
         }
         if let Ok(page) = device.conflicts(Some(team), None, usize::MAX >> 1) {
@@ -37,28 +32,10 @@ impl Witness {
                 );
                 demand!(Verdicts, given == standing, "{key:?} is {given:?}, not {standing:?}");
             }
-            let answers = [device.is_trusted(key).ok(), device.is_allowed(key, team).ok()];
-            answered &= answers.iter().all(Option::is_some);
-            demand!(
-                Verdicts,
-                answers[0] != Some(standing != Standing::Trusted),
-                "it is wrong to trust {key:?} or not"
-            );
-            for given in [answers[1], trust.looks_allowed(key, team).ok()].into_iter().flatten() {
+            if let Ok(given) = trust.looks_allowed(key, team) {
                 demand!(Verdicts, given == is_allowed, "{key:?} is allowed in {team}: {given}");
             }
         }
-        Ok(answered)
-    }
-
-    /// For a device that has just granted a privileged request.
-    pub fn check_fresh(&self, now: Duration, stale_after: Duration) -> Checked {
-        let age = self.met_at.map(|at| now.saturating_sub(at));
-        demand!(
-            Freshness,
-            age.is_some_and(|age| age <= stale_after),
-            "it answered; its last peer was {age:?} ago"
-        );
         Ok(())
     }
 }

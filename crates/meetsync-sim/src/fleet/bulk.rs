@@ -1,9 +1,6 @@
 //! Facts that push meetings off their short path: backlogs, floods, and ids that were ground to collide.
 
-use std::collections::BTreeSet;
-use std::rc::Rc;
-
-use meetsync::fact::{Fact, Key};
+use meetsync::fact::Fact;
 
 use super::Fleet;
 use crate::checks::{Checked, Model};
@@ -15,14 +12,10 @@ impl Fleet {
     pub(super) fn hand_out_pools(&mut self) -> Checked {
         let pools: Vec<&Pool> = (0..self.dice.usize(1..=2)).map(|_| pick(&mut self.dice, &POOLS)).collect();
         let cast = self.scribe.facts.clone();
-        let mut busy = BTreeSet::new();
         for pool in pools {
             self.stage.notary.register(&*pool.facts);
-            let model = Model::of(cast.iter().chain(&*pool.facts));
-            busy.extend(pool.facts.iter().flat_map(|fact| model.chain(fact)).filter(|key| is_not_root(*key)));
             self.hand_out(pool, &cast)?;
         }
-        self.busy_keys = Rc::new(busy);
         Ok(())
     }
 
@@ -46,7 +39,6 @@ impl Fleet {
 
     /// They cancel in every sketch, whether one node gets both or two get one each.
     pub(super) fn hand_out_twins(&mut self) -> Checked {
-        self.eavesdrops = true;
         for twin in TWINS.iter() {
             self.stage.notary.register(&twin.chain);
             self.scribe.actors.push(twin.clone());
@@ -57,8 +49,4 @@ impl Fleet {
         }
         Ok(())
     }
-}
-
-fn is_not_root(key: Key) -> bool {
-    CAST.charter.as_charter().is_some_and(|charter| !charter.roots.contains(&key))
 }

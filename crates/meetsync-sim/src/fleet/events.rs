@@ -90,7 +90,8 @@ impl Fleet {
         let Some(Ok(fact)) = signed else { return Ok(()) };
         node.event("signed on a device", &format!("{fact:?}"));
         if !revokes {
-            node.blame(node.witness.check_fresh(asked_at, node.settings.stale_after))?;
+            let is_seen = node.observer.model.holds(&fact);
+            node.blame(if is_seen { node.observer.check_signing(&fact, asked_at) } else { Ok(()) })?;
         }
         node.acknowledged(&[fact], &[Intake::Stored])
     }

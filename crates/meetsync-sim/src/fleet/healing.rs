@@ -3,6 +3,7 @@
 use itertools::Itertools;
 use meetsync::Device;
 use meetsync::fact::Key;
+use meetsync::ingest::Allowances;
 use meetsync::meeting::Outcome;
 
 use super::Fleet;
@@ -22,7 +23,8 @@ impl Fleet {
         while !self.links.is_empty() {
             self.step_links()?;
         }
-        self.nodes.iter_mut().for_each(|node| node.witness.read_through_next());
+        self.nodes.iter_mut().for_each(|node| node.observer.read_through_next());
+        self.raise_allowances()?;
         let mut complaint = None;
         for _ in 0..MAX_SWEEPS {
             complaint = self.sweep()?;
@@ -35,27 +37,39 @@ impl Fleet {
         Ok(())
     }
 
-    /// All the members meet the first of them. Returns what is still amiss, if anything is.
+    /// Small allowances rightly keep devices apart. So they have one more round of meetings, and are then raised.
+    fn raise_allowances(&mut self) -> Checked {
+        if self.nodes.iter().any(|node| node.settings.allowances != Allowances::default()) {
+            self.sweep()?;
+            for node in &mut self.nodes {
+                node.stop(Failure::Kill);
+                (node.settings.allowances, node.observer.allowances) = Default::default();
+            }
+        }
+        Ok(())
+    }
+
+    /// All the members meet each other. Returns what is still amiss, if anything is.
     fn sweep(&mut self) -> Checked<Option<String>> {
         self.mend_all()?;
-        let before = self.changes();
-        let known = Model::of(self.nodes.iter().flat_map(|node| node.witness.model.valid.values()));
+        let before = self.progress();
+        let known = Model::of(self.nodes.iter().flat_map(|node| node.observer.model.valid.values()));
         let members = self.nodes.iter().positions(|node| node.is_member(&known)).collect_vec();
         let mut complaint = None;
-        for &other in members.iter().skip(1) {
-            let pair = if self.dice.bool() { [members[0], other] } else { [other, members[0]] };
+        for [first, other] in members.iter().copied().array_combinations() {
+            let pair = if self.dice.bool() { [first, other] } else { [other, first] };
             let outcomes = self.meet_to_the_end(pair)?;
             if outcomes != Some([Outcome::Complete; 2]) {
                 complaint = Some(format!("a meeting with {} ended {outcomes:?}", self.nodes[other].name()));
             }
         }
-        if complaint.is_some() || self.changes() != before {
+        if complaint.is_some() || self.progress() != before {
             return Ok(complaint.or(Some("facts are still moving".into())));
         }
-        let mut accepted = members.iter().map(|member| self.nodes[*member].witness.model.accepted());
+        let items = |member: &usize| self.nodes[*member].observer.model.items().collect_vec();
         demand!(
             Complete,
-            accepted.all_equal(),
+            members.iter().map(items).all_equal(),
             "members differ in their accepted facts after complete meetings"
         );
         self.question_all(&members)
@@ -66,17 +80,17 @@ impl Fleet {
             node.start(Device::open)?;
             node.call(|_| ())?;
             node.maintain(MAX_JOBS)?;
-            demand!(Convergence, !node.witness.is_blind, "{} does not mend itself", node.name());
+            demand!(Convergence, !node.observer.is_blind, "{} does not mend itself", node.name());
         }
         Ok(())
     }
 
-    fn changes(&self) -> u64 {
-        self.nodes.iter().map(|node| node.witness.changes).sum()
+    fn progress(&self) -> Vec<(u64, bool)> {
+        self.nodes.iter().map(|node| (node.observer.changes, node.observer.is_confirmed())).collect()
     }
 
     fn meet_to_the_end(&mut self, pair: [usize; 2]) -> Checked<Option<[Outcome; 2]>> {
-        let Some(mut link) = self.connect(pair, Fate::default(), None)? else { return Ok(None) };
+        let Some(mut link) = self.connect(pair, Fate::default())? else { return Ok(None) };
         while link.is_open() {
             let moved = link.step(&mut self.nodes)?;
             self.pass_step(moved);
@@ -84,15 +98,14 @@ impl Fleet {
         Ok(Some(link.outcomes()))
     }
 
-    /// Members must answer, unless none has a caught-up peer to meet.
+    /// A confirmed member must answer everything, if there is another to be its witness.
     fn question_all(&mut self, members: &[usize]) -> Checked<Option<String>> {
-        let is_caught_up = |member: &usize| {
-            self.nodes[*member]
-                .device
-                .as_ref()
-                .is_some_and(|device| device.status().is_ok_and(|s| s.caught_up))
-        };
-        let must_answer = members.len() > 1 && members.iter().any(is_caught_up);
+        let members = members
+            .iter()
+            .copied()
+            .filter(|member| self.nodes[*member].observer.is_confirmed())
+            .collect_vec();
+        let must_answer = members.len() > 1;
         let keys: Vec<Key> = self.scribe.actors.iter().map(|actor| actor.key()).unique().collect();
         let mut complaint = None;
         for (index, node) in self.nodes.iter_mut().enumerate() {
@@ -114,7 +127,7 @@ impl Fleet {
     fn pull_the_plug(&mut self) -> Checked {
         for node in &mut self.nodes {
             node.stop(Failure::PowerLoss);
-            node.witness.read_through_next();
+            node.observer.read_through_next();
         }
         self.mend_all()
     }

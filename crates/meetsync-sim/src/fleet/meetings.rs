@@ -12,11 +12,11 @@ const MAX_OPEN_LINKS: usize = 5;
 
 impl Fleet {
     pub(super) fn meet(&mut self) -> Checked {
-        self.meet_anyone(Fate::default(), None)
+        self.meet_anyone(Fate::default())
     }
 
     pub(super) fn meet_on_bad_link(&mut self) -> Checked {
-        let most = if self.busy_keys.is_empty() { 6000 } else { 600_000 };
+        let most = if self.has_bulk { 600_000 } else { 6000 };
         let after = self.dice.usize(..most);
         let silence = Duration::from_secs(up_to_bits(&mut self.dice, 7) as u64);
         let fate = match self.dice.u8(..6) {
@@ -24,12 +24,18 @@ impl Fleet {
             1 => Fate { dribbles: true, ..Fate::default() },
             _ => Fate { cut_after_bytes: Some(after), ..Fate::default() },
         };
-        self.meet_anyone(fate, None)
+        self.meet_anyone(fate)
     }
 
     pub(super) fn meet_liar(&mut self) -> Checked {
         let lie = *pick(&mut self.dice, &Lie::ALL);
-        self.meet_anyone(Fate::default(), Some(lie))
+        let mut material = Vec::new();
+        if matches!(lie, Lie::Plant | Lie::Pry | Lie::Endless) {
+            material.extend(self.scribe.anything().iter().map(|fact| fact.bytes().to_vec()));
+            material.extend((0..6).map(|_| pick(&mut self.dice, &self.scribe.facts).bytes().to_vec()));
+            material.extend([self.scribe.forgery(), self.scribe.forgery()]);
+        }
+        self.meet_anyone(Fate { lie, material, ..Fate::default() })
     }
 
     pub(super) fn replay(&mut self) -> Checked {
@@ -39,32 +45,17 @@ impl Fleet {
         pick(&mut self.dice, &self.recordings).play(&mut self.nodes)
     }
 
-    fn meet_anyone(&mut self, fate: Fate, lie: Option<Lie>) -> Checked {
+    fn meet_anyone(&mut self, fate: Fate) -> Checked {
         let pair = [self.running()?, self.running()?];
         if pair[0] != pair[1] && self.links.len() < MAX_OPEN_LINKS {
-            let link = self.connect(pair, fate, lie)?;
+            let link = self.connect(pair, fate)?;
             self.links.extend(link);
         }
         Ok(())
     }
 
-    pub(super) fn connect(
-        &mut self,
-        pair: [usize; 2],
-        fate: Fate,
-        lie: Option<Lie>,
-    ) -> Checked<Option<Link>> {
-        let fate = Fate { busy_keys: self.busy_keys.clone(), ..fate };
-        let mut link = Link::open(&mut self.nodes, pair, fate, &self.stage, self.dice.fork())?;
-        if let (Some(link), Some(lie)) = (&mut link, lie.or(self.eavesdrops.then_some(Lie::Eavesdrop))) {
-            let mut material = Vec::new();
-            if matches!(lie, Lie::Plant | Lie::Endless) {
-                material.extend(self.scribe.anything().iter().map(|fact| fact.bytes().to_vec()));
-                material.extend([self.scribe.forgery(), self.scribe.forgery()]);
-            }
-            link.corrupt(&self.nodes, self.dice.usize(..2), lie, material);
-        }
-        Ok(link)
+    pub(super) fn connect(&mut self, pair: [usize; 2], fate: Fate) -> Checked<Option<Link>> {
+        Link::open(&mut self.nodes, pair, fate, &self.stage, self.dice.fork())
     }
 
     /// Time jumps ahead only when every link is waiting, so that none is starved by another.

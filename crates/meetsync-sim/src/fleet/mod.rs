@@ -7,15 +7,13 @@ mod meetings;
 mod reads;
 mod snapshots;
 
-use std::collections::BTreeSet;
-use std::rc::Rc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use meetsync::fact::Key;
+use meetsync::ingest::Allowances;
 use meetsync::{Device, Settings};
 
-use crate::checks::Checked;
+use crate::checks::{CatchUp, Checked};
 use crate::link::Link;
 use crate::link::replay::Recording;
 use crate::machine::{one_in, pick, up_to_bits};
@@ -34,10 +32,7 @@ struct Fleet {
     nodes: Vec<Node>,
     links: Vec<Link>,
     recordings: Vec<Recording>,
-    /// See [`crate::link::Fate::busy_keys`].
-    busy_keys: Rc<BTreeSet<Key>>,
-    /// Whether to listen in on meetings, which slows them.
-    eavesdrops: bool,
+    has_bulk: bool,
 }
 
 pub fn run(seed: u64, record: &Record) -> Checked {
@@ -67,9 +62,14 @@ impl Fleet {
         let mut members = CAST.members.clone();
         dice.shuffle(&mut members);
         members.truncate(if has_bulk { 3 } else { dice.usize(2..=6) });
+        let is_cramped = one_in(&mut dice, 3);
         let node = |member| {
+            // From a handful of facts for each device, so that the cast's own enrollments nearly fill a team.
+            let unit = dice.u64(600..3000) * if has_bulk { 16 } else { 1 };
+            let small = Allowances { device_bytes: unit, team_bytes: 2 * unit, region_bytes: 6 * unit };
             let settings = Settings {
                 stale_after: Duration::from_secs(3600),
+                allowances: if is_cramped { small } else { Allowances::default() },
                 max_pending_facts: *pick(&mut dice, &[3, 10_000]),
                 disk_reserve_bytes: *pick(&mut dice, &[0, 4096]),
                 verify_threads: 1,
@@ -83,8 +83,7 @@ impl Fleet {
             scribe: Scribe::new(dice.fork(), stage.notary.clone()),
             links: Vec::new(),
             recordings: Vec::new(),
-            busy_keys: Rc::default(),
-            eavesdrops: has_bulk,
+            has_bulk,
             stage,
             dice,
         }
@@ -93,8 +92,12 @@ impl Fleet {
     /// Most start caught up, as if provisioned. The rest have yet to.
     fn begin(&mut self) -> Checked {
         for node in &mut self.nodes {
-            node.witness.may_be_caught_up = !one_in(&mut self.dice, 4);
-            node.start(if node.witness.may_be_caught_up { open_caught_up } else { Device::open })?;
+            if one_in(&mut self.dice, 4) {
+                node.start(Device::open)?;
+            } else {
+                node.observer.catch_up = CatchUp::Unseen;
+                node.start(open_caught_up)?;
+            }
         }
         Ok(())
     }

@@ -20,7 +20,7 @@ impl Fleet {
             Some(Err(error)) => return source.excuse(troubles, &error),
             None => return Ok(()),
         }
-        let (mut promised, is_injured) = (source.witness.clone(), source.is_injured);
+        let (mut promised, is_injured) = (source.observer.clone(), source.is_injured);
         let provenance = *pick(&mut self.dice, &[Provenance::ThisMachine, Provenance::Outside]);
         let target = &mut self.nodes[target];
         target.wipe();
@@ -39,9 +39,8 @@ impl Fleet {
             // Half of a snapshot promises no fact, but must not pass for the whole.
             promised.doomed.extend(promised.model.valid.keys());
         }
-        // A snapshot is of valid facts. What is pending was acknowledged by the source alone.
-        promised.owed.clear();
-        target.adopt(promised, is_injured || result.is_err());
+        target.observer.replace_store(Some(&promised));
+        target.is_injured = is_injured || result.is_err();
         target.stop(halted.unwrap_or(Failure::PowerLoss));
         Ok(())
     }

@@ -2,13 +2,12 @@
 
 use std::collections::VecDeque;
 use std::rc::Rc;
-use std::time::Duration;
 
 use meetsync::device::Session;
 use meetsync::meeting::wire::Channel;
 use meetsync::meeting::{Report, Side};
 
-use crate::checks::{Checked, Model};
+use crate::checks::{Checked, Contact, Model};
 use crate::node::Node;
 
 const RECORDED_BYTES: usize = 4096;
@@ -21,14 +20,13 @@ pub struct End {
     pub arriving: VecDeque<u8>,
     /// The first bytes that arrived.
     pub heard: Vec<u8>,
-    pub last_sent: Duration,
     /// It had nothing to send, and nothing has arrived since. An app would not ask it again.
     pub is_waiting: bool,
-    /// Its node may have been caught up at some moment before this meeting could have done that.
-    pub was_caught_up: bool,
-    pub was_admitted: bool,
-    /// How often this meeting has changed what its node holds.
-    pub changes: u64,
+    /// Its node has been fit to be a witness, and not by this meeting. Else the peer would hear only its own echo.
+    pub was_witness: bool,
+    pub was_confirmed_here: bool,
+    /// What its node's observer knows of this meeting.
+    pub contact: Option<Rc<Contact>>,
     pub at_start: Start,
     changes_seen: u64,
     seed: [u8; 32],
@@ -37,7 +35,7 @@ pub struct End {
 pub struct Start {
     pub model: Rc<Model>,
     pub troubles: Option<u64>,
-    pub changes: u64,
+    pub is_confirmed: bool,
     pub losses: u64,
     starts: u64,
 }
@@ -46,7 +44,7 @@ impl End {
     pub fn open(nodes: &mut [Node], index: usize, side: Side) -> Checked<Option<Self>> {
         let node = &mut nodes[index];
         let Some(Ok(session)) = node.call(|device| device.meet(side))? else { return Ok(None) };
-        let witness = &node.witness;
+        let observer = &node.observer;
         Ok(Some(Self {
             node: index,
             side,
@@ -54,19 +52,18 @@ impl End {
             report: Report::default(),
             arriving: VecDeque::new(),
             heard: Vec::new(),
-            last_sent: Duration::ZERO,
             is_waiting: false,
-            was_caught_up: witness.may_be_caught_up,
-            was_admitted: false,
-            changes: 0,
+            was_witness: false,
+            was_confirmed_here: false,
+            contact: None,
             at_start: Start {
-                model: witness.model.clone(),
+                model: observer.model.clone(),
                 troubles: node.troubles(),
-                changes: witness.changes,
-                losses: witness.losses,
+                is_confirmed: observer.is_confirmed(),
+                losses: observer.losses,
                 starts: node.starts,
             },
-            changes_seen: witness.changes,
+            changes_seen: observer.changes,
             seed: node.entropy.last(),
         }))
     }
@@ -86,7 +83,7 @@ impl End {
 
     /// An app may also ask for bytes when the store has changed, but it need not.
     pub fn wake_for_news(&mut self, nodes: &[Node]) {
-        let changes = nodes[self.node].witness.changes;
+        let changes = nodes[self.node].observer.changes;
         self.is_waiting &= std::mem::replace(&mut self.changes_seen, changes) == changes;
     }
 

@@ -14,9 +14,10 @@ use crate::machine::{one_in, pick, up_to_bits};
 use crate::record::Record;
 use crate::world::cast::CAST;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Lie {
-    /// Changes nothing, but counts which parts of the protocol are reached.
+    /// Changes nothing, but lets the checks read all that is said.
+    #[default]
     Eavesdrop,
     /// No sketch decodes, as if ids had been ground against it. The meeting must finish all the same.
     Jam,
@@ -28,7 +29,7 @@ pub enum Lie {
     /// Asks for facts by their ids, cut off or not.
     Pry,
     Withhold,
-    /// Facts that nobody asked for: forged, unauthorised and good ones.
+    /// Facts that nobody asked for: forged, unauthorised, cut-off and good ones.
     Plant,
     Garble,
     /// Drops, repeats and reflects messages.
@@ -107,26 +108,32 @@ impl Liar {
         !self.is_harmless()
     }
 
-    pub fn hear(&mut self, bytes: &[u8]) {
+    /// What the victim says.
+    pub fn hear(&mut self, bytes: &[u8]) -> Vec<Message> {
         let mut messages = Vec::new();
         self.own.read(bytes, &mut messages).ok();
         self.note("<", &messages);
+        messages
     }
 
-    /// What it sends in place of the bytes that its device gave.
-    pub fn speak(&mut self, honest: Option<Vec<u8>>, now: Duration) -> Option<Vec<u8>> {
+    /// What its own device means to say.
+    pub fn intercept(&mut self, bytes: &[u8]) -> Vec<Message> {
         let mut messages = Vec::new();
-        if let Some(bytes) = &honest {
-            self.victim.read(bytes, &mut messages).expect("its own device speaks the protocol");
-            self.note(">", &messages);
-        }
+        self.victim.read(bytes, &mut messages).expect("its own device speaks the protocol");
+        self.note(">", &messages);
+        messages
+    }
+
+    /// What it sends in place of that.
+    pub fn speak(&mut self, honest: Option<Vec<Message>>, now: Duration) -> Option<Vec<u8>> {
+        let is_silent = honest.is_none();
         let mut lies: Vec<Message> =
-            messages.into_iter().flat_map(|message| self.rewrite(message, now)).collect();
+            honest.into_iter().flatten().flat_map(|message| self.rewrite(message, now)).collect();
         if let Some((refrain, next)) = self.refrain.as_mut().filter(|(_, next)| *next <= now) {
             *next = now + Duration::from_secs(1);
             lies.push(refrain.clone());
         }
-        if honest.is_none() && lies.is_empty() {
+        if is_silent && lies.is_empty() {
             return None;
         }
         self.own.write(lies.into_iter()).ok()
@@ -142,7 +149,9 @@ impl Liar {
             };
             self.record.event(what, format_args!("{direction} {}", Brief(message)));
         }
-        self.overheard.extend_from_slice(messages);
+        if self.lie == Lie::Disorder {
+            self.overheard.extend_from_slice(messages);
+        }
     }
 
     fn rewrite(&mut self, mut message: Message, now: Duration) -> Vec<Message> {
@@ -245,9 +254,9 @@ impl Liar {
     }
 
     fn planted(&mut self) -> Message {
-        self.dice.shuffle(&mut self.material);
-        let facts = &self.material[..self.dice.usize(..=self.material.len())];
-        let [facts, others @ ..] = wire::carrying(facts);
+        // The order is kept, so that a fact often comes after those that it names.
+        let some: Vec<_> = self.material.iter().filter(|_| !one_in(&mut self.dice, 3)).cloned().collect();
+        let [facts, others @ ..] = wire::carrying(&some);
         if self.dice.bool() { facts } else { pick(&mut self.dice, &others).clone() }
     }
 
@@ -296,6 +305,6 @@ struct Brief<'a>(&'a Message);
 
 impl std::fmt::Display for Brief<'_> {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "{:.140}", format!("{:?}", self.0))
+        write!(f, "{:.200}", format!("{:?}", self.0))
     }
 }

@@ -1,24 +1,23 @@
 //! A meeting between two nodes, over a link that delivers in pieces, stalls and is cut.
 
 mod end;
+mod ending;
 pub mod liar;
 mod promises;
 pub mod replay;
 pub mod wire;
 
-use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use meetsync::fact::Key;
 use meetsync::meeting::{Outcome, Side};
 
-use crate::checks::{Checked, demand};
+use crate::checks::{Checked, Contact, demand};
 use crate::machine::up_to_bits;
 use crate::node::{Node, Stage};
 use end::End;
-use liar::Liar;
+use liar::{Liar, Lie};
 
 /// How much a link buffers before the sender must wait.
 const BUFFER_BYTES: usize = 32 << 10;
@@ -31,15 +30,16 @@ pub struct Fate {
     pub stall: Option<(usize, Duration)>,
     /// A byte a second.
     pub dribbles: bool,
-    /// The keys, roots apart, that have large backlogs below them. Only their lanes can be taken for floods.
-    pub busy_keys: Rc<BTreeSet<Key>>,
+    /// How one of the two ends rewrites all that it says, and the facts and forgeries that it has for that.
+    pub lie: Lie,
+    pub material: Vec<Vec<u8>>,
 }
 
 pub struct Link {
     /// The dialer's, then the listener's.
     ends: [End; 2],
-    /// With the index of its end.
-    liar: Option<(usize, Liar)>,
+    liar: Liar,
+    lying_end: usize,
     fate: Fate,
     carried: usize,
     silent_until: Duration,
@@ -60,14 +60,18 @@ impl Link {
         pair: [usize; 2],
         fate: Fate,
         stage: &Stage,
-        dice: Rng,
+        mut dice: Rng,
     ) -> Checked<Option<Self>> {
         let Some(dialer) = End::open(nodes, pair[0], Side::Dialer)? else { return Ok(None) };
         let Some(listener) = End::open(nodes, pair[1], Side::Listener)? else { return Ok(None) };
         nodes[pair[0]].event("meeting", &format!("dials {}", nodes[pair[1]].name()));
-        Ok(Some(Self {
-            ends: [dialer, listener],
-            liar: None,
+        let (ends, lying_end) = ([dialer, listener], dice.usize(..2));
+        nodes[pair[lying_end]].event(fate.lie.name(), "");
+        let [own, victim] = [lying_end, 1 - lying_end].map(|end| ends[end].twin_channel(nodes));
+        let mut link = Self {
+            ends,
+            liar: Liar::new(fate.lie, own, victim, fate.material.clone(), stage.record.clone(), dice.fork()),
+            lying_end,
             is_calm: true,
             fate,
             carried: 0,
@@ -77,15 +81,43 @@ impl Link {
             stalled: stage.time.stalled(),
             stage: stage.clone(),
             dice,
-        }))
+        };
+        link.note_contacts(nodes);
+        (0..2).try_for_each(|end| link.interrogate(nodes, end))?;
+        Ok(Some(link))
     }
 
-    /// Lets a liar rewrite all that one end says.
-    pub fn corrupt(&mut self, nodes: &[Node], end: usize, lie: liar::Lie, material: Vec<Vec<u8>>) {
-        nodes[self.ends[end].node].event(lie.name(), "");
-        let [own, victim] = [end, 1 - end].map(|end| self.ends[end].twin_channel(nodes));
-        let liar = Liar::new(lie, own, victim, material, self.stage.record.clone(), self.dice.fork());
-        self.liar = Some((end, liar));
+    fn note_contacts(&mut self, nodes: &mut [Node]) {
+        let union = self.ends[0].at_start.model.union(&self.ends[1].at_start.model);
+        for index in 0..2 {
+            let (end, peer) = (&self.ends[index], &self.ends[1 - index]);
+            let contact = Rc::new(Contact {
+                peer: nodes[peer.node].member.key(),
+                began: self.began,
+                news: union
+                    .items()
+                    .filter(|item| self.is_truthful() && end.at_start.model.lacks(item))
+                    .collect(),
+                counts: false.into(),
+                peer_holds: peer.at_start.model.clone().into(),
+                planted: self
+                    .fate
+                    .material
+                    .iter()
+                    .filter_map(|bytes| self.stage.notary.find(bytes))
+                    .collect(),
+            });
+            nodes[end.node].observer.contacts.push(contact.clone());
+            self.ends[index].contact = Some(contact);
+        }
+    }
+
+    fn contact(&self, end: usize) -> &Contact {
+        self.ends[end].contact.as_ref().expect("it is noted when the link opens")
+    }
+
+    fn is_truthful(&self) -> bool {
+        self.liar.is_harmless()
     }
 
     pub fn is_open(&self) -> bool {
@@ -133,16 +165,14 @@ impl Link {
                 false => self.drive(nodes, end, |session| session.as_mut()?.transmit())?.flatten(),
             };
             self.ends[end].is_waiting = honest.is_none();
-            let now = self.stage.time.now();
-            let bytes = match &mut self.liar {
-                Some((liar_end, liar)) if *liar_end == end => liar.speak(honest, now),
-                Some((_, liar)) => honest.inspect(|bytes| liar.hear(bytes)),
-                None => honest,
-            };
+            let is_liar = end == self.lying_end;
+            let read = |bytes| if is_liar { self.liar.intercept(bytes) } else { self.liar.hear(bytes) };
+            let said = honest.as_deref().map(read);
+            said.iter().flatten().try_for_each(|message| self.check_message(nodes, end, message))?;
+            let bytes = if is_liar { self.liar.speak(said, self.stage.time.now()) } else { honest };
             let Some(bytes) = bytes else { break };
             self.stage.record.bytes(&bytes);
             self.ends[1 - end].arriving.extend(bytes);
-            self.ends[end].last_sent = now;
             sent = true;
         }
         Ok(sent)
@@ -165,6 +195,7 @@ impl Link {
         }
         self.carried += len;
         let bytes = self.ends[end].take(len);
+        self.contact(end).counts.set(self.ends[1 - end].was_witness || !self.is_truthful());
         self.drive(nodes, end, |session| session.as_mut().map(|session| session.receive(&bytes)))?;
         Ok(true)
     }
@@ -173,7 +204,7 @@ impl Link {
         let Some(session) = &self.ends[end].session else { return Ok(false) };
         let is_peer_there = self.ends[1 - end].session.is_some()
             || !self.ends[end].arriving.is_empty()
-            || self.liar.as_ref().is_some_and(|(liar_end, liar)| *liar_end != end && liar.stays_on());
+            || (self.lying_end != end && self.liar.stays_on());
         if !session.is_over() && is_peer_there && !self.is_cut() {
             return Ok(false);
         }

@@ -27,7 +27,9 @@ impl Recording {
             Some((was_admitted, session.finish()))
         })?;
         if let Some((was_admitted, report)) = played.flatten() {
-            let is_fooled = was_admitted || matches!(report.outcome, Outcome::Complete | Outcome::Partial);
+            let is_fooled = was_admitted
+                || report.peer.is_some()
+                || matches!(report.outcome, Outcome::Complete | Outcome::Partial);
             demand!(
                 Admission,
                 !is_fooled && node.arrived.is_empty(),

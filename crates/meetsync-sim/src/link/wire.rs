@@ -22,12 +22,14 @@ pub fn decode(bytes: &[u8]) -> Option<Message> {
 }
 
 /// Every message that can carry `facts`, good or bad.
-pub fn carrying(facts: &[Vec<u8>]) -> [Message; 5] {
+pub fn carrying(facts: &[Vec<u8>]) -> [Message; 6] {
     let bundle = || file::encode(facts).into();
     let raw = |fact: &Vec<u8>| postcard::to_stdvec(&Packed::Raw(fact.clone().into()));
     let packed: Vec<u8> = facts.iter().flat_map(raw).flatten().collect();
+    let as_group = postcard::to_stdvec(&Packed::Group(facts.len() as u8)).into_iter().flatten();
     [
         Message::Facts(packed.clone().into()),
+        Message::Facts(as_group.chain(packed.clone()).collect::<Vec<u8>>().into()),
         Message::Latest(packed.into()),
         Message::Revocation(bundle()),
         Message::Chain(bundle()),

@@ -1,13 +1,12 @@
 //! What is done to a node's store behind its back.
 
 use super::Node;
-use crate::checks::Witness;
 use crate::machine::{Failure, Image, Injury, pick};
 
 impl Node {
     pub fn back_up(&mut self) {
         self.event("backup", "");
-        self.backups.push((self.disk.image(), self.witness.promised()));
+        self.backups.push((self.disk.image(), self.observer.promised()));
     }
 
     pub fn injure(&mut self, injury: Injury) {
@@ -18,12 +17,12 @@ impl Node {
         let (backup, promised_then) = pick(&mut self.dice, &self.backups);
         if let Some(place) = injury.inflict(&self.disk, backup, &mut self.dice) {
             self.event("injury", &format!("{injury:?}, {place}"));
-            self.witness.injured(injury, self.stage.notary.destroyed(&before, &self.disk.image()));
-            let since = &self.witness.promised() - promised_then;
+            self.observer.injured(injury, self.stage.notary.destroyed(&before, &self.disk.image()));
+            let since = &self.observer.promised() - promised_then;
             match injury {
-                Injury::OldDisk => self.witness.doomed.extend(since),
+                Injury::OldDisk => self.observer.doomed.extend(since),
                 Injury::OldFile if place.starts_with("head") => {
-                    self.witness
+                    self.observer
                         .exposed
                         .extend(since.into_iter().chain(self.stage.notary.destroyed(&before, backup)));
                 }
@@ -37,13 +36,7 @@ impl Node {
         self.stop(Failure::Kill);
         self.event("wipe", "");
         self.disk.restore(Image::new());
-        self.adopt(Witness::new(false), false);
-    }
-
-    /// Takes on the promises of another store.
-    pub fn adopt(&mut self, mut witness: Witness, is_injured: bool) {
-        (witness.changes, witness.losses) = (self.witness.changes + 1, self.witness.losses + 1);
-        witness.read_through_next();
-        (self.witness, self.is_injured) = (witness, is_injured);
+        self.observer.replace_store(None);
+        self.is_injured = false;
     }
 }

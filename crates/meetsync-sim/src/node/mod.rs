@@ -10,7 +10,7 @@ use meetsync::fact::{Fact, FactId, Key, Role, Scope};
 use meetsync::ingest::Intake;
 use meetsync::{Device, Error, Identity, Platform, Settings};
 
-use crate::checks::{Checked, Model, Violation, Witness, demand};
+use crate::checks::{Checked, Model, Observer, Question, Violation, demand};
 use crate::machine::{DeviceClock, Failure, Image, LyingDisk, SeededEntropy, Time};
 use crate::record::Record;
 use crate::world::Notary;
@@ -31,7 +31,7 @@ pub struct Node {
     pub clock: Arc<DeviceClock>,
     pub entropy: Arc<SeededEntropy>,
     pub device: Option<Device>,
-    pub witness: Witness,
+    pub observer: Observer,
     /// What the last call brought.
     pub arrived: Vec<Fact>,
     /// The seed of its link key.
@@ -66,6 +66,8 @@ impl Stage {
 
 impl Node {
     pub fn new(member: Member, settings: Settings, stage: Stage, mut dice: Rng) -> Self {
+        let mut observer = Observer::new(member.key(), &settings, stage.time.clone());
+        observer.handed_in.extend(member.chain.iter().map(Fact::id));
         Self {
             member,
             settings,
@@ -73,7 +75,7 @@ impl Node {
             clock: Arc::new(DeviceClock::boot(&stage.time)),
             entropy: Arc::new(SeededEntropy::new(dice.fork())),
             device: None,
-            witness: Witness::new(false),
+            observer,
             arrived: Vec::new(),
             link_seed: [0; 32],
             starts: 0,
@@ -104,7 +106,7 @@ impl Node {
         let (errors, failed_reads) = (self.disk.errors(), self.disk.failed_reads());
         let opened = open(platform, Identity { signer, ..self.member.identity() }, self.settings.clone());
         (self.link_seed, self.starts) = (self.entropy.last(), self.starts + 1);
-        self.witness.restarted(self.dice.bool());
+        self.observer.restarted(self.dice.bool());
         let has_failed_read = self.note_failed_reads(failed_reads, "read failed at a start");
         if let Err(error) = &opened {
             let has_excuse = self.disk.errors() > errors || has_failed_read || self.disk.halted().is_some();
@@ -117,7 +119,7 @@ impl Node {
     pub fn stop(&mut self, how: Failure) {
         self.event(if how == Failure::PowerLoss { "power loss" } else { "kill" }, "");
         self.device = None;
-        self.witness.is_blind = true;
+        self.observer.is_blind = true;
         self.disk.recover_from(how);
     }
 
@@ -137,15 +139,11 @@ impl Node {
         if let Some(how) = self.disk.halted() {
             self.event("died in a call", "");
             self.stop(how);
-            self.witness.count_peer();
-            self.witness.just_met = None;
         }
         let Some(device) = &self.device else { return Ok(false) };
-        let (was_blind, losses) = (self.witness.is_blind, self.witness.losses);
-        let observed = self.witness.observe(device, &self.stage.notary);
+        let (was_blind, losses) = (self.observer.is_blind, self.observer.losses);
+        let observed = self.observer.observe(device, &self.stage.notary);
         self.arrived = self.blame(observed)?;
-        self.witness.count_peer();
-        self.witness.just_met = None;
         if let Err(error) = device.trust() {
             let has_cause = self.is_injured || self.disk.errors() > 0;
             demand!(NoFalseDamage, has_cause, "{} was never harmed, but says: {error}", self.name());
@@ -153,16 +151,15 @@ impl Node {
                 self.event("damage found in use", &error.to_string());
             }
         }
-        if self.witness.losses > losses {
+        if self.observer.losses > losses {
             self.event("facts lost to damage", "");
         }
-        if device.is_trusted(&device.key()).is_ok() {
-            self.blame(self.witness.check_fresh(self.stage.time.now(), self.settings.stale_after))?;
-        }
+        self.ask(&Question::Trusted(self.member.key()))?;
         Ok(true)
     }
 
     pub fn add<F: AsRef<[u8]>>(&mut self, facts: &[F]) -> Checked {
+        self.observer.handed_in.extend(facts.iter().map(|fact| FactId::of(fact.as_ref())));
         let troubles = self.troubles();
         match self.call(|device| device.add_facts(facts))? {
             Some(Ok(intakes)) => {
@@ -176,15 +173,16 @@ impl Node {
 
     pub fn acknowledged<F: AsRef<[u8]>>(&mut self, facts: &[F], intakes: &[Intake]) -> Checked {
         let note =
-            |(bytes, intake): (&F, _)| self.witness.acknowledged(&self.stage.notary, bytes.as_ref(), intake);
+            |(bytes, intake): (&F, _)| self.observer.acknowledged(&self.stage.notary, bytes.as_ref(), intake);
         let checked =
-            facts.iter().zip(intakes).try_for_each(note).and_then(|()| self.witness.collect_debts());
+            facts.iter().zip(intakes).try_for_each(note).and_then(|()| self.observer.collect_debts());
         self.blame(checked)
     }
 
     /// While a job writes its index, other threads commit `facts` and take another job.
     pub fn maintain_beside(&mut self, facts: &[Fact]) -> Checked {
         let Some(device) = self.device.clone() else { return Ok(()) };
+        self.observer.handed_in.extend(facts.iter().map(Fact::id));
         let (disk, batch, (answer, answers)) = (self.disk.clone(), facts.to_vec(), mpsc::channel());
         self.disk.interrupt_next_index(Some(Box::new(move || {
             answer.send(device.add_facts(&batch).ok().filter(|_| disk.halted().is_none())).ok();
@@ -201,7 +199,7 @@ impl Node {
     /// Does up to `jobs` of sealing, merging and repair.
     pub fn maintain(&mut self, jobs: usize) -> Checked {
         for _ in 0..jobs {
-            let (troubles, is_repair) = (self.troubles(), self.witness.is_blind);
+            let (troubles, is_repair) = (self.troubles(), self.observer.is_blind);
             let failed_reads = self.disk.failed_reads();
             let maintained = self.call(Device::maintain)?;
             let what = if is_repair { "read failed in a repair" } else { "read failed in a seal or merge" };
@@ -218,14 +216,26 @@ impl Node {
     /// Says whether it answered all the questions.
     pub fn question(&mut self, keys: &[Key], team: &Scope) -> Checked<bool> {
         let Some(device) = &self.device else { return Ok(false) };
-        let answered = self.blame(self.witness.question(device, keys, team))?;
+        self.blame(self.observer.look(device, keys, team))?;
+        let mut answered = self.ask(&Question::Roster(team.clone()))?;
+        for key in keys {
+            answered &=
+                self.ask(&Question::Trusted(*key))? & self.ask(&Question::Allowed(*key, team.clone()))?;
+        }
         self.event(if answered { "questions answered" } else { "questions declined" }, team.as_str());
         Ok(self.watch()? && answered)
     }
 
+    /// Says whether it answered.
+    pub fn ask(&mut self, question: &Question) -> Checked<bool> {
+        let Some(device) = &self.device else { return Ok(false) };
+        let answered = self.observer.ask(device, question, self.stage.time.now());
+        self.blame(answered)
+    }
+
     /// Changes with every fault. `None` while the disk has one that lasts.
     pub fn troubles(&self) -> Option<u64> {
-        let is_sound = self.device.is_some() && !self.witness.is_blind && !self.is_injured;
+        let is_sound = self.device.is_some() && !self.observer.is_blind && !self.is_injured;
         self.disk.troubles().filter(|_| is_sound).map(|troubles| troubles + self.starts)
     }
 
@@ -247,7 +257,8 @@ impl Node {
 
     /// Whether it can show a chain that, given `known`, earns it a meeting anywhere.
     pub fn is_member(&self, known: &Model) -> bool {
-        let is_good = |link: &Fact| self.witness.model.holds(link) && !known.revoked.contains(&link.author());
+        let is_good =
+            |link: &Fact| self.observer.model.holds(link) && !known.revoked.contains(&link.author());
         !self.member.is_stranger()
             && self.member.role() != Role::Subkey
             && known.is_trusted_peer(self.member.key())

@@ -29,6 +29,12 @@ impl Notary {
         self.0.lock().get(bytes.last_chunk()?).filter(|fact| fact.bytes() == bytes).cloned()
     }
 
+    /// The facts whose signatures end somewhere in `bytes`, however the rest of them is packed.
+    pub fn spot(&self, bytes: &[u8]) -> Vec<Fact> {
+        let facts = self.0.lock();
+        bytes.array_windows().filter_map(|tail| facts.get(tail).cloned()).collect()
+    }
+
     /// A signer whose facts are registered even if its device dies before it can return them.
     pub fn watch(&self, signer: Arc<dyn Signer>) -> Arc<dyn Signer> {
         Arc::new(Watched(signer, self.clone()))

@@ -1,14 +1,12 @@
 //! Bugs that seeds found, as scripts: a seed's story changes with the code, and these must not.
 //! A node checks every promise after every call, so most need no assertion of their own.
 
-use std::rc::Rc;
-
 use fastrand::Rng;
 use meetsync::fact::{Body, Fact, Guardians, Revocation, Role, Roster};
 use meetsync::meeting::Outcome;
 use meetsync::platform::Disk;
 use meetsync::{Device, Settings};
-use meetsync_sim::checks::Checked;
+use meetsync_sim::checks::{CatchUp, Checked};
 use meetsync_sim::link::{Fate, Link};
 use meetsync_sim::machine::{Failure, Injury};
 use meetsync_sim::node::{Node, Stage, open_caught_up};
@@ -33,7 +31,7 @@ impl Script {
     fn node(&mut self, name: &str) -> Checked<Node> {
         let settings = Settings { seal_after_facts: 1, disk_reserve_bytes: 0, ..Settings::default() };
         let mut node = Node::new(CAST.member(name).clone(), settings, self.stage.clone(), self.dice.fork());
-        node.witness.may_be_caught_up = true;
+        node.observer.catch_up = CatchUp::Unseen;
         node.start(open_caught_up).map(|()| node)
     }
 
@@ -163,10 +161,10 @@ fn put_back_from_before_a_wipe(kind: &str, histories: [&[u64]; 2]) -> Checked {
     node.stop(Failure::Kill);
     let old = images[0].clone().into_iter().filter(|(name, _)| name.starts_with(kind));
     node.disk.restore(images[1].clone().into_iter().chain(old).collect());
-    node.witness.injured(Injury::OldFile, Default::default());
+    node.observer.injured(Injury::OldFile, Default::default());
     node.is_injured = true;
     node.start(Device::open)?;
-    assert!(node.witness.is_blind, "old {kind}");
+    assert!(node.observer.is_blind, "old {kind}");
     Ok(())
 }
 
@@ -226,13 +224,13 @@ fn ids_that_cancel_in_every_sketch_still_cross() -> Checked {
             nodes[holder].add(&twin.chain)?;
         }
         assert_eq!(script.meet(&mut nodes, |_| Ok(()))?, [Outcome::Complete; 2]);
-        assert!(nodes.iter().all(|node| node.witness.model.valid.len() == 2));
+        assert!(nodes.iter().all(|node| node.observer.model.valid.len() == 2));
     }
     Ok(())
 }
 
 #[test]
-fn a_meeting_that_is_cut_inside_a_flood_ends_honest() -> Checked {
+fn a_meeting_that_is_cut_inside_a_flood_ends_partial() -> Checked {
     for (pool, holder) in itertools::iproduct!(&POOLS, 0..2) {
         let Some(flooder) = pool.flooder.map(|name| CAST.member(name)) else { continue };
         let mut script = Script::new(holder as u64);
@@ -245,14 +243,12 @@ fn a_meeting_that_is_cut_inside_a_flood_ends_honest() -> Checked {
             node.add(&script.news_from_all_but(flooder, author))?;
         }
         nodes[holder].add(&pool.facts)?;
-        // An admin's own flood may be set aside with its whole lane, but nothing above it may.
-        let busy_keys = Rc::new([flooder.key()].into());
-        let fate = Fate { cut_after_bytes: Some(60_000), busy_keys, ..Fate::default() };
-        let crossed = |node: &Node| pool.facts.iter().filter(|fact| node.witness.model.holds(fact)).count();
+        let fate = Fate { cut_after_bytes: Some(60_000), ..Fate::default() };
+        let crossed = |node: &Node| pool.facts.iter().filter(|fact| node.observer.model.holds(fact)).count();
         let mut is_revocation_first = false;
         let outcomes = script.meet_with(fate, &mut nodes, |nodes| {
             // The first fact of a flood to cross is the revocation that is hidden in it, and it comes alone.
-            let knows = |node: &Node| node.witness.model.revoked.contains(&CAST.member("phone-a2").key());
+            let knows = |node: &Node| node.observer.model.revoked.contains(&CAST.member("phone-a2").key());
             let taker = &nodes[1 - holder];
             is_revocation_first |= crossed(taker) == 1 && knows(taker);
             assert!(!knows(&nodes[holder]) || crossed(taker) == 0 || is_revocation_first, "junk went first");
@@ -279,11 +275,11 @@ fn a_meeting_does_not_outlast_a_repair_that_lost_its_peers_revocation() -> Check
     let image = victim.disk.image();
     let log = victim.disk.open("facts-000000000000").unwrap();
     log.truncate(log.size().unwrap() - 8).unwrap();
-    victim.witness.injured(Injury::Truncation, script.stage.notary.destroyed(&image, &victim.disk.image()));
+    victim.observer.injured(Injury::Truncation, script.stage.notary.destroyed(&image, &victim.disk.image()));
     victim.is_injured = true;
     victim.call(|device| device.audit(&mut |_, _| {}).is_err())?;
     victim.maintain(10)?;
-    assert!(!victim.witness.is_blind && !victim.witness.model.revoked.contains(&thief.key()));
+    assert!(!victim.observer.is_blind && !victim.observer.model.revoked.contains(&thief.key()));
 
     while link.is_open() && link.step(&mut nodes)? {}
     assert_eq!(link.outcomes()[0], Outcome::Cut);

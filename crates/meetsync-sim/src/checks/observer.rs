@@ -1,22 +1,31 @@
 //! What one device has promised so far, and which of that the faults have excused.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::rc::Rc;
 use std::time::Duration;
 
 use meetsync::fact::{Fact, FactId, Key};
-use meetsync::ingest::{Intake, Refusal};
-use meetsync::{Device, Error};
+use meetsync::ingest::{Allowances, Intake, Refusal};
+use meetsync::{Device, Error, Settings};
 
-use super::{Checked, Facts, Model, demand};
-use crate::machine::Injury;
+use super::answers::Given;
+use super::{CatchUp, Checked, Contact, Facts, Model, Question, demand};
+use crate::machine::{Injury, Time};
 use crate::world::Notary;
 use crate::world::cast::CAST;
 
 #[derive(Clone)]
-pub struct Witness {
+pub struct Observer {
+    pub(super) key: Key,
+    pub(super) period: Duration,
+    pub(super) time: Time,
+    pub allowances: Allowances,
     /// Over all that the device has shown as durable and in force.
     pub model: Rc<Model>,
+    /// The same, before the last call.
+    pub before: Rc<Model>,
+    /// All that its operator has ever offered it. Such a fact may be pending, and come into force in any call.
+    pub handed_in: BTreeSet<FactId>,
     /// Acknowledged and not yet shown: they are due once they are valid.
     pub owed: Facts,
     /// Their bytes were destroyed on this disk. They may be lost, and with them all that names them.
@@ -30,30 +39,37 @@ pub struct Witness {
     cursor: Option<(u64, u32)>,
     /// The device is down or damaged, so it may hold more or less than the model.
     pub is_blind: bool,
-    /// False only if it cannot have caught up.
-    pub may_be_caught_up: bool,
-    /// The latest that it can have heard from a peer that counts.
-    pub met_at: Option<Duration>,
-    /// A peer with which the last call finished a meeting. That same call may have stored its chain.
-    pub just_met: Option<(Key, Duration)>,
+    pub catch_up: CatchUp,
+    /// Its meetings since it started or last lost facts.
+    pub contacts: Vec<Rc<Contact>>,
+    /// Those from before its start, until it has been seen again. It may have caught up in the call that it died in.
+    pub(super) unseen_contacts: Vec<Rc<Contact>>,
+    pub(super) given: HashMap<Question, Given>,
     /// How often the model has changed, and how often by losing facts.
     pub changes: u64,
     pub losses: u64,
 }
 
-impl Witness {
-    pub fn new(may_be_caught_up: bool) -> Self {
+impl Observer {
+    pub fn new(key: Key, settings: &Settings, time: Time) -> Self {
         Self {
+            key,
+            period: settings.stale_after,
+            time,
+            allowances: settings.allowances,
             model: Rc::new(Model::of([])),
+            before: Rc::new(Model::of([])),
+            handed_in: BTreeSet::new(),
             owed: Facts::new(),
             doomed: BTreeSet::new(),
             exposed: BTreeSet::new(),
             injuries: Vec::new(),
             cursor: None,
             is_blind: true,
-            may_be_caught_up,
-            met_at: None,
-            just_met: None,
+            catch_up: CatchUp::Not,
+            contacts: Vec::new(),
+            unseen_contacts: Vec::new(),
+            given: HashMap::new(),
             changes: 0,
             losses: 0,
         }
@@ -62,7 +78,8 @@ impl Witness {
     /// Reading a store through finds its damage at once, so it is not done at every start: the device's own
     /// work must meet some.
     pub fn restarted(&mut self, read_through: bool) {
-        self.met_at = None;
+        self.unseen_contacts.append(&mut self.contacts);
+        self.given.clear();
         self.cursor = self.cursor.map(|(at, _)| (at, 0)).filter(|_| !read_through);
     }
 
@@ -70,14 +87,23 @@ impl Witness {
         self.cursor = None;
     }
 
-    /// Counts the peer just met, if it is trusted, or might be for all that can be seen.
-    pub fn count_peer(&mut self) {
-        // An unseen call may have stored a chain, but cannot have taken a revocation back.
-        let may_count =
-            |key| self.model.is_trusted_peer(key) || self.is_blind && !self.model.revoked.contains(&key);
-        if let Some((_, at)) = self.just_met.filter(|(key, _)| may_count(*key)) {
-            (self.met_at, self.may_be_caught_up) = (self.met_at.max(Some(at)), true);
-        }
+    /// Its store is replaced by a snapshot of `source`'s, or else by nothing.
+    pub fn replace_store(&mut self, source: Option<&Self>) {
+        (self.changes, self.losses, self.cursor) = (self.changes + 1, self.losses + 1, None);
+        (self.contacts, self.unseen_contacts) = (Vec::new(), Vec::new());
+        // A snapshot is of valid facts. What is pending was acknowledged by the source alone.
+        self.owed.clear();
+        self.model = source.map_or_else(|| Rc::new(Model::of([])), |source| source.model.clone());
+        (self.doomed, self.exposed, self.injuries) = source.map_or_else(Default::default, |source| {
+            (source.doomed.clone(), source.exposed.clone(), source.injuries.clone())
+        });
+        self.handed_in.extend(source.iter().flat_map(|source| &source.handed_in));
+        let is_vouched_for = source.is_some_and(Self::is_confirmed);
+        self.catch_up = if is_vouched_for { CatchUp::Unseen } else { CatchUp::Not };
+    }
+
+    pub fn is_confirmed(&self) -> bool {
+        self.catch_up == CatchUp::Confirmed
     }
 
     pub fn promised(&self) -> BTreeSet<FactId> {
@@ -89,7 +115,7 @@ impl Witness {
         self.injuries.push(injury);
         if matches!(injury, Injury::OldFile | Injury::OldDisk) {
             self.cursor = None;
-            self.may_be_caught_up = true;
+            self.catch_up = CatchUp::Unseen;
         }
     }
 
@@ -112,7 +138,11 @@ impl Witness {
     /// Reads what has arrived, checks it, and returns it.
     pub fn observe(&mut self, device: &Device, notary: &Notary) -> Checked<Vec<Fact>> {
         let read = self.read(device);
-        self.is_blind = read.is_err();
+        (self.is_blind, self.before) = (read.is_err(), self.model.clone());
+        if !matches!(read, Ok((_, false))) {
+            // It may have been mended, which ends its agreements even if nothing was lost.
+            self.given.clear();
+        }
         let (facts, is_all) = match read {
             Ok(read) => read,
             Err(error) => {
@@ -124,7 +154,7 @@ impl Witness {
         for fact in &new {
             demand!(OnlyValid, notary.find(fact.bytes()).is_some(), "it holds {fact:?}, which nobody signed");
         }
-        let before = self.model.clone();
+        let before = self.before.clone();
         if is_all || !new.is_empty() {
             self.model = Rc::new(Model::of(facts.iter().chain(before.valid.values().filter(|_| !is_all))));
             let invalid = facts.iter().find(|fact| !self.model.holds(fact));
@@ -136,6 +166,10 @@ impl Witness {
         }
         if is_all || !new.is_empty() {
             self.collect_debts()?;
+        }
+        if let Ok(status) = device.status() {
+            self.follow_catching_up(&status)?;
+            self.unseen_contacts.clear();
         }
         Ok(new)
     }
@@ -173,14 +207,14 @@ impl Witness {
             return Ok(());
         }
         self.collect_debts()?;
-        (self.changes, self.losses, self.met_at) = (self.changes + 1, self.losses + 1, None);
+        (self.changes, self.losses) = (self.changes + 1, self.losses + 1);
+        self.contacts.clear();
         // An old copy of the evidence, beside another injury, can add up to a store as it once was.
         let may_look_whole = injuries.contains(&Injury::OldDisk)
             || (injuries.contains(&Injury::OldFile) && injuries.len() > 1);
         if !may_look_whole {
             let is_caught_up = device.status().is_ok_and(|status| status.caught_up);
             demand!(LossNoticed, !is_caught_up, "it lost {:?} to {injuries:?} and has not noticed", lost[0]);
-            self.may_be_caught_up = false;
         }
         Ok(())
     }

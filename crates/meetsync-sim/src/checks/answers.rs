@@ -1,0 +1,194 @@
+//! Holding a device's privileged answers against what it holds, and against what its witnesses held.
+
+use std::time::Duration;
+
+use itertools::Itertools;
+use meetsync::device::Answer;
+use meetsync::fact::{Fact, Key, Role, Scope};
+use meetsync::trust::Standing;
+use meetsync::{Device, Error};
+
+use super::model::Grant;
+use super::{Checked, Contact, Item, Observer, Says, demand};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Question {
+    Trusted(Key),
+    Allowed(Key, Scope),
+    Roster(Scope),
+}
+
+/// An answer that was given, and so must be given again while nothing changes.
+#[derive(Clone)]
+pub(super) struct Given {
+    until: Duration,
+    standing: Option<Standing>,
+    facts: usize,
+    revoked: usize,
+}
+
+/// The meetings on which an answer can rest. Each part of it may rest on another.
+struct Grounds<'a> {
+    observer: &'a Observer,
+    contacts: Vec<&'a Contact>,
+}
+
+impl Observer {
+    /// Says whether it was answered.
+    pub fn ask(&mut self, device: &Device, question: &Question, now: Duration) -> Checked<bool> {
+        let age = match question {
+            Question::Trusted(key) => {
+                device.verdict(key, None).map(|a| self.check_verdict(&a, *key, None, now))
+            }
+            Question::Allowed(key, team) => {
+                device.verdict(key, Some(team)).map(|a| self.check_verdict(&a, *key, Some(team), now))
+            }
+            Question::Roster(team) => device.roster_in_force(team).map(|answer| {
+                let given = answer.value.clone().map(|roster| (roster.version, roster.members));
+                let right = self.model.roster(team);
+                demand!(Rosters, given == right, "{team} has {given:?} in force, not {right:?}");
+                self.grounds(&answer, now)?.check_team(team, right.map_or(0, |(version, _)| version))?;
+                Ok(answer.age_seconds)
+            }),
+        };
+        match age {
+            Ok(age) => {
+                // Ages are rounded down, and a slow read may lie between `now` and the device's own look at its clock.
+                let until = (now + self.period).saturating_sub(Duration::from_secs(age? + 1));
+                self.given.insert(question.clone(), self.given_now(question, until));
+                Ok(true)
+            }
+            Err(Error::Stale(why)) => {
+                let has_lapsed =
+                    self.given.remove(question).is_some_and(|given| self.still_holds(question, &given));
+                demand!(Lapse, !has_lapsed, "it answered {question:?}, and now refuses for no reason: {why}");
+                Ok(false)
+            }
+            Err(_) => Ok(false),
+        }
+    }
+
+    /// The device has just signed `roster`, which needs agreement on its own chain and on the team.
+    pub fn check_signing(&self, roster: &Fact, now: Duration) -> Checked {
+        let grounds = self.grounds_within(self.period, now);
+        demand!(Freshness, !grounds.contacts.is_empty(), "it signed without a witness");
+        let chain = self.model.chain(roster).collect_vec();
+        demand!(
+            Agreement,
+            grounds.bear_out(&chain),
+            "it signed, though its witnesses knew better of {chain:?}"
+        );
+        roster.as_roster().map_or(Ok(()), |roster| grounds.check_team(&roster.team, roster.version))
+    }
+
+    fn check_verdict(
+        &self,
+        answer: &Answer<bool>,
+        key: Key,
+        team: Option<&Scope>,
+        now: Duration,
+    ) -> Checked<u64> {
+        let (model, standing) = (&self.model, self.model.standing(key));
+        let (version, members) = team.and_then(|team| model.roster(team)).unwrap_or_default();
+        let lets_in = |grant: &&Grant| team.is_none() || members.contains(&grant.listed_as(key));
+        let grants = model.live_grants(key).filter(lets_in).filter(|_| standing == Standing::Trusted);
+        let chains = grants.map(|grant| grant.chain_to(key)).collect_vec();
+        demand!(
+            RevocationFinal,
+            standing != Standing::Revoked || !answer.value,
+            "it trusts the revoked {key:?}"
+        );
+        demand!(Verdicts, answer.value != chains.is_empty(), "it says {answer:?} of {key:?} in {team:?}");
+        if matches!(standing, Standing::Revoked | Standing::CutOff) {
+            // No fact can undo this, so the witness may have been revoked since.
+            let is_recent = |contact: &Contact| contact.counts.get() && now - contact.began < self.period;
+            demand!(Freshness, self.contacts.iter().any(|c| is_recent(c)), "it answers without a witness");
+            return Ok(answer.age_seconds);
+        }
+        let grounds = self.grounds(answer, now)?;
+        if standing == Standing::Unknown {
+            let was_complete = |contact: &&Contact| contact.news.iter().all(|item| !model.lacks(item));
+            demand!(Agreement, grounds.contacts.iter().any(was_complete), "it denies the unknown {key:?}");
+            return Ok(answer.age_seconds);
+        }
+        if answer.value {
+            let undoubted = chains.iter().filter(|chain| !self.doubts(chain)).collect_vec();
+            demand!(CatchingUp, !undoubted.is_empty(), "it trusts {key:?} on the word of that branch alone");
+            let holds = undoubted.iter().any(|chain| grounds.bear_out(chain));
+            demand!(Agreement, holds, "it trusts {key:?}, which its witnesses knew to be revoked or cut off");
+        }
+        team.map_or(Ok(()), |team| grounds.check_team(team, version))?;
+        Ok(answer.age_seconds)
+    }
+
+    /// An answer names the oldest agreement that it rests on. That must be true, and then none older counts.
+    fn grounds<T>(&self, answer: &Answer<T>, now: Duration) -> Checked<Grounds<'_>> {
+        let Answer { witness, age_seconds, .. } = answer;
+        let grounds = self.grounds_within(self.period.min(Duration::from_secs(age_seconds + 1)), now);
+        let has_met = grounds.contacts.iter().any(|contact| contact.peer == *witness);
+        demand!(Freshness, has_met, "it answers, but {witness:?} was no witness {age_seconds} s ago");
+        Ok(grounds)
+    }
+
+    fn grounds_within(&self, age: Duration, now: Duration) -> Grounds<'_> {
+        let stands = |contact: &&Contact| {
+            contact.counts.get() && now - contact.began < age && self.model.is_trusted_peer(contact.peer)
+        };
+        Grounds { observer: self, contacts: self.contacts.iter().map(|c| &**c).filter(stands).collect() }
+    }
+
+    fn given_now(&self, question: &Question, until: Duration) -> Given {
+        let standing =
+            if let Question::Trusted(key) = question { Some(self.model.standing(*key)) } else { None };
+        Given { until, standing, facts: self.model.valid.len(), revoked: self.model.revoked.len() }
+    }
+
+    /// An agreement ends with its period, with its witness, or where a subtree is full. And new facts can change
+    /// what an answer rests on.
+    fn still_holds(&self, question: &Question, given: &Given) -> bool {
+        let now = self.given_now(question, self.time.now());
+        let is_same = now.facts == given.facts || (now.standing.is_some() && now.standing == given.standing);
+        now.until < given.until && now.revoked == given.revoked && is_same && self.full_subtrees().is_empty()
+    }
+}
+
+impl Grounds<'_> {
+    /// What every one of the witnesses held, and the device lacks. It cannot have agreed on that with any.
+    fn missed(&self, matters: impl Fn(&Item) -> bool) -> Option<&Item> {
+        let shortest = self.contacts.iter().min_by_key(|contact| contact.news.len())?;
+        let mut lacking =
+            shortest.news.iter().filter(|item| matters(item) && self.observer.model.lacks(item));
+        lacking.find(|item| self.contacts.iter().all(|contact| contact.news.contains(item)))
+    }
+
+    fn bear_out(&self, chain: &[Key]) -> bool {
+        let ends_chain = |item: &Item| {
+            chain.starts_with(&item.chain)
+                && chain.get(item.chain.len()).is_some_and(|key| item.says == Says::Revoked(*key))
+        };
+        self.missed(ends_chain).is_none()
+    }
+
+    /// The team's rosters from version `lowest` up, and the slots of its admins.
+    fn check_team(&self, team: &Scope, lowest: u64) -> Checked {
+        let model = &self.observer.model;
+        let missed = self.missed(|item| match &item.says {
+            Says::Revoked(key) => {
+                model.live_grants(*key).any(|grant| grant.above == item.chain && grant.may_sign_for(team))
+            }
+            Says::Fact(fact) => {
+                let is_new_admin = fact.as_enrollment().is_some_and(|body| {
+                    body.role == Role::Admin && body.scope.holds(team) && !model.revoked.contains(&body.key)
+                });
+                is_new_admin
+                    || fact.as_roster().is_some_and(|body| body.team == *team && body.version >= lowest)
+            }
+        });
+        demand!(
+            Agreement,
+            missed.is_none(),
+            "it answers for {team} without {missed:?}, which its witnesses held"
+        );
+        Ok(())
+    }
+}

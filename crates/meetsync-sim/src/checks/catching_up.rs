@@ -1,0 +1,95 @@
+//! A device says that it has caught up, or is confirmed. It is believed only if its meetings bear that out.
+
+use itertools::{Itertools, iproduct};
+use meetsync::device::Status;
+use meetsync::fact::Key;
+
+use super::{Checked, Contact, Observer, demand};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum CatchUp {
+    Not,
+    /// With each witness that may have been its first. There is none if the store is an old copy.
+    Unconfirmed(Vec<FirstWitness>),
+    Confirmed,
+    /// The store was founded, vouched for or put back, and has not been seen since.
+    Unseen,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FirstWitness {
+    key: Key,
+    /// Its chain, down to the first key that is not on the device's own.
+    branch: Vec<Key>,
+}
+
+impl Observer {
+    pub(super) fn follow_catching_up(&mut self, status: &Status) -> Checked {
+        self.catch_up = match (&self.catch_up, status.caught_up, status.confirmed) {
+            (CatchUp::Confirmed, true, true) | (CatchUp::Unconfirmed(_), true, false) => return Ok(()),
+            (_, false, confirmed) => {
+                demand!(CatchingUp, !confirmed, "it is confirmed, but has not caught up");
+                CatchUp::Not
+            }
+            (CatchUp::Unseen, true, true) => CatchUp::Confirmed,
+            (CatchUp::Unseen | CatchUp::Confirmed, true, false) => CatchUp::Unconfirmed(Vec::new()),
+            (CatchUp::Not | CatchUp::Unconfirmed(_), true, confirmed) => self.justify(confirmed)?,
+        };
+        Ok(())
+    }
+
+    fn justify(&self, is_confirmed: bool) -> Checked<CatchUp> {
+        let full = self.full_subtrees();
+        let has_told_all = |contact: &Contact| {
+            contact.news.iter().all(|item| !self.model.lacks(item) || item.lies_in_any(&full))
+        };
+        let contacts = self.contacts.iter().chain(&self.unseen_contacts);
+        let witnesses = contacts.filter(|contact| contact.counts.get() && has_told_all(contact));
+        // The call that made it catch up may go on to revoke the witness.
+        let chains = witnesses.flat_map(|contact| self.model.member_chains(contact.peer));
+        let chains = chains.filter(|chain| self.before.spares(chain)).collect_vec();
+        demand!(CatchingUp, !chains.is_empty(), "it has caught up without all that any witness held");
+
+        let own = self.model.member_chains(self.key).chain([Vec::new()]).collect_vec();
+        let as_first = |(chain, own): (&Vec<Key>, &Vec<Key>)| {
+            let shared = chain.iter().zip(own).take_while(|(a, b)| a == b).count();
+            FirstWitness {
+                key: chain[chain.len() - 1],
+                branch: chain[..chain.len().min(shared + 1)].to_vec(),
+            }
+        };
+        let firsts = match &self.catch_up {
+            CatchUp::Unconfirmed(firsts) => firsts.clone(),
+            _ => iproduct!(&chains, &own).map(as_first).collect(),
+        };
+        if !is_confirmed {
+            return Ok(CatchUp::Unconfirmed(firsts));
+        }
+        let confirms = |chain: &Vec<Key>| {
+            let is_other =
+                |first: &FirstWitness| !chain.starts_with(&first.branch) && !chain.contains(&first.key);
+            own.iter().any(|own| own.starts_with(chain)) || firsts.is_empty() || firsts.iter().any(is_other)
+        };
+        demand!(CatchingUp, chains.iter().any(confirms), "{chains:?} confirmed it, after {firsts:?}");
+        Ok(CatchUp::Confirmed)
+    }
+
+    /// Whether the key at the end of `chain` surely lies in the branch of a first witness that none has confirmed.
+    pub(super) fn doubts(&self, chain: &[Key]) -> bool {
+        let CatchUp::Unconfirmed(firsts) = &self.catch_up else { return false };
+        !firsts.is_empty() && firsts.iter().all(|first| chain.starts_with(&first.branch))
+    }
+
+    /// Whether a complete meeting with `witness` must have confirmed it, by whichever chains the two are known.
+    pub fn must_be_confirmed_by(&self, witness: Key) -> bool {
+        let own = self.model.member_chains(self.key).collect_vec();
+        let is_own = |chain: &[Key]| !own.is_empty() && own.iter().all(|own| own.starts_with(chain));
+        let is_of_another_root = |chain: &[Key]| match &self.catch_up {
+            CatchUp::Unconfirmed(firsts) if !firsts.is_empty() => {
+                firsts.iter().all(|first| first.branch[0] != chain[0] && !chain.contains(&first.key))
+            }
+            _ => false,
+        };
+        self.model.member_chains(witness).all(|chain| is_own(&chain) || is_of_another_root(&chain))
+    }
+}
