@@ -68,9 +68,10 @@ pub struct Lab {
 impl Lab {
     pub fn new() -> Result<Self, TrialError> {
         let time = Time::default();
-        let founder = Running::found(TRAVELLERS[0].root(), &time)?;
-        founder.add(&NETWORK.history)?;
+        // Each catches up from its own root. After any other first witness it would be no witness itself.
         let catch_up = |seat: &Seat| {
+            let founder = Running::found(seat.root(), &time)?;
+            founder.add(&NETWORK.history)?;
             let storage = Storage::default();
             let traveller = Running::open(seat.member(), &storage, &time)?;
             let unhurried = Radio { cut_after_ms: 60_000, ..Radio::STANDARD };
