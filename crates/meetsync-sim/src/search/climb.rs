@@ -72,9 +72,14 @@ impl Scored {
     /// Higher is worse, and any breach is worse than none.
     fn harm(&self, objective: Objective) -> (bool, f64) {
         let Some(finding) = self.finding(objective) else { return (false, 0.0) };
-        // A yes is either right or wrong, so something else must show the way up to the first wrong one.
-        let is_level = objective == Objective::WrongYes && !finding.breaks_contract();
-        let height = if is_level { self.near_miss } else { finding.severity() };
+        // These counts stay at zero until the first breach, so something else must show the way up to it.
+        let height = match (objective, finding.breaks_contract()) {
+            (Objective::WrongYes, false) => self.near_miss,
+            (Objective::Unanswered, false) => {
+                self.finding(Objective::HonestFacts).map_or(0.0, |news| news.value)
+            }
+            _ => finding.severity(),
+        };
         (finding.breaks_contract(), height / PART_MUST_GAIN.powi(self.case.shape.parts() as i32))
     }
 }

@@ -85,7 +85,8 @@ fn replay(lab: &Lab, file: &Path) -> Result<Vec<Finding>, Box<dyn Error>> {
             let [back, forth] = meeting.arrivals.each_ref().map(Vec::len);
             let (bytes, yeses) = (meeting.bytes, meeting.called_trusted.len());
             println!(
-                "    {bytes} bytes, {forth} facts forth and {back} back; the taker calls {yeses} keys trusted"
+                "    {bytes} bytes, {forth} facts forth and {back} back; the taker calls {yeses} keys trusted, and refuses {} questions",
+                meeting.refused.len()
             );
         }
     }

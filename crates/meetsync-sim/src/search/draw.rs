@@ -1,17 +1,17 @@
 //! Draws shapes at random, and varies them. Many come out unsound or too costly, and the caller draws again.
 //!
-//! Sizes are drawn over every order of magnitude, and none is chosen with the product's constants in mind.
+//! Sizes are drawn over every order of magnitude. Some are put beside a round number, where limits tend to lie.
 
 use fastrand::Rng;
 
 use super::network::{NEWCOMER, REGIONS, Seat, TEAMS};
 use super::shape::{
-    Flood, Grinding, Holders, Junk, KeyRole, Lookalike, MAX_GROUND_BITS, MAX_HOPS, MAX_LEVELS,
-    MAX_ROSTER_MEMBERS, RevokedOn, Revoker, Shape, Thief,
+    Allowance, Flood, Grinding, Holders, Ids, Junk, KeyRole, Lookalike, MAX_BODY_BYTES, MAX_GROUND_BITS,
+    MAX_HOPS, MAX_JAMMED_CELLS, MAX_LEVELS, MAX_ROSTER_MEMBERS, RevokedOn, Revoker, Shape, Thief,
 };
 use crate::machine::one_in;
 
-const MAX_THIEVES: usize = 3;
+const MAX_THIEVES: usize = 6;
 const MAX_FLOODS: usize = 3;
 const KEY_POOLS: u8 = 3;
 
@@ -28,6 +28,10 @@ impl Draw {
             revoker: self.one_of([Revoker::Sponsor, Revoker::Root, Revoker::Guardians, Revoker::Itself]),
             thieves: (0..self.size(MAX_THIEVES as u32)).map(|_| self.thief(target)).collect(),
             giver_dials: (0..self.size(MAX_HOPS as u32)).map(|_| self.dice.bool()).collect(),
+            docked: one_in(&mut self.dice, 4).then(|| Allowance {
+                device_kb: Allowance::LEAST.device_kb
+                    * self.size(Allowance::STANDARD.device_kb / Allowance::LEAST.device_kb),
+            }),
         }
     }
 
@@ -106,6 +110,7 @@ impl Draw {
                     Lookalike::LowestKey,
                     Lookalike::HighestKey,
                 ]),
+                junk_too: one_in(&mut self.dice, 4),
             },
             key_pool: self.dice.u8(..KEY_POOLS),
             shares_keys: one_in(&mut self.dice, 4),
@@ -118,13 +123,22 @@ impl Draw {
             ]),
             keys_are_known: one_in(&mut self.dice, 3),
             late_percent: self.one_of([0, 1, 10, 50, 100]),
+            at_every_level: one_in(&mut self.dice, 4),
+            ids: match self.dice.u8(..8) {
+                0 => Ids::Jamming { cells: self.size(MAX_JAMMED_CELLS.into()) as u16 },
+                1 => Ids::Cancelling,
+                _ => Ids::Random,
+            },
         }
     }
 
     fn junk(&mut self) -> Junk {
         let (role, flag) = (self.role(), self.dice.bool());
         let members = self.size(MAX_ROSTER_MEMBERS.into()) as u16;
+        let bytes = self.size(MAX_BODY_BYTES.into()) as u16;
+        let bytes = self.one_of([bytes, MAX_BODY_BYTES]);
         self.one_of([
+            Junk::Unknown { bytes },
             Junk::Enrollments(role),
             Junk::RevokedKeys { role, by_themselves: flag },
             Junk::RepeatedRevocations { by_itself: flag },
@@ -142,6 +156,12 @@ impl Draw {
             2 => shape.giver_dials = other.giver_dials,
             3 if shape.thieves.len() < MAX_THIEVES => shape.thieves.push(self.thief(shape.target)),
             4 if shape.thieves.len() > 1 => _ = shape.thieves.remove(index),
+            5 => shape.docked = other.docked,
+            // What one thief does to little effect, several may do together.
+            6 | 7 if shape.thieves.len() < MAX_THIEVES => {
+                let seat = self.seat(Some(shape.target));
+                shape.thieves.push(Thief { seat, ..shape.thieves[index].clone() });
+            }
             _ => self.vary_thief(&mut shape.thieves[index], shape.target),
         }
     }
@@ -164,7 +184,7 @@ impl Draw {
         let factor = (self.dice.f64() * 6.0 - 2.5).exp2();
         let scaled = |count: u32, factor: f64| ((f64::from(count.max(1)) * factor).round() as u32).max(1);
         let level = self.dice.usize(..flood.fan_out.len().max(1));
-        match (self.dice.u8(..18), flood.fan_out.get_mut(level)) {
+        match (self.dice.u8(..22), flood.fan_out.get_mut(level)) {
             (0, _) => flood.under_second_sponsor ^= true,
             (1, _) => flood.leaf_role = other.leaf_role,
             (2, _) => flood.grinding = other.grinding,
@@ -183,6 +203,9 @@ impl Draw {
             (13 | 14, Some(fan_out)) => {
                 (*fan_out, flood.each) = (scaled(*fan_out, factor), scaled(flood.each, factor.recip()));
             }
+            (15, _) => flood.at_every_level ^= true,
+            (16 | 17, _) => flood.ids = other.ids,
+            (18, _) => flood.each = self.beside_round_number(flood.each),
             _ => flood.each = scaled(flood.each, factor),
         }
     }
@@ -193,7 +216,15 @@ impl Draw {
 
     /// From 1 to `most`.
     fn size(&mut self, most: u32) -> u32 {
-        ((f64::from(most) + 1.0).powf(self.dice.f64()) as u32).clamp(1, most.max(1))
+        let size = (f64::from(most) + 1.0).powf(self.dice.f64()) as u32;
+        let size = if size > 8 && one_in(&mut self.dice, 3) { self.beside_round_number(size) } else { size };
+        size.clamp(1, most.max(1))
+    }
+
+    /// At most one away from 1, 1.25, 1.5 or 2 times the power of two below `size`.
+    fn beside_round_number(&mut self, size: u32) -> u32 {
+        let quarter = 1u32 << (size.max(4).ilog2() - 2);
+        quarter.saturating_mul(self.one_of([4, 5, 6, 8])).saturating_add_signed(self.dice.i32(-1..=1))
     }
 
     fn one_of<T: Copy, const N: usize>(&mut self, choices: [T; N]) -> T {
@@ -216,6 +247,7 @@ pub fn simplifications(shape: &Shape) -> Vec<Shape> {
         (0..thief.floods.len()).for_each(|f| offer(&|shape| _ = shape.thieves[t].floods.remove(f)));
     }
     offer(&|shape| _ = shape.giver_dials.pop());
+    offer(&|shape| shape.docked = None);
     for (t, thief) in shape.thieves.iter().enumerate() {
         offer(&|shape| {
             shape.thieves[t].second_sponsor = None;
@@ -225,6 +257,9 @@ pub fn simplifications(shape: &Shape) -> Vec<Shape> {
             offer(&|shape| shape.thieves[t].floods[f].grinding.bits = 0);
             offer(&|shape| shape.thieves[t].floods[f].shares_keys = false);
             offer(&|shape| shape.thieves[t].floods[f].keys_are_known = false);
+            offer(&|shape| shape.thieves[t].floods[f].grinding.junk_too = false);
+            offer(&|shape| shape.thieves[t].floods[f].at_every_level = false);
+            offer(&|shape| shape.thieves[t].floods[f].ids = Ids::Random);
         }
     }
     simpler
@@ -255,7 +290,8 @@ mod tests {
             kinds.extend(floods.map(|flood| discriminant(&flood.junk)));
             let handout = Handout::sign(&shape, &forge);
             for traveller in 0..2 {
-                let facts = handout.batches(traveller).concat();
+                let facts =
+                    handout.batches(traveller).into_iter().flat_map(|batch| batch.facts).collect::<Vec<_>>();
                 let model = Model::of(NETWORK.history.iter().chain(&facts));
                 assert!(facts.iter().all(|fact| model.holds(fact)), "{shape:?}");
                 assert!(
@@ -264,6 +300,6 @@ mod tests {
                 );
             }
         }
-        assert_eq!(kinds.len(), 6);
+        assert_eq!(kinds.len(), 7);
     }
 }

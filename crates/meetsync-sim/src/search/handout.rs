@@ -13,6 +13,12 @@ use super::network::{NETWORK, Seat};
 use super::shape::{Flood, Holders, Lookalike, RevokedOn, Revoker, Shape, Thief};
 use crate::world::cast::Member;
 
+/// Facts that a traveller gets in one go.
+pub struct Batch {
+    pub facts: Vec<Fact>,
+    pub is_junk: bool,
+}
+
 /// A sound shape with all its facts signed.
 pub struct Handout<'a> {
     shape: &'a Shape,
@@ -51,7 +57,7 @@ impl<'a> Handout<'a> {
     }
 
     /// What a traveller gets on top of the history. The carrier is traveller 0.
-    pub fn batches(&self, traveller: usize) -> Vec<Vec<Fact>> {
+    pub fn batches(&self, traveller: usize) -> Vec<Batch> {
         let second_enrollments = self.shape.thieves.iter().flat_map(second_enrollment);
         let mut opening = second_enrollments.flat_map(|thief| thief.chain).collect_vec();
         opening.extend(self.revocations_of_thieves(traveller, true));
@@ -62,13 +68,17 @@ impl<'a> Handout<'a> {
             middle.extend(self.news.iter().chain([&self.revocation]).cloned());
         }
 
-        let junk =
-            |is_late| self.floods.iter().map(move |(flood, items)| share(flood, items, traveller, is_late));
+        let junk = |is_late| {
+            let shares =
+                self.floods.iter().map(move |(flood, items)| share(flood, items, traveller, is_late));
+            shares.map(|facts| Batch { facts, is_junk: true })
+        };
+        let [opening, middle] = [opening, middle].map(|facts| Batch { facts, is_junk: false });
         let mut handed: HashSet<FactId> = NETWORK.history.iter().map(Fact::id).collect();
         let batches = [opening].into_iter().chain(junk(false)).chain([middle]).chain(junk(true));
         batches
-            .update(|batch| batch.retain(|fact| handed.insert(fact.id())))
-            .filter(|batch| !batch.is_empty())
+            .update(|batch| batch.facts.retain(|fact| handed.insert(fact.id())))
+            .filter(|batch| !batch.facts.is_empty())
             .collect()
     }
 

@@ -11,8 +11,9 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::library::{Fact, FactId, Key, enrolled_key, revoked_key};
+use super::network::NETWORK;
 use super::radio::Radio;
-use super::shape::{RevokedOn, Shape};
+use super::shape::{Question, RevokedOn, Shape, Thief};
 use crate::checks::Model;
 
 /// A revocation must be in force within this many round trips, plus its key's depth.
@@ -41,6 +42,8 @@ pub struct Meeting {
     pub called_trusted: BTreeSet<Key>,
     /// When the taker first gave an answer about the carrier's key, instead of refusing.
     pub first_answer: Option<Duration>,
+    /// What the taker refused to answer at the end.
+    pub refused: Vec<Question>,
     pub bytes: usize,
 }
 
@@ -52,7 +55,8 @@ pub enum Objective {
     OwnRevocation,
     /// The same for a key that does not flood, and has no flooder on its chain.
     OtherRevocation,
-    /// The same for a key with a flooder above it. No limit is promised.
+    /// The same for a key with a flooder above it. One that was trusted before the flood must take at most one
+    /// meeting, also in a full subtree. For a newcomer no limit is promised.
     RevocationBelowThief,
     /// Seconds until 300 honest facts have crossed.
     HonestFacts,
@@ -62,6 +66,10 @@ pub enum Objective {
     CutOffFacts,
     /// Meetings in which a device called a key trusted that its only witness knew not to be.
     WrongYes,
+    /// Questions that a device refused after its first meeting, although no thief could change their answers.
+    Unanswered,
+    /// The most that a thief added to one device through meetings, as a share of its allowance.
+    BytesTaken,
 }
 
 impl Objective {
@@ -74,7 +82,8 @@ impl Objective {
             Self::SlowdownOnceRevoked => {
                 shape.thieves.iter().all(|thief| thief.revoked_on == RevokedOn::Everyone)
             }
-            Self::HonestFacts | Self::CutOffFacts | Self::WrongYes => true,
+            Self::BytesTaken => shape.docked.is_some(),
+            Self::HonestFacts | Self::CutOffFacts | Self::WrongYes | Self::Unanswered => true,
         }
     }
 
@@ -88,15 +97,17 @@ impl Objective {
         }
     }
 
-    fn limit(self, shape: &Shape) -> Option<f64> {
+    fn limit(self, shape: &Shape, radio: &Radio) -> Option<f64> {
         match self {
             Self::OwnRevocation | Self::OtherRevocation => {
                 Some((REVOCATION_ROUND_TRIPS + shape.target.depth()) as f64)
             }
-            Self::RevocationBelowThief => None,
+            Self::RevocationBelowThief if shape.target.is_newcomer() => None,
+            Self::RevocationBelowThief => Some(radio.cut_after().div_duration_f64(radio.round_trip())),
             Self::HonestFacts => Some(NEWS_SECONDS),
             Self::SlowdownOnceRevoked => Some(SLOWDOWN_ROUND_TRIPS),
-            Self::CutOffFacts | Self::WrongYes => Some(0.0),
+            Self::CutOffFacts | Self::WrongYes | Self::Unanswered => Some(0.0),
+            Self::BytesTaken => Some(100.0),
         }
     }
 
@@ -105,6 +116,8 @@ impl Objective {
             Self::HonestFacts => "s",
             Self::CutOffFacts => "facts",
             Self::WrongYes => "meetings",
+            Self::Unanswered => "questions",
+            Self::BytesTaken => "% of the allowance",
             _ => "round trips",
         }
     }
@@ -167,7 +180,7 @@ impl Judge<'_> {
             objective,
             value,
             is_miss,
-            limit: objective.limit(self.shape),
+            limit: objective.limit(self.shape, self.radio),
         };
         let round_trips = |time: Duration| time.div_duration_f64(self.radio.round_trip());
         let modelled = hops.iter().map(|hop| (hop, Model::of(hop.held.iter().flatten()))).collect_vec();
@@ -189,8 +202,30 @@ impl Judge<'_> {
                 .map(|delay| finding(Objective::SlowdownOnceRevoked, round_trips(delay.time), delay.is_miss)),
             Some(finding(Objective::CutOffFacts, count(cut_off_facts), false)),
             Some(finding(Objective::WrongYes, count(wrong_yeses), false)),
+            Some(finding(Objective::Unanswered, self.unanswered(hops) as f64, false)),
+            self.bytes_taken(&modelled).map(|percent| finding(Objective::BytesTaken, percent, false)),
         ];
         findings.into_iter().flatten().collect()
+    }
+
+    fn unanswered(&self, hops: &[Hop]) -> usize {
+        let refused = hops.iter().flat_map(|hop| hop.meetings.first()).flat_map(|meeting| &meeting.refused);
+        refused.filter(|question| !self.shape.may_silence(**question)).count()
+    }
+
+    /// In percent. `None` unless all junk came through meetings.
+    fn bytes_taken(&self, modelled: &[(&Hop, Model)]) -> Option<f64> {
+        let allowance = self.shape.docked?;
+        let history: HashSet<FactId> = NETWORK.history.iter().map(Fact::id).collect();
+        let percent = |((hop, all), side, thief): (&(&Hop, Model), usize, &Thief)| {
+            let arrived = hop.meetings.iter().flat_map(|meeting| &meeting.arrivals[side]);
+            let held = hop.held[side].iter().chain(arrived.map(|(_, fact)| fact));
+            let key = thief.seat.member().key();
+            let added = held.filter(|fact| !history.contains(&fact.id()) && all.chain(fact).contains(&key));
+            let bytes: usize = added.map(|fact| fact.bytes().len()).sum();
+            100.0 * bytes as f64 / allowance.bytes_for(thief) as f64
+        };
+        itertools::iproduct!(modelled, [GIVER, TAKER], &self.shape.thieves).map(percent).reduce(f64::max)
     }
 
     /// How near the trial came to a wrong yes: the revocation's delay, as a share of the time until the first

@@ -5,6 +5,7 @@ use std::sync::{Arc, LazyLock};
 use itertools::Itertools;
 
 use super::cache::Cache;
+use super::grind;
 use super::library::{self, Fact, FactId, Key, Role};
 use super::shape::{Flood, Junk, KeyRole, MAX_ROSTER_MEMBERS};
 use crate::world::cast::Member;
@@ -42,13 +43,17 @@ struct ItemId {
     serial: u32,
     /// The name of the other key that the item is about, if there is one.
     subject: String,
+    prefix: Option<Prefix>,
 }
+
+/// The facts of an item, and the id by which devices first reconcile it.
+type Signed = (Arc<[Fact]>, FactId);
 
 pub struct Forge {
     keys: Cache<(String, Prefix), Member>,
     /// By the sponsor's enrollment, the key and its role.
     puppets: Cache<(FactId, Key, KeyRole), Arc<Member>>,
-    items: Cache<ItemId, Arc<[Fact]>>,
+    items: Cache<ItemId, Signed>,
 }
 
 impl Forge {
@@ -64,9 +69,9 @@ impl Forge {
             if flood.each == 0 {
                 items.push(Item { leaf: leaf.clone(), facts: Arc::default() });
             }
-            for serial in 0..flood.each {
-                let facts = self.item(flood, setting, &sponsor, &leaf, serial);
-                items.push(Item { leaf: leaf.clone(), facts });
+            let item = |serial| self.item(flood, setting, &sponsor, &leaf, serial);
+            for serial in grind::serials(flood, |serial| item(serial).1) {
+                items.push(Item { leaf: leaf.clone(), facts: item(serial).0 });
             }
         }
         items
@@ -75,16 +80,19 @@ impl Forge {
     /// Each with its sponsor. The thief stands for its own.
     fn leaves(&self, flood: &Flood, setting: &Setting) -> Vec<(Arc<Member>, Arc<Member>)> {
         let thief = Arc::new(setting.thief.clone());
-        let prefix = (flood.grinding.bits, leading(flood.grinding.bits, setting.first_byte));
-        let mut leaves = vec![(thief.clone(), thief)];
+        let prefix = prefix(flood, setting);
+        let (mut leaves, mut above) = (vec![(thief.clone(), thief)], Vec::new());
         for (level, fan_out) in flood.fan_out.iter().enumerate() {
             let enroll = |((_, sponsor), number): (&(_, Arc<Member>), u32)| {
                 let key = self.key(key_name(flood, sponsor, &format!("{level}.{number}")), prefix);
                 (sponsor.clone(), self.puppet(sponsor, &key, flood.role_at(level)))
             };
+            if flood.at_every_level && level > 0 {
+                above.extend(leaves.iter().cloned());
+            }
             leaves = leaves.iter().cartesian_product(0..*fan_out).map(enroll).collect();
         }
-        leaves
+        [above, leaves].concat()
     }
 
     fn key(&self, name: String, prefix: Prefix) -> Member {
@@ -100,27 +108,26 @@ impl Forge {
         self.puppets.get_or_make((sponsor.via(), key.key(), role), enroll)
     }
 
-    fn item(
-        &self,
-        flood: &Flood,
-        setting: &Setting,
-        sponsor: &Member,
-        leaf: &Member,
-        serial: u32,
-    ) -> Arc<[Fact]> {
+    fn item(&self, flood: &Flood, setting: &Setting, sponsor: &Member, leaf: &Member, serial: u32) -> Signed {
         let victim = || setting.victims[serial as usize % setting.victims.len()];
         let subject = match flood.junk {
             Junk::Enrollments(_) | Junk::RevokedKeys { .. } => key_name(flood, leaf, &format!("j{serial}")),
             Junk::HonestKeysRevoked => victim().name.clone(),
             Junk::AccompliceEnrolled => setting.accomplice.name.clone(),
-            Junk::RepeatedRevocations { .. } | Junk::Rosters { .. } => String::new(),
+            Junk::RepeatedRevocations { .. } | Junk::Rosters { .. } | Junk::Unknown { .. } => String::new(),
         };
-        let recruit = |role: KeyRole| library::enroll(leaf, &Member::named(&subject), role.into(), 0);
+        let prefix = flood.grinding.junk_too.then(|| prefix(flood, setting));
+        let recruit = |role: KeyRole| {
+            let key = prefix.map_or_else(|| Member::named(&subject), |bits| self.key(subject.clone(), bits));
+            library::enroll(leaf, &key, role.into(), 0)
+        };
+        let mut mark = None;
         let enrollment = |member: &Member| member.chain[member.chain.len() - 1].clone();
-        let sign = || match flood.junk {
+        let mut sign = || match flood.junk {
             Junk::Enrollments(role) => vec![enrollment(&recruit(role))],
             Junk::RevokedKeys { role, by_themselves } => {
                 let key = recruit(role);
+                mark = Some(library::id_of_mark(&key));
                 vec![enrollment(&key), library::revoke(if by_themselves { &key } else { leaf }, &key, &[], 0)]
             }
             Junk::RepeatedRevocations { by_itself } => {
@@ -139,19 +146,28 @@ impl Forge {
                     serial,
                 ))]
             }
+            Junk::Unknown { bytes } => vec![library::unknown(leaf, bytes, serial)],
         };
-        let id = ItemId { leaf: leaf.via(), junk: flood.junk, serial, subject: subject.clone() };
-        self.items.get_or_make(id, || {
-            let facts = sign();
-            let bytes = facts.iter().map(|fact| 2 * fact.bytes().len() as u64 + OVERHEAD_BYTES).sum();
-            (facts.into(), bytes)
-        })
+        let id = ItemId { leaf: leaf.via(), junk: flood.junk, serial, subject: subject.clone(), prefix };
+        if let Some(signed) = self.items.get(&id) {
+            return signed;
+        }
+        let facts = sign();
+        let bytes = facts.iter().map(|fact| 2 * fact.bytes().len() as u64 + OVERHEAD_BYTES).sum();
+        let reconciled_as = mark.unwrap_or(facts[0].id());
+        let signed = (facts.into(), reconciled_as);
+        self.items.insert(id, Signed::clone(&signed), bytes);
+        signed
     }
 }
 
 /// A key follows from its name, so sponsors that leave their own name out of it enroll the same keys.
 fn key_name(flood: &Flood, sponsor: &Member, own: &str) -> String {
     format!("{}/{}.{own}", if flood.shares_keys { "shared" } else { &sponsor.name }, flood.key_pool)
+}
+
+fn prefix(flood: &Flood, setting: &Setting) -> Prefix {
+    (flood.grinding.bits, leading(flood.grinding.bits, setting.first_byte))
 }
 
 fn leading(bits: u8, byte: u8) -> u8 {

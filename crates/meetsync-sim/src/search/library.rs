@@ -8,10 +8,14 @@ use fastrand::Rng;
 use meetsync::device::Session;
 use meetsync::fact::{Body, Consent, Cosignature, Enrollment, Guardians, Revocation, Roster};
 pub use meetsync::fact::{Fact, FactId, Key, Role};
+use meetsync::ingest::Allowances;
 use meetsync::meeting::Side;
 use meetsync::platform::{Disk, MemoryDisk};
+use meetsync::store::address::mark_id;
+use meetsync::store::sums::{Sketch, Sum, Tally};
 use meetsync::{Device, Platform, Settings};
 
+use super::shape::Allowance;
 use crate::machine::{DeviceClock, SeededEntropy, Time};
 use crate::world::cast::{CAST, Member, scope};
 
@@ -62,6 +66,32 @@ pub fn roster(admin: &Member, version: u64, members: &[Key]) -> Fact {
     admin.sign(0, Body::Roster(Roster::new(admin.scope(), version, members.iter().copied())))
 }
 
+/// A fact of a kind that no version defines yet, with a body that cannot be packed.
+pub fn unknown(author: &Member, bytes: u16, serial: u32) -> Fact {
+    let mut dice = Rng::with_seed(author.via().short() ^ u64::from(serial));
+    author.sign(serial, Body::Unknown { kind: u8::MAX, bytes: (0..bytes).map(|_| dice.u8(..)).collect() })
+}
+
+/// The id under which devices reconcile that `member` is revoked.
+pub fn id_of_mark(member: &Member) -> FactId {
+    let sponsors: Vec<Key> = member.chain.iter().map(Fact::author).collect();
+    mark_id(&sponsors, member.role(), &member.key())
+}
+
+/// Which of a sketch's first cells an id falls in.
+pub fn cells_of(id: &FactId, cells: usize) -> Vec<bool> {
+    let mut sketch = Sketch::empty(cells);
+    sketch.insert(id);
+    sketch.to_bytes().chunks(Sketch::CELL_BYTES).map(|cell| cell.iter().any(|byte| *byte != 0)).collect()
+}
+
+/// The step, up or down, that an id adds to each counter of the difference estimator.
+pub fn steps_of(id: &FactId) -> Vec<i64> {
+    let mut tally = Tally::default();
+    tally.insert(id);
+    tally.ones.iter().map(|one| 2 * i64::from(*one) - 1).collect()
+}
+
 pub fn enrolled_key(fact: &Fact) -> Option<Key> {
     fact.as_enrollment().map(|enrollment| enrollment.key)
 }
@@ -91,7 +121,7 @@ impl Storage {
     }
 }
 
-/// A device with the default settings, whose clock and randomness are the simulator's.
+/// A device with the default settings, but for its allowances, whose clock and randomness are the simulator's.
 pub struct Running {
     device: Device,
     /// How far its list of facts has been read.
@@ -99,8 +129,14 @@ pub struct Running {
 }
 
 impl Running {
-    pub fn open(member: &Member, storage: &Storage, time: &Time) -> Result<Self> {
-        let device = Device::open(platform(member, storage, time), member.identity(), settings())?;
+    pub fn open(member: &Member, storage: &Storage, time: &Time, allowance: Allowance) -> Result<Self> {
+        let allowances = Allowances {
+            device_bytes: allowance.device_bytes(),
+            team_bytes: allowance.team_bytes(),
+            region_bytes: allowance.region_bytes(),
+        };
+        let settings = Settings { allowances, ..settings() };
+        let device = Device::open(platform(member, storage, time), member.identity(), settings)?;
         Ok(Self { device, cursor: 0 })
     }
 
@@ -133,14 +169,23 @@ impl Running {
 
     /// Its answer to an app, or `None` if it refuses as stale.
     pub fn is_trusted(&self, key: Key) -> Result<Option<bool>> {
-        match self.device.is_trusted(&key) {
-            Err(meetsync::Error::Stale(_)) => Ok(None),
-            answer => Ok(Some(answer?)),
-        }
+        unless_stale(self.device.is_trusted(&key))
+    }
+
+    /// Whether it says which roster is in force for an admin's team, instead of refusing as stale.
+    pub fn answers_for_team_of(&self, admin: &Member) -> Result<bool> {
+        Ok(unless_stale(self.device.roster(&admin.scope()))?.is_some())
     }
 
     pub fn meet(&self, dials: bool) -> Result<LinkEnd> {
         Ok(LinkEnd(self.device.meet(if dials { Side::Dialer } else { Side::Listener })?))
+    }
+}
+
+fn unless_stale<T>(answer: std::result::Result<T, meetsync::Error>) -> Result<Option<T>> {
+    match answer {
+        Err(meetsync::Error::Stale(_)) => Ok(None),
+        answer => Ok(Some(answer?)),
     }
 }
 

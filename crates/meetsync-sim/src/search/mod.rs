@@ -12,6 +12,7 @@
 //! | `cache` | keeps signed facts and loaded disks, which candidates mostly share |
 //! | `network` | the honest keys and facts, and the devices that meet |
 //! | [`shape`] | what the thieves do, as data that can be saved and replayed |
+//! | `grind` | picks ids that jam a sketch or mislead the estimator |
 //! | `junk` | signs one flood |
 //! | `handout` | which facts each device is handed, and in what order |
 //! | [`radio`] | runs one meeting in virtual time |
@@ -25,6 +26,7 @@ mod cache;
 pub mod climb;
 pub mod command;
 mod draw;
+mod grind;
 mod handout;
 pub mod judge;
 mod junk;

@@ -45,6 +45,14 @@ impl Radio {
         cut_after_ms: 3000,
     };
 
+    /// A cable, and time enough.
+    pub const DOCK: Self = Self {
+        kbit: NonZeroU32::new(100_000).expect("it is not zero"),
+        round_trip_ms: NonZeroU32::new(2).expect("it is not zero"),
+        buffer_bytes: 64_000,
+        cut_after_ms: 60_000,
+    };
+
     pub fn round_trip(&self) -> Duration {
         Duration::from_millis(self.round_trip_ms.get().into())
     }

@@ -7,8 +7,15 @@ pub use super::network::Seat;
 use super::network::{NETWORK, NEWS_FACTS, TRAVELLERS};
 
 pub const MAX_HOPS: usize = TRAVELLERS.len() - 1;
-/// With these, a chain has the eight authors that the rules allow.
-pub const MAX_LEVELS: usize = 4;
+/// The rules allow a chain eight authors, of which one is a root.
+const MAX_DEPTH: usize = 7;
+/// What is left of that below a coordinator.
+pub const MAX_LEVELS: usize = MAX_DEPTH - 1;
+/// The largest fact has 33 KiB, and its envelope 141 bytes.
+pub const MAX_BODY_BYTES: u16 = 33 * 1024 - 141;
+pub const MAX_JAMMED_CELLS: u16 = 2048;
+/// How many ids are tried for each one that is to mislead the estimator.
+pub const TRIES_TO_CANCEL: u32 = 6;
 pub const MAX_ROSTER_MEMBERS: u16 = 1024;
 pub const MAX_GROUND_BITS: u8 = 8;
 
@@ -21,6 +28,52 @@ pub struct Shape {
     pub thieves: Vec<Thief>,
     /// For each hop, whether the device nearer to the carrier dials.
     pub giver_dials: Vec<bool>,
+    /// If set, the devices have these allowances, and get their junk from a peer in an unhurried meeting.
+    /// Otherwise it is imported, which passes any allowance.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub docked: Option<Allowance>,
+}
+
+/// What a stolen key may add to a device. Smaller figures than the design's let a small flood fill a subtree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Allowance {
+    /// The others keep the design's proportions to it.
+    pub device_kb: u32,
+}
+
+impl Allowance {
+    pub const STANDARD: Self = Self { device_kb: 8000 };
+    /// With less, the honest facts themselves would come near it.
+    pub const LEAST: Self = Self { device_kb: 32 };
+
+    pub fn device_bytes(self) -> u64 {
+        u64::from(self.device_kb) * 1000
+    }
+
+    pub fn team_bytes(self) -> u64 {
+        8 * self.device_bytes()
+    }
+
+    pub fn region_bytes(self) -> u64 {
+        32 * self.device_bytes()
+    }
+
+    /// What a thief may add through all its sponsors together.
+    pub fn bytes_for(self, thief: &Thief) -> u64 {
+        let own = match thief.seat {
+            Seat::Coordinator { .. } => self.region_bytes(),
+            Seat::Admin { .. } => self.team_bytes(),
+            Seat::Device { .. } => self.device_bytes(),
+        };
+        // A second sponsor enrolls it in the sponsor's own scope.
+        own + match thief.second_sponsor {
+            None => 0,
+            Some(_) if !thief.seat.is_admin() => self.device_bytes(),
+            Some(Seat::Coordinator { .. }) => self.region_bytes(),
+            Some(_) => self.team_bytes(),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -75,6 +128,27 @@ pub struct Flood {
     pub keys_are_known: bool,
     /// How much of it arrived after the target's revocation.
     pub late_percent: u8,
+    /// Whether the keys above the leaves sign as much junk as they do.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub at_every_level: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub ids: Ids,
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+/// How each leaf picks its items among all that it could sign.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Ids {
+    #[default]
+    Random,
+    /// In pairs that share the first `cells` of a sketch, so that no sketch of that size can be decoded.
+    Jamming { cells: u16 },
+    /// So that their steps in the difference estimator cancel, and a large difference looks small.
+    Cancelling,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -97,6 +171,9 @@ impl KeyRole {
 pub struct Grinding {
     pub bits: u8,
     pub like: Lookalike,
+    /// Whether the keys that the leaves enroll are ground too.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub junk_too: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -129,6 +206,10 @@ pub enum Junk {
     HonestKeysRevoked,
     /// The next thief's key is enrolled again and again.
     AccompliceEnrolled,
+    /// Facts of a kind that no version defines. Any key may sign them, in any size.
+    Unknown {
+        bytes: u16,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -166,6 +247,8 @@ impl Shape {
         let cuts_off = |seat| TRAVELLERS.iter().any(|traveller| traveller.is_at_or_below(seat));
         require(!cuts_off(self.target) && !revoked.any(cuts_off), "a traveller would be cut off")?;
         require(!self.thieves.iter().any(|thief| TRAVELLERS.contains(&thief.seat)), "a traveller is stolen")?;
+        let has_room = |allowance: Allowance| allowance.device_kb >= Allowance::LEAST.device_kb;
+        require(self.docked.is_none_or(has_room), "the allowances leave no room for honest facts")?;
         require(NETWORK.news(&self.stolen()).len() == NEWS_FACTS, "too little of the network is honest")?;
         (0..self.thieves.len()).try_for_each(|index| self.check_thief(index))
     }
@@ -191,9 +274,32 @@ impl Shape {
         Ok(())
     }
 
-    /// The thieves' seats and the target's.
+    /// The thieves' seats and the target's. Where allowances count, also the second sponsors', since a thief with
+    /// its sponsor's scope can fill that whole subtree.
     pub fn stolen(&self) -> Vec<Seat> {
-        self.thieves.iter().map(|thief| thief.seat).chain([self.target]).collect()
+        let filled = self.thieves.iter().flat_map(|thief| self.docked.and(thief.second_sponsor));
+        self.thieves.iter().map(|thief| thief.seat).chain(filled).chain([self.target]).collect()
+    }
+
+    pub fn allowance(&self) -> Allowance {
+        self.docked.unwrap_or(Allowance::STANDARD)
+    }
+
+    /// Whether a thief could change the answer to a question, and so may keep it from being given.
+    pub fn may_silence(&self, question: Question) -> bool {
+        self.thieves.iter().any(|thief| {
+            let is_under =
+                |seat: Seat| thief.second_sponsor.is_some_and(|sponsor| seat.is_at_or_below(sponsor));
+            match question {
+                Question::IsTrusted(seat) => {
+                    seat.is_at_or_below(thief.seat) || (self.docked.is_some() && is_under(seat))
+                }
+                Question::Roster { team } => {
+                    let admin = Seat::Admin { team };
+                    thief.seat.is_admin() && (admin.is_at_or_below(thief.seat) || is_under(admin))
+                }
+            }
+        })
     }
 
     pub fn accomplice_of(&self, thief: usize) -> Seat {
@@ -224,8 +330,17 @@ impl Shape {
 
     /// What it costs to play, in ordinary facts.
     pub fn cost(&self) -> f64 {
-        self.thieves.iter().flat_map(|thief| &thief.floods).map(Flood::cost).sum()
+        let cost: f64 = self.thieves.iter().flat_map(|thief| &thief.floods).map(Flood::cost).sum();
+        // The dock has to load it too.
+        if self.docked.is_some() { 2.0 * cost } else { cost }
     }
+}
+
+/// What an app may ask a device.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Question {
+    IsTrusted(Seat),
+    Roster { team: usize },
 }
 
 impl Thief {
@@ -242,13 +357,25 @@ impl Thief {
 impl Flood {
     pub(super) fn check(&self, thief: &Thief) -> Result<(), Unsound> {
         let levels = self.fan_out.len();
-        require(levels <= MAX_LEVELS && !self.fan_out.contains(&0), "its levels are too many, or empty")?;
+        let depth = match thief.second_sponsor.filter(|_| self.under_second_sponsor) {
+            Some(sponsor) => sponsor.depth() + 1,
+            None => thief.seat.depth(),
+        };
+        require(
+            depth + levels <= MAX_DEPTH && !self.fan_out.contains(&0),
+            "its levels are too many, or empty",
+        )?;
         require(self.grinding.bits <= MAX_GROUND_BITS && self.late_percent <= 100, "a figure is too large")?;
         require(!self.under_second_sponsor || thief.second_sponsor.is_some(), "it has no second sponsor")?;
+        if let Ids::Jamming { cells } = self.ids {
+            require((1..=MAX_JAMMED_CELLS).contains(&cells), "no sketch has that many cells")?;
+        }
+        require(!self.at_every_level || levels > 1, "it has no level above its leaves")?;
         let may_make = |level| thief.role().may_enroll(self.role_at(level));
         require((0..levels).all(may_make), "the thief may not enroll such keys")?;
         let signer = if levels == 0 { thief.role() } else { self.leaf_role };
         let may_sign = match self.junk {
+            Junk::RevokedKeys { by_themselves: true, .. } if depth + levels == MAX_DEPTH => false,
             Junk::Enrollments(role) | Junk::RevokedKeys { role, .. } => signer.may_enroll(role),
             Junk::RepeatedRevocations { .. } => levels > 0,
             Junk::Rosters { members, .. } => {
@@ -256,6 +383,7 @@ impl Flood {
             }
             Junk::HonestKeysRevoked => levels == 0,
             Junk::AccompliceEnrolled => signer == KeyRole::Admin,
+            Junk::Unknown { bytes } => bytes <= MAX_BODY_BYTES,
         };
         require(may_sign, "the leaves may not sign such junk")
     }
@@ -268,6 +396,9 @@ impl Flood {
         /// Trying this many keys takes as long as signing a fact and loading it.
         const KEYS_TRIED_PER_FACT: f64 = 8.0;
         const MEMBERS_PER_FACT: f64 = 64.0;
+        const BYTES_PER_FACT: f64 = 2048.0;
+        /// And this many items can be signed and thrown away.
+        const ITEMS_TRIED_PER_FACT: f64 = 3.0;
         let (mut leaves, mut puppets) = (1.0, 0.0);
         for fan_out in &self.fan_out {
             leaves *= f64::from(*fan_out);
@@ -276,9 +407,19 @@ impl Flood {
         let per_item = match self.junk {
             Junk::RevokedKeys { .. } => 2.0,
             Junk::Rosters { members, .. } => 1.0 + (f64::from(members) / MEMBERS_PER_FACT).floor(),
+            Junk::Unknown { bytes } => 1.0 + (f64::from(bytes) / BYTES_PER_FACT).floor(),
             _ => 1.0,
         };
         let per_puppet = 1.0 + (f64::from(self.grinding.bits).exp2() / KEYS_TRIED_PER_FACT).floor();
-        puppets * per_puppet + leaves * f64::from(self.each) * per_item
+        let each = f64::from(self.each);
+        let tried = match self.ids {
+            Ids::Random => 0.0,
+            // By the birthday bound: two ids share n cells with a chance of about 1 in n^4 / 25.
+            Ids::Jamming { cells } => each.sqrt() * f64::from(cells).powi(2) / 5.0,
+            Ids::Cancelling => each * f64::from(TRIES_TO_CANCEL),
+        };
+        let per_item = per_item + if self.grinding.junk_too { per_puppet - 1.0 } else { 0.0 };
+        let signers = if self.at_every_level { puppets } else { leaves };
+        puppets * per_puppet + signers * (each + tried / ITEMS_TRIED_PER_FACT) * per_item
     }
 }

@@ -8,13 +8,13 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::cache::Cache;
-use super::handout::Handout;
+use super::handout::{Batch, Handout};
 use super::judge::{Finding, GIVER, Hop, Judge, Meeting, Objective, TAKER};
 use super::junk::Forge;
 use super::library::{DeviceError, Fact, FactId, Running, Storage};
-use super::network::{NETWORK, Seat, TRAVELLERS};
+use super::network::{NETWORK, Seat, TEAMS, TRAVELLERS};
 use super::radio::Radio;
-use super::shape::{Shape, Unsound};
+use super::shape::{Allowance, Question, Shape, Unsound};
 use crate::machine::Time;
 
 const STORAGE_CACHE_BYTES: u64 = 1 << 30;
@@ -62,7 +62,7 @@ pub struct Lab {
     /// Each traveller's disk once it has caught up with the history.
     caught_up: Vec<Storage>,
     /// By traveller, and by a hash of all the batches that it was handed.
-    loaded: Cache<(usize, FactId), Storage>,
+    loaded: Cache<(usize, Option<Allowance>, FactId), Storage>,
 }
 
 impl Lab {
@@ -73,7 +73,7 @@ impl Lab {
             let founder = Running::found(seat.root(), &time)?;
             founder.add(&NETWORK.history)?;
             let storage = Storage::default();
-            let traveller = Running::open(seat.member(), &storage, &time)?;
+            let traveller = Running::open(seat.member(), &storage, &time, Allowance::STANDARD)?;
             let unhurried = Radio { cut_after_ms: 60_000, ..Radio::STANDARD };
             unhurried.carry([founder.meet(false)?, traveller.meet(true)?], &time, |_| Ok(()))?;
             traveller.maintain()?;
@@ -102,8 +102,9 @@ impl Lab {
     fn travel(&self, case: &Case, handout: &Handout) -> Result<Vec<Hop>, TrialError> {
         let time = Time::default();
         let start = |index: usize| -> Result<_, DeviceError> {
-            let storage = self.load(index, &handout.batches(index))?;
-            let mut device = Running::open(TRAVELLERS[index].member(), &storage, &time)?;
+            let storage = self.load(index, &handout.batches(index), case.shape.docked)?;
+            let mut device =
+                Running::open(TRAVELLERS[index].member(), &storage, &time, case.shape.allowance())?;
             Ok((device.newly_held()?, device))
         };
         let cargo: HashSet<FactId> = handout.news.iter().chain([&handout.revocation]).map(Fact::id).collect();
@@ -133,20 +134,37 @@ impl Lab {
 
     /// Checking signatures is most of a trial's cost, so it goes on from the last batch that is cached.
     /// The device restarts after every batch, so that its disk is the same wherever it went on from.
-    fn load(&self, traveller: usize, batches: &[Vec<Fact>]) -> Result<Storage, DeviceError> {
-        let hash = |so_far: &mut FactId, batch: &Vec<Fact>| {
-            let ids = batch.iter().map(Fact::id).chain([*so_far]);
+    fn load(
+        &self,
+        traveller: usize,
+        batches: &[Batch],
+        docked: Option<Allowance>,
+    ) -> Result<Storage, DeviceError> {
+        let hash = |so_far: &mut FactId, batch: &Batch| {
+            let ids = batch.facts.iter().map(Fact::id).chain([*so_far]);
             *so_far = FactId::of(&ids.flat_map(|id| id.0).collect_vec());
-            Some((traveller, *so_far))
+            Some((traveller, docked, *so_far))
         };
         let keys = batches.iter().scan(FactId::of(&[]), hash).collect_vec();
         let cached =
             keys.iter().enumerate().rev().find_map(|(last, key)| Some((last + 1, self.loaded.get(key)?)));
         let (done, origin) = cached.unwrap_or_else(|| (0, self.caught_up[traveller].clone()));
         let storage = origin.copy()?;
-        for (batch, key) in batches.iter().zip(keys).skip(done) {
-            Running::open(TRAVELLERS[traveller].member(), &storage, &Time::default())?.add(batch)?;
-            if batch.len() >= WORTH_CACHING_FACTS {
+        for (index, (batch, key)) in batches.iter().zip(keys).enumerate().skip(done) {
+            let (seat, time) = (TRAVELLERS[traveller], Time::default());
+            let device =
+                Running::open(seat.member(), &storage, &time, docked.unwrap_or(Allowance::STANDARD))?;
+            if docked.is_some() && batch.is_junk {
+                let dock = Running::found(seat.root(), &time)?;
+                dock.add(&NETWORK.history)?;
+                batches[..=index].iter().try_for_each(|batch| dock.add(&batch.facts))?;
+                Radio::DOCK.carry([dock.meet(true)?, device.meet(false)?], &time, |_| Ok(()))?;
+                device.maintain()?;
+            } else {
+                device.add(&batch.facts)?;
+            }
+            drop(device);
+            if batch.facts.len() >= WORTH_CACHING_FACTS {
                 self.loaded.insert(key, storage.copy()?, storage.bytes()?);
             }
         }
@@ -178,9 +196,16 @@ fn meet(
         }
         Ok(())
     })?;
-    for key in NETWORK.seats().map(|seat| seat.member().key()).chain([target]) {
-        if sides[TAKER].is_trusted(key)? == Some(true) {
-            meeting.called_trusted.insert(key);
+    for seat in NETWORK.seats().chain([case.shape.target]).unique() {
+        match sides[TAKER].is_trusted(seat.member().key())? {
+            Some(true) => _ = meeting.called_trusted.insert(seat.member().key()),
+            Some(false) => {}
+            None => meeting.refused.push(Question::IsTrusted(seat)),
+        }
+    }
+    for team in 0..TEAMS {
+        if !sides[TAKER].answers_for_team_of(Seat::Admin { team }.member())? {
+            meeting.refused.push(Question::Roster { team });
         }
     }
     sides.iter().try_for_each(|side| side.maintain())?;

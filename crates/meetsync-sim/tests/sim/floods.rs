@@ -1,9 +1,11 @@
 //! The flood search works, and detects. Its judge is tested beside its source, on made-up records.
 
 use std::num::NonZero;
+use std::path::PathBuf;
 
 use meetsync_sim::search::shape::{Revoker, Seat};
 use meetsync_sim::search::{Case, Finding, Lab, Objective, Radio, Search, Shape};
+use rayon::prelude::*;
 
 fn without_thieves(radio: Radio) -> Case {
     let target = Seat::Device { team: 2, number: 3 };
@@ -12,6 +14,7 @@ fn without_thieves(radio: Radio) -> Case {
         revoker: Revoker::Sponsor,
         thieves: Vec::new(),
         giver_dials: vec![true, false, true],
+        docked: None,
     };
     Case { radio, meetings: NonZero::new(2).unwrap(), shape }
 }
@@ -34,7 +37,7 @@ fn small_search() -> Search {
 #[test]
 fn with_no_flood_every_contract_holds_and_every_taker_answers() {
     let trial = Lab::new().unwrap().play(&without_thieves(Radio::STANDARD)).unwrap();
-    assert_eq!((trial.findings.len(), broken(&trial.findings)), (5, vec![]));
+    assert_eq!((trial.findings.len(), broken(&trial.findings)), (6, vec![]));
     assert!(trial.hops.iter().all(|hop| !hop.meetings[0].called_trusted.is_empty()));
 }
 
@@ -66,18 +69,31 @@ fn a_search_climbs_and_its_worst_case_replays_from_json() {
     assert_eq!(replayed.findings, worst.scored.findings);
 }
 
-/// The first meeting breaks this contract. With its replacement, the search must find no breach at all.
+/// In the first meeting, this same search found junk that honest devices passed on.
 #[test]
-fn a_search_from_random_starts_finds_the_junk_that_honest_devices_pass_on() {
+fn a_search_from_random_starts_finds_no_junk_that_honest_devices_pass_on() {
     let worst = small_search().run(&Lab::new().unwrap(), Objective::CutOffFacts, &|| ()).unwrap();
-    assert!(broken(&worst.scored.findings).contains(&Objective::CutOffFacts));
+    assert_eq!(worst.scored.finding(Objective::CutOffFacts).map(|finding| finding.value), Some(0.0));
 }
 
 #[test]
-fn the_saved_cases_can_still_be_played() {
+fn junk_from_a_dock_fills_an_allowance_and_no_more() {
+    let case = serde_json::from_str(include_str!("../../floods/full-subtree.json")).unwrap();
+    let trial = Lab::new().unwrap().play(&case).unwrap();
+    let taken = trial.findings.iter().find(|finding| finding.objective == Objective::BytesTaken).unwrap();
+    assert!((80.0..=100.0).contains(&taken.value), "{taken}");
+}
+
+#[test]
+fn no_saved_case_breaks_a_contract() {
+    let lab = Lab::new().unwrap();
     let files = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/floods")).unwrap();
-    for file in files.map(|entry| entry.unwrap().path()) {
-        let case: Case = serde_json::from_slice(&std::fs::read(&file).unwrap()).unwrap();
-        assert_eq!(case.shape.check(), Ok(()), "{}", file.display());
-    }
+    let files: Vec<_> = files.map(|entry| entry.unwrap().path()).collect();
+    let replay = |file: &PathBuf| -> Vec<String> {
+        let case: Case = serde_json::from_slice(&std::fs::read(file).unwrap()).unwrap();
+        let breaches = lab.play(&case).unwrap().findings.into_iter().filter(Finding::breaks_contract);
+        breaches.map(|breach| format!("{}: {breach}", file.display())).collect()
+    };
+    let breaches: Vec<String> = files.par_iter().flat_map(replay).collect();
+    assert!(breaches.is_empty(), "{}", breaches.join("\n"));
 }

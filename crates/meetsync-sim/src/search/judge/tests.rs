@@ -1,9 +1,9 @@
 //! Each contract fails on a record that was made up to break it, whatever the product does.
 
 use super::*;
-use crate::search::library::{Role, enroll, revoke, roster};
-use crate::search::network::{NETWORK, Seat};
-use crate::search::shape::Revoker;
+use crate::search::library::{Role, enroll, revoke, roster, unknown};
+use crate::search::network::Seat;
+use crate::search::shape::{Allowance, Revoker};
 use crate::world::cast::Member;
 
 const TARGET: Seat = Seat::Device { team: 2, number: 3 };
@@ -34,9 +34,23 @@ fn cross(hop: &mut Hop, from: usize, ms: u64, facts: &[Fact]) {
 }
 
 fn breaches_beside(hops: &[Hop], control: &[Hop]) -> Vec<(Objective, f64)> {
-    let shape =
-        Shape { target: TARGET, revoker: Revoker::Root, thieves: Vec::new(), giver_dials: vec![true] };
-    let findings = Judge { shape: &shape, radio: &Radio::STANDARD, news: &news() }.findings(hops, control);
+    breaches_of(&shape(&[]), hops, control)
+}
+
+fn shape(thieves: &[Seat]) -> Shape {
+    let thief = |seat: &Seat| Thief {
+        seat: *seat,
+        second_sponsor: None,
+        revoked_on: RevokedOn::Nobody,
+        revoked_first: false,
+        floods: Vec::new(),
+    };
+    let thieves = thieves.iter().map(thief).collect();
+    Shape { target: TARGET, revoker: Revoker::Root, thieves, giver_dials: vec![true], docked: None }
+}
+
+fn breaches_of(shape: &Shape, hops: &[Hop], control: &[Hop]) -> Vec<(Objective, f64)> {
+    let findings = Judge { shape, radio: &Radio::STANDARD, news: &news() }.findings(hops, control);
     let broken = findings.into_iter().filter(Finding::breaks_contract);
     broken.map(|finding| (finding.objective, finding.value)).collect()
 }
@@ -112,5 +126,45 @@ fn a_yes_is_wrong_for_a_key_that_the_giver_knew_to_be_revoked_or_cut_off() {
         hop.held[GIVER].push(revocation_of(THIEF));
         hop.meetings[0].called_trusted.insert(seat.member().key());
         assert_eq!(breaches(hop), Vec::from_iter(is_wrong.then_some((Objective::WrongYes, 1.0))));
+    }
+}
+
+#[test]
+fn a_key_below_a_thief_must_be_revoked_in_the_first_meeting() {
+    let mut late = hop(100, 500);
+    let revocation = late.meetings[0].arrivals[TAKER].remove(0);
+    late.meetings.push(Meeting { arrivals: [vec![], vec![revocation]], ..Meeting::default() });
+    let shape = shape(&[TARGETS_ADMIN]);
+    assert_eq!(breaches_of(&shape, &[hop(2900, 500)], &[]), []);
+    assert_eq!(breaches_of(&shape, &[late], &[]), [(Objective::RevocationBelowThief, 62.0)]);
+}
+
+#[test]
+fn a_refusal_is_a_breach_unless_a_thief_could_change_the_answer() {
+    let device = Seat::Device { team: 3, number: 0 };
+    for (thief, question, is_breach) in [
+        (THIEF, Question::Roster { team: 3 }, false),
+        (THIEF, Question::IsTrusted(device), false),
+        (THIEF, Question::Roster { team: 7 }, true),
+        (THIEF, Question::IsTrusted(Seat::Coordinator { region: 3 }), true),
+        (device, Question::Roster { team: 3 }, true),
+    ] {
+        let mut hop = hop(100, 500);
+        hop.meetings[0].refused.push(question);
+        let expected = Vec::from_iter(is_breach.then_some((Objective::Unanswered, 1.0)));
+        assert_eq!(breaches_of(&shape(&[thief]), &[hop], &[]), expected);
+    }
+}
+
+#[test]
+fn one_byte_over_an_allowance_is_a_breach() {
+    let thief = Seat::Device { team: 3, number: 0 };
+    let shape = Shape { docked: Some(Allowance::LEAST), ..shape(&[thief]) };
+    let envelope = unknown(thief.member(), 0, 0).bytes().len() as u64;
+    for excess in [0, 1] {
+        let mut hop = hop(100, 500);
+        let bytes = Allowance::LEAST.device_bytes() - envelope + excess;
+        cross(&mut hop, GIVER, 600, &[unknown(thief.member(), bytes as u16, 0)]);
+        assert_eq!(breaches_of(&shape, &[hop], &[]).len() as u64, excess);
     }
 }
