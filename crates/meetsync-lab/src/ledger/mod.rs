@@ -219,6 +219,16 @@ impl Ledger {
         self.stamps[fact as usize]
     }
 
+    pub fn describe(&self, fact: FactRef) -> String {
+        let what = match self[fact].says {
+            Says::Charter => "the charter".into(),
+            Says::Enrollment(grant) => format!("the enrollment of {}", self.keys.name(grant.key)),
+            Says::Revocation { key, .. } => format!("the revocation of {}", self.keys.name(key)),
+            Says::Roster { team, .. } => format!("a roster of {}", &self[team]),
+        };
+        format!("{what} by {}", self.keys.name(self[fact].author))
+    }
+
     /// The sum of the facts' own sizes.
     pub fn bytes_of(&self, facts: &FactSet) -> u64 {
         facts.iter().map(|fact| u64::from(self.stamp(fact).size)).sum()

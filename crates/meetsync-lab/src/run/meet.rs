@@ -74,9 +74,10 @@ impl Stage<'_> {
             && !meeting.expect.iter().any(|&expected| record.outcome.meets(expected))
         {
             violations.push(format!(
-                "expected {}, but got {}",
+                "expected {}, but got {}: {}",
                 meeting.expect.iter().format(" or "),
-                record.outcome
+                record.outcome,
+                observation.describe_missing()
             ));
         }
         for (side, (node, watch)) in nodes.iter().zip(&mut watches).enumerate() {

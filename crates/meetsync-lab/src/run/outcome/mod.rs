@@ -139,6 +139,17 @@ impl<'a> Observation<'a> {
         }
     }
 
+    /// What each side still lacks, in words. A flood's facts are given as an example only if nothing else is missing.
+    pub fn describe_missing(&self) -> String {
+        let describe = |side: &Side| {
+            let lacks = &self.missing - &side.after;
+            let example = self.script.ledger.describe((&lacks - &self.flooded).min().or(lacks.min())?);
+            Some(format!("{} lacks {} facts, such as {example}", self.name(side), lacks.len()))
+        };
+        let lacks = self.sides.iter().filter_map(describe).reduce(|a, b| format!("{a}, and {b}"));
+        lacks.unwrap_or("neither lacks a fact".into())
+    }
+
     /// What a side may have agreed on with its peer. `None` if that cannot have been a witness.
     pub fn testimony(&self, side: usize) -> Option<Testimony> {
         let (side, peer) = (&self.sides[side], &self.sides[1 - side]);

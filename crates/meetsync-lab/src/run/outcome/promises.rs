@@ -11,9 +11,9 @@ impl Observation<'_> {
         let mut broken = Vec::new();
         if self.claim() == Some(Claim::Complete)
             && self.sides.iter().all(|side| side.was_read)
-            && let count @ 1.. = self.missing.len()
+            && !self.missing.is_empty()
         {
-            broken.push(format!("the dialer called it complete, but only one side holds {count} facts"));
+            broken.push(format!("the dialer called it complete, but {}", self.describe_missing()));
         }
         let [a, b] = &self.sides;
         for (side, peer) in [(a, b), (b, a)] {
