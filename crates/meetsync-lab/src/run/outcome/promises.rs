@@ -1,5 +1,7 @@
 //! What no meeting may do, whatever the scenario expects of it.
 
+use std::collections::HashMap;
+
 use meetsync::fact::Role;
 use meetsync::meeting::Outcome as Claim;
 
@@ -15,6 +17,10 @@ impl Observation<'_> {
         {
             broken.push(format!("the dialer called it complete, but {}", self.describe_missing()));
         }
+        if let Some(fact) = self.missing_outside_named_subtrees() {
+            let fact = self.script.ledger.describe(fact);
+            broken.push(format!("the dialer called it partial, but named no subtree that holds {fact}"));
+        }
         let [a, b] = &self.sides;
         for (side, peer) in [(a, b), (b, a)] {
             self.check_admission(side, peer, &mut broken);
@@ -24,6 +30,26 @@ impl Observation<'_> {
             }
         }
         broken
+    }
+
+    /// A fact that a meeting which was called partial left behind without saying so.
+    fn missing_outside_named_subtrees(&self) -> Option<FactRef> {
+        let ledger = &self.script.ledger;
+        let is_seen = self.sides.iter().all(|side| side.was_read && side.was_alone);
+        let claim = self.call.claim.as_ref().filter(|claim| claim.outcome == Claim::Partial && is_seen)?;
+        let mut looked_up = HashMap::new();
+        let mut is_named =
+            |key| *looked_up.entry(key).or_insert_with(|| claim.unsettled.contains(&ledger.keys.public(key)));
+        // An enrollment or a revocation also lies in the slots of its key, wherever those are.
+        self.missing.iter().find(|&fact| {
+            let key = match ledger[fact].says {
+                Says::Enrollment(grant) => Some(grant.key),
+                _ => ledger[fact].revoked_key(),
+            };
+            let slots = key.into_iter().flat_map(|key| ledger.enrollments(key));
+            let above = [fact].into_iter().chain(slots).flat_map(|fact| ledger.chain(fact));
+            !above.chain(key).any(&mut is_named)
+        })
     }
 
     /// A peer that `side` may not admit is refused, and hardly anything crosses either way.

@@ -63,6 +63,20 @@ fn a_complete_meeting_owes_every_accepted_fact_and_no_cut_off_one() {
 }
 
 #[test]
+fn a_partial_meeting_names_every_subtree_that_it_left() {
+    let (judge, up) = (Judge::new(), Instant::now());
+    let holds = |left_behind: &[&str], named: usize| {
+        let unsettled = vec![judge.script.ledger.keys.public(judge.device(named))];
+        let claim = Some(Report { outcome: Claim::Partial, unsettled, ..Report::default() });
+        let sides = [judge.side(0, &[], &[], up), judge.side(1, left_behind, &[], up)];
+        let call = Call { claim, ..call(up, Claim::Partial) };
+        Observation::new(&judge.script, sides, call).broken_promises().is_empty()
+    };
+    assert!(holds(&["flood"], 4) && holds(&["d13 revoked"], 13));
+    assert!(!holds(&["flood"], 8) && !holds(&["flood", "d13 revoked"], 4));
+}
+
+#[test]
 fn a_revoke_event_is_never_part_of_a_flood() {
     assert_eq!(Judge::new().judge(&[], &["flood", "no evidence"], NOTHING), (Outcome::Cut, false));
 }
