@@ -73,9 +73,15 @@ impl Phone {
     }
 
     pub fn give(&mut self, ground: &Ground, batch: &Batch) -> Result<()> {
+        self.hand(batch)?;
+        self.confirm(ground, &batch.facts)
+    }
+
+    /// As [`Self::give`], for work that is timed: the caller confirms it later.
+    pub fn hand(&mut self, batch: &Batch) -> Result<()> {
         let results = self.client.add_facts(&batch.bytes)?;
         ensure!(results.iter().all(|result| result.fate == Fate::Stored), "a new, valid fact was not stored");
-        self.confirm(ground, &batch.facts)
+        Ok(())
     }
 
     /// Waits until sealing and merging are done.

@@ -34,12 +34,14 @@ pub fn measure(bench: &Bench, args: &Args) -> Result<Table> {
             pair.0.iter_mut().try_for_each(|phone| phone.give(ground, &enrollments))?;
             pair.settle()?;
             pair.meet()?;
-            let ordinary = ground.world.teams[1].devices[2];
+            // The first revocation also warms the caches, which would flatter whichever came second.
+            let [warm_up, ordinary] = [2, 3].map(|device| ground.world.teams[1].devices[device]);
+            revoke(ground, &mut pair, warm_up)?;
             for (member, samples) in [ordinary, popular].into_iter().zip(&mut samples) {
                 samples.push(revoke(ground, &mut pair, member)?);
             }
         }
-        let names = ["up to the changed answer", "the meeting that carries it"];
+        let names = ["up to the changed answer", "the meeting that carries it", "with all later work"];
         rows(&mut table, names.map(|name| format!("{sponsors}: {name}")), [&samples[0], &samples[1]]);
     }
     Ok(table)
@@ -63,16 +65,17 @@ fn enroll_often(ground: &mut Ground, count: u32, sponsors: Sponsors) -> (Member,
     (first, ground.sign())
 }
 
-fn revoke(ground: &mut Ground, pair: &mut Pair, member: Member) -> Result<[Cost; 2]> {
+fn revoke(ground: &mut Ground, pair: &mut Pair, member: Member) -> Result<[Cost; 3]> {
     let (key, revocation) = (ground.ledger.keys.public(member.key), ground.revocation(member));
     let expect = |pair: &mut Pair, side: usize, is_trusted| {
         ensure!(pair.0[side].client.check(key, None)?.is_yes() == is_trusted, "a wrong answer for {key}");
         Ok(())
     };
     (0..2).try_for_each(|side| expect(pair, side, true))?;
-    let locally =
-        cost(pair, |pair| pair.0[0].give(ground, &revocation).and_then(|()| expect(pair, 0, false)))?;
+    let locally = cost(pair, |pair| pair.0[0].hand(&revocation).and_then(|()| expect(pair, 0, false)))?;
     let meeting = cost(pair, |pair| pair.meet().and_then(|_| expect(pair, 1, false)))?;
-    pair.confirm(ground)?;
-    Ok([locally, meeting])
+    let later = cost(pair, Pair::settle)?;
+    pair.0.iter_mut().try_for_each(|phone| phone.confirm(ground, &revocation.facts))?;
+    let sum = |figure: fn(Cost) -> f64| [locally, meeting, later].map(figure).iter().sum();
+    Ok([locally, meeting, Cost { wall_ms: sum(|cost| cost.wall_ms), cpu_ms: sum(|cost| cost.cpu_ms) }])
 }

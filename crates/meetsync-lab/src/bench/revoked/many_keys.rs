@@ -56,12 +56,13 @@ fn sample(ground: &mut Ground, pair: &mut Pair, hands: &[Batch; 2], fact: &Batch
     let member = team.devices.choose(&mut ground.random).unwrap_or(&team.devices[0]);
     let (key, scope): (_, Scope) =
         (ground.ledger.keys.public(member.key), ground.ledger[team.scope].parse()?);
-    let adding = cost(pair, |pair| pair.0[0].give(ground, fact))?;
+    let adding = cost(pair, |pair| pair.0[0].hand(fact))?;
     let question = cost(pair, |pair| {
         ensure!(pair.0[0].client.check(key, Some(&scope))?.is_yes(), "a member of the team was denied");
         Ok(())
     })?;
     pair.0[1].give(ground, fact)?;
+    pair.confirm(ground)?;
     Ok([start, meeting, adding, question])
 }
 
