@@ -64,15 +64,20 @@ impl Observation<'_> {
         if !knew || !side.was_read {
             return;
         }
-        let is_public = |fact| self.revoked_role(fact).is_some_and(|role| role != Role::Subkey);
-        let is_its_own = |fact: FactRef| self.script.ledger[fact].revoked_key() == Some(peer.key);
+        let (ledger, known) = (&self.script.ledger, self.script.verdicts(&side.after));
+        // A key is an admin or a device by any of its enrollments, not just by the one that its revocation names.
+        let is_public = |key| key == peer.key || known.roles(key).any(|(_, role)| role != Role::Subkey);
+        let may_be_told = |fact: FactRef| {
+            matches!(ledger[fact].says, Says::Revocation { key, enrollment, .. }
+                if is_public(key) || ledger.grant(enrollment, key).is_some_and(|g| g.role != Role::Subkey))
+        };
         if peer.was_alone
-            && let count @ 1.. = self.count_besides(side, peer, |fact| is_public(fact) || is_its_own(fact))
+            && let count @ 1.. = self.count_besides(side, peer, may_be_told)
         {
             broken.push(format!("{name} was not trusted, but got {count} facts besides revocations"));
         }
         if side.was_alone
-            && let count @ 1.. = self.count_besides(peer, side, |fact| self.revoked_role(fact).is_some())
+            && let count @ 1.. = self.count_besides(peer, side, |fact| ledger[fact].revoked_key().is_some())
         {
             broken.push(format!(
                 "{name} was not trusted, but {count} facts besides revocations were taken from it"
@@ -151,12 +156,6 @@ impl Observation<'_> {
         let (ledger, at_last) = (&self.script.ledger, self.script.verdicts(&side.after));
         self.roles_at_some_time(side, key).next().is_some()
             && !ledger.revocations(key).any(|fact| side.before.contains(fact) && at_last.is_live(fact))
-    }
-
-    /// The role under which a revocation names its key.
-    fn revoked_role(&self, fact: FactRef) -> Option<Role> {
-        let Says::Revocation { key, enrollment, .. } = self.script.ledger[fact].says else { return None };
-        Some(self.script.ledger.grant(enrollment, key)?.role)
     }
 
     fn claim(&self) -> Option<Claim> {

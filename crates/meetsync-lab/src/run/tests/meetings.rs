@@ -142,6 +142,8 @@ fn only_revocations_pass_between_a_device_and_a_cut_off_peer() {
         observation.broken_promises().len()
     };
     assert_eq!(meet(&[fallen], &["d13 revoked"]), 0);
+    assert_eq!(meet(&[fallen, "admin as subkey", "admin revoked as subkey"], &[]), 0);
+    assert_eq!(meet(&[fallen, "subkey", "subkey revoked"], &[]), 1);
     assert_eq!(meet(&[fallen, "version 1"], &[]), 1);
     assert_eq!(meet(&[fallen], &["version 1"]), 1);
 }

@@ -26,6 +26,9 @@ const SCENARIO: &str = r#"{"scenario": "judge", "world": {"regions": 1, "teams":
 {"do": "revoke", "by": "d12", "key": "d13", "name": "d13 revoked"}
 {"do": "enroll", "by": "d13", "key": "app", "role": "subkey", "name": "subkey"}
 {"do": "enroll", "by": "c0", "key": "standby", "role": "admin", "scope": "r0/t3", "name": "standby admin"}
+{"do": "revoke", "by": "d13", "key": "app", "name": "subkey revoked"}
+{"do": "enroll", "by": "d2", "key": "d12", "role": "subkey", "name": "admin as subkey"}
+{"do": "revoke", "by": "d2", "key": "d12", "enrollment": "admin as subkey", "name": "admin revoked as subkey"}
 {"do": "roster", "by": "d12", "team": 3, "version": 1, "members": ["d12", "d14"], "name": "version 1"}
 {"do": "roster", "by": "d12", "team": 3, "version": 2, "members": ["d14"], "name": "version 2"}"#;
 
