@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use meetsync::device::Staleness;
 use meetsync::fact::{Key, Label, Role, Scope};
 use meetsync::trust::{Conflict, InForce, Standing};
 use serde::{Deserialize, Serialize};
@@ -42,6 +43,8 @@ pub struct Nicknames {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct TeamView {
     pub team: Scope,
+    /// Set if the device would refuse to say which roster is in force. All the rest may then be out of date.
+    pub stale: Option<Staleness>,
     pub roster: Option<InForce>,
     /// One for each member of the roster.
     pub members: Vec<KeySummary>,

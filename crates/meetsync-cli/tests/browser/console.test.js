@@ -95,12 +95,17 @@ async function askToRevoke(page, { short }) {
   return page.getByRole("dialog");
 }
 
-test("the overview shows freshness, meetings, a conflict and a flood", () =>
+test("the overview shows freshness, meetings, a conflict and an allowance", () =>
   withConsole(day.root, async (page) => {
     await page.getByRole("heading", { name: "Fresh" }).waitFor();
     await sees(section(page, "Recent meetings"), "2,000 facts received");
     await sees(section(page, "Roster conflicts"), "north/water, version 3");
-    await sees(section(page, "Flood warnings"), `${day.flooder.short} has flooded`);
+    const allowances = section(page, "Allowances");
+    await sees(allowances, /holds 3[\d.]+ kB of the 400 kB allowed/);
+    await sees(allowances, `Its sponsor north-lead ${day.coordinator.short} can raise it`);
+    await sees(allowances, `meetsync allowance raise ${day.busy.key} 1`);
+    assert.equal(await allowances.getByRole("button").count(), 0);
+    assert.doesNotMatch(await page.locator("main").innerText(), /flood|stolen|revoke/i);
     assert.ok(!page.url().includes("token"));
     await inspect(page, "overview");
     await page.reload();
@@ -135,10 +140,12 @@ test("a key is found by its start or its nickname, and its chain is drawn", () =
       `ana ${member.short}`,
     ]);
     await page.goBack();
-    await sees(page, "Device of north/water");
+    await sees(page, "Device of north/water, labelled Tablet 1");
     await inspect(page, "search");
-    await open(page, "shelter-t", day.flooder.short);
-    await sees(page, "Admin of north/shelter");
+    await open(page, "shelter-t", day.busy.short);
+    await sees(section(page, day.busy.short), "Admin of north/shelter, labelled Registration desk");
+    await sees(section(page, "Allowance"), "400 kB allowed");
+    await inspect(page, "busy-key");
     await page.getByRole("searchbox").fill("<img src=x onerror=alert(1)>");
     await sees(page, "Results for “<img src=x onerror=alert(1)>”");
   }));
@@ -153,6 +160,42 @@ test("a team shows its roster, and what its conflict is about", () =>
     await open(page, "north/far");
     await sees(page, "version 18446744073709551615");
   }));
+
+test("a label can neither become markup nor disguise its key", async () => {
+  const root = new Device();
+  root.run("found");
+  const tablet = root.sponsor("device", "camp", { label: "<b>Zoë</b>”\u202e\n" });
+  await root.serve();
+  await withConsole(root, async (page) => {
+    await open(page, tablet.short);
+    await sees(section(page, tablet.short), "Device of camp, labelled <b>Zoë</b>\\u{201d}\\u{202e}\\u{a}");
+  });
+});
+
+test("a partial meeting names its subtree, and a team says when it is not settled or confirmed", async () => {
+  const root = new Device();
+  root.run("found");
+  const [phone, admin] = [root.sponsor("device", "camp"), root.sponsor("admin", "camp/store")];
+  phone.configure("team_allowance_bytes", 2000);
+  await Promise.all([root, phone, admin].map((device) => device.serve()));
+  admin.run("meet", root.address);
+  phone.run("meet", admin.address);
+  await withConsole(phone, async (page) => {
+    await sees(page, "This device is not confirmed yet");
+    await page.evaluate(() => (location.hash = "#/team/camp/store"));
+    await sees(page, `It has caught up only from the branch of ${admin.short}`);
+
+    for (let version = 1; version <= 30; version++) await admin.post("rosters", { team: "camp/store", members: [] });
+    admin.run("meet", root.address);
+    phone.run("meet", root.address);
+    await sees(page, `No recent meeting has settled the subtree of ${admin.short}`);
+    await inspect(page, "unsettled-team");
+    await page.evaluate(() => (location.hash = "#/"));
+    await sees(section(page, "Recent meetings"), `Subtrees not reconciled: ${admin.short}`);
+    assert.equal(await page.getByText("not confirmed yet").count(), 0);
+    await inspect(page, "partial");
+  });
+});
 
 test("a settled conflict is history, not an alarm", async () => {
   const root = new Device();
@@ -193,6 +236,7 @@ test("revoking shows what would fall, and signs only when told twice", () =>
   withConsole(day.root, async (page) => {
     const revoked = async () => (await day.root.post("audit")).revoked_keys;
     const dialog = await askToRevoke(page, day.admin);
+    await sees(dialog, "Admin of north/water, labelled Water lead");
     await sees(dialog, "3 other keys would lose trust");
     await sees(dialog, "Version 2 goes. Version 3 comes into force.");
     assert.ok(await dialog.getByRole("button", { name: "Revoke for good" }).isDisabled());

@@ -2,7 +2,7 @@
 
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { request } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -29,16 +29,22 @@ export class Device {
     return JSON.parse(execFileSync(PROGRAM, ["--json", "--dir", this.dir, ...args]));
   }
 
-  sponsor(role, scope, guardians = []) {
+  sponsor(role, scope, { guardians = [], label } = {}) {
     const device = new Device();
     const { request } = device.run(
       "join",
       this.run("invite").invitation,
       ...guardians.flatMap(({ key }) => ["--guardian", key]),
     );
-    const { welcome } = this.run("enroll", request, "--role", role, "--scope", scope, "--even-if-stale", "--yes");
+    const terms = ["--role", role, "--scope", scope, ...(label ? ["--label", label] : [])];
+    const { welcome } = this.run("enroll", request, ...terms, "--even-if-stale", "--yes");
     device.run("accept", welcome);
     return device;
+  }
+
+  configure(setting, value) {
+    const file = join(this.dir, "config.toml");
+    writeFileSync(file, readFileSync(file, "utf8").replace(new RegExp(`^${setting} = .*`, "m"), `${setting} = ${value}`));
   }
 
   signRoster(team, version, members) {
@@ -61,29 +67,30 @@ export class Device {
   }
 }
 
-// A region with two teams. One has a conflict, and the other's admin is flooding.
+// A region with two teams. One has a conflict, and the other has used most of its allowance on the root's device.
 export async function badDay() {
   const root = new Device();
   root.run("found");
+  root.configure("team_allowance_bytes", 400_000);
   const coordinator = root.sponsor("admin", "north");
   const standby = coordinator.sponsor("admin", "north/water");
   const spare = coordinator.sponsor("device", "north/water");
-  const admin = coordinator.sponsor("admin", "north/water", [standby, spare]);
-  const flooder = coordinator.sponsor("admin", "north/shelter");
-  const members = [1, 2, 3].map(() => admin.sponsor("device", "north/water"));
+  const admin = coordinator.sponsor("admin", "north/water", { guardians: [standby, spare], label: "Water lead" });
+  const busy = coordinator.sponsor("admin", "north/shelter", { label: "Registration desk" });
+  const members = [1, 2, 3].map((number) => admin.sponsor("device", "north/water", { label: `Tablet ${number}` }));
   const [ana, ben] = members;
-  const named = { hq: root, "north-lead": coordinator, dara: standby, eli: admin, "shelter-tablet": flooder, ana, ben };
+  const named = { hq: root, "north-lead": coordinator, dara: standby, eli: admin, "shelter-tablet": busy, ana, ben };
   for (const [name, { key }] of Object.entries(named)) root.run("name", name, key);
   standby.signRoster("north/water", 1, [standby, spare]);
   admin.signRoster("north/water", 2, [admin, standby, ...members]);
   admin.signRoster("north/water", 3, [admin, members[0]]);
   standby.signRoster("north/water", 3, [admin, members[1]]);
 
-  await Promise.all([root, coordinator, standby, flooder].map((device) => device.serve()));
-  for (const device of [coordinator, coordinator, standby, admin, standby, flooder]) device.run("meet", root.address);
+  await Promise.all([root, coordinator, standby, busy].map((device) => device.serve()));
+  for (const device of [coordinator, coordinator, standby, admin, standby, busy]) device.run("meet", root.address);
   for (let version = 1; version <= 2000; version++) {
-    await flooder.post("rosters", { team: "north/shelter", version, members: [], even_if_stale: true });
+    await busy.post("rosters", { team: "north/shelter", version, members: [], even_if_stale: true });
   }
-  root.run("meet", flooder.address);
-  return { root, coordinator, standby, spare, admin, flooder, members };
+  root.run("meet", busy.address);
+  return { root, coordinator, standby, spare, admin, busy, members };
 }

@@ -14,7 +14,9 @@ import org.meetsync.*
 const val GIVE_UP_SECONDS = 120L
 
 fun main() {
-    val tests = listOf(Network::revocationCrosses, Network::guardiansRevoke, Network::keyStoreSigns, Network::errorsAreTyped)
+    val tests = listOf(
+        Network::revocationCrosses, Network::subtreeFills, Network::guardiansRevoke, Network::keyStoreSigns, Network::errorsAreTyped,
+    )
     for (test in tests) {
         Network().use(test)
         println("${test.name} ... ok")
@@ -28,6 +30,8 @@ fun Network.revocationCrosses() {
     check(thrown<MeetsyncException.Stale> { phone.isTrusted(tablet.key()) }.why == Staleness.NotCaughtUp)
     meet(phone, root)
     check(phone.isAllowed(tablet.key(), "north/t1"))
+    check(phone.verdict(tablet.key(), "north/t1").run { yes && witness == root.key() })
+    check(phone.rosterInForce("north/t1").run { roster?.version == 1uL && witness == root.key() })
 
     val events = LinkedBlockingQueue<Event>()
     phone.subscribe(object : EventListener {
@@ -43,6 +47,18 @@ fun Network.revocationCrosses() {
     check(phone.fact(revocation.id)!!.encoded.contentEquals(revocation.encoded))
     check(meet(tablet, phone)[0].outcome == Outcome.REFUSED)
     check(tablet.status().standing == Standing.REVOKED)
+}
+
+fun Network.subtreeFills() {
+    val (phone, admin) = join(settings = Settings(regionAllowanceBytes = 2000u)) to join(role = Role.ADMIN)
+    root.addFacts(List(30) { admin.signRoster("north/t1", listOf(), evenIfStale = true).encoded })
+    val report = meet(phone, root)[0]
+    check(report.outcome == Outcome.PARTIAL && report.unsettled == listOf(admin.key())) { report }
+    check(phone.status().run { confirmed && allowances.single().key == admin.key() })
+    check(thrown<MeetsyncException.Stale> { phone.roster("north/t1") }.why == Staleness.NotAgreed(admin.key()))
+    root.raiseAllowance(admin.key(), 1u, evenIfStale = true)
+    meet(phone, root)
+    check(phone.roster("north/t1")?.version == 30uL)
 }
 
 fun Network.guardiansRevoke() {
@@ -99,9 +115,14 @@ class Network : AutoCloseable {
     val root = Device.found(File(home, "root").path, Signer.fromSeed(randomSeed()))
     private val devices = mutableListOf(root)
 
-    fun join(signer: Signer = Signer.fromSeed(randomSeed()), role: Role = Role.DEVICE, guardians: Guardians? = null): Device {
+    fun join(
+        signer: Signer = Signer.fromSeed(randomSeed()),
+        role: Role = Role.DEVICE,
+        guardians: Guardians? = null,
+        settings: Settings? = null,
+    ): Device {
         root.enroll(signer.consent(root.network(), root.key(), guardians), role, "north", evenIfStale = true)
-        return Device.open(File(home, signer.key()).path, signer, root.credentials(signer.key())).also(devices::add)
+        return Device.open(File(home, signer.key()).path, signer, root.credentials(signer.key()), settings).also(devices::add)
     }
 
     fun meet(dialer: Device, listener: Device): List<Report> {

@@ -4,6 +4,7 @@ import queue
 import subprocess
 import tempfile
 import threading
+import time
 import unittest
 from pathlib import Path
 
@@ -59,6 +60,12 @@ class NetworkTest(unittest.TestCase):
         other.join()
         self.assertEqual(max(sizes), packet_bytes)
         return a.finish(), b.finish()
+
+    def eventually(self, condition):
+        deadline = time.monotonic() + GIVE_UP_SECONDS
+        while not condition():
+            self.assertLess(time.monotonic(), deadline)
+            time.sleep(0.05)
 
 
 def new_signer():

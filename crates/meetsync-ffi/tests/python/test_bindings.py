@@ -23,6 +23,11 @@ class Meetings(NetworkTest):
         self.assertIsInstance(stale.exception.why, Staleness.NOT_CAUGHT_UP)
         self.meet(phone, self.root)
         self.assertTrue(phone.is_allowed(tablet.key(), "north/t1"))
+        verdict, answer = phone.verdict(tablet.key(), "north/t1"), phone.roster_in_force("north/t1")
+        self.assertEqual((verdict.yes, verdict.witness), (True, self.root.key()))
+        self.assertEqual((answer.roster.version, answer.witness), (1, self.root.key()))
+        self.assertFalse(phone.verdict(carrier.key(), "north/t1").yes)
+        self.eventually(lambda: phone.verdict(tablet.key()).age_seconds > 0)
 
         events = Events(phone)
         revocation = self.root.revoke(self.root.plan_revocation(tablet.key()))
@@ -46,11 +51,41 @@ class Meetings(NetworkTest):
         rest, _ = self.meet(phone, self.root, packet_bytes=20)
         self.assertEqual((rest.outcome, rest.facts_received), (Outcome.COMPLETE, 300 - report.facts_received))
 
+    def test_a_full_subtree_silences_only_its_own_teams_until_its_allowance_is_raised(self):
+        phone, admin = self.join(settings=Settings(region_allowance_bytes=2000)), self.join(role=Role.ADMIN)
+        self.meet(phone, self.root)
+        events = Events(phone)
+        self.root.add_facts([admin.sign_roster("north/t1", [], even_if_stale=True).encoded for _ in range(30)])
+        report, _ = self.meet(phone, self.root)
+        self.assertEqual((report.outcome, report.unsettled), (Outcome.PARTIAL, [admin.key()]))
+        warning = events.next(Event.ALLOWANCE).warning
+        self.assertEqual((warning.key, warning.allowance_bytes), (admin.key(), 2000))
+        with self.assertRaises(MeetsyncError.Stale) as stale:
+            phone.roster("north/t1")
+        self.assertEqual(stale.exception.why, Staleness.NOT_AGREED(admin.key()))
+        self.assertIsNone(phone.roster("south"))
+
+        self.root.raise_allowance(admin.key(), 1, even_if_stale=True)
+        self.meet(phone, self.root)
+        self.assertEqual((phone.roster("north/t1").version, phone.status().allowances), (30, []))
+
+    def test_a_new_device_doubts_the_branch_that_it_caught_up_from(self):
+        phone, neighbour = self.join(), self.join()
+        self.meet(neighbour, self.root)
+        self.meet(phone, neighbour)
+        self.assertFalse(phone.status().confirmed)
+        with self.assertRaises(MeetsyncError.Stale) as stale:
+            phone.verdict(neighbour.key())
+        self.assertEqual(stale.exception.why, Staleness.UNCONFIRMED(neighbour.key()))
+        self.meet(phone, self.root)
+        self.assertTrue(phone.status().confirmed and phone.is_trusted(neighbour.key()))
+
     def test_a_silent_peer_is_given_up(self):
         phone = self.join(settings=Settings(meeting_patience=timedelta(milliseconds=50)))
         meeting = phone.meet(Side.LISTENER, 185)
         self.assertIsNone(meeting.next_packet())
-        self.assertEqual(meeting.finish().outcome, Outcome.CUT)
+        report = meeting.finish()
+        self.assertEqual((report.outcome, report.peer), (Outcome.CUT, None))
 
 
 class Signing(NetworkTest):
@@ -201,12 +236,6 @@ class Background(NetworkTest):
         self.eventually(is_idle)
         phone.shut_down()
         self.eventually(lambda: len(thread_activity()) == 2)
-
-    def eventually(self, condition):
-        deadline = time.monotonic() + GIVE_UP_SECONDS
-        while not condition():
-            self.assertLess(time.monotonic(), deadline)
-            time.sleep(0.05)
 
 
 def thread_activity():

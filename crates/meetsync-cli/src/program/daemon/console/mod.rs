@@ -47,6 +47,7 @@ const FILES: &[(&str, &str)] = &files![
     "parts.js",
     "overview.js",
     "search.js",
+    "allowance.js",
     "key.js",
     "team.js",
     "revoke.js"

@@ -55,11 +55,15 @@ fn nicknames(node: &Node) -> Result<Nicknames, ApiError> {
 #[utoipa::path(get, path = "/v1/team", params(TeamQuery), responses((status = OK, body = TeamView)))]
 pub async fn team(State(node): Shared, Query(TeamQuery { team }): Query<TeamQuery>) -> Reply {
     answer(node, move |node| {
+        let stale = match node.device.roster(&team) {
+            Err(Error::Stale(why)) => Some(why),
+            answer => answer.map(|_| None)?,
+        };
         let trust = node.device.trust()?;
         let roster = trust.apparent_roster(&team).map_err(Error::from)?;
         let members = summaries(&node.device, &trust, roster.as_ref().map_or(&[], |roster| &roster.members))?;
         let conflicts = trust.conflicts(Some(&team), None, CONFLICTS_IN_TEAM).map_err(Error::from)?;
-        Ok(TeamView { team, roster, members, conflicts })
+        Ok(TeamView { team, stale, roster, members, conflicts })
     })
     .await
 }

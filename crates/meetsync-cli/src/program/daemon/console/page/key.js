@@ -1,5 +1,6 @@
 // One key: the verdict, and its chains drawn from a root down.
 
+import { allowanceRow } from "./allowance.js";
 import { get } from "./api.js";
 import {
   STANDINGS,
@@ -11,6 +12,7 @@ import {
   keyLinks,
   label,
   position,
+  rows,
   short,
   standingBadge,
   teamLink,
@@ -21,17 +23,19 @@ import { revokeButton } from "./revoke.js";
 export async function keyView(key, status) {
   const { standing, summary, chains } = await get("explain", { key });
   const own = chains[0]?.links.at(-1);
+  const warning = status.allowances.find((warning) => warning.key === key);
   const about = el(
     "section.card",
     el("div.title", el("h1", label(key)), standingBadge(standing)),
     key === status.key && el("strong", "This is the device that you are using."),
+    own && el("p", position(own), "."),
     wholeKey(key),
     el("p", summary),
     own?.scope && el("p", "Its scope is ", teamLink(own.scope), "."),
     own && standing !== "revoked" && revokeButton(key),
   );
   return columns(
-    about,
+    [about, warning && card("Allowance", rows([await allowanceRow(warning)]))],
     chains.map((chain, index) => card(index ? "Another chain" : "Chain of trust", drawChain(chain))),
   );
 }

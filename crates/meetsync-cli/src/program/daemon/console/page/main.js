@@ -10,7 +10,7 @@ import { teamView } from "./team.js";
 const VIEWS = { key: keyView, team: teamView, search, conflicts: allConflicts };
 // Meetings and the passing of time cause no events.
 const REFRESH_MS = 5000;
-// However thickly events come, as in a flood, the page asks no more often than this.
+// However thickly events come, the page asks no more often than this.
 const SETTLE_MS = 300;
 
 const [main, input, dialog, freshness] = ["main", "input", "dialog", "#freshness"].map((name) =>

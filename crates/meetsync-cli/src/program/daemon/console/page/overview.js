@@ -1,7 +1,9 @@
 // The first page: may this device be relied on, what needs a person, and whom it has met.
 
+import { allowanceRow } from "./allowance.js";
 import { get } from "./api.js";
 import {
+  HOW_TO_CONFIRM,
   ago,
   badge,
   banner,
@@ -20,14 +22,14 @@ import {
   sentence,
   short,
   teamLink,
+  whyStale,
 } from "./parts.js";
-import { revokeButton } from "./revoke.js";
 
 const MEETINGS_SHOWN = 6;
 
 const OUTCOMES = {
   complete: ["good", "Complete"],
-  honest: ["warn", "All but a flood"],
+  partial: ["warn", "Partial"],
   cut: ["plain", "Cut short"],
   refused: ["bad", "Refused"],
 };
@@ -46,7 +48,7 @@ export async function overview(_, status) {
         "Peers in reach": peersInReach(peers),
       }),
     ),
-    columns([floods(status.floods), conflicts(status)], meetings(activity.meetings, past.meetings)),
+    columns([await allowances(status.allowances), conflicts(status)], meetings(activity.meetings, past.meetings)),
   ];
 }
 
@@ -56,22 +58,20 @@ function freshness({ stale, fresh_for_seconds }) {
     return headline(
       "good",
       "Fresh",
-      `This device can say who is trusted for another ${left}. Each meeting renews that.`,
+      `For another ${left}, this device answers for all that its meetings have settled. Each meeting renews that.`,
     );
   }
-  const why = {
-    not_caught_up: "It has not caught up yet. Let it finish a meeting with a trusted device that has caught up.",
-    just_started: "It has met no trusted device since it started. Bring it near one.",
-    expired: `It last met a trusted device ${duration(stale.seconds)} ago. Bring it near one.`,
-  };
   const what = "This device may have missed a revocation, so it will not say who is trusted. ";
-  return headline("warn", "Stale", what, why[stale.reason]);
+  return headline("warn", "Stale", what, whyStale(stale));
 }
 
-function troubles({ standing, key, disk_full, mended }) {
+function troubles({ standing, key, caught_up, confirmed, disk_full, mended }) {
   return [
     standing !== "trusted" &&
       banner("bad", "This device is not trusted", "Its key's page says why, and what to do: ", keyLink(key), "."),
+    caught_up &&
+      !confirmed &&
+      banner("warn", "This device is not confirmed yet", "It has caught up on the word of one branch. ", HOW_TO_CONFIRM),
     disk_full && banner("bad", "The disk is full", "Only revocations are taken. Free some space."),
     mended && banner("warn", "The store was mended", sentence(mended), " Peers will bring back what was lost."),
   ];
@@ -82,18 +82,9 @@ function peersInReach({ finding, peers }) {
   return number(peers.filter(({ last }) => last === "news" || last === "nothing_new").length);
 }
 
-function floods(warnings) {
-  const floodRow = ({ key, facts, revoked, unfinished }) => {
-    const advice = revoked
-      ? "It spreads no further."
-      : `Its device may be stolen.${unfinished ? " Part of the flood has not crossed yet." : ""}`;
-    return row(
-      [keyLink(key), ` has flooded ${count(facts, "fact")}`],
-      advice,
-      revoked ? badge("plain", "Stopped") : revokeButton(key),
-    );
-  };
-  return card("Flood warnings", rows(warnings.map(floodRow), "No key has been seen to flood."));
+async function allowances(warnings) {
+  const items = await Promise.all(warnings.map(allowanceRow));
+  return card("Allowances", rows(items, "No subtree is near its allowance."));
 }
 
 export const conflictRow = ({ team, version, documents }) =>
@@ -125,19 +116,20 @@ export async function allConflicts(from) {
 }
 
 function meetings(open, past) {
-  const all = [...open, ...past].filter(({ report }) => report.peer).slice(0, MEETINGS_SHOWN);
+  const all = [...open, ...past].slice(0, MEETINGS_SHOWN);
   return card("Recent meetings", rows(all.map(meetingRow), "None since this device started."));
 }
 
 function meetingRow({ report, ended }) {
-  const { peer, facts_received, facts_sent, outcome, reason } = report;
+  const { peer, facts_received, facts_sent, outcome, reason, unsettled } = report;
   const crossed =
     facts_received + facts_sent > 0
       ? `${count(facts_received, "fact")} received, ${number(facts_sent)} sent`
       : "Nothing crossed";
+  const left = unsettled.length > 0 && [" Subtrees not reconciled: ", keyLinks(unsettled), "."];
   return row(
     [keyLink(peer), ended && el("span.quiet", ` · ${ago(ended)}`)],
-    [`${crossed}. `, reason && sentence(reason)],
+    [`${crossed}. `, reason && sentence(reason), left],
     ended ? badge(...OUTCOMES[outcome]) : badge("plain", "Under way"),
   );
 }

@@ -62,8 +62,29 @@ export const wholeKey = (key) =>
     key.match(/.{8}/g).map((group) => el("span", group)),
   );
 
+export function whyStale({ reason, seconds, subtree, branch }) {
+  switch (reason) {
+    case "not_caught_up":
+      return "It has not caught up yet. Let it finish a meeting with a trusted device that has caught up.";
+    case "just_started":
+      return "It has met no trusted device since it started. Bring it near one.";
+    case "expired":
+      return `It last met a trusted device ${duration(seconds)} ago. Bring it near one.`;
+    case "unconfirmed":
+      return ["It has caught up only from the branch of ", keyLink(branch), `. ${HOW_TO_CONFIRM}`];
+    default:
+      return [
+        "No recent meeting has settled ",
+        subtree ? ["the subtree of ", keyLink(subtree)] : "all that this rests on",
+        ". Keep it near a trusted device for longer, and look for an allowance warning on the first page.",
+      ];
+  }
+}
+
+export const HOW_TO_CONFIRM = "Let it meet its sponsor or a device of another branch, or provision it from a snapshot.";
+
 export const staleNote = ({ stale }) =>
-  stale && banner("warn", "This may be out of date", "This device is stale. Let it meet a trusted one.");
+  stale && banner("warn", "This may be out of date", "This device would not answer for it. ", whyStale(stale));
 
 export const STANDINGS = {
   trusted: ["good", "Trusted"],
@@ -74,8 +95,15 @@ export const STANDINGS = {
 
 export const standingBadge = (standing) => badge(...STANDINGS[standing]);
 
-export const position = ({ role, scope }) =>
-  role ? `${capital(role)} of ${scope || "the whole network"}` : "Not enrolled";
+// Anyone can copy a label, so it is shown only here: after the scope, and always beside the key's digits.
+export const position = ({ role, scope, label }) => [
+  role ? `${capital(role)} of ${scope || "the whole network"}` : "Not enrolled",
+  label && [", labelled ", el("q", el("bdi", harmless(label)))],
+];
+
+// Spells out what is invisible, or could end the quotes or turn the text around. Some scripts need the two joiners.
+const harmless = (text) =>
+  text.replace(/(?![\u200c\u200d])[\p{C}\p{Zl}\p{Zp}"“”\\]/gu, (found) => `\\u{${found.codePointAt(0).toString(16)}}`);
 
 export const keyRow = (summary) => row(keyLink(summary.key), position(summary), standingBadge(summary.standing));
 
@@ -91,6 +119,11 @@ export const sentence = (message) =>
 export const number = (value) => value.toLocaleString("en");
 
 export const count = (value, noun) => `${number(value)} ${noun}${value === 1 ? "" : "s"}`;
+
+export function bytes(value) {
+  const [unit, size] = value >= 1e6 ? ["MB", 1e6] : ["kB", 1e3];
+  return `${(value / size).toLocaleString("en", { maximumFractionDigits: 1 })} ${unit}`;
+}
 
 export const date = (seconds) => new Date(seconds * 1000).toLocaleDateString("en-GB", { dateStyle: "medium" });
 

@@ -9,6 +9,7 @@ import {
   keyLinks,
   label,
   number,
+  position,
   present,
   row,
   rows,
@@ -40,8 +41,9 @@ async function ask(key) {
   try {
     const plan = get("revocation-plan", { key }).catch((error) => ({ error }));
     const [preview, status] = await Promise.all([get("revocation-preview", { key }), get("status")]);
-    const self = await get("explain", { key: status.key });
-    show(title, warnings(preview, status, self), consequences(preview), decision(await plan, show));
+    const [self, { chains }] = await Promise.all([get("explain", { key: status.key }), get("explain", { key })]);
+    const what = chains[0] && el("p", position(chains[0].links.at(-1)), ".");
+    show(title, what, warnings(preview, status, self), consequences(preview), decision(await plan, show));
   } catch (error) {
     show(title, failure("There is no preview", error));
   }

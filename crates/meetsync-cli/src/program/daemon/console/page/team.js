@@ -4,18 +4,15 @@ import { get } from "./api.js";
 import { drawChain } from "./key.js";
 import { banner, card, columns, count, el, keyLink, keyLinks, keyRow, row, rows, staleNote } from "./parts.js";
 
-export async function teamView(team, status) {
-  const { roster, members, conflicts } = await get("team", { team });
+export async function teamView(team) {
+  const { stale, roster, members, conflicts } = await get("team", { team });
   const [signer, disputes] = await Promise.all([
     roster && get("explain", { key: roster.signer }),
     Promise.all(conflicts.map((conflict) => dispute(conflict, roster))),
   ]);
-  const isFlooded = status.floods.some((flood) => flood.unfinished && !flood.revoked);
   return [
     el("h1", `Team ${team}`),
-    staleNote(status),
-    isFlooded &&
-      banner("warn", "This may be out of date", "A flood has only partly crossed, and may hold rosters of this team."),
+    staleNote({ stale }),
     columns(
       roster
         ? card(
