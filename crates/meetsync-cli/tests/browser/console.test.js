@@ -101,7 +101,7 @@ test("the overview shows freshness, meetings, a conflict and an allowance", () =
     await sees(section(page, "Recent meetings"), "2,000 facts received");
     await sees(section(page, "Roster conflicts"), "north/water, version 3");
     const allowances = section(page, "Allowances");
-    await sees(allowances, /holds 3[\d.]+ kB of the 400 kB allowed/);
+    await sees(allowances, /holds 3[\d.]+\skB of the 400\skB allowed, and has grown by [1-9]/);
     await sees(allowances, `Its sponsor north-lead ${day.coordinator.short} can raise it`);
     await sees(allowances, `meetsync allowance raise ${day.busy.key} 1`);
     assert.equal(await allowances.getByRole("button").count(), 0);

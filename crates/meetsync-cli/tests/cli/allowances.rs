@@ -128,6 +128,7 @@ fn a_full_subtree_is_named_and_the_command_that_status_gives_ends_the_warning() 
     let status = phone.client().status().unwrap().device;
     let [warning] = &status.allowances[..] else { panic!("{status:?}") };
     assert!(warning.used_bytes <= warning.allowance_bytes);
+    assert!(warning.grown_bytes > 0, "{warning:?}");
     let metrics = page(phone, "/v1/metrics");
     assert!(
         metrics.contains("\nmeetsync_subtrees_near_allowance 1\n")

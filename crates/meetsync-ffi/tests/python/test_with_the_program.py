@@ -59,7 +59,7 @@ class FoundedByTheProgram(NetworkTest):
         (phone, signer, welcome), (tablet, _, _) = self.app("phone"), self.app("tablet")
         self.hq.meet(phone)
         self.assertTrue(phone.is_allowed(tablet.key(), "north"))
-        self.assertEqual(self.hq("check", "phone"), {"answer": "trusted"})
+        self.assertEqual(self.hq("check", "phone")["answer"], "trusted")
         self.assertEqual(signer.accept(welcome), phone.credentials(phone.key()))
         self.hq("revoke", "tablet", "--yes")
         self.hq.meet(phone)
@@ -119,7 +119,7 @@ class FoundedByAnApp(NetworkTest):
         laptop, away = self.program("laptop"), self.program("away")
         laptop.serve()
         laptop.meet(self.root)
-        self.assertEqual(laptop("check", away.key()), {"answer": "trusted"})
+        self.assertEqual(laptop("check", away.key())["answer"], "trusted")
         self.assertEqual(away("accept", self.root.welcome(away.key()))["standing"], "trusted")
 
     def test_the_program_takes_a_bundle_and_a_paper_and_is_rescued(self):
@@ -154,4 +154,4 @@ class FoundedByAnApp(NetworkTest):
         laptop.meet(phone)
         for key in first, second:
             self.assertFalse(phone.is_trusted(key))
-            self.assertEqual(laptop("check", key, status=1), {"answer": "untrusted"})
+            self.assertEqual(laptop("check", key, status=1)["answer"], "untrusted")

@@ -14,7 +14,7 @@ pub struct AllowanceWarning {
     pub key: Key,
     pub used_bytes: u64,
     pub allowance_bytes: u64,
-    /// How much it has grown since this device first warned of it.
+    /// How much it has grown since just before this device first warned of it.
     pub grown_bytes: u64,
     /// When that was, in seconds since 1970 by this device's clock.
     #[cfg_attr(feature = "openapi", schema(value_type = u32))]

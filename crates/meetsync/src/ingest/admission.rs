@@ -151,8 +151,9 @@ impl<'a> Admission<'a> {
     }
 
     pub fn commit(self) -> Result<()> {
+        let earlier = self.ledger.store().view()?;
         self.draft.commit()?;
-        self.ledger.watch(self.meter.nearly_full());
+        self.ledger.watch(&earlier, self.meter.nearly_full());
         Ok(())
     }
 

@@ -147,14 +147,16 @@ impl Ledger {
     }
 
     /// Notes subtrees that near their allowances, for the warnings. Failing to loses no fact, so it is no error.
-    pub(super) fn watch(&self, subtrees: impl Iterator<Item = Subtree>) {
+    ///
+    /// Growth counts from the `earlier` view, or a subtree that filled in one commit would seem not to have grown.
+    pub(super) fn watch(&self, earlier: &View, subtrees: impl Iterator<Item = Subtree>) {
         let mut watched = self.store.watched();
         let new = subtrees.filter(|subtree| watched.iter().all(|old| old.subtree != *subtree)).collect_vec();
         let note = || -> Result<()> {
             let (view, since) = (self.store.view()?, self.options.clock.date());
             let before = watched.iter().map(|old| old.subtree.clone()).collect_vec();
             for subtree in new.iter().cloned() {
-                watched.push(Watched { cost: view.cost_of_subtree(&subtree)?, subtree, since });
+                watched.push(Watched { cost: earlier.cost_of_subtree(&subtree)?, subtree, since });
             }
             let mut kept = Vec::new();
             for old in

@@ -58,7 +58,7 @@ struct AllowanceWarning {
     key: Key,
     used_bytes: u64,
     allowance_bytes: u64,
-    /// How much it has grown since this device first warned of it.
+    /// How much it has grown since just before this device first warned of it.
     grown_bytes: u64,
     /// When that was, in seconds since 1970 by this device's clock.
     since: Date,

@@ -122,7 +122,7 @@ export const count = (value, noun) => `${number(value)} ${noun}${value === 1 ? "
 
 export function bytes(value) {
   const [unit, size] = value >= 1e6 ? ["MB", 1e6] : ["kB", 1e3];
-  return `${(value / size).toLocaleString("en", { maximumFractionDigits: 1 })} ${unit}`;
+  return `${(value / size).toLocaleString("en", { maximumFractionDigits: 1 })}\u00a0${unit}`;
 }
 
 export const date = (seconds) => new Date(seconds * 1000).toLocaleDateString("en-GB", { dateStyle: "medium" });
