@@ -69,7 +69,7 @@ impl<'a> Admission<'a> {
 
     pub fn admit_or_park(&mut self, fact: &Verified) -> Result<Intake> {
         Ok(match self.admit(fact, true)? {
-            Attempt::New => self.release_dependents(fact).map(|()| Intake::Stored)?,
+            Attempt::New => self.release_dependents(fact).map(|_| Intake::Stored)?,
             Attempt::Held => Intake::AlreadyHeld,
             Attempt::Refused(refusal) => Intake::Refused(refusal),
             Attempt::Missing(missing) => {
@@ -137,10 +137,11 @@ impl<'a> Admission<'a> {
         let admitted =
             if facts.len() > 1 { self.draft.all_or_none(admit_all) } else { admit_all(&mut self.draft) }?;
         Ok(match admitted {
-            Ok(new) => new
-                .iter()
-                .try_for_each(|fact| self.release_dependents(fact))
-                .map(|()| Delivery::Held(new.len()))?,
+            Ok(new) => {
+                let released =
+                    new.iter().map(|fact| self.release_dependents(fact)).flatten_ok().try_collect()?;
+                Delivery::Held { new: new.len(), released }
+            }
             Err(delivery) => delivery,
         })
     }
@@ -184,8 +185,8 @@ impl<'a> Admission<'a> {
 
     /// Admits whatever was waiting for a new fact, in this same commit: the set must never have held an
     /// enrollment and the revocation that waited for it without that being in force.
-    fn release_dependents(&mut self, new: &Fact) -> Result<()> {
-        let mut arrived = vec![new.clone()];
+    fn release_dependents(&mut self, new: &Fact) -> Result<Vec<Fact>> {
+        let (mut arrived, mut released) = (vec![new.clone()], Vec::new());
         while let Some(fact) = arrived.pop() {
             let mut dependents = self.parked.remove(&fact.id()).unwrap_or_default();
             if self.has_pending && fact.as_enrollment().is_some() {
@@ -195,13 +196,16 @@ impl<'a> Admission<'a> {
             }
             for dependent in dependents {
                 match self.admit(&dependent, false)? {
-                    Attempt::New => arrived.push((*dependent).clone()),
+                    Attempt::New => {
+                        arrived.push((*dependent).clone());
+                        released.push((*dependent).clone());
+                    }
                     Attempt::Missing(missing) => self.parked.entry(missing).or_default().push(dependent),
                     Attempt::Held | Attempt::Refused(_) => {}
                 }
             }
         }
-        Ok(())
+        Ok(released)
     }
 }
 

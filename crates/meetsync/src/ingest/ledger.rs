@@ -44,8 +44,11 @@ pub enum Take {
 /// What became of a group of facts from a peer.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Delivery {
-    /// All of it that may travel is held, and this many of its facts were new.
-    Held(usize),
+    /// All of it that may travel is held. So many of its facts were `new`, and made some pending ones valid.
+    Held {
+        new: usize,
+        released: Vec<Fact>,
+    },
     /// It names a fact that is missing, so none of it was stored.
     Incomplete,
     /// It would overfill this subtree, so none of it was stored.

@@ -190,7 +190,7 @@ fn take_revocation(host: &Host, bundle: &[u8], is_wanted: impl Fn(&Key) -> Resul
             }
             let delivery =
                 host.ledger.deliver(std::slice::from_ref(&facts), Take::RevocationsOfTrustedKeys)?.pop();
-            return Ok(if let Some(Delivery::Held(new)) = delivery { new as u64 } else { 0 });
+            return Ok(if let Some(Delivery::Held { new, .. }) = delivery { new as u64 } else { 0 });
         }
     }
     Ok(0)

@@ -4,7 +4,7 @@
 //! revocation is 72 bytes, and the link is idle at first. Nothing rests on this: a thief can crowd it, and the
 //! reconciler then finds what it left out.
 
-use super::limits::MAX_LATEST_BYTES;
+use super::limits::{EAGER_BYTES_EACH, EAGER_REVOCATIONS};
 use super::message::Message;
 use super::transfer::{Groups, Packer, Style, Unpacker};
 use super::{Failure, Host, Result};
@@ -12,13 +12,10 @@ use crate::fact::Fact;
 use crate::store::{self, Position, Record};
 use crate::trust::Trust;
 
-/// About as many as fit one message.
-const LOOKED_AT: usize = 8;
-
 /// The latest revocations of admins and devices that may travel, among those that came from `since` on.
-pub fn latest(trust: &Trust, since: Position) -> store::Result<Vec<Record>> {
+pub fn latest(trust: &Trust, since: Position, most: usize) -> store::Result<Vec<Record>> {
     let mut latest = Vec::new();
-    for record in trust.view().latest_urgent()?.take(LOOKED_AT) {
+    for record in trust.view().latest_urgent()?.take(most) {
         let record = record?;
         let Some(revocation) = record.fact.as_revocation().filter(|_| record.at >= since) else { break };
         let named = trust.view().named_link(&revocation.enrollment)?;
@@ -29,14 +26,17 @@ pub fn latest(trust: &Trust, since: Position) -> store::Result<Vec<Record>> {
     Ok(latest)
 }
 
-/// The listener's first message.
-pub fn tell(host: &Host) -> Result<Option<Message>> {
+/// The latest few, or all that the peer seems to lack if those are not too many.
+pub fn tell(host: &Host, lacking: u64) -> Result<Option<Message>> {
+    let count = Some(lacking as usize)
+        .filter(|count| EAGER_REVOCATIONS.contains(count))
+        .unwrap_or(*EAGER_REVOCATIONS.start());
     let trust = host.ledger.trust()?;
     let mut packer = Packer::new(trust.view());
-    for record in latest(&trust, 0)? {
+    for record in latest(&trust, 0, count)? {
         let before = packer.bytes.len();
         packer.group(&[&record.fact], &Style::Plain)?;
-        if packer.bytes.len() > MAX_LATEST_BYTES {
+        if packer.bytes.len() > count * EAGER_BYTES_EACH {
             packer.bytes.truncate(before);
             break;
         }
@@ -46,7 +46,7 @@ pub fn tell(host: &Host) -> Result<Option<Message>> {
 
 /// Those of the peer's latest that revoke a key trusted here, each as a group.
 pub fn hear(host: &Host, packed: &[u8]) -> Result<Vec<Vec<Fact>>> {
-    if packed.len() > MAX_LATEST_BYTES {
+    if packed.len() > EAGER_REVOCATIONS.end() * EAGER_BYTES_EACH {
         return Err(Failure::Protocol("it pushes too much unasked"));
     }
     let trust = host.ledger.trust()?;

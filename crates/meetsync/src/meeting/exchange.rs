@@ -1,7 +1,7 @@
 //! A meeting between two devices that have admitted each other: it hands each message to its part.
 
 use super::codec::{List, Short};
-use super::limits::MAX_FULL_SUBTREES;
+use super::limits::{EAGER_REVOCATIONS, MAX_FULL_SUBTREES};
 use super::message::{Message, SpanId, Step};
 use super::probe::Probes;
 use super::progress::Progress;
@@ -54,7 +54,7 @@ impl Exchange {
         let part = match side {
             Side::Dialer => Part::Follower(Follower::default()),
             Side::Listener => {
-                shared.outgoing.extend(eager::tell(host)?);
+                shared.outgoing.extend(eager::tell(host, 0)?);
                 Part::Leader(Leader::begin(host, &mut shared)?)
             }
         };
@@ -70,7 +70,8 @@ impl Exchange {
                 Message::Facts(groups) => parcels.push(groups),
                 Message::Probe(marks) => {
                     parcels.push(Default::default());
-                    shared.send_named(host, None, Step::Rest, &marks.0)?;
+                    // The peer trusts these keys, so they do not queue among those that are new to it.
+                    shared.send_named(host, None, Step::OwnTeams, &marks.0)?;
                 }
                 Message::Ack { messages, failed, full } => {
                     if full.0.len() > MAX_FULL_SUBTREES
@@ -79,7 +80,13 @@ impl Exchange {
                         return Err(Failure::Protocol("it names subtrees that cannot be"));
                     }
                     full.0.iter().for_each(|full| shared.progress.note_full(full));
-                    shared.outbox.acknowledge(host, messages, &failed.0, full.0)?;
+                    for group in shared.outbox.acknowledge(host, messages, &failed.0)? {
+                        shared.progress.note_stranded(&host.view()?, &group)?;
+                    }
+                    shared.outbox.is_peers_disk_full |= full.0.iter().any(|full| full.is_empty());
+                    if !failed.0.is_empty() {
+                        shared.outbox.skip(|extent| shared.progress.has_given_up(extent));
+                    }
                 }
                 other => others.push(other),
             }
@@ -92,9 +99,12 @@ impl Exchange {
             shared.progress.note_full(full);
             shared.probes.start(full);
         }
-        // Ahead of the acknowledgement, or the peer could agree on a key that is revoked here, and trust it.
-        for revocation in receipt.unknown_to_peer {
-            shared.outgoing.push(shared.outbox.send_now(host, revocation)?);
+        for group in &receipt.declined {
+            shared.progress.note_stranded(&host.view()?, group)?;
+        }
+        // Ahead of the acknowledgement, since the peer may agree on their spans as soon as it has that.
+        for record in receipt.consequences {
+            shared.outgoing.push(shared.outbox.send_now(host, record)?);
         }
         let (messages, failed, full) = (parcels.len() as u32, List(receipt.failed), List(receipt.full));
         shared.outgoing.push(Message::Ack { messages, failed, full });
@@ -111,8 +121,8 @@ impl Exchange {
         }
     }
 
-    /// What can be sent now.
-    pub fn poll(&mut self, host: &Host) -> Result<Vec<Message>> {
+    /// What can be sent now. Facts wait until `is_idle`.
+    pub fn poll(&mut self, host: &Host, is_idle: bool) -> Result<Vec<Message>> {
         self.pass_on_news(host)?;
         let shared = &mut self.shared;
         // Emptying the outbox can end a span without sending anything, and no message would come to wake it.
@@ -122,22 +132,23 @@ impl Exchange {
                 Part::Leader(leader) => leader.advance(host, shared)?,
                 Part::Follower(follower) => follower.advance(shared),
             }
-            may_go_on = shared.send_facts(host)? && shared.outgoing.is_empty();
+            may_go_on = is_idle && shared.send_facts(host)? && shared.outgoing.is_empty();
         }
         Ok(std::mem::take(&mut shared.outgoing))
     }
 
+    /// Whether the leader may hang up. The follower waits for that.
     pub fn is_done(&self) -> bool {
         let shared = &self.shared;
-        let has_given_up =
-            matches!(self.part, Part::Leader(_)) && shared.peer_has_finished && shared.is_idle();
-        shared.progress.is_complete() || has_given_up
+        // What is unacknowledged may yet bring news back.
+        let is_complete = shared.progress.is_complete() && shared.outbox.is_acknowledged();
+        matches!(self.part, Part::Leader(_))
+            && (is_complete || (shared.peer_has_finished && shared.is_idle()))
     }
 
     /// What is left to send once it is done.
     pub fn last_messages(&mut self) -> impl Iterator<Item = Message> + use<> {
-        let bye = matches!(self.part, Part::Leader(_)).then_some(Message::Bye);
-        std::mem::take(&mut self.shared.outgoing).into_iter().chain(bye)
+        std::mem::take(&mut self.shared.outgoing).into_iter().chain([Message::Bye])
     }
 
     /// Sends the revocations that have come from elsewhere meanwhile. Their spans may be agreed already.
@@ -145,7 +156,7 @@ impl Exchange {
         let trust = host.ledger.trust()?;
         let since = std::mem::replace(&mut self.told_up_to, trust.view().end());
         if since < self.told_up_to && self.shared.outbox.has_room_for_news() {
-            for revocation in eager::latest(&trust, since)? {
+            for revocation in eager::latest(&trust, since, *EAGER_REVOCATIONS.start())? {
                 if !self.shared.inbox.brought(&revocation.fact.id()) {
                     self.shared.outgoing.push(self.shared.outbox.send_now(host, revocation)?);
                 }

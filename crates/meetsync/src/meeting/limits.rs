@@ -28,8 +28,9 @@ pub const MAX_LAST_WORDS: usize = 32;
 pub const MAX_CHAINS: usize = 8;
 /// All that a peer may send unless it is admitted. The largest chain fits.
 pub const MAX_STRANGERS_BYTES: usize = 256 << 10;
-/// The most packed revocations that are pushed unasked in one message.
-pub const MAX_LATEST_BYTES: usize = 576;
+/// How many revocations are pushed unasked in one message, and the room for each.
+pub const EAGER_REVOCATIONS: RangeInclusive<usize> = 8..=64;
+pub const EAGER_BYTES_EACH: usize = 72;
 
 // Memory, for each meeting.
 
@@ -49,15 +50,19 @@ pub const MAX_AGREED_SPANS: usize = 2 * MAX_QUEUED_SPANS;
 /// Full subtrees that are noted. Facts of any others are still declined, one message at a time.
 pub const MAX_FULL_SUBTREES: usize = 64;
 
+/// With more of one key's facts declined for the sake of another subtree, all of that kind are given up on.
+pub const MAX_STRANDED_SINGLY: usize = 16;
+
 // The search for the difference.
 
-/// The first sketch of a tier is used if about so many items differ at most.
+/// One sketch is used for all but the members if about so many items differ at most.
 pub const WHOLE_TIER_DIFFERENCE: u64 = 640;
 /// A larger difference is cut into slices of about so many items, or more on a fast link. A cut meeting wastes
 /// the sketches of the slices that are under way.
 pub const SLICE_DIFFERENCE: RangeInclusive<u64> = 256..=640;
 /// With more than this to move, the two devices' own teams are agreed on apart from the rest.
 pub const OWN_TEAMS_FIRST_FROM: u64 = 384;
+pub const MAX_OWN_TEAM_SPANS: usize = 256;
 /// The parts of a span outside the tier of revoked members. There, fewer round trips matter more than bytes.
 pub const USUAL_PARTS: usize = 32;
 /// A span that must be divided is listed instead, if it has no more items than this.
@@ -76,11 +81,15 @@ pub const URGENT_ASKS: usize = 24;
 /// A difference this small is sent even then.
 pub const NEGLIGIBLE_DIFFERENCE: usize = 4;
 /// How far ahead of its siblings a subtree may be served, while it has revocations of members to send.
-pub const URGENT_CREDIT_BYTES: u64 = 16 << 10;
+pub const URGENT_CREDIT_BYTES: u64 = 8 << 10;
+/// A lone revocation takes its key's enrollment along unasked if that came no more than this much of the log earlier.
+pub const RECENT_LOG_BYTES: u64 = 128 << 10;
 /// How many trusted keys are asked about: for each sponsor, in one subtree, and in one meeting.
 pub const PROBES_PER_SPONSOR: usize = 256;
 pub const PROBES_PER_SUBTREE: usize = 2048;
 pub const PROBES_PER_MEETING: usize = 4096;
+/// Allowances grow with the store, so full subtrees are tried again if so many facts have crossed meanwhile.
+pub const RETRY_FULL_AFTER_FACTS: u64 = 4096;
 /// A meeting is reported as partial, not as cut, if no more subtrees than this are left.
 pub const MAX_UNSETTLED_NAMED: usize = 16;
 
@@ -91,6 +100,8 @@ pub const FIRST_WINDOW_BYTES: usize = 11 << 10;
 pub const WINDOW_BYTES: RangeInclusive<usize> = (5 << 10)..=(256 << 10);
 /// The window holds what the link has carried in this time, or in one and a half round trips if that is longer.
 pub const WINDOW_HORIZON: Duration = Duration::from_millis(120);
+/// So much of questions and answers is put together before facts get a turn.
+pub const ANSWERS_AT_ONCE_BYTES: usize = 1024;
 /// Strangers get less time, so that they cannot cheaply hold all of a device's attention.
 pub const STRANGER_PATIENCE: Duration = Duration::from_secs(10);
 /// A meeting that moves fewer bytes of facts than this each second is given up.

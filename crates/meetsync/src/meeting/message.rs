@@ -140,6 +140,10 @@ impl Message {
         self.size() + pieces * BYTES_PER_PIECE
     }
 
+    pub fn carries_facts(&self) -> bool {
+        matches!(self, Self::Facts(_) | Self::Latest(_))
+    }
+
     /// Whether it is about who may meet, not part of the exchange.
     pub fn is_about_peer(&self) -> bool {
         matches!(

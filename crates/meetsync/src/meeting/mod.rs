@@ -38,7 +38,7 @@ use channel::Channel;
 pub use channel::LinkKey;
 use failure::{Failure, Result};
 pub use host::Host;
-use limits::{MAX_STRANGERS_BYTES, MAX_WAITING_BYTES, MAX_WAITING_MESSAGES};
+use limits::{ANSWERS_AT_ONCE_BYTES, MAX_STRANGERS_BYTES, MAX_WAITING_BYTES, MAX_WAITING_MESSAGES};
 use message::Message;
 use pace::Pace;
 pub use report::{Agreement, Outcome, Report, Side};
@@ -211,10 +211,14 @@ impl Meeting {
             let has_handled = self.handle_next(host)?;
             // At every step, since what was just taken may be the peer's own revocation.
             self.watch_peer(host)?;
+            // Answers are small and matter more than facts, so a packet's worth goes ahead of each message of those.
+            let has_said_enough =
+                self.outgoing.iter().map(Message::size).sum::<usize>() >= ANSWERS_AT_ONCE_BYTES;
+            let is_idle = has_said_enough || !has_handled || self.waiting.is_empty();
             if let Stage::Exchanging(exchange) = &mut self.stage {
-                self.outgoing.extend(exchange.poll(host)?);
+                self.outgoing.extend(exchange.poll(host, is_idle)?);
             }
-            if !self.outgoing.is_empty() || !has_handled {
+            if is_idle || self.outgoing.iter().any(Message::carries_facts) {
                 return Ok(());
             }
         }
@@ -231,7 +235,12 @@ impl Meeting {
         };
         match (message, &mut self.stage) {
             (_, Stage::Over) => {}
-            (Message::Bye, _) => self.end(host),
+            (Message::Bye, stage) => {
+                if let Stage::Exchanging(exchange) = stage {
+                    self.report.reason = exchange.shared.progress.obstacle().map(String::from);
+                }
+                self.end(host);
+            }
             (Message::ShowChain, _) if !self.has_shown_chain => {
                 self.has_shown_chain = true;
                 self.outgoing.push_back(admission::own_chain(host)?);
@@ -260,7 +269,8 @@ impl Meeting {
         let Stage::Exchanging(exchange) = &mut self.stage else { return };
         let shared = &mut exchange.shared;
         self.pace.moved(host.now, shared.inbox.bytes + shared.outbox.useful_bytes);
-        (self.report.facts_received, self.report.facts_sent) = (shared.inbox.facts, shared.outbox.facts);
+        (self.report.facts_received, self.report.facts_sent) =
+            (shared.inbox.facts, shared.outbox.facts_sent());
         self.report.peer_facts = shared.peer_facts;
         self.findings.full.append(&mut shared.inbox.found_full);
         let progress = &shared.progress;
@@ -287,9 +297,6 @@ impl Meeting {
 
     fn end(&mut self, host: &Host) {
         self.take_stock(host);
-        if let Stage::Exchanging(exchange) = &self.stage {
-            self.report.reason = exchange.shared.progress.obstacle().map(String::from);
-        }
         self.stage = Stage::Over;
     }
 

@@ -1,11 +1,13 @@
 //! What a meeting has agreed on so far, and what it has given up as full.
 
+use std::collections::BTreeMap;
+
 use itertools::Itertools;
 
-use super::limits::{MAX_AGREED_SPANS, MAX_FULL_SUBTREES, MAX_UNSETTLED_NAMED};
-use crate::fact::Key;
-use crate::store::Subtree;
+use super::limits::{MAX_AGREED_SPANS, MAX_FULL_SUBTREES, MAX_STRANDED_SINGLY, MAX_UNSETTLED_NAMED};
+use crate::fact::{Fact, Key};
 use crate::store::address::{self, Span, Spans, Tier};
+use crate::store::{Result, Subtree, View};
 
 #[derive(Default)]
 pub struct Progress {
@@ -15,6 +17,8 @@ pub struct Progress {
     /// The subtrees that either side takes no more of.
     full: Vec<Subtree>,
     full_spans: Spans,
+    /// For each chain, how many of its facts have been stranded.
+    stranded: BTreeMap<Subtree, usize>,
     /// Either side takes nothing but revocations.
     pub is_disk_full: bool,
     /// Counts every change.
@@ -38,16 +42,52 @@ impl Progress {
         } else if self.full.len() < MAX_FULL_SUBTREES && !self.full.contains(subtree) {
             self.changes += 1;
             self.full.push(subtree.clone());
-            for span in Tier::ALL.map(|tier| tier.subtree(subtree)) {
-                self.vouched.remove(span.clone());
-                self.full_spans.insert(span);
-            }
+            Tier::ALL.iter().for_each(|tier| self.give_up(tier.subtree(subtree)));
         }
+    }
+
+    /// Gives up on what a declined group has outside the full subtree, and no more. That is a revocation which
+    /// names an enrollment in there, and the slots of the key that it revokes.
+    pub fn note_stranded(&mut self, view: &View, group: &[Fact]) -> Result<()> {
+        let revoked = group.iter().filter_map(|fact| Some(fact.as_revocation()?.key)).collect_vec();
+        for fact in group.iter().filter(|fact| fact.subject().is_some_and(|key| revoked.contains(&key))) {
+            if self.is_disk_full || view.missing(fact)?.contains(&fact.via()) {
+                continue;
+            }
+            let chain = view.chain_of(fact)?;
+            if self.full.iter().any(|full| full.holds(&chain)) || self.full_spans.len() >= MAX_AGREED_SPANS {
+                continue;
+            }
+            let count = self.stranded.entry(chain.clone()).or_default();
+            *count += 1;
+            let are_many = *count > MAX_STRANDED_SINGLY;
+            let spans = match fact.as_enrollment() {
+                Some(body) => {
+                    let tiers = [Tier::of_mark(body.role), Tier::of_enrollment(body.role)];
+                    let slots = tiers.map(|tier| match are_many {
+                        true => tier.slots(&chain, body.role),
+                        false => tier.slot(&chain, body.role, &body.key),
+                    });
+                    [&slots[..], &Tier::ALL.map(|tier| tier.subtree(&chain.child(body.key)))].concat()
+                }
+                None if are_many => vec![address::others(&chain)],
+                None => vec![address::exactly(&chain, fact)],
+            };
+            self.changes += 1;
+            spans.into_iter().for_each(|span| self.give_up(span));
+        }
+        Ok(())
+    }
+
+    fn give_up(&mut self, span: Span) {
+        self.vouched.remove(span.clone());
+        self.full_spans.insert(span);
     }
 
     /// Allowances grow with the store, so what was full may have room by now.
     pub fn forget_full(&mut self) {
         self.full.clear();
+        self.stranded.clear();
         self.full_spans.clear();
     }
 
@@ -71,6 +111,11 @@ impl Progress {
             (_, _, false) => Some("facts were declined, since a subtree has used up its allowance"),
             _ => Some("some facts could not be reconciled"),
         }
+    }
+
+    /// Whether all from the start of `extent` to its end, that included, has been given up on.
+    pub fn has_given_up(&self, extent: &Span) -> bool {
+        self.full_spans.get(&extent.start).is_some_and(|span| span.contains(&extent.end))
     }
 
     /// The parts of `span` that lie in no full subtree.

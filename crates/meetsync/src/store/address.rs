@@ -106,6 +106,15 @@ pub fn rosters(signer: &Subtree, team: &Scope, lowest: u64) -> Span {
     roster_prefix(signer, team, u64::MAX)..successor(&roster_prefix(signer, team, lowest))
 }
 
+/// The revocations and the facts of unknown kinds that the last key of `signer` signed.
+pub fn others(signer: &Subtree) -> Span {
+    starting_with(Tier::Rest.class(signer, Class::Other))
+}
+
+pub fn exactly(chain: &Subtree, fact: &Fact) -> Span {
+    starting_with(of_fact(chain, fact))
+}
+
 /// What two spans have in common, if anything.
 pub fn overlap(a: &Span, b: &Span) -> Option<Span> {
     let (start, end) = ((&a.start).max(&b.start), (&a.end).min(&b.end));
@@ -145,6 +154,12 @@ pub fn subtree_around(span: &Span) -> Subtree {
     let (tier, chain) = (Tier::of(&span.start), chain_at(&span.start));
     let mut subtrees = (1..=chain.len()).rev().map(|depth| chain.up_to(depth));
     subtrees.find(|subtree| span.end <= tier.subtree(subtree).end).unwrap_or_default()
+}
+
+/// Whether all of `span` lies among one key's own items.
+pub fn is_own(span: &Span) -> bool {
+    let own = starting_with([&span.start[..1], &chain_at(&span.start).own_path().0].concat());
+    own.start <= span.start && span.end <= own.end
 }
 
 /// The id of the mark that `key`, enrolled in `role` by the last key of `sponsor`, is revoked.

@@ -1,12 +1,14 @@
 //! What an answer rests on: the items that must be the same as a peer's, for the peer's facts to change nothing.
 
 use super::{Grant, Trust};
+use crate::fact::limits::MAX_ROOTS;
 use crate::fact::{Key, Role, Scope};
 use crate::store::address::{self, Span, Tier};
 use crate::store::{Onward, Result, Subtree};
 
 /// Only a thief gives a team more admins than this. Its subtree must then be agreed on as a whole.
 const MAX_ADMINS: usize = 256;
+const USUAL_ADMINS: usize = 12;
 
 impl Trust<'_> {
     /// The slots down the chain of a grant, the root's included.
@@ -26,7 +28,7 @@ impl Trust<'_> {
     /// A team's rosters from version `lowest` up, and the slots of every admin who could sign one.
     ///
     /// Only such an admin can enroll another, so their slots for admins also show that there are no more of them.
-    /// A subtree that `is_settled` is listed whole instead of being searched for admins.
+    /// Where there are many, a subtree that `is_settled` is listed whole instead of being searched for admins.
     pub(crate) fn basis_of_team(
         &self,
         team: &Scope,
@@ -55,7 +57,9 @@ impl Trust<'_> {
                     spans.push(address::everything());
                     return Ok(Onward::Stop);
                 }
-                for above in (1..=admin.len()).map(|depth| admin.up_to(depth)) {
+                for above in
+                    (1..=admin.len()).filter(|_| admins > USUAL_ADMINS).map(|depth| admin.up_to(depth))
+                {
                     if is_settled(&above)? {
                         spans.extend(Tier::ALL.map(|tier| tier.subtree(&above)));
                         return Ok(Onward::Past(above.len()));
@@ -71,12 +75,14 @@ impl Trust<'_> {
     /// What the answers about a key's own teams rest on, and the marks of those teams' subkeys.
     pub(crate) fn basis_of_own_teams(&self, key: &Key) -> Result<Vec<Span>> {
         const MAX_TEAMS: usize = 2;
+        // Three for each root and each admin. A team with more is a thief's to silence anyway.
+        const MAX_SPANS: usize = 3 * (MAX_ROOTS + USUAL_ADMINS);
         let mut spans = Vec::new();
         for grant in self.live_grants(key)?.take(MAX_TEAMS) {
             let grant = grant?;
             let in_force = self.apparent_roster(&grant.scope)?.map_or(0, |roster| roster.version);
             let team = self.basis_of_team(&grant.scope, in_force, |_| Ok(false))?;
-            spans.extend(team.into_iter().filter(|span| *span != address::everything()));
+            spans.extend(team.into_iter().take(MAX_SPANS));
             let admin = if grant.role == Role::Admin { grant.subtree() } else { grant.chain.clone() };
             spans.extend([Tier::RevokedMembers, Tier::Members].map(|tier| tier.slots(&admin, Role::Device)));
             spans.push(Tier::RevokedSubkeys.subtree(&admin));

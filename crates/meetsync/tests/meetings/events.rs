@@ -96,9 +96,9 @@ fn a_burst_does_not_hide_another_authors_revocation_of_the_same_key() {
 #[test]
 fn a_flood_is_summed_up_and_hides_no_revocation() {
     let net = Network::new();
-    let (holder, other) = net.pair(&net.filler(1000));
+    let (holder, _) = net.pair(&net.filler(1000));
     let (flooder, stolen) = (&net.teams[0][0], &net.teams[1][3]);
-    let (mut at_holder, mut at_other) = (watch(&holder), watch(&other));
+    let mut at_holder = watch(&holder);
     let mut facts: Vec<Fact> =
         (0..6000).map(|version| net.roster(flooder, (1 << 40) + version, &[])).collect();
     facts.insert(3000, net.revoke(&net.teams[1][0], stolen));
@@ -116,12 +116,6 @@ fn a_flood_is_summed_up_and_hides_no_revocation() {
     assert!(
         events.iter().any(|event| matches!(event, Event::KeyRevoked { key, .. } if *key == stolen.key()))
     );
-
-    net.meet(&holder, &other, 2.0);
-    let is_warning =
-        |event: &Event| matches!(event, Event::Flood { warning } if warning.key == flooder.key());
-    assert!(drain(&mut at_other).iter().any(is_warning));
-    assert_eq!(drain(&mut at_other), []);
 }
 
 #[test]

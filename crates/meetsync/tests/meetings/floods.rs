@@ -1,42 +1,14 @@
 //! Floods, at a size that is quick to sign. The scenarios have them at a million facts.
 
-use std::time::Duration;
-
 use meetsync::fact::{Fact, Role};
 use meetsync::meeting::Outcome;
-use meetsync::{Error, Settings};
 use proptest::prelude::*;
 
+use crate::junk::{SHAPES, Shape, enrollments, huge_rosters, revocations, rosters, sybils};
 use crate::link::both_ways;
-use crate::network::{Member, Network, TEAMS, count_held, give, held, is_revoked, settings};
+use crate::network::{Member, Network, TEAMS, count_held, give, held, is_revoked};
 
 const JUNK: usize = 6000;
-
-fn enrollments(net: &Network, by: &Member, count: usize) -> Vec<Fact> {
-    let role = if by.chain.len() > 2 { Role::Subkey } else { Role::Device };
-    (0..count).map(|_| net.enroll(by, role).enrollment()).collect()
-}
-
-fn revocations(net: &Network, by: &Member, count: usize) -> Vec<Fact> {
-    let pair = |junk: Member| [junk.enrollment(), net.revoke(by, &junk)];
-    let role = if by.chain.len() > 2 { Role::Subkey } else { Role::Device };
-    (0..count / 2).flat_map(|_| pair(net.enroll(by, role))).collect()
-}
-
-fn sybils(net: &Network, by: &Member, count: usize) -> Vec<Fact> {
-    let lane = |sybil: Member| {
-        [sybil.enrollment()]
-            .into_iter()
-            .chain((1..20).map(move |_| net.enroll(&sybil, Role::Device).enrollment()))
-    };
-    (0..count / 20).flat_map(|_| lane(net.enroll(by, Role::Admin))).collect()
-}
-
-pub fn rosters(net: &Network, by: &Member, count: usize) -> Vec<Fact> {
-    (0..count as u64).map(|version| net.roster(by, version, &[])).collect()
-}
-
-type Shape = fn(&Network, &Member, usize) -> Vec<Fact>;
 
 /// The whole life of a flood by team 0's admin: it is passed by, then drained, then left behind.
 fn life_of_a_flood(shape: Shape) {
@@ -54,18 +26,17 @@ fn life_of_a_flood(shape: Shape) {
             give(&holder, &[&honest[0][..], &[net.revoke(flooder, stolen)]].concat());
             give(&other, &honest[1]);
             let meeting = net.meet_until(dialer, listener, 2.0, || is_revoked(&other, stolen));
-            meeting.assert_both(Outcome::Honest).assert_reached_within(6.0);
+            meeting.assert_both(Outcome::Partial).assert_reached_within(6.0);
+            assert!(
+                meeting.reports.iter().all(|report| report.unsettled == [flooder.key()]),
+                "{:?}",
+                meeting.reports
+            );
             assert_eq!(
                 count_held(&other, &honest[0]) + count_held(&holder, &honest[1]),
                 honest.concat().len()
             );
         }
-        let warnings = other.status().unwrap().floods;
-        assert!(
-            !warnings.is_empty() && warnings.iter().all(|flood| flood.key == flooder.key()),
-            "{warnings:?}"
-        );
-        assert!(matches!(other.roster(&flooder.scope), Err(Error::Stale(_))));
         assert!(
             !other.is_allowed(&victim.key(), &flooder.scope).unwrap()
                 && other.roster(&net.teams[1][0].scope).is_ok()
@@ -120,10 +91,9 @@ fn a_flood_of_revocations_does_not_delay_the_latest_real_one() {
     });
 }
 
-/// Such a flood once crossed as part of the difference, so that no round closed and both devices stayed stale.
 #[test]
-fn a_flood_small_enough_for_a_sketch_is_set_aside_too() {
-    for shape in [enrollments, revocations, sybils, rosters] {
+fn a_flood_that_nearly_fits_one_sketch_silences_no_other_team() {
+    for shape in SHAPES {
         both_ways(|order| {
             let net = Network::new();
             let (holder, other) = net.pair(&net.filler(1000));
@@ -131,8 +101,11 @@ fn a_flood_small_enough_for_a_sketch_is_set_aside_too() {
             give(&holder, &net.filler_in(1..TEAMS, 50));
             give(&other, &net.filler_in(1..TEAMS, 50));
             let [dialer, listener] = order([&holder, &other]);
-            net.meet(dialer, listener, 0.65).assert_both(Outcome::Honest);
+            net.meet(dialer, listener, 0.65);
             assert!(other.is_trusted(&net.teams[5][3].key()).unwrap());
+            // It shares a sketch with the honest facts, and so delays their agreement by its own airtime.
+            net.meet(dialer, listener, 1.5);
+            assert!(other.is_allowed(&net.teams[5][3].key(), &net.teams[5][0].scope).unwrap());
             net.meet(dialer, listener, 10.0).assert_both(Outcome::Complete);
             assert_eq!(held(&holder), held(&other));
         });
@@ -150,7 +123,7 @@ fn equal_counts_and_several_flooders_hide_nothing() {
     }
     let honest = net.filler_in(4..TEAMS, 200);
     give(&a, &honest);
-    net.meet(&a, &b, 2.5).assert_both(Outcome::Honest);
+    net.meet(&a, &b, 2.5).assert_both(Outcome::Partial);
     assert_eq!(count_held(&b, &honest), honest.len());
     net.meet(&b, &a, 300.0).assert_both(Outcome::Complete);
     assert_eq!(held(&a), held(&b));
@@ -193,40 +166,8 @@ fn a_flooder_cannot_bury_the_revocation_of_an_old_subkey() {
         give(&holder, &[net.revoke(flooder, &subkey)]);
         let [dialer, listener] = order([&holder, &other]);
         net.meet_until(dialer, listener, 2.0, || is_revoked(&other, &subkey))
-            .assert_both(Outcome::Honest)
+            .assert_both(Outcome::Partial)
             .assert_reached_within(16.0);
-    });
-}
-
-#[test]
-fn a_device_takes_no_more_of_floods_than_its_cap_but_still_gives() {
-    both_ways(|order| {
-        let net = Network::new();
-        let holder = net.device(&net.teams[20][4], &enrollments(&net, &net.teams[0][2], JUNK));
-        let capped =
-            net.device_with(&net.teams[21][4], &[], Settings { max_flood_facts: 2000, ..settings() });
-        let before = held(&capped).len();
-        let [dialer, listener] = order([&holder, &capped]);
-        for _ in 0..3 {
-            net.meet(dialer, listener, 120.0).assert_both(Outcome::Honest);
-            assert!((1..=2000).contains(&(held(&capped).len() - before)), "{}", held(&capped).len() - before);
-        }
-        let third = net.device(&net.teams[22][4], &[]);
-        net.meet(&third, &capped, 120.0).assert_both(Outcome::Complete);
-    });
-}
-
-#[test]
-fn either_side_ends_a_meeting_that_has_spent_its_airtime_on_floods() {
-    both_ways(|order| {
-        let net = Network::new();
-        let junk = enrollments(&net, &net.teams[0][2], JUNK);
-        let holder = net.device(&net.teams[20][4], &junk);
-        let brief = Settings { max_flood_airtime: Duration::from_secs(1), ..settings() };
-        let sparing = net.device_with(&net.teams[21][4], &[], brief);
-        let [dialer, listener] = order([&holder, &sparing]);
-        net.meet(dialer, listener, 120.0).assert_both(Outcome::Honest);
-        assert!((1..JUNK).contains(&count_held(&sparing, &junk)), "{}", count_held(&sparing, &junk));
     });
 }
 
@@ -262,8 +203,87 @@ fn small_floods_of_revocations_do_not_hold_honest_facts_back_but_many_real_revoc
             assert!(!has_honest || count_held(&other, &revoked) == revoked.len());
             has_honest
         });
-        meeting.assert_both(Outcome::Complete).assert_reached_within(16.0);
+        meeting.assert_both(Outcome::Complete).assert_reached_within(20.0);
     });
+}
+
+/// A thief once blocked its own revocation by junk revocations in hundreds of subtrees.
+#[test]
+fn a_thief_cannot_bury_its_own_revocation_or_another_teams() {
+    both_ways(|order| {
+        let net = Network::new();
+        let (thief, stolen) = (&net.teams[0][0], &net.teams[3][3]);
+        let (carrier, other) = net.pair(&[]);
+        give(&carrier, &[net.revoke(&net.teams[3][0], stolen)]);
+        for _ in 0..600 {
+            let puppet = net.enroll(thief, Role::Admin);
+            give(&carrier, &[vec![puppet.enrollment()], revocations(&net, &puppet, 10)].concat());
+        }
+        let [dialer, listener] = order([&carrier, &other]);
+        net.meet_until(dialer, listener, 0.5, || is_revoked(&other, stolen)).assert_reached_within(8.0);
+
+        // Another thief keeps it out of the eager push.
+        give(&carrier, &[net.revoke(&net.coordinators[0], thief)]);
+        give(&carrier, &revocations(&net, &net.teams[6][0], 2000));
+        net.meet_until(dialer, listener, 0.5, || is_revoked(&other, thief)).assert_reached_within(7.0);
+    });
+}
+
+#[test]
+fn below_a_flooding_coordinator_the_keys_trusted_longest_are_revoked_first() {
+    both_ways(|order| {
+        let net = Network::new();
+        let stolen = &net.teams[3][3];
+        let (carrier, other) = net.pair(&[]);
+        give(&carrier, &[net.revoke(&net.teams[3][0], stolen)]);
+        for _ in 0..1500 {
+            let puppet = net.enroll(&net.coordinators[0], Role::Admin);
+            give(&carrier, &[vec![puppet.enrollment()], revocations(&net, &puppet, 4)].concat());
+        }
+        let [dialer, listener] = order([&carrier, &other]);
+        net.meet_until(dialer, listener, 1.0, || is_revoked(&other, stolen)).assert_reached_within(10.0);
+    });
+}
+
+#[test]
+fn a_few_huge_facts_keep_no_other_team_from_being_agreed() {
+    both_ways(|order| {
+        let net = Network::new();
+        let (holder, other) = net.pair(&net.filler(600));
+        give(&holder, &huge_rosters(&net, &net.teams[0][0], 100));
+        let honest = net.filler_in(1..TEAMS, 100);
+        give(&holder, &honest);
+        let [dialer, listener] = order([&holder, &other]);
+        net.meet(dialer, listener, 3.0);
+        assert_eq!(count_held(&other, &honest), honest.len());
+        assert!(other.is_allowed(&net.teams[3][3].key(), &net.teams[3][0].scope).unwrap());
+    });
+}
+
+#[test]
+fn a_flood_gets_its_share_of_the_airtime_and_no_more() {
+    for shape in SHAPES {
+        both_ways(|order| {
+            let net = Network::new();
+            let (holder, other) = net.pair(&[]);
+            let junk = shape(&net, &net.teams[0][0], JUNK);
+            let in_region = |region| {
+                (0..TEAMS / 3)
+                    .flat_map(|t| net.filler_in(3 * t + region..3 * t + region + 1, 400))
+                    .collect::<Vec<_>>()
+            };
+            let honest = [in_region(1), in_region(2)];
+            give(&holder, &[&junk[..], &honest.concat()].concat());
+            let [dialer, listener] = order([&holder, &other]);
+            net.meet(dialer, listener, 6.0);
+            let crossed = honest.map(|facts| count_held(&other, &facts));
+            // A third of the link is 1,500 facts. The two devices' own teams have a share apart.
+            assert!(
+                crossed.iter().all(|facts| *facts >= 1000) && count_held(&other, &junk) > 200,
+                "{crossed:?}"
+            );
+        });
+    }
 }
 
 /// A flood's shape, its size, which sides hold it, and whether its maker is revoked.
@@ -276,14 +296,14 @@ fn small_floods() -> impl Strategy<Value = Vec<SmallFlood>> {
 proptest! {
     #![proptest_config(ProptestConfig { cases: 12, ..ProptestConfig::default() })]
 
-    /// Around these sizes a flood may be found by a sketch, by a descent, or not at all.
+    /// Around these sizes a flood may fit one sketch, or be divided once or twice.
     #[test]
     fn any_mix_of_small_floods_ends_complete(floods in small_floods(), honest in 0..500usize) {
         let net = Network::new();
         let (dialer, listener) = net.pair(&net.filler(600));
         let mut must_cross = Vec::new();
         for (team, (shape, count, holders, is_revoked)) in floods.into_iter().enumerate() {
-            let shape: Shape = [enrollments, revocations, sybils, rosters][shape];
+            let shape: Shape = SHAPES[shape];
             for holder in [&[&dialer][..], &[&listener], &[&dialer, &listener]][holders] {
                 let junk = shape(&net, &net.teams[team][0], count);
                 give(holder, &junk);

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use meetsync::fact::{Body, Fact, FactId, Guardians, Role, Roster, Scope, SecretKey, Signer};
 use meetsync::ingest::Intake;
-use meetsync::platform::{Disk, MemoryDisk};
+use meetsync::platform::{Disk, Entropy, MemoryDisk};
 use meetsync::{Device, Platform, Settings};
 
 pub use crate::common::Member;
@@ -18,12 +18,23 @@ pub const TEAM_SIZE: usize = 6;
 
 pub struct Network {
     pub clock: Arc<VirtualClock>,
-    pub charter: Fact,
     pub root: Member,
     pub coordinators: Vec<Member>,
     /// Each team's admin, and then its devices. The first two of those are the admin's guardians.
     pub teams: Vec<Vec<Member>>,
     serial: AtomicU64,
+    entropy: Arc<Seeded>,
+}
+
+/// The salt breaks the scheduler's ties, so a test is only exact with the same one. `MEETSYNC_SEED` tries others.
+#[derive(Default)]
+struct Seeded(AtomicU64);
+
+impl Entropy for Seeded {
+    fn seed(&self) -> std::io::Result<[u8; 32]> {
+        let run = std::env::var("MEETSYNC_SEED").unwrap_or_default();
+        Ok(FactId::of(format!("{run}/{}", self.0.fetch_add(1, Ordering::Relaxed)).as_bytes()).0)
+    }
 }
 
 impl Network {
@@ -31,11 +42,11 @@ impl Network {
         let root = Member::found(SecretKey::from_seed([1; 32]));
         let mut net = Self {
             clock: Arc::default(),
-            charter: root.charter.clone(),
             root,
             coordinators: Vec::new(),
             teams: Vec::new(),
             serial: 0.into(),
+            entropy: Arc::default(),
         };
         net.coordinators = (0..REGIONS).map(|r| net.admin(&net.root, &format!("r{r}"))).collect();
         net.teams = (0..TEAMS).map(|t| net.team(t)).collect();
@@ -83,6 +94,11 @@ impl Network {
 
     pub fn enroll(&self, by: &Member, role: Role) -> Member {
         self.enroll_key(by, self.new_key(), role, by.scope.clone(), Guardians::default())
+    }
+
+    /// The same key under another sponsor.
+    pub fn enroll_again(&self, by: &Member, member: &Member, role: Role) -> Member {
+        self.enroll_key(by, member.secret.clone(), role, by.scope.clone(), Guardians::default())
     }
 
     pub fn admin(&self, by: &Member, scope: &str) -> Member {
@@ -167,7 +183,11 @@ impl Network {
     }
 
     fn platform(&self) -> Platform {
-        Platform { clock: self.clock.clone(), ..Platform::on(Arc::new(MemoryDisk::default())) }
+        Platform {
+            clock: self.clock.clone(),
+            entropy: self.entropy.clone(),
+            ..Platform::on(Arc::new(MemoryDisk::default()))
+        }
     }
 }
 

@@ -53,16 +53,45 @@ fn a_peer_found_to_be_revoked_midway_gets_no_more() {
 }
 
 #[test]
-fn a_cut_off_peer_that_was_known_gets_a_meeting_but_does_not_count() {
+fn a_cut_off_peer_gets_the_revocation_that_decides_it_and_may_hand_over_its_own() {
+    for orphan_carries in [false, true] {
+        both_ways(|order| {
+            let net = Network::new();
+            let (honest, orphan) = net.pair(&[]);
+            let (news, junk) = (net.filler(50), net.filler(50));
+            give(&honest, &news);
+            give(&orphan, &junk);
+            give(if orphan_carries { &orphan } else { &honest }, &[net.depose(21)]);
+            let [dialer, listener] = order([&honest, &orphan]);
+            net.meet(dialer, listener, 3.0).assert_both(Outcome::Refused);
+            assert!(is_revoked(&honest, &net.teams[21][0]) && is_revoked(&orphan, &net.teams[21][0]));
+            assert_eq!((count_held(&orphan, &news), count_held(&honest, &junk)), (0, 0));
+            assert!(is_stale(&honest));
+        });
+    }
+}
+
+#[test]
+fn a_peer_that_is_cut_off_here_gets_a_meeting_by_its_second_sponsor() {
     both_ways(|order| {
         let net = Network::new();
-        let (honest, orphan) = net.pair(&[]);
-        give(&honest, &net.filler(50));
-        give(&orphan, &[net.depose(21)]);
-        let [dialer, listener] = order([&honest, &orphan]);
+        let (honest, rescued) = net.pair(&[net.depose(21)]);
+        give(&rescued, &[net.enroll_again(&net.teams[3][0], &net.teams[21][4], Role::Device).enrollment()]);
+        let [dialer, listener] = order([&honest, &rescued]);
         net.meet(dialer, listener, 3.0).assert_both(Outcome::Complete);
-        assert_eq!(held(&honest), held(&orphan));
-        assert!(is_stale(&honest) && !is_stale(&orphan));
+        assert!(honest.is_trusted(&rescued.key()).unwrap());
+    });
+}
+
+#[test]
+fn a_peer_that_loses_one_of_two_sponsors_midway_keeps_its_meeting() {
+    both_ways(|order| {
+        let net = Network::new();
+        let second = net.enroll_again(&net.teams[23][0], &net.teams[21][4], Role::Device);
+        let (honest, peer) = net.pair(&[second.enrollment()]);
+        give(&peer, &[net.depose(21)]);
+        let [dialer, listener] = order([&honest, &peer]);
+        net.meet(dialer, listener, 3.0).assert_both(Outcome::Complete);
     });
 }
 
@@ -80,8 +109,8 @@ fn subkeys_strangers_clones_and_a_revoked_admins_new_keys_get_nothing() {
             let peer = net.new_device(&member);
             let [dialer, listener] = order([&honest, &peer]);
             net.meet(dialer, listener, 3.0).assert_both(Outcome::Refused);
-            // At most the other's own chain, which it shows to anyone who asks.
-            assert!(held(&peer).len() <= member.chain.len() + 3);
+            // At most the other's own chain, or the revocation above it with its author's enrollment.
+            assert!(held(&peer).len() <= member.chain.len() + 3 + 2);
             assert!(held(&honest) == before && is_stale(&honest));
         }
     });
@@ -107,9 +136,9 @@ fn a_thief_cannot_silence_the_guardians_by_revoking_them() {
     });
 }
 
-/// The rumour made the two stores equal, so the dialer once agreed, and the revoked device became fresh.
+/// The push made the two stores equal, so the dialer once agreed, and the revoked device became fresh.
 #[test]
-fn a_peer_whose_revocation_comes_as_its_own_rumour_is_refused() {
+fn a_peer_whose_revocation_comes_in_its_own_eager_push_is_refused() {
     let net = Network::new();
     let [admin, _, _, stolen, ..] = &net.teams[3][..] else { unreachable!() };
     let (honest, revoked) =

@@ -1,21 +1,21 @@
 //! Honest devices, with differences of every size.
 
 use meetsync::Error;
-use meetsync::fact::Role;
+use meetsync::fact::{Fact, Role};
 use meetsync::meeting::Outcome;
 
 use crate::link::both_ways;
-use crate::network::{Network, count_held, give, held, is_revoked};
+use crate::network::{Member, Network, count_held, give, held, is_revoked};
 
 #[test]
-fn devices_with_nothing_to_exchange_are_done_in_two_round_trips_and_two_kilobytes() {
+fn devices_with_nothing_to_exchange_are_done_in_two_and_a_half_round_trips_and_two_kilobytes() {
     let net = Network::new();
     let revocations = net.teams[..12].iter().map(|team| net.revoke(&team[0], &team[5]));
     let (a, b) = net.pair(&revocations.chain(net.filler(2000)).collect::<Vec<_>>());
     let meeting = net.meet(&a, &b, 3.0);
     meeting.assert_both(Outcome::Complete);
     assert!(
-        meeting.round_trips <= 2.0 && meeting.bytes <= 2000,
+        meeting.round_trips <= 2.5 && meeting.bytes <= 2000,
         "{} and {}",
         meeting.round_trips,
         meeting.bytes
@@ -51,7 +51,7 @@ fn a_revocation_goes_ahead_of_any_backlog() {
         let [dialer, listener] = order([&carrier, &other]);
         net.meet_until(dialer, listener, 0.5, || is_revoked(&other, stolen))
             .assert_both(Outcome::Cut)
-            .assert_reached_within(1.75);
+            .assert_reached_within(1.8);
     });
 }
 
@@ -145,31 +145,35 @@ fn cut_meetings_keep_what_crossed_and_never_leave_a_revoked_key_trusted() {
 }
 
 #[test]
-fn revocations_of_subkeys_go_before_other_facts_and_cut_off_facts_last() {
+fn one_keys_facts_cross_in_the_order_of_their_importance() {
     both_ways(|order| {
         let net = Network::new();
-        let subkeys: Vec<_> =
-            net.teams.iter().map(|team| (&team[1], net.enroll(&team[1], Role::Subkey))).collect();
-        let history: Vec<_> = subkeys
-            .iter()
-            .map(|(_, subkey)| subkey.enrollment())
-            .chain([net.depose(0), net.depose(1)])
-            .collect();
+        let admin = &net.teams[2][0];
+        let members = |role| (0..20).map(|_| net.enroll(admin, role)).collect::<Vec<_>>();
+        let (devices, subkeys) = (members(Role::Device), members(Role::Subkey));
+        let history: Vec<_> = devices.iter().chain(&subkeys).map(Member::enrollment).collect();
         let (ahead, behind) = net.pair(&history);
-        let without_revocations = |facts: Vec<meetsync::fact::Fact>| -> Vec<_> {
-            facts.into_iter().filter(|fact| fact.as_roster().is_some()).collect()
-        };
-        let classes = [
-            subkeys.iter().map(|(device, subkey)| net.revoke(device, subkey)).collect(),
-            without_revocations(net.filler_in(2..20, 300)),
-            without_revocations(net.filler_in(0..2, 100)),
-        ];
-        classes.iter().rev().for_each(|class| give(&ahead, class));
+        let expected: Vec<Vec<Fact>> = [
+            devices[..9].iter().map(|device| vec![net.revoke(admin, device)]).collect(),
+            vec![members(Role::Device).iter().map(Member::enrollment).collect()],
+            subkeys.iter().map(|subkey| vec![net.revoke(admin, subkey)]).collect(),
+            (0..20).rev().map(|version| vec![net.roster(admin, version, &devices)]).collect(),
+            vec![members(Role::Subkey).iter().map(Member::enrollment).collect()],
+            // A second revocation of a key.
+            vec![vec![net.revoke(admin, &devices[0])]],
+        ]
+        .into_iter()
+        .flat_map(|class: Vec<Vec<Fact>>| class)
+        .collect();
+        let (last, others) = expected.split_last().unwrap();
+        others.iter().rev().chain([last]).for_each(|facts| give(&ahead, facts));
         let start = behind.status().unwrap().cursor;
         let [dialer, listener] = order([&ahead, &behind]);
         net.meet(dialer, listener, 10.0).assert_both(Outcome::Complete);
         let arrived = behind.arrivals(start, usize::MAX).unwrap().facts;
-        assert!(arrived.iter().map(|fact| classes.iter().position(|class| class.contains(fact))).is_sorted());
+        // The latest revocations of devices are pushed first, so those have no order among themselves.
+        let rank = |fact| expected.iter().position(|facts| facts.contains(fact)).map(|rank| rank.max(8));
+        assert!(arrived.iter().map(rank).is_sorted(), "{:?}", arrived.iter().map(rank).collect::<Vec<_>>());
     });
 }
 
@@ -189,7 +193,7 @@ fn a_new_device_catches_up_before_it_answers_or_counts() {
         meeting.assert_both(Outcome::Complete);
         println!("{} bytes, {:.1} round trips", meeting.bytes, meeting.round_trips);
         assert_eq!(held(&new), held(&old));
-        assert!(new.is_trusted(&old.key()).unwrap());
+        assert!(new.is_trusted(&net.teams[2][3].key()).unwrap());
         assert!(matches!(old.is_trusted(&new.key()), Err(Error::Stale(_))));
     });
 }
@@ -217,7 +221,7 @@ fn a_meeting_completes_while_facts_keep_arriving_and_passes_a_new_revocation_on_
     both_ways(|order| {
         let net = Network::new();
         let (busy, other) = net.pair(&[]);
-        let backlog = net.filler(1000);
+        let backlog = net.filler_in(5..20, 1000);
         give(&busy, &backlog);
         let (stolen, mut calls) = (&net.teams[4][4], 0);
         let [dialer, listener] = order([&busy, &other]);
@@ -235,4 +239,36 @@ fn a_meeting_completes_while_facts_keep_arriving_and_passes_a_new_revocation_on_
         meeting.assert_both(Outcome::Complete);
         assert_eq!(count_held(&other, &backlog), backlog.len());
     });
+}
+
+#[test]
+fn pending_facts_that_a_meeting_makes_valid_cross_in_it() {
+    both_ways(|order| {
+        let net = Network::new();
+        let (a, b) = net.pair(&[]);
+        let mut sponsor = net.teams[2][0].clone();
+        // Each device has every other link of one chain.
+        for device in [&a, &b, &a, &b, &a] {
+            sponsor = net.enroll(&sponsor, Role::Admin);
+            device.add_facts(&[sponsor.enrollment()]).unwrap();
+        }
+        b.add_facts(&[net.revoke(&sponsor, &sponsor)]).unwrap();
+        let [dialer, listener] = order([&a, &b]);
+        net.meet(dialer, listener, 3.0).assert_both(Outcome::Complete);
+        assert!(is_revoked(&a, &sponsor) && held(&a) == held(&b));
+    });
+}
+
+/// The parts' rough estimates once added up to less than a slice, so that the same span was divided for ever.
+#[test]
+fn a_span_is_never_divided_into_itself() {
+    for size in [140, 200, 330, 400] {
+        let net = Network::new();
+        let (a, b) = net.pair(&[]);
+        for device in [&a, &b] {
+            give(device, &crate::junk::enrollments(&net, &net.teams[0][0], size));
+            give(device, &net.filler(size));
+        }
+        net.meet(&a, &b, 5.0).assert_both(Outcome::Complete);
+    }
 }

@@ -51,8 +51,8 @@ impl Call {
 }
 
 pub fn channel_of(net: &Network, thief: &Member, side: Side) -> Channel {
-    let link_key = LinkKey::new(&thief.secret, net.charter.id(), [7; 32]).unwrap();
-    Channel::new(&link_key, net.charter.id(), &members_secret(), side, [8; 32])
+    let link_key = LinkKey::new(&thief.secret, net.root.charter.id(), [7; 32]).unwrap();
+    Channel::new(&link_key, net.root.charter.id(), &members_secret(), side, [8; 32])
 }
 
 /// `victim` dials `thief`, who says each of `flights` in turn and ignores the answers.

@@ -93,7 +93,7 @@ fn a_knock_gets_the_same_answer_from_any_device_whoever_made_it() {
 #[test]
 fn a_handshake_made_from_an_invitation_gets_no_answer() {
     let net = Network::new();
-    let (network, devices) = (net.charter.id(), all_sorts(&net, &net.teams[3][3]));
+    let (network, devices) = (net.root.charter.id(), all_sorts(&net, &net.teams[3][3]));
     let link_key = LinkKey::new(&net.new_key(), network, [7; 32]).unwrap();
     let guess = MembersSecret::from_bytes(network.0);
     let mut channel = Channel::new(&link_key, network, &guess, Side::Dialer, [8; 32]);

@@ -5,24 +5,26 @@ use std::collections::BTreeMap;
 use itertools::Itertools;
 
 use super::open::{End, Open, State};
+use super::own_teams::OwnTeams;
 use super::task::{Size, Task};
 use crate::meeting::codec::{Bound, WireSpan};
 use crate::meeting::estimator::Estimator;
 use crate::meeting::exchange::Shared;
 use crate::meeting::limits::{
     BYTES_PER_ITEM, EAGER_CELLS, MAX_OPEN_SPANS, MAX_PARTS, MAX_QUEUED_SPANS, MIN_LOOKAHEAD_BYTES,
-    NEGLIGIBLE_DIFFERENCE, OWN_TEAMS_FIRST_FROM, SLICE_DIFFERENCE, URGENT_ASKS, URGENT_LEVELS,
-    WHOLE_TIER_DIFFERENCE,
+    NEGLIGIBLE_DIFFERENCE, OWN_TEAMS_FIRST_FROM, RETRY_FULL_AFTER_FACTS, SLICE_DIFFERENCE, URGENT_ASKS,
+    URGENT_LEVELS, WHOLE_TIER_DIFFERENCE,
 };
 use crate::meeting::message::{Ask, Message, SpanId, Step};
 use crate::meeting::schedule::{FairQueue, Work};
 use crate::meeting::{Failure, Host, Result};
-use crate::store::address::{self, Span, Spans, Tier};
+use crate::store::address::{self, Tier};
 use crate::store::sums::{Sketch, Sum, Tally};
 
 pub struct Leader {
     queue: FairQueue<Task>,
     open: BTreeMap<SpanId, Open>,
+    own_teams: OwnTeams,
     urgent_asks: usize,
     /// What had crossed when `expected_bytes` was last brought up to date.
     bytes_accounted: u64,
@@ -37,6 +39,7 @@ impl Leader {
         let mut leader = Self {
             queue: FairQueue::new(&shared.salt),
             open: BTreeMap::new(),
+            own_teams: OwnTeams::default(),
             urgent_asks: 0,
             bytes_accounted: 0,
             swept_at: (0, 0),
@@ -85,10 +88,10 @@ impl Leader {
             if let State::Found(difference, _) = &open.state
                 && (!is_searching || difference.len() <= NEGLIGIBLE_DIFFERENCE)
             {
-                let may_be_cut = open.task.level == 0 && difference.len() as u64 > OWN_TEAMS_FIRST_FROM;
-                let span = may_be_cut.then(|| open.task.span.clone());
+                if open.task.level == 0 && difference.len() as u64 > OWN_TEAMS_FIRST_FROM {
+                    self.own_teams.split_from(&open.task.span);
+                }
                 open.start(id, shared, ahead);
-                span.map_or(Ok(()), |span| self.queue_own_teams(host, shared, &span))?;
             }
         }
         let view = host.view()?;
@@ -98,6 +101,10 @@ impl Leader {
             {
                 self.close(host, shared, id, end)?;
             }
+        }
+        let is_under_way = self.open.values().any(|open| open.task.step == Step::OwnTeams);
+        for span in self.own_teams.new_spans(host, &shared.peer, is_under_way)? {
+            self.push(Task { level: 1, ..Task::new(span, Step::OwnTeams) });
         }
         self.start_tasks(host, shared)?;
         if self.open.is_empty() && !self.has_finished && !shared.progress.is_complete() {
@@ -151,7 +158,8 @@ impl Leader {
         let counters = if is_fine { Estimator::FINE } else { 2 * Estimator::ROUGH };
         let cells = if is_first && task.is_urgent() { EAGER_CELLS } else { 0 };
         let most = match (is_first, task.size.is_large) {
-            (true, _) => WHOLE_TIER_DIFFERENCE,
+            (true, _) if task.tier() > Tier::Members => WHOLE_TIER_DIFFERENCE,
+            (true, _) => slice(shared),
             (_, true) => slice(shared),
             // The estimates of its parts were rough.
             (_, false) => 2 * slice(shared),
@@ -194,7 +202,7 @@ impl Leader {
         if task.level == 0 {
             shared.peer_facts =
                 theirs.iter().map(Estimator::count).fold(shared.peer_facts, u64::saturating_add);
-            self.queue_own_teams(host, shared, &task.span)?;
+            self.own_teams.split_from(&task.span);
         }
         let (view, slice) = (host.view()?, slice(shared));
         let mut parts = Vec::new();
@@ -205,11 +213,12 @@ impl Leader {
                 Size { mine: mine.count, theirs: theirs.count(), difference, is_large: difference > slice };
             parts.push((span, size));
         }
+        // The parts' estimates are rough, and must not put the whole span together again.
         // Where the sums have misled, each part that differs stands alone and the others are at least quartered.
-        let (is_suspect, quarter) = (task.must_divide(), parts.len().div_ceil(4));
+        let (is_suspect, half, quarter) = (task.must_divide(), parts.len() / 2, parts.len() / 4);
         let fits = |size: Size, count| match is_suspect {
             true => size.difference == 0 && count <= quarter,
-            false => size.difference <= slice,
+            false => size.difference <= slice && count <= half,
         };
         task.level = task.level.saturating_add(1);
         self.push_parts(shared, task.divide(parts, fits));
@@ -238,8 +247,11 @@ impl Leader {
     }
 
     fn push_parts(&mut self, shared: &mut Shared, tasks: Vec<Task>) {
-        // Several slices of revoked members under one sponsor: those that matter may be in any of them.
-        let heavy = tasks.iter().filter(|task| task.is_urgent() && (task.size.is_large || !task.is_small()));
+        // Several slices of marks under one sponsor: those that matter may be in any of them. A backlog has that
+        // many of subkeys in every region, so there it takes one key's own.
+        let has_marks =
+            |task: &Task| task.is_urgent() || (task.tier().holds_marks() && address::is_own(&task.span));
+        let heavy = tasks.iter().filter(|task| has_marks(task) && (task.size.is_large || !task.is_small()));
         for sponsor in heavy.map(|task| address::subtree_around(&task.span)).duplicates() {
             if shared.probes.start(&sponsor) {
                 shared.outgoing.push(Message::Crowded(sponsor));
@@ -253,19 +265,6 @@ impl Leader {
         if self.queue.len() > MAX_QUEUED_SPANS {
             self.queue.evict();
         }
-    }
-
-    /// `span` may not be agreed before the link goes, so what the two devices' own teams need of it goes apart.
-    fn queue_own_teams(&mut self, host: &Host, shared: &Shared, span: &Span) -> Result<()> {
-        let trust = host.ledger.trust()?;
-        let mut needed = Spans::new();
-        for key in [&host.link_key.owner()].into_iter().chain(shared.peer.last()) {
-            needed.extend(
-                trust.basis_of_own_teams(key)?.iter().filter_map(|part| address::overlap(part, span)),
-            );
-        }
-        needed.into_iter().for_each(|span| self.push(Task { level: 1, ..Task::new(span, Step::OwnTeams) }));
-        Ok(())
     }
 
     fn close(&mut self, host: &Host, shared: &mut Shared, id: SpanId, end: End) -> Result<()> {
@@ -291,9 +290,8 @@ impl Leader {
     fn sweep(&mut self, shared: &mut Shared) {
         let (changes, facts) = (shared.progress.changes, shared.inbox.facts + shared.outbox.facts_taken());
         let (changes_before, facts_before) = std::mem::replace(&mut self.swept_at, (changes, facts));
-        if facts - facts_before > MAX_QUEUED_SPANS as u64 * 256 {
+        if facts - facts_before > RETRY_FULL_AFTER_FACTS {
             shared.progress.forget_full();
-            shared.outbox.forget_full();
         }
         if (changes, facts) != (changes_before, facts_before) {
             for span in shared.progress.open_spans() {

@@ -9,6 +9,7 @@ mod difference;
 mod follower;
 mod leader;
 mod open;
+mod own_teams;
 mod task;
 
 pub use follower::Follower;

@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use crate::meeting::limits::{BYTES_PER_ITEM, SMALL_SPAN_BYTES};
 use crate::meeting::message::Step;
 use crate::meeting::schedule::Work;
-use crate::store::address::{Span, Tier};
+use crate::store::address::{Span, Tier, subtree_around};
 
 #[derive(Clone, Debug)]
 pub struct Task {
@@ -73,6 +73,8 @@ impl Task {
             if let Some((last, count)) = tasks.last_mut()
                 && last.tier() == Tier::of(&span.start)
                 && !(last.size.is_large || size.is_large)
+                // Else a subtree's part would be served from its sponsor's share.
+                && subtree_around(&last.span) == subtree_around(&span)
                 && fits(last.size.and(size), *count + 1)
             {
                 (last.span.end, last.size, *count) = (span.end, last.size.and(size), *count + 1);

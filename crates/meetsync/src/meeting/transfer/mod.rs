@@ -4,6 +4,7 @@
 //! receiver stores a group whole or asks for it again, and the sender then guesses less. So the receiver never
 //! parks anything, and its memory does not depend on the peer.
 
+mod attempt;
 pub mod group;
 mod inbox;
 mod outbox;
