@@ -24,9 +24,10 @@ pub struct AllowanceWarning {
 impl Device {
     pub(super) fn allowance_warnings(&self, trust: &Trust) -> Result<Vec<AllowanceWarning>, Error> {
         let mut warnings = Vec::new();
-        for watched in self.store().watched() {
+        let all = self.store().watched();
+        for watched in &all {
             if trust.is_live(&watched.subtree)?
-                && let Some(level) = self.0.settings.allowances.level(trust.view(), &watched.subtree)?
+                && let Some(level) = self.0.settings.allowances.level(trust.view(), &watched.subtree, &all)?
                 && let Some(key) = watched.subtree.last().filter(|_| level.is_nearly_full())
             {
                 warnings.push(AllowanceWarning {

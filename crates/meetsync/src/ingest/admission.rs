@@ -62,7 +62,7 @@ impl<'a> Admission<'a> {
             essential,
             parked: HashMap::new(),
             has_pending,
-            meter: Meter::new(ledger.options.allowances),
+            meter: Meter::new(ledger.options.allowances, ledger.store().watched()),
             queues: None,
         })
     }

@@ -1,11 +1,13 @@
 //! How much of the disk each subtree may take, through what peers send.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::fact::{Enrollment, Fact, Key, Role};
-use crate::store::{Result, Subtree, View};
+use crate::store::{Result, Subtree, View, Watched};
 
 const MB: u64 = 1_000_000;
 /// A sponsor that repeats an enrollment more often than this, to raise its figure, is not heard.
@@ -44,14 +46,36 @@ impl Level {
 
 impl Allowances {
     /// How full the subtree of an enrolled key is. `None` if it has no limit.
-    pub(crate) fn level(&self, view: &View, subtree: &Subtree) -> Result<Option<Level>> {
+    ///
+    /// Only the device's own operator can put more in a subtree than it is allowed. That excess does not count
+    /// against the keys above, which would otherwise decline their other teams' work. All such are `watched`.
+    pub(crate) fn level(&self, view: &View, subtree: &Subtree, watched: &[Watched]) -> Result<Option<Level>> {
+        let below = watched
+            .iter()
+            .map(|watched| &watched.subtree)
+            .filter(|below| subtree.holds(below) && *below != subtree);
+        let mut excesses: Vec<(&Subtree, u64)> = Vec::new();
+        let mut level = None;
+        for next in below.sorted_by_key(|below| Reverse(below.len())).chain([subtree]) {
+            let excess: u64 =
+                excesses.iter().filter(|(below, _)| next.holds(below)).map(|(_, excess)| excess).sum();
+            level = self
+                .gross_level(view, next)?
+                .map(|level| Level { used: level.used.saturating_sub(excess), ..level });
+            excesses.extend(level.map(|level| (next, level.used.saturating_sub(level.allowance))));
+        }
+        Ok(level)
+    }
+
+    fn gross_level(&self, view: &View, subtree: &Subtree) -> Result<Option<Level>> {
         let Some((key, sponsor)) = subtree.split_last() else { return Ok(None) };
         let used = view.cost_of_subtree(subtree)?;
         let mut allowance = None;
         for link in view.enrollments(key)?.take(MAX_REPEATS) {
             let link = link?;
             if *link.chain == *sponsor {
-                allowance = allowance.max(Some(self.under(link.enrollment(), view.usage().cost - used)));
+                allowance = allowance
+                    .max(Some(self.under(link.enrollment(), view.usage().cost.saturating_sub(used))));
             }
         }
         Ok(allowance.filter(|allowance| *allowance < u64::MAX).map(|allowance| Level { used, allowance }))
@@ -72,13 +96,14 @@ impl Allowances {
 /// The allowances, during one commit.
 pub(super) struct Meter {
     allowances: Allowances,
+    watched: Vec<Watched>,
     /// The subtrees that were worth measuring exactly.
     levels: HashMap<Subtree, Level>,
 }
 
 impl Meter {
-    pub fn new(allowances: Allowances) -> Self {
-        Self { allowances, levels: HashMap::new() }
+    pub fn new(allowances: Allowances, watched: Vec<Watched>) -> Self {
+        Self { allowances, watched, levels: HashMap::new() }
     }
 
     /// Counts a valid fact that is about to be added. Returns the widest subtree that it would overfill, if any.
@@ -103,7 +128,9 @@ impl Meter {
             let subtree = link.chain.child(enrollment.key);
             let level = match self.levels.get(&subtree) {
                 Some(level) => *level,
-                None => self.allowances.level(view, &subtree)?.unwrap_or(Level { used, allowance }),
+                None => {
+                    self.allowances.level(view, &subtree, &self.watched)?.unwrap_or(Level { used, allowance })
+                }
             };
             // What is declined is counted too, which only makes the rest of this commit stop a little sooner.
             let level = Level { used: level.used + cost, ..level };

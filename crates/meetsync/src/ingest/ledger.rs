@@ -162,13 +162,13 @@ impl Ledger {
                 watched.push(Watched { cost: earlier.cost_of_subtree(&subtree)?, subtree, since });
             }
             let mut kept = Vec::new();
-            for old in
-                watched.into_iter().sorted_by_key(|old| (old.subtree.len(), old.since, old.subtree.clone()))
-            {
+            for old in watched.iter().sorted_by_key(|old| (old.subtree.len(), old.since, &old.subtree)) {
                 let is_live = view.first_revoked(&old.subtree)?.is_none();
-                let level = self.options.allowances.level(&view, &old.subtree)?;
-                if is_live && level.is_some_and(|level| level.is_nearly_full()) && kept.len() < MAX_WATCHED {
-                    kept.push(old);
+                let level = self.options.allowances.level(&view, &old.subtree, &watched)?;
+                let matters = level
+                    .is_some_and(|level| level.used > level.allowance || (is_live && level.is_nearly_full()));
+                if matters && kept.len() < MAX_WATCHED {
+                    kept.push(old.clone());
                 }
             }
             if kept.iter().map(|kept| &kept.subtree).eq(&before) {

@@ -190,6 +190,23 @@ fn a_new_device_catches_up_beside_a_full_subtree() {
     });
 }
 
+#[test]
+fn what_an_operator_hands_in_beyond_an_allowance_fills_no_subtree_above() {
+    let net = Network::new();
+    let team = &net.teams[0];
+    let (holder, other) =
+        (net.device_with(&net.teams[20][4], &[], small()), net.device(&net.teams[21][4], &[]));
+    give(&holder, &enrollments(&net, &team[2], 3000));
+    assert_eq!(warned_of(&holder), [team[2].key()]);
+    for revocation in [vec![], vec![net.revoke(&team[0], &team[2])]] {
+        give(&holder, &revocation);
+        let honest = [rosters(&net, &team[0], 20), net.filler_in(1..TEAMS, 100)].concat();
+        give(&other, &honest);
+        net.meet(&other, &holder, 2.0);
+        assert_eq!(count_held(&holder, &honest), honest.len());
+    }
+}
+
 /// Such a revocation cannot be taken, since it names an enrollment in the full subtree.
 #[test]
 fn a_revocation_that_is_stranded_by_a_full_subtree_silences_only_its_own_key() {
