@@ -155,7 +155,7 @@ impl Ledger {
     pub(super) fn watch(&self, earlier: &View, subtrees: impl Iterator<Item = Subtree>) {
         let mut watched = self.store.watched();
         let new = subtrees.filter(|subtree| watched.iter().all(|old| old.subtree != *subtree)).collect_vec();
-        let note = || -> Result<()> {
+        let mut note = || -> Result<()> {
             let (view, since) = (self.store.view()?, self.options.clock.date());
             let before = watched.iter().map(|old| old.subtree.clone()).collect_vec();
             for subtree in new.iter().cloned() {
