@@ -1,12 +1,17 @@
 //! Warnings are figures: honest bulk work raises none, and none lets a key silence more than its own subtree.
 
+use std::net::Shutdown;
+
 use itertools::Itertools;
 use meetsync::fact::{
     Author, Body, Consent, Enrollment, Fact, Guardians, NetworkId, Role, Roster, SecretKey, Signer,
 };
+use meetsync::meeting::wire::{List, Message};
+use meetsync::store::Subtree;
 use meetsync_cli::Config;
 use serde_json::json;
 
+use crate::crowding::call;
 use crate::harness::*;
 use crate::watching::{Events, page};
 
@@ -172,4 +177,27 @@ fn a_device_that_fills_its_subtree_stops_no_question_about_the_team() {
     phone.meet(hub);
     phone.expect(NO, &["check", &tablet.key()]);
     assert_eq!(phone.ok(&["status"])["allowances"], json!([]));
+}
+
+#[test]
+fn a_device_that_calls_the_whole_network_full_stops_no_question_and_raises_no_warning() {
+    let root = Device::founder();
+    let [phone, liar] = [(); 2].map(|()| root.member());
+    root.ok(&["roster", "sign", "north", &phone.key(), "--even-if-stale"]);
+    let (hub, victim) = (root.serve(), phone.serve());
+    phone.meet(&hub);
+
+    let everything = Subtree::default().child(root.key().parse().unwrap());
+    let full = |subtree| Message::Ack { messages: 0, failed: List(Vec::new()), full: List(vec![subtree]) };
+    let lies =
+        [full(everything.clone()), full(Subtree::default()), Message::Crowded(everything), Message::Finished];
+    let (identity, secret) = (liar.folder().identity().unwrap(), liar.folder().secret().unwrap());
+    for (told, lie) in lies.into_iter().enumerate() {
+        let link = call(&victim, &identity, &secret, lie);
+        link.shutdown(Shutdown::Write).unwrap();
+        eventually(|| phone.client().past_meetings().unwrap().meetings.len() == told + 2);
+
+        assert_eq!(phone.ok(&["check", "self", "--team", "north"])["witness"], root.key());
+        assert_eq!(phone.ok(&["status"])["allowances"], json!([]));
+    }
 }

@@ -10,8 +10,8 @@ use meetsync::meeting::{LinkKey, Side};
 
 use crate::harness::{Daemon, Device, eventually};
 
-/// Gets `secret` admitted, and leaves its meeting open.
-fn call(hub: &Daemon, member: &Identity, secret: &SecretKey) -> TcpStream {
+/// Gets `secret` admitted, says one thing, and leaves its meeting open.
+pub fn call(hub: &Daemon, member: &Identity, secret: &SecretKey, message: Message) -> TcpStream {
     let (network, members_secret) = (member.charter.id(), member.members_secret.as_ref().unwrap());
     let link_key = LinkKey::new(secret, network, [7; 32]).unwrap();
     let mut channel = Channel::new(&link_key, network, members_secret, Side::Dialer, [8; 32]);
@@ -22,7 +22,7 @@ fn call(hub: &Daemon, member: &Identity, secret: &SecretKey) -> TcpStream {
         stream.read_exact(&mut byte).unwrap();
         channel.read(&byte, &mut Vec::new()).unwrap();
     }
-    stream.write_all(&channel.write([Message::ShowChain].into_iter()).unwrap()).unwrap();
+    stream.write_all(&channel.write([message].into_iter()).unwrap()).unwrap();
     stream
 }
 
@@ -49,7 +49,7 @@ fn a_thief_who_calls_with_many_keys_cuts_only_its_own_meetings() {
     };
     let mut calls = Vec::new();
     for caller in [&honest].into_iter().chain(&sybils) {
-        calls.push(call(&hub, &identity, caller));
+        calls.push(call(&hub, &identity, caller, Message::ShowChain));
         eventually(|| is_meeting(caller));
     }
     assert!(is_meeting(&honest));
