@@ -48,7 +48,7 @@ fn status_text(Status { device, listen, conflicts, .. }: &Status, warnings: Vec<
         None => format!("yes, fresh for {}", HumanDuration(Duration::from_secs(device.fresh_for_seconds))),
     };
     let confirmed = match (device.confirmed, device.caught_up) {
-        (true, _) => "yes, so a meeting with it lets others answer",
+        (true, _) => "yes",
         (false, true) => "no, it has caught up on the word of one branch only",
         (false, false) => "no, it has not caught up",
     };
