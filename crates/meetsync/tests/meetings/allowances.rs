@@ -151,12 +151,14 @@ fn a_warning_comes_in_good_time_and_ends_when_the_sponsor_raises_the_allowance()
     };
     assert_eq!((meet(80), warned_of(&other)), (Outcome::Complete, vec![]));
     assert_eq!((meet(30), warned_of(&other)), (Outcome::Complete, vec![busy.key()]));
+    let first = &other.status().unwrap().allowances[0];
+    // It counts the commit that raised the warning, which holds some or all of the last 30 of 110 facts.
+    assert!((1..=first.used_bytes * 30 / 110).contains(&first.grown_bytes), "{first:?}");
     meet(10);
     let warning = &other.status().unwrap().allowances[0];
-    assert!(
-        warning.allowance_bytes == SMALL.device_bytes && (4000..10_000).contains(&warning.grown_bytes),
-        "{warning:?}"
-    );
+    let grown = warning.grown_bytes - first.grown_bytes;
+    assert!(warning.allowance_bytes == SMALL.device_bytes && (4000..10_000).contains(&grown), "{warning:?}");
+    assert_eq!(grown, warning.used_bytes - first.used_bytes);
     assert_eq!(meet(60), Outcome::Partial);
 
     holder.raise_allowance(&busy.key(), 1, WhenStale::SignAnyway).unwrap();
