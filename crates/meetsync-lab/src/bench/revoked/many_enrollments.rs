@@ -27,7 +27,7 @@ pub fn measure(bench: &Bench, args: &Args) -> Result<Table> {
         number(args.enrollments.into())
     ));
     for sponsors in [Sponsors::One, Sponsors::Each] {
-        let (popular, enrollments) = enroll_often(ground, args.enrollments, sponsors);
+        let ([warm_up, ordinary, popular], enrollments) = enroll_often(ground, args.enrollments, sponsors);
         let mut samples = [Vec::new(), Vec::new()];
         for _ in 0..args.repeats.div_ceil(5) {
             let mut pair = Pair::new(bench, ground)?;
@@ -35,7 +35,6 @@ pub fn measure(bench: &Bench, args: &Args) -> Result<Table> {
             pair.settle()?;
             pair.meet()?;
             // The first revocation also warms the caches, which would flatter whichever came second.
-            let [warm_up, ordinary] = [2, 3].map(|device| ground.world.teams[1].devices[device]);
             revoke(ground, &mut pair, warm_up)?;
             for (member, samples) in [ordinary, popular].into_iter().zip(&mut samples) {
                 samples.push(revoke(ground, &mut pair, member)?);
@@ -47,7 +46,8 @@ pub fn measure(bench: &Bench, args: &Args) -> Result<Table> {
     Ok(table)
 }
 
-fn enroll_often(ground: &mut Ground, count: u32, sponsors: Sponsors) -> (Member, Batch) {
+/// Two devices with one enrollment and one with `count`. None has a fact below it.
+fn enroll_often(ground: &mut Ground, count: u32, sponsors: Sponsors) -> ([Member; 3], Batch) {
     let (admin, scope) = (ground.world.teams[1].devices[0], ground.world.teams[1].scope);
     let grant = Grant::unguarded(ground.ledger.keys.named(&sponsors.to_string()), Role::Device, scope);
     let date = ground.tick();
@@ -62,7 +62,11 @@ fn enroll_often(ground: &mut Ground, count: u32, sponsors: Sponsors) -> (Member,
         };
         sponsor.enrolls(ledger, date, grant);
     }
-    (first, ground.sign())
+    let [one, another] = [(); 2].map(|()| {
+        let grant = Grant { key: ground.ledger.new_key(), ..grant };
+        admin.enrolls(&mut ground.ledger, date, grant)
+    });
+    ([one, another, first], ground.sign())
 }
 
 fn revoke(ground: &mut Ground, pair: &mut Pair, member: Member) -> Result<[Cost; 3]> {
