@@ -7,18 +7,23 @@ use meetsync::fact::{Fact, Key, Role};
 use meetsync::ingest::Allowances;
 
 use super::model::Grant;
-use super::{Checked, Model, Observer, demand};
+use super::{Checked, Item, Model, Observer, Says, demand};
 
 /// A device may keep room for the revocation of each key. None that the simulator signs is longer.
 const REVOCATION_ROOM: u64 = 512;
 
 impl Observer {
-    /// The subtrees that could be full here, with all that its peers can have offered.
-    pub fn full_subtrees(&self) -> Vec<Vec<Key>> {
+    /// What it holds, with all that its peers can have offered.
+    pub(super) fn with_all_offered(&self) -> Model {
         let contacts = || self.contacts.iter().chain(&self.unseen_contacts);
         let peers = contacts().map(|contact| contact.peer_holds.borrow().clone()).collect_vec();
         let held = peers.iter().chain([&self.model]).flat_map(|model| model.valid.values());
-        let all = Model::of(held.chain(contacts().flat_map(|contact| &contact.planted)));
+        Model::of(held.chain(contacts().flat_map(|contact| &contact.planted)))
+    }
+
+    /// The subtrees that could be full here. The last eighth of an allowance may be kept for revocations.
+    pub fn full_subtrees(&self) -> Vec<Vec<Key>> {
+        let all = self.with_all_offered();
         let mut sizes = BTreeMap::<Vec<Key>, u64>::new();
         for fact in all.valid.values() {
             let chain = all.chain(fact).collect_vec();
@@ -27,7 +32,7 @@ impl Observer {
             }
         }
         let is_full = |subtree: &[Key], size| {
-            all.grants_at(subtree).any(|grant| size > floor_and_share(&self.allowances, grant).0)
+            all.grants_at(subtree).any(|grant| size > floor_and_share(&self.allowances, grant).0 / 8 * 7)
         };
         sizes
             .into_iter()
@@ -40,18 +45,16 @@ impl Observer {
     /// to revoke a key which was trusted here.
     pub fn check_allowances(&self, taken: &[&Fact], released: &[&Fact]) -> Checked {
         let model = &self.model;
+        let chains = taken.iter().map(|fact| model.chain(fact).collect_vec()).unique();
+        let subtrees = chains.flat_map(|chain| (2..=chain.len()).map(move |depth| chain[..depth].to_vec()));
+        let total: u64 = model.valid.values().map(size_with_room).sum();
         let ends_trust = |fact: &&Fact| fact.as_revocation().is_some_and(|r| self.before.is_trusted(r.key));
         let exempt = model.with_names(taken.iter().copied().filter(ends_trust));
-        let chains =
-            taken.iter().filter(|fact| fact.as_revocation().is_none() && !exempt.contains(&fact.id()));
-        let chains = chains.map(|fact| model.chain(fact).collect_vec()).unique();
-        let subtrees = chains.flat_map(|chain| (2..=chain.len()).map(move |depth| chain[..depth].to_vec()));
-        let subtrees = subtrees.unique().filter(|subtree| model.spares(subtree)).collect_vec();
-        if subtrees.is_empty() {
-            return Ok(());
-        }
-        let total: u64 = model.valid.values().map(size_with_room).sum();
-        for subtree in subtrees {
+        for subtree in subtrees.unique().filter(|subtree| model.spares(subtree)) {
+            let is_ordinary = |fact: &&Fact| fact.as_revocation().is_none() && !exempt.contains(&fact.id());
+            if !taken.iter().copied().filter(is_ordinary).any(|fact| model.lies_in(fact, &subtree)) {
+                continue;
+            }
             let allowance = |grant: &Grant| {
                 let (floor, thousandths) = floor_and_share(&self.allowances, grant);
                 floor.max(total * thousandths / 1000).max(u64::from(grant.allowance_mb) * 1_000_000)
@@ -68,6 +71,27 @@ impl Observer {
             demand!(Allowance, size <= allowance, "it took {subtree:?} to {size} bytes, of {allowance}");
         }
         Ok(())
+    }
+}
+
+impl Model {
+    /// Whether `item` lies in a full subtree, or travels with a revocation that needs a fact from one.
+    pub fn is_held_up(&self, item: &Item, full: &[Vec<Key>]) -> bool {
+        let keys = match &item.says {
+            Says::Revoked(key) => vec![*key],
+            Says::Fact(fact) => {
+                let named = self.with_names([fact]);
+                named.iter().filter_map(|id| self.valid.get(id)?.subject()).collect()
+            }
+        };
+        let needs = |revocation: &Fact, subtree: &Vec<Key>| {
+            let named = self.with_names([revocation]);
+            let mut named = named.iter().filter_map(|id| self.valid.get(id));
+            named.any(|fact| self.lies_in(fact, subtree))
+        };
+        let mut revocations =
+            self.valid.values().filter(|fact| fact.as_revocation().is_some_and(|r| keys.contains(&r.key)));
+        item.lies_in_any(full) || revocations.any(|fact| full.iter().any(|subtree| needs(fact, subtree)))
     }
 }
 

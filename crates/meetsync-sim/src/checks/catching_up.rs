@@ -39,9 +39,9 @@ impl Observer {
     }
 
     fn justify(&self, is_confirmed: bool) -> Checked<CatchUp> {
-        let full = self.full_subtrees();
+        let (full, offered) = (self.full_subtrees(), self.with_all_offered());
         let has_told_all = |contact: &Contact| {
-            contact.news.iter().all(|item| !self.model.lacks(item) || item.lies_in_any(&full))
+            contact.news.iter().all(|item| !self.model.lacks(item) || offered.is_held_up(item, &full))
         };
         let contacts = self.contacts.iter().chain(&self.unseen_contacts);
         let witnesses = contacts.filter(|contact| contact.counts.get() && has_told_all(contact));
@@ -86,7 +86,10 @@ impl Observer {
         let is_own = |chain: &[Key]| !own.is_empty() && own.iter().all(|own| own.starts_with(chain));
         let is_of_another_root = |chain: &[Key]| match &self.catch_up {
             CatchUp::Unconfirmed(firsts) if !firsts.is_empty() => {
-                firsts.iter().all(|first| first.branch[0] != chain[0] && !chain.contains(&first.key))
+                let roots = chain
+                    .iter()
+                    .flat_map(|key| self.model.grants_of(*key).map(|grant| grant.chain_to(*key)[0]));
+                roots.into_iter().all(|root| firsts.iter().all(|first| first.branch[0] != root))
             }
             _ => false,
         };

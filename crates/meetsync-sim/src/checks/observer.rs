@@ -24,7 +24,8 @@ pub struct Observer {
     pub model: Rc<Model>,
     /// The same, before the last call.
     pub before: Rc<Model>,
-    /// All that its operator has ever offered it. Such a fact may be pending, and come into force in any call.
+    /// All that its operator has offered it, and all that it has lost. Such a fact may be pending on its disk, and
+    /// come into force in any call.
     pub handed_in: BTreeSet<FactId>,
     /// Acknowledged and not yet shown: they are due once they are valid.
     pub owed: Facts,
@@ -196,6 +197,7 @@ impl Observer {
     fn account_for_losses(&mut self, before: &Model, device: &Device) -> Checked {
         let lost: Vec<&Fact> = before.valid.values().filter(|fact| !self.model.holds(fact)).collect();
         self.owed.extend(lost.iter().map(|fact| (fact.id(), (*fact).clone())));
+        self.handed_in.extend(lost.iter().map(|fact| fact.id()));
         let exposed = std::mem::take(&mut self.exposed);
         if !self.doomed.is_empty() {
             self.doomed.extend(exposed);

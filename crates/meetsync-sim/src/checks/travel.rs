@@ -28,7 +28,7 @@ impl Observer {
         for (fact, enrollment) in taken.iter().filter_map(|fact| Some((fact, fact.as_enrollment()?))) {
             let keys = model.chain(fact).chain([enrollment.key]).collect_vec();
             let is_alone = model.spares(&keys) && peer_held.is_some_and(|peer| !peer.spares(&keys));
-            demand!(RevokedOnArrival, !is_alone, "it got {fact:?} without the revocation that ends it");
+            demand!(RevokedOnArrival, !is_alone, "it got {fact:?} without the revocation on {keys:?}");
         }
         self.check_allowances(&taken, &released)
     }

@@ -35,7 +35,8 @@ impl Link {
                 taker.name()
             );
         }
-        let missing = self.left_behind(nodes, |item| !item.lies_in_any(&full));
+        let known = dialer.observer.model.union(&listener.observer.model);
+        let missing = self.left_behind(nodes, |item| !known.is_held_up(item, &full));
         demand!(Progress, missing.is_none(), "{story}, and outside the full subtrees {missing:?}");
         (0..2).try_for_each(|index| self.check_agreed(nodes, index, is_complete))
     }

@@ -97,6 +97,13 @@ impl Link {
     pub(super) fn check_message(&self, nodes: &[Node], index: usize, message: &Message) -> Checked {
         let (end, node) = (&self.ends[index], &nodes[self.ends[index].node]);
         let facts = self.stage.notary.spot(&wire::encode(message));
+        for fact in &facts {
+            self.stage.record.remark(format_args!(
+                "  {} sends {fact:?}, about {:?}",
+                node.name(),
+                fact.subject()
+            ));
+        }
         node.blame(match message {
             Message::Bye
             | Message::ShowChain

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::agreements::Agreements;
@@ -87,7 +88,7 @@ impl Device {
         let shared = own.iter().zip(witness.iter()).take_while(|(a, b)| a == b).count();
         let branch = (shared < witness.len()).then(|| witness.up_to(shared + 1));
         let doubted = match self.store().doubted_branch() {
-            Some(first) if first.holds(witness) => return Ok(()),
+            Some(first) if is_of_branch(trust, &witness[shared..], &first)? => return Ok(()),
             Some(_) => None,
             None => branch,
         };
@@ -95,4 +96,10 @@ impl Device {
         self.0.ledger.release_overdue()?;
         Ok(self.store().mark_caught_up_doubting(trust.view(), doubted)?)
     }
+}
+
+/// Whether any of `keys` is enrolled in `branch`. With a second sponsor, a thief could otherwise confirm itself.
+fn is_of_branch(trust: &Trust, keys: &[Key], branch: &Subtree) -> Result<bool, Error> {
+    let grants = keys.iter().map(|key| trust.distinct_grants(key)).flatten_ok().map(Result::flatten);
+    Ok(grants.process_results(|mut grants| grants.any(|grant| branch.holds(&grant.subtree())))?)
 }

@@ -52,6 +52,21 @@ pub(super) fn among<'g>(view: &View, group: &'g [Verified]) -> Result<Option<Acc
     Ok(Some(Accepted { facts: group.iter().filter(|fact| needed.contains(&fact.id())).collect(), ending }))
 }
 
+/// Whether `group` revokes a key that was trusted before this commit, and needs `fact` for that.
+pub(super) fn ends_trust_by(view: &View, group: &[Verified], fact: &Fact) -> Result<bool> {
+    let mut needing = vec![fact.id()];
+    for other in group.iter().skip_while(|other| other.id() != fact.id()) {
+        if other.id() == fact.id() || other.names().any(|id| needing.contains(&id)) {
+            needing.push(other.id());
+            let Some(key) = other.as_revocation().map(|revocation| &revocation.key) else { continue };
+            if !view.is_revoked(key)? && is_enrolled(view, key, &[])? {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
+}
+
 fn chain_of(view: &View, group: &[Verified], fact: &Fact) -> Result<Option<Vec<Key>>> {
     let (mut below, mut via) = (vec![fact.author()], fact.via());
     while let Some(named) = group.iter().find(|fact| fact.id() == via).filter(|_| below.len() <= MAX_CHAIN) {

@@ -110,6 +110,7 @@ impl<'a> Admission<'a> {
             return Ok(Delivery::Incomplete);
         }
         let (charter, essential, meter) = (&self.ledger.charter, self.essential.as_ref(), &mut self.meter);
+        let store = self.ledger.store();
         let mut admit_all = |draft: &mut Draft| {
             let mut new = Vec::new();
             for fact in &facts {
@@ -125,7 +126,8 @@ impl<'a> Admission<'a> {
                     Check::Settled(Attempt::Refused(refusal)) => return Ok(Err(Delivery::Refused(refusal))),
                     Check::Settled(Attempt::New | Attempt::Held) => continue,
                 }
-                if let Some(subtree) = meter.charge(draft, fact, &ending)? {
+                let may_use_reserve = || accepted::ends_trust_by(&store.view()?, group, fact);
+                if let Some(subtree) = meter.charge(draft, fact, &ending, may_use_reserve)? {
                     return Ok(Err(Delivery::OverAllowance(subtree)));
                 }
                 draft.add(fact)?;
@@ -136,6 +138,7 @@ impl<'a> Admission<'a> {
         // One fact alone leaves nothing to undo.
         let admitted =
             if facts.len() > 1 { self.draft.all_or_none(admit_all) } else { admit_all(&mut self.draft) }?;
+        self.meter.settle(admitted.is_ok());
         Ok(match admitted {
             Ok(new) => {
                 let released =
@@ -164,7 +167,8 @@ impl<'a> Admission<'a> {
         match check(&self.draft, &self.ledger.charter, essential, fact)? {
             Check::Settled(attempt) => Ok(attempt),
             Check::Valid => {
-                self.meter.charge(&self.draft, fact, &[])?;
+                self.meter.charge(&self.draft, fact, &[], || Ok(false))?;
+                self.meter.settle(true);
                 self.draft.add(fact).map(|()| Attempt::New)
             }
         }

@@ -12,6 +12,10 @@ use crate::store::{Result, Subtree, View, Watched};
 const MB: u64 = 1_000_000;
 /// A sponsor that repeats an enrollment more often than this, to raise its figure, is not heard.
 const MAX_REPEATS: usize = 64;
+/// The last 64th of an allowance is kept for the enrollments that come with the revocation of a trusted key.
+const RESERVE_PART: u64 = 64;
+/// Where an app has set allowances so small that this part would not hold them, they may be overdrawn by this much.
+const LEAST_RESERVE_BYTES: u64 = 64 << 10;
 
 /// The least that a subtree is allowed, in bytes of facts. In a large store it is allowed a share of the rest
 /// instead, and its sponsor can raise it by enrolling the key again with a larger figure.
@@ -41,6 +45,13 @@ pub struct Level {
 impl Level {
     pub fn is_nearly_full(self) -> bool {
         self.used >= self.allowance - self.allowance / 4
+    }
+
+    /// Whether it has reached into its reserve, and whether it has used that up.
+    fn excess(self) -> (bool, bool) {
+        let reserve = self.allowance / RESERVE_PART;
+        let over = self.used.saturating_sub(self.allowance - reserve);
+        (over > 0, over > reserve.max(LEAST_RESERVE_BYTES))
     }
 }
 
@@ -99,18 +110,26 @@ pub(super) struct Meter {
     watched: Vec<Watched>,
     /// The subtrees that were worth measuring exactly.
     levels: HashMap<Subtree, Level>,
+    /// What the current group has added to them.
+    unsettled: Vec<(Subtree, u64)>,
 }
 
 impl Meter {
     pub fn new(allowances: Allowances, watched: Vec<Watched>) -> Self {
-        Self { allowances, watched, levels: HashMap::new() }
+        Self { allowances, watched, levels: HashMap::new(), unsettled: Vec::new() }
     }
 
     /// Counts a valid fact that is about to be added. Returns the widest subtree that it would overfill, if any.
     ///
     /// The subtree of a key that is revoked, or is `ending` along with this fact, refuses nothing: else a thief
     /// could keep out its own revocation by filling the subtree in which its guardians lie.
-    pub fn charge(&mut self, view: &View, fact: &Fact, ending: &[Key]) -> Result<Option<Subtree>> {
+    pub fn charge(
+        &mut self,
+        view: &View,
+        fact: &Fact,
+        ending: &[Key],
+        may_use_reserve: impl Fn() -> Result<bool>,
+    ) -> Result<Option<Subtree>> {
         let cost = u64::from(view.cost_of(fact)?);
         let (mut next, mut overfilled) = (fact.via(), None);
         while let Some(link) = view.named_link(&next)?.filter(|_| cost > 0) {
@@ -132,14 +151,22 @@ impl Meter {
                     self.allowances.level(view, &subtree, &self.watched)?.unwrap_or(Level { used, allowance })
                 }
             };
-            // What is declined is counted too, which only makes the rest of this commit stop a little sooner.
             let level = Level { used: level.used + cost, ..level };
-            if level.used > level.allowance {
+            let (needs_reserve, exceeds_reserve) = level.excess();
+            if exceeds_reserve || (needs_reserve && !may_use_reserve()?) {
                 overfilled = Some(subtree.clone());
             }
+            self.unsettled.push((subtree.clone(), cost));
             self.levels.insert(subtree, level);
         }
         Ok(overfilled)
+    }
+
+    /// Ends a group. One that was not stored must not count, or repeating it would make a subtree seem full.
+    pub fn settle(&mut self, was_stored: bool) {
+        for (subtree, cost) in self.unsettled.drain(..).filter(|_| !was_stored) {
+            self.levels.entry(subtree).and_modify(|level| level.used -= cost);
+        }
     }
 
     pub fn nearly_full(self) -> impl Iterator<Item = Subtree> {

@@ -1,7 +1,7 @@
 //! A meeting between two devices that have admitted each other: it hands each message to its part.
 
 use super::codec::{List, Short};
-use super::limits::{EAGER_REVOCATIONS, MAX_FULL_SUBTREES};
+use super::limits::{EAGER_REVOCATIONS, MAX_FULL_SUBTREES, MAX_WAITING_MESSAGES};
 use super::message::{Message, SpanId, Step};
 use super::probe::Probes;
 use super::progress::Progress;
@@ -9,13 +9,17 @@ use super::reconcile::{Follower, Leader};
 use super::transfer::{Inbox, Outbox};
 use super::{Failure, Host, Result, Side, eager};
 use crate::fact::limits::MAX_CHAIN;
-use crate::store::{Position, Subtree};
+use crate::store::{Position, Record, Subtree};
 
 pub struct Exchange {
     pub shared: Shared,
     part: Part,
     /// The revocations that came before the log ended here are no news to this meeting.
     told_up_to: Position,
+    /// Until the peer has joined in, it may still be waiting for this device's chain, and could take no facts.
+    has_peer_joined: bool,
+    /// What the peer's facts have let travel. It is packed only when it can leave, since it may be cut off till then.
+    consequences: Vec<Record>,
 }
 
 enum Part {
@@ -58,7 +62,7 @@ impl Exchange {
                 Part::Leader(Leader::begin(host, &mut shared)?)
             }
         };
-        Ok(Self { shared, part, told_up_to })
+        Ok(Self { shared, part, told_up_to, has_peer_joined: false, consequences: Vec::new() })
     }
 
     /// Takes all the facts among `messages` in one commit, and their acknowledgements. Returns the others.
@@ -102,9 +106,9 @@ impl Exchange {
         for group in &receipt.declined {
             shared.progress.note_stranded(&host.view()?, group)?;
         }
-        // Ahead of the acknowledgement, since the peer may agree on their spans as soon as it has that.
-        for record in receipt.consequences {
-            shared.outgoing.push(shared.outbox.send_now(host, record)?);
+        self.consequences.extend(receipt.consequences);
+        if self.consequences.len() > MAX_WAITING_MESSAGES {
+            return Err(Failure::Protocol("it sends faster than it listens"));
         }
         let (messages, failed, full) = (parcels.len() as u32, List(receipt.failed), List(receipt.full));
         shared.outgoing.push(Message::Ack { messages, failed, full });
@@ -112,6 +116,8 @@ impl Exchange {
     }
 
     pub fn handle(&mut self, host: &Host, message: Message) -> Result<()> {
+        self.has_peer_joined = true;
+        self.pass_on_consequences(host)?;
         self.pass_on_news(host)?;
         let shared = &mut self.shared;
         match (message, &mut self.part) {
@@ -123,6 +129,7 @@ impl Exchange {
 
     /// What can be sent now. Facts wait until `is_idle`.
     pub fn poll(&mut self, host: &Host, is_idle: bool) -> Result<Vec<Message>> {
+        self.pass_on_consequences(host)?;
         self.pass_on_news(host)?;
         let shared = &mut self.shared;
         // Emptying the outbox can end a span without sending anything, and no message would come to wake it.
@@ -143,7 +150,13 @@ impl Exchange {
         // What is unacknowledged may yet bring news back.
         let is_complete = shared.progress.is_complete() && shared.outbox.is_acknowledged();
         matches!(self.part, Part::Leader(_))
+            && !self.owes_consequences()
             && (is_complete || (shared.peer_has_finished && shared.is_idle()))
+    }
+
+    /// Whether the peer may still lack a fact that its own have let travel, whatever the digests say.
+    pub fn owes_consequences(&self) -> bool {
+        !self.consequences.is_empty() || self.shared.outbox.awaits_consequence()
     }
 
     /// What is left to send once it is done.
@@ -151,8 +164,23 @@ impl Exchange {
         std::mem::take(&mut self.shared.outgoing).into_iter().chain([Message::Bye])
     }
 
+    /// They go ahead of the acknowledgements, since the peer may agree on their spans as soon as it has those.
+    fn pass_on_consequences(&mut self, host: &Host) -> Result<()> {
+        let mut messages = Vec::new();
+        for record in std::mem::take(&mut self.consequences) {
+            if host.ledger.trust()?.may_travel(&record)? {
+                messages.push(self.shared.outbox.send_consequence(host, record)?);
+            }
+        }
+        self.shared.outgoing.splice(..0, messages);
+        Ok(())
+    }
+
     /// Sends the revocations that have come from elsewhere meanwhile. Their spans may be agreed already.
     fn pass_on_news(&mut self, host: &Host) -> Result<()> {
+        if !self.has_peer_joined {
+            return Ok(());
+        }
         let trust = host.ledger.trust()?;
         let since = std::mem::replace(&mut self.told_up_to, trust.view().end());
         if since < self.told_up_to && self.shared.outbox.has_room_for_news() {

@@ -75,8 +75,8 @@ pub struct Meeting {
     report: Report,
     /// The peer's chain was live when the log ended here.
     peer_checked_at: Option<Position>,
-    /// How many changes of agreement have been passed on.
-    changes_seen: u64,
+    /// How many changes of agreement have been passed on, and whether a fact was still owed to the peer.
+    seen: (u64, bool),
     findings: Findings,
 }
 
@@ -104,7 +104,7 @@ impl Meeting {
             pace: Pace::new(host.now),
             report: Report::default(),
             peer_checked_at: None,
-            changes_seen: 0,
+            seen: (0, false),
             findings: Findings::default(),
         })
     }
@@ -273,9 +273,10 @@ impl Meeting {
             (shared.inbox.facts, shared.outbox.facts_sent());
         self.report.peer_facts = shared.peer_facts;
         self.findings.full.append(&mut shared.inbox.found_full);
+        let (shared, owes) = (&exchange.shared, exchange.owes_consequences());
         let progress = &shared.progress;
-        if std::mem::replace(&mut self.changes_seen, progress.changes) != progress.changes {
-            (self.report.outcome, self.report.unsettled) = match progress.unsettled() {
+        if std::mem::replace(&mut self.seen, (progress.changes, owes)) != self.seen {
+            (self.report.outcome, self.report.unsettled) = match progress.unsettled().filter(|_| !owes) {
                 Some(none) if none.is_empty() => (Outcome::Complete, none),
                 Some(subtrees) => (Outcome::Partial, subtrees),
                 None => (Outcome::Cut, Vec::new()),

@@ -165,6 +165,18 @@ impl Trust<'_> {
         Ok(first)
     }
 
+    /// Whether a fact that was chosen to travel still may: it is live, or it is the evidence for its key.
+    pub(crate) fn may_travel(&self, record: &Record) -> Result<bool> {
+        if self.is_live(&self.view.chain_of(&record.fact)?)? {
+            return Ok(true);
+        }
+        let Some(key) = record.fact.as_revocation().map(|revocation| &revocation.key) else {
+            return Ok(false);
+        };
+        let is_enrolled = self.live_grants(key)?.next().transpose()?.is_some();
+        Ok(is_enrolled && self.travelling_revocation(key)?.is_some_and(|evidence| evidence.at == record.at))
+    }
+
     /// The live grant by which `key` is trusted as a root, an admin or a device.
     pub(crate) fn member_grant(&self, key: &Key) -> Result<Option<Grant>> {
         if self.is_revoked(key)? {

@@ -14,6 +14,8 @@ pub struct Difference {
     pub missing: Vec<Short>,
     /// Theirs, and cut off here by a revocation that they have yet to get.
     pub cut_off: Vec<Short>,
+    /// Theirs, and seemingly held here, though the digests say otherwise.
+    pub in_doubt: Vec<Short>,
 }
 
 impl Difference {
@@ -56,7 +58,7 @@ impl Difference {
     }
 
     pub fn len(&self) -> usize {
-        self.mine.len() + self.missing.len()
+        self.mine.len() + self.missing.len() + self.in_doubt.len()
     }
 }
 

@@ -290,7 +290,7 @@ impl Leader {
     fn sweep(&mut self, shared: &mut Shared) {
         let (changes, facts) = (shared.progress.changes, shared.inbox.facts + shared.outbox.facts_taken());
         let (changes_before, facts_before) = std::mem::replace(&mut self.swept_at, (changes, facts));
-        if facts - facts_before > RETRY_FULL_AFTER_FACTS {
+        if facts.saturating_sub(facts_before) > RETRY_FULL_AFTER_FACTS {
             shared.progress.forget_full();
         }
         if (changes, facts) != (changes_before, facts_before) {

@@ -45,6 +45,8 @@ pub struct Moving {
     awaited: Vec<Short>,
     looked_at: Option<Position>,
     is_served: bool,
+    /// What was asked for seems to be held already, so only the follower can say when it has come.
+    must_be_served: bool,
     has_moved_facts: bool,
     /// When so many bytes have crossed in the whole meeting, this is taking far longer than its items should.
     overdue_at: u64,
@@ -87,10 +89,18 @@ impl Open {
         };
         let was_listed = matches!(contents.items, Items::Listed(_));
         match difference {
-            Some(difference) => {
+            Some(mut difference) => {
                 let mut digest = view.sum(span, &Digest::default())?;
                 difference.mine.iter().for_each(|item| digest.remove(&item.id));
                 let (theirs, peer_vouches) = (contents.fingerprint, contents.vouches);
+                if let Items::Listed(listed) = contents.items
+                    && self.task.must_divide()
+                    && difference.len() == 0
+                    && digest.fingerprint(&shared.salt) != theirs
+                {
+                    // Ids have been ground to begin alike, so no list tells them apart. These few are all swapped.
+                    (difference.mine, difference.in_doubt) = (view.items(span, MAX_LIST)?, listed.0);
+                }
                 self.expected_bytes = difference.len() as u64 * BYTES_PER_ITEM;
                 self.state = State::Found(difference, Equation { digest, theirs, peer_vouches, was_listed });
             }
@@ -127,15 +137,24 @@ impl Open {
             return;
         };
         let (step, has_moved_facts) = (self.task.step, difference.len() > 0);
-        let Difference { mine, missing, cut_off } = difference;
-        let is_served = missing.is_empty();
+        let Difference { mine, missing, cut_off, in_doubt } = difference;
+        let (must_be_served, wanted) = (!in_doubt.is_empty(), [&missing[..], &in_doubt].concat());
+        let is_served = wanted.is_empty();
         if !is_served {
-            shared.outgoing.push(Message::Want { id, step, items: List(missing.clone()) });
+            shared.outgoing.push(Message::Want { id, step, items: List(wanted) });
         }
         shared.outbox.push(Some(id), step, mine);
         let overdue_at = shared.bytes_on_link() + 2 * ahead + MIN_LOOKAHEAD_BYTES;
         let awaited = [missing, cut_off].concat();
-        let moving = Moving { equation, awaited, looked_at: None, is_served, has_moved_facts, overdue_at };
+        let moving = Moving {
+            equation,
+            awaited,
+            looked_at: None,
+            is_served,
+            must_be_served,
+            has_moved_facts,
+            overdue_at,
+        };
         self.state = State::Moving(moving);
     }
 
@@ -155,7 +174,8 @@ impl Open {
         let Equation { digest, theirs, peer_vouches, was_listed } = &moving.equation;
         let is_last_resort = *was_listed && self.task.must_divide();
         let has_all = moving.awaited.is_empty();
-        let Some(sent_all) = shared.outbox.delivered(id).filter(|_| has_all || moving.is_served) else {
+        let has_come = moving.is_served || (has_all && !moving.must_be_served);
+        let Some(sent_all) = shared.outbox.delivered(id).filter(|_| has_come) else {
             // A few huge facts must not keep the rest of a span from being agreed.
             let is_overdue = shared.bytes_on_link() > moving.overdue_at && !is_last_resort;
             return Ok(is_overdue.then_some(End::MustDivide));

@@ -90,12 +90,19 @@ impl PeerHoldings {
         Ok(packer.group(&group.iter().map(|record| &record.fact).collect::<Vec<&Fact>>(), &style)?)
     }
 
+    /// None of an attempt's facts have crossed, and it is not made again.
+    pub fn give_up(&mut self, attempt: &Attempt) {
+        for at in &attempt.members {
+            self.losses += u64::from(self.was_sent(*at));
+            self.sent.remove(at);
+        }
+    }
+
     /// The next attempt after one that failed, if there is to be one.
     pub fn after(&mut self, view: &View, failed: Attempt, fault: Fault) -> Result<Option<Attempt>> {
         let detail = match (fault, failed.detail) {
             (Fault::Declined, _) => {
-                failed.members.iter().for_each(|at| self.sent.remove(at));
-                self.losses += 1;
+                self.give_up(&failed);
                 return Ok(None);
             }
             (_, Detail::Whole) => return Err(Failure::Protocol("it will not take a valid fact")),
