@@ -41,9 +41,9 @@ impl Observer {
             .collect()
     }
 
-    /// A peer has brought `taken`. No live subtree that grew by it may now be over its allowance, unless that was
+    /// A peer has brought `taken`. Peers may not have taken any live subtree that grew by it over its allowance, unless that was
     /// to revoke a key which was trusted here.
-    pub fn check_allowances(&self, taken: &[&Fact], released: &[&Fact]) -> Checked {
+    pub fn check_allowances(&self, taken: &[&Fact]) -> Checked {
         let model = &self.model;
         let chains = taken.iter().map(|fact| model.chain(fact).collect_vec()).unique();
         let subtrees = chains.flat_map(|chain| (2..=chain.len()).map(move |depth| chain[..depth].to_vec()));
@@ -65,7 +65,7 @@ impl Observer {
                 let payer = fact.as_revocation().map_or(Some(*fact), |r| model.valid.get(&r.enrollment));
                 [payer, Some(fact)].iter().all(|fact| fact.is_some_and(|fact| model.lies_in(fact, &subtree)))
                     && !exempt.contains(&fact.id())
-                    && !released.contains(fact)
+                    && !self.handed_in.contains(&fact.id())
             };
             let size: u64 = model.valid.values().filter(is_charged).map(|f| f.bytes().len() as u64).sum();
             demand!(Allowance, size <= allowance, "it took {subtree:?} to {size} bytes, of {allowance}");

@@ -98,7 +98,9 @@ impl Observer {
         (self.doomed, self.exposed, self.injuries) = source.map_or_else(Default::default, |source| {
             (source.doomed.clone(), source.exposed.clone(), source.injuries.clone())
         });
-        self.handed_in.extend(source.iter().flat_map(|source| &source.handed_in));
+        self.handed_in.extend(
+            source.iter().flat_map(|source| source.handed_in.iter().chain(source.model.valid.keys())),
+        );
         let is_vouched_for = source.is_some_and(Self::is_confirmed);
         self.catch_up = if is_vouched_for { CatchUp::Unseen } else { CatchUp::Not };
     }

@@ -20,7 +20,7 @@ impl Observer {
                 fact.as_revocation().is_some_and(|r| revoked.insert(r.key) && is_enrolled(r.key));
             worthy.extend((is_live || is_evidence).then_some(fact));
         }
-        let (released, taken): (Vec<&Fact>, Vec<&Fact>) = arrived.iter().partition(|fact| is_own(fact));
+        let taken = arrived.iter().filter(|fact| !is_own(fact)).collect_vec();
         let worthy = model.with_names(worthy);
         let junk = taken.iter().find(|fact| !worthy.contains(&fact.id()));
         demand!(CutOffTaken, junk.is_none(), "it took {junk:?}, which is neither accepted nor evidence");
@@ -30,7 +30,7 @@ impl Observer {
             let is_alone = model.spares(&keys) && peer_held.is_some_and(|peer| !peer.spares(&keys));
             demand!(RevokedOnArrival, !is_alone, "it got {fact:?} without the revocation on {keys:?}");
         }
-        self.check_allowances(&taken, &released)
+        self.check_allowances(&taken)
     }
 
     /// Judges the facts of one message in a full meeting. Evidence may be chosen a little before it leaves, so
