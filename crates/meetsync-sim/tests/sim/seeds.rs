@@ -5,9 +5,8 @@ use meetsync_sim::world::cast::CAST;
 use meetsync_sim::world::pools::TWINS;
 use rayon::prelude::*;
 
-/// A simulator that stopped reaching one of these would pass without showing anything. Few seeds end a
-/// meeting honest, so `a_meeting_that_is_cut_inside_a_flood_ends_honest` does that by design.
-const MUST_BE_REACHED: [&str; 15] = [
+/// A simulator that stopped reaching one of these would pass without showing anything.
+const MUST_BE_REACHED: [&str; 19] = [
     "died in a call",
     "call failed",
     "commit during a job",
@@ -19,8 +18,12 @@ const MUST_BE_REACHED: [&str; 15] = [
     "provisioning",
     "replayed meeting",
     "link stalled",
-    "step of a descent",
-    "step of a careful descent",
+    "span divided",
+    "span divided after a failed sketch",
+    "probe",
+    "meeting stopped by an allowance",
+    "caught up, but unconfirmed",
+    "ended partial",
     "ended refused",
     "fleet agreed and answered",
 ];
