@@ -9,6 +9,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 | [signatures](signatures.md) | one rule for single and batch checks |
 | [formats](formats.md) | frozen facts and tickets with room to grow, and how the members' secret reaches a new device |
 | [storage](storage.md) | one log, and an index that can add up any lane |
+| [keeping](keeping.md) | a second copy of the revocations, compaction, converting old stores, and catching up from a bundle |
 | [reconciliation](reconciliation.md) | a cached sketch as a shortcut, a descent as the fallback, a digest as the proof |
 | [revocation-first](revocation-first.md) | the handshake, a revocation in under two round trips, and the cases that take longer |
 | [floods](floods.md) | naming a flood, and not mistaking a backlog for one |

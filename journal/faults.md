@@ -89,9 +89,9 @@ Seeds 0 to 19,999 then passed, with reads failing in 62,522 starts, 16,146 repai
 
 The last needs an old head as well, which seeds seldom bring together with an outage. So it is not among the patches, and a test in that file catches it every time.
 
-**One failure is open.** At `92f23f0`, seeds 20,000 to 49,999 had one: `LossNoticed` in seed 38,916, on a device none of whose reads were disturbed. It was wiped, its provisioning failed halfway,
+**One failure was left open.** At `92f23f0`, seeds 20,000 to 49,999 had one: `LossNoticed` in seed 38,916, on a device none of whose reads were disturbed. It was wiped, its provisioning failed halfway,
 and then its manifest from before the wipe came back, saying that it had caught up. A manifest that has indexed nothing fits any log, so the half-filled store passed for a whole one.
-Nothing that it had acknowledged was lost. The mend is to tie the manifest and the head to one life of the store, by a random number in both. The check is unchanged.
+Nothing that it had acknowledged was lost. Since format 11 the manifest and the head are tied to one life of the store, by [a random number in both](keeping.md#one-life-of-a-store). The check is unchanged.
 
 ## Planted bugs
 

@@ -75,7 +75,7 @@ impl From<Error> for MeetsyncError {
             Error::Stale(why) => Self::Stale { why, reason },
             Error::Damaged(_) => Self::Damaged { reason },
             Error::DiskFull => Self::DiskFull { reason },
-            Error::Disk(_) | Error::Entropy(_) => Self::Platform { reason },
+            Error::Disk(_) | Error::Entropy(_) | Error::StoreTooNew(_) => Self::Platform { reason },
             Error::UnknownKey(_) => Self::UnknownKey { reason },
             Error::NotEntitled => Self::NotEntitled { reason },
             Error::Refused(refusal) => Self::Refused { code: refusal.code().into(), reason },

@@ -1,6 +1,7 @@
 //! The requests and responses of the local API. `docs/api.md` says what each promises.
 
 mod browsing;
+mod bundles;
 mod error;
 mod facts;
 mod signing;
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 pub use browsing::{ConsoleLink, ConsoleRequest, Found, KeySummary, Nicknames, SearchQuery, TeamView};
+pub use bundles::{BundleEnd, CaughtUp, Vouched, VoucherBytes};
 pub use error::{ApiError, ErrorBody, ErrorCode};
 pub use facts::{Added, Arrivals, ArrivalsQuery, ExportQuery, FactList, FactResult, FactView, Fate};
 pub use signing::{
@@ -60,6 +62,7 @@ pub struct Status {
 pub struct Activity {
     pub meetings: Vec<OpenMeeting>,
     pub audit: Option<Progress>,
+    pub compaction: Option<Progress>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

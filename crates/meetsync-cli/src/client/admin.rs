@@ -1,8 +1,8 @@
 //! The requests behind an admin's tools: finding keys, previews, rescue and bundles.
 
-use meetsync::device::{ExportPart, SuccessorRoster, UrgentChoice, UrgentExport};
+use meetsync::device::{BundleStart, ExportPart, SuccessorRoster, UrgentChoice, UrgentExport};
 use meetsync::fact::{Fact, Key};
-use meetsync::store::Position;
+use meetsync::store::{Compaction, Position};
 use meetsync::trust::Preview;
 
 use super::{Client, Result};
@@ -31,6 +31,22 @@ impl Client {
     /// The next part of a bundle of all facts.
     pub fn export(&mut self, after: Position) -> Result<ExportPart> {
         self.get("/v1/export", api::ExportQuery { after })
+    }
+
+    pub fn start_bundle(&mut self) -> Result<BundleStart> {
+        self.get("/v1/bundles/start", ())
+    }
+
+    pub fn vouch_for_bundle(&mut self, end: &api::BundleEnd) -> Result<api::Vouched> {
+        self.post("/v1/bundles/vouch", end)
+    }
+
+    pub fn catch_up_from_bundle(&mut self, end: &api::BundleEnd) -> Result<api::CaughtUp> {
+        self.post("/v1/bundles/catch-up", end)
+    }
+
+    pub fn compact(&mut self) -> Result<Compaction> {
+        self.post("/v1/compaction", ())
     }
 
     pub fn export_urgent(&mut self, choice: &UrgentChoice) -> Result<UrgentExport> {

@@ -8,6 +8,7 @@
 //! | `names.toml` | see [`Names`]; it may be missing |
 //! | `retired-KEY.key` | a secret key that a rescue replaced |
 //! | `store/` | the facts. Without it the device starts again from its key and credentials |
+//! | `store.revocations/` | a second copy of the revocations of admins and devices, which outlives the store |
 //! | `api.sock` | the local API, while a daemon runs |
 //! | `lock` | held by the one process that has the store open |
 
@@ -21,10 +22,10 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use meetsync::Identity;
 use meetsync::device::{Provenance, provision};
 use meetsync::fact::{Key, SecretKey, Signer};
 use meetsync::platform::Folder;
+use meetsync::{Identity, Platform};
 use zeroize::Zeroizing;
 
 use crate::Config;
@@ -80,8 +81,13 @@ impl DeviceFolder {
         if let Some(snapshot) = snapshot {
             let store = Arc::new(Folder::lock(&folder.store()).at(&folder.store())?);
             let source = Arc::new(Folder::read_only(snapshot).at(snapshot)?);
-            let charter =
-                provision(store, source, Provenance::ThisMachine, &config.settings(), &mut |_, _| ())?;
+            let charter = provision(
+                &Platform::on(store),
+                source,
+                Provenance::ThisMachine,
+                &config.settings(),
+                &mut |_, _| (),
+            )?;
             if charter != credentials.charter {
                 fs::remove_dir_all(folder.store()).at(&folder.store())?;
                 return Err(FolderError::ForeignSnapshot(snapshot.to_owned()));

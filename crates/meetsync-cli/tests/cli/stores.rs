@@ -134,3 +134,75 @@ fn a_daemon_mends_damage_by_itself_and_gets_the_rest_from_a_peer() {
     phone.meet(&hub);
     assert_eq!(phone.ok(&["audit"]), root.ok(&["audit"]));
 }
+
+#[test]
+fn a_revoked_thief_is_turned_away_after_a_wipe_and_after_an_old_copy_of_the_store() {
+    let root = Device::founder();
+    let (phone, stolen) = (root.member(), root.member());
+    let hub = root.serve();
+    [&stolen, &phone].iter().for_each(|device| device.meet(&hub));
+    let (store, old) = (phone.folder().store(), PathBuf::from(phone.path("old store")));
+    fs::create_dir(&old).unwrap();
+    for entry in fs::read_dir(&store).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), old.join(entry.file_name())).unwrap();
+    }
+    root.ok(&["revoke", &stolen.key(), "--yes"]);
+    phone.meet(&hub);
+
+    for is_wipe in [false, true] {
+        fs::remove_dir_all(&store).unwrap();
+        if !is_wipe {
+            fs::rename(&old, &store).unwrap();
+        }
+        let daemon = phone.serve();
+        // The thief forgets having been told of its revocation.
+        fs::remove_dir_all(stolen.folder().store().with_extension("revocations")).unwrap();
+        fs::remove_dir_all(stolen.folder().store()).unwrap();
+        assert_ne!(stolen.plain(&["meet", &daemon.address]).exit, 0);
+        let explained = phone.expect(STALE, &["explain", &stolen.key()]);
+        assert_eq!([&explained["standing"], &explained["stale"]["reason"]], ["revoked", "not_caught_up"]);
+    }
+}
+
+#[test]
+fn compacting_asks_first_and_drops_what_a_revoked_admin_signed() {
+    let root = Device::founder();
+    let stolen = root.sponsor(&[], &["--role", "admin"]);
+    root.ok(&["add", &root.file("junk", file::encode((0..50).map(|version| stolen.forge_roster(version))))]);
+    root.ok(&["revoke", &stolen.key(), "--yes"]);
+    let (_daemon, before) = (root.serve(), root.ok(&["audit"]));
+    assert_ne!(answering(&root, &["compact"], "n\n").0, 0);
+    assert_eq!(root.ok(&["audit"]), before);
+
+    assert_eq!(root.ok(&["compact", "--yes"])["dropped_facts"], 50);
+    let after = root.ok(&["audit"]);
+    assert_eq!((&after["facts"], &after["verdicts_digest"]), (&3.into(), &before["verdicts_digest"]));
+    assert_eq!(root.ok(&["status"])["caught_up"], true);
+}
+
+/// The root never serves or dials. It has only a printer and a USB stick.
+#[test]
+fn a_fleet_whose_root_stays_offline_starts_from_its_bundle() {
+    let root = Device::founder();
+    let coordinator = root.sponsor(&[], &["--role", "admin"]);
+    let (stick, unvouched) = (root.path("stick"), root.path("unvouched"));
+    assert_eq!(root.ok(&["export", &stick])["vouched"], true);
+    let phone = coordinator.member();
+    let hub = coordinator.serve();
+    let asked = |exit| phone.expect(exit, &["check", &coordinator.key()]);
+    let _daemon = phone.serve();
+
+    phone.meet(&hub);
+    assert_eq!(coordinator.ok(&["export", &unvouched])["vouched"], false);
+    phone.ok(&["import", &unvouched]);
+    asked(STALE);
+    assert_eq!(phone.ok(&["status"])["caught_up"], false);
+
+    coordinator.ok(&["import", &stick]);
+    assert_eq!(coordinator.ok(&["status"])["caught_up"], true);
+    coordinator.expect(STALE, &["check", &phone.key()]);
+    phone.meet(&hub);
+    asked(0);
+    phone.meet(&hub);
+    coordinator.ok(&["check", &phone.key()]);
+}

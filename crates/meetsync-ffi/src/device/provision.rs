@@ -39,8 +39,8 @@ pub fn provision(
             tracing::warn!(%error, "a progress listener failed");
         }
     };
-    let (disk, settings) = (platform(&folder)?.disk, Settings::resolve(settings));
-    meetsync::device::provision(disk, source, Provenance::Outside, &settings, &mut report)?;
+    let (platform, settings) = (platform(&folder)?, Settings::resolve(settings));
+    meetsync::device::provision(&platform, source, Provenance::Outside, &settings, &mut report)?;
     Ok(())
 }
 
@@ -49,6 +49,8 @@ impl Device {
     /// Writes a snapshot into an empty folder, for `provision`. It holds no secret key. A device that has
     /// caught up signs it, so the `KeyStore` is called.
     pub fn snapshot(&self, folder: String) -> Result<()> {
-        Ok(self.inner()?.snapshot(&*platform(&folder)?.disk)?)
+        let to =
+            Folder::lock(Path::new(&folder)).map_err(|error| MeetsyncError::in_folder(&folder, &error))?;
+        Ok(self.inner()?.snapshot(&to)?)
     }
 }

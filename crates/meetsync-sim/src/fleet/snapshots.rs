@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use meetsync::Platform;
 use meetsync::device::{Provenance, provision};
 
 use super::Fleet;
@@ -25,8 +26,9 @@ impl Fleet {
         let target = &mut self.nodes[target];
         target.wipe();
         let (errors, failed_reads) = (target.disk.errors(), target.disk.failed_reads());
-        let disk = Arc::new(target.disk.clone());
-        let result = provision(disk, Arc::new(snapshot), provenance, &target.settings, &mut |_, _| {});
+        let platform =
+            Platform { entropy: target.entropy.clone(), ..Platform::on(Arc::new(target.disk.clone())) };
+        let result = provision(&platform, Arc::new(snapshot), provenance, &target.settings, &mut |_, _| {});
         target.event("provisioning", &format!("{provenance:?} {result:?}"));
         let halted = target.disk.halted();
         if result.is_err() || halted.is_some() {

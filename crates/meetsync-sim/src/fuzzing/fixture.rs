@@ -80,6 +80,7 @@ pub fn entropy() -> SeededEntropy {
 fn platform(disk: &LyingDisk, time: &Time) -> Platform {
     Platform {
         disk: Arc::new(disk.clone()),
+        second_disk: None,
         clock: Arc::new(DeviceClock::boot(time)),
         entropy: Arc::new(entropy()),
     }

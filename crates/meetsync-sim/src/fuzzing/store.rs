@@ -50,7 +50,13 @@ pub fn open(input: &[u8]) {
 pub fn provision_from_outside(input: &[u8]) {
     let (disk, snapshot) = (fixture::disk_with(Image::new()), fixture::disk_with(edit(&SNAPSHOT, input).0));
     let (to, from) = (Arc::new(disk.clone()), Arc::new(snapshot));
-    let charter = provision(to, from, Provenance::Outside, &fixture::settings(), &mut |_, _| {});
+    let charter = provision(
+        &meetsync::Platform::on(to),
+        from,
+        Provenance::Outside,
+        &fixture::settings(),
+        &mut |_, _| {},
+    );
     assert!(charter.ok().is_none_or(|charter| charter == CAST.charter));
     open_image(disk.image()).inspect(|device| FIXTURE.assert_genuine(device));
 }

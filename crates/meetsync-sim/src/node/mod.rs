@@ -99,6 +99,7 @@ impl Node {
         self.clock = Arc::new(DeviceClock::boot(&self.stage.time));
         let platform = Platform {
             disk: Arc::new(self.disk.clone()),
+            second_disk: None,
             clock: self.clock.clone(),
             entropy: self.entropy.clone(),
         };

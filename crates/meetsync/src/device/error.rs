@@ -3,7 +3,7 @@ use std::io;
 use super::Staleness;
 use crate::fact::{Key, SignError};
 use crate::ingest::Refusal;
-use crate::store::StoreError;
+use crate::store::{STORE_FORMAT, StoreError};
 
 /// Why a device gave no answer. None of these means yes or no.
 #[derive(Debug, thiserror::Error)]
@@ -18,6 +18,10 @@ pub enum Error {
     Disk(#[source] io::Error),
     #[error("the store belongs to another network or format version; give this device a folder of its own")]
     ForeignStore,
+    #[error(
+        "the store has format {0}, from a later release, and this one reads up to {STORE_FORMAT}; upgrade meetsync. Nothing was changed"
+    )]
+    StoreTooNew(u32),
     #[error("the folder is not empty; choose one that is")]
     NotEmpty,
     #[error(
@@ -51,6 +55,7 @@ impl From<StoreError> for Error {
             StoreError::Full => Self::DiskFull,
             StoreError::Io(error) => Self::Disk(error),
             StoreError::Foreign => Self::ForeignStore,
+            StoreError::TooNew(format) => Self::StoreTooNew(format),
             StoreError::NotEmpty => Self::NotEmpty,
         }
     }

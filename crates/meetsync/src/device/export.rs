@@ -1,5 +1,6 @@
 //! Choosing the facts for a [bundle](crate::fact::bundle). They go back in by [`Device::add_facts`], one part
-//! at a time, which verifies them and does nothing for freshness: a bundle may be any age.
+//! at a time, which verifies them and does nothing for freshness: a bundle may be any age. But a whole one
+//! with a [voucher](Device::vouch_for_bundle) lets a device catch up.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -9,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{Device, Error};
 use crate::fact::{Fact, Key, bundle, file};
 use crate::meeting::group;
-use crate::store::{Position, Record};
+use crate::store::{Link, Position, Record};
 use crate::trust::Trust;
 
 const PART_BYTES: usize = 1 << 20;
@@ -56,7 +57,7 @@ pub struct UrgentExport {
 }
 
 impl Device {
-    /// The next part of a bundle of all valid facts. Zero is the start.
+    /// The next part of a bundle of all accepted facts and evidence. Zero is the start.
     pub fn export(&self, after: Position) -> Result<ExportPart, Error> {
         let trust = self.trust()?;
         let view = trust.view();
@@ -69,11 +70,14 @@ impl Device {
             if record.pending || !view.missing(&record.fact)?.is_empty() {
                 continue;
             }
-            // What lies earlier in the log has gone already. A later revocation is brought forward.
+            // The live facts earlier in the log have gone already. A later revocation is brought forward.
             let here = record.at;
-            for Record { at, fact, .. } in group::around(&trust, record, |_, link| link.at > here)? {
-                bytes += fact.bytes().len();
-                part.insert(at, fact);
+            let is_needed =
+                |_: &Record, link: &Link| link.at > here || !trust.is_live(&link.chain).unwrap_or(false);
+            let Some(lead) = travelling(&trust, record)? else { continue };
+            for Record { at, fact, .. } in group::around(&trust, lead, is_needed)? {
+                let len = fact.bytes().len();
+                bytes += part.insert(at, fact).map_or(len, |_| 0);
             }
         }
         let next = Some(records.position()).filter(|next| *next < view.end());
@@ -106,6 +110,19 @@ impl Device {
         let revoked =
             facts.iter().rev().filter_map(|fact| Some(fact.as_revocation()?.key)).unique().collect();
         Ok(UrgentExport { facts, revoked, left_out })
+    }
+}
+
+/// A valid record if it is live. For a revocation that is cut off, what shows its key to be revoked, if that counts.
+fn travelling(trust: &Trust, record: Record) -> Result<Option<Record>, Error> {
+    if trust.is_live(&trust.view().chain_of(&record.fact)?)? {
+        return Ok(Some(record));
+    }
+    match record.fact.as_revocation() {
+        Some(revocation) if trust.live_grants(&revocation.key)?.next().transpose()?.is_some() => {
+            Ok(trust.travelling_revocation(&revocation.key)?)
+        }
+        _ => Ok(None),
     }
 }
 

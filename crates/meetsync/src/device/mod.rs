@@ -30,8 +30,8 @@ use serde::{Deserialize, Serialize};
 use crate::fact::{self, Fact, FactId, Key, MembersSecret, NetworkId, Scope, Signer};
 use crate::ingest::{Intake, Ledger};
 use crate::meeting::LinkKey;
-use crate::platform::{Clock, Disk, Platform};
-use crate::store::{Position, Store};
+use crate::platform::{Disk, Platform};
+use crate::store::{Compaction, Position, Store, StoreId};
 use crate::trust::{Conflict, ConflictCursor, Trust};
 
 use agreements::Agreements;
@@ -49,7 +49,7 @@ pub use session::Session;
 pub use settings::Settings;
 pub use signing::{RevocationPlan, Terms, WhenStale};
 pub use status::Status;
-pub use voucher::Voucher;
+pub use voucher::{BundleStart, Voucher};
 pub use warnings::AllowanceWarning;
 
 /// Who a device is. It is all that needs to survive when the store is wiped.
@@ -105,8 +105,7 @@ impl Device {
         if identity.members_secret.as_ref().is_some_and(is_foreign) {
             return Err(Error::BadCharter);
         }
-        let ledger =
-            open_ledger(platform.disk.clone(), &identity.charter, &settings, platform.clock.clone())?;
+        let ledger = open_ledger(&platform, &identity.charter, &settings)?;
         let seed = || platform.entropy.seed().map_err(Error::Entropy);
         let link_key = LinkKey::new(&*identity.signer, network, seed()?)?;
         let (members_secret, knocker) = match &identity.members_secret {
@@ -205,7 +204,7 @@ impl Device {
     /// Whether a call of [`Device::maintain`] would find work that no other call has taken. After that has
     /// failed, this says no until a fact is stored, so that a loop does not spin: call it again after a while.
     pub fn needs_maintenance(&self) -> bool {
-        self.store().needs_maintenance()
+        self.store().needs_maintenance() || self.0.ledger.second_copy_needs_maintenance()
     }
 
     /// Does one piece of sealing, merging or repair, and says whether there was any. It can take long, and
@@ -243,12 +242,25 @@ impl Device {
         if generation().is_some_and(|now| Some(now) != before) {
             self.fill_gaps();
         }
-        Ok(worked)
+        Ok(worked || self.0.ledger.maintain_second_copy()?)
+    }
+
+    /// Drops the facts that are cut off, which frees their disk and their share of the allowances. It keeps every
+    /// revocation, every pending fact, and all that those name, so no verdict changes. It needs room for a second
+    /// copy of what stays. `progress` gets the bytes of the log done and the bytes in all.
+    ///
+    /// The device works meanwhile. At the end, as after a repair, meetings are cut, cursors are void, watchers get
+    /// [`Mended`](events::Event::Mended), and the device is stale until its next meeting. It stays caught up.
+    pub fn compact(&self, progress: &mut dyn FnMut(u64, u64)) -> Result<Compaction, Error> {
+        let compaction = self.store().compact(progress);
+        self.fill_gaps();
+        Ok(compaction?)
     }
 
     /// Writes a snapshot to an empty disk, sharing files with it where that is possible. A device that has
     /// caught up signs a [`Voucher`] for it.
     pub fn snapshot(&self, to: &dyn Disk) -> Result<(), Error> {
+        self.trust()?;
         if let Some(caught_up) = self.store().snapshot(to, self.charter())? {
             Voucher::sign(&*self.0.identity.signer, &caught_up)?.write(to)?;
         }
@@ -281,7 +293,9 @@ impl Device {
     /// # }
     /// ```
     pub fn trust(&self) -> Result<Trust<'_>, Error> {
-        Ok(self.0.ledger.trust()?)
+        let trust = self.0.ledger.trust()?;
+        self.0.ledger.check_restored(trust.view())?;
+        Ok(trust)
     }
 
     fn seed(&self) -> Result<[u8; 32], Error> {
@@ -292,9 +306,12 @@ impl Device {
         self.0.ledger.store()
     }
 
-    /// A new or mended store may lack the chain that this device shows to strangers, and the release of
+    /// A new or mended store may lack revocations, the chain that this device shows to strangers, and the release of
     /// some pending facts.
     fn fill_gaps(&self) {
+        if let Err(error) = self.0.ledger.maintain_second_copy() {
+            tracing::error!(%error, "could not check the store against the second copy of the revocations");
+        }
         if !self.store().is_caught_up()
             && let Err(error) = self.0.ledger.release_overdue()
         {
@@ -307,14 +324,19 @@ impl Device {
 }
 
 /// The charter is checked first, since a new store is bound to its id for good.
-fn open_ledger(
-    disk: Arc<dyn Disk>,
-    charter: &Fact,
-    settings: &Settings,
-    clock: Arc<dyn Clock>,
-) -> Result<Ledger, Error> {
+fn open_ledger(platform: &Platform, charter: &Fact, settings: &Settings) -> Result<Ledger, Error> {
     let verified = fact::verify(charter.id(), std::slice::from_ref(charter)).into_iter().flatten().next();
     let charter = verified.filter(|fact| fact.as_charter().is_some()).ok_or(Error::BadCharter)?;
     let roots = charter.as_charter().map(|charter| charter.roots[..].into()).unwrap_or_default();
-    Ok(Ledger::new(Store::open(disk, charter.id(), settings.store(roots))?, charter, settings.ledger(clock)))
+    let options = settings.store(roots, new_store_id(platform)?);
+    Ok(Ledger::new(
+        Store::open(platform.disk.clone(), charter.id(), options)?,
+        charter,
+        settings.ledger(platform),
+    ))
+}
+
+fn new_store_id(platform: &Platform) -> Result<StoreId, Error> {
+    let seed = platform.entropy.seed().map_err(Error::Entropy)?;
+    Ok(StoreId::from_le_bytes(seed.as_chunks().0[0]))
 }

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use super::{Error, Settings, Voucher, open_ledger};
+use super::{Error, Settings, Voucher, new_store_id, open_ledger};
 use crate::fact::Fact;
 use crate::ingest::{Intake, Ledger, Refusal};
-use crate::platform::{Disk, SystemClock};
+use crate::platform::{Disk, Platform};
 use crate::store::{Snapshot, StoreError};
 
 const BATCH_FACTS: usize = 16 * 1024;
@@ -18,34 +18,37 @@ pub enum Provenance {
     Outside,
 }
 
-/// Fills an empty disk from a snapshot, and returns the charter that it holds: the caller must check that
+/// Fills the platform's disk, which must be empty, from a snapshot, and returns the charter that it holds: the caller must check that
 /// this is the network it means to join. `progress` gets the bytes done and the bytes in all.
 ///
 /// The store has caught up only if the snapshot has a good [`Voucher`].
 pub fn provision(
-    disk: Arc<dyn Disk>,
+    platform: &Platform,
     snapshot: Arc<dyn Disk>,
     provenance: Provenance,
     settings: &Settings,
     progress: &mut dyn FnMut(u64, u64),
 ) -> Result<Fact, Error> {
-    if !disk.list().map_err(StoreError::from)?.is_empty() {
+    if !platform.disk.list().map_err(StoreError::from)?.is_empty() {
         return Err(Error::NotEmpty);
     }
     let snapshot = Snapshot::open(snapshot)?;
     let voucher = Voucher::of(&snapshot)?;
     if provenance == Provenance::ThisMachine {
-        snapshot.share_with(&*disk)?;
+        snapshot.share_with(&*platform.disk, new_store_id(platform)?)?;
     }
-    let ledger = open_ledger(disk, snapshot.charter(), settings, Arc::new(SystemClock))?;
+    let ledger = open_ledger(platform, snapshot.charter(), settings)?;
     if provenance == Provenance::Outside {
         verify_into(&ledger, &snapshot, progress)?;
     }
-    if let Some(voucher) = voucher {
-        let trust = ledger.trust()?;
-        if voucher.holds_for(&trust)? {
-            ledger.store().mark_caught_up(trust.view())?;
-        }
+    let as_given = ledger.store().view()?;
+    // A thief leaves its own revocation out of its snapshot, but the second copy may hold it.
+    ledger.maintain_second_copy()?;
+    let trust = ledger.trust()?;
+    if let Some(voucher) = voucher
+        && voucher.holds_for(&as_given, &trust)?
+    {
+        ledger.store().mark_caught_up(trust.view())?;
     }
     Ok(snapshot.charter().clone())
 }

@@ -34,6 +34,8 @@ impl Device {
     }
 
     fn new_meeting(&self, side: Side) -> Result<Meeting, Error> {
+        // A store that may have lost revocations could let a thief in.
+        self.trust()?;
         let secret = match self.members_secret() {
             Some(secret) => secret.clone(),
             // It stands in until the knock is answered, for the patience and the report.

@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use crate::fact::Key;
 use crate::ingest::{self, Allowances};
-use crate::platform::Clock;
+use crate::platform::Platform;
 use crate::store;
 
 /// What an app may choose. No setting changes a verdict.
@@ -20,6 +20,9 @@ pub struct Settings {
     pub max_pending_facts: usize,
     /// With less free space than this, only revocations are taken.
     pub disk_reserve_bytes: u64,
+    /// The size of the second copy of the revocations. The default holds about 25,000 admins and devices, and
+    /// beyond that the room is shared fairly down the tree.
+    pub max_second_copy_bytes: u64,
     /// How many threads may check one large batch of signatures.
     pub verify_threads: usize,
     /// How many facts are indexed in memory before that index is written out. Each start reads them again.
@@ -34,6 +37,7 @@ impl Default for Settings {
             allowances: Allowances::default(),
             max_pending_facts: 10_000,
             disk_reserve_bytes: 16 << 20,
+            max_second_copy_bytes: 16 << 20,
             verify_threads: std::thread::available_parallelism().map_or(1, usize::from),
             seal_after_facts: 1024,
         }
@@ -41,16 +45,25 @@ impl Default for Settings {
 }
 
 impl Settings {
-    pub(super) fn store(&self, roots: Arc<[Key]>) -> store::Options {
+    pub(super) fn store(&self, roots: Arc<[Key]>, new_id: store::StoreId) -> store::Options {
         store::Options {
             roots,
+            new_id,
             seal_after_facts: self.seal_after_facts.max(1),
             reserve_bytes: self.disk_reserve_bytes,
         }
     }
 
-    pub(super) fn ledger(&self, clock: Arc<dyn Clock>) -> ingest::Options {
-        let Self { allowances, max_pending_facts, verify_threads, .. } = *self;
-        ingest::Options { allowances, clock, max_pending_facts, verify_threads }
+    pub(super) fn ledger(&self, platform: &Platform) -> ingest::Options {
+        let Platform { clock, second_disk, .. } = platform.clone();
+        let Self { allowances, max_pending_facts, max_second_copy_bytes, verify_threads, .. } = *self;
+        ingest::Options {
+            allowances,
+            clock,
+            second_disk,
+            max_second_copy_bytes,
+            max_pending_facts,
+            verify_threads,
+        }
     }
 }

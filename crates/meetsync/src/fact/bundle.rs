@@ -5,7 +5,10 @@
 //!
 //! A part is meant for one commit, and holds the revocation of each key that it enrolls. A reader takes only
 //! whole parts and stops at the first bad one. So a stick pulled out early, or a flipped bit, never leaves a
-//! device trusting a stolen key that it had not known before. Nothing here is secret or signed: each fact is.
+//! device trusting a stolen key that it had not known before. Nothing here is secret.
+//!
+//! A bundle of everything may end in a voucher, after the four zero bytes: a key, and its signature of the
+//! [`Contents`]. It says that the signer had caught up, and that the bundle holds all that it had accepted.
 
 use std::io::{self, ErrorKind, Read, Write};
 
@@ -14,6 +17,7 @@ use super::file;
 pub const MAGIC: &[u8; 4] = b"MSB1";
 /// What a bundle of one part adds to its fact file.
 pub const OVERHEAD_BYTES: usize = 16;
+pub const VOUCHER_BYTES: usize = 96;
 const MAX_PART_BYTES: usize = 8 << 20;
 
 #[derive(Debug, thiserror::Error)]
@@ -28,11 +32,17 @@ pub enum BundleError {
     Io(#[source] io::Error),
 }
 
-pub struct Writer<W>(W);
+/// The BLAKE3 hash of the hashes of a bundle's parts, in order.
+pub type Contents = [u8; 32];
+
+pub struct Writer<W> {
+    sink: W,
+    parts: blake3::Hasher,
+}
 
 impl<W: Write> Writer<W> {
     pub fn new(mut sink: W) -> io::Result<Self> {
-        sink.write_all(MAGIC).map(|()| Self(sink))
+        sink.write_all(MAGIC).map(|()| Self { sink, parts: blake3::Hasher::new() })
     }
 
     pub fn part<F: AsRef<[u8]>>(&mut self, facts: &[F]) -> io::Result<()> {
@@ -43,11 +53,21 @@ impl<W: Write> Writer<W> {
         if part.is_empty() {
             return Ok(());
         }
-        self.0.write_all(&[&(part.len() as u32).to_le_bytes()[..], &part, &checksum(&part)].concat())
+        let checksum = add_part(&mut self.parts, &part);
+        self.sink.write_all(&[&(part.len() as u32).to_le_bytes()[..], &part, &checksum].concat())
+    }
+
+    pub fn contents(&self) -> Contents {
+        self.parts.finalize().into()
+    }
+
+    pub fn finish_with(self, voucher: &[u8; VOUCHER_BYTES]) -> io::Result<W> {
+        let mut sink = self.finish()?;
+        sink.write_all(voucher).map(|()| sink)
     }
 
     pub fn finish(mut self) -> io::Result<W> {
-        self.0.write_all(&[0; 4]).map(|()| self.0)
+        self.sink.write_all(&[0; 4]).map(|()| self.sink)
     }
 }
 
@@ -59,15 +79,26 @@ pub fn encode<F: AsRef<[u8]>>(facts: &[F]) -> io::Result<Vec<u8>> {
 }
 
 /// Yields each part as a fact file, and nothing after an error.
-pub struct Reader<R>(Option<R>);
+pub struct Reader<R> {
+    source: Option<R>,
+    parts: blake3::Hasher,
+    voucher: Option<[u8; VOUCHER_BYTES]>,
+}
 
 impl<R: Read> Reader<R> {
     pub fn new(mut source: R) -> Result<Self, BundleError> {
         match read_word(&mut source) {
-            Ok(magic) if magic == *MAGIC => Ok(Self(Some(source))),
+            Ok(magic) if magic == *MAGIC => {
+                Ok(Self { source: Some(source), parts: blake3::Hasher::new(), voucher: None })
+            }
             Err(BundleError::Io(error)) => Err(BundleError::Io(error)),
             _ => Err(BundleError::NotABundle),
         }
+    }
+
+    /// What the bundle ends in, unverified, once every part has been read.
+    pub fn voucher(&self) -> Option<(Contents, [u8; VOUCHER_BYTES])> {
+        Some((self.parts.finalize().into(), self.voucher?))
     }
 }
 
@@ -75,21 +106,25 @@ impl<R: Read> Iterator for Reader<R> {
     type Item = Result<Vec<u8>, BundleError>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let mut source = self.0.take()?;
-        let part = read_part(&mut source).transpose()?;
-        self.0 = part.is_ok().then_some(source);
+        let mut source = self.source.take()?;
+        let Some(part) = read_part(&mut source, &mut self.parts).transpose() else {
+            let mut voucher = [0; VOUCHER_BYTES];
+            self.voucher = fill(&mut source, &mut voucher).ok().map(|()| voucher);
+            return None;
+        };
+        self.source = part.is_ok().then_some(source);
         Some(part)
     }
 }
 
-fn read_part(source: &mut impl Read) -> Result<Option<Vec<u8>>, BundleError> {
+fn read_part(source: &mut impl Read, parts: &mut blake3::Hasher) -> Result<Option<Vec<u8>>, BundleError> {
     let mut part = match u32::from_le_bytes(read_word(source)?) as usize {
         0 => return Ok(None),
         length @ ..=MAX_PART_BYTES => vec![0; length],
         _ => return Err(BundleError::Damaged),
     };
     fill(source, &mut part)?;
-    if read_word(source)? == checksum(&part) { Ok(Some(part)) } else { Err(BundleError::Damaged) }
+    if read_word(source)? == add_part(parts, &part) { Ok(Some(part)) } else { Err(BundleError::Damaged) }
 }
 
 fn read_word(source: &mut impl Read) -> Result<[u8; 4], BundleError> {
@@ -104,7 +139,9 @@ fn fill(source: &mut impl Read, bytes: &mut [u8]) -> Result<(), BundleError> {
     })
 }
 
-fn checksum(part: &[u8]) -> [u8; 4] {
+/// Returns the part's checksum.
+fn add_part(parts: &mut blake3::Hasher, part: &[u8]) -> [u8; 4] {
     let hash = blake3::hash(part);
+    parts.update(hash.as_bytes());
     std::array::from_fn(|i| hash.as_bytes()[i])
 }

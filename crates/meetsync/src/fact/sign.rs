@@ -20,6 +20,7 @@ pub(crate) enum Purpose {
     LargeFact = 6,
     Knock = 7,
     Snapshot = 8,
+    Bundle = 9,
 }
 
 impl Purpose {

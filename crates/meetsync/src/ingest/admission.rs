@@ -155,6 +155,12 @@ impl<'a> Admission<'a> {
     }
 
     pub fn commit(self) -> Result<()> {
+        let ledger = self.ledger;
+        self.commit_to_store().map(|()| ledger.copy_new_revocations())
+    }
+
+    /// For facts that come from the second copy.
+    pub fn commit_to_store(self) -> Result<()> {
         let earlier = self.ledger.store().view()?;
         self.draft.commit()?;
         self.ledger.watch(&earlier, self.meter.nearly_full());

@@ -6,10 +6,11 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 
 use super::admission::Admission;
+use super::second_copy::SecondCopy;
 use super::shares::Debts;
 use super::{Allowances, Intake, Refusal};
 use crate::fact::{self, Fact, NetworkId, Verified, VerifyError};
-use crate::platform::Clock;
+use crate::platform::{Clock, Disk};
 use crate::store::{Result, Store, Subtree, View, Watched};
 use crate::trust::{Memos, Trust, validity};
 
@@ -21,6 +22,9 @@ pub struct Options {
     pub allowances: Allowances,
     /// Dates the warnings about them.
     pub clock: Arc<dyn Clock>,
+    /// Where the second copy of the revocations is kept, if anywhere.
+    pub second_disk: Option<Arc<dyn Disk>>,
+    pub max_second_copy_bytes: u64,
     pub max_pending_facts: usize,
     pub verify_threads: usize,
 }
@@ -31,6 +35,7 @@ pub struct Ledger {
     pub(super) charter: Fact,
     pub(super) options: Options,
     pub(super) debts: Mutex<Option<Debts>>,
+    pub(super) second_copy: Option<SecondCopy>,
     memos: Memos,
 }
 
@@ -58,7 +63,16 @@ pub enum Delivery {
 
 impl Ledger {
     pub(crate) fn new(store: Store, charter: Verified, options: Options) -> Self {
-        Self { store, charter: (*charter).clone(), options, debts: Mutex::default(), memos: Memos::default() }
+        let on = |disk| SecondCopy::on(disk, charter.id(), options.max_second_copy_bytes);
+        let second_copy = options.second_disk.clone().map(on);
+        Self {
+            second_copy,
+            store,
+            charter: (*charter).clone(),
+            options,
+            debts: Mutex::default(),
+            memos: Memos::default(),
+        }
     }
 
     pub fn store(&self) -> &Store {

@@ -4,7 +4,7 @@ mod memory;
 mod system;
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +17,9 @@ pub(crate) const MIN_ITEMS_PER_THREAD: usize = 128;
 #[derive(Clone)]
 pub struct Platform {
     pub disk: Arc<dyn Disk>,
+    /// Where the revocations of admins and devices are kept a second time, so that a store that is damaged, wiped
+    /// or put back to an old copy never trusts a stolen key again. Leave it out of every wipe and restore.
+    pub second_disk: Option<Arc<dyn Disk>>,
     pub clock: Arc<dyn Clock>,
     pub entropy: Arc<dyn Entropy>,
 }
@@ -24,13 +27,19 @@ pub struct Platform {
 impl Platform {
     /// The real thing, with the store in `folder`. It is created if need be, and locked against other
     /// processes: if one has it, the error is [`io::ErrorKind::WouldBlock`].
+    ///
+    /// The second disk is a folder beside it, with `.revocations` added to its name.
     pub fn system(folder: &Path) -> io::Result<Self> {
-        Ok(Self::on(Arc::new(Folder::lock(folder)?)))
+        let disk = Arc::new(Folder::lock(folder)?);
+        // Not the canonical path: if the store is a link to another volume, the copy is better off on this one.
+        let mut beside = std::path::absolute(folder)?.components().collect::<PathBuf>().into_os_string();
+        beside.push(".revocations");
+        Ok(Self { second_disk: Some(Arc::new(Folder::lock(beside.as_ref())?)), ..Self::on(disk) })
     }
 
-    /// The system's clock and randomness, with a disk of the caller's.
+    /// The system's clock and randomness, with a disk of the caller's, and no second one.
     pub fn on(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, clock: Arc::new(SystemClock), entropy: Arc::new(SystemEntropy) }
+        Self { disk, second_disk: None, clock: Arc::new(SystemClock), entropy: Arc::new(SystemEntropy) }
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use super::StoreId;
 use super::error::{Result, damaged};
 use super::files;
 use super::head::{HEAD, Head};
@@ -9,6 +10,7 @@ use super::log::{History, Position, SEGMENTS, history_at};
 use crate::platform::{Disk, File};
 
 pub struct Appender {
+    store: StoreId,
     segment: Position,
     file: Arc<dyn File>,
     head: Arc<dyn File>,
@@ -23,13 +25,13 @@ impl Appender {
         Ok(disk.create(&SEGMENTS.name(end))?.sync()?)
     }
 
-    pub fn open(disk: &dyn Disk, segment: Position, end: Position) -> Result<Self> {
+    pub fn open(disk: &dyn Disk, store: StoreId, segment: Position, end: Position) -> Result<Self> {
         let (file, head) = (files::open(disk, &SEGMENTS.name(segment))?, files::open(disk, HEAD)?);
         let actual = file.size()?;
         if end.checked_sub(segment).is_none_or(|size| actual < size) {
             return Err(damaged("acknowledged facts are missing from the end of the log"));
         }
-        Ok(Self { segment, file, head, end, unsettled: true })
+        Ok(Self { store, segment, file, head, end, unsettled: true })
     }
 
     pub fn segment(&self) -> Position {
@@ -55,7 +57,8 @@ impl Appender {
         let end = self.end + records.len() as u64;
         self.file.write_at(records, self.end - self.segment)?;
         self.file.sync()?;
-        Head { end, history: records.last_chunk().copied().unwrap_or_default() }.write(&*self.head)?;
+        Head { store: self.store, end, history: records.last_chunk().copied().unwrap_or_default() }
+            .write(&*self.head)?;
         (self.end, self.unsettled) = (end, was_unsettled);
         Ok(())
     }
@@ -63,7 +66,7 @@ impl Appender {
     /// Drops whatever a failed or interrupted commit left behind.
     pub fn settle(&mut self) -> Result<()> {
         if self.unsettled {
-            Head { end: self.end, history: self.history()? }.write(&*self.head)?;
+            Head { store: self.store, end: self.end, history: self.history()? }.write(&*self.head)?;
             if self.file.size()? > self.end - self.segment {
                 self.file.truncate(self.end - self.segment)?;
                 self.file.sync()?;

@@ -1,12 +1,13 @@
 //! Looking facts up by the key that they speak of.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use itertools::Itertools;
 
 use super::error::Result;
 use super::index::entry::{Entry, SHORT_BYTES, Table};
-use super::log::Record;
+use super::log::{Position, Record};
 use super::view::{Link, View};
 use crate::fact::{Fact, Key};
 
@@ -84,6 +85,18 @@ impl View {
             Ok(self.read(at)?.fact.subject())
         };
         Ok(std::iter::from_fn(move || next().transpose()))
+    }
+
+    /// Up to `most` keys that came to be known as revoked roots, admins or devices in that part of the log, each
+    /// with where it did, the last first.
+    pub fn revoked_members(&self, within: Range<Position>, most: usize) -> Result<Vec<(Position, Key)>> {
+        let mut scan = self.index.scan(&Entry::of(Table::RevokedMembers))?;
+        scan.skip_to(&Entry::of(Table::RevokedMembers).descending(within.end.saturating_sub(1)))?;
+        let mut keys = Vec::new();
+        while let Some(at) = scan.next_position()?.filter(|at| within.contains(at) && keys.len() < most) {
+            keys.extend(self.read(at)?.fact.subject().map(|key| (at, key)));
+        }
+        Ok(keys)
     }
 
     /// The first revocation of each root, admin and device, the last to arrive first.

@@ -11,6 +11,8 @@ pub enum StoreError {
     Io(#[source] io::Error),
     #[error("the store belongs to another network or format version")]
     Foreign,
+    #[error("the store has format {0}, which is from a later release")]
+    TooNew(u32),
     #[error("the folder is not empty")]
     NotEmpty,
 }

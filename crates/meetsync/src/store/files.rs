@@ -99,9 +99,14 @@ pub fn read_whole(disk: &dyn Disk, name: &str) -> Result<Vec<u8>> {
 /// Replaces a small file durably. A crash leaves the old one or the new.
 pub fn write_whole(disk: &dyn Disk, name: &str, mut bytes: Vec<u8>) -> Result<()> {
     stamp(0, &mut bytes, 0);
+    replace(disk, name, &bytes)
+}
+
+/// As [`write_whole`], with no checksum added.
+pub fn replace(disk: &dyn Disk, name: &str, bytes: &[u8]) -> Result<()> {
     let draft = format!("{name}.new");
     let file = disk.create(&draft)?;
-    file.write_at(&bytes, 0)?;
+    file.write_at(bytes, 0)?;
     file.sync()?;
     // The files that this one names must not be lost while it survives.
     disk.sync_names()?;

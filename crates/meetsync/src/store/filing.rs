@@ -78,6 +78,9 @@ impl View {
         }
         if self.is_revoked(&body.key)? {
             self.mark(chain, body.role, &body.key, at)?;
+            if body.role != Role::Subkey {
+                self.index.insert(Entry::of(Table::RevokedMembers).descending(at), at);
+            }
             if body.role == Role::Admin {
                 self.index.insert(Entry::of(Table::RevokedAdmins).bytes(&body.key.0), at);
             }
@@ -92,6 +95,7 @@ impl View {
             let marks_member = self.note_revoked(body, at)?;
             if marks_member {
                 self.index.insert(Entry::of(Table::Latest).descending(at), at);
+                self.index.insert(Entry::of(Table::RevokedMembers).descending(at), at);
             }
             // A key that only begins like an admin's gets an entry too, which is harmless: it is revoked.
             let as_admin = Entry::of(Table::Keys).key(&body.key).byte(Role::Admin as u8);

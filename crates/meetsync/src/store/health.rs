@@ -6,7 +6,7 @@ use parking_lot::RwLock;
 
 use super::error::{Result, StoreError};
 
-/// Counts the repairs since the store was opened. What was known of one generation says nothing of the next.
+/// Counts the repairs and compactions since the store was opened. What was known of one generation says nothing of the next.
 pub type Generation = u32;
 
 /// Those who asked to hear of changes.
@@ -39,6 +39,11 @@ impl Health {
 
     pub fn successor(&self) -> Self {
         Self { generation: self.generation + 1, listeners: self.listeners.clone(), ..Self::default() }
+    }
+
+    /// Ends the use of this generation's views, whose positions mean nothing in the next.
+    pub fn retire(&self) {
+        let _ = self.damage.set("it was compacted during this call; try again".into());
     }
 
     pub fn damage(&self) -> Option<&String> {

@@ -1,4 +1,4 @@
-//! The log: every fact, in the order of arrival, written once and never moved.
+//! The log: every fact, in the order of arrival, written once and moved only by a compaction.
 //!
 //! A record is a length, flags, the checksum of the record before, the fact and a checksum. Its **position**
 //! is its offset in the log, which runs on from one segment file to the next. A segment ends only when a
@@ -123,6 +123,14 @@ impl Log {
     pub fn is_boundary(&self, at: Position) -> Result<bool> {
         Ok(self.extents.iter().any(|(extent, _)| extent.end == at)
             || unless_damaged(self.probe(at))?.is_some())
+    }
+
+    /// The checksum of the record that ends at `end`, which speaks for all before it in its segment.
+    pub fn history_before(&self, end: Position) -> Result<History> {
+        match self.extent_from(end.saturating_sub(1)).filter(|(extent, _)| extent.start < end) {
+            Some((extent, file)) => history_at(&**file, end - extent.segment),
+            None => Ok(History::default()),
+        }
     }
 
     fn probe(&self, at: Position) -> Result<Record> {

@@ -117,16 +117,19 @@ impl Store {
         let run = view.index.unsealed().write_run(&*self.disk, self.new_run_number(), view.shared.clone())?;
         let mut manifest = self.manifest.lock();
         view.check()?;
-        if (manifest.indexed, manifest.fingerprint) != (view.indexed, Run::fingerprint(&view.index.runs)) {
+        if (manifest.indexed, manifest.indexing.fingerprint)
+            != (view.indexed, Run::fingerprint(&view.index.runs))
+        {
             return Ok(self.disk.remove(&RUNS.name(run.number))?);
         }
         let history = self.health().watch(manifest.history_up_to(&*self.disk, view.end))?;
         manifest.update(&*self.disk, |manifest| {
-            manifest.runs.push(run.number);
-            manifest.fingerprint =
-                manifest.fingerprint.wrapping_add(Run::fingerprint(std::slice::from_ref(&run)));
-            (manifest.indexed, manifest.history, manifest.backlog) =
-                (view.end, history, view.backlog.clone());
+            (manifest.indexed, manifest.history) = (view.end, history);
+            let indexing = &mut manifest.indexing;
+            indexing.runs.push(run.number);
+            indexing.fingerprint =
+                indexing.fingerprint.wrapping_add(Run::fingerprint(std::slice::from_ref(&run)));
+            indexing.backlog = view.backlog.clone();
         })?;
         self.swap(|current| current.seal(run, view));
         drop(manifest);
@@ -139,9 +142,10 @@ impl Store {
             Index::of(inputs.to_vec()).write_run(&*self.disk, self.new_run_number(), view.shared.clone())?;
         let inputs = numbers(inputs);
         let mut manifest = self.manifest.lock();
+        view.check().inspect_err(|_| drop(self.disk.remove(&RUNS.name(merged.number))))?;
         let mut index = self.view()?.index;
         index.replace(&inputs, &merged);
-        manifest.update(&*self.disk, |manifest| manifest.runs = numbers(&index.runs))?;
+        manifest.update(&*self.disk, |manifest| manifest.indexing.runs = numbers(&index.runs))?;
         self.swap(|current| current.index.replace(&inputs, &merged));
         drop(manifest);
         inputs.iter().try_for_each(|number| Ok(self.disk.remove(&RUNS.name(*number))?))

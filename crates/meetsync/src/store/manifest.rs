@@ -1,45 +1,68 @@
 //! The manifest: which files make up the store. Replacing it is what puts a new file in force.
+//!
+//! The file is the store's format, a [`Header`] and an [`Indexing`]. The header is frozen, and is all that a later
+//! release needs in order to find the facts. What follows it may change with the format.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::STORE_FORMAT;
 use super::backlog::Backlog;
 use super::error::{Result, StoreError, damaged};
-use super::files;
-use super::index::RUNS;
+use super::index::{RUNS, Run};
 use super::log::{Extent, Position, SEGMENTS, history_at};
+use super::maintenance::numbers;
 use super::subtree::Subtree;
+use super::view::View;
+use super::{STORE_FORMAT, StoreId, files, older};
 use crate::fact::{Date, NetworkId};
 use crate::platform::Disk;
 
 const MANIFEST: &str = "manifest";
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Manifest {
-    format: u32,
+    pub header: Header,
+    pub indexing: Indexing,
+}
+
+/// All that cannot be worked out from the log. **Its layout must never change.**
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Header {
     pub network: NetworkId,
+    /// The head has the same.
+    pub id: StoreId,
     /// The parts of the log that are never written again.
     pub closed: Vec<Extent>,
     /// The segment that is being written.
     pub segment: Position,
-    /// Oldest first.
-    pub runs: Vec<u64>,
-    /// The runs' fingerprint. Their numbers do not identify them, since a crash or a wipe frees those again.
-    pub fingerprint: u64,
+    /// Segments that a compaction has not finished writing, or not finished removing.
+    pub discarded: Vec<Position>,
     /// The runs cover the log up to here. The rest is indexed afresh at each start.
     pub indexed: Position,
     /// Tells the log up to there from an old copy that went another way, which the runs would misread.
     pub history: u32,
-    /// What was left to do to the index when the last run was written.
-    pub backlog: Arc<Backlog>,
+    /// Where the log went on after the last repair or compaction.
+    pub rebuilt_at: Position,
     /// The store has held all that a peer held, and lost nothing since.
     pub caught_up: bool,
     /// It has caught up only from peers in this branch.
     pub doubted: Option<Subtree>,
     /// Damage that was found and is not yet mended, so that a restart does not forget it.
     pub damage: Option<String>,
+}
+
+/// What a conversion makes afresh.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Indexing {
+    /// The runs were of an older format, so there are none yet.
+    pub is_outdated: bool,
+    /// Oldest first.
+    pub runs: Vec<u64>,
+    /// The runs' fingerprint. Their numbers do not identify them, since a crash or a wipe frees those again.
+    pub fingerprint: u64,
+    /// What was left to do to the index when the last run was written.
+    pub backlog: Arc<Backlog>,
     /// The subtrees that have neared their allowances. Only a hint, which saves searching the tree for them.
     pub watched: Vec<Watched>,
 }
@@ -52,48 +75,87 @@ pub struct Watched {
     pub since: Date,
 }
 
-impl Manifest {
-    pub fn empty(network: NetworkId) -> Self {
+impl Header {
+    pub fn empty(network: NetworkId, id: StoreId) -> Self {
         Self {
-            format: STORE_FORMAT,
             network,
+            id,
             closed: Vec::new(),
             segment: 0,
-            runs: Vec::new(),
-            fingerprint: 0,
+            discarded: Vec::new(),
             indexed: 0,
             history: 0,
-            backlog: Arc::default(),
+            rebuilt_at: 0,
             caught_up: false,
             doubted: None,
             damage: None,
-            watched: Vec::new(),
         }
     }
+}
 
-    pub fn damaged_by(self, what: String) -> Self {
-        Self { damage: Some(what), ..self }
+/// Nearly every use of a manifest is of its header.
+impl std::ops::Deref for Manifest {
+    type Target = Header;
+
+    fn deref(&self) -> &Header {
+        &self.header
+    }
+}
+
+impl std::ops::DerefMut for Manifest {
+    fn deref_mut(&mut self) -> &mut Header {
+        &mut self.header
+    }
+}
+
+impl Manifest {
+    pub fn empty(network: NetworkId, id: StoreId) -> Self {
+        Self { header: Header::empty(network, id), indexing: Indexing::default() }
+    }
+
+    pub fn damaged_by(mut self, what: String) -> Self {
+        self.damage = Some(what);
+        self
     }
 
     pub fn read(disk: &dyn Disk) -> Result<Self> {
+        let malformed = || damaged("the manifest is malformed");
         let bytes = files::read_whole(disk, MANIFEST)?;
-        if postcard::take_from_bytes::<u32>(&bytes).is_ok_and(|(format, _)| format != STORE_FORMAT) {
-            return Err(StoreError::Foreign);
-        }
-        postcard::from_bytes(&bytes)
-            .ok()
-            .filter(Self::is_in_range)
-            .ok_or_else(|| damaged("the manifest is malformed"))
+        let (format, rest) = postcard::take_from_bytes::<u32>(&bytes).map_err(|_| malformed())?;
+        let outdated = |header| (header, Indexing { is_outdated: true, ..Indexing::default() });
+        let parts = match format {
+            ..older::FIRST_FORMAT => return Err(StoreError::Foreign),
+            STORE_FORMAT => postcard::from_bytes(rest),
+            _ if format < STORE_FORMAT => older::header(format, rest).map(outdated),
+            _ => return Err(StoreError::TooNew(format)),
+        };
+        let manifest = parts.ok().map(|(header, indexing)| Self { header, indexing });
+        manifest.filter(Self::is_in_range).ok_or_else(malformed)
     }
 
     fn is_in_range(&self) -> bool {
         let extents = self.closed.iter().flat_map(|extent| [extent.segment, extent.start, extent.end]);
-        extents.chain([self.segment, self.indexed]).chain(self.runs.iter().copied()).all(files::is_in_range)
+        let runs = self.indexing.runs.iter().copied();
+        extents.chain([self.segment, self.indexed]).chain(runs).all(files::is_in_range)
     }
 
     pub fn write(&self, disk: &dyn Disk) -> Result<()> {
-        let bytes = postcard::to_stdvec(self).map_err(std::io::Error::other)?;
-        files::write_whole(disk, MANIFEST, bytes)
+        let parts = (STORE_FORMAT, &self.header, &self.indexing);
+        files::write_whole(disk, MANIFEST, postcard::to_stdvec(&parts).map_err(std::io::Error::other)?)
+    }
+
+    /// Names the runs of a view that has nothing in memory.
+    pub fn take_index_of(&mut self, view: &View) {
+        let (runs, indexing) = (&view.index.runs, &mut self.indexing);
+        (indexing.runs, indexing.fingerprint) = (numbers(runs), Run::fingerprint(runs));
+        (indexing.backlog, indexing.is_outdated) = (view.backlog.clone(), false);
+    }
+
+    /// After a repair or a compaction: the runs cover every closed extent, and the segment is new.
+    pub fn close_log(&mut self, disk: &dyn Disk) -> Result<()> {
+        self.history = self.history_up_to(disk, self.segment)?;
+        (self.indexed, self.rebuilt_at) = (self.segment, self.segment);
+        Ok(())
     }
 
     /// Changes the manifest on disk, and then here.
@@ -120,9 +182,23 @@ impl Manifest {
 
     /// Removes the runs that an interrupted merge or repair left. It removes no segment.
     pub fn remove_other_runs(&self, disk: &dyn Disk) -> Result<()> {
-        for number in RUNS.list(disk)?.into_iter().filter(|number| !self.runs.contains(number)) {
+        for number in RUNS.list(disk)?.into_iter().filter(|number| !self.indexing.runs.contains(number)) {
             disk.remove(&RUNS.name(number))?;
         }
         Ok(())
+    }
+
+    /// Removes the segments that a compaction left. Call it only once the log has been found whole without them.
+    pub fn remove_discarded(&mut self, disk: &dyn Disk) -> Result<()> {
+        if self.discarded.is_empty() {
+            return Ok(());
+        }
+        let is_named = |segment| self.extents().iter().any(|extent| extent.segment == segment);
+        for segment in SEGMENTS.list(disk)? {
+            if self.discarded.contains(&segment) && !is_named(segment) {
+                disk.remove(&SEGMENTS.name(segment))?;
+            }
+        }
+        self.update(disk, |manifest| manifest.discarded.clear())
     }
 }

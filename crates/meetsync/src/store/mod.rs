@@ -12,6 +12,7 @@ mod by_key;
 mod by_scope;
 mod by_team;
 mod cache;
+mod compaction;
 mod draft;
 mod error;
 mod files;
@@ -23,10 +24,12 @@ mod log;
 mod lookahead;
 mod maintenance;
 mod manifest;
+mod older;
 mod opening;
 mod pending;
 mod repair;
 mod reserve;
+mod second_copy;
 mod snapshot;
 mod subtree;
 pub mod sums;
@@ -44,27 +47,36 @@ use appender::Appender;
 pub use by_address::Item;
 pub use by_scope::Onward;
 pub use by_team::{Listing, RosterScan};
+pub use compaction::Compaction;
 pub use draft::Draft;
 pub use error::{Result, StoreError};
 pub use health::Generation;
+use health::Health;
 pub use log::{Position, Record, Records};
 pub use lookahead::Lookahead;
 use maintenance::Jobs;
 use manifest::Manifest;
 pub use manifest::Watched;
 pub use reserve::Reserve;
+pub use second_copy::{Checkpoint, CopyFile, Lineage};
 pub use snapshot::Snapshot;
 pub use subtree::Subtree;
 pub use usage::Usage;
 pub use view::{Link, View};
 
-/// Changes whenever a store written before can no longer be read.
-pub const STORE_FORMAT: u32 = 10;
+/// Goes up with every change to the index or to the manifest. Older stores are converted when they are opened, and
+/// each format leaves a fixture in `tests/library/frozen`.
+pub const STORE_FORMAT: u32 = 11;
+
+/// Drawn when a store is made. It tells the files of one life of a folder from those of a life before a wipe.
+pub type StoreId = u64;
 
 #[derive(Clone, Debug)]
 pub struct Options {
     /// Those of the charter, which have slots without enrollments.
     pub roots: Arc<[Key]>,
+    /// A random number, in case a store has to be made.
+    pub new_id: StoreId,
     pub seal_after_facts: usize,
     pub reserve_bytes: u64,
 }
@@ -73,6 +85,8 @@ pub struct Options {
 pub struct Store {
     disk: Arc<dyn Disk>,
     options: Options,
+    /// Held for the whole of a compaction, a repair or a snapshot.
+    reshaping: Mutex<()>,
     /// Held while the manifest is replaced, which commits need not wait for.
     manifest: Mutex<Manifest>,
     /// Held by whoever is about to replace `current`. Empty if the store was damaged when it was opened.
@@ -85,6 +99,7 @@ pub struct Store {
 
 /// The parts of the manifest that must be readable while it is being written.
 struct Notes {
+    lineage: Lineage,
     caught_up: bool,
     doubted: Option<Subtree>,
     watched: Vec<Watched>,
@@ -93,9 +108,10 @@ struct Notes {
 impl Notes {
     fn of(manifest: &Manifest) -> Self {
         Self {
+            lineage: Lineage { store: manifest.id, rebuilt_at: manifest.rebuilt_at },
             caught_up: manifest.caught_up,
             doubted: manifest.doubted.clone(),
-            watched: manifest.watched.clone(),
+            watched: manifest.indexing.watched.clone(),
         }
     }
 }
@@ -133,12 +149,21 @@ impl Store {
         self.note(view, |manifest| (manifest.caught_up, manifest.doubted) = (true, branch))
     }
 
+    /// Records that facts were lost, although the store's own files do not show it.
+    pub fn mark_lost_facts(&self, view: &View) -> Result<()> {
+        self.note(view, |manifest| manifest.caught_up = false)
+    }
+
+    pub fn lineage(&self) -> Lineage {
+        self.notes.read().lineage
+    }
+
     pub fn watched(&self) -> Vec<Watched> {
         self.notes.read().watched.clone()
     }
 
     pub fn set_watched(&self, watched: Vec<Watched>) -> Result<()> {
-        self.note(&self.view()?, |manifest| manifest.watched = watched)
+        self.note(&self.view()?, |manifest| manifest.indexing.watched = watched)
     }
 
     fn note(&self, view: &View, change: impl FnOnce(&mut Manifest)) -> Result<()> {
@@ -163,7 +188,7 @@ impl Store {
         self.notify();
     }
 
-    fn health(&self) -> Arc<health::Health> {
+    fn health(&self) -> Arc<Health> {
         self.current.read().shared.health.clone()
     }
 

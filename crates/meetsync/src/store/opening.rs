@@ -18,42 +18,52 @@ impl Store {
     /// Opens the store on `disk`, or makes an empty one. A damaged store opens, in order to be mended.
     pub fn open(disk: Arc<dyn Disk>, network: NetworkId, options: Options) -> Result<Self> {
         let health = Arc::<Health>::default();
-        let manifest = match Manifest::read(&*disk) {
+        let empty = Manifest::empty(network, options.new_id);
+        let mut manifest = match Manifest::read(&*disk) {
             Ok(manifest) if manifest.network != network => return Err(StoreError::Foreign),
             Ok(manifest) => manifest,
-            Err(StoreError::Damaged(_)) if !has_facts_from(&*disk, 0)? => {
-                create(&*disk, Manifest::empty(network))?
-            }
-            Err(StoreError::Damaged(what)) => Manifest::empty(network).damaged_by(what),
+            Err(StoreError::Damaged(_)) if !has_facts_from(&*disk, 0, &[])? => create(&*disk, empty)?,
+            Err(StoreError::Damaged(what)) => empty.damaged_by(what),
             Err(error) => return Err(error),
         };
-        let (view, appender) = match health.watch(load(&*disk, &manifest, &options, &health)) {
-            Ok((view, appender)) => (view, Some(appender)),
-            Err(StoreError::Damaged(_)) => (
-                View::empty(network, options.roots.clone(), Log::open(&*disk, &[], health.clone())?, health),
-                None,
-            ),
-            Err(error) => return Err(error),
-        };
-        let last_run = RUNS.list(&*disk)?.into_iter().chain(manifest.runs.iter().copied()).max();
+        let last_run = RUNS.list(&*disk)?.into_iter().chain(manifest.indexing.runs.iter().copied()).max();
+        let no_log = Log::open(&*disk, &[], health.clone())?;
         let store = Self {
+            current: View::empty(network, options.roots.clone(), no_log, health.clone()).into(),
             disk,
             options,
             notes: Notes::of(&manifest).into(),
-            manifest: manifest.into(),
-            appender: appender.into(),
+            reshaping: Default::default(),
+            manifest: manifest.clone().into(),
+            appender: None.into(),
             jobs: Default::default(),
-            current: view.into(),
             next_run: last_run.map_or(0, |last| last.saturating_add(1)).into(),
         };
+        if let Some((view, appender)) = unless_damaged(health.watch(store.start(&mut manifest, &health)))? {
+            (*store.current.write(), *store.appender.lock()) = (view, Some(appender));
+        }
+        *store.manifest.lock() = manifest;
         store.keep_reserve();
         Ok(store)
+    }
+
+    fn start(&self, manifest: &mut Manifest, health: &Arc<Health>) -> Result<(View, Appender)> {
+        if manifest.indexing.is_outdated && manifest.damage.is_none() {
+            self.convert(manifest)?;
+        }
+        let loaded = load(&*self.disk, manifest, &self.options, health)?;
+        if let Err(error) = manifest.remove_discarded(&*self.disk) {
+            tracing::warn!(%error, "could not tidy up after a compaction");
+        }
+        Ok(loaded)
     }
 }
 
 /// Whether any segment that begins at `start` or later has something in it.
-fn has_facts_from(disk: &dyn Disk, start: Position) -> Result<bool> {
-    for segment in SEGMENTS.list(disk)?.into_iter().filter(|segment| *segment >= start) {
+fn has_facts_from(disk: &dyn Disk, start: Position, except: &[Position]) -> Result<bool> {
+    for segment in
+        SEGMENTS.list(disk)?.into_iter().filter(|segment| *segment >= start && !except.contains(segment))
+    {
         if disk.open(&SEGMENTS.name(segment))?.size()? > 0 {
             return Ok(true);
         }
@@ -64,7 +74,7 @@ fn has_facts_from(disk: &dyn Disk, start: Position) -> Result<bool> {
 /// Puts a manifest in force whose segment is a new one.
 pub(super) fn create(disk: &dyn Disk, manifest: Manifest) -> Result<Manifest> {
     Appender::create_segment(disk, manifest.segment)?;
-    Head::create(disk, manifest.segment)?;
+    Head::create(disk, manifest.id, manifest.segment)?;
     manifest.write(disk)?;
     Ok(manifest)
 }
@@ -78,7 +88,7 @@ pub(super) fn load(
     if let Some(what) = &manifest.damage {
         return Err(damaged(what));
     }
-    if has_facts_from(disk, manifest.segment.saturating_add(1))? {
+    if has_facts_from(disk, manifest.segment.saturating_add(1), &manifest.discarded)? {
         return Err(damaged("the manifest is older than the log"));
     }
     if manifest.history_up_to(disk, manifest.indexed)? != manifest.history {
@@ -86,8 +96,8 @@ pub(super) fn load(
     }
     let mut view = View::open(disk, manifest, options.roots.clone(), health.clone())?;
     let head = Head::read(disk)?;
-    let mut appender = Appender::open(disk, manifest.segment, head.end.max(manifest.indexed))?;
-    if !head.fits(disk, manifest.segment)? {
+    let mut appender = Appender::open(disk, manifest.id, manifest.segment, head.end.max(manifest.indexed))?;
+    if !head.fits(disk, manifest)? {
         return Err(damaged("the log is not the one that was acknowledged"));
     }
     let unacknowledged = whole_commits_after(disk, manifest, &appender)?;

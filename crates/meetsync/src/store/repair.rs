@@ -10,19 +10,20 @@ use super::appender::Appender;
 use super::error::{Result, unless_damaged};
 use super::head::Head;
 use super::health::Health;
-use super::index::{Index, RUNS, Run};
+use super::index::{Index, RUNS};
 use super::log::{Extent, History, Log, Position, Record, SEGMENTS};
 use super::maintenance::{due_to_merge, numbers};
 use super::manifest::Manifest;
 use super::view::View;
 use super::{Notes, Store, files, opening};
 
-/// A repair is in a hurry, and can spare more memory than a device at rest.
+/// Whoever rebuilds the index is in a hurry, and can spare more memory than a device at rest.
 const SEAL_FACTOR: usize = 8;
 
 impl Store {
     pub(super) fn repair(&self) -> Result<()> {
         let disk = &*self.disk;
+        let _no_compaction = self.reshaping.lock();
         let mut manifest = self.manifest.lock();
         let mut appender = self.appender.lock();
         let damaged = self.health();
@@ -30,13 +31,13 @@ impl Store {
         let head = unless_damaged(Head::read(disk))?;
         // A head from before the manifest's time cannot say how much of the log was acknowledged.
         let is_current = |head: &Head| head.end >= manifest.indexed.max(manifest.segment);
-        let fits = head.filter(is_current).map_or(Ok(false), |head| head.fits(disk, manifest.segment));
+        let fits = head.filter(is_current).map_or(Ok(false), |head| head.fits(disk, &manifest));
         let is_same_log = unless_damaged(fits)? == Some(true)
             && unless_damaged(manifest.history_up_to(disk, manifest.indexed))? == Some(manifest.history);
         manifest.update(disk, |manifest| {
             manifest.damage = Some(what.clone());
             manifest.caught_up &= is_same_log;
-            manifest.runs.clear();
+            manifest.indexing.runs.clear();
         })?;
         // The old index goes first, to make room for the new.
         self.current.write().index = Index::default();
@@ -48,17 +49,20 @@ impl Store {
         for segment in segments.iter().filter(|segment| segment.end > acknowledged) {
             self.make_durable(segment, acknowledged)?;
         }
-        let mut mended = Manifest::empty(manifest.network);
+        // A manifest from before a wipe must not come to fit the head by way of a repair.
+        let is_same_store = head.is_some_and(|head| head.store == manifest.id);
+        let mut mended =
+            Manifest::empty(manifest.network, if is_same_store { manifest.id } else { self.options.new_id });
         let view = self.reindex(&segments, &mut mended)?;
         let is_whole = manifest.extents().iter().all(|old| covers(&mended.closed, old, acknowledged));
         // Records beyond the head may be half of a commit, such as an enrollment without its revocation.
         let has_fragments = mended.closed.last().is_some_and(|last| last.end > acknowledged);
         mended.caught_up = manifest.caught_up && is_whole && !has_fragments;
-        (mended.doubted, mended.watched) = (manifest.doubted.clone(), manifest.watched.clone());
-        mended.backlog = view.backlog.clone();
-        (mended.runs, mended.fingerprint) = (numbers(&view.index.runs), Run::fingerprint(&view.index.runs));
+        (mended.doubted, mended.indexing.watched) =
+            (manifest.doubted.clone(), manifest.indexing.watched.clone());
+        mended.take_index_of(&view);
         mended.segment = segments.iter().map(|segment| segment.end).fold(acknowledged, Position::max) + 1;
-        (mended.indexed, mended.history) = (mended.segment, mended.history_up_to(disk, mended.segment)?);
+        mended.close_log(disk)?;
         // Replacing the head erases the evidence of a loss, so that is recorded first.
         manifest.update(disk, |manifest| manifest.caught_up = mended.caught_up)?;
         *manifest = opening::create(disk, mended)?;
@@ -139,21 +143,27 @@ impl Store {
                     }
                     _ => mended.closed.push(Extent { start: record.at, end: record.end(), ..*segment }),
                 }
-                if view.get(&record.fact.id())?.is_none() {
-                    view.end = record.at;
-                    view.file(&record)?;
-                }
-                if view.unsealed >= self.options.seal_after_facts.saturating_mul(SEAL_FACTOR) {
-                    self.seal_privately(&mut view)?;
-                }
+                self.index_privately(&mut view, &record)?;
             }
         }
         self.seal_privately(&mut view)?;
         Ok(view)
     }
 
+    /// Files a record, unless its fact is held already, in a view that no manifest names yet.
+    pub(super) fn index_privately(&self, view: &mut View, record: &Record) -> Result<()> {
+        if view.get(&record.fact.id())?.is_none() {
+            view.end = record.at;
+            view.file(record)?;
+        }
+        if view.unsealed >= self.options.seal_after_facts.saturating_mul(SEAL_FACTOR) {
+            self.seal_privately(view)?;
+        }
+        Ok(())
+    }
+
     /// Seals and merges a view that no manifest names yet.
-    fn seal_privately(&self, view: &mut View) -> Result<()> {
+    pub(super) fn seal_privately(&self, view: &mut View) -> Result<()> {
         let write = |index: Index| index.write_run(&*self.disk, self.new_run_number(), view.shared.clone());
         let sealed = write(view.index.unsealed())?;
         let mut index = Index::of(view.index.runs.iter().cloned().chain([sealed]));

@@ -8,7 +8,7 @@ use super::health::Health;
 use super::index::RUNS;
 use super::log::{Extent, Log, Position, Records, SEGMENTS};
 use super::manifest::Manifest;
-use super::{Store, View, files, opening};
+use super::{Store, StoreId, View, files, opening};
 use crate::fact::Fact;
 use crate::platform::{self, Disk};
 
@@ -21,6 +21,7 @@ impl Store {
         if !to.list()?.is_empty() {
             return Err(StoreError::NotEmpty);
         }
+        let _no_compaction = self.reshaping.lock();
         loop {
             // Whoever verifies the snapshot marks every slot, and must get the same digest.
             while !self.view()?.has_all_marks() {
@@ -57,7 +58,7 @@ impl Store {
         changed.closed.push(Extent { end, ..Extent::open_ended(old.segment()) });
         changed.segment = end;
         Appender::create_segment(disk, end)?;
-        let new = Appender::open(disk, end, end)?;
+        let new = Appender::open(disk, changed.id, end, end)?;
         view.log = Log::open(disk, &changed.extents(), self.health())?;
         changed.write(disk)?;
         (*manifest, *appender, *self.current.write()) = (changed, Some(new), view.clone());
@@ -68,7 +69,7 @@ impl Store {
 fn share_files(manifest: &Manifest, from: &dyn Disk, to: &dyn Disk) -> Result<()> {
     let mut names: Vec<String> = manifest.closed.iter().map(|extent| SEGMENTS.name(extent.segment)).collect();
     names.dedup();
-    names.extend(manifest.runs.iter().map(|number| RUNS.name(*number)));
+    names.extend(manifest.indexing.runs.iter().map(|number| RUNS.name(*number)));
     Ok(names.iter().try_for_each(|name| platform::share(name, from, to))?)
 }
 
@@ -115,10 +116,10 @@ impl Snapshot {
     }
 
     /// Makes a store of it on an empty disk, sharing its files. That has not caught up, whatever the manifest says.
-    pub fn share_with(&self, to: &dyn Disk) -> Result<()> {
+    pub fn share_with(&self, to: &dyn Disk, id: StoreId) -> Result<()> {
         share_files(&self.manifest, &*self.disk, to)?;
         let mut manifest = self.manifest.clone();
-        manifest.caught_up = false;
+        (manifest.id, manifest.caught_up) = (id, false);
         opening::create(to, manifest).map(drop)
     }
 }

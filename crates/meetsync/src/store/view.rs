@@ -79,10 +79,13 @@ impl View {
             Log::open(disk, &manifest.extents(), health.clone())?,
             health,
         );
-        let runs =
-            manifest.runs.iter().map(|number| Run::open(disk, *number, view.shared.clone()).map(Arc::new));
+        let runs = manifest
+            .indexing
+            .runs
+            .iter()
+            .map(|number| Run::open(disk, *number, view.shared.clone()).map(Arc::new));
         view.index = Index::of(runs.collect::<Result<Vec<_>>>()?);
-        if Run::fingerprint(&view.index.runs) != manifest.fingerprint {
+        if Run::fingerprint(&view.index.runs) != manifest.indexing.fingerprint {
             return Err(damaged("an index is not the one that the manifest names"));
         }
         for run in view.index.runs.iter() {
@@ -94,7 +97,7 @@ impl View {
             view.index.add_to(&mut totals.sketch, &tier.span(), &empty.sketch)?;
             view.index.add_to(&mut totals.digest, &tier.span(), &empty.digest)?;
         }
-        view.backlog = manifest.backlog.clone();
+        view.backlog = manifest.indexing.backlog.clone();
         if view.len() > manifest.indexed {
             return Err(damaged("the index counts more facts than the log has room for"));
         }

@@ -168,6 +168,12 @@ pub enum Command {
         #[arg(long)]
         same_machine: bool,
     },
+    /// Delete the facts that revocations have cut off, which frees their disk and their allowance
+    Compact {
+        /// Do not ask first
+        #[arg(long, short)]
+        yes: bool,
+    },
     /// Verify every fact, work out every verdict afresh, and print digests of both
     Audit,
     /// Print the script with which a shell completes these commands

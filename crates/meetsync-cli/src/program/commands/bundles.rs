@@ -11,6 +11,7 @@ use meetsync::fact::{Fact, bundle, file};
 use meetsync::store::Position;
 use meetsync::ticket::{self, Bundle, Paper, Ticket};
 use meetsync_cli::Client;
+use meetsync_cli::api::{BundleEnd, VoucherBytes};
 use meetsync_cli::folder::AtPath;
 use serde_json::json;
 
@@ -41,34 +42,55 @@ fn is_stdout(path: &Path) -> bool {
 
 fn export_all(context: &Context, path: &Path) -> Result<Exit> {
     let mut client = context.client()?;
-    let status = client.status()?.device;
-    let facts = status.facts - 1;
-    if is_stdout(path) {
-        write_all(&mut client, status.cursor, context.output.binary()?, path)?.flush().at(path)?;
-        context.output.advise(&format!("Wrote {}.", count(facts, "fact")));
-        return Ok(Exit::Yes);
+    let end = client.status()?.device.cursor;
+    let Written { vouched, .. } = if is_stdout(path) {
+        let mut stdout = context.output.binary()?;
+        let written = write_all(&mut client, end, &mut stdout, path)?;
+        stdout.flush().at(path)?;
+        context.output.advise(&format!("Wrote {}.", count(written.facts, "fact")));
+        written
+    } else {
+        let mut file = File::create_new(path).at(path)?;
+        let written @ Written { facts, vouched } = write_all(&mut client, end, &mut file, path)?;
+        let bytes = file.sync_all().and(file.metadata()).at(path)?.len();
+        let text = format!("Wrote {} to {} ({}).", count(facts, "fact"), path.display(), HumanBytes(bytes));
+        context.output.result(&json!({ "facts": facts, "bytes": bytes, "vouched": vouched }), &text)?;
+        context.output.advise("On the other device, run `meetsync import` with that file.");
+        written
+    };
+    if !vouched {
+        context.output.advise("This device is no witness yet, so no other can catch up from this bundle.");
     }
-    let file = write_all(&mut client, status.cursor, File::create_new(path).at(path)?, path)?;
-    let bytes = file.sync_all().and(file.metadata()).at(path)?.len();
-    let text = format!("Wrote {} to {} ({}).", count(facts, "fact"), path.display(), HumanBytes(bytes));
-    context.output.result(&json!({ "facts": facts, "bytes": bytes }), &text)?;
-    context.output.advise("On the other device, run `meetsync import` with that file.");
     Ok(Exit::Yes)
 }
 
-fn write_all<W: Write>(client: &mut Client, end: Position, to: W, path: &Path) -> Result<W> {
-    let progress = Progress::start("Exporting");
+#[derive(Clone, Copy)]
+struct Written {
+    /// A revocation that went ahead with an enrollment is counted again in its own part.
+    facts: u64,
+    vouched: bool,
+}
+
+fn write_all(client: &mut Client, end: Position, to: impl Write, path: &Path) -> Result<Written> {
+    let (progress, start) = (Progress::start("Exporting"), client.start_bundle()?);
     let mut writer = bundle::Writer::new(to).at(path)?;
     // These first, so that even the start of the file brings them.
     writer.part(&client.export_urgent(&UrgentChoice::default())?.facts).at(path)?;
-    let mut next = Some(0);
+    let (mut next, mut facts) = (Some(0), 0);
     while let Some(after) = next {
         progress.set(after, end);
         let part = client.export(after)?;
         writer.part(&part.facts).at(path)?;
-        next = part.next;
+        (next, facts) = (part.next, facts + part.facts.len() as u64);
     }
-    Ok(writer.finish().at(path)?)
+    let voucher =
+        client.vouch_for_bundle(&BundleEnd { start, contents: writer.contents(), voucher: None })?.voucher;
+    match &voucher {
+        Some(VoucherBytes(voucher)) => writer.finish_with(voucher),
+        None => writer.finish(),
+    }
+    .at(path)?;
+    Ok(Written { facts, vouched: voucher.is_some() })
 }
 
 fn export_urgent(context: &Context, args: &Export) -> Result<Exit> {
@@ -118,7 +140,10 @@ pub fn import(context: &Context, argument: &str, yes: bool) -> Result<Exit> {
     let (mut client, mut tally, progress) =
         (context.client()?, Tally::default(), Progress::start("Importing"));
     let mut done = 0;
-    for part in bundle::Reader::new(source).map_err(|_| not_a_bundle())? {
+    let mut reader = bundle::Reader::new(source).map_err(|_| not_a_bundle())?;
+    // A device that cannot say so yet, being damaged, is told of that when the first part is added.
+    let start = client.start_bundle().ok();
+    for part in reader.by_ref() {
         let part = part.map_err(|error| {
             let stored = count(tally.stored, "new fact");
             Failure::Usage(format!("{error}. What came before that point is kept: {stored}"))
@@ -132,7 +157,23 @@ pub fn import(context: &Context, argument: &str, yes: bool) -> Result<Exit> {
     if !tally.revoked.is_empty() {
         text += &format!("Now revoked: {}.", describe::some(&context.names(), &tally.revoked, FEW));
     }
+    let mut doubted = false;
+    if let (Some(start), Some((contents, voucher)), 0) =
+        (start, reader.voucher(), tally.refused + tally.pending)
+    {
+        let end = BundleEnd { start, contents, voucher: Some(VoucherBytes(voucher)) };
+        doubted = !client.catch_up_from_bundle(&end)?.caught_up;
+        if !doubted {
+            text = format!(
+                "{}\nA trusted device vouches for this bundle, so this one has caught up.",
+                text.trim_end()
+            );
+        }
+    }
     context.output.result(&tally, &text)?;
+    if doubted {
+        context.output.advise("The signature at the end of this bundle does not count: its signer is not trusted here, or it was changed.");
+    }
     if client.status()?.device.stale.is_some() {
         context
             .output

@@ -30,8 +30,8 @@ type Entry = std::result::Result<Vec<u8>, FormatError>;
 pub struct Tally {
     pub stored: u64,
     already_held: u64,
-    pending: u64,
-    refused: u64,
+    pub pending: u64,
+    pub refused: u64,
     refusals: Vec<Refusal>,
     /// The keys of the revocations that a bundle brought.
     #[serde(skip)]

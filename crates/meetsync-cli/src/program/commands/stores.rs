@@ -1,11 +1,11 @@
-//! Whole stores: taking a snapshot, starting from one, and auditing.
+//! Whole stores: taking a snapshot, starting from one, compacting and auditing.
 
 use std::fs;
 use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 
-use indicatif::HumanCount;
+use indicatif::{HumanBytes, HumanCount};
 use meetsync::device::{Audit, Provenance, Status, Voucher};
 use meetsync::ingest::{Intake, Refusal};
 use meetsync::platform::Folder;
@@ -69,12 +69,13 @@ pub fn provision(context: &Context, snapshot: &Path, same_machine: bool) -> Resu
 fn build(context: &Context, snapshot: &Path, provenance: Provenance, path: &Path) -> Result<Status> {
     let (identity, settings) =
         (context.folder.identity()?, context.folder.config_despite_mistakes().settings());
-    let open = |path: &Path| -> Result<Device> {
+    let open = |platform: Platform| -> Result<Device> {
         // The device's pending facts were acknowledged, so those of the snapshot must not keep them out.
         let settings = Settings { max_pending_facts: usize::MAX, ..settings.clone() };
-        Ok(Device::open(Platform::system(path).at(path)?, identity.clone(), settings)?)
+        Ok(Device::open(platform, identity.clone(), settings)?)
     };
-    let old = open(&context.folder.store())?;
+    let store = context.folder.store();
+    let old = open(Platform::system(&store).at(&store)?)?;
     while old.maintain()? {}
 
     let source = Arc::new(Folder::read_only(snapshot).at(snapshot)?);
@@ -95,14 +96,15 @@ fn build(context: &Context, snapshot: &Path, provenance: Provenance, path: &Path
         )));
     }
     let progress = Progress::start("Provisioning");
-    let disk = Arc::new(Folder::lock(path).at(path)?);
-    meetsync::device::provision(disk, source, provenance, &settings, &mut |done, total| {
+    // It needs no second disk: the old store has all that the second copy does, and is copied below.
+    let platform = Platform::on(Arc::new(Folder::lock(path).at(path)?));
+    meetsync::device::provision(&platform, source, provenance, &settings, &mut |done, total| {
         progress.set(done, total)
     })
     .map_err(unusable)?;
 
     progress.say("keeping what the device held".into());
-    let new = open(path)?;
+    let new = open(platform)?;
     copy_facts(&old, &new)?;
     copy_pending_facts(&old, &new)?;
     Ok(new.status()?)
@@ -152,6 +154,7 @@ fn unusable(snapshot: &Path, error: Error) -> Failure {
     let why = match error {
         Error::Damaged(what) => what,
         Error::ForeignStore => "another version of meetsync wrote it".into(),
+        Error::StoreTooNew(_) => "a later release of meetsync wrote it".into(),
         Error::Refused(refusal) => format!("a fact in it was refused: {refusal}"),
         error => return error.into(),
     };
@@ -163,6 +166,31 @@ fn remove(folder: &Path) -> Result<()> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         removed => Ok(removed.at(folder)?),
     }
+}
+
+pub fn compact(context: &Context, yes: bool) -> Result<Exit> {
+    let mut client = context.client()?;
+    if !yes {
+        context.output.advise(
+            "This deletes what revoked keys signed, except revocations and the enrollments that they name. No verdict\n\
+             changes, but `explain` can no longer show those facts. Afterwards the device answers once it has met a peer.",
+        );
+        context.output.confirm("Compact the store? It cannot be undone.")?;
+    }
+    let show = |progress: &Progress, activity: Activity| {
+        activity.compaction.inspect(|compaction| progress.set(compaction.done, compaction.total));
+    };
+    let done = with_progress("Compacting", &mut client, show, |client| client.compact())?;
+    let text = match done.dropped_facts {
+        0 => "There was nothing to drop.".to_owned(),
+        dropped => format!(
+            "Dropped {}, which freed {} of allowance. Kept {}.",
+            describe::count(dropped, "cut-off fact"),
+            HumanBytes(done.freed_bytes),
+            describe::count(done.kept_facts, "fact")
+        ),
+    };
+    context.output.result(&done, &text).map(|()| Exit::Yes)
 }
 
 pub fn audit(context: &Context) -> Result<Exit> {

@@ -32,6 +32,7 @@ pub struct Node {
     /// An audit holds the whole store in memory, so they take turns.
     pub audit_turn: Mutex<()>,
     pub audit_progress: Mutex<Option<Progress>>,
+    pub compaction_progress: Mutex<Option<Progress>>,
     /// Told whenever a request, a meeting or maintenance ends.
     pub worked: Notify,
     /// Whether the daemon is to start again once it has stopped.
@@ -68,6 +69,7 @@ impl Node {
             maintainers: AtomicUsize::new(0),
             audit_turn: Mutex::default(),
             audit_progress: Mutex::default(),
+            compaction_progress: Mutex::default(),
             worked: Notify::new(),
             restarts: AtomicBool::new(false),
             folder: folder.clone(),

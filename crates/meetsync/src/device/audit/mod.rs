@@ -76,6 +76,7 @@ impl Device {
         disagreements.extend(cross_check::keys(&trust, &set, &verdicts, threads)?);
         disagreements.extend(cross_check::teams(&trust, &set, &verdicts, threads)?);
         disagreements.truncate(MAX_DISAGREEMENTS);
+        self.0.ledger.renew_second_copy()?;
         Ok(Audit { disagreements, ..audit? })
     }
 }

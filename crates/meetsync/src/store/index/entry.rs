@@ -39,6 +39,8 @@ pub enum Table {
     Waiting,
     /// Keys that have both a revocation and an enrollment as admin, under whichever came later: the whole key.
     RevokedAdmins,
+    /// The facts by which a key came to be both revoked and a root, admin or device, newest first.
+    RevokedMembers,
 }
 
 /// An entry, or the prefix of some, as it is put together.

@@ -2,12 +2,12 @@
 
 use itertools::Itertools;
 use meetsync::Error;
-use meetsync::device::UrgentChoice;
+use meetsync::device::{UrgentChoice, Voucher};
 use meetsync::fact::{Guardians, Role, bundle, file};
 use meetsync::ingest::Intake;
 use meetsync::trust::Standing;
 
-use crate::support::{Phone, key, roots};
+use crate::support::{Phone, key, roots, tamper};
 
 const LORA_PACKET_BYTES: usize = 237;
 
@@ -80,4 +80,78 @@ fn an_urgent_bundle_fits_its_budget_and_junk_does_not_crowd_it() {
     assert_eq!((bare.facts.len(), bundle::encode(&bare.facts).unwrap().len()), (1, 224));
     let not_revoked = source.export_urgent(&UrgentChoice { keys: vec![admin.key()], ..choice });
     assert!(matches!(not_revoked, Err(Error::NotRevoked(_))));
+}
+
+fn whole_bundle(source: &Phone) -> Vec<u8> {
+    let (start, mut writer, mut next) =
+        (source.start_bundle().unwrap(), bundle::Writer::new(Vec::new()).unwrap(), Some(0));
+    while let Some(after) = next {
+        let part = source.export(after).unwrap();
+        writer.part(&part.facts).unwrap();
+        next = part.next;
+    }
+    match source.vouch_for_bundle(&start, &writer.contents()).unwrap() {
+        Some(voucher) => writer.finish_with(&voucher.to_bytes()).unwrap(),
+        None => writer.finish().unwrap(),
+    }
+}
+
+/// `meanwhile` happens after the last part.
+fn catches_up(phone: &Phone, bytes: &[u8], meanwhile: impl Fn()) -> bool {
+    let (start, mut reader) = (phone.start_bundle().unwrap(), bundle::Reader::new(bytes).unwrap());
+    import(phone, bytes).unwrap();
+    meanwhile();
+    reader.by_ref().for_each(drop);
+    let counts = reader.voucher().is_some_and(|(contents, voucher)| {
+        phone.catch_up_from_bundle(&start, &contents, &Voucher::from_bytes(&voucher)).unwrap()
+    });
+    assert_eq!(phone.status().unwrap().caught_up, counts);
+    counts
+}
+
+#[test]
+fn only_the_whole_bundle_of_a_trusted_device_that_had_caught_up_catches_another_up() {
+    let [root, ..] = roots();
+    let [carrier, new, stolen] =
+        ["carrier", "new", "stolen"].map(|name| root.enroll(name, Role::Device, "n"));
+    let facts = [stolen.enrollment(), root.revoke(&stolen)];
+    let whole = whole_bundle(&Phone::caught_up(&carrier).holding(&facts));
+    let phone = Phone::of(&new);
+    assert!(catches_up(&phone, &whole, || {}) && phone.restart().status().unwrap().confirmed);
+
+    assert!(!catches_up(&Phone::of(&new), &whole_bundle(&Phone::of(&carrier).holding(&facts)), || {}));
+    let voucher = &whole[whole.len() - bundle::VOUCHER_BYTES..];
+    let trimmed = [&bundle::encode(&[carrier.enrollment(), stolen.enrollment()]).unwrap(), voucher].concat();
+    assert!(!catches_up(&Phone::of(&new), &trimmed, || {}));
+    assert!(!catches_up(&Phone::of(&new).holding(&facts), &whole_bundle(&Phone::caught_up(&stolen)), || {}));
+    let subkey = root.enroll("subkey", Role::Subkey, "n");
+    assert!(!catches_up(&Phone::of(&new), &whole_bundle(&Phone::caught_up(&subkey)), || {}));
+
+    let phone = Phone::of(&new);
+    let lose_the_revocation = || {
+        let (segment, offset) = tamper::locate(&*phone.disk, &facts[1]);
+        tamper::flip_bit(&*phone.disk, &segment, offset);
+        phone.audit(&mut |_, _| {}).unwrap_err();
+        phone.tidy();
+    };
+    assert!(!catches_up(&phone, &whole, lose_the_revocation));
+}
+
+#[test]
+fn a_whole_bundle_carries_only_accepted_facts_and_evidence() {
+    let [root, other, third] = roots();
+    let thief = root.enroll("thief", Role::Admin, "n");
+    let [twice, made_up] = ["twice", "made up"].map(|name| thief.enroll(name, Role::Device, "n"));
+    let live =
+        [thief.enrollment(), other.enroll("twice", Role::Device, "n").enrollment(), root.revoke(&thief)];
+    let evidence = [twice.enrollment(), thief.revoke(&twice), third.revoke(&third)];
+    let junk =
+        [thief.subkeys(5), vec![made_up.enrollment(), thief.revoke(&made_up), twice.revoke(&twice)]].concat();
+    let source = Phone::of(&root).holding(&[&live[..], &evidence, &junk].concat());
+    let carried = source.export(0).unwrap().facts;
+    assert_eq!(carried, [live, evidence].concat());
+    assert_eq!(
+        Phone::of(&other).holding(&carried).sound_audit().accepted_digest,
+        source.sound_audit().accepted_digest
+    );
 }

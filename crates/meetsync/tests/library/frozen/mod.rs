@@ -3,6 +3,8 @@
 //! `version-2.json` was written once, and is never to be edited or made again. If a test here fails, the
 //! change is wrong. A new version of a format gets a file of its own beside it.
 
+mod stores;
+
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 

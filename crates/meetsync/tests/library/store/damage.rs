@@ -99,6 +99,22 @@ fn a_repair_does_not_take_the_word_of_a_head_older_than_the_manifest() {
     assert!(!phone.status().unwrap().caught_up);
 }
 
+/// A manifest that has indexed nothing would fit any log.
+#[test]
+fn a_manifest_from_before_a_wipe_does_not_make_a_half_filled_store_pass_for_caught_up() {
+    let (root, facts) = history(3);
+    let old_manifest = &tamper::contents(&*Phone::caught_up(&root).holding(&facts).disk)["manifest"];
+    let mut phone = Phone::of(&root).holding(&facts[..3]);
+    // A second time, in case the repair has made the head fit it.
+    for _ in 0..2 {
+        phone.disk.create("manifest").unwrap().write_at(old_manifest, 0).unwrap();
+        phone = phone.restart();
+        phone.tidy();
+        assert!(!phone.status().unwrap().caught_up);
+        assert_holds(&phone, &facts[..3]);
+    }
+}
+
 #[test]
 fn a_file_cut_short() {
     check_all(|size| {

@@ -132,7 +132,14 @@ fn an_outage_during_a_snapshot() {
     check_every_read(&store, |device| {
         let (snapshot, disk) = (Arc::new(MemoryDisk::default()), Arc::new(MemoryDisk::default()));
         device.snapshot(&*snapshot)?;
-        provision(disk.clone(), snapshot, Provenance::ThisMachine, &settings(), &mut |_, _| {}).unwrap();
+        provision(
+            &Platform::on(disk.clone()),
+            snapshot,
+            Provenance::ThisMachine,
+            &settings(),
+            &mut |_, _| {},
+        )
+        .unwrap();
         assert_holds(&Phone::on(disk, &store.0, settings()), &store.1);
         Ok(())
     });

@@ -37,10 +37,15 @@ fn a_fact_that_is_held_is_not_written_again() {
 #[test]
 fn a_folder_in_use_is_refused_until_its_device_is_gone() {
     let ((root, _), folder) = (history(0), tempfile::tempdir().unwrap());
-    let device = Device::open(Platform::system(folder.path()).unwrap(), root.identity(), settings()).unwrap();
-    assert_eq!(Platform::system(folder.path()).err().map(|error| error.kind()), Some(ErrorKind::WouldBlock));
+    let device =
+        Device::open(Platform::system(&folder.path().join("store")).unwrap(), root.identity(), settings())
+            .unwrap();
+    assert_eq!(
+        Platform::system(&folder.path().join("store")).err().map(|error| error.kind()),
+        Some(ErrorKind::WouldBlock)
+    );
     drop(device);
-    Platform::system(folder.path()).unwrap();
+    Platform::system(&folder.path().join("store")).unwrap();
 }
 
 #[test]

@@ -1,7 +1,9 @@
+mod compaction;
 mod damage;
 mod failed_reads;
 mod keeping;
 mod pending;
+mod second_copy;
 mod snapshots;
 mod sums;
 

@@ -1,10 +1,10 @@
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 
-use meetsync::Error;
 use meetsync::device::{Provenance, Staleness, provision};
 use meetsync::fact::{Fact, Role};
 use meetsync::platform::{Disk, Folder, MemoryDisk};
+use meetsync::{Error, Platform};
 
 use super::{assert_holds, fill, history};
 use crate::support::{Member, Phone, settings, tamper};
@@ -18,7 +18,7 @@ fn snapshot_of(phone: &Phone) -> Arc<dyn Disk> {
 fn provisioned(snapshot: &Arc<dyn Disk>, provenance: Provenance, owner: &Member) -> Result<Phone, Error> {
     let disk = Arc::new(MemoryDisk::default());
     assert_eq!(
-        provision(disk.clone(), snapshot.clone(), provenance, &settings(), &mut |_, _| {})?,
+        provision(&Platform::on(disk.clone()), snapshot.clone(), provenance, &settings(), &mut |_, _| {})?,
         owner.charter
     );
     Ok(Phone::on(disk, owner, settings()))
@@ -56,8 +56,14 @@ fn devices_on_one_machine_share_its_files_and_never_change_them() {
     let before = tamper::contents(&*snapshot);
 
     let [grown, untouched] = ["grown", "untouched"].map(|name| {
-        provision(folder(name), snapshot.clone(), Provenance::ThisMachine, &settings(), &mut |_, _| {})
-            .unwrap();
+        provision(
+            &Platform::on(folder(name)),
+            snapshot.clone(),
+            Provenance::ThisMachine,
+            &settings(),
+            &mut |_, _| {},
+        )
+        .unwrap();
         Phone::on(folder(name), &root, settings())
     });
     let inode = |folder: &str, name: &str| top.path().join(folder).join(name).metadata().unwrap().ino();
@@ -125,8 +131,13 @@ fn neither_a_snapshot_nor_a_device_is_written_over() {
     let phone = fill(Phone::of(&root), &facts);
     let snapshot = snapshot_of(&phone);
     assert!(matches!(phone.snapshot(&*snapshot), Err(Error::NotEmpty)));
-    let result: Result<Fact, _> =
-        provision(phone.disk.clone(), snapshot, Provenance::Outside, &settings(), &mut |_, _| {});
+    let result: Result<Fact, _> = provision(
+        &Platform::on(phone.disk.clone()),
+        snapshot,
+        Provenance::Outside,
+        &settings(),
+        &mut |_, _| {},
+    );
     assert!(matches!(result, Err(Error::NotEmpty)));
 }
 

@@ -17,6 +17,7 @@ pub struct FailingDisk {
 #[derive(Default)]
 struct Faults {
     reads: usize,
+    bytes_read: u64,
     timeouts: Range<usize>,
     bad_byte: Option<(String, u64)>,
 }
@@ -46,6 +47,11 @@ impl FailingDisk {
     pub fn recover(&self) -> bool {
         let faults = std::mem::take(&mut *self.faults.lock());
         !faults.timeouts.is_empty() && faults.reads > faults.timeouts.start
+    }
+
+    /// Since it last recovered.
+    pub fn bytes_read(&self) -> u64 {
+        self.faults.lock().bytes_read
     }
 
     fn handle(&self, name: &str, inner: Arc<dyn File>) -> Arc<dyn File> {
@@ -87,6 +93,7 @@ impl File for Handle {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         let mut faults = self.faults.lock();
         faults.reads += 1;
+        faults.bytes_read += buffer.len() as u64;
         if faults.timeouts.contains(&(faults.reads - 1)) {
             return Err(ErrorKind::TimedOut.into());
         }

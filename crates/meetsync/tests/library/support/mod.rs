@@ -1,10 +1,12 @@
 //! What the tests share: people who sign facts, and phones that hold them.
 
+mod crashing_disk;
 mod failing_disk;
 mod phone;
 pub mod tamper;
 
 pub use crate::common::{Member, key, members_secret, roots, scope, secret};
+pub use crashing_disk::CrashingDisk;
 pub use failing_disk::FailingDisk;
 pub use phone::{Phone, meet, settings};
 

@@ -21,6 +21,7 @@ pub fn settings() -> Settings {
 
 pub struct Phone {
     pub disk: Arc<dyn Disk>,
+    second_disk: Option<Arc<dyn Disk>>,
     device: Device,
     clock: Arc<VirtualClock>,
     identity: Identity,
@@ -38,7 +39,12 @@ impl Phone {
     }
 
     pub fn on(disk: Arc<dyn Disk>, owner: &Member, settings: Settings) -> Self {
-        Self::open(disk, Arc::default(), owner.identity(), settings)
+        Self::open(disk, None, Arc::default(), owner.identity(), settings)
+    }
+
+    /// With a second copy of the revocations.
+    pub fn with_copy(disk: Arc<dyn Disk>, copy: Arc<dyn Disk>, owner: &Member, settings: Settings) -> Self {
+        Self::open(disk, Some(copy), Arc::default(), owner.identity(), settings)
     }
 
     /// A device that counts as caught up: it takes over a store that the charter's author founded.
@@ -51,15 +57,22 @@ impl Phone {
         Self::on(disk, owner, settings())
     }
 
-    fn open(disk: Arc<dyn Disk>, clock: Arc<VirtualClock>, identity: Identity, settings: Settings) -> Self {
-        let platform = Platform { clock: clock.clone(), ..Platform::on(disk.clone()) };
+    fn open(
+        disk: Arc<dyn Disk>,
+        second_disk: Option<Arc<dyn Disk>>,
+        clock: Arc<VirtualClock>,
+        identity: Identity,
+        settings: Settings,
+    ) -> Self {
+        let platform =
+            Platform { second_disk: second_disk.clone(), clock: clock.clone(), ..Platform::on(disk.clone()) };
         let device = Device::open(platform, identity.clone(), settings.clone()).unwrap();
-        Self { disk, device, clock, identity, settings }
+        Self { disk, second_disk, device, clock, identity, settings }
     }
 
     pub fn restart(self) -> Self {
         drop(self.device);
-        Self::open(self.disk, self.clock, self.identity, self.settings)
+        Self::open(self.disk, self.second_disk, self.clock, self.identity, self.settings)
     }
 
     /// Takes facts, every one of which must turn out valid.
@@ -67,6 +80,12 @@ impl Phone {
         for (fact, intake) in facts.iter().zip(self.add(facts)) {
             assert!(matches!(intake, Intake::Stored | Intake::AlreadyHeld), "{fact:?}: {intake:?}");
         }
+        self
+    }
+
+    /// Takes a fact that must wait for another.
+    pub fn pending(self, fact: &Fact) -> Self {
+        assert_eq!(self.add(std::slice::from_ref(fact)), [Intake::Pending]);
         self
     }
 

@@ -7,7 +7,9 @@ use meetsync::fact::Fact;
 use meetsync::platform::{Disk, MemoryDisk};
 
 /// Every file's bytes, by name.
-pub fn contents(disk: &dyn Disk) -> BTreeMap<String, Vec<u8>> {
+pub type Image = BTreeMap<String, Vec<u8>>;
+
+pub fn contents(disk: &dyn Disk) -> Image {
     let read = |name: String| {
         let file = disk.open(&name).unwrap();
         let mut bytes = vec![0; file.size().unwrap() as usize];
@@ -18,8 +20,12 @@ pub fn contents(disk: &dyn Disk) -> BTreeMap<String, Vec<u8>> {
 }
 
 pub fn copy_of(disk: &dyn Disk) -> Arc<dyn Disk> {
+    disk_with(contents(disk))
+}
+
+pub fn disk_with(image: Image) -> Arc<dyn Disk> {
     let copy = MemoryDisk::default();
-    for (name, bytes) in contents(disk) {
+    for (name, bytes) in image {
         copy.create(&name).unwrap().write_at(&bytes, 0).unwrap();
     }
     Arc::new(copy)

@@ -4,8 +4,10 @@ use std::sync::atomic::Ordering;
 
 use axum::extract::State;
 use meetsync::Error;
-use meetsync::device::{ExportPart, SuccessorRoster, UrgentChoice, UrgentExport};
-use meetsync_cli::api::{ExportQuery, KeyList, PrefixQuery, SuccessorQuery};
+use meetsync::device::{BundleStart, ExportPart, SuccessorRoster, UrgentChoice, UrgentExport, Voucher};
+use meetsync_cli::api::{
+    BundleEnd, CaughtUp, ExportQuery, KeyList, PrefixQuery, SuccessorQuery, Vouched, VoucherBytes,
+};
 
 use super::Shared;
 use super::plumbing::{Json, Query, Reply, answer, respond};
@@ -34,6 +36,34 @@ pub async fn successor_roster(State(node): Shared, Query(query): Query<Successor
 #[utoipa::path(get, path = "/v1/export", params(ExportQuery), responses((status = OK, body = ExportPart)))]
 pub async fn export(State(node): Shared, Query(ExportQuery { after }): Query<ExportQuery>) -> Reply {
     answer(node, move |node| Ok(node.device.export(after)?)).await
+}
+
+/// What to hand back once every part of a whole bundle has been exported or added.
+#[utoipa::path(get, path = "/v1/bundles/start", responses((status = OK, body = BundleStart)))]
+pub async fn start_bundle(State(node): Shared) -> Reply {
+    answer(node, |node| Ok(node.device.start_bundle()?)).await
+}
+
+/// Signs for a bundle that holds every part of an export.
+#[utoipa::path(post, path = "/v1/bundles/vouch", request_body = BundleEnd, responses((status = OK, body = Vouched)))]
+pub async fn vouch_for_bundle(State(node): Shared, Json(end): Json<BundleEnd>) -> Reply {
+    answer(node, move |node| {
+        let voucher = node.device.vouch_for_bundle(&end.start, &end.contents)?;
+        Ok(Vouched { voucher: voucher.map(|voucher| VoucherBytes(voucher.to_bytes())) })
+    })
+    .await
+}
+
+/// Counts this device as caught up, by a bundle of which it has taken every fact.
+#[utoipa::path(post, path = "/v1/bundles/catch-up", request_body = BundleEnd, responses((status = OK, body = CaughtUp)))]
+pub async fn catch_up_from_bundle(State(node): Shared, Json(end): Json<BundleEnd>) -> Reply {
+    answer(node, move |node| {
+        let catch_up = |VoucherBytes(bytes)| {
+            node.device.catch_up_from_bundle(&end.start, &end.contents, &Voucher::from_bytes(&bytes))
+        };
+        Ok(CaughtUp { caught_up: end.voucher.map_or(Ok(false), catch_up)? })
+    })
+    .await
 }
 
 /// Revocations alone, for a small bundle.

@@ -64,10 +64,14 @@ pub async fn status(State(node): Shared) -> Reply {
     .await
 }
 
-/// The meetings and the audit that are under way.
+/// The meetings, the audit and the compaction that are under way.
 #[utoipa::path(get, path = "/v1/activity", responses((status = OK, body = Activity)))]
 pub async fn activity(State(node): Shared) -> Reply {
-    respond(&Activity { meetings: node.meetings.open(), audit: *node.audit_progress.lock() })
+    respond(&Activity {
+        meetings: node.meetings.open(),
+        audit: *node.audit_progress.lock(),
+        compaction: *node.compaction_progress.lock(),
+    })
 }
 
 /// Why a key is trusted or not. It answers when stale, so never decide by it.

@@ -17,6 +17,7 @@ use axum::{Router, middleware};
 use meetsync::device::Audit;
 use meetsync::meeting::Report;
 use meetsync::platform::Folder;
+use meetsync::store::Compaction;
 use meetsync_cli::api::{self, ErrorCode, MeetRequest, Progress, Snapshot};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
@@ -62,9 +63,13 @@ fn endpoints() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(admin::successor_roster))
         .routes(routes!(admin::export))
         .routes(routes!(admin::export_urgent))
+        .routes(routes!(admin::start_bundle))
+        .routes(routes!(admin::vouch_for_bundle))
+        .routes(routes!(admin::catch_up_from_bundle))
         .routes(routes!(admin::restart))
         .routes(routes!(meet, watching::past_meetings))
         .routes(routes!(audit))
+        .routes(routes!(compact))
         .routes(routes!(snapshot))
         .routes(routes!(watching::events))
         .routes(routes!(watching::peers))
@@ -95,6 +100,18 @@ async fn audit(State(node): Shared) -> Reply {
             .audit(&mut |done, total| *node.audit_progress.lock() = Some(Progress { done, total }));
         *node.audit_progress.lock() = None;
         Ok(audit?)
+    })
+    .await
+}
+
+/// Drops the facts that are cut off, and responds when that is done.
+#[utoipa::path(post, path = "/v1/compaction", responses((status = OK, body = Compaction)))]
+async fn compact(State(node): Shared) -> Reply {
+    answer(node, |node| {
+        let progress = &node.compaction_progress;
+        let done = node.device.compact(&mut |done, total| *progress.lock() = Some(Progress { done, total }));
+        *progress.lock() = None;
+        Ok(done?)
     })
     .await
 }

@@ -1,0 +1,188 @@
+//! Compaction: writing the log again without the facts that are cut off.
+//!
+//! The new log and its index are built beside the old ones, while commits go on. One change of the manifest then
+//! swaps them, so a crash leaves either the old store or the new. No old file is written, only unlinked.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::appender::Appender;
+use super::error::{Result, StoreError, damaged};
+use super::index::RUNS;
+use super::log::{Extent, History, Log, Position, Record, SEGMENTS};
+use super::manifest::Manifest;
+use super::view::View;
+use super::{Health, Notes, Store, files};
+use crate::fact::Fact;
+use crate::platform::File;
+
+/// The new log begins this far beyond the old one's end, which leaves that room to grow meanwhile. So no position
+/// is used twice, and a cursor into the old log is never mistaken for one into the new.
+const GAP_BYTES: u64 = 256 << 20;
+const RECORDS_PER_WRITE: usize = 1024;
+
+/// What a compaction did. Neither count has the charter.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Compaction {
+    pub kept_facts: u64,
+    pub dropped_facts: u64,
+    /// What the dropped facts counted against allowances.
+    pub freed_bytes: u64,
+}
+
+impl Store {
+    /// Drops the facts that are cut off, but no revocation, no pending fact, and nothing that one of those names.
+    /// If there are none, it changes nothing. `progress` gets the bytes of the log done and the bytes in all.
+    pub fn compact(&self, progress: &mut dyn FnMut(u64, u64)) -> Result<Compaction> {
+        let _alone = self.reshaping.lock();
+        let old = self.view()?;
+        let start = old.end + GAP_BYTES;
+        self.note(&old, |manifest| manifest.discarded.push(start))?;
+        let compaction = self.rewrite(&old, start, progress);
+        let tidied = self.view().and_then(|_| self.manifest.lock().remove_discarded(&*self.disk));
+        self.changed();
+        compaction.and_then(|compaction| tidied.map(|()| compaction))
+    }
+
+    fn rewrite(&self, old: &View, start: Position, progress: &mut dyn FnMut(u64, u64)) -> Result<Compaction> {
+        let file = self.disk.create(&SEGMENTS.name(start))?;
+        let log = Log::open(&*self.disk, &[Extent::open_ended(start)], Health::silent())?;
+        let mut view = View::empty(old.network, old.roots.clone(), log, Health::silent());
+        view.end = start;
+        let mut new = NewLog { store: self, view, file, start, history: History::default() };
+        let compaction = new.take_what_stays(old, progress).and_then(|()| match new.view.len() {
+            kept_facts if kept_facts >= old.len() => {
+                Ok(Compaction { kept_facts, dropped_facts: 0, freed_bytes: 0 })
+            }
+            _ => self.swap_in(&mut new, old.end),
+        });
+        // The old store is still the one in force. What cannot be removed now is at the next start.
+        if old.check().is_ok() {
+            new.view.index.runs.iter().for_each(|run| drop(self.disk.remove(&RUNS.name(run.number))));
+        }
+        compaction
+    }
+
+    /// Holds up commits while it copies those that came since the log ended at `copied`.
+    fn swap_in(&self, new: &mut NewLog, copied: Position) -> Result<Compaction> {
+        let disk = &*self.disk;
+        let mut manifest = self.manifest.lock();
+        let mut appender = self.appender.lock();
+        let old = self.view()?;
+        if old.end >= new.start {
+            return Err(std::io::Error::other("the store grew too much during the compaction").into());
+        }
+        if let Some(appender) = appender.as_mut() {
+            appender.settle()?;
+        }
+        for record in old.records_from(copied) {
+            new.take(&old, record?, true)?;
+        }
+        new.finish()?;
+        let freed_bytes = old.usage.cost.saturating_sub(new.view.usage.cost);
+        let (kept_facts, dropped_facts) = (new.view.len(), old.len().saturating_sub(new.view.len()));
+
+        let mut compacted = Manifest::clone(&manifest);
+        compacted.discarded = manifest.extents().iter().map(|extent| extent.segment).collect();
+        compacted.closed = vec![Extent { end: new.view.end, ..Extent::open_ended(new.start) }];
+        // Never the same file, even if nothing was kept.
+        compacted.segment = new.view.end + 1;
+        compacted.take_index_of(&new.view);
+        compacted.close_log(disk)?;
+        Appender::create_segment(disk, compacted.segment)?;
+        // The old head fits the new manifest too, since it ends before the segment.
+        let mut reopened = Appender::open(disk, compacted.id, compacted.segment, compacted.segment)?;
+        let retired = self.health();
+        let view = View::open(disk, &compacted, old.roots.clone(), Arc::new(retired.successor()))?;
+        if let Err(error) = compacted.write(disk) {
+            // Either manifest may be in force now. Unless the old one is again, no commit may go to its log.
+            if manifest.write(disk).is_err() {
+                retired.watch::<()>(Err(damaged("a compaction could not be undone")))?;
+            }
+            return Err(error);
+        }
+        // If this fails, the next commit tries again.
+        drop(reopened.settle());
+        let old_runs = std::mem::replace(&mut *manifest, compacted).indexing.runs;
+        (*appender, *self.notes.write(), *self.current.write()) =
+            (Some(reopened), Notes::of(&manifest), view);
+        retired.retire();
+        // What cannot be removed now is at the next start.
+        old_runs.iter().for_each(|run| drop(disk.remove(&RUNS.name(*run))));
+        Ok(Compaction { kept_facts, dropped_facts, freed_bytes })
+    }
+}
+
+/// The log that a compaction writes, and its index. Records wait in `view.staged` until they are written.
+struct NewLog<'a> {
+    store: &'a Store,
+    view: View,
+    file: Arc<dyn File>,
+    start: Position,
+    history: History,
+}
+
+impl NewLog<'_> {
+    fn take_what_stays(&mut self, old: &View, progress: &mut dyn FnMut(u64, u64)) -> Result<()> {
+        let mut first = None;
+        for (count, record) in old.records().enumerate() {
+            // Damage that another thread has found is not mended until this ends.
+            let record = old.check().and(record)?;
+            let first = *first.get_or_insert(record.at);
+            if count % RECORDS_PER_WRITE == 0 {
+                progress(record.at - first, old.end - first);
+            }
+            self.take(old, record, false)?;
+        }
+        // So that little is left to sync while commits wait.
+        self.finish()
+    }
+
+    fn take(&mut self, old: &View, record: Record, even_if_cut_off: bool) -> Result<()> {
+        let fact = &record.fact;
+        if record.pending || !old.missing(fact)?.is_empty() {
+            // If it has become valid since, it has a second record.
+            return if old.get(&fact.id())?.is_none() { self.append(old, fact, true) } else { Ok(()) };
+        }
+        let stays = even_if_cut_off
+            || fact.as_revocation().is_some()
+            || old.first_revoked(&old.chain_of(fact)?)?.is_none();
+        if stays { self.append(old, fact, false) } else { Ok(()) }
+    }
+
+    /// Adds a fact that is not there yet, after any that it names and that were left out.
+    fn append(&mut self, old: &View, fact: &Fact, pending: bool) -> Result<()> {
+        if self.view.get(&fact.id())?.is_some() {
+            return Ok(());
+        }
+        for id in self.view.missing(fact)? {
+            if let Some(named) = old.get(&id)? {
+                self.append(old, &named.fact, false)?;
+            }
+        }
+        let record = Record { fact: fact.clone(), at: self.view.end, pending, ends_commit: true };
+        self.view.staged.push(record.clone());
+        self.store.index_privately(&mut self.view, &record)?;
+        if self.view.staged.len() >= RECORDS_PER_WRITE { self.write() } else { Ok(()) }
+    }
+
+    fn write(&mut self) -> Result<()> {
+        let mut bytes = Vec::new();
+        std::mem::take(&mut self.view.staged)
+            .iter()
+            .for_each(|record| record.write(&mut self.history, &mut bytes));
+        // The room that is kept for revocations is not for this.
+        if !self.store.has_room_for(bytes.len() as u64) || !files::is_in_range(self.view.end + 1) {
+            return Err(StoreError::Full);
+        }
+        Ok(self.file.write_at(&bytes, self.view.end - self.start - bytes.len() as u64)?)
+    }
+
+    fn finish(&mut self) -> Result<()> {
+        self.write()?;
+        self.file.sync()?;
+        self.store.seal_privately(&mut self.view)
+    }
+}

@@ -1,0 +1,166 @@
+//! The file that holds a second copy of some facts, on a disk other than the store's.
+//!
+//! It is a series of batches. Each is some facts, every one with its length and a checksum, and then a
+//! [`Checkpoint`] of fixed size. So a start reads only the end of it, and damage costs only the facts that it hits.
+//! Like the manifest's header, this layout is frozen.
+
+use std::sync::Arc;
+
+use super::error::{Result, unless_damaged};
+use super::files::{self, CHECKSUM_BYTES};
+use super::log::Position;
+use super::view::View;
+use super::{Store, StoreId};
+use crate::fact::{Fact, NetworkId};
+use crate::platform::Disk;
+
+/// No more is read of a file that has grown by some accident.
+const MAX_READ_BYTES: u64 = 64 << 20;
+/// A checkpoint, the length of its batch's facts, and a checksum of both and of those facts.
+const TRAILER_BYTES: usize = 6 * size_of::<u64>() + CHECKSUM_BYTES;
+
+/// While it stays the same, a store has only gained facts, unless its files were put back to an old copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Lineage {
+    pub(super) store: StoreId,
+    pub(super) rebuilt_at: Position,
+}
+
+impl std::fmt::Display for Lineage {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{:x}-{:x}", self.store, self.rebuilt_at)
+    }
+}
+
+/// A moment at which the store held all that is in the copy.
+#[derive(Clone, Copy, Debug)]
+pub struct Checkpoint {
+    lineage: Lineage,
+    history: u64,
+    /// Where the log ended.
+    pub end: Position,
+    /// The copy has yet to take what the log holds before this position.
+    pub unread_before: Position,
+}
+
+impl Store {
+    pub fn checkpoint(&self, view: &View, unread_before: Position) -> Result<Checkpoint> {
+        let (lineage, history) =
+            (self.lineage(), u32::from_le_bytes(view.log.history_before(view.end)?).into());
+        // The lineage is that of the view only if no repair has come between.
+        view.check().map(|()| Checkpoint { lineage, history, end: view.end, unread_before })
+    }
+
+    /// Whether the store still holds all that it held then.
+    pub fn has_passed(&self, view: &View, checkpoint: &Checkpoint) -> Result<bool> {
+        let history = || {
+            Ok(u64::from(u32::from_le_bytes(view.log.history_before(checkpoint.end)?)) == checkpoint.history)
+        };
+        if checkpoint.lineage == self.lineage() && checkpoint.end <= view.end { history() } else { Ok(false) }
+    }
+}
+
+pub struct CopyFile {
+    disk: Arc<dyn Disk>,
+    name: String,
+    /// Where the last batch ends.
+    size: u64,
+}
+
+impl CopyFile {
+    /// It is named after the network, in case the folder is used for another.
+    pub fn on(disk: Arc<dyn Disk>, network: NetworkId) -> Self {
+        Self { disk, name: format!("revocations-{:016x}", network.short()), size: 0 }
+    }
+
+    pub fn size(&self) -> u64 {
+        self.size
+    }
+
+    /// `None` unless the file ends in a whole batch.
+    pub fn read_checkpoint(&mut self) -> Result<Option<Checkpoint>> {
+        let Some(file) = unless_damaged(files::open(&*self.disk, &self.name))? else { return Ok(None) };
+        self.size = file.size()?;
+        let Some(at) = self.size.checked_sub(TRAILER_BYTES as u64) else { return Ok(None) };
+        let words: Vec<u64> = files::read(&*file, at, TRAILER_BYTES)?
+            .as_chunks()
+            .0
+            .iter()
+            .map(|word| u64::from_le_bytes(*word))
+            .collect();
+        let [store, rebuilt_at, history, end, unread_before, facts_bytes] = words[..] else {
+            return Ok(None);
+        };
+        let Some(start) = at.checked_sub(facts_bytes).filter(|_| facts_bytes <= MAX_READ_BYTES) else {
+            return Ok(None);
+        };
+        let batch = files::read(&*file, start, facts_bytes as usize + TRAILER_BYTES)?;
+        let lineage = Lineage { store, rebuilt_at };
+        Ok(files::unstamp(at, &batch).map(|_| Checkpoint { lineage, history, end, unread_before }))
+    }
+
+    /// Every fact that is intact. Their signatures are not checked here.
+    pub fn salvage(&self) -> Result<Vec<Fact>> {
+        let Some(file) = unless_damaged(files::open(&*self.disk, &self.name))? else { return Ok(Vec::new()) };
+        let bytes = files::read(&*file, 0, file.size()?.min(MAX_READ_BYTES) as usize)?;
+        let (mut facts, mut rest) = (Vec::new(), &bytes[..]);
+        while !rest.is_empty() {
+            let entry = parse_entry(rest);
+            rest = &rest[entry.as_ref().map_or(1, entry_bytes)..];
+            facts.extend(entry);
+        }
+        Ok(facts)
+    }
+
+    /// Durable when it returns. It fails if the file is not as it was left.
+    pub fn append(&mut self, facts: &[Fact], checkpoint: &Checkpoint) -> Result<()> {
+        let file = files::open(&*self.disk, &self.name)?;
+        if file.size()? != self.size {
+            return Err(super::error::damaged(format!("{} has changed", self.name)));
+        }
+        let batch = batch(self.size, facts, checkpoint);
+        file.write_at(&batch, self.size)?;
+        file.sync()?;
+        self.size += batch.len() as u64;
+        Ok(())
+    }
+
+    /// A crash leaves the old file or the new.
+    pub fn replace(&mut self, facts: &[Fact], checkpoint: &Checkpoint) -> Result<()> {
+        let mut bytes = batch(0, facts, checkpoint);
+        // An empty batch after it spares every start the reading of a large one.
+        bytes.extend(batch(bytes.len() as u64, &[], checkpoint));
+        files::replace(&*self.disk, &self.name, &bytes)?;
+        self.size = bytes.len() as u64;
+        Ok(())
+    }
+}
+
+/// The length is there twice, once inverted, so that the search for the next entry is quick.
+fn entry_bytes(fact: &Fact) -> usize {
+    2 * size_of::<u16>() + fact.bytes().len() + CHECKSUM_BYTES
+}
+
+fn parse_entry(bytes: &[u8]) -> Option<Fact> {
+    let (&[a, b, c, d], rest) = bytes.split_first_chunk()?;
+    let len = Some(u16::from_le_bytes([a, b])).filter(|len| *len == !u16::from_le_bytes([c, d]))?;
+    Fact::decode(files::unstamp(0, rest.get(..usize::from(len) + CHECKSUM_BYTES)?)?).ok()
+}
+
+fn batch(offset: u64, facts: &[Fact], checkpoint: &Checkpoint) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    for fact in facts {
+        let len = fact.bytes().len() as u16;
+        bytes.extend([len, !len].into_iter().flat_map(u16::to_le_bytes));
+        let start = bytes.len();
+        bytes.extend(fact.bytes());
+        files::stamp(0, &mut bytes, start);
+    }
+    let Checkpoint { lineage: Lineage { store, rebuilt_at }, history, end, unread_before } = *checkpoint;
+    let facts_bytes = bytes.len() as u64;
+    bytes.extend(
+        [store, rebuilt_at, history, end, unread_before, facts_bytes].into_iter().flat_map(u64::to_le_bytes),
+    );
+    files::stamp(offset + facts_bytes, &mut bytes, 0);
+    bytes
+}

@@ -1,0 +1,161 @@
+//! Compaction drops what is cut off, and nothing that any verdict could ever need.
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+use meetsync::device::{Audit, Provenance, provision};
+use meetsync::fact::{Fact, Role};
+use meetsync::meeting::Outcome;
+use meetsync::platform::Folder;
+use meetsync::store::Subtree;
+use meetsync::trust::Standing;
+use meetsync::{Error, Platform, Settings};
+
+use super::fill;
+use crate::support::{CrashingDisk, Member, Phone, key, meet, roots, settings, tamper};
+
+/// A revoked admin's junk, and the few facts among it that must stay.
+struct Scene {
+    root: Member,
+    thief: Member,
+    kept: Vec<Fact>,
+    junk: Vec<Fact>,
+    /// A revocation that is signed under a cut-off enrollment, and the enrollment that it waits for.
+    pending: [Fact; 2],
+}
+
+impl Scene {
+    fn new(junk_count: usize) -> Self {
+        let [root, ..] = roots();
+        let [admin, thief] = ["admin", "thief"].map(|name| root.enroll(name, Role::Admin, "n"));
+        let [deputy, other] = ["deputy", "other"].map(|name| thief.enroll(name, Role::Admin, "n"));
+        let twice = deputy.enroll("twice", Role::Device, "n");
+        let late = other.enroll("late", Role::Device, "n");
+        let mut kept = [&admin, &thief, &deputy, &other, &twice].map(Member::enrollment).to_vec();
+        kept.extend([admin.enroll("twice", Role::Device, "n").enrollment(), admin.roster("n", 1, &[])]);
+        kept.extend([deputy.revoke(&twice), root.revoke(&thief)]);
+        let junk = [thief.subkeys(junk_count), vec![deputy.roster("n", 2, &[])]].concat();
+        Self { root, thief, kept, junk, pending: [other.revoke(&late), late.enrollment()] }
+    }
+
+    fn fill(&self, phone: Phone) -> Phone {
+        let (before, revocations) = self.kept.split_at(self.kept.len() - 2);
+        fill(phone, &[before, &self.junk, revocations].concat()).pending(&self.pending[0])
+    }
+
+    fn assert_unharmed(&self, phone: Phone, before: &Audit) {
+        let audit = phone.sound_audit();
+        assert_eq!(
+            (&audit.accepted_digest, &audit.verdicts_digest, audit.revocations, audit.pending_facts),
+            (&before.accepted_digest, &before.verdicts_digest, before.revocations, 1)
+        );
+        assert!([before.facts, self.kept.len() as u64 + 1].contains(&audit.facts));
+        assert!(phone.status().unwrap().confirmed && phone.status().unwrap().caught_up);
+        assert_eq!(phone.holding(&self.pending[1..]).restart().standing(key("late")), Standing::Revoked);
+    }
+}
+
+#[test]
+fn it_drops_the_junk_and_frees_its_allowance() {
+    let scene = Scene::new(3000);
+    let phone = Phone::caught_up(&scene.root).holding(&[&scene.kept[..], &scene.junk].concat());
+    let phone = phone.pending(&scene.pending[0]);
+    let subtree: Subtree = [scene.root.key()].into_iter().collect();
+    let cost = || phone.trust().unwrap().view().cost_of_subtree(&subtree).unwrap();
+    let bytes = || tamper::contents(&*phone.disk).values().map(Vec::len).sum::<usize>();
+    let (before, cursor, cost_before, bytes_before) =
+        (phone.sound_audit(), phone.status().unwrap().cursor, cost(), bytes());
+
+    let mut steps = Vec::new();
+    let done = phone.compact(&mut |done, total| steps.push(done * 10 / total)).unwrap();
+    assert!(steps.len() == 3 && steps.is_sorted() && steps[2] < 10);
+    assert_eq!((done.kept_facts, done.dropped_facts), (scene.kept.len() as u64, scene.junk.len() as u64));
+    assert_eq!(cost_before - cost(), done.freed_bytes);
+    assert!(cost() < cost_before / 100 && bytes() < bytes_before / 10);
+    let ids = |facts: &[Fact]| facts.iter().map(Fact::id).sorted().collect_vec();
+    assert_eq!(ids(&phone.arrivals(0, usize::MAX).unwrap().facts), ids(&scene.kept));
+    assert!(matches!(phone.arrivals(cursor, 1), Err(Error::UnknownCursor)));
+
+    let peer = Phone::caught_up(&roots()[1]);
+    assert_eq!(meet(&phone, &peer)[0].outcome, Outcome::Complete);
+    assert!(!phone.is_trusted(&key("twice")).unwrap() && peer.standing(key("twice")) == Standing::Revoked);
+
+    // With nothing to drop it changes nothing, and the device goes on answering.
+    let files = tamper::contents(&*phone.disk);
+    assert_eq!(phone.compact(&mut |_, _| {}).unwrap().dropped_facts, 0);
+    assert!(tamper::contents(&*phone.disk) == files && phone.is_trusted(&key("admin")).unwrap());
+    scene.assert_unharmed(phone, &before);
+}
+
+#[test]
+fn a_crash_at_any_point_leaves_the_old_store_or_the_new() {
+    let scene = Scene::new(12);
+    let whole = scene.fill(Phone::caught_up(&scene.root));
+    let (before, disk) = (whole.sound_audit(), CrashingDisk::holding(tamper::contents(&*whole.disk)));
+    Phone::on(Arc::new(disk.clone()), &scene.root, settings()).compact(&mut |_, _| {}).unwrap();
+    assert!(Phone::on(disk.durable(), &scene.root, settings()).sound_audit().facts < before.facts);
+    for crashed in disk.crashes() {
+        let phone = Phone::on(crashed, &scene.root, settings());
+        let files = tamper::contents(&*phone.disk);
+        let segments = files.iter().filter(|(name, bytes)| name.starts_with("facts-") && !bytes.is_empty());
+        assert_eq!(segments.count(), 1, "a start left the other log");
+        scene.assert_unharmed(phone, &before);
+    }
+}
+
+#[test]
+fn facts_are_taken_meanwhile_even_those_that_name_what_has_been_left_out() {
+    let scene = Scene::new(1500);
+    let phone = Phone::caught_up(&scene.root).holding(&scene.kept).pending(&scene.pending[0]);
+    let victim = scene.thief.enroll("victim", Role::Device, "n");
+    let phone = phone.holding(&[&[victim.enrollment()], &scene.junk[..]].concat());
+    let late = [scene.thief.revoke(&victim), scene.root.enroll("victim", Role::Device, "n").enrollment()];
+    let mut add_late = |done, _| {
+        if done > 0 {
+            phone.add(&late);
+            phone.tidy();
+        }
+    };
+    assert_eq!(phone.compact(&mut add_late).unwrap().dropped_facts, scene.junk.len() as u64);
+    let phone = phone.restart();
+    assert_eq!(
+        (phone.standing(victim.key()), phone.sound_audit().facts),
+        (Standing::Revoked, scene.kept.len() as u64 + 4)
+    );
+}
+
+#[test]
+fn it_leaves_the_files_of_a_shared_snapshot_alone() {
+    let (scene, folders) = (Scene::new(12), tempfile::tempdir().unwrap());
+    let folder = |name| Arc::new(Folder::lock(&folders.path().join(name)).unwrap());
+    let (source, snapshot, disk) = (folder("source"), folder("snapshot"), folder("device"));
+    meetsync::Device::found(Platform::on(source.clone()), scene.root.identity(), settings()).unwrap();
+    let source = scene.fill(Phone::on(source, &scene.root, settings()));
+    source.snapshot(&*snapshot).unwrap();
+    let (before, files) = (source.sound_audit(), tamper::contents(&*snapshot));
+    provision(
+        &Platform::on(disk.clone()),
+        snapshot.clone(),
+        Provenance::ThisMachine,
+        &settings(),
+        &mut |_, _| {},
+    )
+    .unwrap();
+
+    for phone in [source, Phone::on(disk, &scene.root, settings())] {
+        assert_eq!(phone.compact(&mut |_, _| {}).unwrap().dropped_facts, scene.junk.len() as u64);
+        scene.assert_unharmed(phone, &before);
+    }
+    assert!(tamper::contents(&*snapshot) == files);
+}
+
+#[test]
+fn it_does_not_take_the_room_that_is_kept_for_revocations() {
+    let (scene, folder) = (Scene::new(12), tempfile::tempdir().unwrap());
+    let disk =
+        scene.fill(Phone::on(Arc::new(Folder::lock(folder.path()).unwrap()), &scene.root, settings())).disk;
+    let phone = Phone::on(disk, &scene.root, Settings { disk_reserve_bytes: u64::MAX, ..settings() });
+    let files = tamper::contents(&*phone.disk);
+    assert!(matches!(phone.compact(&mut |_, _| {}), Err(Error::DiskFull)));
+    assert!(tamper::contents(&*phone.disk) == files);
+}

@@ -1,0 +1,262 @@
+//! No single damaged, lost or outdated file brings a stolen key back.
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+use meetsync::device::{Provenance, provision};
+use meetsync::fact::{Fact, Role};
+use meetsync::meeting::Outcome;
+use meetsync::platform::{Disk, MemoryDisk};
+use meetsync::trust::Standing;
+use meetsync::{Device, Error, Platform, Settings};
+use parking_lot::Mutex;
+
+use crate::support::tamper::{self, Image};
+use crate::support::{CrashingDisk, FailingDisk, Member, Phone, meet, roots, settings};
+
+fn empty() -> Arc<dyn Disk> {
+    Arc::new(MemoryDisk::default())
+}
+
+/// A phone that has revoked a tablet of its team.
+struct Scene {
+    owner: Member,
+    stolen: Member,
+    store_before: Image,
+    store: Image,
+    copy: Image,
+    revocation: Fact,
+}
+
+impl Scene {
+    fn new() -> Self {
+        let admin = roots()[0].enroll("admin", Role::Admin, "n");
+        let [owner, stolen] = ["owner", "stolen"].map(|name| admin.enroll(name, Role::Device, "n"));
+        let (copy, revocation) = (empty(), admin.revoke(&stolen));
+        let phone = Phone::with_copy(Phone::caught_up(&owner).disk, copy.clone(), &owner, settings());
+        let phone = phone.holding(&[stolen.chain.clone(), owner.subkeys(5)].concat());
+        let store_before = tamper::contents(&*phone.disk);
+        let phone = phone.holding(std::slice::from_ref(&revocation));
+        phone.tidy();
+        let (store, copy) = (tamper::contents(&*phone.disk), tamper::contents(&*copy));
+        Self { owner, stolen, store_before, store, copy, revocation }
+    }
+
+    fn open(&self, store: Arc<dyn Disk>, copy: Arc<dyn Disk>) -> Phone {
+        Phone::with_copy(store, copy, &self.owner, settings())
+    }
+
+    /// It claims to have caught up, and forgets being told of its revocation.
+    fn thief(&self) -> Phone {
+        Phone::caught_up(&self.stolen)
+    }
+
+    /// Whether the thief gets a yes by meeting the phone, at once or after any piece of maintenance.
+    fn thief_gets_back_in(&self, phone: &Phone) -> bool {
+        _ = phone.audit(&mut |_, _| {});
+        loop {
+            if phone.trust().is_ok() && meet(&self.thief(), phone)[1].outcome != Outcome::Refused {
+                return true;
+            }
+            assert!(!matches!(phone.is_trusted(&self.stolen.key()), Ok(true)));
+            if !phone.maintain().unwrap() {
+                assert_eq!(phone.standing(self.stolen.key()), Standing::Revoked);
+                return false;
+            }
+        }
+    }
+}
+
+/// The image with one file missing, cut short, or with one bit flipped.
+fn spoilt(image: &Image) -> impl Iterator<Item = Arc<dyn Disk>> {
+    image.iter().filter(|(_, bytes)| !bytes.is_empty()).flat_map(move |(name, bytes)| {
+        let with = move |spoil: &dyn Fn(&dyn Disk)| {
+            let disk = tamper::disk_with(image.clone());
+            spoil(&*disk);
+            disk
+        };
+        let offsets = (0..bytes.len()).rev().step_by(bytes.len().div_ceil(16));
+        let cut = move |at| with(&|disk| disk.open(name).unwrap().truncate(at as u64).unwrap());
+        let flipped = move |at| with(&|disk| tamper::flip_bit(disk, name, at));
+        offsets.flat_map(move |at| [cut(at), flipped(at)]).chain([with(&|disk| disk.remove(name).unwrap())])
+    })
+}
+
+#[test]
+fn a_thief_cannot_undo_its_revocation_after_damage_a_wipe_or_an_old_copy_of_the_store() {
+    let scene = Scene::new();
+    let hit = tamper::disk_with(scene.store.clone());
+    let (segment, offset) = tamper::locate(&*hit, &scene.revocation);
+    tamper::flip_bit(&*hit, &segment, offset + 150);
+    for store in [hit, empty(), tamper::disk_with(scene.store_before.clone())] {
+        let unguarded = Phone::on(tamper::copy_of(&*store), &scene.owner, settings());
+        assert!(scene.thief_gets_back_in(&unguarded), "the fault is too mild to test anything");
+        let phone = scene.open(store, tamper::disk_with(scene.copy.clone()));
+        assert!(!scene.thief_gets_back_in(&phone));
+        assert!(!phone.restart().status().unwrap().caught_up, "it may have lost more than it got back");
+    }
+    for store in spoilt(&scene.store) {
+        assert!(!scene.thief_gets_back_in(&scene.open(store, tamper::disk_with(scene.copy.clone()))));
+    }
+}
+
+/// The stated limit: with both put back, nothing on the device tells of the revocation.
+#[test]
+fn an_old_copy_of_the_whole_disk_trusts_the_thief_until_an_honest_meeting() {
+    let scene = Scene::new();
+    let phone = scene.open(tamper::disk_with(scene.store_before.clone()), empty());
+    assert!(scene.thief_gets_back_in(&phone));
+    meet(
+        &phone,
+        &Phone::caught_up(&roots()[0])
+            .holding(&[&scene.stolen.chain[..], std::slice::from_ref(&scene.revocation)].concat()),
+    );
+    assert!(!phone.is_trusted(&scene.stolen.key()).unwrap());
+}
+
+#[test]
+fn a_copy_that_is_lost_or_damaged_is_made_again_from_the_store() {
+    let scene = Scene::new();
+    for copy in spoilt(&scene.copy) {
+        let phone = scene.open(tamper::disk_with(scene.store.clone()), copy.clone());
+        assert!(!scene.thief_gets_back_in(&phone) && phone.status().unwrap().caught_up);
+        assert!(!scene.thief_gets_back_in(&scene.open(empty(), copy)));
+    }
+    // Without an audit, and whether it goes while the device is down or up.
+    let other = roots()[0].enroll("other", Role::Device, "n");
+    for is_running in [false, true] {
+        let copy = if is_running { tamper::disk_with(scene.copy.clone()) } else { empty() };
+        let phone = scene.open(tamper::disk_with(scene.store.clone()), copy.clone());
+        copy.list().unwrap().iter().for_each(|name| copy.remove(name).unwrap());
+        let phone = phone.holding(&[other.enrollment(), roots()[0].revoke(&other)]);
+        assert_eq!(scene.open(empty(), tamper::copy_of(&*copy)).standing(other.key()), Standing::Revoked);
+        phone.tidy();
+        assert!(!scene.thief_gets_back_in(&scene.open(empty(), copy)));
+    }
+}
+
+#[test]
+fn a_revocation_is_in_force_before_it_is_copied_and_copied_before_it_is_acknowledged() {
+    let scene = Scene::new();
+    let (copy, other) =
+        (CrashingDisk::holding(scene.copy.clone()), roots()[0].enroll("other", Role::Device, "n"));
+    let phone =
+        scene.open(tamper::disk_with(scene.store.clone()), Arc::new(copy.clone())).holding(&other.chain);
+    phone.tidy();
+    let (seen, (device, disk, key)) =
+        (Arc::new(Mutex::new(None)), (Device::clone(&phone), copy.clone(), other.key()));
+    copy.crashes();
+    let told = seen.clone();
+    phone.on_change(move || {
+        told.lock().get_or_insert((device.trust().unwrap().standing(&key).unwrap(), disk.crashes().len()));
+    });
+    let phone = phone.holding(&[roots()[0].revoke(&other)]);
+    assert_eq!(*seen.lock(), Some((Standing::Revoked, 0)));
+    assert_eq!(scene.open(empty(), copy.durable()).standing(other.key()), Standing::Revoked);
+
+    // After a crash in between, the next start finishes the job.
+    for crashed in copy.crashes() {
+        scene.open(tamper::copy_of(&*phone.disk), crashed.clone());
+        assert_eq!(scene.open(empty(), crashed).standing(other.key()), Standing::Revoked);
+    }
+}
+
+#[test]
+fn a_key_that_was_revoked_as_a_subkey_is_copied_once_it_turns_out_to_be_a_device() {
+    let (copy, [root, other, _]) = (empty(), roots());
+    let [subkey, device] =
+        [(&root, Role::Subkey), (&other, Role::Device)].map(|(by, role)| by.enroll("both", role, "n"));
+    let phone = Phone::with_copy(empty(), copy.clone(), &root, settings());
+    let wiped =
+        || Phone::with_copy(empty(), tamper::copy_of(&*copy), &root, settings()).standing(device.key());
+    let phone = phone.holding(&[subkey.enrollment(), root.revoke(&subkey)]);
+    assert_eq!(wiped(), Standing::Unknown);
+    phone.holding(&device.chain);
+    assert_eq!(wiped(), Standing::Revoked);
+}
+
+#[test]
+fn a_device_that_cannot_read_the_copy_neither_answers_nor_meets() {
+    let scene = Scene::new();
+    let copy = FailingDisk::over(tamper::disk_with(scene.copy.clone()));
+    copy.time_out(0, usize::MAX);
+    let phone = scene.open(tamper::disk_with(scene.store_before.clone()), Arc::new(copy.clone()));
+    assert!(matches!(phone.meet(meetsync::meeting::Side::Listener), Err(Error::Damaged(_))));
+    assert!(matches!(phone.is_trusted(&scene.stolen.key()), Err(Error::Damaged(_))));
+    while phone.maintain().is_ok_and(|worked| worked) {}
+    assert!(phone.trust().is_err() && !phone.needs_maintenance());
+    copy.recover();
+    assert!(!scene.thief_gets_back_in(&phone));
+}
+
+#[test]
+fn a_wiped_device_does_not_catch_up_from_the_thiefs_snapshot() {
+    let scene = Scene::new();
+    for (source, is_honest) in [(&scene.thief(), false), (&Phone::caught_up(&roots()[0]), true)] {
+        let (snapshot, copy) = (empty(), tamper::disk_with(scene.copy.clone()));
+        source.snapshot(&*snapshot).unwrap();
+        let platform = Platform { second_disk: Some(copy.clone()), ..Platform::on(empty()) };
+        provision(&platform, snapshot, Provenance::Outside, &settings(), &mut |_, _| {}).unwrap();
+        let phone = scene.open(platform.disk, copy);
+        assert_eq!(phone.status().unwrap().caught_up, is_honest);
+        assert!(!scene.thief_gets_back_in(&phone));
+    }
+}
+
+/// New devices of `sponsor`, and the facts that enroll and revoke them.
+fn revoked_devices(sponsor: &Member, count: usize) -> (Vec<Member>, Vec<Fact>) {
+    let enroll = |n| sponsor.enroll(&format!("{}/{n}", sponsor.key()), Role::Device, "n");
+    let devices = (0..count).map(enroll).collect_vec();
+    let facts = devices.iter().flat_map(|device| [device.enrollment(), sponsor.revoke(device)]).collect();
+    (devices, facts)
+}
+
+fn size(disk: &dyn Disk) -> u64 {
+    tamper::contents(disk).values().map(|bytes| bytes.len() as u64).sum()
+}
+
+#[test]
+fn junk_revocations_neither_grow_the_copy_nor_push_real_ones_out() {
+    const MAX_BYTES: u64 = 100_000;
+    let [root, ..] = roots();
+    let region = root.enroll("region", Role::Admin, "n");
+    let [admin, thief] = ["admin", "thief"].map(|name| region.enroll(name, Role::Admin, "n"));
+    let [teammate, deep] =
+        [(&thief, "teammate"), (&admin, "deep")].map(|(by, name)| by.enroll(name, Role::Admin, "n"));
+    let (copy, settings) = (empty(), Settings { max_second_copy_bytes: MAX_BYTES, ..Settings::default() });
+    let phone = Phone::with_copy(empty(), copy.clone(), &root, settings.clone());
+    let ((mut real, early), (late_devices, late)) = (revoked_devices(&admin, 20), revoked_devices(&deep, 20));
+    let mut phone = phone.holding(&[&deep.chain[..], &teammate.chain, &early].concat());
+    let own_junk = revoked_devices(&thief, 1200).1;
+    for (n, own_junk) in own_junk.chunks(60).enumerate() {
+        let puppet = thief.enroll(&format!("puppet{n}"), Role::Admin, "n");
+        phone = phone.holding(&[&puppet.chain[..], &revoked_devices(&puppet, 30).1, own_junk].concat());
+        if n == 20 {
+            phone = phone.holding(&[&late[..], &[region.revoke(&teammate)]].concat());
+        }
+        assert!(size(&*copy) < MAX_BYTES * 3 / 2, "it is over by more than one commit");
+    }
+    real.extend(late_devices.into_iter().chain([teammate]));
+    let wiped = Phone::with_copy(empty(), copy, &root, settings);
+    assert!(real.iter().all(|member| wiped.standing(member.key()) == Standing::Revoked));
+}
+
+#[test]
+fn ten_thousand_revocations_fit_and_a_start_reads_none_of_them() {
+    let [root, ..] = roots();
+    let admins = (0..50).map(|n| root.enroll(&format!("admin{n}"), Role::Admin, "n")).collect_vec();
+    let facts = admins
+        .iter()
+        .flat_map(|admin| [admin.chain.clone(), revoked_devices(admin, 200).1].concat())
+        .collect_vec();
+    let (store, copy) =
+        (Phone::with(&root, Settings::default()).holding(&facts).disk, FailingDisk::over(empty()));
+    let open = |store| Phone::with_copy(store, Arc::new(copy.clone()), &root, Settings::default());
+    open(store.clone()).tidy();
+
+    copy.recover();
+    let phone = open(store);
+    assert!(copy.bytes_read() < size(&copy) / 15, "a start read more than the last batch");
+    assert!(!phone.needs_maintenance());
+    assert_eq!(open(empty()).sound_audit().revoked_keys, 10_000);
+}
