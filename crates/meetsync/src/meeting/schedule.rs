@@ -15,6 +15,11 @@ use crate::fact::Key;
 pub trait Work: Ord {
     /// Whether it is about revoked admins and devices.
     fn is_urgent(&self) -> bool;
+
+    /// A key's work may stand in several lines, each with a share like a child's.
+    fn line(&self) -> u8 {
+        0
+    }
 }
 
 /// The way down the tree to one key's own work.
@@ -50,11 +55,13 @@ impl<T: Work> FairQueue<T> {
 
     pub fn push(&mut self, step: Step, chain: &[Key], work: T) {
         let below = chain.iter().map(|key| (u64::from_le_bytes(key.0.as_chunks().0[0]) ^ self.salt) | 1);
-        let flow: Vec<u64> = [step as u64].into_iter().chain(below).chain([0]).collect();
+        // Even, since keys are odd.
+        let own = 2 * u64::from(work.line());
+        let flow: Vec<u64> = [step as u64].into_iter().chain(below).chain([own]).collect();
         self.root.push(&flow, work);
     }
 
-    /// The next work of the least served subtree, among those whose next work `may_start`.
+    /// The first work that `may_start`, of the least served subtree that has any.
     pub fn pop(&mut self, may_start: impl Fn(&T) -> bool) -> Option<(Flow, T)> {
         let mut flow = Vec::new();
         let work = self.root.pop(&may_start, &mut flow)?;
@@ -95,8 +102,9 @@ impl<T: Work> Node<T> {
     }
 
     fn pop(&mut self, may_start: &impl Fn(&T) -> bool, flow: &mut Vec<u64>) -> Option<T> {
-        if self.work.first().is_some_and(may_start) {
-            return self.work.pop_first().inspect(|work| self.forget(work));
+        let first = self.work.extract_if(.., |work| may_start(work)).next();
+        if first.is_some() {
+            return first.inspect(|work| self.forget(work));
         }
         let busy = || self.children.iter().filter(|(_, child)| child.len > 0);
         let least = busy().map(|(_, child)| child.served).min()?;

@@ -230,6 +230,20 @@ fn a_thief_cannot_bury_its_own_revocation_or_another_teams() {
 }
 
 #[test]
+fn a_backlog_in_every_region_crosses_at_nearly_the_speed_of_the_link() {
+    both_ways(|order| {
+        let net = Network::new();
+        let (ahead, behind) = net.pair(&net.filler(1000));
+        let backlog = net.filler(20_000);
+        give(&ahead, &backlog);
+        let [dialer, listener] = order([&ahead, &behind]);
+        net.meet(dialer, listener, 3.0);
+        let crossed = count_held(&behind, &backlog);
+        assert!(crossed >= 1900, "{crossed}");
+    });
+}
+
+#[test]
 fn below_a_flooding_coordinator_the_keys_trusted_longest_are_revoked_first() {
     both_ways(|order| {
         let net = Network::new();

@@ -130,8 +130,8 @@ impl Leader {
             if unanswered.map(|open| open.task.answer_bytes()).sum::<u64>() >= window {
                 break;
             }
-            let has_room = self.bytes_ahead() < MIN_LOOKAHEAD_BYTES.max(3 * window);
-            let Some((flow, task)) = self.queue.pop(|task| has_room || task.is_small()) else { break };
+            let has_room = self.room_test(shared);
+            let Some((flow, task)) = self.queue.pop(|task| task.is_small() || has_room(task)) else { break };
             let pieces = shared.progress.outside_full(&task.span);
             let bytes = if shared.progress.covers(&task.span) {
                 0
@@ -148,6 +148,18 @@ impl Leader {
             self.queue.charge(&flow, bytes);
         }
         Ok(())
+    }
+
+    /// Whether a task fits in the lookahead. A flood comes in full slices from deep in the tree, and must not keep
+    /// other tasks from being asked about. So no deeper span counts against a task, and a lighter one starts sooner.
+    fn room_test(&self, shared: &Shared) -> impl Fn(&Task) -> bool + use<> {
+        let ahead = self.open.values().map(|open| (open.task.depth(), open.expected_bytes)).collect_vec();
+        let (lookahead, slice) = (MIN_LOOKAHEAD_BYTES.max(3 * shared.outbox.window_bytes()), slice(shared));
+        move |task| {
+            let own = task.depth();
+            let bytes: u64 = ahead.iter().filter(|(depth, _)| *depth <= own).map(|(_, bytes)| bytes).sum();
+            2 * bytes * task.size.difference.min(slice) < lookahead * slice
+        }
     }
 
     fn ask(&mut self, host: &Host, shared: &mut Shared, task: Task) -> Result<()> {
@@ -177,7 +189,7 @@ impl Leader {
             }
             .into(),
         }));
-        self.urgent_asks += usize::from(task.is_urgent());
+        self.urgent_asks += usize::from(task.is_urgent() && task.size.difference > 0);
         self.open.insert(id, Open::new(task));
         Ok(())
     }
@@ -239,10 +251,11 @@ impl Leader {
         let mut parts = Vec::new();
         for span in super::parts(&task.span, &cuts) {
             let mine = view.sum(&span, &Tally::default())?.count;
-            let difference = mine.saturating_sub(theirs);
+            // The follower's items may lie anywhere, so each part is given its proportion of them.
+            let difference = mine - mine.min(mine.saturating_mul(theirs) / task.size.mine);
             parts.push((span, Size { mine, theirs, difference, is_large: difference > slice }));
         }
-        self.push_parts(shared, task.divide(parts, |size, _| size.mine <= theirs + slice));
+        self.push_parts(shared, task.divide(parts, |size, _| size.difference <= slice));
         Ok(true)
     }
 
@@ -302,7 +315,9 @@ impl Leader {
 
     /// Whether other facts should stay off the link, where each next step of the search would wait behind them.
     fn is_searching_for_revocations(&self) -> bool {
-        let is_step = |open: &Open| open.task.is_urgent() && open.task.level <= URGENT_LEVELS;
+        let is_step = |open: &Open| {
+            open.task.is_urgent() && open.task.step == Step::Rest && open.task.level <= URGENT_LEVELS
+        };
         self.urgent_asks <= URGENT_ASKS
             && self.open.values().any(|open| open.is_unanswered() && is_step(open))
     }

@@ -2,10 +2,10 @@
 
 use std::cmp::Ordering;
 
-use crate::meeting::limits::{BYTES_PER_ITEM, SMALL_SPAN_BYTES};
+use crate::meeting::limits::{BYTES_PER_ITEM, SLICE_DIFFERENCE, SMALL_SPAN_BYTES};
 use crate::meeting::message::Step;
 use crate::meeting::schedule::Work;
-use crate::store::address::{Span, Tier, subtree_around};
+use crate::store::address::{Span, Tier, is_own, subtree_around};
 
 #[derive(Clone, Debug)]
 pub struct Task {
@@ -42,6 +42,11 @@ impl Task {
         Tier::of(&self.span.start)
     }
 
+    /// How many keys lead down to the subtree that holds it.
+    pub fn depth(&self) -> usize {
+        subtree_around(&self.span).len()
+    }
+
     pub fn must_divide(&self) -> bool {
         self.failures >= Self::FAILURES_TO_DIVIDE
     }
@@ -72,7 +77,7 @@ impl Task {
         for (span, size) in parts {
             if let Some((last, count)) = tasks.last_mut()
                 && last.tier() == Tier::of(&span.start)
-                && !(last.size.is_large || size.is_large)
+                && !(size.stands_alone() || (*count == 1 && last.size.stands_alone()))
                 // Else a subtree's part would be served from its sponsor's share.
                 && subtree_around(&last.span) == subtree_around(&span)
                 && fits(last.size.and(size), *count + 1)
@@ -87,14 +92,20 @@ impl Task {
     }
 
     /// By tier. Then what can be finished goes before what must be divided further, so that the search stays
-    /// only a little ahead of the facts. A team's rosters go by address alone, which is highest version first.
+    /// only a little ahead of the facts, and the lighter before the heavier. A team's rosters go by address alone,
+    /// which is highest version first.
     fn rank(&self) -> impl Ord + use<'_> {
-        let size = (self.step == Step::Rest).then_some((self.size.is_large, !self.is_small()));
+        let size = (self.step == Step::Rest).then_some((self.size.is_large, self.size.difference));
         (self.tier(), size, &self.span.start, &self.span.end)
     }
 }
 
 impl Size {
+    /// Most of a slice in one part may be a flood, for which the parts beside it should not wait.
+    fn stands_alone(self) -> bool {
+        self.is_large || self.difference > SLICE_DIFFERENCE.end() / 4
+    }
+
     fn and(self, other: Self) -> Self {
         Self {
             mine: self.mine + other.mine,
@@ -106,6 +117,11 @@ impl Size {
 }
 
 impl Work for Task {
+    /// A span over several children may be one child's flood, which must not go before the others' later tiers.
+    fn line(&self) -> u8 {
+        if is_own(&self.span) { 0 } else { 1 + self.tier() as u8 }
+    }
+
     fn is_urgent(&self) -> bool {
         self.tier() == Tier::RevokedMembers
     }
