@@ -28,7 +28,7 @@ def _reconcile(meeting, span, depth):
         meeting.send("Ask", SPAN_ID, write_span(span), estimator, MOST_DIFFERING, divide, b"")
         name, _, *fields = _await(meeting, "Contents", "Parts")
         if name == "Parts":
-            for part in _parts(meeting, span, *fields):
+            for part in _parts(meeting, span, *fields[:2]):
                 _reconcile(meeting, part, depth + 1)
             return
         _count, fingerprint, _vouches, theirs = fields

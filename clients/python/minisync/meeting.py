@@ -51,6 +51,7 @@ class Meeting:
         self.items, self.transfer = Items(store), Transfer(store, self.send)
         self.outcome = "cut"  # or "complete" or "refused"; this client names no subtrees, so never "partial"
         self.agreed = []
+        self.pieces = b""
         self.heard = []  # every message of the peer's
         self.early = deque()  # those that came before its chain
         self.is_admitted = False
@@ -69,6 +70,12 @@ class Meeting:
     def step(self):
         """Handles one message, or returns it if it is for the leader or the follower."""
         name, *fields = message = self.early.popleft() if self.early else self._receive()
+        if name == "Piece":
+            piece, is_last = fields
+            self.pieces += piece
+            if not is_last:
+                return None
+            name, fields, self.pieces = "Facts", [self.pieces], b""
         if name in ABOUT_THE_PEER:
             self._about_the_peer(*message)
         elif name == "Probe":

@@ -18,7 +18,7 @@ MESSAGE = one_of(
     Latest=[BYTES],
     Ask=[BYTE, SPAN, ESTIMATOR, VARINT, BOOL, BYTES],
     Contents=[BYTE, VARINT, fixed(16), BOOL, one_of(sketched=[BYTES], listed=[SHORT_IDS])],
-    Parts=[BYTE, list_of(BOUND), list_of(ESTIMATOR)],
+    Parts=[BYTE, list_of(BOUND), list_of(ESTIMATOR), BOOL],
     More=[BYTE],
     Cells=[BYTE, BYTES],
     Want=[BYTE, BYTE, SHORT_IDS],
@@ -29,6 +29,7 @@ MESSAGE = one_of(
     Finished=[],
     Facts=[BYTES],
     Ack=[VARINT, list_of(fields(VARINT, BYTE)), list_of(SUBTREE)],
+    Piece=[BYTES, BOOL],
 )
 
 PREFIX, KEY, SIGNATURE = fixed(4), fixed(32), fixed(64)

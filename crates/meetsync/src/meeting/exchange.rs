@@ -1,7 +1,7 @@
 //! A meeting between two devices that have admitted each other: it hands each message to its part.
 
 use super::codec::{List, Short};
-use super::limits::{EAGER_REVOCATIONS, MAX_FULL_SUBTREES, MAX_WAITING_MESSAGES};
+use super::limits::{EAGER_REVOCATIONS, MARKING_STEPS, MAX_FULL_SUBTREES, MAX_WAITING_MESSAGES};
 use super::message::{Message, SpanId, Step};
 use super::probe::Probes;
 use super::progress::Progress;
@@ -72,6 +72,7 @@ impl Exchange {
         for message in messages {
             match message {
                 Message::Facts(groups) => parcels.push(groups),
+                Message::Piece { bytes, is_last } => parcels.extend(shared.inbox.join(&bytes, is_last)?),
                 Message::Probe(marks) => {
                     parcels.push(Default::default());
                     // The peer trusts these keys, so they do not queue among those that are new to it.
@@ -118,6 +119,12 @@ impl Exchange {
     pub fn handle(&mut self, host: &Host, message: Message) -> Result<()> {
         self.has_peer_joined = true;
         self.pass_on_consequences(host)?;
+        // Until a key has all its marks, the sums cannot agree with a peer's.
+        for _ in 0..MARKING_STEPS {
+            if !host.view()?.has_all_marks() {
+                host.ledger.store().work_off_backlog()?;
+            }
+        }
         self.pass_on_news(host)?;
         let shared = &mut self.shared;
         match (message, &mut self.part) {

@@ -56,7 +56,7 @@ pub const MAX_STRANDED_SINGLY: usize = 16;
 // The search for the difference.
 
 /// One sketch is used for all but the members if about so many items differ at most.
-pub const WHOLE_TIER_DIFFERENCE: u64 = 640;
+pub const WHOLE_TIER_DIFFERENCE: u64 = 1280;
 /// A larger difference is cut into slices of about so many items, or more on a fast link. A cut meeting wastes
 /// the sketches of the slices that are under way.
 pub const SLICE_DIFFERENCE: RangeInclusive<u64> = 256..=640;
@@ -82,7 +82,7 @@ pub const URGENT_ASKS: usize = 24;
 pub const NEGLIGIBLE_DIFFERENCE: usize = 4;
 /// How far ahead of its siblings a subtree may be served, while it has revocations of members to send.
 pub const URGENT_CREDIT_BYTES: u64 = 8 << 10;
-/// A lone revocation takes its key's enrollment along unasked if that came no more than this much of the log earlier.
+/// A revocation takes its key's enrollment along unasked if that came after another missing fact, or this shortly before.
 pub const RECENT_LOG_BYTES: u64 = 128 << 10;
 /// How many trusted keys are asked about: for each sponsor, in one subtree, and in one meeting.
 pub const PROBES_PER_SPONSOR: usize = 256;
@@ -90,6 +90,8 @@ pub const PROBES_PER_SUBTREE: usize = 2048;
 pub const PROBES_PER_MEETING: usize = 4096;
 /// Allowances grow with the store, so full subtrees are tried again if so many facts have crossed meanwhile.
 pub const RETRY_FULL_AFTER_FACTS: u64 = 4096;
+/// The steps that a meeting takes to mark a newly revoked key's slots. Maintenance does any that are left.
+pub const MARKING_STEPS: usize = 4;
 /// A meeting is reported as partial, not as cut, if no more subtrees than this are left.
 pub const MAX_UNSETTLED_NAMED: usize = 16;
 

@@ -39,6 +39,7 @@ pub enum Message {
         id: SpanId,
         cuts: List<Bound>,
         parts: List<Estimator>,
+        vouches: bool,
     },
     /// Asks for the cells that follow those sent so far.
     More(SpanId),
@@ -71,6 +72,11 @@ pub enum Message {
         failed: List<(u32, Fault)>,
         /// Subtrees that have just been found full. The empty one stands for a full disk.
         full: List<Subtree>,
+    },
+    /// Part of a long `Facts`, so that other messages can pass it. The last part counts as that message.
+    Piece {
+        bytes: ByteBuf,
+        is_last: bool,
     },
 }
 
@@ -141,7 +147,7 @@ impl Message {
     }
 
     pub fn carries_facts(&self) -> bool {
-        matches!(self, Self::Facts(_) | Self::Latest(_))
+        matches!(self, Self::Facts(_) | Self::Piece { .. } | Self::Latest(_))
     }
 
     /// Whether it is about who may meet, not part of the exchange.

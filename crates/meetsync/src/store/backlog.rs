@@ -52,9 +52,11 @@ impl View {
         self.backlog.unmarked.is_empty()
     }
 
-    /// Follows the first revocation of a key, which lies at `at`. Says whether it is that of a root, admin or device.
+    /// Follows the first revocation of a key, which lies at `at`. Says whether it ends a root, admin or device.
     pub(super) fn note_revoked(&mut self, revocation: &Revocation, at: Position) -> Result<bool> {
         let (key, is_root) = (&revocation.key, self.roots.contains(&revocation.key));
+        let marked = |view: &Self| view.totals[Tier::RevokedMembers as usize].tally.count;
+        let before = marked(self);
         if is_root {
             self.mark(&Subtree::default(), Role::Admin, key, at)?;
         }
@@ -63,8 +65,8 @@ impl View {
         if let Some(link) = &named {
             self.mark(&link.chain, link.enrollment().role, key, link.at)?;
         }
-        let has_member_slot = self.mark_slots(*key, &[], SLOTS_PER_COMMIT, Some(revocation))?;
-        Ok(is_root || has_member_slot || named.is_some_and(|link| link.enrollment().role != Role::Subkey))
+        self.mark_slots(*key, &[], SLOTS_PER_COMMIT, Some(revocation))?;
+        Ok(marked(self) != before)
     }
 
     /// Marks the slot of a revoked key, unless it is cut off or marked already, and retires what lies below it.
@@ -91,13 +93,12 @@ impl View {
     /// Does a bounded part of the backlog.
     pub(super) fn work_off_backlog(&mut self) -> Result<()> {
         match Arc::make_mut(&mut self.backlog).unmarked.pop() {
-            Some((key, next)) => self.mark_slots(key, &next, SLOTS_PER_STEP, None).map(drop),
+            Some((key, next)) => self.mark_slots(key, &next, SLOTS_PER_STEP, None),
             None => self.retire(),
         }
     }
 
-    /// Says whether any of these slots is that of an admin or a device.
-    fn mark_slots(&mut self, key: Key, from: &[u8], most: usize, done: Option<&Revocation>) -> Result<bool> {
+    fn mark_slots(&mut self, key: Key, from: &[u8], most: usize, done: Option<&Revocation>) -> Result<()> {
         let mut scan = self.index.scan(&Entry::of(Table::Keys).key(&key))?;
         scan.skip_to(from)?;
         let mut slots = Vec::new();
@@ -121,7 +122,7 @@ impl View {
         if let Some(next) = next {
             Arc::make_mut(&mut self.backlog).unmarked.push((key, next));
         }
-        Ok(slots.iter().any(|link| link.enrollment().role != Role::Subkey))
+        Ok(())
     }
 
     /// Cancels the first items that are cut off, each by an entry of its own.

@@ -104,7 +104,7 @@ impl Store {
         merge.or((has_backlog && !jobs.working_off).then_some(Job::Backlog))
     }
 
-    pub(super) fn work_off_backlog(&self) -> Result<()> {
+    pub(crate) fn work_off_backlog(&self) -> Result<()> {
         let _no_commit = self.appender.lock();
         let mut view = self.view()?;
         view.work_off_backlog()?;

@@ -119,7 +119,7 @@ fn a_key_with_many_slots_is_revoked_at_once_and_its_holder_is_no_witness_until_a
     both_ways(|order| {
         let net = Network::new();
         let stolen = &net.teams[1][3];
-        let puppets: Vec<Member> = (0..200).map(|_| net.enroll(&net.teams[0][0], Role::Admin)).collect();
+        let puppets: Vec<Member> = (0..2500).map(|_| net.enroll(&net.teams[0][0], Role::Admin)).collect();
         let slots = puppets.iter().map(|puppet| net.enroll_again(puppet, stolen, Role::Device).enrollment());
         let history: Vec<Fact> = puppets.iter().map(Member::enrollment).chain(slots).collect();
         let (carrier, other) = net.pair(&history);

@@ -12,8 +12,18 @@ use crate::signatures::verified_during;
 /// 8 KB each, and over 100 KB once decoded.
 fn large_once_decoded() -> [Message; 2] {
     [
-        Message::Parts { id: 0, cuts: List(vec![]), parts: List(vec![Estimator::default(); 4096]) },
-        Message::Parts { id: 0, cuts: List(vec![Bound::after(&[], &[]); 4096]), parts: List(vec![]) },
+        Message::Parts {
+            id: 0,
+            cuts: List(vec![]),
+            parts: List(vec![Estimator::default(); 4096]),
+            vouches: true,
+        },
+        Message::Parts {
+            id: 0,
+            cuts: List(vec![Bound::after(&[], &[]); 4096]),
+            parts: List(vec![]),
+            vouches: true,
+        },
     ]
 }
 

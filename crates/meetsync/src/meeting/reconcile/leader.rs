@@ -18,7 +18,7 @@ use crate::meeting::limits::{
 use crate::meeting::message::{Ask, Message, SpanId, Step};
 use crate::meeting::schedule::{FairQueue, Work};
 use crate::meeting::{Failure, Host, Result};
-use crate::store::address::{self, Tier};
+use crate::store::address::{self, Span, Tier};
 use crate::store::sums::{Sketch, Sum, Tally};
 
 pub struct Leader {
@@ -64,7 +64,9 @@ impl Leader {
             Message::Cells(id, cells) => {
                 (id, self.open.get_mut(&id).ok_or(Failure::OUT_OF_TURN)?.on_cells(host, shared, &cells)?)
             }
-            Message::Parts { id, cuts, parts } => return self.on_parts(host, shared, id, &cuts.0, &parts.0),
+            Message::Parts { id, cuts, parts, vouches } => {
+                return self.on_parts(host, shared, id, &cuts.0, &parts.0, vouches);
+            }
             Message::Served(id) => {
                 self.open.get_mut(&id).map(Open::on_served);
                 return Ok(());
@@ -102,8 +104,7 @@ impl Leader {
                 self.close(host, shared, id, end)?;
             }
         }
-        let is_under_way = self.open.values().any(|open| open.task.step == Step::OwnTeams);
-        for span in self.own_teams.new_spans(host, &shared.peer, is_under_way)? {
+        for span in self.own_teams.new_spans(host, shared)? {
             self.push(Task { level: 1, ..Task::new(span, Step::OwnTeams) });
         }
         self.start_tasks(host, shared)?;
@@ -132,6 +133,7 @@ impl Leader {
             }
             let has_room = self.room_test(shared);
             let Some((flow, task)) = self.queue.pop(|task| task.is_small() || has_room(task)) else { break };
+            let Some(task) = self.widened_if_cut_off(host, task)? else { continue };
             let pieces = shared.progress.outside_full(&task.span);
             let bytes = if shared.progress.covers(&task.span) {
                 0
@@ -160,6 +162,16 @@ impl Leader {
             let bytes: u64 = ahead.iter().filter(|(depth, _)| *depth <= own).map(|(_, bytes)| bytes).sum();
             2 * bytes * task.size.difference.min(slice) < lookahead * slice
         }
+    }
+
+    /// What was known of the parts of a subtree no longer holds once it is cut off, and one question settles them
+    /// all. `None` if that has been asked already.
+    fn widened_if_cut_off(&self, host: &Host, task: Task) -> Result<Option<Task>> {
+        let around = address::subtree_around(&task.span);
+        let Some(cut) = host.view()?.first_revoked(&around)? else { return Ok(Some(task)) };
+        let span = task.tier().subtree(&around.up_to(cut + 1));
+        let is_asked = self.open.values().any(|open| open.task.span == span);
+        Ok((!is_asked).then_some(Task { span, size: Size::default(), ..task }))
     }
 
     fn ask(&mut self, host: &Host, shared: &mut Shared, task: Task) -> Result<()> {
@@ -201,6 +213,7 @@ impl Leader {
         id: SpanId,
         bounds: &[Bound],
         theirs: &[Estimator],
+        peer_vouches: bool,
     ) -> Result<()> {
         let mut task = self.asked(id)?.task.clone();
         self.open.remove(&id);
@@ -233,7 +246,13 @@ impl Leader {
             false => size.difference <= slice && count <= half,
         };
         task.level = task.level.saturating_add(1);
-        self.push_parts(shared, task.divide(parts, fits));
+        // Dividing leaves empty stretches around each subtree, and those need no digest.
+        let (empty, tasks): (Vec<Task>, _) =
+            task.divide(parts, fits).into_iter().partition(|task| task.size.mine + task.size.theirs == 0);
+        for task in empty {
+            agree(host, shared, task.span, peer_vouches)?;
+        }
+        self.push_parts(shared, tasks);
         Ok(())
     }
 
@@ -284,10 +303,12 @@ impl Leader {
         let Some(Open { task, .. }) = self.open.remove(&id) else { return Ok(()) };
         shared.outbox.cancel(id);
         let failures = match end {
-            End::Agreed { peer_vouches } => {
-                let vouches = host.vouches_for(&host.view()?);
-                shared.outgoing.push(Message::Agreed { span: WireSpan::of(&task.span), vouches });
-                shared.progress.agree(task.span, peer_vouches);
+            End::Agreed { peer_vouches } => return agree(host, shared, task.span, peer_vouches),
+            // The follower has nothing here, or it would have divided this itself.
+            End::GivenUp if !shared.progress.is_disk_full && !address::is_own(&task.span) => {
+                let cuts = super::cuts(&host.view()?, &task.span)?;
+                let parts = super::parts(&task.span, &cuts).into_iter().filter(|_| !cuts.is_empty());
+                parts.for_each(|span| self.push(Task { span, size: Size::default(), ..task.clone() }));
                 return Ok(());
             }
             End::GivenUp => return Ok(()),
@@ -337,6 +358,13 @@ impl Leader {
             crossed -= part;
         }
     }
+}
+
+fn agree(host: &Host, shared: &mut Shared, span: Span, peer_vouches: bool) -> Result<()> {
+    let vouches = host.vouches_for(&host.view()?);
+    shared.outgoing.push(Message::Agreed { span: WireSpan::of(&span), vouches });
+    shared.progress.agree(span, peer_vouches);
+    Ok(())
 }
 
 /// How many differing items make one slice on this link.

@@ -2,15 +2,17 @@
 
 use std::collections::HashSet;
 
+use crate::meeting::exchange::Shared;
 use crate::meeting::limits::MAX_OWN_TEAM_SPANS;
 use crate::meeting::{Host, Result};
-use crate::store::address::{self, Span, Spans};
-use crate::store::{Position, Subtree};
+use crate::store::Position;
+use crate::store::address::{self, Span, Spans, Tier};
 
 #[derive(Default)]
 pub struct OwnTeams {
     /// The tiers that differ too much to be sure of.
     within: Vec<Span>,
+    needed: Spans,
     asked: HashSet<Span>,
     /// Where the log ended when the spans were last worked out, unless a tier has been added since.
     as_of: Option<Position>,
@@ -22,22 +24,31 @@ impl OwnTeams {
         self.as_of = None;
     }
 
-    /// The spans that have not been asked about yet. While some are under way they are worked out again after each
-    /// commit: once a team's highest roster has come, the versions below it no longer matter.
-    pub fn new_spans(&mut self, host: &Host, peer: &Subtree, is_under_way: bool) -> Result<Vec<Span>> {
+    /// The spans that have not been asked about yet. They are worked out again after each commit: once a team's
+    /// highest roster has come, the versions below it no longer matter. The marks of subkeys follow the rest.
+    pub fn new_spans(&mut self, host: &Host, shared: &Shared) -> Result<Vec<Span>> {
         let trust = host.ledger.trust()?;
-        let is_current = self.as_of.is_some_and(|end| end == trust.view().end() || !is_under_way);
-        if is_current || self.within.is_empty() {
-            return Ok(Vec::new());
-        }
-        self.as_of = Some(trust.view().end());
-        let mut needed = Spans::new();
-        for key in [&host.link_key.owner()].into_iter().chain(peer.last()) {
-            for span in trust.basis_of_own_teams(key)? {
-                needed.extend(self.within.iter().filter_map(|tier| address::overlap(&span, tier)));
+        let is_settled = self.needed.iter().all(|span| is_of_subkeys(span) || shared.progress.covers(span));
+        if self.as_of.is_none_or(|end| end != trust.view().end() && !is_settled) && !self.within.is_empty() {
+            self.as_of = Some(trust.view().end());
+            self.needed.clear();
+            for key in [&host.link_key.owner()].into_iter().chain(shared.peer.last()) {
+                for span in trust.basis_of_own_teams(key)? {
+                    self.needed.extend(self.within.iter().filter_map(|tier| address::overlap(&span, tier)));
+                }
             }
+            return Ok(self.unasked(|span| !is_of_subkeys(span)));
         }
-        let room = MAX_OWN_TEAM_SPANS.saturating_sub(self.asked.len());
-        Ok(needed.into_iter().filter(|span| self.asked.insert(span.clone())).take(room).collect())
+        Ok(if is_settled { self.unasked(is_of_subkeys) } else { Vec::new() })
     }
+
+    fn unasked(&mut self, is_due: impl Fn(&Span) -> bool) -> Vec<Span> {
+        let room = MAX_OWN_TEAM_SPANS.saturating_sub(self.asked.len());
+        let due = self.needed.iter().filter(|span| is_due(span)).cloned();
+        due.filter(|span| self.asked.insert(span.clone())).take(room).collect()
+    }
+}
+
+fn is_of_subkeys(span: &Span) -> bool {
+    Tier::of(&span.start) == Tier::RevokedSubkeys
 }

@@ -23,7 +23,7 @@ pub struct Attempt {
 pub enum Detail {
     /// With what the peer is thought to lack, and if so, with the enrollment that it revokes.
     Guess { with_target: bool },
-    /// Counting on no earlier roster, and if so, with all the enrollments that have not been sent yet.
+    /// Counting on no earlier roster, and if so, with the enrollment that it revokes, or else that of its author.
     Plain { with_names: bool },
     /// Raw, and with all that it names.
     Whole,
@@ -111,8 +111,7 @@ impl PeerHoldings {
             (Fault::Missing, Detail::Guess { .. }) => {
                 let mut newest = None;
                 for id in view.read(failed.lead)?.fact.names() {
-                    let named = view.named_link(&id)?.filter(|link| !failed.members.contains(&link.at));
-                    newest = newest.max(named.map(|link| link.at));
+                    newest = newest.max(view.named_link(&id)?.map(|link| link.at));
                 }
                 self.behind_from = self.behind_from.into_iter().chain(newest).min();
                 Detail::Plain { with_names: true }
@@ -130,7 +129,11 @@ impl PeerHoldings {
         attempt.members.contains(&link.at)
             || match attempt.detail {
                 Detail::Whole => true,
-                Detail::Plain { with_names: true } => is_target || !self.was_sent(link.at),
+                Detail::Plain { with_names: true }
+                    if by.at == attempt.lead && revoked.unwrap_or(by.fact.via()) == link.fact.id() =>
+                {
+                    true
+                }
                 Detail::Guess { with_target: true } if is_target => !self.was_sent(link.at),
                 _ => seems_missing && !self.was_sent(link.at),
             }
