@@ -141,7 +141,7 @@ fn victim(time: &Time) -> Device {
 /// With the secrets that a device of the fixture draws for its first meeting.
 fn channel_of(member: &Member, side: Side) -> Channel {
     let entropy = fixture::entropy();
-    let [link_seed, seed] = [(); 2].map(|()| entropy.seed().expect("it never fails"));
+    let [_store_id, link_seed, seed] = [(); 3].map(|()| entropy.seed().expect("it never fails"));
     wire::channel(member, link_seed, side, seed)
 }
 
