@@ -27,6 +27,16 @@ The price is that a flipped bit in an earlier batch goes unseen until an audit, 
 | a quota for each subtree | No: a thief's junk also fills the quotas of its honest sponsors. |
 | **cut it to 12 MiB, with equal shares for the children of each key** | Chosen. Among one sponsor's keys, those known longest stay. Keys that are cut off anyway go first. The cut reads only the file, so its cost does not grow with the flood. |
 
+Measured once on real files, in a test build on a crowded machine, so the times are upper bounds:
+
+| in the store | the copy | a start, best of 5 |
+| --- | --- | --- |
+| nothing | | 0.9 ms |
+| 10,000 revoked devices in 2,500 teams, and 100,000 rosters | 5.3 MB | 1.2 ms |
+| and 100,000 junk revocations by one admin | 14.2 MB | 4.6 ms |
+
+After a wipe the start took 1.5 s, and brought back all 10,000 and the thief's own. The slowest commit of the flood took 1.5 s. Other revocations are in force during a cut, but wait that long to be acknowledged.
+
 The limit: a key competes under the oldest of its first eight live slots. Two thieves together can put eight others in front, and so move the one's revocation into the other's crowded share.
 
 **A wrong guess.** The first test used one thief for all the faults. The first refusal told it of its own revocation, and from then on it owned up, so the later faults tested nothing.
@@ -57,6 +67,7 @@ It takes one pass and no set in memory: a fact stays if it is live, a revocation
 The manifest lists the segments that are half written or half removed. They are deleted only after the log has been found whole without them, and a repair never deletes them: the list might be from an old manifest.
 
 The new log's positions begin 256 MiB beyond the old one's end, so no cursor is ever mistaken. Positions end at 512 GiB, which allows a store of 1 GB about 400 compactions before it must be provisioned afresh.
+A store of 322,000 facts took 24 s in the run above, and finding that there is nothing to drop costs nearly as much. A flood of revocations is never dropped, so its allowance is not freed.
 Agreements are tied to a generation of the store, so a compacted device needs a meeting before it answers. They would still be true, and could be carried over.
 
 ## Catching up from a bundle
