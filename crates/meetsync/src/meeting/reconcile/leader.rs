@@ -13,7 +13,7 @@ use crate::meeting::exchange::Shared;
 use crate::meeting::limits::{
     BYTES_PER_ITEM, EAGER_CELLS, MAX_OPEN_SPANS, MAX_PARTS, MAX_QUEUED_SPANS, MIN_LOOKAHEAD_BYTES,
     NEGLIGIBLE_DIFFERENCE, OWN_TEAMS_FIRST_FROM, RETRY_FULL_AFTER_FACTS, SLICE_DIFFERENCE, URGENT_ASKS,
-    URGENT_LEVELS, WHOLE_TIER_DIFFERENCE,
+    WHOLE_TIER_DIFFERENCE,
 };
 use crate::meeting::message::{Ask, Message, SpanId, Step};
 use crate::meeting::schedule::{FairQueue, Work};
@@ -132,7 +132,13 @@ impl Leader {
                 break;
             }
             let has_room = self.room_test(shared);
-            let Some((flow, task)) = self.queue.pop(|task| task.is_small() || has_room(task)) else { break };
+            // A thief above the two devices' teams can make so many spans of theirs that they take every number.
+            let is_searching = self.is_searching_for_revocations();
+            let must_wait = |task: &Task| is_searching && task.step == Step::OwnTeams;
+            let may_start = |task: &Task| !must_wait(task) && (task.is_small() || has_room(task));
+            let goes_first = |task: &Task| self.urgent_asks <= URGENT_ASKS && task.is_search_step();
+            let first = self.queue.pop(|task| goes_first(task) && may_start(task));
+            let Some((flow, task)) = first.or_else(|| self.queue.pop(may_start)) else { break };
             let Some(task) = self.widened_if_cut_off(host, task)? else { continue };
             let pieces = shared.progress.outside_full(&task.span);
             let bytes = if shared.progress.covers(&task.span) {
@@ -336,11 +342,8 @@ impl Leader {
 
     /// Whether other facts should stay off the link, where each next step of the search would wait behind them.
     fn is_searching_for_revocations(&self) -> bool {
-        let is_step = |open: &Open| {
-            open.task.is_urgent() && open.task.step == Step::Rest && open.task.level <= URGENT_LEVELS
-        };
         self.urgent_asks <= URGENT_ASKS
-            && self.open.values().any(|open| open.is_unanswered() && is_step(open))
+            && self.open.values().any(|open| open.is_unanswered() && open.task.is_search_step())
     }
 
     fn bytes_ahead(&self) -> u64 {

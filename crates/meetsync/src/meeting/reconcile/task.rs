@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use crate::meeting::limits::{BYTES_PER_ITEM, SLICE_DIFFERENCE, SMALL_SPAN_BYTES};
+use crate::meeting::limits::{BYTES_PER_ITEM, SLICE_DIFFERENCE, SMALL_SPAN_BYTES, URGENT_LEVELS};
 use crate::meeting::message::Step;
 use crate::meeting::schedule::Work;
 use crate::store::address::{Span, Tier, is_own, subtree_around};
@@ -45,6 +45,11 @@ impl Task {
     /// How many keys lead down to the subtree that holds it.
     pub fn depth(&self) -> usize {
         subtree_around(&self.span).len()
+    }
+
+    /// Whether it is one of the first steps down towards a revocation.
+    pub fn is_search_step(&self) -> bool {
+        self.is_urgent() && self.step == Step::Rest && self.level <= URGENT_LEVELS
     }
 
     pub fn must_divide(&self) -> bool {
