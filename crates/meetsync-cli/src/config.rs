@@ -31,6 +31,9 @@ pub struct Config {
     pub verify_threads: usize,
 }
 
+/// About what an ordinary meeting holds.
+const BYTES_PER_MEETING: usize = 256 << 10;
+
 impl Default for Config {
     fn default() -> Self {
         let settings = Settings::default();
@@ -64,6 +67,9 @@ impl Config {
         Settings {
             stale_after: self.stale_after,
             meeting_patience: self.meeting_patience,
+            meeting_memory_bytes: defaults
+                .meeting_memory_bytes
+                .max(self.max_meetings.get().saturating_mul(BYTES_PER_MEETING)),
             allowances: Allowances {
                 device_bytes: self.device_allowance_bytes,
                 team_bytes: self.team_allowance_bytes,
@@ -113,6 +119,7 @@ stale_after = "{stale_after}"
 meeting_patience = "{meeting_patience}"
 
 # The most meetings at once that peers may open, and the most that this device dials.
+# Together they may hold 16 MiB of memory, or 256 KiB for each of this number if that is more.
 max_meetings = {max_meetings}
 
 # How many bytes of facts peers may add below one device, one admin of a team (such as north/team-17)

@@ -7,13 +7,15 @@ use std::time::Duration;
 use itertools::Itertools;
 
 use crate::meeting::Agreement;
-use crate::store::address::{self, Tier};
+use crate::store::address::{self, Span, Tier};
 use crate::store::{Generation, Subtree};
 
 /// A device that meets four peers an hour keeps most of a day's.
 const MAX_KEPT: usize = 64;
 /// Of a more ragged agreement, only the first and most important spans are kept.
 const MAX_SPANS: usize = 128;
+/// Their addresses. A thief's can be four times as long as honest ones, and would stay in memory for a day.
+const MAX_SPAN_BYTES: usize = 32 << 10;
 
 /// Clones are cheap, and never change.
 #[derive(Clone, Default)]
@@ -27,7 +29,12 @@ pub(super) struct Agreements {
 impl Agreements {
     /// Adds what a meeting has agreed on so far, in place of what it had before.
     pub fn record(&mut self, mut agreement: Agreement) {
-        agreement.spans = agreement.spans.into_iter().take(MAX_SPANS).collect();
+        let mut bytes = 0;
+        let fits = |span: &Span| {
+            bytes += span.start.len() + span.end.len();
+            bytes <= MAX_SPAN_BYTES
+        };
+        agreement.spans = agreement.spans.into_iter().take(MAX_SPANS).take_while(fits).collect();
         self.last = self.last.max(Some((agreement.generation, agreement.as_of)));
         let is_superseded = |old: &Agreement| {
             let is_covered = || old.spans.iter().all(|span| agreement.spans.gaps(span).next().is_none());

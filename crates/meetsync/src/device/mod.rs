@@ -6,6 +6,7 @@
 mod agreements;
 mod answers;
 mod audit;
+mod budget;
 mod credentials;
 mod error;
 pub mod events;
@@ -37,6 +38,7 @@ use crate::trust::{Conflict, ConflictCursor, Trust};
 use agreements::Agreements;
 pub use answers::Answer;
 pub use audit::Audit;
+use budget::Budget;
 pub use credentials::Credentials;
 pub use error::Error;
 pub use explain::{Authority, Chain, ChainLink, Explanation, RevocationDetails, TeamExplanation};
@@ -78,6 +80,7 @@ struct Inner {
     knocker: Option<Knocker>,
     link_key: LinkKey,
     agreements: Mutex<Agreements>,
+    budget: Arc<Budget>,
 }
 
 /// The facts that became durable and in force since a cursor, in the order in which they did.
@@ -113,6 +116,7 @@ impl Device {
             None => (OnceLock::new(), Some(Knocker::new(&*identity.signer, network, seed()?)?)),
         };
         let device = Self(Arc::new(Inner {
+            budget: Arc::new(Budget::new(&settings, platform.clock.clone())),
             identity,
             platform,
             settings,

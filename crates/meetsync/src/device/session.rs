@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use super::budget::Seat;
 use super::knock::Prelude;
 use super::{Device, Error};
 use crate::fact::MembersSecret;
-use crate::meeting::{Findings, Host, Meeting, Outcome, Report, Side};
+use crate::meeting::{Findings, Host, Meeting, Outcome, Report, Share, Side};
 
 const TURNED_AWAY: &str = "the peer does not trust this device's key, or is in another network; once this \
                            device is enrolled, let it meet its sponsor";
@@ -15,11 +16,13 @@ const TURNED_AWAY: &str = "the peer does not trust this device's key, or is in a
 /// Until [`is_over`](Self::is_over): send whatever [`transmit`](Self::transmit) gives until it gives nothing,
 /// asking for more only once the link has taken it, and hand over whatever arrives. Wait no longer than [`patience`](Self::patience).
 /// When it is over, or the link goes, call [`finish`](Self::finish). What crossed is kept either way.
+///
+/// A device's sessions take turns to work, so a call may wait for those on other threads.
 pub struct Session {
     device: Device,
     side: Side,
     prelude: Prelude,
-    meeting: Meeting,
+    seat: Seat,
 }
 
 impl Device {
@@ -28,7 +31,7 @@ impl Device {
         Ok(Session {
             prelude: Prelude::new(self, side),
             side,
-            meeting: self.new_meeting(side)?,
+            seat: self.0.budget.seat(self.new_meeting(side)?),
             device: self.clone(),
         })
     }
@@ -41,12 +44,14 @@ impl Device {
             // It stands in until the knock is answered, for the patience and the report.
             None => MembersSecret::from_bytes(self.seed()?),
         };
-        Ok(Meeting::new(&self.host(), &secret, side, self.seed()?)?)
+        let now = self.0.platform.clock.uptime();
+        Ok(Meeting::new(&self.0.ledger, &self.0.link_key, &secret, side, self.seed()?, now)?)
     }
 
-    fn host(&self) -> Host<'_> {
+    fn host<'a>(&'a self, share: &'a dyn Share) -> Host<'a> {
         let inner = &*self.0;
         Host {
+            share,
             ledger: &inner.ledger,
             link_key: &inner.link_key,
             idle_timeout: inner.settings.meeting_patience,
@@ -62,8 +67,7 @@ impl Session {
         if !self.prelude.is_over() {
             return self.receive_prelude(bytes);
         }
-        self.meeting.receive(&self.device.host(), bytes);
-        self.act_on_findings();
+        self.work(bytes.len(), |meeting, host| meeting.receive(host, bytes));
     }
 
     /// The next bytes for the peer, or `None` until more has been received.
@@ -72,30 +76,28 @@ impl Session {
         if prelude.is_some() || self.prelude.lacks_secret() {
             return prelude;
         }
-        let bytes = self.meeting.transmit(&self.device.host());
-        self.act_on_findings();
-        bytes
+        self.work(0, Meeting::transmit).flatten()
     }
 
     /// How long to wait for the link before giving up. Once it is zero, the meeting is over.
     pub fn patience(&self) -> Duration {
-        self.meeting.patience(&self.device.host())
+        self.seat.meeting.lock().patience(&self.host())
     }
 
     /// Whether there is nothing left to send or to wait for.
     pub fn is_over(&self) -> bool {
-        let is_over = self.meeting.is_over() || self.prelude.is_turned_away();
+        let is_over = self.seat.meeting.lock().is_over() || self.prelude.is_turned_away();
         (is_over && !self.prelude.has_unsent()) || self.patience().is_zero()
     }
 
     /// Whether the peer has proved a key that earns it a full meeting.
     pub fn is_admitted(&self) -> bool {
-        self.meeting.is_admitted()
+        self.seat.meeting.lock().is_admitted()
     }
 
     /// How it stands so far.
     pub fn report(&self) -> Report {
-        let mut report = self.meeting.report(&self.device.host());
+        let mut report = self.seat.meeting.lock().report(&self.host());
         report.bytes_received += self.prelude.bytes_received;
         report.bytes_sent += self.prelude.bytes_sent;
         if self.prelude.is_turned_away() {
@@ -105,9 +107,8 @@ impl Session {
         report
     }
 
-    pub fn finish(mut self) -> Report {
-        self.meeting.wind_up(&self.device.host());
-        self.act_on_findings();
+    pub fn finish(self) -> Report {
+        self.work(0, Meeting::wind_up);
         // A watcher may be waiting for the meeting to end.
         self.device.store().notify();
         self.report()
@@ -115,18 +116,30 @@ impl Session {
 
     fn receive_prelude(&mut self, bytes: &[u8]) {
         let lacked_secret = self.prelude.lacks_secret();
-        let Some(rest) = self.prelude.receive(&self.device, bytes) else { return };
+        let rest = self.seat.work(bytes.len(), |_| self.prelude.receive(&self.device, bytes));
+        let Some(rest) = rest.flatten() else { return };
         if lacked_secret {
             match self.device.new_meeting(self.side) {
-                Ok(meeting) => self.meeting = meeting,
+                Ok(meeting) => *self.seat.meeting.lock() = meeting,
                 Err(error) => tracing::warn!(%error, "could not begin the meeting after the knock"),
             }
         }
         self.receive(&rest);
     }
 
-    fn act_on_findings(&mut self) {
-        let Findings { full, agreement } = self.meeting.take_findings();
+    fn host(&self) -> Host<'_> {
+        self.device.host(&self.seat)
+    }
+
+    fn work<T>(&self, input_bytes: usize, step: impl FnOnce(&mut Meeting, &Host) -> T) -> Option<T> {
+        self.seat.work(input_bytes, |meeting| {
+            let result = step(meeting, &self.host());
+            self.act_on(meeting.take_findings());
+            result
+        })
+    }
+
+    fn act_on(&self, Findings { full, agreement }: Findings) {
         full.iter().for_each(|subtree| self.device.0.agreements.lock().withdraw(subtree));
         if let Some(agreement) = agreement
             && let Err(error) = self.device.record(agreement)

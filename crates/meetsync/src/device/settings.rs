@@ -13,6 +13,8 @@ pub struct Settings {
     pub stale_after: Duration,
     /// A meeting in which nothing has moved for this long is given up.
     pub meeting_patience: Duration,
+    /// What all meetings together may hold in memory. Beyond it, one of the subtree that holds the most is cut.
+    pub meeting_memory_bytes: usize,
     /// How much each subtree may add to the store through meetings.
     pub allowances: Allowances,
     /// The most facts of one root, admin or device that may wait for others that they name. Unknown keys share
@@ -23,7 +25,7 @@ pub struct Settings {
     /// The size of the second copy of the revocations. The default holds about 25,000 admins and devices, and
     /// beyond that the room is shared fairly down the tree.
     pub max_second_copy_bytes: u64,
-    /// How many threads may check one large batch of signatures.
+    /// How many threads may check one large batch of signatures, and how many meetings may work at once.
     pub verify_threads: usize,
     /// How many facts are indexed in memory before that index is written out. Each start reads them again.
     pub seal_after_facts: usize,
@@ -34,6 +36,7 @@ impl Default for Settings {
         Self {
             stale_after: Duration::from_secs(24 * 60 * 60),
             meeting_patience: Duration::from_secs(30),
+            meeting_memory_bytes: 16 << 20,
             allowances: Allowances::default(),
             max_pending_facts: 10_000,
             disk_reserve_bytes: 16 << 20,

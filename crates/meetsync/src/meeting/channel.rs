@@ -17,7 +17,9 @@ use snow::types::{Cipher, Dh, Hash, Random};
 use snow::{Builder, HandshakeState, TransportState};
 use zeroize::Zeroizing;
 
-use super::limits::{FIRST_FLIGHT_BYTES, FIRST_OPTIONAL_MESSAGE, MAX_LIST, MAX_MESSAGE_BYTES, VERSIONS};
+use super::limits::{
+    FIRST_FLIGHT_BYTES, FIRST_OPTIONAL_MESSAGE, MAX_LIST, MAX_MESSAGE_BYTES, MAX_WAITING_BYTES, VERSIONS,
+};
 use super::message::Message;
 use super::{Failure, Result, Side};
 use crate::fact::signature::Claim;
@@ -166,11 +168,21 @@ impl Channel {
         self.is_confirmed
     }
 
+    pub fn room(&self) -> usize {
+        [&self.ciphertext, &self.plaintext, &self.held_back].iter().map(|bytes| bytes.capacity()).sum()
+    }
+
+    /// Frees its buffers. Nothing can be read or written afterwards.
+    pub fn close(&mut self) {
+        self.state = State::Broken;
+        (self.ciphertext, self.plaintext, self.held_back) = Default::default();
+    }
+
     /// Adds the messages that `bytes` complete.
     pub fn read(&mut self, bytes: &[u8], messages: &mut Vec<Message>) -> Result<()> {
         let mut ciphertext = std::mem::take(&mut self.ciphertext);
         ciphertext.extend(bytes);
-        let mut rest = ciphertext.as_slice();
+        let (mut rest, mut swelling) = (ciphertext.as_slice(), 0);
         while let Some((len, after)) =
             rest.split_first_chunk().map(|(len, after)| (u16::from_be_bytes(*len), after))
         {
@@ -179,7 +191,12 @@ impl Channel {
             }
             let Some((frame, after)) = after.split_at_checked(len.into()) else { break };
             self.read_frame(frame)?;
+            let before = messages.len();
             self.parse_messages(messages)?;
+            swelling += messages[before..].iter().map(Message::swelling).sum::<usize>();
+            if swelling > 2 * MAX_WAITING_BYTES {
+                return Err(Failure::TOO_FAST);
+            }
             rest = after;
         }
         self.ciphertext = rest.to_vec();
@@ -282,6 +299,9 @@ impl Channel {
             return Err(Failure::Protocol("a message is too long"));
         }
         self.plaintext.drain(..self.plaintext.len() - rest.len());
+        if self.plaintext.is_empty() {
+            self.plaintext = Vec::new();
+        }
         Ok(())
     }
 }

@@ -1,7 +1,10 @@
 //! A meeting between two devices that have admitted each other: it hands each message to its part.
 
 use super::codec::{List, Short};
-use super::limits::{EAGER_REVOCATIONS, MARKING_STEPS, MAX_FULL_SUBTREES, MAX_WAITING_MESSAGES};
+use super::limits::{
+    BYTES_PER_QUEUED_FACT, EAGER_REVOCATIONS, LOOKUPS_PER_TURN, MARKING_STEPS, MAX_FULL_SUBTREES, MAX_LIST,
+    MAX_WAITING_MESSAGES,
+};
 use super::message::{Message, SpanId, Step};
 use super::probe::Probes;
 use super::progress::Progress;
@@ -68,15 +71,17 @@ impl Exchange {
     /// Takes all the facts among `messages` in one commit, and their acknowledgements. Returns the others.
     pub fn take_transfers(&mut self, host: &Host, messages: Vec<Message>) -> Result<Vec<Message>> {
         let shared = &mut self.shared;
-        let (mut parcels, mut others) = (Vec::new(), Vec::new());
+        let (mut parcels, mut probed, mut others) = (Vec::new(), Vec::new(), Vec::new());
         for message in messages {
             match message {
                 Message::Facts(groups) => parcels.push(groups),
                 Message::Piece { bytes, is_last } => parcels.extend(shared.inbox.join(&bytes, is_last)?),
                 Message::Probe(marks) => {
                     parcels.push(Default::default());
-                    // The peer trusts these keys, so they do not queue among those that are new to it.
-                    shared.send_named(host, None, Step::OwnTeams, &marks.0)?;
+                    probed.extend(marks.0);
+                    if probed.len() > MAX_LIST {
+                        return Err(Failure::TOO_FAST);
+                    }
                 }
                 Message::Ack { messages, failed, full } => {
                     if full.0.len() > MAX_FULL_SUBTREES
@@ -100,6 +105,8 @@ impl Exchange {
             return Ok(others);
         }
         let receipt = shared.inbox.take(host, &parcels)?;
+        // The peer trusts these keys, so they do not queue among those that are new to it.
+        shared.send_named(host, None, Step::OwnTeams, &probed)?;
         for full in &receipt.full {
             shared.progress.note_full(full);
             shared.probes.start(full);
@@ -149,6 +156,17 @@ impl Exchange {
             may_go_on = is_idle && shared.send_facts(host)? && shared.outgoing.is_empty();
         }
         Ok(std::mem::take(&mut shared.outgoing))
+    }
+
+    /// About how much memory it holds.
+    pub fn room(&self) -> usize {
+        let Shared { inbox, outbox, probes, progress, outgoing, .. } = &self.shared;
+        let part = match &self.part {
+            Part::Leader(leader) => leader.room(),
+            Part::Follower(follower) => follower.room(),
+        };
+        let unsent: usize = outgoing.iter().map(Message::room).sum();
+        part + inbox.room() + outbox.room() + probes.room() + progress.room() + unsent
     }
 
     /// Whether the leader may hang up. The follower waits for that.
@@ -219,9 +237,13 @@ impl Shared {
         step: Step,
         shorts: &[Short],
     ) -> Result<()> {
+        host.reserve(shorts.len() * BYTES_PER_QUEUED_FACT)?;
         let (view, mut items) = (host.view()?, Vec::new());
-        for short in shorts {
+        for (done, short) in (1..).zip(shorts) {
             items.extend(view.items_named(short)?);
+            if done % LOOKUPS_PER_TURN == 0 {
+                host.give_way()?;
+            }
         }
         self.outbox.push(id, step, items);
         Ok(())

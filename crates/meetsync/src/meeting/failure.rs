@@ -14,6 +14,8 @@ pub enum Failure {
 }
 
 impl Failure {
+    pub const NO_MEMORY: Self = Self::GaveUp("this device's meetings took too much memory; meet it again");
+    pub const TOO_FAST: Self = Self::Protocol("it asks faster than it listens");
     pub const OUT_OF_TURN: Self = Self::Protocol("a message came out of turn");
 }
 

@@ -1,19 +1,42 @@
 use std::time::Duration;
 
 use super::channel::LinkKey;
+use super::{Failure, Result};
 use crate::ingest::Ledger;
-use crate::store::{self, View};
+use crate::store::{self, Subtree, View};
 
 /// What the device lends to a meeting for the length of one call.
 pub struct Host<'a> {
     pub ledger: &'a Ledger,
     pub link_key: &'a LinkKey,
+    pub share: &'a dyn Share,
     /// How long a meeting may go without moving a fact.
     pub idle_timeout: Duration,
     pub now: Duration,
 }
 
+/// One meeting's share of the memory and the processor. A false answer means that it has been cut.
+pub trait Share {
+    /// Says how much memory the meeting holds, and for whom.
+    fn hold(&self, subtree: Subtree, bytes: usize) -> bool;
+    /// Adds to that, ahead of work that will take so much.
+    fn reserve(&self, bytes: usize) -> bool;
+    /// Lets the meetings that have had less time go first.
+    fn give_way(&self) -> bool;
+    /// Whether another meeting would have to wait now.
+    fn is_crowded(&self) -> bool;
+}
+
 impl Host<'_> {
+    pub(super) fn reserve(&self, bytes: usize) -> Result<()> {
+        if self.share.reserve(bytes) { Ok(()) } else { Err(Failure::NO_MEMORY) }
+    }
+
+    /// To be called between two pieces of work.
+    pub(super) fn give_way(&self) -> Result<()> {
+        if self.share.give_way() { Ok(()) } else { Err(Failure::NO_MEMORY) }
+    }
+
     pub(super) fn view(&self) -> store::Result<View> {
         self.ledger.store().view()
     }

@@ -32,8 +32,10 @@ pub const MAX_STRANGERS_BYTES: usize = 256 << 10;
 pub const EAGER_REVOCATIONS: RangeInclusive<usize> = 8..=64;
 pub const EAGER_BYTES_EACH: usize = 72;
 
-// Memory, for each meeting.
+// Memory, for each meeting. The device bounds the sum.
 
+/// What a meeting takes besides all that it counts: its keys and tables, and the app's thread.
+pub const MEETING_BYTES: usize = 48 << 10;
 /// Messages that wait to be handled, and the same for those that wait to be sent.
 pub const MAX_WAITING_MESSAGES: usize = 256;
 pub const MAX_WAITING_BYTES: usize = 512 << 10;
@@ -41,10 +43,18 @@ pub const MAX_WAITING_BYTES: usize = 512 << 10;
 pub const MAX_QUEUED_SPANS: usize = 1024;
 /// Facts that wait for their turn. What is asked for beyond it is not served, and is asked for again.
 pub const MAX_QUEUED_FACTS: usize = 8192;
+/// About what one takes if it has an author of its own.
+pub const BYTES_PER_QUEUED_FACT: usize = 1 << 10;
+/// Facts that are looked up in one turn.
+pub const LOOKUPS_PER_TURN: usize = 256;
 /// A set of recently sent facts forgets its older half at this size. Forgetting only costs a repeat.
 pub const MAX_REMEMBERED: usize = 7168;
 /// Unpacked facts in one commit. A packed roster can be hundreds of times smaller than the fact.
 pub const MAX_COMMIT_BYTES: usize = 1 << 20;
+/// The same while other meetings wait: about 20 ms of work, even if every signature is bad.
+pub const CROWDED_COMMIT_BYTES: usize = 32 << 10;
+/// Facts that cannot be rebuilt take time too, so a commit counts as at least so many times its packed size.
+pub const PACKED_WEIGHT: usize = 4;
 /// Separate stretches of agreement. An honest leader leaves no more gaps than it has spans queued.
 pub const MAX_AGREED_SPANS: usize = 2 * MAX_QUEUED_SPANS;
 /// Full subtrees that are noted. Facts of any others are still declined, one message at a time.

@@ -135,15 +135,20 @@ impl Message {
         postcard::serialize_with_flavor(self, postcard::ser_flavors::Size::default()).unwrap_or(0)
     }
 
-    /// About how much memory it takes. An empty part is two bytes on the link, and far more here.
+    /// About how much memory it takes.
     pub fn room(&self) -> usize {
+        self.size() + self.swelling()
+    }
+
+    /// What it takes beyond its encoded size. An empty part is two bytes on the link, and far more here.
+    pub fn swelling(&self) -> usize {
         const BYTES_PER_PIECE: usize = 64;
         let pieces = match self {
             Self::Parts { cuts, parts, .. } => cuts.0.len() + parts.0.len(),
             Self::Ack { failed, full, .. } => failed.0.len() / 8 + full.0.len(),
             _ => 0,
         };
-        self.size() + pieces * BYTES_PER_PIECE
+        size_of::<Self>() + pieces * BYTES_PER_PIECE
     }
 
     pub fn carries_facts(&self) -> bool {

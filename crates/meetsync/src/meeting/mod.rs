@@ -33,15 +33,20 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::fact::MembersSecret;
+use crate::ingest::Ledger;
 use crate::store::{self, Generation, Position, Subtree};
 use channel::Channel;
 pub use channel::LinkKey;
 use failure::{Failure, Result};
-pub use host::Host;
-use limits::{ANSWERS_AT_ONCE_BYTES, MAX_STRANGERS_BYTES, MAX_WAITING_BYTES, MAX_WAITING_MESSAGES};
+pub use host::{Host, Share};
+use limits::{
+    ANSWERS_AT_ONCE_BYTES, MAX_STRANGERS_BYTES, MAX_WAITING_BYTES, MAX_WAITING_MESSAGES, MEETING_BYTES,
+};
 use message::Message;
+pub(crate) use message::Step;
 use pace::Pace;
 pub use report::{Agreement, Outcome, Report, Side};
+pub(crate) use schedule::{FairQueue, Flow, Work};
 use stages::Stage;
 pub(crate) use transfer::group;
 
@@ -89,10 +94,17 @@ pub struct Findings {
 }
 
 impl Meeting {
-    pub fn new(host: &Host, secret: &MembersSecret, side: Side, seed: [u8; 32]) -> store::Result<Self> {
+    pub fn new(
+        ledger: &Ledger,
+        link_key: &LinkKey,
+        secret: &MembersSecret,
+        side: Side,
+        seed: [u8; 32],
+        now: Duration,
+    ) -> store::Result<Self> {
         Ok(Self {
-            generation: host.ledger.store().view()?.generation(),
-            channel: Channel::new(host.link_key, host.ledger.network(), secret, side, seed),
+            generation: ledger.store().view()?.generation(),
+            channel: Channel::new(link_key, ledger.network(), secret, side, seed),
             side,
             stage: Stage::Handshake,
             waiting: VecDeque::new(),
@@ -101,7 +113,7 @@ impl Meeting {
             taken_on_parting: 0,
             strangers_bytes: Some(MAX_STRANGERS_BYTES),
             has_shown_chain: false,
-            pace: Pace::new(host.now),
+            pace: Pace::new(now),
             report: Report::default(),
             peer_checked_at: None,
             seen: (0, false),
@@ -135,7 +147,9 @@ impl Meeting {
     /// Handles what has been received, once there is no link to answer on.
     pub fn wind_up(&mut self, host: &Host) {
         self.guarded(host, |meeting| {
-            while meeting.handle_next(host)? {}
+            while meeting.handle_next(host)? {
+                meeting.give_way(host, 0)?;
+            }
             Ok(())
         });
     }
@@ -166,6 +180,39 @@ impl Meeting {
         std::mem::take(&mut self.findings)
     }
 
+    /// Whose share of the device it uses. A recording of a member uses that of strangers.
+    pub fn subtree(&self) -> Subtree {
+        match &self.stage {
+            Stage::Exchanging(exchange) if self.is_admitted() => exchange.shared.peer.clone(),
+            _ => Subtree::default(),
+        }
+    }
+
+    /// About how much memory it holds.
+    pub fn room(&self) -> usize {
+        let exchange = if let Stage::Exchanging(exchange) = &self.stage { exchange.room() } else { 0 };
+        let messages: usize = self.waiting.iter().chain(&self.outgoing).map(Message::room).sum();
+        MEETING_BYTES + self.channel.room() + messages + exchange
+    }
+
+    /// Ends the meeting, and frees what it holds.
+    pub fn give_up_memory(&mut self) {
+        if !self.is_over() {
+            self.fail(&Failure::NO_MEMORY);
+        }
+        self.waiting = VecDeque::new();
+        self.channel.close();
+    }
+
+    /// Accounts for its memory and for `in_hand` bytes more, and lets other meetings have their turn.
+    fn give_way(&self, host: &Host, in_hand: usize) -> Result<()> {
+        if host.share.hold(self.subtree(), self.room() + in_hand) {
+            host.give_way()
+        } else {
+            Err(Failure::NO_MEMORY)
+        }
+    }
+
     /// Runs one step, unless the meeting has ended, and ends it if that fails.
     fn guarded(&mut self, host: &Host, step: impl FnOnce(&mut Self) -> Result<()>) {
         if matches!(self.stage, Stage::Over) {
@@ -187,6 +234,10 @@ impl Meeting {
         if let (Stage::Handshake, Some(peer)) = (&self.stage, self.channel.peer()) {
             self.begin(host, peer)?;
         }
+        if !messages.is_empty() {
+            self.give_way(host, bytes.len() + messages.iter().map(Message::room).sum::<usize>())?;
+            self.watch_peer(host)?;
+        }
         if let Stage::Exchanging(exchange) = &mut self.stage {
             messages = exchange.take_transfers(host, messages)?;
         }
@@ -200,7 +251,7 @@ impl Meeting {
         };
         let room = self.waiting.iter().chain(unsent).map(Message::room).sum::<usize>();
         if self.waiting.len().max(unsent.len()) > MAX_WAITING_MESSAGES || room > 2 * MAX_WAITING_BYTES {
-            return Err(Failure::Protocol("it asks faster than it listens"));
+            return Err(Failure::TOO_FAST);
         }
         read
     }
@@ -221,6 +272,7 @@ impl Meeting {
             if is_idle || self.outgoing.iter().any(Message::carries_facts) {
                 return Ok(());
             }
+            self.give_way(host, 0)?;
         }
     }
 

@@ -36,6 +36,11 @@ impl Probes {
         is_new
     }
 
+    pub fn room(&self) -> usize {
+        let subtrees = self.walks.iter().flat_map(|walk| &walk.sponsors).chain(&self.started);
+        subtrees.map(|subtree| 2 * size_of::<Subtree>() + size_of_val(&subtree[..])).sum()
+    }
+
     pub fn is_done(&self) -> bool {
         self.walks.is_empty() || self.keys_seen >= PROBES_PER_MEETING
     }

@@ -91,6 +91,11 @@ impl Progress {
         self.full_spans.clear();
     }
 
+    pub fn room(&self) -> usize {
+        let spans = [&self.agreed, &self.vouched, &self.full_spans].into_iter().flat_map(Spans::iter);
+        spans.map(|span| 2 * size_of::<Span>() + span.start.len() + span.end.len()).sum()
+    }
+
     pub fn vouched(&self) -> &Spans {
         &self.vouched
     }

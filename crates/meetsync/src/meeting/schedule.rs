@@ -20,6 +20,11 @@ pub trait Work: Ord {
     fn line(&self) -> u8 {
         0
     }
+
+    /// The memory that it points to.
+    fn heap_bytes(&self) -> usize {
+        0
+    }
 }
 
 /// The way down the tree to one key's own work.
@@ -39,7 +44,8 @@ struct Node<T> {
     served: u64,
     /// Where a child starts that was idle. It cannot save up a share that it did not use.
     clock: u64,
-    children: BTreeMap<u64, Node<T>>,
+    /// Boxed, since a map takes room for eleven at once and most nodes have one.
+    children: BTreeMap<u64, Box<Node<T>>>,
     /// Only in a leaf.
     work: BTreeSet<T>,
 }
@@ -51,6 +57,11 @@ impl<T: Work> FairQueue<T> {
 
     pub fn len(&self) -> usize {
         self.root.len
+    }
+
+    /// About how much memory it holds. That depends more on the shape of the tree than on its length.
+    pub fn room(&self) -> usize {
+        self.root.room()
     }
 
     pub fn push(&mut self, step: Step, chain: &[Key], work: T) {
@@ -89,7 +100,7 @@ impl<T: Work> Node<T> {
         let is_new = match flow.split_first() {
             None => self.work.insert(work),
             Some((id, below)) => {
-                let child = self.children.entry(*id).or_insert_with(Self::new);
+                let child = self.children.entry(*id).or_insert_with(|| Box::new(Self::new()));
                 if child.len == 0 {
                     child.served = child.served.max(self.clock);
                 }
@@ -118,6 +129,20 @@ impl<T: Work> Node<T> {
             }
         }
         None
+    }
+
+    fn room(&self) -> usize {
+        // A B-tree has a first block of eleven places, and its others are at least half full.
+        let places = |len: usize| if len == 0 { 0 } else { 12.max(2 * len) };
+        let own = size_of::<Self>()
+            + places(self.children.len()) * size_of::<(u64, Box<Self>)>()
+            + places(self.work.len()) * size_of::<T>();
+        own + self
+            .work
+            .iter()
+            .map(T::heap_bytes)
+            .chain(self.children.values().map(|child| child.room()))
+            .sum::<usize>()
     }
 
     fn turn(&self) -> u64 {

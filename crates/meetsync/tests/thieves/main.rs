@@ -14,6 +14,7 @@ mod spy;
 
 mod claims;
 mod conflicts;
+mod crowds;
 mod decoys;
 mod full_disk;
 mod large_rosters;

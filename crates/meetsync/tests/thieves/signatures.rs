@@ -1,19 +1,19 @@
 //! Bundles full of signatures, from peers that get no meeting.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use meetsync::fact::{Fact, Role, file};
 use meetsync::meeting::wire::Message;
+use parking_lot::Mutex;
 use tracing::field::{Field, Visit};
 use tracing_subscriber::layer::{Context, Layer, SubscriberExt};
 
 use crate::by_hand::tell;
 use crate::network::{Network, is_revoked};
 
-/// Adds up the facts that the ledger says it is verifying.
+/// The sizes of the batches that the ledger says it is verifying.
 #[derive(Clone, Default)]
-struct Verified(Arc<AtomicU64>);
+struct Verified(Arc<Mutex<Vec<u64>>>);
 
 impl<S: tracing::Subscriber> Layer<S> for Verified {
     fn on_event(&self, event: &tracing::Event, _: Context<S>) {
@@ -25,18 +25,22 @@ impl<S: tracing::Subscriber> Layer<S> for Verified {
 
 impl Visit for Verified {
     fn record_u64(&mut self, _: &Field, facts: u64) {
-        self.0.fetch_add(facts, Relaxed);
+        self.0.lock().push(facts);
     }
 
     fn record_debug(&mut self, _: &Field, _: &dyn std::fmt::Debug) {}
 }
 
 pub fn verified_during(work: impl FnOnce()) -> u64 {
+    batches_verified_during(work).iter().sum()
+}
+
+pub fn batches_verified_during(work: impl FnOnce()) -> Vec<u64> {
     let verified = Verified::default();
     // With one subscriber alone, `tracing` lets a thread that has none turn an event off for all threads.
     let _second = tracing::Dispatch::new(tracing_subscriber::registry());
     tracing::subscriber::with_default(tracing_subscriber::registry().with(verified.clone()), work);
-    verified.0.load(Relaxed)
+    verified.0.lock().clone()
 }
 
 #[test]

@@ -38,6 +38,7 @@ const GRACE: Duration = Duration::from_secs(2);
 
 /// Runs the device until SIGTERM or SIGINT.
 pub fn serve(folder: &DeviceFolder, listen: Option<SocketAddr>, on_ready: impl FnOnce(Ready)) -> Result<()> {
+    memory::keep_little();
     let mut node = Node::open(folder, folder.config()?)?;
     let runtime = runtime()?;
     let result = runtime.block_on(async {

@@ -119,6 +119,10 @@ impl Leader {
         Ok(())
     }
 
+    pub fn room(&self) -> usize {
+        self.queue.room() + self.open.values().map(Open::room).sum::<usize>()
+    }
+
     fn asked(&mut self, id: SpanId) -> Result<&mut Open> {
         self.open.get_mut(&id).filter(|open| matches!(open.state, State::Asked)).ok_or(Failure::OUT_OF_TURN)
     }

@@ -12,7 +12,7 @@ use crate::meeting::message::{Contents, Items, Message, SpanId};
 use crate::meeting::schedule::Work;
 use crate::meeting::{Failure, Host, Result};
 use crate::store::sums::{Digest, Sketch, Sum};
-use crate::store::{Position, View};
+use crate::store::{Item, Position, View};
 
 pub struct Open {
     pub task: Task,
@@ -67,6 +67,19 @@ pub enum End {
 impl Open {
     pub fn new(task: Task) -> Self {
         Self { expected_bytes: task.expected_bytes(), task, state: State::Asked }
+    }
+
+    pub fn room(&self) -> usize {
+        match &self.state {
+            State::Asked => 0,
+            State::Short(_) => Sketch::MAX_CELLS * Sketch::CELL_BYTES,
+            State::Found(Difference { mine, missing, cut_off, in_doubt }, _) => {
+                let addresses: usize = mine.iter().map(|item| item.address.capacity()).sum();
+                let shorts = missing.capacity() + cut_off.capacity() + in_doubt.capacity();
+                mine.capacity() * size_of::<Item>() + addresses + shorts * size_of::<Short>()
+            }
+            State::Moving(moving) => moving.awaited.capacity() * size_of::<Short>(),
+        }
     }
 
     pub fn is_unanswered(&self) -> bool {

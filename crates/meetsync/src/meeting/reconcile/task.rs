@@ -130,6 +130,10 @@ impl Work for Task {
     fn is_urgent(&self) -> bool {
         self.tier() == Tier::RevokedMembers
     }
+
+    fn heap_bytes(&self) -> usize {
+        self.span.start.len() + self.span.end.len()
+    }
 }
 
 impl Ord for Task {

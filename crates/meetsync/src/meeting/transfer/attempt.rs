@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use super::packing::{Packer, Style};
-use super::{Recent, group};
+use super::{Recent, group, room_of};
 use crate::fact::Fact;
 use crate::meeting::message::Fault;
 use crate::meeting::{Failure, Result};
@@ -51,12 +51,20 @@ impl Attempt {
         self.members.iter().map(|at| Ok(view.read(*at)?.fact)).collect()
     }
 
+    pub fn room(&self) -> usize {
+        2 * size_of::<Self>() + size_of_val(&self.members[..])
+    }
+
     pub fn lead(&self) -> Position {
         self.lead
     }
 }
 
 impl PeerHoldings {
+    pub fn room(&self) -> usize {
+        room_of(&self.missing) + self.sent.room()
+    }
+
     pub fn was_sent(&self, at: Position) -> bool {
         self.sent.contains(&at)
     }

@@ -20,6 +20,10 @@ pub use outbox::Outbox;
 pub use packing::{Members, Packed, Packer, Style};
 pub use unpacking::{Groups, Unpacker};
 
+fn room_of<T>(set: &HashSet<T>) -> usize {
+    set.capacity() * (size_of::<T>() + 1) * 8 / 7
+}
+
 /// A set that forgets its older half when it grows large.
 struct Recent<T>([HashSet<T>; 2]);
 
@@ -42,6 +46,10 @@ impl<T: Eq + Hash> Recent<T> {
         self.0.iter_mut().for_each(|half| {
             half.remove(item);
         });
+    }
+
+    fn room(&self) -> usize {
+        self.0.iter().map(room_of).sum()
     }
 
     fn contains(&self, item: &T) -> bool {

@@ -54,6 +54,11 @@ impl<'a> Groups<'a> {
         Self { bytes, last_date: 0 }
     }
 
+    /// The bytes that are left.
+    pub fn len(&self) -> usize {
+        self.bytes.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.bytes.is_empty()
     }

@@ -11,10 +11,9 @@ use meetsync_cli::api::OpenMeeting;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
-use super::turns::Turns;
-
-/// All the facts in one read share one commit, so the larger the read, the faster a backlog goes.
-const MAX_READ_BYTES: u64 = 1 << 20;
+/// All the facts in one read share one commit, so the larger the read, the faster a backlog goes. An honest peer
+/// has about this much in flight at most.
+const MAX_READ_BYTES: u64 = 256 << 10;
 /// What a peer that has proved nothing can make this device hold.
 const MAX_STRANGER_READ_BYTES: u64 = 16 << 10;
 /// How long to wait for the peer's own hang-up.
@@ -29,7 +28,6 @@ pub struct Link {
     side: Side,
     up_since: Instant,
     so_far: Mutex<Option<Report>>,
-    pub turns: Turns,
 }
 
 impl PartialEq for Link {
@@ -43,14 +41,7 @@ impl Link {
         if let Err(error) = tune(&stream) {
             tracing::debug!(address, %error, "could not tune a connection");
         }
-        Self {
-            stream,
-            address,
-            side,
-            up_since: Instant::now(),
-            so_far: Mutex::default(),
-            turns: Turns::default(),
-        }
+        Self { stream, address, side, up_since: Instant::now(), so_far: Mutex::default() }
     }
 
     pub fn address(&self) -> &str {
@@ -69,7 +60,6 @@ impl Link {
 
     /// Ends the meeting from another thread.
     pub fn cut(&self) {
-        self.turns.leave();
         // It fails only if the connection is gone already.
         let _ = self.stream.shutdown(Shutdown::Both);
     }
@@ -84,9 +74,7 @@ impl Link {
         let mut on_admit = Some(on_admit);
         let mut flow = Flow { stream: &self.stream, unsent: Vec::new(), reading: true, writing: true };
         let why_ended = loop {
-            let Some(said_all) = self.turns.take(|| flow.send(&mut session)) else {
-                break "the link went down";
-            };
+            let said_all = flow.send(&mut session);
             let so_far = session.report();
             if let Some(peer) = so_far.peer.filter(|_| session.is_admitted())
                 && let Some(on_admit) = on_admit.take()
@@ -108,7 +96,7 @@ impl Link {
             // With more to say and room to say it, only look at what has come.
             let waits = said_all || !flow.unsent.is_empty();
             if !waits || wait(&self.stream, flow.interest(), left.min(session.patience())) {
-                self.turns.take(|| flow.receive(&mut session));
+                flow.receive(&mut session);
             }
         };
         let mut report = session.finish();

@@ -1,8 +1,7 @@
-//! Meetings over TCP, each on a thread of its own.
+//! Meetings over TCP, each on a thread of its own. The library shares out the memory and the processor.
 
 mod link;
 mod room;
-mod turns;
 
 use std::collections::VecDeque;
 use std::io;
@@ -79,7 +78,6 @@ impl Meetings {
     fn admit(&self, link: &Arc<Link>, sponsors: &Subtree, peer: Key) {
         self.strangers.lock().leave(link);
         let mut admitted = self.admitted.lock();
-        link.turns.join(peer, admitted.guests().map(|other| &other.turns));
         if let Some(displaced) = admitted.enter(sponsors.child(peer).to_vec(), link.clone()) {
             tracing::warn!(address = displaced.address(), "too many meetings at once; cutting one");
             displaced.cut();
@@ -202,6 +200,3 @@ fn hold(
 fn spawn(meeting: impl FnOnce() + Send + 'static) -> io::Result<()> {
     std::thread::Builder::new().name("meeting".into()).spawn(meeting).map(drop)
 }
-
-#[cfg(test)]
-mod tests;
