@@ -64,7 +64,7 @@ impl Phone {
         self.address().map(drop)
     }
 
-    fn address(&self) -> Result<SocketAddr> {
+    pub fn address(&self) -> Result<SocketAddr> {
         self.daemon.address().with_context(|| format!("a node is down; see {}", self.daemon.log.display()))
     }
 

@@ -2,6 +2,8 @@
 
 mod flood;
 mod hostile;
+mod liars;
+mod lies;
 mod meetings;
 mod month;
 mod start;
@@ -30,7 +32,7 @@ pub struct Args {
     #[arg(long, value_delimiter = ',', default_value = "100000,3000000,10000000")]
     facts: Vec<u32>,
     /// The parts to run
-    #[arg(long, value_delimiter = ',', default_value = "start,meetings,flood,hostile,month")]
+    #[arg(long, value_delimiter = ',', default_value = "start,meetings,flood,hostile,liars,month")]
     only: Vec<Part>,
     /// Starts and meetings for each median
     #[arg(long, default_value_t = 15)]
@@ -41,6 +43,9 @@ pub struct Args {
     /// How many hostile peers dial at once
     #[arg(long, default_value_t = 64)]
     peers: u32,
+    /// What the liars send
+    #[arg(long, value_delimiter = ',', default_values = ["rosters", "signatures", "empty-parts", "deep-spans", "wants", "agreements"])]
+    lies: Vec<lies::Lie>,
     /// The length of the month, at 20,000 facts a day
     #[arg(long, default_value_t = 30)]
     days: u32,
@@ -52,6 +57,8 @@ enum Part {
     Meetings,
     Flood,
     Hostile,
+    /// Hostile peers that do not keep to the protocol
+    Liars,
     Month,
     /// The month again, with pauses to follow its memory
     Ageing,
@@ -72,6 +79,7 @@ pub fn run(bench: &Bench, args: &Args) -> Result<Vec<Table>> {
             Part::Meetings => meetings::measure(bench, &mut grounds, args.repeats, &mut table)?,
             Part::Flood => flood::measure(bench, &mut grounds, args.flood, &mut table)?,
             Part::Hostile => hostile::measure(bench, &mut grounds, args.peers, &mut table)?,
+            Part::Liars => liars::measure(bench, args, &mut table)?,
             Part::Month => month::measure(bench, &mut grounds, args.days, &mut table)?,
             Part::Ageing => month::age(bench, &mut grounds, args.days, &mut table)?,
         }
