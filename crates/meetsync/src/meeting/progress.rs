@@ -93,7 +93,8 @@ impl Progress {
 
     pub fn room(&self) -> usize {
         let spans = [&self.agreed, &self.vouched, &self.full_spans].into_iter().flat_map(Spans::iter);
-        spans.map(|span| 2 * size_of::<Span>() + span.start.len() + span.end.len()).sum()
+        let chains = self.stranded.keys().map(|chain| 4 * size_of::<Subtree>() + size_of_val(&chain[..]));
+        spans.map(|span| 2 * size_of::<Span>() + span.start.len() + span.end.len()).chain(chains).sum()
     }
 
     pub fn vouched(&self) -> &Spans {

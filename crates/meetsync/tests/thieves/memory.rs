@@ -89,7 +89,7 @@ fn an_admitted_peer_cannot_leave_megabytes_waiting() {
     let net = Network::new();
     let victim = net.device(&net.teams[20][4], &[]);
     for message in [Message::Cells(0, vec![0; 100_000].into())].into_iter().chain(large_once_decoded()) {
-        let report = tell(&net, &net.teams[3][3], &victim, vec![vec![], vec![message; 100]]);
+        let report = tell(&net, &net.teams[3][3], &victim, vec![vec![], vec![message; 30]]);
         assert_ended_because(report, "faster than it listens");
     }
 }

@@ -96,7 +96,7 @@ fn besiege(bench: &Bench, ground: &mut Ground, peers: u32, lie: Lie, cores: &[us
     })?;
     ensure!(calls.into_inner() >= liars.len(), "the liars were not heard");
     // What the liars left in the sockets would keep it busy for as long as it has patience.
-    while !victim.client.status()?.meetings.is_empty() {
+    while !victim.client.activity()?.meetings.is_empty() {
         thread::sleep(Duration::from_millis(100));
     }
     thread::sleep(WIND_DOWN);
