@@ -2,7 +2,7 @@
 
 An independent reading of the source, as a thief would read it: with a stolen device key, an admin's and a coordinator's, before and after
 revocation; as a stranger on the same network; as another user of the machine; and as a web page in the admin's browser.
-Each finding has a test that failed before its fix, in `crates/meetsync/tests/meetings/thieves/` or `crates/meetsync-cli/tests/cli/crowding.rs`.
+Each finding has a test that failed before its fix, in `crates/meetsync/tests/thieves/` or `crates/meetsync-cli/tests/cli/crowding.rs`.
 Work is counted in reads of the disk. Sizes beyond those of the tests are arithmetic, not measurements.
 
 ## What got in
@@ -58,7 +58,7 @@ The machine was busy, so times are rough. "One core" is a daemon pinned to one, 
 | any admitted key | Stop reading, and send messages of 1 MB in 8 meetings. There can be 64 | 480 MiB | 68 MiB. At most 5 MiB wait in a meeting, counted as decoded |
 | a stolen device | Send invalid facts in 60 meetings at once | on one core, an honest meeting was cut after 10 s | The slowest took 4 ms. One key's meetings take turns. **An admin's many keys still made it 7 s** |
 
-The tests are in `thieves/{full_disk,decoys,memory,signatures}.rs`, and beside the daemon's `schedule.rs` and `turns.rs`. [A review](#can-the-second-rounds-tests-fail) tightened them.
+The tests are in `thieves/{full_disk,decoys,memory,signatures}.rs`, and beside the daemon's `schedule.rs`. The turns have since moved into the library ([budget.md](budget.md#sixty-four-hostile-peers)). [A review](#can-the-second-rounds-tests-fail) tightened them.
 
 These failed:
 

@@ -83,6 +83,50 @@ accomplice, which is handed the flood through the local API. Its requests run on
 One heap makes the threads that check signatures share a lock, and it was slower in this one noisy run. So the client's requests were halved.
 A caller who sends the API's largest body, 16 MiB, gets one commit of that size, which was not measured and may well exceed the budget.
 
+## Sixty-four hostile peers
+
+Each meeting had its own limits, and nothing bounded their sum. The daemon gave turns by key, of which a stolen admin has any number.
+`bench budget --only liars` sets 64 spare keys of one admin on a real daemon. They speak the protocol by hand, and call again whenever they are cut.
+An honest device has 20 meetings of 300 facts beside them. The six lies are the dearest that we found by reading the meeting's code.
+
+| the lie | peak MiB before | after | after, 3 million facts | idle afterwards, 3 million | slowest honest meeting on one core, ms: before | after | after, 3 million |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| packed copies of the largest roster | 350 | 29 | 33 | 13 | 1,592 | 226 | 387 |
+| wrong signatures | 223 | 32 | 37 | 14 | 1,270 | 450 | 614 |
+| lists of empty parts | 32 | 8 | 14 | 12 | 708 | 334 | 306 |
+| spans under deep, made-up chains | 206 | 33 | 39 | **23** | 589 | 601 | 395 |
+| asking for 8,192 facts, as the listener | 635 | 24 | 28 | **16.5** | 2,188 | 323 | 389 |
+| 2,048 agreements with the longest addresses, as the listener | 487 | 36 | 43 | **30** | 2,217 | 426 | 389 |
+
+The store had 100,000 facts unless it says otherwise. Memory is the larger of a run on one core and one on 20 to 32. Each figure is a single run, on a machine whose load was
+two to four times its cores, so the times are rough: on many cores, where the daemon and the liars competed for them, the slowest took up to 1.6 s. No honest meeting was cut.
+The peak meets its aim of 64. **The idle aim of 16 is missed after three of the lies.** The likely cause, which we did not confirm, is that what stays, such as caches
+and agreements, was allocated in between what the liars held, and keeps those pages from being given back.
+
+The mechanism is `device/budget.rs`, in the library, so an app that embeds it needs to do nothing.
+
+- **Time.** A session works only in its turn. There are two to four turns, and the meeting's own fair queue hands them out by the time that each subtree has had.
+  Long work gives way between commits, messages and lookups. Whoever takes the last free turn commits 32 KiB at a time instead of 1 MiB, so a lone meeting is as fast as before.
+- **Memory.** Each meeting says what it holds. Input and lookups are charged before the work, and the rest after each message. Beyond 16 MiB in all, the largest meeting of the
+  largest subtree is cut and freed at once. Peers that are not admitted count as one subtree.
+
+| option | what came of it |
+| --- | --- |
+| a fixed 256 KiB for each meeting | not built. An honest device that catches up needs more, and one request for facts can hold 8 MiB |
+| each meeting ends itself when its subtree is over a share of what is free | not built. It needs no reaching into other meetings, but thieves in several subtrees who come first leave nothing for an honest one |
+| cutting the largest, 24 MiB, glibc's default of a heap for each thread | asking for facts still peaked at 268 MiB. Our guess had been that freed memory is free, but each heap kept what its thread had once held |
+| the same, with four heaps, and with two | 81 and 64 MiB, and honest meetings took up to 5 s, since 4,096 lookups were one piece of work |
+| **16 MiB, two heaps, lookups charged first and done 256 at a time** | the table above |
+
+ORDINARY
+
+What it does not do:
+
+- The limit on heaps is the daemon's. An app on glibc with a thread for each meeting should set it too. Other allocators were not measured.
+- What a meeting holds is an estimate from its own tables, and the commits of those who have a turn come on top.
+- The largest single step is one group of facts, which can have a thousand signatures. A thief's own subtree, honest devices below it included, shares its fate.
+- Many honest devices that all catch up from one hub at once can exceed the budget too. Some are then cut, and keep what crossed. Raise `max_meetings` or `meeting_memory_bytes` there.
+
 ## Against negentropy
 
 ![Time to sync, against negentropy](../results/bench/alternatives.svg)

@@ -90,7 +90,7 @@ impl Seat {
     pub fn work<T>(&self, input_bytes: usize, work: impl FnOnce(&mut Meeting) -> T) -> Option<T> {
         let (mut meeting, turn) = (self.meeting.lock(), Turn(self));
         // The app's bytes, and a decrypted copy.
-        let may_start = self.hold(meeting.subtree(), meeting.room() + 2 * input_bytes) && self.take_turn();
+        let may_start = self.reserve(2 * input_bytes) && self.take_turn();
         let result = may_start.then(|| work(&mut meeting));
         drop(turn);
         if !self.hold(meeting.subtree(), meeting.room()) {

@@ -122,3 +122,28 @@ fn a_peer_cannot_have_any_number_of_keys_looked_up_at_once() {
     let probes = vec![Message::Probe(List(vec![[0; 8]; 4096])); 2];
     assert_ended_because(tell(&net, &net.teams[3][3], &victim, vec![probes]), "faster than it listens");
 }
+
+/// In step with each other, so that all hold the most at the same moment.
+#[test]
+fn the_default_budget_has_room_for_64_honest_meetings() {
+    let net = Network::new();
+    let news = net.filler(300);
+    let hub = net.device(&net.root, &news);
+    let call = |(number, member): (usize, &Member)| {
+        let sides =
+            if number % 2 == 0 { [Side::Dialer, Side::Listener] } else { [Side::Listener, Side::Dialer] };
+        [hub.meet(sides[0]).unwrap(), net.device(member, &[]).meet(sides[1]).unwrap()]
+    };
+    let mut calls: Vec<_> = net.teams.iter().flatten().take(64).enumerate().map(call).collect();
+    for _ in 0..100 {
+        for (from, to) in [(0, 1), (1, 0)] {
+            for ends in &mut calls {
+                let flight: Vec<u8> = std::iter::from_fn(|| ends[from].transmit()).flatten().collect();
+                ends[to].receive(&flight);
+            }
+        }
+    }
+    for report in calls.into_iter().flatten().map(|session| session.finish()) {
+        assert_eq!(report.outcome, Outcome::Complete, "{report:?}");
+    }
+}
