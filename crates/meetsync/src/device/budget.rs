@@ -32,8 +32,8 @@ struct State {
     accounts: BTreeMap<Id, Account>,
     last_id: Id,
     max_turns: usize,
-    /// Who has a turn, and whom to charge for it.
-    turns: HashMap<Id, (Flow, Duration)>,
+    /// Who has a turn, and whom to charge for it. One that nobody else wanted is free.
+    turns: HashMap<Id, Option<(Flow, Duration)>>,
     waiting: FairQueue<Ticket>,
     last_ticket: u64,
 }
@@ -169,6 +169,10 @@ impl State {
 
     /// It joins the queue before it is charged, since the queue forgets what an idle subtree has had.
     fn queue_again(&mut self, id: Id, now: Duration) {
+        if self.waiting.len() == 0 && (self.turns.len() < self.max_turns || self.turns.contains_key(&id)) {
+            self.turns.insert(id, None);
+            return;
+        }
         if let Some(account) = self.accounts.get(&id) {
             self.last_ticket += 1;
             self.waiting.push(Step::Rest, &account.subtree, Ticket(self.last_ticket, id));
@@ -178,14 +182,14 @@ impl State {
 
     /// Charges `id` for its turn, if it has one, and hands out those that are free.
     fn pass_on_turn(&mut self, id: Id, now: Duration) {
-        if let Some((flow, since)) = self.turns.remove(&id) {
+        if let Some((flow, since)) = self.turns.remove(&id).flatten() {
             self.waiting.charge(&flow, 1 + now.saturating_sub(since).as_micros() as u64);
         }
         while self.turns.len() < self.max_turns
             && let Some((flow, Ticket(_, next))) = self.waiting.pop(|_| true)
         {
             if let Some(account) = self.accounts.get(&next) {
-                self.turns.insert(next, (flow, now));
+                self.turns.insert(next, Some((flow, now)));
                 account.wake.notify_one();
             }
         }

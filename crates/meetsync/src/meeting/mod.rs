@@ -236,7 +236,6 @@ impl Meeting {
         }
         if !messages.is_empty() {
             self.give_way(host, bytes.len() + messages.iter().map(Message::room).sum::<usize>())?;
-            self.watch_peer(host)?;
         }
         if let Stage::Exchanging(exchange) = &mut self.stage {
             messages = exchange.take_transfers(host, messages)?;

@@ -4,6 +4,7 @@
 //! bytes, however many keys it has and however much it has queued. So a flood needs no name: it is a subtree that
 //! is still queued when the link goes.
 
+use std::cell::OnceCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
@@ -48,6 +49,8 @@ struct Node<T> {
     children: BTreeMap<u64, Box<Node<T>>>,
     /// Only in a leaf.
     work: BTreeSet<T>,
+    /// It is asked for at every packet, so it is kept until something below changes.
+    room: OnceCell<usize>,
 }
 
 impl<T: Work> FairQueue<T> {
@@ -92,10 +95,19 @@ impl<T: Work> FairQueue<T> {
 
 impl<T: Work> Node<T> {
     fn new() -> Self {
-        Self { len: 0, urgent: 0, served: 0, clock: 0, children: BTreeMap::new(), work: BTreeSet::new() }
+        Self {
+            len: 0,
+            urgent: 0,
+            served: 0,
+            clock: 0,
+            children: BTreeMap::new(),
+            work: BTreeSet::new(),
+            room: OnceCell::new(),
+        }
     }
 
     fn push(&mut self, flow: &[u64], work: T) -> bool {
+        self.room.take();
         let is_urgent = work.is_urgent();
         let is_new = match flow.split_first() {
             None => self.work.insert(work),
@@ -132,17 +144,17 @@ impl<T: Work> Node<T> {
     }
 
     fn room(&self) -> usize {
+        *self.room.get_or_init(|| self.measure())
+    }
+
+    fn measure(&self) -> usize {
         // A B-tree has a first block of eleven places, and its others are at least half full.
         let places = |len: usize| if len == 0 { 0 } else { 12.max(2 * len) };
         let own = size_of::<Self>()
             + places(self.children.len()) * size_of::<(u64, Box<Self>)>()
             + places(self.work.len()) * size_of::<T>();
-        own + self
-            .work
-            .iter()
-            .map(T::heap_bytes)
-            .chain(self.children.values().map(|child| child.room()))
-            .sum::<usize>()
+        let children: usize = self.children.values().map(|child| child.room()).sum();
+        own + children + self.work.iter().map(T::heap_bytes).sum::<usize>()
     }
 
     fn turn(&self) -> u64 {
@@ -153,6 +165,7 @@ impl<T: Work> Node<T> {
         // Idle children are remembered only so that they do not start afresh at every pause.
         const IDLE_KEPT: usize = 32;
         self.served += bytes;
+        self.room.take();
         if let Some((id, below)) = flow.split_first()
             && let Some(child) = self.children.get_mut(id)
         {
@@ -173,6 +186,7 @@ impl<T: Work> Node<T> {
     }
 
     fn forget(&mut self, work: &T) {
+        self.room.take();
         self.len -= 1;
         self.urgent -= usize::from(work.is_urgent());
     }
