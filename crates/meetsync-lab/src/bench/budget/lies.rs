@@ -60,7 +60,7 @@ impl Lie {
             }
             Self::EmptyParts => {
                 let parts = List(vec![Estimator::default(); LONGEST_LIST]);
-                vec![Message::Parts { id: 0, cuts: List(Vec::new()), parts }; 100]
+                vec![Message::Parts { id: 0, cuts: List(Vec::new()), parts, vouches: true }; 100]
             }
             Self::DeepSpans => (0..).zip(&Tier::ALL[..3]).map(|(id, tier)| deep_parts(id, *tier)).collect(),
             Self::Wants => {
@@ -111,5 +111,5 @@ fn deep_parts(id: u8, tier: Tier) -> Message {
     let start = tier.span().start;
     let cuts =
         [&start].into_iter().chain(&cuts).tuple_windows().map(|(before, cut)| Bound::after(before, cut));
-    Message::Parts { id, cuts: cuts.collect(), parts }
+    Message::Parts { id, cuts: cuts.collect(), parts, vouches: true }
 }
