@@ -118,7 +118,9 @@ The mechanism is `device/budget.rs`, in the library, so an app that embeds it ne
 | the same, with four heaps, and with two | 81 and 64 MiB, and honest meetings took up to 5 s, since 4,096 lookups were one piece of work |
 | **16 MiB, two heaps, lookups charged first and done 256 at a time** | the table above |
 
-ORDINARY
+The ordinary meeting on the standard link first took 12% more processor time (128 ms against 114), since every packet measured the queue of facts anew and went through the
+queue of turns. The first is now kept and the second skipped when nobody waits: 59 and 69 ms against 65 and 69, in two pairs of runs on a smaller store. Two heaps did not
+slow catching up beyond the noise (4,300 to 6,800 facts a second against 4,100 to 7,700, on that busy machine).
 
 What it does not do:
 
