@@ -26,7 +26,7 @@ pub struct Exchange {
 }
 
 enum Part {
-    Leader(Leader),
+    Leader(Box<Leader>),
     Follower(Follower),
 }
 
@@ -62,7 +62,7 @@ impl Exchange {
             Side::Dialer => Part::Follower(Follower::default()),
             Side::Listener => {
                 shared.outgoing.extend(eager::tell(host, 0)?);
-                Part::Leader(Leader::begin(host, &mut shared)?)
+                Part::Leader(Box::new(Leader::begin(host, &mut shared)?))
             }
         };
         Ok(Self { shared, part, told_up_to, has_peer_joined: false, consequences: Vec::new() })
