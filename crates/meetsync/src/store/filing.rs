@@ -95,6 +95,12 @@ impl View {
             let marks_member = self.note_revoked(body, at)?;
             if marks_member {
                 self.index.insert(Entry::of(Table::Latest).descending(at), at);
+            }
+            // Live or not: a thief can hide its live slot behind any number of dead ones.
+            let highest = self.distinct_enrollments(&body.key)?.next().transpose()?;
+            if self.roots.contains(&body.key)
+                || highest.is_some_and(|link| link.enrollment().role != Role::Subkey)
+            {
                 self.index.insert(Entry::of(Table::RevokedMembers).descending(at), at);
             }
             // A key that only begins like an admin's gets an entry too, which is harmless: it is revoked.

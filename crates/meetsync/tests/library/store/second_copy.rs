@@ -260,3 +260,15 @@ fn ten_thousand_revocations_fit_and_a_start_reads_none_of_them() {
     assert!(!phone.needs_maintenance());
     assert_eq!(open(empty()).sound_audit().revoked_keys, 10_000);
 }
+
+/// It may have a second sponsor, of which this device has not heard yet.
+#[test]
+fn the_revocation_of_a_key_that_is_cut_off_already_is_copied_too() {
+    let (copy, [root, other, _]) = (empty(), roots());
+    let admin = root.enroll("admin", Role::Admin, "n");
+    let [stolen, elsewhere] = [&admin, &other].map(|by| by.enroll("stolen", Role::Device, "n"));
+    let facts = [&stolen.chain[..], &[root.revoke(&admin), root.revoke(&stolen)]].concat();
+    Phone::with_copy(empty(), copy.clone(), &root, settings()).holding(&facts);
+    let wiped = Phone::with_copy(empty(), copy, &root, settings()).holding(&elsewhere.chain);
+    assert_eq!(wiped.standing(stolen.key()), Standing::Revoked);
+}
