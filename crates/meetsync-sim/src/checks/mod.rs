@@ -24,6 +24,8 @@ pub enum Check {
     OnlyValid,
     /// A device that lost facts knows it, unless its whole state was rolled back.
     LossNoticed,
+    /// A device never trusts a root, admin or device again, whatever becomes of its store.
+    RevocationKept,
     /// Losing power and failing to read, with nothing else, never damage a store.
     NoFalseDamage,
     /// After a complete meeting each side holds the other's accepted facts and revoked keys. After a partial one,

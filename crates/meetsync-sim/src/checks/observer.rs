@@ -34,6 +34,10 @@ pub struct Observer {
     /// An old head is in place, which knows nothing of these. That is harmless unless the log is damaged as
     /// well: then nothing can tell the damage from a write that was torn before it was acknowledged.
     pub exposed: BTreeSet<FactId>,
+    /// A compaction may have dropped these since the store was last read through.
+    droppable: BTreeSet<FactId>,
+    /// The roots, admins and devices whose revocations must be in the second copy.
+    kept_twice: BTreeSet<Key>,
     /// Since the store was last read through.
     injuries: Vec<Injury>,
     /// How far its arrivals have been read, and in which generation of the store.
@@ -64,6 +68,8 @@ impl Observer {
             owed: Facts::new(),
             doomed: BTreeSet::new(),
             exposed: BTreeSet::new(),
+            droppable: BTreeSet::new(),
+            kept_twice: BTreeSet::new(),
             injuries: Vec::new(),
             cursor: None,
             is_blind: true,
@@ -94,6 +100,7 @@ impl Observer {
         (self.contacts, self.unseen_contacts) = (Vec::new(), Vec::new());
         // A snapshot is of valid facts. What is pending was acknowledged by the source alone.
         self.owed.clear();
+        self.handed_in.extend(self.model.valid.keys());
         self.model = source.map_or_else(|| Rc::new(Model::of([])), |source| source.model.clone());
         (self.doomed, self.exposed, self.injuries) = source.map_or_else(Default::default, |source| {
             (source.doomed.clone(), source.exposed.clone(), source.injuries.clone())
@@ -103,6 +110,22 @@ impl Observer {
         );
         let is_vouched_for = source.is_some_and(Self::is_confirmed);
         self.catch_up = if is_vouched_for { CatchUp::Unseen } else { CatchUp::Not };
+    }
+
+    /// A compaction is about to run. It must keep what is live, every revocation, and all that those or a pending
+    /// fact name.
+    pub fn expect_compaction(&mut self) {
+        let model = &self.model;
+        let stays = model.valid.values().filter(|fact| fact.as_revocation().is_some() || model.is_live(fact));
+        let stays = model.with_names(stays.chain(self.owed.values()));
+        self.droppable.extend(model.valid.keys().filter(|id| !stays.contains(id)));
+        self.cursor = None;
+    }
+
+    /// The last call has returned, so what it revoked must be in the second copy too.
+    pub fn expect_second_copy(&mut self, arrived: &[Fact]) {
+        let revoked = arrived.iter().filter_map(Fact::as_revocation).map(|revocation| revocation.key);
+        self.kept_twice.extend(revoked.filter(|key| self.before.is_trusted_peer(*key)));
     }
 
     pub fn is_confirmed(&self) -> bool {
@@ -170,6 +193,8 @@ impl Observer {
         if is_all || !new.is_empty() {
             self.collect_debts()?;
         }
+        let back = self.kept_twice.iter().find(|key| self.model.is_trusted(**key));
+        demand!(RevocationKept, back.is_none(), "it trusts {back:?} again");
         if let Ok(status) = device.status() {
             self.follow_catching_up(&status)?;
             self.unseen_contacts.clear();
@@ -197,7 +222,9 @@ impl Observer {
     }
 
     fn account_for_losses(&mut self, before: &Model, device: &Device) -> Checked {
-        let lost: Vec<&Fact> = before.valid.values().filter(|fact| !self.model.holds(fact)).collect();
+        let droppable = std::mem::take(&mut self.droppable);
+        let is_lost = |fact: &&Fact| !self.model.holds(fact) && !droppable.contains(&fact.id());
+        let lost: Vec<&Fact> = before.valid.values().filter(is_lost).collect();
         self.owed.extend(lost.iter().map(|fact| (fact.id(), (*fact).clone())));
         self.handed_in.extend(lost.iter().map(|fact| fact.id()));
         let exposed = std::mem::take(&mut self.exposed);

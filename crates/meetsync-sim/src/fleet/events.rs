@@ -23,7 +23,7 @@ const ORDINARY: [(Event, usize); 5] = [
     (Fleet::sign_on_device, 1),
 ];
 
-const TROUBLES: [Event; 25] = [
+const TROUBLES: [Event; 27] = [
     |fleet| fleet.fail_soon(Failure::PowerLoss),
     |fleet| fleet.fail_soon(Failure::Kill),
     |fleet| fleet.fail_soon(Failure::Error),
@@ -40,6 +40,8 @@ const TROUBLES: [Event; 25] = [
     Fleet::spoil_sector,
     Fleet::evict_cache,
     Fleet::fill_disk,
+    Fleet::compact,
+    Fleet::fail_in_second_copy,
     Fleet::wipe,
     Fleet::provision,
     Fleet::sleep,
@@ -125,6 +127,30 @@ impl Fleet {
         node.event("fault armed", &format!("{failure:?} after {operations}"));
         node.disk.fail_after(operations, failure);
         Ok(())
+    }
+
+    fn fail_in_second_copy(&mut self) -> Checked {
+        let (operations, failure) =
+            (self.dice.usize(..6), *pick(&mut self.dice, &[Failure::PowerLoss, Failure::Kill]));
+        let node = self.any_node();
+        node.event("fault armed in the second copy", &format!("{failure:?} after {operations}"));
+        node.second_disk.iter().for_each(|disk| disk.fail_after(operations, failure));
+        Ok(())
+    }
+
+    /// With something to drop, and half the time with a fault at one of its writes.
+    fn compact(&mut self) -> Checked {
+        let (index, thief) = (self.running()?, pick(&mut self.dice, &self.scribe.actors).clone());
+        if thief.chain.len() > 2 {
+            let facts = [self.scribe.abuse(&thief), self.scribe.revocation(&thief, None)].concat();
+            self.nodes[index].add(&facts)?;
+        }
+        if self.dice.bool() {
+            let failure = *pick(&mut self.dice, &[Failure::PowerLoss, Failure::Kill, Failure::Error]);
+            self.nodes[index].event("fault armed in a compaction", &format!("{failure:?}"));
+            self.nodes[index].disk.fail_after(self.dice.usize(..48), failure);
+        }
+        self.nodes[index].compact()
     }
 
     fn stop(&mut self, how: Failure) -> Checked {

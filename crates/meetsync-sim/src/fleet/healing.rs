@@ -9,7 +9,8 @@ use meetsync::meeting::Outcome;
 use super::Fleet;
 use crate::checks::{Checked, Model, demand};
 use crate::link::Fate;
-use crate::machine::Failure;
+use crate::machine::{Failure, LyingDisk};
+use crate::node::Node;
 use crate::world::cast::{TEAMS, scope};
 
 /// Each can turn up damage, a revocation or a pending fact that calls for another.
@@ -19,7 +20,7 @@ const MAX_JOBS: usize = 100;
 impl Fleet {
     pub(super) fn heal(&mut self) -> Checked {
         self.stage.record.event("faults end", format_args!(""));
-        self.nodes.iter().for_each(|node| node.disk.stop_failing());
+        self.nodes.iter().flat_map(Node::disks).for_each(LyingDisk::stop_failing);
         while !self.links.is_empty() {
             self.step_links()?;
         }

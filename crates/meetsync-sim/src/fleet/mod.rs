@@ -16,7 +16,7 @@ use meetsync::{Device, Settings};
 use crate::checks::{CatchUp, Checked};
 use crate::link::Link;
 use crate::link::replay::Recording;
-use crate::machine::{one_in, pick, up_to_bits};
+use crate::machine::{LyingDisk, one_in, pick, up_to_bits};
 use crate::node::{Node, Stage, open_caught_up};
 use crate::record::Record;
 use crate::world::Scribe;
@@ -76,7 +76,9 @@ impl Fleet {
                 seal_after_facts: up_to_bits(&mut dice, 5) * if has_bulk { 32 } else { 1 },
                 ..Settings::default()
             };
-            Node::new(member, settings, stage.clone(), dice.fork())
+            let mut node = Node::new(member, settings, stage.clone(), dice.fork());
+            node.second_disk = dice.bool().then(|| LyingDisk::new(dice.fork()));
+            node
         };
         Self {
             nodes: members.into_iter().map(node).collect(),

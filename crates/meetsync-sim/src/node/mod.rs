@@ -28,6 +28,8 @@ pub struct Node {
     pub member: Member,
     pub settings: Settings,
     pub disk: LyingDisk,
+    /// For the second copy of the revocations, if it keeps one. It fails only with the whole machine.
+    pub second_disk: Option<LyingDisk>,
     pub clock: Arc<DeviceClock>,
     pub entropy: Arc<SeededEntropy>,
     pub device: Option<Device>,
@@ -38,6 +40,8 @@ pub struct Node {
     pub link_seed: [u8; 32],
     /// Sessions do not outlive the start in which they began.
     pub starts: u64,
+    /// Each ends the meetings that are open.
+    compactions: u64,
     /// Its disk may have damage that nothing has read yet.
     pub is_injured: bool,
     /// Each with the facts that had been acknowledged by then.
@@ -72,6 +76,7 @@ impl Node {
             member,
             settings,
             disk: LyingDisk::new(dice.fork()),
+            second_disk: None,
             clock: Arc::new(DeviceClock::boot(&stage.time)),
             entropy: Arc::new(SeededEntropy::new(dice.fork())),
             device: None,
@@ -79,6 +84,7 @@ impl Node {
             arrived: Vec::new(),
             link_seed: [0; 32],
             starts: 0,
+            compactions: 0,
             is_injured: false,
             backups: vec![Default::default()],
             stage,
@@ -99,7 +105,7 @@ impl Node {
         self.clock = Arc::new(DeviceClock::boot(&self.stage.time));
         let platform = Platform {
             disk: Arc::new(self.disk.clone()),
-            second_disk: None,
+            second_disk: self.second_disk.clone().map(|disk| Arc::new(disk) as _),
             clock: self.clock.clone(),
             entropy: self.entropy.clone(),
         };
@@ -110,7 +116,7 @@ impl Node {
         self.observer.restarted(self.dice.bool());
         let has_failed_read = self.note_failed_reads(failed_reads, "read failed at a start");
         if let Err(error) = &opened {
-            let has_excuse = self.disk.errors() > errors || has_failed_read || self.disk.halted().is_some();
+            let has_excuse = self.disk.errors() > errors || has_failed_read || self.halted().is_some();
             demand!(Progress, has_excuse, "{} does not start: {error}", self.name());
         }
         self.device = opened.ok();
@@ -121,7 +127,15 @@ impl Node {
         self.event(if how == Failure::PowerLoss { "power loss" } else { "kill" }, "");
         self.device = None;
         self.observer.is_blind = true;
-        self.disk.recover_from(how);
+        self.disks().for_each(|disk| disk.recover_from(how));
+    }
+
+    pub fn disks(&self) -> impl Iterator<Item = &LyingDisk> {
+        [&self.disk].into_iter().chain(&self.second_disk)
+    }
+
+    fn halted(&self) -> Option<Failure> {
+        self.disks().find_map(LyingDisk::halted)
     }
 
     /// `None` if the device is down, or went down before the call could return.
@@ -137,7 +151,7 @@ impl Node {
 
     fn check(&mut self) -> Checked<bool> {
         self.arrived.clear();
-        if let Some(how) = self.disk.halted() {
+        if let Some(how) = self.halted() {
             self.event("died in a call", "");
             self.stop(how);
         }
@@ -145,6 +159,9 @@ impl Node {
         let (was_blind, losses) = (self.observer.is_blind, self.observer.losses);
         let observed = self.observer.observe(device, &self.stage.notary);
         self.arrived = self.blame(observed)?;
+        if !was_blind && self.second_disk.is_some() {
+            self.observer.expect_second_copy(&self.arrived);
+        }
         if let Err(error) = device.trust() {
             let has_cause = self.is_injured || self.disk.errors() > 0;
             demand!(NoFalseDamage, has_cause, "{} was never harmed, but says: {error}", self.name());
@@ -214,6 +231,19 @@ impl Node {
         Ok(())
     }
 
+    pub fn compact(&mut self) -> Checked {
+        self.compactions += 1;
+        let troubles = self.troubles();
+        self.observer.expect_compaction();
+        match self.call(|device| device.compact(&mut |_, _| {}))? {
+            Some(Ok(done)) if done.dropped_facts > 0 => self.event("compaction", &format!("{done:?}")),
+            Some(Err(error)) => self.excuse(troubles, &error)?,
+            Some(Ok(_)) => {}
+            None => self.event("no end to a compaction", ""),
+        }
+        Ok(())
+    }
+
     /// Says whether it answered all the questions.
     pub fn question(&mut self, keys: &[Key], team: &Scope) -> Checked<bool> {
         let Some(device) = &self.device else { return Ok(false) };
@@ -237,7 +267,7 @@ impl Node {
     /// Changes with every fault. `None` while the disk has one that lasts.
     pub fn troubles(&self) -> Option<u64> {
         let is_sound = self.device.is_some() && !self.observer.is_blind && !self.is_injured;
-        self.disk.troubles().filter(|_| is_sound).map(|troubles| troubles + self.starts)
+        self.disk.troubles().filter(|_| is_sound).map(|troubles| troubles + self.starts + self.compactions)
     }
 
     /// Whether a call that began at `troubles` had no reason to fail.
