@@ -42,6 +42,7 @@ pub struct Node {
     pub starts: u64,
     /// Each ends the meetings that are open.
     compactions: u64,
+    failed_reads_seen: u64,
     /// Its disk may have damage that nothing has read yet.
     pub is_injured: bool,
     /// Each with the facts that had been acknowledged by then.
@@ -85,6 +86,7 @@ impl Node {
             link_seed: [0; 32],
             starts: 0,
             compactions: 0,
+            failed_reads_seen: 0,
             is_injured: false,
             backups: vec![Default::default()],
             stage,
@@ -159,11 +161,15 @@ impl Node {
         let (was_blind, losses) = (self.observer.is_blind, self.observer.losses);
         let observed = self.observer.observe(device, &self.stage.notary);
         self.arrived = self.blame(observed)?;
-        if !was_blind && self.second_disk.is_some() {
+        // The copy is made from the store, so a read that fails leaves it to maintenance.
+        let failed_reads = std::mem::replace(&mut self.failed_reads_seen, self.disk.failed_reads());
+        if !was_blind && self.second_disk.is_some() && failed_reads == self.failed_reads_seen {
             self.observer.expect_second_copy(&self.arrived);
         }
         if let Err(error) = device.trust() {
-            let has_cause = self.is_injured || self.disk.errors() > 0;
+            // A start that could not check the store against the second copy refuses in the same words.
+            let is_unchecked = was_blind && self.second_disk.is_some() && self.disk.failed_reads() > 0;
+            let has_cause = self.is_injured || self.disk.errors() > 0 || is_unchecked;
             demand!(NoFalseDamage, has_cause, "{} was never harmed, but says: {error}", self.name());
             if !was_blind {
                 self.event("damage found in use", &error.to_string());

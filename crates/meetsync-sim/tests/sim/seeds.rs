@@ -6,7 +6,7 @@ use meetsync_sim::world::pools::TWINS;
 use rayon::prelude::*;
 
 /// A simulator that stopped reaching one of these would pass without showing anything.
-const MUST_BE_REACHED: [&str; 19] = [
+const MUST_BE_REACHED: [&str; 21] = [
     "died in a call",
     "call failed",
     "commit during a job",
@@ -21,6 +21,8 @@ const MUST_BE_REACHED: [&str; 19] = [
     "span divided",
     "span divided after a failed sketch",
     "probe",
+    "compaction",
+    "no end to a compaction",
     "meeting stopped by an allowance",
     "caught up, but unconfirmed",
     "ended partial",

@@ -239,6 +239,7 @@ impl Meeting {
         }
         if let Stage::Exchanging(exchange) = &mut self.stage {
             messages = exchange.take_transfers(host, messages)?;
+            self.watch_peer(host)?;
         }
         self.waiting.extend(messages);
         if !matches!(self.stage, Stage::Exchanging(_)) {
