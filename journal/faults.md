@@ -93,6 +93,31 @@ The last needs an old head as well, which seeds seldom bring together with an ou
 and then its manifest from before the wipe came back, saying that it had caught up. A manifest that has indexed nothing fits any log, so the half-filled store passed for a whole one.
 Nothing that it had acknowledged was lost. Since format 11 the manifest and the head are tied to one life of the store, by [a random number in both](keeping.md#one-life-of-a-store). The check is unchanged.
 
+## The second design
+
+The old checks [took a device's word, and judged an answer only by what that device held](blind-spots.md). Now the simulator notes, for every meeting, what the peer held and the device lacked.
+It finds facts in messages by their signatures, so it needs to know nothing of how they are packed.
+
+**Agreement, item by item.** "The answer holds on the union with one witness" is too strict, since a key's slot may be agreed with one witness and its sponsor's with another.
+The check is instead that no item which the answer rests on was held by *all* the witnesses that are no older than the answer says. After every call into a meeting, the device is asked about just the things that its peer knows better.
+
+**Believe a status only once it is borne out.** When a device says that it has caught up or is confirmed, the simulator looks for the meetings that justify that. Only then does the device count as a witness for others.
+
+| bug | found by | fix |
+| --- | --- | --- |
+| Two facts whose ids begin alike never crossed, and their span was never agreed again. The last resort was a list of short ids. | `Progress`, `Convergence`, 48 seeds in 999 | If the lists are equal and the digests are not, those few items are all swapped. |
+| A revocation that came from elsewhere was passed on while the peer still waited for the chain, which ended the meeting. | `Progress`, 15 in 2,999 | News waits until the peer has joined in. |
+| A declined group of two counted as one fact taken, so it was sent again 549 times. | `Progress`, 1 in 999 | Every fact of the group is counted as lost. |
+| That count could then fall, and the leader panicked on the subtraction. | `NoPanic`, 2 in 8,000 | It saturates. |
+| A second attempt sent a fact that had been cut off since the first. | `CutOffSent`, 8 in 2,999 | Each attempt checks again. |
+| A pending fact that a meeting released was packed at once, and left after it had been cut off. | `CutOffSent`, 1 in 8,000 | It is packed when it can leave. |
+| The leader called a meeting complete while the revocation of a key that it had just been shown was still on its way. | `Complete`, 4 in 2,999 | The outcome waits for that acknowledgement. |
+| A first witness with two sponsors confirmed itself. | `CatchingUp`, 1 in 999 | No key that is enrolled in the doubted branch confirms. |
+| A full subtree kept out the revocation of a trusted key, if that named a guardian or a second enrollment which was missing there. | `RevocationKeptOut`, 2 in 2,999 | The last 64th of an allowance is kept for those. **A thief can use that up.** The device then still says no yes in that subtree. |
+| A revocation that named an enrollment in a full subtree kept its own author's span from ever being agreed. | `Progress`, 1 in 999 | The meeting gives up on that fact alone. |
+| Declined facts counted against an allowance for the rest of their commit, so repeating one made a subtree seem full. | reading the code | They are taken off again. |
+| A peer whose last facts revoked it got an acknowledgement and a complete meeting, not a refusal. | `Admission`, 1 in 1,500 | The peer is judged again after each commit. |
+
 ## Planted bugs
 
 `scripts/plant-bugs` applies each patch in `crates/meetsync-sim/planted` and runs seeds from 0, 500 at a time, until one fails. At commit `4bf7b3e` all 17 were caught.
