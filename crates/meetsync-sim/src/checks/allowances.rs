@@ -21,8 +21,13 @@ impl Observer {
         Model::of(held.chain(contacts().flat_map(|contact| &contact.planted)))
     }
 
-    /// The subtrees that could be full here. The last eighth of an allowance may be kept for revocations.
+    /// The subtrees that could be full here.
     pub fn full_subtrees(&self) -> Vec<Vec<Key>> {
+        self.full_under(&self.allowances)
+    }
+
+    /// The last eighth of an allowance may be kept for revocations.
+    pub(super) fn full_under(&self, allowances: &Allowances) -> Vec<Vec<Key>> {
         let all = self.with_all_offered();
         let mut sizes = BTreeMap::<Vec<Key>, u64>::new();
         for fact in all.valid.values() {
@@ -32,7 +37,7 @@ impl Observer {
             }
         }
         let is_full = |subtree: &[Key], size| {
-            all.grants_at(subtree).any(|grant| size > floor_and_share(&self.allowances, grant).0 / 8 * 7)
+            all.grants_at(subtree).any(|grant| size > floor_and_share(allowances, grant).0 / 8 * 7)
         };
         sizes
             .into_iter()

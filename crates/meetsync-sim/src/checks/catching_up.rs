@@ -41,6 +41,7 @@ impl Observer {
     fn justify(&self, is_confirmed: bool) -> Checked<CatchUp> {
         let (full, offered) = (self.full_subtrees(), self.with_all_offered());
         let has_told_all = |contact: &Contact| {
+            let full = [full.clone(), self.full_under(&contact.peer_allowances)].concat();
             contact.news.iter().all(|item| !self.model.lacks(item) || offered.is_held_up(item, &full))
         };
         let contacts = self.contacts.iter().chain(&self.unseen_contacts);

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use meetsync::fact::{Fact, Key};
+use meetsync::ingest::Allowances;
 
 use super::Model;
 
@@ -35,6 +36,7 @@ pub struct Contact {
     /// All that the peer can have offered: what it holds, and what a liar plants.
     pub peer_holds: RefCell<Rc<Model>>,
     pub planted: Vec<Fact>,
+    pub peer_allowances: Allowances,
 }
 
 impl Model {

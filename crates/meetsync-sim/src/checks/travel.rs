@@ -33,9 +33,9 @@ impl Observer {
         self.check_allowances(&taken)
     }
 
-    /// Judges the facts of one message in a full meeting. Evidence may be chosen a little before it leaves, so
-    /// that is judged by what was held `at_start`.
-    pub fn check_sent(&self, sent: &[Fact], at_start: &Model) -> Checked {
+    /// Judges the facts of one message in a full meeting, by what was `known` when it began to leave. Evidence may
+    /// be chosen a little before that, so it is judged by what was held `at_start`.
+    pub fn check_sent(&self, sent: &[Fact], known: &Model, at_start: &Model) -> Checked {
         let model = &self.model;
         let has_live_revocation = |key: Key| {
             let revokes = |fact: &&Fact| fact.as_revocation().is_some_and(|r| r.key == key);
@@ -43,7 +43,7 @@ impl Observer {
         };
         let is_worthy = |fact: &&Fact| {
             let chain = model.chain(fact).collect_vec();
-            let Some(revocation) = fact.as_revocation() else { return self.before.spares(&chain) };
+            let Some(revocation) = fact.as_revocation() else { return known.spares(&chain) };
             let is_enrolled = model.grants_of(revocation.key).any(|grant| at_start.spares(&grant.above));
             at_start.spares(&chain) || (is_enrolled && !has_live_revocation(revocation.key))
         };

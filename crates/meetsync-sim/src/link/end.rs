@@ -27,6 +27,8 @@ pub struct End {
     pub was_confirmed_here: bool,
     /// What its node's observer knows of this meeting.
     pub contact: Option<Rc<Contact>>,
+    /// The pieces of a long message that it is sending, and what its node knew before the first.
+    pub pieces: Option<(Vec<u8>, Rc<Model>)>,
     pub at_start: Start,
     changes_seen: u64,
     seed: [u8; 32],
@@ -56,6 +58,7 @@ impl End {
             was_witness: false,
             was_confirmed_here: false,
             contact: None,
+            pieces: None,
             at_start: Start {
                 model: observer.model.clone(),
                 troubles: node.troubles(),

@@ -99,6 +99,7 @@ impl Link {
                     .filter(|item| self.is_truthful() && end.at_start.model.lacks(item))
                     .collect(),
                 counts: false.into(),
+                peer_allowances: nodes[peer.node].observer.allowances,
                 peer_holds: peer.at_start.model.clone().into(),
                 planted: self
                     .fate

@@ -94,9 +94,15 @@ impl Link {
     }
 
     /// One end's device has just given this message to send.
-    pub(super) fn check_message(&self, nodes: &[Node], index: usize, message: &Message) -> Checked {
+    pub(super) fn check_message(&mut self, nodes: &[Node], index: usize, message: &Message) -> Checked {
         let (end, node) = (&self.ends[index], &nodes[self.ends[index].node]);
-        let facts = self.stage.notary.spot(&wire::encode(message));
+        let (mut bytes, mut known) = (wire::encode(message), node.observer.before.clone());
+        if let Message::Piece { bytes: piece, is_last } = message {
+            (bytes, known) = end.pieces.clone().unwrap_or((Vec::new(), known));
+            bytes.extend(piece.iter());
+            self.ends[index].pieces = (!is_last).then(|| (std::mem::take(&mut bytes), known.clone()));
+        }
+        let (end, facts) = (&self.ends[index], self.stage.notary.spot(&bytes));
         for fact in &facts {
             self.stage.record.remark(format_args!(
                 "  {} sends {fact:?}, about {:?}",
@@ -112,7 +118,7 @@ impl Link {
             | Message::Revocation(_) => node.observer.check_shown(&facts),
             _ => self
                 .check_admission(nodes, index)
-                .and_then(|()| node.observer.check_sent(&facts, &end.at_start.model)),
+                .and_then(|()| node.observer.check_sent(&facts, &known, &end.at_start.model)),
         })
     }
 

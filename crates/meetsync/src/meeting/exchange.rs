@@ -89,7 +89,11 @@ impl Exchange {
                     {
                         return Err(Failure::Protocol("it names subtrees that cannot be"));
                     }
-                    full.0.iter().for_each(|full| shared.progress.note_full(full));
+                    // Nothing more is reconciled there in either direction, so this side probes too.
+                    for full in &full.0 {
+                        shared.progress.note_full(full);
+                        shared.probes.start(full);
+                    }
                     for group in shared.outbox.acknowledge(host, messages, &failed.0)? {
                         shared.progress.note_stranded(&host.view()?, &group)?;
                     }

@@ -221,6 +221,7 @@ impl Meeting {
         let timed_out = self.patience(host).is_zero();
         let result = if timed_out { Err(Failure::GaveUp("nothing moved for too long")) } else { step(self) };
         self.take_stock(host);
+        self.hang_up_if_done();
         if let Err(failure) = result {
             self.fail(&failure);
         }
@@ -316,7 +317,7 @@ impl Meeting {
         Ok(true)
     }
 
-    /// Brings the report up to date with the exchange, and ends the meeting if that is done.
+    /// Brings the report up to date with the exchange.
     fn take_stock(&mut self, host: &Host) {
         let Stage::Exchanging(exchange) = &mut self.stage else { return };
         let shared = &mut exchange.shared;
@@ -341,6 +342,10 @@ impl Meeting {
                 is_exhaustive: progress.is_exhaustive(),
             });
         }
+    }
+
+    fn hang_up_if_done(&mut self) {
+        let Stage::Exchanging(exchange) = &mut self.stage else { return };
         if exchange.is_done() {
             self.report.reason = exchange.shared.progress.obstacle().map(String::from);
             self.outgoing.extend(exchange.last_messages());
