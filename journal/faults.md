@@ -116,31 +116,12 @@ The check is instead that no item which the answer rests on was held by *all* th
 | A full subtree kept out the revocation of a trusted key, if that named a guardian or a second enrollment which was missing there. | `RevocationKeptOut`, 2 in 2,999 | The last 64th of an allowance is kept for those. **A thief can use that up.** The device then still says no yes in that subtree. |
 | A revocation that named an enrollment in a full subtree kept its own author's span from ever being agreed. | `Progress`, 1 in 999 | The meeting gives up on that fact alone. |
 | Declined facts counted against an allowance for the rest of their commit, so repeating one made a subtree seem full. | reading the code | They are taken off again. |
+| The leader widened a span to a subtree that had been cut off, cut that up around a full subtree in it, and widened the pieces again, **for ever, inside one call**. | a run that never ended, 1 seed in 2,000 | Such a span is not widened. |
 | A peer whose last facts revoked it got an acknowledgement and a complete meeting, not a refusal. | `Admission`, 1 in 1,500 | The peer is judged again after each commit. |
 
 ## Planted bugs
 
-`scripts/plant-bugs` applies each patch in `crates/meetsync-sim/planted` and runs seeds from 0, 500 at a time, until one fails. At commit `4bf7b3e` all 17 were caught.
-
-| planted bug | seeds run | checks that failed (in how many seeds) |
-| --- | --- | --- |
-| A peer's facts are acknowledged though their commit failed. | 500 | Complete (26) |
-| Records and index blocks are used whatever their checksum. | 500 | OnlyValid (71), LossNoticed (4), Complete (3) |
-| A round closes on the sketch alone. | 500 | Complete (30) |
-| An enrollment travels without its key's revocation. | 500 | RevokedOnArrival (41) |
-| Of two rosters at one version, one is put in force. | 500 | Rosters (120) |
-| A device that had caught up starts fresh. | 500 | Freshness (489) |
-| A meeting that was slept through counts from its end. | 500 | Bounded (34), Freshness (2) |
-| A device vouches for its peer in the meeting that catches it up. | 500 | Freshness (28) |
-| A commit does not sync the head. | 500 | NoFalseDamage (20), Durable (16), LossNoticed (7) |
-| Facts are shown as held before they are written. | 500 | Durable (6), NoFalseDamage (1) |
-| A commit does not sync the log. | 500 | NoFalseDamage (283), Durable (214) |
-| A log that is shorter than the head says is taken for a torn write. | 500 | Durable (37), LossNoticed (13) |
-| A new manifest's name is not synced. | 500 | Progress (94), NoFalseDamage (79) |
-| A revoked key gets a full meeting. | 500 | Admission (113) |
-| A revocation stops counting once its author is revoked. | 500 | RevocationFinal (97), Verdicts (4), Rosters (3) |
-| A batch with a bad signature is taken whole. | 500 | OnlyValid (338) |
-| Any message keeps a meeting open. | 500 | Bounded (11) |
+`scripts/plant-bugs` applies each patch in `crates/meetsync-sim/planted` and runs seeds until one fails. PLANTED
 
 ## The long runs
 

@@ -143,7 +143,7 @@ impl Leader {
             let goes_first = |task: &Task| self.urgent_asks <= URGENT_ASKS && task.is_search_step();
             let first = self.queue.pop(|task| goes_first(task) && may_start(task));
             let Some((flow, task)) = first.or_else(|| self.queue.pop(may_start)) else { break };
-            let Some(task) = self.widened_if_cut_off(host, task)? else { continue };
+            let Some(task) = self.widened_if_cut_off(host, shared, task)? else { continue };
             let pieces = shared.progress.outside_full(&task.span);
             let bytes = if shared.progress.covers(&task.span) {
                 0
@@ -176,10 +176,14 @@ impl Leader {
 
     /// What was known of the parts of a subtree no longer holds once it is cut off, and one question settles them
     /// all. `None` if that has been asked already.
-    fn widened_if_cut_off(&self, host: &Host, task: Task) -> Result<Option<Task>> {
+    fn widened_if_cut_off(&self, host: &Host, shared: &Shared, task: Task) -> Result<Option<Task>> {
         let around = address::subtree_around(&task.span);
         let Some(cut) = host.view()?.first_revoked(&around)? else { return Ok(Some(task)) };
         let span = task.tier().subtree(&around.up_to(cut + 1));
+        // It would only be cut up again around what is full, and each piece widened again.
+        if shared.progress.outside_full(&span) != [span.clone()] {
+            return Ok(Some(task));
+        }
         let is_asked = self.open.values().any(|open| open.task.span == span);
         Ok((!is_asked).then_some(Task { span, size: Size::default(), ..task }))
     }
