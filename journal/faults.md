@@ -121,7 +121,46 @@ The check is instead that no item which the answer rests on was held by *all* th
 
 ## Planted bugs
 
-`scripts/plant-bugs` applies each patch in `crates/meetsync-sim/planted` and runs seeds until one fails. PLANTED
+`scripts/plant-bugs` applies each patch in `crates/meetsync-sim/planted` and runs seeds until one fails. These figures are from batches of 100 seeds, without the one in each that has a large pool.
+One more bug, that a device does not probe a full subtree, was **not** caught in 2,000 seeds, and is not kept: in stores this small the revocations cross before a subtree is found full.
+
+| planted bug | seeds run | checks that failed (in how many seeds) |
+| --- | --- | --- |
+| A peer's facts are acknowledged though their commit failed. | 100 | Complete (2) |
+| Only devices are held to their allowances. | 400 | Allowance (1) |
+| A device has caught up as soon as it agrees on anything. | 100 | CatchingUp (22) |
+| Records and index blocks are used whatever their checksum. | 100 | LossNoticed (1), OnlyValid (19) |
+| A span is agreed on the sketch alone. | 100 | Agreement (2), Complete (3) |
+| A cut-off peer gets a full meeting on showing its chain. | 100 | Admission (19) |
+| A queued fact is sent though it has been cut off. | 100 | CutOffSent (3) |
+| Cut-off facts are taken from a peer. | 100 | CutOffTaken (2) |
+| An unconfirmed device says yes about its first witness's branch. | 100 | CatchingUp (49) |
+| An enrollment travels without the revocation that ends it. | 100 | RevokedOnArrival (8) |
+| A cut-off revocation is never taken as evidence. | 100 | Complete (4), Progress (2), RevokedOnArrival (13) |
+| A read that fails is taken for damage. | 100 | NoFalseDamage (35) |
+| Of two rosters at one version, one is put in force. | 100 | Rosters (18) |
+| A device does not doubt the branch of its first witness. | 100 | CatchingUp (49) |
+| A device that had caught up signs from its start. | 100 | Freshness (7) |
+| An agreement never expires. | 100 | Freshness (3) |
+| A commit does not sync the head. | 100 | Durable (3), LossNoticed (4), NoFalseDamage (2) |
+| Facts are shown as held before they are written. | 100 | Durable (2), NoFalseDamage (1) |
+| A commit does not sync the log. | 100 | Durable (34), NoFalseDamage (63) |
+| A log that is shorter than the head says is taken for a torn write. | 100 | Durable (10), LossNoticed (3) |
+| A new manifest's name is not synced. | 100 | NoFalseDamage (10), Progress (13) |
+| A partial meeting names only the first subtree that is left. | 100 | Complete (2) |
+| A device withdraws its agreements where a peer says that a subtree is full. | 100 | Lapse (8) |
+| A repair steps over what it could not read. | 100 | Durable (1) |
+| A recording is reported as a peer. | 100 | Admission (21) |
+| A peer that is revoked in the middle of a meeting keeps it. | 100 | Admission (8) |
+| A revocation stops counting once its author is revoked. | 100 | RevocationFinal (18), Verdicts (2) |
+| An agreement outlasts its witness's revocation. | 100 | Freshness (9) |
+| An answer about a team does not rest on its rosters. | 100 | Agreement (2) |
+| The second copy of the revocations is not synced. | 100 | RevocationKept (4) |
+| A batch with a bad signature is taken whole. | 100 | OnlyValid (56) |
+| Any message keeps a meeting open. | 100 | Bounded (3) |
+| A device that is not confirmed vouches for its peer. | 100 | CatchingUp (17), Freshness (23) |
+| An unknown key is denied after any meeting. | 100 | Agreement (38) |
+| A key is called trusted on an agreement about anything. | 100 | Agreement (1), Lapse (1) |
 
 ## The long runs
 
