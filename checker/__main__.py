@@ -10,6 +10,8 @@ from .record.machine import Machine
 LOAD_OPTIONS = (
     ("--pause", float, 0.2, "mean seconds between a client's actions"),
     ("--bulk", int, 200, "mean rosters that a courier signs"),
+    ("--flood", int, 1000, "facts in a flood"),
+    ("--flood-gap", float, 10, "mean seconds between one machine's floods"),
     ("--fault-gap", float, 8, "mean seconds between one device's faults"),
 )
 
@@ -51,7 +53,7 @@ def main():
     if options.command == "record":
         return Machine(options).run()
     if options.command == "local":
-        load = [f"--pause={options.pause}", f"--bulk={options.bulk}", f"--fault-gap={options.fault_gap}"]
+        load = [f"{name}={getattr(options, name[2:].replace('-', '_'))}" for name, *_ in LOAD_OPTIONS]
         options.history = local.run(options.program, options.folder, options.machines, options.seconds, load)
         options.skew = 0.01
     findings = judge_folder(options.history, options.skew)

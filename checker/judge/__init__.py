@@ -1,16 +1,19 @@
 """Holds a history against the promises of docs/promises.md. It knows the documents, and nothing of the code."""
-from . import durability, ending, facts, feeds, freshness, meetings, verdicts, visits
+from . import agreement, durability, ending, facts, feeds, freshness, meetings, readiness, replays, travel, verdicts, visits
 from .findings import Findings
 from .history import History, read_folder
+from .items import Items
 
-CHECKS = (facts.check, durability.check, verdicts.check, meetings.check, freshness.check, feeds.check, ending.check)
+GROUPS = facts, durability, verdicts, travel, meetings, replays, freshness, agreement, feeds, ending
 
 
 def judge(files, skew):
     history, findings = History(files, skew), Findings()
+    history.items = Items(history)
     visits.work_out(history)
-    for check in CHECKS:
-        check(history, findings)
+    readiness.work_out(history)
+    for group in GROUPS:
+        group.check(history, findings)
     return findings
 
 

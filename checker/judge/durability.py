@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from .history import DAMAGE, Run
 
 DURABLE, PENDING, REPAIR, RUNNING = "acknowledged is durable", "pending facts", "self-repair", "keeps running"
-RESERVE = "room is kept for revocations"
+RESERVE, TWICE = "room is kept for revocations", "revocations are kept twice"
 FULL_DISK_BYTES = 1 << 20
 # The default reserve, and as much again for a store that is being written.
 TIGHT_DISK_BYTES = 32 << 20
@@ -46,12 +46,13 @@ def check(history, findings):
                     debt = Debt(debt.facts & copies[item["copy"]].facts, debt.pending & copies[item["copy"]].pending)
                 elif item["kind"] in DAMAGE:
                     debt.damage.append(item["kind"])
+        check_second_copy(history, findings, timeline)
     findings.count("machines started again", len(history.boots) - len({boot["machine"] for boot in history.boots}))
 
 
 def check_run(history, findings, run, debt, following):
     check_health(findings, run)
-    if claims_no_loss(run, debt):
+    if claims_no_loss(history, run, debt):
         debt.claims_no_loss = True
         debt.pending |= debt.excused_pending
     if run.listings:
@@ -70,7 +71,7 @@ def check_run(history, findings, run, debt, following):
     if run.on_damage:
         mended = any(call.body["mended"] for call in run.statuses())
         findings.count("repairs", mended)
-        debt.visits += [visit for visit in run.visits if visit.may_be_complete and visit.end > run.sound_until]
+        debt.visits += [visit for visit in run.visits if visit.may_be_complete() and visit.end > run.sound_until]
         repaired = min((call.end for call in run.statuses() if call.body["mended"]), default=math.inf)
         debt.since_repair |= history.numbering.mask(id for call in run.all_calls if call.start > repaired for id in call.acknowledged())
         examined = isinstance(following, dict) and following["event"] == "examined"
@@ -78,13 +79,13 @@ def check_run(history, findings, run, debt, following):
             debt.may_have_mended, debt.excused_pending, debt.pending = True, debt.excused_pending | debt.pending, set()
 
 
-def claims_no_loss(run, debt):
+def claims_no_loss(history, run, debt):
     """Whether it says, after a repair, that it has caught up, though no meeting can have made up for a loss."""
-    met_at = min((visit.start for visit in run.visits if visit.may_be_complete), default=math.inf)
+    met_at = min((visit.complete_from for visit in run.visits), default=math.inf)
     alone = [call.body for call in run.statuses() if call.end < met_at]
     if run.on_damage:
         return any(status["mended"] and status["caught_up"] for status in alone)
-    made_up = any(not run.listings or not visit.owed & ~run.listings[0].mask for visit in debt.visits)
+    made_up = any(not run.listings or not visit.owed.lacking(history.items.of(run, run.listings[0])) for visit in debt.visits)
     return debt.may_have_mended and not made_up and any(status["caught_up"] for status in alone)
 
 
@@ -102,6 +103,23 @@ def check_start(history, findings, run, debt):
         lost = set(history.numbering.members(debt.since_repair & ~run.listings[0].mask)) - {history.catalog.charter}
         findings.require(not lost, DURABLE, run, f"lost {len(lost)} facts that it acknowledged after its repair, such as {sorted(lost)[:3]}")
         vars(debt).update(vars(Debt(pending=debt.pending)))
+
+
+def check_second_copy(history, findings, timeline):
+    """An admin or device that was revoked while it was trusted stays so, whatever happens inside the store's folder."""
+    catalog, owed, is_at_risk = history.catalog, set(), False
+    for item in timeline:
+        if not isinstance(item, Run):
+            is_at_risk |= item.get("kind") in ("wipe", *DAMAGE)
+            if item.get("kind") in ("new disk", "restore"):
+                owed = set()
+        elif item.listings and not item.on_damage:
+            first, last = item.trust(item.listings[0].length), item.trust(len(item.arrivals))
+            findings.count("revoked keys owed after a wipe or damage", len(owed) * is_at_risk)
+            back = [key for key in owed if not first.revoked(key)]
+            findings.require(not back, TWICE, item, f"no longer knows {len(back)} keys to be revoked, such as {back[:3]}")
+            live = last.live(id for key in catalog.revocations if last.revoked(key) for id in catalog.enrollments.get(key, ()))
+            owed, is_at_risk = {body["key"] for body in map(catalog.body, live) if body["role"] != "subkey"}, False
 
 
 def check_pending(history, findings, run, debt):

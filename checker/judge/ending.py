@@ -1,4 +1,4 @@
-"""Once the faults have stopped, all devices that are not revoked hold the same accepted facts, and answer."""
+"""Once the faults have stopped, all devices that are neither revoked nor cut off hold the same accepted facts, and answer."""
 from collections import defaultdict
 
 from .history import Run
@@ -16,12 +16,12 @@ def check(history, findings):
         if ended:
             final[device] = history.runs_of[device][-1]
     trusts = {device: run.trust(len(run.arrivals)) for device, run in final.items()}
-    honest = [device for device in final if not any(trust.revoked(history.keys[device]) for trust in trusts.values())]
+    honest = [device for device in final if not any(trust.finished(history.keys[device]) for trust in trusts.values())]
     findings.require(len(honest) >= 2, CONVERGENCE, "the fleet", "fewer than two devices are left to compare")
     findings.count("devices compared at the end", len(honest))
     camps = defaultdict(list)
     for device, run in final.items():
-        audit, accepted = run.answers("audit")[-1], frozenset(trusts[device].accepted())
+        audit, accepted = run.answers("audit")[-1], trusts[device].accepted()
         if device in honest:
             camps[accepted, audit.body["accepted_digest"], audit.body["verdicts_digest"]].append(device)
             findings.require(audit.body["facts"] == len(run.arrivals) + 1, AUDIT, audit, f"counts {audit.body['facts']} facts")

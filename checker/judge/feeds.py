@@ -2,6 +2,8 @@
 import math
 from collections import Counter
 
+from .items import State
+
 CURSORS, EVENTS, EXPORT = "cursors outlive a restart", "no event is skipped", "an export is whole"
 
 
@@ -68,21 +70,26 @@ def may_be_true(history, trust, event):
 
 
 def check_export(history, findings, call):
-    """Every acknowledged fact byte for byte, nothing that is not in force, and no part that trusts a revoked key."""
+    """Every accepted fact byte for byte, evidence, nothing else, and no part that would make a finished key trusted."""
     run, catalog = call.run, history.catalog
     if not (listing := run.listed_after(call.end)):
         return
     parts = [[history.id_of.get(fact) for fact in page] for page in call.body["pages"]]
     ids, owed = {id for part in parts for id in part}, run.acknowledged_before(call.start).length
     findings.count("exported facts compared", len(ids))
-    lacking = [id for id in run.arrivals[:owed] if id not in ids and id in history.views]
-    findings.require(not lacking, EXPORT, call, f"lacks {len(lacking)} facts, such as {lacking[:3]}")
+    items, mask = history.items, history.numbering.mask
+    revocations = ids & items.revoked_by.keys()
+    ended = mask(id for each in revocations for id in catalog.enrollments.get(items.revoked_by[each], ()))
+    lacking = items.owed_by(run, call.start, call.end).lacking(State(mask(ids - {None}), 0, ended))
+    findings.require(not lacking, EXPORT, call, f"lacks {items.describe(lacking)}")
+    junk = mask(ids - {None} - catalog.with_names(revocations)) & items.before(run, call.start).cut_off
+    findings.require(not junk, EXPORT, call, f"has cut-off facts that no revocation names: {history.numbering.members(junk)[:3]}")
     held = set(run.arrivals[:listing.length])
     strange = ids - held - ({None} if held - history.views.keys() else set())
     findings.require(not strange, EXPORT, call, f"has facts that are not in force, or have other bytes: {strange}")
     trust = run.trust(owed)
     for part in parts:
-        bodies = [catalog.body(id) for id in part if id]
-        enrolled, revoked = ({body["key"] for body in bodies if body["kind"] == kind} for kind in ("enrollment", "revocation"))
-        exposed = list(filter(trust.revoked, enrolled - revoked))
-        findings.require(not exposed, EXPORT, call, f"a part enrolls revoked keys and does not revoke them: {exposed[:3]}")
+        revoked = {items.revoked_by[id] for id in part if id in items.revoked_by}
+        chains = [{catalog.body(id)["key"], *catalog.chain(id)} for id in part if id and catalog.body(id)["kind"] == "enrollment"]
+        exposed = [keys for keys in chains if any(map(trust.revoked, keys)) and not keys & revoked]
+        findings.require(not exposed, EXPORT, call, f"a part enrolls revoked or cut-off keys, and revokes nothing on their chains: {exposed[:3]}")

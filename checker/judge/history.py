@@ -10,8 +10,6 @@ from .rules import Catalog, Trust
 
 SIGNING = ("enrollments", "rosters", "revocations")
 MAY_HAVE_SIGNED = (None, "failed", "disk_full", "damaged")
-# Devices take no backlog under 512 facts for a flood. They only estimate it, so half is allowed, in a lane of that many.
-LEAST_FLOOD, SURELY_NO_FLOOD = 512, 256
 DAMAGE = ("flip", "truncate", "delete")
 
 
@@ -93,7 +91,8 @@ class Run:
         self.death = self.stop = None
         self.linked_at = math.inf
         self.on_damage = False
-        self.visits = []
+        self.contacts, self.visits = [], []  # its meetings, and those of them that may have been with a witness
+        self.readiness = None
 
     def __str__(self):
         return f"{self.device}, started at {self.start:.6f}"
@@ -144,7 +143,7 @@ class History:
         self.keys, self.device_at, self.views, self.signed_at = {}, {}, {}, {}
         self.timelines = defaultdict(list)  # device: its runs and events, in order
         self.lost_requests = defaultdict(list)  # key: its signing requests that may have taken effect unanswered
-        self.runs, self.couriers, self.boots, self.settled = [], [], [], set()
+        self.runs, self.couriers, self.boots, self.floods, self.settled = [], [], [], [], set()
         for events in files:
             self.read(events)
         for run in self.runs + self.couriers:
@@ -167,16 +166,6 @@ class History:
         for run in self.runs:
             run.work_out(self.numbering, self.catalog)
         self.id_of = {view["bytes"]: id for id, view in self.views.items()}
-        self.flooders = {flood["key"] for run in self.runs for call in run.statuses() for flood in call.body["floods"]}
-        self.large_lanes = self.lanes_that_may_be_floods()
-
-    def lanes_that_may_be_floods(self):
-        """For each key that some device named as a flooder, or that has enough below it for a flood, those facts."""
-        lanes = defaultdict(list)
-        for id in self.views.keys() - {self.catalog.charter}:
-            for key in self.catalog.chain(id) or ():
-                lanes[key].append(id)
-        return {key: self.numbering.mask(ids) for key, ids in lanes.items() if key in self.flooders or len(ids) >= LEAST_FLOOD}
 
     def read(self, events):
         runs, latest, calls, last = {}, {}, {}, 0
@@ -221,6 +210,8 @@ class History:
         elif event["event"] == "boot":
             self.boots.append(event)
             self.device_at.update((address, name) for name, address in event["addresses"].items())
+        elif event["event"] == "flood":
+            self.floods.append(event)
         elif event["event"] == "settled":
             self.settled.add(event["machine"])
         else:

@@ -1,9 +1,9 @@
-"""After a complete meeting each side holds all that the other had acknowledged. A revoked peer gets no meeting."""
-from collections import Counter
+"""What a complete or partial meeting leaves on both sides, and who gets none."""
+from .items import Owed
+from .visits import is_shut_out
 
-from .history import SURELY_NO_FLOOD
-
-SAME, SHUT_OUT, OUTSIDERS = "a complete meeting leaves the same facts", "a revoked peer is refused", "outsiders get nothing"
+SAME, PARTIAL = "a complete meeting leaves the same accepted facts", "a partial meeting leaves only the subtrees that it names"
+SHUT_OUT, OUTSIDERS, TOLD = "a revoked or cut-off peer is refused", "outsiders get nothing", "a refused peer is told why"
 
 
 def check(history, findings):
@@ -15,51 +15,57 @@ def check(history, findings):
             findings.count(f"meetings: {outcome}")
             far, called = history.far_ends(meeting), history.keys[history.device_at[meeting.args["address"]]]
             findings.require(outcome in ("cut", "refused") or meeting.body["peer"] == called, SAME, meeting, "names another peer")
-            if outcome not in ("complete", "honest") or len(far) != 1 or far[0].sound_until < meeting.end + history.skew:
+            if len(far) != 1 or far[0].sound_until < meeting.end + history.skew:
                 continue
-            sides = (run, 0), (far[0], history.skew)
-            for (giver, early), (taker, late) in (sides, sides[::-1]):
-                given = giver.acknowledged_before(meeting.start - early)
-                revoked = giver.trust(given.length).revoked(history.keys[taker.device])
-                findings.require(not revoked, SHUT_OUT, meeting, f"{outcome}, though {giver.device} knew {taker.device} to be revoked")
-                if taken := taker.listed_after(meeting.end + late):
-                    findings.count(f"sides of {outcome} meetings judged")
-                    lacking = history.numbering.members(given.mask & ~taken.mask)
-                    lacking = beyond_floods(history, lacking, outcome, giver.trust(given.length), taker.trust(taken.length))
-                    findings.require(not lacking, SAME, meeting, f"{taker.device} lacks {len(lacking)} facts, such as {lacking[:3]}")
+            for giver, taker in (run, far[0]), (far[0], run):
+                if is_shut_out(history, giver, taker, meeting):
+                    findings.count("meetings with a peer known to be revoked or cut off")
+                    findings.require(outcome in ("cut", "refused"), SHUT_OUT, meeting, f"{outcome}, though {giver.device} knew {taker.device} to be finished")
+                if outcome in ("complete", "partial"):
+                    check_side(history, findings, meeting, giver, taker)
+
+
+def check_side(history, findings, meeting, giver, taker):
+    """The taker has the giver's live facts, and knows revoked each key that the giver did and either had enrolled."""
+    items, outcome = history.items, meeting.body["outcome"]
+    (start, end), (takers_start, takers_end) = (times(history, meeting, run) for run in (giver, taker))
+    if not (listing := taker.listed_after(takers_end)):
+        return
+    findings.count(f"sides of {outcome} meetings judged")
+    owed, given, taken = items.owed_by(giver, start, end), items.before(giver, start), items.of(taker, listing)
+    enrolled_at_taker = items.before(taker, takers_start).held & ~items.most_cut_off(giver, end)
+    lacking = Owed(owed.facts, owed.marks | enrolled_at_taker & given.ended).lacking(taken)
+    findings.count("sides that rightly left cut-off facts behind", bool(given.held & given.cut_off & ~taken.held))
+    if outcome == "partial":
+        for key in meeting.body["unsettled"]:
+            lacking &= Owed(*[~items.below.get(key, 0)] * 2)
+    findings.require(not lacking, SAME if outcome == "complete" else PARTIAL, meeting, f"{taker.device} lacks {items.describe(lacking)}")
+
+
+def times(history, meeting, run):
+    skew = 0 if run is meeting.run else history.skew
+    return meeting.start - skew, meeting.end + skew
 
 
 def check_outsider(history, findings, run):
-    """A stranger, a subkey or a key known to be revoked gets the device's own chain, its own revocation, and what those name."""
+    """A stranger, a subkey or a key known to be finished gets the device's own chain, and the revocation that decides it."""
     catalog = history.catalog
     for meeting in (call for call in run.all_calls if call.op == "meetings" and call.body):
         key, far = run.statuses()[0].body["key"], history.far_ends(meeting)
-        is_member = any(catalog.body(id)["role"] != "subkey" for id in catalog.enrollments.get(key, ()))
+        enrollments = catalog.enrollments.get(key, ())
+        is_member = any(catalog.body(id)["role"] != "subkey" for id in enrollments)
         known = [peer.trust(peer.acknowledged_before(meeting.start).length) for peer in far if not peer.on_damage]
-        if not is_member or len(known) == len(far) and all(trust.revoked(key) for trust in known):
-            findings.count("calls by outsiders")
-            findings.require(meeting.body["outcome"] in ("cut", "refused"), OUTSIDERS, meeting, f"ended {meeting.body['outcome']}")
-            called = history.keys[history.device_at[meeting.args["address"]]]
-            own = catalog.with_names([*catalog.enrollments.get(key, ()), *catalog.revocations.get(key, ()), *catalog.enrollments[called]])
-            got = {id for call in run.all_calls if call.op == "arrivals" for id in call.acknowledged()} - own
-            findings.require(not got, OUTSIDERS, meeting, f"got {len(got)} facts, such as {sorted(got)[:3]}")
-
-
-def beyond_floods(history, ids, outcome, giver, taker):
-    """What may be left behind is a flood, less the revocations that count. After a complete meeting it must be cut off too.
-
-    A flood lies below a key that some device named, or is a large backlog below a revoked key, of which none need warn.
-    """
-    chains = {id: history.catalog.chain(id) or () for id in ids if id in history.views}
-    backlogs = Counter(key for chain in chains.values() for key in chain if key in history.large_lanes and taker.revoked(key))
-
-    def in_flood(id):
-        chain = chains.get(id, ())
-        named = any(key in history.flooders and (outcome == "honest" or any(map(taker.revoked, chain[place:]))) for place, key in enumerate(chain))
-        return named or any(backlogs[key] >= SURELY_NO_FLOOD for key in chain)
-
-    def needed(id):
-        body = history.catalog.body(id)
-        return body["kind"] == "revocation" and taker.trusted(body["key"]) and giver.enrolled(body["key"])
-
-    return [id for id in ids if not in_flood(id) or needed(id)]
+        if is_member and not (far and len(known) == len(far) and all(trust.finished(key) for trust in known)):
+            continue
+        findings.count("calls by outsiders")
+        findings.count("calls by a revoked admin's spare keys", is_member and key not in catalog.revocations)
+        findings.require(meeting.body["outcome"] in ("cut", "refused"), OUTSIDERS, meeting, f"ended {meeting.body['outcome']}")
+        called = history.keys[history.device_at[meeting.args["address"]]]
+        above = {key, *(each for id in enrollments for each in catalog.chain(id))}
+        deciding = {id for each in above for id in catalog.revocations.get(each, ())}
+        listings = [call for call in run.all_calls if call.op == "arrivals" and call.body]
+        got = {id for call in listings for id in call.acknowledged()}
+        extra = got - catalog.with_names([*enrollments, *deciding, *catalog.enrollments[called]])
+        findings.require(not extra, OUTSIDERS, meeting, f"got {len(extra)} facts, such as {sorted(extra)[:3]}")
+        if is_member and meeting.body["outcome"] == "refused" and listings:
+            findings.require(got & deciding, TOLD, meeting, "did not get the revocation that decides it")

@@ -138,9 +138,5 @@ class Trust:
         return self.live(id for table in (catalog.enrollments, catalog.revocations, catalog.rosters) for ids in table.values() for id in ids)
 
     def accepted(self):
-        """Without the charter."""
-        accepted = set(self.all_live())
-        for key, ids in self.catalog.revocations.items():
-            if (cut_off := [id for id in ids if self.holds(id) and id not in accepted]) and self.enrolled(key):
-                accepted.add(min(cut_off))
-        return self.catalog.with_names(accepted)
+        """What a complete meeting makes equal: the live facts, and which of the enrolled keys are revoked."""
+        return frozenset(self.all_live()), frozenset(key for key in self.catalog.revocations if self.revoked(key) and self.enrolled(key))

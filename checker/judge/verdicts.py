@@ -42,7 +42,6 @@ def check_counts(history, findings, audit, trust):
     catalog = history.catalog
     expected = {
         "live_facts": len(trust.all_live()) + 1,
-        "accepted_facts": len(trust.accepted()) + 1,
         "trusted_keys": sum(map(trust.trusted, catalog.roots | catalog.enrollments.keys())),
         "revoked_keys": sum(map(trust.revoked, catalog.revocations)),
         "conflicts": sum(len(trust.roster(team)[2]) for team in catalog.rosters),

@@ -17,6 +17,7 @@ class Clients:
         self.machine = machine
         self.keys = collections.deque(machine.kit["keys"].values(), maxlen=200)
         self.enrolled = collections.deque(maxlen=100)  # (key, its sponsor, its guardians), for revoking
+        self.revoked = collections.deque(maxlen=20)  # a yes for these would show a missing agreement soonest
         self.spares = collections.deque(maxlen=100)  # whole facts, for resending and spoiling
         self.spares.append(machine.kit["facts"][-1]["bytes"])
 
@@ -28,7 +29,7 @@ class Clients:
 
     def act(self, device):
         actions = {self.ask: 8, self.read: 3, self.sign_roster: 4, self.enroll: 3, self.revoke: 1.5, self.spoil: 1, self.audit: 0.03,
-                   self.look: 1.5, self.watch: 0.5, self.sign_for_later: 0.2, self.export: 0.015}
+                   self.look: 1.5, self.watch: 0.5, self.sign_for_later: 0.2, self.export: 0.015, self.replay: 0.3}
         random.choices(list(actions), actions.values())[0](device)
         device.api().follow()
 
@@ -43,7 +44,8 @@ class Clients:
 
     def ask(self, device, key=None, team=None):
         api, team = device.api(), team or self.team()
-        api.get("trusted", key=key or self.key())
+        with contextlib.suppress(NoAnswer):  # it may decline one question and answer the next
+            api.get("trusted", key=key or random.choices([self.key(), random.randbytes(32).hex()], [9, 1])[0])
         roster = api.get("roster", team=team)["roster"]
         members = roster["members"] if roster else []
         api.get("allowed", key=key or random.choice([*members, self.key()]), team=team)
@@ -67,6 +69,9 @@ class Clients:
     def watch(self, device):
         api = device.api()
         api.events(random.choice(api.cursors.copy()))
+
+    def replay(self, device):
+        device.replay()
 
     def export(self, device):
         device.api().export()
@@ -120,6 +125,7 @@ class Clients:
             author.api().post("revocations", key=key, plan=plan, cosignatures=cosignatures)
         else:
             author.api().post("revocations", key=key)
+        self.revoked.append(key)
         with contextlib.suppress(NoAnswer):
             self.ask(author, key=key)
 
@@ -142,7 +148,8 @@ class Clients:
         peers = near if random.random() < 0.3 else list(self.machine.kit["keys"])
         limit = {"limit_ms": random.randint(1, 50)} if random.random() < 0.1 else {}
         self.machine.meet(device, random.choice([name for name in peers if name != device.name]), **limit)
-        self.ask(device)
+        with contextlib.suppress(NoAnswer):
+            self.ask(device, key=random.choice([None, *self.machine.kit["keys"].values(), *self.revoked.copy()]))
         device.api().follow()
 
     def report_theft(self):

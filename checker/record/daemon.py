@@ -11,6 +11,8 @@ from .recorder import Api, NoAnswer
 # Not a measure of speed: a daemon that will not stop must end up on record.
 STOP_SECONDS = 60
 QUIET_SECONDS = 0.1
+# No other caller has this address, so a report that names it is of a replay.
+EAVESDROPPER = "127.0.0.2"
 
 
 class Daemon(Api):
@@ -88,6 +90,29 @@ class Daemon(Api):
             return {"events": events[:whole], "next": last}
 
         return self.call("events", {"after": cursor}, read)
+
+    def replay(self, opening):
+        """Plays back how some caller began, to this or another device, and counts the bytes that come back."""
+        def play():
+            heard = b""
+            with socket.create_connection(self.address, STOP_SECONDS, (EAVESDROPPER, 0)) as line:
+                for data in opening:
+                    line.sendall(data)
+                    heard += line.recv(1 << 16) if data is opening[0] else b""
+                line.shutdown(socket.SHUT_WR)
+                while data := line.recv(1 << 16):
+                    heard += data
+            return {"bytes": len(heard)}
+
+        with contextlib.suppress(NoAnswer):
+            self.call("replay", {}, play)
+        self.call("reported", {}, self.callers)
+
+    def callers(self):
+        """The hosts of the calls that it lists as meetings."""
+        body = self.exchange("GET", "meetings")
+        hosts = {each["address"].rsplit(":", 1)[0] for each in body.get("meetings", ()) if not each["dialed"]}
+        return body if "error" in body else {"hosts": sorted(hosts), "eavesdropper": EAVESDROPPER}
 
     def add_deaf_reader(self):
         """Asks for every event and reads none, until the daemon has gone. That must hold nothing up."""

@@ -9,6 +9,7 @@ import time
 from pathlib import Path
 
 from . import disk, kit
+from .courier import send_newcomer
 from .daemon import Daemon
 from .kit import SCOPE
 from .recorder import NoAnswer
@@ -75,17 +76,28 @@ class Device:
             self.examine()
         self.start()
         # Before any peer can call: what the disk alone gave back, and whether the device knows that it is stale.
+        if random.random() < 0.5:
+            self.replay()
         self.daemon.get("status")
         self.ask_everything()
         self.daemon.follow()
         for id in self.daemon.ids[-20:]:  # the last signing requests may have lost their replies
             self.daemon.get("fact", id=id)
+        if random.random() < 0.2:
+            with contextlib.suppress(NoAnswer, subprocess.CalledProcessError):
+                send_newcomer(self.machine, self.daemon)
+            self.ask_everything()
         if self.old_cursor:
             self.daemon.resume(self.old_cursor)
             self.daemon.events(self.old_cursor)
         if random.random() < 0.3:
             self.daemon.add_deaf_reader()
         self.link(True)
+
+    def replay(self):
+        openings = [opening for device in self.machine.devices for opening in device.relay.overheard.copy() if opening]
+        if openings:
+            self.api().replay(random.choice(openings))
 
     def empty(self):
         disk.remove(self.folder / "store")

@@ -10,7 +10,7 @@ import traceback
 
 from . import kit
 from .clients import Clients
-from .courier import send_courier, send_outsider
+from .courier import send_courier, send_flood, send_outsider
 from .device import PATIENCE_SECONDS, STALE_AFTER_SECONDS, Device
 from .kit import PARTS, SCOPE, device_name
 from .recorder import NoAnswer, Recorder
@@ -62,6 +62,7 @@ class Machine:
         clients, pause = Clients(self), self.options.pause
         work = [(clients.repeat, send_courier, 10 * pause, clients, self.options.bulk), (clients.repeat, clients.report_theft, 1)]
         work.append((clients.repeat, send_outsider, 10 * pause, clients))
+        work.append((clients.repeat, send_flood, self.options.flood_gap, clients, self.options.flood))
         for device in self.devices:
             work += [(device.supervise, self.options.fault_gap), (clients.repeat, clients.meet, 2 * pause, device)]
             work += [(clients.repeat, clients.act, pause, device)] * 2
@@ -107,7 +108,7 @@ class Machine:
             with contextlib.suppress(NoAnswer):
                 if self.meet(device, peer)["outcome"] in ("complete", "refused"):
                     return
-                if device.api().get("status")["standing"] == "revoked":
+                if device.api().get("status")["standing"] in ("revoked", "cut_off"):
                     return
             time.sleep(0.1)
 
@@ -115,10 +116,12 @@ class Machine:
         """Every device gets the same questions, and is audited."""
         clients = Clients(self)
         self.meet_to_the_end(device, peer.name)
-        with contextlib.suppress(NoAnswer):
-            for number, key in enumerate(self.kit["keys"].values()):
+        for number, key in enumerate(self.kit["keys"].values()):
+            with contextlib.suppress(NoAnswer):
                 clients.ask(device, key, f"{SCOPE}/team-{number}")
         device.api().follow()
+        for id in set(device.api().ids) - set(peer.api().ids):  # cut-off facts stay where they are
+            device.api().get("fact", id=id)
         device.api().post("audit")
         device.api().follow()
         device.note("final")

@@ -1,9 +1,12 @@
-"""A TCP relay in front of a daemon, which can take its link down or cut a meeting at a chosen byte."""
+"""A TCP relay in front of a daemon, which can take its link down or cut a meeting at a chosen byte. It also overhears callers."""
+import collections
 import contextlib
 import math
 import random
 import socket
 import threading
+
+OVERHEARD_READS = 3
 
 
 class Relay:
@@ -12,6 +15,7 @@ class Relay:
         self.target = None
         self.cut_share = 0
         self.sockets = set()
+        self.overheard = collections.deque(maxlen=50)  # how recent callers began, read by read
         threading.Thread(target=self.accept, daemon=True).start()
 
     def connect(self, target):
@@ -34,20 +38,25 @@ class Relay:
                 with socket.create_connection(target) as daemon:
                     back = threading.Thread(target=self.pump, args=(daemon, caller), daemon=True)
                     back.start()
-                    self.pump(caller, daemon)
+                    self.overheard.append(self.pump(caller, daemon))
                     back.join()
         self.sockets.discard(caller)
 
     def pump(self, source, sink):
         allowance = int(2 ** random.uniform(0, 17)) if random.random() < self.cut_share else math.inf
+        opening = []
         with contextlib.suppress(OSError):
             sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while allowance and (data := source.recv(min(allowance, 1 << 16))):
                 sink.sendall(data)
                 allowance -= len(data)
+                if len(opening) < OVERHEARD_READS:
+                    opening.append(data)
             if allowance:
-                return sink.shutdown(socket.SHUT_WR)
+                sink.shutdown(socket.SHUT_WR)
+                return opening
         hang_up(source, sink)
+        return []
 
 
 def hang_up(*sockets):

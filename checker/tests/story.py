@@ -1,4 +1,4 @@
-"""A short history of three honest devices, written by hand. Any labelled reply in it can be replaced by a lie."""
+"""A short history of four devices, written by hand. Any labelled reply in it can be replaced by a lie."""
 
 
 def view(id, author, via, **body):
@@ -13,12 +13,13 @@ def roster(id, version, *members):
     return view(id, "A", "ea", kind="roster", team="t", version=version, members=list(members))
 
 
-def error(code):
-    return {"error": {"code": code, "stale": {"reason": "expired"}}}
+def error(code, reason="expired"):
+    return {"error": {"code": code, "stale": {"reason": reason}}}
 
 
 def status(**fields):
-    return {"caught_up": True, "mended": None, "floods": [], "maintaining": False, "stale": {"reason": "just_started"}, **fields}
+    confirmed = fields.get("caught_up", True)
+    return {"caught_up": True, "confirmed": confirmed, "mended": None, "maintaining": False, "stale": {"reason": "just_started"}, **fields}
 
 
 def page(*ids):
@@ -47,7 +48,7 @@ def in_force(version, *members, conflicts=()):
 
 
 def audit(**fields):
-    counts = {"facts": 10, "live_facts": 9, "accepted_facts": 9, "trusted_keys": 3, "revoked_keys": 1, "conflicts": 1}
+    counts = {"facts": 10, "live_facts": 9, "trusted_keys": 3, "revoked_keys": 1, "conflicts": 1}
     return {**counts, "accepted_digest": "same", "verdicts_digest": "same", "disagreements": [], **fields}
 
 
@@ -58,18 +59,21 @@ REVOCATION = view("rc", "A", "ea", kind="revocation", key="C", enrollment="ec", 
 ROSTERS = roster("r1", 1, "A"), roster("r2", 2, "B", "C"), roster("r3", 3, "A"), roster("r3b", 3, "B")
 FIRST = "ea", "eb", "ec"
 ALL = *FIRST, "r1", "r2", "r3", "r3b", "es", "rc"
-THIEFS_COUNTS = {"facts": 5, "live_facts": 5, "accepted_facts": 5, "trusted_keys": 5, "revoked_keys": 0, "conflicts": 0}
+ACCEPTED = *ALL[:-2], "rc"
+MENDED = *ALL[:-3], "rc"
+THIEFS_COUNTS = {"facts": 5, "live_facts": 5, "trusted_keys": 5, "revoked_keys": 0, "conflicts": 0}
 COMPLETE, CUT = {"outcome": "complete"}, {"outcome": "cut"}
 
 
-class Story:
+class Script:
+    """Writes a history. A subclass has the `KIT`, the `DEVICES` and the `chapters`."""
+
     def __init__(self, lies):
         self.lies, self.told = lies, set()
         self.events, self.time, self.runs = [], 1000, {}
-        self.note("kit", keys={"a": "A", "b": "B", "c": "C"}, facts=KIT)
-        self.note("boot", machine=0, addresses={name: name for name in "abc"}, stale_after=10, patience=1)
-        for chapter in (self.first_meeting, self.rosters, self.theft, self.outsider, self.crash, self.old_disk,
-                        self.wipe, self.damage, self.restore, self.ending):
+        self.note("kit", keys={name: name.upper() for name in self.DEVICES}, facts=self.KIT)
+        self.note("boot", machine=0, addresses={name: name for name in self.DEVICES}, stale_after=10, patience=1)
+        for chapter in self.chapters():
             chapter()
         assert self.told == lies.keys(), "a lie has no such label"
 
@@ -105,8 +109,15 @@ class Story:
     def link(self, device):
         self.note("link", device=device, up=True)
 
+
+class Story(Script):
+    KIT, DEVICES = KIT, "abcr"
+
+    def chapters(self):
+        return self.first_meeting, self.rosters, self.theft, self.outsider, self.crash, self.old_disk, self.wipe, self.damage, self.restore, self.ending
+
     def first_meeting(self):
-        for device in "abc":
+        for device in "abcr":
             self.start(device, *FIRST)
             self.link(device)
         self.note("fault", device="b", kind="backup", copy="old")
@@ -140,7 +151,7 @@ class Story:
         self.call("a", "explain", {"standing": "cut_off", "team": {"allowed": False}}, "explanation", key="S", team="t")
         self.follow("a", "es", "rc")
         self.call("a", "events", events("r1", "r2", "r3", "r3b", "rc"), "events", after="ec")
-        self.call("a", "export", export(ALL[:2], ALL[2:]), "export")
+        self.call("a", "export", export(ACCEPTED[:2], ACCEPTED[2:]), "export")
         self.call("a", "audit", audit(), "audit under load")
         self.call("a", "snapshots", {"path": "/copy"}, path="/copy")
         self.call("a", "revocations", error("not_entitled"), "revoking a trusted key", key="B")
@@ -148,23 +159,8 @@ class Story:
         self.follow("c", "es")
         self.call("c", "meetings", {"outcome": "refused"}, "thief calls", address="a")
         self.call("a", "meetings", COMPLETE, address="b")
-        self.follow("b", *ALL[3:], label="meeting brings")
-        if backlog := self.said("a backlog stays behind", ()):
-            for fact in backlog:
-                self.call("a", "enrollments", fact, even_if_stale=True)
-            self.call("a", "meetings", COMPLETE, address="b")
-            self.follow("b")
+        self.follow("b", *ACCEPTED[3:], label="meeting brings")
         self.call("b", "fact", REVOCATION, "read back", id="rc")
-
-    def straggler(self, last, *rest):
-        for fact in rest:
-            self.call("a", "enrollments", fact, even_if_stale=True)
-        self.start("b", *ALL, *(fact["id"] for fact in rest))
-        self.link("b")
-        self.call("a", "enrollments", last, even_if_stale=True)
-        self.call("a", "meetings", CUT, address="b")
-        self.call("b", "trusted", error("stale"), "one fact short", key="A")
-        self.follow("b")
 
     def outsider(self):
         self.runs["s"] = len(self.events)
@@ -174,7 +170,7 @@ class Story:
         self.follow("s", "ea", "ec", "es", label="subkey gets")
 
     def old_disk(self):
-        """A call that brings nothing cannot make it fresh, though the called side's outcome is not on record."""
+        """A call that brings nothing cannot let it say yes to what the caller knew better, though the called side's outcome is not on record."""
         self.note("fault", device="b", kind="restore", copy="old")
         self.start("b", *FIRST)
         self.link("b")
@@ -182,22 +178,20 @@ class Story:
         self.call("b", "trusted", error("stale"), "on an old disk", key="C")
         self.follow("b")
         self.call("a", "meetings", COMPLETE, address="b")
-        self.follow("b", "es", "rc", *ALL[3:7])
+        self.follow("b", "rc", *ALL[3:7])
         self.call("b", "events", events("rc", "r1", "r2", "r3", "r3b"), "events after catching up", after="ec")
         self.follow("b")
 
     def crash(self):
         self.note("stopped", run=self.runs["b"], signal="SIGTERM", exit=self.said("exit code", 0))
-        self.start("b", *ALL, label="after a crash")
-        self.call("b", "resume", pages(ALL[3:]), "old cursor", after="ec")
+        self.start("b", *ACCEPTED, label="after a crash")
+        self.call("b", "resume", pages(ACCEPTED[3:]), "old cursor", after="ec")
         self.link("b")
         self.call("b", "meetings", COMPLETE, address="a")
         self.call("b", "trusted", {"answer": "untrusted"}, "revoked key after a crash", key="C")
         self.follow("b")
         self.time += 20
         self.call("b", "trusted", error("stale"), "long after", key="A")
-        if lane := self.said("a lane crosses but for its last fact", ()):
-            self.straggler(*lane)
 
     def wipe(self):
         self.note("fault", device="b", kind="flip")  # which must excuse nothing on the next disk
@@ -219,13 +213,13 @@ class Story:
         self.call("b", "trusted", error("stale"), "after a call that was cut", key="A")
         self.follow("b")
         self.call("b", "meetings", COMPLETE, address="a")
-        self.follow("b", "ec", *ALL[4:])
+        self.follow("b", "ec", *ACCEPTED[4:])
 
     def damage(self):
         self.note("fault", device="b", kind="flip")
-        self.start("b", *ALL[:-1], label="on a damaged disk", mended="a fact", caught_up=False)
+        self.start("b", *MENDED, label="on a damaged disk", mended="a fact", caught_up=False)
         if self.said("it takes a fact after the repair", False):
-            self.call("b", "facts", results("rc", "stored"), facts=["#rc"])
+            self.call("b", "facts", results("r3b", "stored"), facts=["#r3b"])
         if self.said("a meeting is cut after the repair", False):
             self.link("b")
             self.call("b", "meetings", CUT, address="a")
@@ -233,12 +227,14 @@ class Story:
             self.link("b")
             self.call("a", "meetings", CUT, address="b")
         if self.said("the power goes before the audit", False):
-            self.start("b", *ALL[:-1], label="still unexamined", caught_up=False)
+            self.start("b", *MENDED, label="still unexamined", caught_up=False)
         self.note("examined", device="b")
-        self.start("b", *ALL[:-1], label="after the repair", caught_up=False)
+        self.start("b", *MENDED, label="after the repair", caught_up=False)
         self.link("b")
         self.call("b", "meetings", COMPLETE, address="a")
-        self.follow("b", "rc")
+        self.follow("b", "r3b")
+        self.call("b", "meetings", COMPLETE, address="r")
+        self.follow("r", *ACCEPTED[3:])
 
     def restore(self):
         self.note("fault", device="a", kind="restore", copy="copy")
@@ -246,10 +242,11 @@ class Story:
         self.link("a")
 
     def ending(self):
-        for device in "abc":
+        counts = {"a": {}, "b": {"facts": 9}, "c": THIEFS_COUNTS, "r": {"facts": 9}}
+        for device in self.DEVICES:
             self.call(device, "meetings", {"outcome": "refused"} if device == "c" else COMPLETE, address="b" if device == "a" else "a")
             self.call(device, "trusted", error("stale") if device == "c" else {"answer": "trusted"}, f"last answer of {device}", key="A")
-            self.call(device, "audit", audit(**THIEFS_COUNTS if device == "c" else {}), f"audit of {device}")
+            self.call(device, "audit", audit(**counts[device]), f"audit of {device}")
             self.follow(device)
             if self.said(f"{device} settles", True):
                 self.note("final", device=device)

@@ -2,6 +2,7 @@
 import unittest
 
 from ..judge import judge
+from ..judge.agreement import AGREED, UNHEARD
 from ..judge.durability import DURABLE, PENDING, REPAIR, RESERVE, RUNNING
 from ..judge.ending import CONVERGENCE
 from ..judge.facts import EXACT, VALID
@@ -9,7 +10,7 @@ from ..judge.feeds import CURSORS, EVENTS, EXPORT
 from ..judge.freshness import AVAILABLE, CATCH_UP, STALE
 from ..judge.meetings import OUTSIDERS, SAME, SHUT_OUT
 from ..judge.verdicts import AUDIT, FINAL, ROSTER, VERDICT
-from .story import ALL, COMPLETE, REVOCATION, ROSTERS, Story, audit, enrollment, error, events, export, in_force, page, pages, status
+from .story import ACCEPTED, ALL, COMPLETE, REVOCATION, ROSTERS, Story, audit, error, events, export, in_force, page, pages, status
 
 TRUSTED = {"answer": "trusted"}
 
@@ -22,13 +23,9 @@ def burst(unreported):
     return {"event": "burst", "author": "A", "unreported": unreported}
 
 
-def junk(author, via, count):
-    return [enrollment(f"junk{n}", author, via, f"J{n}", "subkey") for n in range(count)]
-
-
 # (the promise, the label of a reply in the story, what is said instead)
 LIES = (
-    (DURABLE, "facts after a crash", page(*ALL[:-1])),
+    (DURABLE, "facts after a crash", page(*ACCEPTED[:-1])),
     (DURABLE, "rosters arrive", page("r1", "r2", "r3")),
     (DURABLE, "read back", error("not_found")),
     (DURABLE, "status on a damaged disk", status()),
@@ -40,15 +37,15 @@ LIES = (
     (PENDING, "pending comes due", page("ea")),
     (EXACT, "read back", {**REVOCATION, "bytes": "#other"}),
     (VALID, "forgery", {"results": [{"id": "bad", "result": "stored"}]}),
-    (VALID, "meeting brings", page(*ALL[3:], "bad")),
-    (VALID, "meeting brings", page(*ALL[3:], "invented")),
+    (VALID, "meeting brings", page(*ACCEPTED[3:], "bad")),
+    (VALID, "meeting brings", page(*ACCEPTED[3:], "invented")),
     (VALID, "facts after a crash", page(*reversed(ALL))),
     (VALID, "r1", {**ROSTERS[0], "author": "C", "via": "ec"}),
     (VALID, "read back", {**REVOCATION, "id": "unasked", "bytes": "#unasked"}),
     (SAME, "first meeting", {**COMPLETE, "peer": "C"}),
-    (SAME, "short meeting", {"outcome": "honest"}),
-    (SAME, "meeting brings", page(*ALL[3:-1])),
-    (SAME, "meeting brings", page(*ALL[3:-2], "rc")),
+    (SAME, "short meeting", COMPLETE),
+    (SAME, "meeting brings", page(*ACCEPTED[3:-1])),
+    (SAME, "meeting brings", page(*ACCEPTED[3:-2], "rc")),
     (SHUT_OUT, "thief calls", COMPLETE),
     (OUTSIDERS, "subkey calls", COMPLETE),
     (OUTSIDERS, "subkey gets", page("ea", "ec", "es", "r1")),
@@ -67,13 +64,13 @@ LIES = (
     (ROSTER, "conflict", in_force(2, "B", "C")),
     (ROSTER, "conflicts", {"conflicts": []}),
     (ROSTER, "r1", {**ROSTERS[0], "body": {**ROSTERS[0]["body"], "version": 0}}),
-    (STALE, "on an old disk", TRUSTED),
-    (STALE, "after a call that was cut", TRUSTED),
+    (AGREED, "on an old disk", TRUSTED),
+    (CATCH_UP, "after a call that was cut", TRUSTED),
     (STALE, "status after a crash", status(stale=None)),
     (STALE, "answer after a crash", TRUSTED),
     (STALE, "answer on a damaged disk", TRUSTED),
     (STALE, "long after", TRUSTED),
-    (STALE, "first meeting", {"outcome": "cut"}),
+    (UNHEARD, "first meeting", {"outcome": "cut"}),
     (CATCH_UP, "status after a wipe", status(caught_up=True)),
     (CATCH_UP, "status after a wipe and a crash", status(caught_up=True)),
     (CATCH_UP, "status half caught up", status(caught_up=True)),
@@ -90,19 +87,21 @@ LIES = (
     (EVENTS, "events", told(["r3", "r3b", "rc"], burst(99))),
     (EVENTS, "events", {**events("r1", "r2", "r3", "r3b"), "next": "rc"}),
     (EVENTS, "events", {**events(), "next": "rc"}),
-    (EXPORT, "export", export(ALL[:2], ALL[2:-2], ["ec", "rc"])),
-    (EXPORT, "export", export(ALL, ["altered"])),
-    (EXPORT, "export", export(ALL[:3], ALL[3:])),
+    (EXPORT, "export", export(ACCEPTED[:2], ACCEPTED[3:-2], ["ec", "rc"])),
+    (EXPORT, "export", export(ACCEPTED[:-1])),
+    (EXPORT, "export", export(ALL)),
+    (EXPORT, "export", export(ACCEPTED, ["altered"])),
+    (EXPORT, "export", export(ACCEPTED[:3], ACCEPTED[3:])),
     (CATCH_UP, "half caught up", TRUSTED),
     (REPAIR, "status after a crash", status(mended="a torn write")),
-    (REPAIR, "facts after the repair", page(*ALL[:4])),
+    (REPAIR, "facts after the repair", page(*ALL[:4], "rc")),
     (RUNNING, "read back", error("failed")),
     (AUDIT, "audit of a", audit(disagreements=["something"])),
     (RUNNING, "exit code", -9),
     (AUDIT, "audit under load", audit(facts=9)),
     (AUDIT, "audit under load", audit(revoked_keys=0)),
     (AUDIT, "audit of a", audit(trusted_keys=4)),
-    (CONVERGENCE, "audit of b", audit(verdicts_digest="other")),
+    (CONVERGENCE, "audit of b", audit(facts=9, verdicts_digest="other")),
     (CONVERGENCE, "last answer of b", error("stale")),
     (CONVERGENCE, "b settles", False),
 )
@@ -147,13 +146,3 @@ class Doctored(unittest.TestCase):
 
     def test_a_burst_stands_for_as_many_facts_as_it_counts(self):
         self.assertEqual(violations({"events": told(["r3", "r3b", "rc"], burst(2))}), {})
-
-    def test_a_revoked_lane_that_has_crossed_is_no_flood(self):
-        lane = {"a lane crosses but for its last fact": junk("C", "ec", 600)}
-        self.assertNotIn(STALE, violations(lane))
-        self.assertIn(STALE, violations({**lane, "one fact short": TRUSTED}))
-
-    def test_only_a_large_backlog_below_a_revoked_key_may_stay_behind(self):
-        for author, via, count, may_stay in ("C", "ec", 512, True), ("C", "ec", 500, False), ("A", "ea", 600, False):
-            with self.subTest(author=author, count=count):
-                self.assertEqual(SAME not in violations({"a backlog stays behind": junk(author, via, count)}), may_stay)

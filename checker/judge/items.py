@@ -1,0 +1,95 @@
+"""What one device holds that another must get: its live facts, and that the key of a live enrollment is revoked.
+
+All sets are bit masks over the history's facts. "Its key is revoked" is the bit of the enrollment, in a mask of its own.
+The roots stay offline in a recorded run, so none is ever revoked.
+"""
+from bisect import bisect_left, bisect_right
+from collections import defaultdict
+from dataclasses import dataclass
+
+
+@dataclass(slots=True)
+class State:
+    held: int
+    cut_off: int  # held or not
+    ended: int  # the enrollments of revoked keys, held or not
+
+
+@dataclass(slots=True)
+class Owed:
+    facts: int = 0
+    marks: int = 0
+
+    def __bool__(self):
+        return bool(self.facts or self.marks)
+
+    def __and__(self, other):
+        return Owed(self.facts & other.facts, self.marks & other.marks)
+
+    def lacking(self, state):
+        """Nothing is owed below a key that the receiver knows to be revoked."""
+        return Owed(self.facts & ~state.held & ~state.cut_off, self.marks & ~state.ended & ~state.cut_off)
+
+
+class Revoked:
+    """What the first so many of a sequence of revoked keys cut off and end."""
+
+    def __init__(self, items, keys):
+        self.items, self.keys = items, keys
+        self.counts, self.masks = [0], [(0, 0)]
+
+    def first(self, count):
+        index = bisect_right(self.counts, count) - 1
+        cut_off, ended = self.masks[index]
+        if self.counts[index] < count:
+            for key in self.keys[self.counts[index]:count]:
+                cut_off |= self.items.below.get(key, 0)
+                ended |= self.items.enrollments.get(key, 0)
+            self.counts.insert(index + 1, count)
+            self.masks.insert(index + 1, (cut_off, ended))
+        return cut_off, ended
+
+
+class Items:
+    def __init__(self, history):
+        self.history, self.of_runs = history, {}
+        catalog, mask, below = history.catalog, history.numbering.mask, defaultdict(list)
+        valid = [id for id in history.views if id != catalog.charter and catalog.chain(id)]
+        for id in valid:
+            for key in catalog.chain(id):
+                below[key].append(id)
+        self.known = mask(valid)
+        self.below = {key: mask(ids) for key, ids in below.items()}
+        self.enrollments = {key: mask(catalog.enrollments.get(key, ())) for key in catalog.revocations}
+        self.revoked_by = {id: key for key, ids in catalog.revocations.items() for id in ids}
+        signed = sorted((history.signed_at.get(id, history.views[id]["date"]), key) for id, key in self.revoked_by.items())
+        self.signing_times, self.anywhere = [time for time, _ in signed], Revoked(self, [key for _, key in signed])
+
+    def of(self, run, holding):
+        if run not in self.of_runs:
+            places = [place for place, id in enumerate(run.arrivals) if id in self.revoked_by]
+            self.of_runs[run] = places, Revoked(self, [self.revoked_by[run.arrivals[place]] for place in places])
+        places, revoked = self.of_runs[run]
+        return State(holding.mask, *revoked.first(bisect_left(places, holding.length)))
+
+    def before(self, run, time):
+        return self.of(run, run.acknowledged_before(time))
+
+    def most_cut_off(self, run, time):
+        """The most that the run can have known to be cut off by then. If it died first, any revocation may have reached it."""
+        if listing := run.listed_after(time):
+            return self.of(run, listing).cut_off
+        return self.anywhere.first(bisect_right(self.signing_times, time + self.history.skew))[0]
+
+    def owed_by(self, giver, start, end):
+        """What it held throughout a meeting. A revocation that came meanwhile may have stopped some of it."""
+        if giver.sound_until < end:
+            return Owed()
+        state = self.before(giver, start)
+        live = state.held & self.known & ~self.most_cut_off(giver, end)
+        return Owed(live, live & state.ended)
+
+    def describe(self, owed):
+        facts, marks = map(self.history.numbering.members, (owed.facts, owed.marks))
+        keys = [self.history.catalog.body(id)["key"] for id in marks]
+        return f"{len(facts)} live facts, such as {facts[:3]}, and {len(keys)} revocations, such as of {keys[:3]}"

@@ -1,0 +1,79 @@
+"""The earliest at which each run can have caught up, and been confirmed as a witness.
+
+That comes from the kit, and is passed on only by meetings. What a device says of itself can make it later, never earlier.
+"""
+import math
+from dataclasses import dataclass
+
+from .history import Run
+
+
+@dataclass(frozen=True)
+class Readiness:
+    caught_up: float = math.inf
+    confirmed: float = math.inf
+    first_branches: frozenset = frozenset()  # (since when, branch) for each witness that may have been its first
+
+    def or_else(self, other):
+        return Readiness(min(self.caught_up, other.caught_up), min(self.confirmed, other.confirmed), self.first_branches | other.first_branches)
+
+
+PROVISIONED, EMPTY = Readiness(0, 0), Readiness()
+
+
+def work_out(history):
+    """Each device depends on its peers, so this starts from nobody being ready, and repeats until nothing gets earlier."""
+    for run in history.runs:
+        run.readiness = EMPTY
+    while sum(follow_disk(history, timeline) for timeline in history.timelines.values()):
+        pass
+
+
+def follow_disk(history, timeline):
+    on_disk, copies, has_changed = PROVISIONED, {}, False
+    for item in timeline:
+        if isinstance(item, Run):
+            item.visits = [visit for visit in item.contacts if visit.peer.readiness.confirmed <= visit.meeting.end + history.skew]
+            # Until it finds its damage, a device goes on as it was.
+            readiness = advance(history, item, on_disk, item.answers("status"))
+            has_changed |= readiness != item.readiness
+            item.readiness, on_disk = readiness, advance(history, item, on_disk, item.statuses())
+        elif item["event"] == "emptied":
+            on_disk = EMPTY
+        elif item.get("kind") == "new disk":
+            on_disk = PROVISIONED
+        elif item.get("kind") == "backup":
+            copies[item["copy"]] = on_disk
+        elif item.get("kind") == "restore":  # the power may go before the copy is in place; any other copy is from a snapshot
+            on_disk = on_disk.or_else(copies.get(item["copy"], PROVISIONED))
+    return has_changed
+
+
+def advance(history, run, start, statuses):
+    behind_at, unconfirmed_at = (max((call.start for call in statuses if not call.body[field]), default=0) for field in ("caught_up", "confirmed"))
+    visits = [(visit, max(visit.start, visit.peer.readiness.confirmed), branch(history, run, visit.peer)) for visit in run.visits]
+    firsts = {}
+    if behind_at:
+        start = EMPTY
+    for since, first in start.first_branches:
+        firsts[first] = min(since, firsts.get(first, math.inf))
+    for visit, since, first in visits:
+        if visit.may_be_complete() and visit.end > behind_at:
+            firsts[first] = min(max(since, visit.complete_from, behind_at), firsts.get(first, math.inf))
+    caught_up = min([start.caught_up, *firsts.values()])
+    confirmed = math.inf if unconfirmed_at else start.confirmed
+    for visit, since, second in visits:
+        after_first = min([caught_up if second is None else math.inf, *(time for first, time in firsts.items() if first != second)])
+        if max(after_first, unconfirmed_at) <= visit.end:
+            confirmed = min(confirmed, max(since, after_first, unconfirmed_at))
+    return Readiness(caught_up, confirmed, frozenset((time, first) for first, time in firsts.items()))
+
+
+def branch(history, run, peer):
+    """The key at which the peer's chain leaves the run's own, or None if the peer is on it. The kit gives each one chain."""
+    own, theirs = (lineage(history.catalog, history.keys[each.device]) for each in (run, peer))
+    return next((key for key in theirs if key not in own), None)
+
+
+def lineage(catalog, key):
+    return [key] if key in catalog.roots else [*reversed(catalog.chain(catalog.enrollments[key][0])), key]

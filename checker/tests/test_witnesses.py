@@ -1,0 +1,81 @@
+"""As test_doctored.py, for the promises on what travels and on agreement."""
+import unittest
+
+from ..judge import judge
+from ..judge.agreement import AGREED, UNHEARD, WITNESS
+from ..judge.durability import TWICE
+from ..judge.ending import CONVERGENCE
+from ..judge.freshness import AVAILABLE, CATCH_UP, CONFIRM, STALE
+from ..judge.meetings import OUTSIDERS, PARTIAL, SAME, SHUT_OUT, TOLD
+from ..judge.replays import HIDDEN, REPLAY
+from ..judge.travel import SENT, TAKEN
+from .story import COMPLETE, in_force, page, status
+from .witnesses import NOT_AGREED, TRUSTED, UNCONFIRMED, UNTRUSTED, Repair, Witnesses, partial
+
+# (the promise, the label of a reply in the story, what is said instead)
+LIES = (
+    (AGREED, "a key revoked there", TRUSTED),
+    (AGREED, "an old roster", in_force(1, "D")),
+    (AGREED, "a dropped member", {"answer": "allowed"}),
+    (AGREED, "no member", {"answer": "denied"}),
+    (AGREED, "an unknown admin", {"roster": None, "conflicts": []}),
+    (AGREED, "after its witness fell", TRUSTED),
+    (UNHEARD, "a stranger", UNTRUSTED),
+    (WITNESS, "an agreed key", {**TRUSTED, "witness": "R", "age_seconds": 5}),
+    (WITNESS, "an agreed key", {**TRUSTED, "witness": "A", "age_seconds": 3}),
+    (AVAILABLE, "no for a revoked key", NOT_AGREED),
+    (AVAILABLE, "no for a cut-off key", NOT_AGREED),
+    (AVAILABLE, "another branch", NOT_AGREED),
+    (AVAILABLE, "another branch", UNCONFIRMED),
+    (AVAILABLE, "once confirmed", UNCONFIRMED),
+    (SAME, "partial", COMPLETE),
+    (SAME, "evidence", page()),
+    (SAME, "the revocation is all that differs", page()),
+    (PARTIAL, "partial", partial("B")),
+    (PARTIAL, "partial brings", page("rc", "ex")),
+    (PARTIAL, "partial brings", page("ex", "r2")),
+    (TAKEN, "evidence", page("rt", "rt3")),
+    (TAKEN, "from a peer that does not know", page("junk")),
+    (SENT, "evidence", page("more junk", "rt")),
+    (SENT, "a cut-off peer gets", page("rt", "r1")),
+    (SENT, "a replay brings", page("r1")),
+    (SHUT_OUT, "a cut-off peer calls", COMPLETE),
+    (SHUT_OUT, "a cut-off peer calls", partial("T")),
+    (OUTSIDERS, "a spare key calls", COMPLETE),
+    (OUTSIDERS, "a spare key gets", page("ea", "et", "es", "rt", "r1")),
+    (TOLD, "a spare key gets", page("ea", "et", "es")),
+    (REPLAY, "report 2", {"hosts": ["eve", "peer"]}),
+    (HIDDEN, "replay 2", {"bytes": 1072}),
+    (STALE, "after a replay", TRUSTED),
+    (TWICE, "facts after a wipe", page("eb", "ed")),
+    (CONFIRM, "its witness's branch", TRUSTED),
+    (CONFIRM, "status after one witness", status()),
+)
+
+
+def violations(lies, story=Witnesses):
+    """This story has no ending."""
+    found = judge([story(lies).events], skew=0.001).violations
+    return {promise: complaints for promise, complaints in found.items() if promise != CONVERGENCE}
+
+
+class Doctored(unittest.TestCase):
+    def test_the_honest_story_passes(self):
+        self.assertEqual(violations({}), {})
+
+    def test_each_lie_is_caught(self):
+        for promise, label, lie in LIES:
+            with self.subTest(label=label, lie=lie):
+                self.assertIn(promise, violations({label: lie}))
+
+    def test_an_unconfirmed_device_is_no_witness_whatever_it_says(self):
+        meeting = {"b meets it unconfirmed": True}
+        self.assertEqual(violations(meeting), {})
+        for claim in {}, {"status after one witness": status()}:
+            self.assertIn(STALE, violations({**meeting, **claim, "after meeting no witness": TRUSTED}))
+            self.assertIn(CATCH_UP, violations({**meeting, **claim, "status after meeting no witness": status(confirmed=False)}))
+
+    def test_a_repair_explains_only_facts_that_were_held_and_lost_what_they_name(self):
+        self.assertEqual(violations({}, Repair), {})
+        self.assertIn(TAKEN, violations({"the enrollment is kept": ["et"]}, Repair))
+        self.assertIn(TAKEN, violations({"after a repair": page("et", "rt", "more junk")}, Repair))

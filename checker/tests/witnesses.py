@@ -1,0 +1,157 @@
+"""A second history by hand, of meetings that are cut short: what travels, and what may then be answered.
+
+    R ─┬─ A ─┬─ C           a, b, d, r, t and u are running
+       │     └─ T ── U
+       └─ B ─── D
+"""
+from .story import COMPLETE, CUT, KIT, Script, enrollment, error, results, view
+
+NOT_AGREED, UNCONFIRMED = error("stale", "not_agreed"), error("stale", "unconfirmed")
+TRUSTED, UNTRUSTED, REFUSED = {"answer": "trusted"}, {"answer": "untrusted"}, {"outcome": "refused"}
+FIRST = "ea", "eb", "ec", "ed", "et", "eu"
+
+
+def roster(id, author, team, version, *members):
+    return view(id, author, "e" + author.lower(), kind="roster", team=team, version=version, members=list(members))
+
+
+def revocation(id, author, key):
+    return view(id, author, "e" + author.lower(), kind="revocation", key=key, enrollment="e" + key.lower(), cosignatures=[])
+
+
+def partial(*keys):
+    return {"outcome": "partial", "unsettled": list(keys)}
+
+
+class Witnesses(Script):
+    DEVICES = "abdrtu"
+    KIT = [
+        *KIT, enrollment("ed", "B", "eb", "D", "device"), enrollment("et", "A", "ea", "T", "admin"), enrollment("eu", "T", "et", "U", "device"),
+        enrollment("ex", "R", "charter", "X", "admin"), enrollment("es", "T", "et", "S", "device"),
+        roster("r1", "A", "t", 1, "D"), roster("r2", "A", "t", 2), roster("junk", "T", "j", 1), roster("more junk", "T", "j", 2),
+        revocation("rc", "A", "C"), revocation("rt", "T", "T"), revocation("rt3", "T", "T"),
+    ]
+
+    def chapters(self):
+        return self.cut_short, self.partial, self.fallen_witness, self.evidence, self.cut_off_peers, self.replays, self.wipe
+
+    def hand_in(self, device, *ids):
+        for id in ids:
+            self.call(device, "facts", results(id, "stored"), facts=[f"#{id}"])
+        self.follow(device, *ids)
+
+    def ask(self, device, op, reply, label, **args):
+        self.call(device, op, reply, label, **args)
+        self.follow(device)
+
+    def cut_short(self):
+        """Nothing crosses, so b may answer only what a knew no more about."""
+        for device in self.DEVICES:
+            self.start(device, *FIRST)
+            self.link(device)
+        self.hand_in("b", "r1")
+        self.hand_in("a", "r1", "r2", "rc")
+        self.call("b", "meetings", CUT, address="a")
+        self.time += 5
+        self.ask("b", "trusted", {**TRUSTED, "witness": "A", "age_seconds": 5}, "an agreed key", key="D")
+        self.ask("b", "roster", {"roster": None, "conflicts": []}, None, team="other")
+        self.ask("b", "trusted", NOT_AGREED, "a key revoked there", key="C")
+        self.ask("b", "roster", NOT_AGREED, "an old roster", team="t")
+        self.ask("b", "allowed", NOT_AGREED, "a dropped member", key="D", team="t")
+        self.ask("b", "allowed", NOT_AGREED, "no member", key="B", team="t")
+        self.ask("b", "trusted", NOT_AGREED, "a stranger", key="Z")
+        self.time += 20
+        self.hand_in("a", "ex")
+        self.call("b", "meetings", CUT, address="a")
+        self.ask("b", "roster", NOT_AGREED, "an unknown admin", team="other")
+
+    def partial(self):
+        self.hand_in("a", "junk")
+        self.call("b", "meetings", partial("T"), "partial", address="a")
+        self.follow("b", "rc", "ex", "r2", label="partial brings")
+        self.follow("a")
+
+    def fallen_witness(self):
+        """d has met only t, and then learns that t is revoked."""
+        self.call("d", "meetings", COMPLETE, address="t")
+        self.ask("d", "trusted", TRUSTED, None, key="B")
+        self.hand_in("d", "rt")
+        self.ask("d", "trusted", NOT_AGREED, "after its witness fell", key="B")
+        self.ask("d", "trusted", UNTRUSTED, "no for a revoked key", key="T")
+        self.ask("d", "trusted", UNTRUSTED, "no for a cut-off key", key="U")
+
+    def evidence(self):
+        """T revoked itself, so the revocation is cut off. One such is taken, and nothing else from below T."""
+        self.time += 20
+        self.hand_in("a", "rt", "rt3", "more junk")
+        self.call("b", "meetings", COMPLETE, address="a")
+        self.follow("b", "rt", label="evidence")
+        self.follow("a")
+        self.time += 20
+        self.hand_in("r", "junk")
+        self.call("r", "meetings", CUT, address="b")
+        self.follow("b", label="from a peer that does not know")
+        self.call("r", "meetings", COMPLETE, address="d")
+        self.follow("r", "rt", label="the revocation is all that differs")
+        self.follow("d")
+
+    def cut_off_peers(self):
+        self.time += 20
+        self.call("u", "meetings", REFUSED, "a cut-off peer calls", address="a")
+        self.follow("u", "rt", label="a cut-off peer gets")
+        self.runs["s"] = len(self.events)
+        self.note("start", run=self.runs["s"], device=None)
+        self.status("s", 3)
+        self.call("s", "meetings", REFUSED, "a spare key calls", address="a")
+        self.follow("s", "ea", "et", "es", "rt", label="a spare key gets")
+
+    def replays(self):
+        self.start("d", *FIRST, "rt")
+        for number, device in enumerate("aad"):
+            self.call(device, "replay", {"bytes": 1000}, f"replay {number}")
+            self.call(device, "reported", {"hosts": ["peer"]}, f"report {number}", {"eavesdropper": "eve"})
+        self.ask("d", "trusted", error("stale"), "after a replay", key="B")
+        self.follow("d", label="a replay brings")
+
+    def wipe(self):
+        """d catches up from a, whose branch it cannot check, until it has met its own sponsor."""
+        self.note("fault", device="d", kind="wipe")
+        self.note("emptied", device="d")
+        self.start("d", "eb", "ed", "ea", "et", "rt", label="after a wipe", caught_up=False)
+        self.link("d")
+        self.call("d", "meetings", COMPLETE, address="a")
+        self.follow("d", "ec", "ex", "r1", "r2", "rc")
+        self.status("d", 10, "status after one witness", confirmed=False)
+        self.ask("d", "trusted", UNCONFIRMED, "its witness's branch", key="A")
+        self.ask("d", "trusted", TRUSTED, "another branch", key="B")
+        self.start("b", *FIRST, "r1", "rc", "ex", "r2", "rt")
+        if self.said("b meets it unconfirmed", False):
+            self.note("fault", device="b", kind="wipe")
+            self.note("emptied", device="b")
+            self.start("b", "eb", "ea", "ec", "et", "rt", "rc", caught_up=False)
+            self.call("b", "meetings", COMPLETE, address="d")
+            self.follow("b", "ed", "ex", "r1", "r2")
+            self.status("b", 10, "status after meeting no witness", caught_up=False)
+            self.ask("b", "trusted", error("stale"), "after meeting no witness", key="B")
+            return
+        self.link("b")
+        self.call("d", "meetings", COMPLETE, address="b")
+        self.ask("d", "trusted", TRUSTED, "once confirmed", key="A")
+
+
+class Repair(Witnesses):
+    def chapters(self):
+        return (self.repair,)
+
+    def repair(self):
+        """Damage costs r the enrollment of T. What T signed stays on its disk, and comes back when a peer brings that."""
+        kept = self.said("the enrollment is kept", ())
+        self.start("d", *FIRST, "rt")
+        self.link("d")
+        self.start("r", *FIRST, "junk")
+        self.note("fault", device="r", kind="delete")
+        self.start("r", mended="a file", caught_up=False)
+        self.note("examined", device="r")
+        self.start("r", *FIRST[:4], *kept, caught_up=False)
+        self.call("r", "meetings", CUT, address="d")
+        self.follow("r", *["et"] * (not kept), "rt", "junk", label="after a repair")
