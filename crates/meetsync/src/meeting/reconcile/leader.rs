@@ -320,7 +320,12 @@ impl Leader {
             End::Agreed { peer_vouches } => return agree(host, shared, task.span, peer_vouches),
             // The follower has nothing here, or it would have divided this itself.
             End::GivenUp if !shared.progress.is_disk_full && !address::is_own(&task.span) => {
-                let cuts = super::cuts(&host.view()?, &task.span)?;
+                let view = host.view()?;
+                // The parts of a subtree that is cut off would only be widened to it again, for ever.
+                if view.first_revoked(&address::subtree_around(&task.span))?.is_some() {
+                    return Ok(());
+                }
+                let cuts = super::cuts(&view, &task.span)?;
                 let parts = super::parts(&task.span, &cuts).into_iter().filter(|_| !cuts.is_empty());
                 parts.for_each(|span| self.push(Task { span, size: Size::default(), ..task.clone() }));
                 return Ok(());
