@@ -45,7 +45,8 @@ def _answer(meeting, id, span, their_estimator, most, divide):
         cuts = meeting.items.cuts(span)
         parts = divided(span, cuts)
         bounds = [write_bound(*part) for part in parts[:-1]]
-        meeting.send("Parts", id, bounds, [sets.estimator(meeting.items.ids(part), 8) for part in parts], meeting.vouches)
+        estimators = [sets.estimator(meeting.items.ids(part), 8) for part in parts]
+        meeting.send("Parts", id, bounds, estimators, meeting.vouches)
         return b""
     cells = min(differing * 3 // 2 + 8, sets.MAX_CELLS // 2) if differing else 0
     sketch, sent = sets.sketch(ids, 2 * cells), cells * sets.CELL_BYTES

@@ -188,7 +188,7 @@ def set_and_messages(salt):
         ("Ask", 1, write_span(span), sets.estimator(ids, 8), 640, False, sets.sketch(ids, 2)),
         ("Contents", 1, len(ids), sets.fingerprint(ids, salt), True, ("sketched", sets.sketch(ids, 2))),
         ("Contents", 1, 2, sets.fingerprint(ids[:2], salt), False, ("listed", shorts)),
-        ("Parts", 1, [write_bound(span[0], cut)], [sets.estimator(part, 8) for part in (ids[2:3], ids[3:])]),
+        ("Parts", 1, [write_bound(span[0], cut)], [sets.estimator(part, 8) for part in (ids[2:3], ids[3:])], True),
         ("More", 1),
         ("Cells", 1, sets.sketch(ids, 4)[2 * sets.CELL_BYTES :]),
         ("Want", 1, 1, shorts),
@@ -199,6 +199,7 @@ def set_and_messages(salt):
         ("Finished",),
         ("Facts", pack([[world.facts[0], roster]])),
         ("Ack", 2, [(0, MISSING), (300, DECLINED)], [subtree]),
+        ("Piece", pack([[roster]])[:40], False),
     ]
     return {
         "set": {

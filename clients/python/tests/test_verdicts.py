@@ -11,15 +11,22 @@ from device import Device
 from world import Role, bad_week, signer
 
 from minisync import facts
+from minisync.__main__ import report as report_on
 from minisync.reader import Refused
 from minisync.store import Store
 
 
 def compare(device, folder):
-    """Returns the Python program's report, once the device has agreed with all of it."""
+    """Returns Python's report on all of the device's facts, once the device has agreed with all of it."""
+    store = Store(facts.read_credentials((device.folder / "credentials").read_bytes())[1][0])
+    for id in device.get("arrivals")["ids"]:
+        store.add(facts.decode(bytes.fromhex(device.get(f"facts/{id}")["bytes"])))
+    report = report_on(store)
+    # An export has only the accepted facts and evidence, and those are enough.
     device.run("export", folder / "bundle")
     command = [sys.executable, "-m", "minisync", device.folder / "credentials", folder / "bundle"]
-    report = json.loads(subprocess.check_output(command, cwd=Path(__file__).parents[1]))
+    exported = json.loads(subprocess.check_output(command, cwd=Path(__file__).parents[1]))
+    assert (exported["accepted_digest"], exported["teams"]) == (report["accepted_digest"], report["teams"])
     audit = device.post("audit")
     assert (report["valid_digest"], report["accepted_digest"]) == (audit["valid_digest"], audit["accepted_digest"])
     standings = report["keys"] | {signer("stranger").key.hex(): "unknown"}
