@@ -128,8 +128,9 @@ class Device:
         while True:
             try:
                 audit = self.daemon.post("audit")
-                status = self.daemon.get("status")
-                if not status["maintaining"] and (status["mended"] or not audit["disagreements"]):
+                while (status := self.daemon.get("status"))["maintaining"]:  # an audit itself starts some maintenance
+                    time.sleep(0.1)
+                if status["mended"] or not audit["disagreements"]:
                     break
             except NoAnswer as refusal:
                 if refusal.code != "damaged":
