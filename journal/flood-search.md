@@ -2,12 +2,12 @@
 
 Our tests replayed floods that we had thought of, and [missed the ones that broke the meeting](blind-spots.md). So the simulator now draws the thief's whole shape
 and climbs towards the most harm. [Testing](../docs/testing.md#the-flood-search) has its objectives and limits. Before we trust it on a new meeting, it had to find the known breaks
-in the old one (that of `7e9863d`), from random starts. It knows none of their shapes, and none of the product's constants.
+in the old one (that of `7e9863d`), from random starts. It knew none of their shapes, and none of the product's constants.
 
 ## What it found in the first meeting
 
 Each command is `meetsync-sim floods --max-facts 20000` with the options below: seed 0, eight climbers, the standard link, and at most four meetings of 3 s on each hop.
-Each was run once, at the commit that added this page, whose meeting is that of `7e9863d` but for a renamed call. The cases are in `crates/meetsync-sim/floods/`, and `meetsync-sim floods --replay FILE` plays one in a few seconds.
+Each was run once, at the commit that added this page, whose meeting is that of `7e9863d` but for a renamed call. The cases are in `crates/meetsync-sim/floods/`, named for the objective of that time, and `meetsync-sim floods --replay FILE` plays one in a few seconds.
 
 | | options | worst found | limit | climbers that broke the limit | CPU |
 | --- | --- | --- | --- | --- | --- |
@@ -29,6 +29,47 @@ The shapes, after the search had taken out what did not add to the harm:
 - **`other-revocation.json`.** A coordinator with two sponsors floods both sides with keys that revoke themselves, and delays the revocation of a device that is not below it.
 
 Climbing does most of the work. The worst random shapes took 22.7 round trips for M1, gave no wrong yes, and passed on 7,504 facts.
+
+## What it found in the second meeting
+
+For the second meeting a shape can say more: up to six thieves, facts of 33 KB, chains of the greatest depth with junk at every level, sizes beside round numbers,
+pairs of ids that jam a sketch, ids that cancel in the estimator, and junk that comes through a dock until a scaled-down allowance is full.
+The judge also counts the questions that a device refuses, and the bytes that it takes.
+
+In about 4,000 trials, on several versions, it found no wrong yes, no cut-off fact that crossed, and no byte over an allowance. So M2 and M3 are gone, and M1's case takes 4.6 round trips.
+But four of the six old cases broke a time limit at once. Each cause below was read from a trace of the messages.
+
+| case | cause | at first | now |
+| --- | --- | --- | --- |
+| `endless-division` | The parts' rough estimates added up to one slice, so they were joined into the same span again, for ever | honest facts never cross | 1.0 s |
+| `wrong-yes`, `other-revocation` | A flood's last slice was joined to the honest subtrees beside it, and stood first in their line. One slice filled the lookahead | 11.0 s; 12.3 round trips | 0.9 s; 1.8 |
+| `revocation-behind-a-slice` | The search for revocations waited for junk that had been charged in advance | 23.2 round trips | 1.9 |
+| `two-slices` | Junk that probes had asked for filled the window ahead of a revocation | 7.02 round trips (limit 7) | 4.7 |
+| `many-slots`, `honest-facts` | A key with more than 8 slots was not fully marked until maintenance ran, so no span of revocations could be agreed | 282 and 147 refusals | none |
+| `dead-junk-in-the-push` | Cut-off revocations crowded the eager push | 3 round trips slower | 0 |
+
+Rules for the leader's queue were compared on ten cases, by the time that the honest facts took:
+
+| rule | result |
+| --- | --- |
+| No deeper span counts against a task's lookahead | Kept: `wrong-yes` from 2.18 to 1.45 s |
+| A lighter task starts sooner, and ranks first | Kept: six thieves with 1,000 revoked devices each, from up to 4.2 s to under 1.9 s |
+| A part that is most of a slice stands alone | Kept: six thieves with 250 each, from 1.8 to 1.3 s, and 1 refusal instead of 13 |
+| Open spans are debts of every key on their chain | No better than depth, and often worse: a thief's sibling waits as long as the thief |
+| A task is charged its answer, not its facts | Mixed: a shallow flood then gets six slices for one honest question |
+| Probes wait until the search for revocations ends | Worse: up to 15 round trips, since probes were what found some revocations |
+
+WORST
+
+### What is still broken
+
+`no_saved_case_breaks_a_contract` fails on these, and stays so until they are mended.
+
+- **Huge facts** (`huge-facts*.json`). From 35 facts of 33 KB, honest facts take 2.1 to 5.8 s, and up to 23 questions are refused. The huge fact wins the tie in the sender's queue,
+  its span is divided only once it is overdue, and each further level waits to be overdue again. Sending it in pieces brought the first case down from 9.8 s.
+- **A flood in both directions** (`own-revocation.json`, `six-thieves-both-ways.json`): 3.2 and 2.7 s. Each side shares only what it sends, so the flood has all of one direction and its share of the other.
+- **Two stolen coordinators** (`own-team-takes-all-spans.json`): 7.7 round trips against 7, down from 11.
+- **Six small floods** (`six-small-floods.json`): one question is refused.
 
 ## Choices
 
@@ -53,5 +94,5 @@ We changed the search twice after it had missed M2, so M1 to M3 are not a blind 
 ## What a clean run does not show
 
 A breach that needs several things at once is found by one or two climbers in eight, after a thousand trials or more. So a short run that finds nothing is weak evidence: use several seeds,
-and replay the saved cases. The search also cannot find what a shape cannot say. It has no thief that takes part in a meeting, no subkey as a target, no ids ground to collide, and no failing disk.
-It does not measure disk space (M4) or time spent computing, and the honest network has only 1,172 facts.
+and replay the saved cases. The search also cannot find what a shape cannot say. It has no thief that takes part in a meeting, no subkey as a target, no ids ground to be equal, and no failing disk.
+Its floods have thousands of facts, not millions, it does not measure time spent computing, and the honest network has only 1,172 facts.
