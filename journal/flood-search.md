@@ -36,7 +36,7 @@ For the second meeting a shape can say more: up to six thieves, facts of 33 KB, 
 pairs of ids that jam a sketch, ids that cancel in the estimator, and junk that comes through a dock until a scaled-down allowance is full.
 The judge also counts the questions that a device refuses, and the bytes that it takes.
 
-In about 4,000 trials, on several versions, it found no wrong yes, no cut-off fact that crossed, and no byte over an allowance. So M2 and M3 are gone, and M1's case takes 4.6 round trips.
+In about 6,000 trials, on several versions, it found no wrong yes, no cut-off fact that crossed, and no byte over an allowance. So M2 and M3 are gone, and M1's case takes 4.6 round trips.
 But four of the six old cases broke a time limit at once. Each cause below was read from a trace of the messages.
 
 | case | cause | at first | now |
@@ -59,7 +59,24 @@ Rules for the leader's queue were compared on ten cases, by the time that the ho
 | A task is charged its answer, not its facts | Mixed: a shallow flood then gets six slices for one honest question |
 | Probes wait until the search for revocations ends | Worse: up to 15 round trips, since probes were what found some revocations |
 
-WORST
+### The worst shapes after those changes
+
+Each row is `meetsync-sim floods --seed 4 --starts 5 --max-facts 10000 --budget 200 --objective NAME`, at the commit "Put the search for revocations before the two devices' own teams".
+Two hundred trials are few: the last column has worse cases, from other runs, replayed on the same meeting unless it says otherwise.
+
+| objective | worst in its own run | limit | the shape | worst known |
+| --- | --- | --- | --- | --- |
+| `own-revocation` | 1.8 round trips | 6 to 8 | No climber got past the eager push | 4.6 (limit 6) |
+| `other-revocation` | 6.4 round trips | 8 | An admin with two sponsors revokes 887 admins of its own, which both sides trust | **7.7** (limit 7) |
+| `revocation-below-thief` | 11.7 round trips | none, for this newcomer | Its admin signs 511 rosters, and 141 admins that revoke themselves | 29.0 (a newcomer) |
+| `honest-facts` | stopped unfinished after 5 minutes | 2 s | Seen in another row's run: **5.3 s**, by three thieves, two with 95 facts of 33 KB, half on each side | **5.8 s** |
+| `slowdown-once-revoked` | 0 | 0.5 | | 0 |
+| `cut-off-facts` | 0 | 0 | | 0 |
+| `wrong-yes` | 0 | 0 | | 0 |
+| `unanswered` | **147 questions** | 0 | A coordinator and an admin below it revoke 1,410 keys of their own, half on each side (`unanswered.json`) | **147** |
+| `bytes-taken` | 96.8% | 100% | A device revokes each of 181 subkeys 7 times | 99.7%, on an earlier meeting |
+
+Samples of the run that was stopped were in the question for a team's roster, which checks each admin's chain against the agreements. That cost has not been measured.
 
 ### What is still broken
 
@@ -68,6 +85,8 @@ WORST
 - **Huge facts** (`huge-facts*.json`). From 35 facts of 33 KB, honest facts take 2.1 to 5.8 s, and up to 23 questions are refused. The huge fact wins the tie in the sender's queue,
   its span is divided only once it is overdue, and each further level waits to be overdue again. Sending it in pieces brought the first case down from 9.8 s.
 - **A flood in both directions** (`own-revocation.json`, `six-thieves-both-ways.json`): 3.2 and 2.7 s. Each side shares only what it sends, so the flood has all of one direction and its share of the other.
+- **A whole tier waits on the junk in it** (`unanswered.json`). The members fit one sketch, whose 172 junk items queue behind the thief's marks. The span is overdue only after 2.4 s, and no key is answered for.
+- **A large first answer** (`coordinator-beside-a-thief.json`): the revocation waits behind 12.8 KB about other tiers, and takes 6.2 round trips against 6.
 - **Two stolen coordinators** (`own-team-takes-all-spans.json`): 7.7 round trips against 7, down from 11.
 - **Six small floods** (`six-small-floods.json`): one question is refused.
 
