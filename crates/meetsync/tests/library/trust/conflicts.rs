@@ -1,4 +1,4 @@
-//! Long histories of rosters, in several lanes: more than the store looks at in one go.
+//! Long histories of rosters, in several subtrees: more than the store looks at in one go.
 
 use itertools::Itertools;
 use meetsync::fact::{Fact, Role, Scope};
@@ -104,7 +104,7 @@ proptest! {
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(48))]
 
-    /// Few versions, so that they are signed again and again, in dead lanes too. Older views are asked as well.
+    /// Few versions, so that they are signed again and again, in dead subtrees too. Older views are asked as well.
     #[test]
     fn a_remembered_search_follows_batches_and_serves_older_views(
         later in prop::collection::vec((0..4usize, 0..2usize, 160..176u64, 0..2usize), 60),
