@@ -8,11 +8,14 @@ One entry for each key decision: the problem, the options with their numbers, th
 | [verdicts](verdicts.md) | worked out on demand, not kept in memory |
 | [signatures](signatures.md) | one rule for single and batch checks |
 | [formats](formats.md) | frozen facts and tickets with room to grow, and how the members' secret reaches a new device |
-| [storage](storage.md) | one log, and an index that can add up any lane |
+| [storage](storage.md) | one log, and an index that can add up any subtree |
 | [keeping](keeping.md) | a second copy of the revocations, compaction, converting old stores, and catching up from a bundle |
-| [reconciliation](reconciliation.md) | a cached sketch as a shortcut, a descent as the fallback, a digest as the proof |
-| [revocation-first](revocation-first.md) | the handshake, a revocation in under two round trips, and the cases that take longer |
-| [floods](floods.md) | naming a flood, and not mistaking a backlog for one |
+| [accepted-facts](accepted-facts.md) | only accepted facts travel, and a revocation is filed beside its key's enrollment |
+| [one-reconciler](one-reconciler.md) | one way to find the difference, and one fair scheduler |
+| [allowances](allowances.md) | a bounded share of the disk for each subtree |
+| [agreement](agreement.md) | a yes needs agreement on what it rests on, with a witness |
+| [reconciliation](reconciliation.md) | a cached sketch to find the difference, and a digest as the proof; partly superseded |
+| [revocation-first](revocation-first.md), [floods](floods.md) | the first design, superseded: the handshake and a revocation in under two round trips; recognising a flood |
 | [wire](wire.md) | packed facts, the width of cells, and the miss on fast links |
 | [budget](budget.md) | memory, CPU and disk on a phone's budget |
 | [fleet](fleet.md) | running a whole fleet with no master |

@@ -1,5 +1,7 @@
 # Attacks
 
+> **Partly superseded.** These attacks were on the first design. Its defences against floods and false accusations have given way to [accepted-facts](accepted-facts.md), [allowances](allowances.md) and [agreement](agreement.md).
+
 An independent reading of the source, as a thief would read it: with a stolen device key, an admin's and a coordinator's, before and after
 revocation; as a stranger on the same network; as another user of the machine; and as a web page in the admin's browser.
 Each finding has a test that failed before its fix, in `crates/meetsync/tests/thieves/` or `crates/meetsync-cli/tests/cli/crowding.rs`.

@@ -1,5 +1,7 @@
 # Floods
 
+> **Superseded.** This is the first design, which tried to recognise floods. For what replaced it, see [accepted-facts](accepted-facts.md), [one-reconciler](one-reconciler.md), [allowances](allowances.md) and [agreement](agreement.md).
+
 ## The problem
 
 A stolen key signs a million valid facts. They jam any sketch of the whole store, they are hours of airtime, and if they are

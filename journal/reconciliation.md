@@ -1,5 +1,7 @@
 # Finding the difference
 
+> **Partly superseded.** The sketches and the digest remain. The rounds and the descent of the first design have given way to [one-reconciler](one-reconciler.md).
+
 ## The problem
 
 Two stores of 3 million facts differ by a few hundred, and the link lasts three seconds at 125 KB/s. Sometimes they differ

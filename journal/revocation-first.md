@@ -1,5 +1,7 @@
 # Getting a revocation across
 
+> **Superseded.** This is the first design. Its handshake and its eager push remain, in another form; for the rest, see [one-reconciler](one-reconciler.md) and [accepted-facts](accepted-facts.md).
+
 ## The problem
 
 The number that matters most is the slowest 1% of the time from link-up until a carried revocation is durable and in force

@@ -1,5 +1,7 @@
 # Storage: one log, and an index that can add up ranges
 
+> **Partly superseded.** The log and the index remain, and a "lane" is now called a subtree. For what the sums cover in the second design, see [accepted-facts](accepted-facts.md).
+
 ## The problem
 
 A store holds 3 million facts (1.1 GB) on a phone. It must acknowledge only what is durable, notice every flipped bit,

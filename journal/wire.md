@@ -1,5 +1,7 @@
 # Closing in on the wire's floor
 
+> **Partly superseded.** Facts are still packed in this way, but the figures, the rounds and the treatment of backlogs are those of the first design. See [one-reconciler](one-reconciler.md).
+
 ## The problem
 
 The floor is 2 round trips and 122 bytes for each differing fact. The baseline sent facts as they are stored, 408 bytes each with
