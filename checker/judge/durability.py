@@ -35,7 +35,7 @@ def check(history, findings):
                     findings.count("snapshots")
                     copies[call.args["path"].rsplit("/", 1)[1]] = Debt(item.acknowledged_before(call.start).mask)
             elif item["event"] == "snapshot refused":
-                findings.require(item["free"] < TIGHT_DISK_BYTES, DURABLE, item["device"], f"its snapshot is refused: {item['error']}")
+                check_refused_snapshot(history, findings, item)
             elif item["event"] == "fault":
                 findings.count(f"faults: {item['kind']}")
                 if item["kind"] in ("wipe", "new disk"):
@@ -48,6 +48,15 @@ def check(history, findings):
                     debt.damage.append(item["kind"])
         check_second_copy(history, findings, timeline)
     findings.count("machines started again", len(history.boots) - len({boot["machine"] for boot in history.boots}))
+
+
+def check_refused_snapshot(history, findings, refusal):
+    """Only for want of room, or if the device's own facts showed that it, the signer, is revoked or cut off."""
+    run = [run for run in history.runs_of[refusal["device"]] if run.start < refusal["t"]][-1]
+    snapshot = [call for call in run.answers("snapshots") if call.end < refusal["t"]][-1]
+    listing = run.listed_after(snapshot.end)
+    is_finished = run.trust(listing.length if listing else len(run.arrivals)).finished(history.keys[run.device])
+    findings.require(refusal["free"] < TIGHT_DISK_BYTES or is_finished, DURABLE, run, f"its snapshot is refused: {refusal['error']}")
 
 
 def check_run(history, findings, run, debt, following):

@@ -177,6 +177,7 @@ class Device:
         with tempfile.TemporaryDirectory(dir=self.machine.scratch) as scratch:
             snapshot, folder = Path(scratch, copy.name).resolve(), Path(scratch, "d")
             self.daemon.post("snapshots", path=str(snapshot))
+            self.daemon.follow()
             free = self.daemon.free_bytes()
             shutil.copytree(self.folder, folder, ignore=shutil.ignore_patterns("store", "api.sock", "lock"))
             try:

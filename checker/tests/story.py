@@ -154,6 +154,8 @@ class Story(Script):
         self.call("a", "export", export(ACCEPTED[:2], ACCEPTED[2:]), "export")
         self.call("a", "audit", audit(), "audit under load")
         self.call("a", "snapshots", {"path": "/copy"}, path="/copy")
+        if self.said("the snapshot is refused", False):
+            self.note("snapshot refused", device="a", error="", free=1 << 30)
         self.call("a", "revocations", error("not_entitled"), "revoking a trusted key", key="B")
         self.follow("a")
         self.follow("c", "es")

@@ -32,6 +32,7 @@ LIES = (
     (DURABLE, "status on a damaged disk", status(mended="a fact", caught_up=True)),
     (DURABLE, "status after the repair", status(caught_up=True)),
     (DURABLE, "facts from a snapshot", page(*ALL[:-1])),
+    (DURABLE, "the snapshot is refused", True),
     (RESERVE, "revoking a trusted key", error("disk_full")),
     (PENDING, "pending fact read", ROSTERS[0]),
     (PENDING, "pending comes due", page("ea")),
