@@ -23,7 +23,10 @@ impl Link {
         }
         for (index, taker) in [dialer, listener].into_iter().enumerate() {
             let (before, now) = (&self.ends[index].at_start.model, &taker.observer.model);
-            let mut revoked = self.ends[1 - index].at_start.model.revoked.iter();
+            // A revocation of a key with no live enrollment is no evidence, and stays where it is.
+            let giver = &nodes[self.ends[1 - index].node].observer.model;
+            let revoked = self.ends[1 - index].at_start.model.revoked.iter();
+            let mut revoked = revoked.filter(|key| giver.live_grants(**key).next().is_some());
             let kept_out = revoked.find(|key| {
                 let chains = before.live_grants(**key).map(|grant| grant.chain_to(**key));
                 chains.into_iter().any(|chain| now.spares(&chain))
