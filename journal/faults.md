@@ -147,6 +147,7 @@ One more bug, that a device does not probe a full subtree, was **not** caught in
 | A commit does not sync the log. | 100 | Durable (34), NoFalseDamage (63) |
 | A log that is shorter than the head says is taken for a torn write. | 100 | Durable (10), LossNoticed (3) |
 | A new manifest's name is not synced. | 100 | NoFalseDamage (10), Progress (13) |
+| A full subtree keeps out what the revocation of a trusted key names. | 300 | RevocationKeptOut (1) |
 | A partial meeting names only the first subtree that is left. | 100 | Complete (2) |
 | A device withdraws its agreements where a peer says that a subtree is full. | 100 | Lapse (8) |
 | A repair steps over what it could not read. | 100 | Durable (1) |
