@@ -167,8 +167,9 @@ impl Node {
             self.observer.expect_second_copy(&self.arrived);
         }
         if let Err(error) = device.trust() {
-            // A start that could not check the store against the second copy refuses in the same words.
-            let is_unchecked = was_blind && self.second_disk.is_some() && self.disk.failed_reads() > 0;
+            // A start or a compaction that could not check the store against the second copy says the same.
+            let is_new = was_blind || (self.compactions > 0 && failed_reads < self.failed_reads_seen);
+            let is_unchecked = is_new && self.second_disk.is_some() && self.disk.failed_reads() > 0;
             let has_cause = self.is_injured || self.disk.errors() > 0 || is_unchecked;
             demand!(NoFalseDamage, has_cause, "{} was never harmed, but says: {error}", self.name());
             if !was_blind {

@@ -238,6 +238,10 @@ impl Leader {
         if theirs.len() != cuts.len() + 1 || cuts.last().is_some_and(|last| *last >= task.span.end) {
             return Err(Failure::Protocol("its parts do not make up the span"));
         }
+        if cuts.is_empty() && task.must_divide() {
+            // Its sums count items that it cannot list, and asking again would get the same answer.
+            return Ok(());
+        }
         if task.level == 0 {
             shared.peer_facts =
                 theirs.iter().map(Estimator::count).fold(shared.peer_facts, u64::saturating_add);
