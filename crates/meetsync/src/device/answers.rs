@@ -132,7 +132,9 @@ impl Grounds<'_> {
     }
 
     fn for_grant(&self, grant: &Grant) -> Result<Support, Error> {
-        if let Some(doubted) = self.doubted.as_ref().filter(|doubted| doubted.holds(&grant.subtree())) {
+        // The doubted key is the same key under any other sponsor.
+        let is_on_chain = |doubted: &&Subtree| doubted.last().is_none_or(|key| grant.subtree().contains(key));
+        if let Some(doubted) = self.doubted.as_ref().filter(is_on_chain) {
             return Ok(Err(unconfirmed(doubted)));
         }
         self.unless_all_agreed(|| Ok(self.trust.basis_of_grant(grant)?))

@@ -2,21 +2,40 @@
 
 use std::collections::HashSet;
 
+use itertools::Itertools;
+
 use crate::fact::limits::MAX_CHAIN;
 use crate::fact::{Fact, FactId, Key, Verified};
-use crate::store::{Result, View};
+use crate::store::{Result, Subtree, View};
 
 /// The part of a group that is worth storing.
 pub(super) struct Accepted<'g> {
     pub facts: Vec<&'g Verified>,
     /// The keys on its chains that are revoked, here or by the group.
     pub ending: Vec<Key>,
+    /// Those of them that were not revoked before.
+    newly_ending: Vec<Key>,
+    /// The live facts, and all that they name.
+    paid_for: HashSet<FactId>,
+}
+
+impl Accepted<'_> {
+    /// The keys whose allowances do not hold for `fact`.
+    ///
+    /// A live revocation pays for the cut-off enrollments that it names. Evidence has to fit in the subtrees of
+    /// revoked keys, but not of one that falls with it: else a thief could keep out its own revocation by filling
+    /// the subtree in which its guardians lie.
+    pub fn exempt(&self, fact: &Fact) -> &[Key] {
+        if self.paid_for.contains(&fact.id()) { &self.ending } else { &self.newly_ending }
+    }
 }
 
 /// Judges a group as if all of it were valid: if any that is kept proves not to be, none is stored. `None` if a
 /// fact names one that is neither held nor in the group.
 pub(super) fn among<'g>(view: &View, group: &'g [Verified]) -> Result<Option<Accepted<'g>>> {
     let mut ending: Vec<Key> = group.iter().filter_map(|fact| Some(fact.as_revocation()?.key)).collect();
+    let newly_ending = ending.iter().map(|key| Ok((!view.is_revoked(key)?).then_some(*key)));
+    let newly_ending = newly_ending.filter_map(Result::transpose).collect::<Result<_>>()?;
     let mut live = Vec::with_capacity(group.len());
     for fact in group {
         let Some(chain) = chain_of(view, group, fact)? else { return Ok(None) };
@@ -43,28 +62,68 @@ pub(super) fn among<'g>(view: &View, group: &'g [Verified]) -> Result<Option<Acc
             needed.insert(fact.id());
         }
     }
-    // Each fact comes after those that it names.
-    for fact in group.iter().rev() {
-        if needed.contains(&fact.id()) {
-            needed.extend(fact.names());
-        }
-    }
-    Ok(Some(Accepted { facts: group.iter().filter(|fact| needed.contains(&fact.id())).collect(), ending }))
+    let needed = with_names(group, needed);
+    let paid_for =
+        with_names(group, with_liveness().filter(|(_, live)| **live).map(|(f, _)| f.id()).collect());
+    let facts = group.iter().filter(|fact| needed.contains(&fact.id())).collect();
+    Ok(Some(Accepted { facts, ending, newly_ending, paid_for }))
 }
 
-/// Whether `group` revokes a key that was trusted before this commit, and needs `fact` for that.
-pub(super) fn ends_trust_by(view: &View, group: &[Verified], fact: &Fact) -> Result<bool> {
-    let mut needing = vec![fact.id()];
+fn with_names(group: &[Verified], mut ids: HashSet<FactId>) -> HashSet<FactId> {
+    // Each fact comes after those that it names.
+    for fact in group.iter().rev() {
+        if ids.contains(&fact.id()) {
+            ids.extend(fact.names());
+        }
+    }
+    ids
+}
+
+/// The keys that are not revoked in `view`, and whose revocations in `group` need `fact`.
+fn ended_with(view: &View, group: &[&Verified], fact: &Fact) -> Result<Vec<Key>> {
+    let (mut needing, mut keys) = (vec![fact.id()], Vec::new());
     for other in group.iter().skip_while(|other| other.id() != fact.id()) {
         if other.id() == fact.id() || other.names().any(|id| needing.contains(&id)) {
             needing.push(other.id());
-            let Some(key) = other.as_revocation().map(|revocation| &revocation.key) else { continue };
-            if !view.is_revoked(key)? && is_enrolled(view, key, &[])? {
-                return Ok(true);
+            if let Some(revocation) = other.as_revocation()
+                && !view.is_revoked(&revocation.key)?
+            {
+                keys.push(revocation.key);
             }
         }
     }
+    Ok(keys)
+}
+
+/// Whether `group` revokes a key that is trusted in `view`, and needs `fact` for that.
+pub(super) fn ends_trust_by(view: &View, group: &[&Verified], fact: &Fact) -> Result<bool> {
+    for key in ended_with(view, group, fact)? {
+        if is_enrolled(view, &key, &[])? {
+            return Ok(true);
+        }
+    }
     Ok(false)
+}
+
+/// The chain of a live sponsor that `suits`, of a key whose revocation needs `fact`.
+pub(super) fn sponsor_of_ended(
+    view: &View,
+    group: &[Verified],
+    accepted: &Accepted,
+    fact: &Fact,
+    suits: impl Fn(&Subtree) -> Result<bool>,
+) -> Result<Option<Subtree>> {
+    for key in ended_with(view, &accepted.facts, fact)? {
+        let sent = accepted.facts.iter().filter(|fact| fact.as_enrollment().is_some_and(|e| e.key == key));
+        let sent = sent.filter_map(|fact| chain_of(view, group, fact).transpose()).map_ok(Subtree::from_iter);
+        for chain in view.distinct_enrollments(&key)?.map_ok(|link| link.chain.clone()).chain(sent) {
+            let chain = chain?;
+            if stays_live(view, &chain, &accepted.ending)? && suits(&chain)? {
+                return Ok(Some(chain));
+            }
+        }
+    }
+    Ok(None)
 }
 
 fn chain_of(view: &View, group: &[Verified], fact: &Fact) -> Result<Option<Vec<Key>>> {
@@ -87,10 +146,13 @@ fn is_enrolled(view: &View, key: &Key, ending: &[Key]) -> Result<bool> {
         return Ok(true);
     }
     for link in view.distinct_enrollments(key)? {
-        let chain = &link?.chain;
-        if !chain.iter().any(|above| ending.contains(above)) && view.first_revoked(chain)?.is_none() {
+        if stays_live(view, &link?.chain, ending)? {
             return Ok(true);
         }
     }
     Ok(false)
+}
+
+fn stays_live(view: &View, chain: &[Key], ending: &[Key]) -> Result<bool> {
+    Ok(!chain.iter().any(|above| ending.contains(above)) && view.first_revoked(chain)?.is_none())
 }

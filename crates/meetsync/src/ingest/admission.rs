@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use itertools::Itertools;
 
-use super::accepted::{self, Accepted};
+use super::accepted;
 use super::allowance::Meter;
 use super::essential::{Chosen, Essentials};
 use super::shares::{Debts, Shares};
@@ -12,7 +12,7 @@ use super::waiting::Queues;
 use super::{Delivery, Intake, Ledger, Refusal, Take};
 use crate::fact::{Fact, FactId, Verified};
 use crate::platform::MIN_ITEMS_PER_THREAD;
-use crate::store::{Draft, Result, View};
+use crate::store::{Draft, Result, Subtree, View};
 use crate::trust::validity;
 
 /// One commit's worth of admitting.
@@ -103,17 +103,16 @@ impl<'a> Admission<'a> {
     }
 
     pub fn admit_group(&mut self, group: &[Verified]) -> Result<Delivery> {
-        let Some(Accepted { facts, ending }) = accepted::among(&self.draft, group)? else {
-            return Ok(Delivery::Incomplete);
-        };
-        if self.lacks_its_revocation(&facts)? {
+        let Some(accepted) = accepted::among(&self.draft, group)? else { return Ok(Delivery::Incomplete) };
+        let facts = &accepted.facts;
+        if self.lacks_its_revocation(facts)? {
             return Ok(Delivery::Incomplete);
         }
         let (charter, essential, meter) = (&self.ledger.charter, self.essential.as_ref(), &mut self.meter);
-        let store = self.ledger.store();
+        let (ledger, mut lenders) = (self.ledger, Vec::new());
         let mut admit_all = |draft: &mut Draft| {
             let mut new = Vec::new();
-            for fact in &facts {
+            for fact in facts {
                 match check(draft, charter, essential, fact)? {
                     Check::Valid => {}
                     Check::Settled(Attempt::Missing(_)) => return Ok(Err(Delivery::Incomplete)),
@@ -126,9 +125,15 @@ impl<'a> Admission<'a> {
                     Check::Settled(Attempt::Refused(refusal)) => return Ok(Err(Delivery::Refused(refusal))),
                     Check::Settled(Attempt::New | Attempt::Held) => continue,
                 }
-                let may_use_reserve = || accepted::ends_trust_by(&store.view()?, group, fact);
-                if let Some(subtree) = meter.charge(draft, fact, &ending, may_use_reserve)? {
-                    return Ok(Err(Delivery::OverAllowance(subtree)));
+                let may_use_reserve = || accepted::ends_trust_by(&ledger.store().view()?, facts, fact);
+                if let Some(full) = meter.charge(draft, fact, accepted.exempt(fact), may_use_reserve)? {
+                    let (loans, allowances) = (ledger.loans.lock(), &ledger.options.allowances);
+                    let may_lend =
+                        |chain: &Subtree| Ok(!full.holds(chain) && loans.are_left(draft, allowances, chain)?);
+                    match accepted::sponsor_of_ended(draft, group, &accepted, fact, may_lend)? {
+                        Some(lender) => lenders.push(lender),
+                        None => return Ok(Err(Delivery::OverAllowance(full))),
+                    }
                 }
                 draft.add(fact)?;
                 new.push(fact);
@@ -141,6 +146,7 @@ impl<'a> Admission<'a> {
         self.meter.settle(admitted.is_ok());
         Ok(match admitted {
             Ok(new) => {
+                lenders.iter().unique().for_each(|lender| ledger.loans.lock().note(lender));
                 let released =
                     new.iter().map(|fact| self.release_dependents(fact)).flatten_ok().try_collect()?;
                 Delivery::Held { new: new.len(), released }

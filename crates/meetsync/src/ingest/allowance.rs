@@ -78,7 +78,7 @@ impl Allowances {
         Ok(level)
     }
 
-    fn gross_level(&self, view: &View, subtree: &Subtree) -> Result<Option<Level>> {
+    pub(super) fn gross_level(&self, view: &View, subtree: &Subtree) -> Result<Option<Level>> {
         let Some((key, sponsor)) = subtree.split_last() else { return Ok(None) };
         let used = view.cost_of_subtree(subtree)?;
         let mut allowance = None;
@@ -121,13 +121,13 @@ impl Meter {
 
     /// Counts a valid fact that is about to be added. Returns the widest subtree that it would overfill, if any.
     ///
-    /// The subtree of a key that is revoked, or is `ending` along with this fact, refuses nothing: else a thief
-    /// could keep out its own revocation by filling the subtree in which its guardians lie.
+    /// The subtrees of the keys in `exempt` refuse nothing, and neither do those below them. They are still
+    /// measured, so that their excess does not count against the keys above.
     pub fn charge(
         &mut self,
         view: &View,
         fact: &Fact,
-        ending: &[Key],
+        exempt: &[Key],
         may_use_reserve: impl Fn() -> Result<bool>,
     ) -> Result<Option<Subtree>> {
         let cost = u64::from(view.cost_of(fact)?);
@@ -135,10 +135,8 @@ impl Meter {
         while let Some(link) = view.named_link(&next)?.filter(|_| cost > 0) {
             next = link.fact.via();
             let enrollment = link.enrollment();
-            if ending.contains(&enrollment.key) {
-                overfilled = None;
-                continue;
-            }
+            let is_exempt = exempt.contains(&enrollment.key);
+            overfilled.take_if(|_| is_exempt);
             let used = view.usage().at_most(&enrollment.key);
             let allowance = self.allowances.under(enrollment, view.usage().cost.saturating_sub(used));
             if !(Level { used: used + cost, allowance }).is_nearly_full() {
@@ -153,7 +151,7 @@ impl Meter {
             };
             let level = Level { used: level.used + cost, ..level };
             let (needs_reserve, exceeds_reserve) = level.excess();
-            if exceeds_reserve || (needs_reserve && !may_use_reserve()?) {
+            if !is_exempt && (exceeds_reserve || (needs_reserve && !may_use_reserve()?)) {
                 overfilled = Some(subtree.clone());
             }
             self.unsettled.push((subtree.clone(), cost));

@@ -6,6 +6,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 
 use super::admission::Admission;
+use super::loans::Loans;
 use super::second_copy::SecondCopy;
 use super::shares::Debts;
 use super::{Allowances, Intake, Refusal};
@@ -35,6 +36,7 @@ pub struct Ledger {
     pub(super) charter: Fact,
     pub(super) options: Options,
     pub(super) debts: Mutex<Option<Debts>>,
+    pub(super) loans: Mutex<Loans>,
     pub(super) second_copy: Option<SecondCopy>,
     memos: Memos,
 }
@@ -71,6 +73,7 @@ impl Ledger {
             charter: (*charter).clone(),
             options,
             debts: Mutex::default(),
+            loans: Mutex::default(),
             memos: Memos::default(),
         }
     }

@@ -11,6 +11,7 @@ mod allowance;
 mod essential;
 mod intake;
 mod ledger;
+mod loans;
 mod second_copy;
 mod shares;
 mod waiting;

@@ -77,7 +77,8 @@ impl View {
     /// What a valid fact that is not held yet would count against the allowances of its chain.
     ///
     /// That is its size, but an enrollment pays in advance for the first revocation of its key. So however full a
-    /// subtree is, every key in it can still be revoked, and the subtree stays within its allowance.
+    /// subtree is, every key in it can still be revoked, and the subtree stays within its allowance. A live
+    /// revocation also pays for the cut-off enrollments that it names, since they travel only for its sake.
     pub fn cost_of(&self, fact: &Fact) -> Result<u16> {
         let advance = |quorum: u8| REVOCATION_BYTES + COSIGNER_BYTES * usize::from(quorum);
         let bytes = fact.bytes().len();
@@ -89,6 +90,17 @@ impl View {
             }
             _ => bytes,
         };
-        Ok(u16::try_from(cost).unwrap_or(u16::MAX))
+        Ok(u16::try_from(cost + self.cut_off_bytes_named_by(fact)?).unwrap_or(u16::MAX))
+    }
+
+    fn cut_off_bytes_named_by(&self, fact: &Fact) -> Result<usize> {
+        let Some(revocation) = fact.as_revocation() else { return Ok(0) };
+        let (mut next, mut bytes) = (revocation.enrollment, 0);
+        while let Some(link) = self.named_link(&next)?
+            && self.first_revoked(&link.chain)?.is_some()
+        {
+            (next, bytes) = (link.fact.via(), bytes + link.fact.bytes().len());
+        }
+        Ok(if bytes > 0 && self.first_revoked(&self.chain_of(fact)?)?.is_none() { bytes } else { 0 })
     }
 }

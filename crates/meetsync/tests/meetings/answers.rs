@@ -178,6 +178,20 @@ fn signing_needs_agreement_on_the_signers_chain_and_the_teams_highest_version() 
     sign().unwrap();
 }
 
+#[test]
+fn a_first_witness_is_not_believed_about_its_branch_under_a_second_sponsor() {
+    let net = Network::new();
+    let admin = &net.teams[3][0];
+    let again = net.enroll_again(&net.teams[6][0], admin, Role::Admin);
+    let puppet = net.enroll(&again, Role::Device);
+    let new = net.restart(Arc::new(MemoryDisk::default()), &net.teams[0][4], settings());
+    let thief = net.device(&net.teams[3][2], &[again.enrollment(), puppet.enrollment()]);
+    net.meet(&new, &thief, 10.0).assert_both(Outcome::Complete);
+    for key in [admin.key(), puppet.key()] {
+        assert_eq!(why(new.is_trusted(&key)), Staleness::Unconfirmed { branch: admin.key() });
+    }
+}
+
 /// A wiped device once caught up from a thief that left its own revocation out, and then vouched for others.
 #[test]
 fn a_first_witness_is_not_believed_about_its_own_branch_until_another_confirms_it() {

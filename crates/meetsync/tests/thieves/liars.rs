@@ -19,7 +19,23 @@ fn a_false_accusation_does_not_keep_a_later_backlog_from_crossing() {
         let backlog = net.filler(3000);
         give(&honest, &backlog);
         let [dialer, listener] = order([&victim, &honest]);
-        net.meet(dialer, listener, 1.5).assert_both(Outcome::Cut);
+        for report in net.meet(dialer, listener, 1.5).reports {
+            // The accused are named only for what is really left in their subtrees.
+            let (held, coordinators) = (held(&victim), net.coordinators.iter().map(|member| member.key()));
+            let is_behind = |region: usize| {
+                let members = net.teams.iter().skip(region).step_by(net.coordinators.len()).flatten();
+                let members: Vec<_> = members.map(|member| member.key()).collect();
+                backlog.iter().any(|fact| members.contains(&fact.author()) && !held.contains(&fact.id()))
+            };
+            let behind: Vec<_> =
+                coordinators.enumerate().filter(|(n, _)| is_behind(*n)).map(|(_, key)| key).collect();
+            let is_exact = behind.len() == report.unsettled.len()
+                && behind.iter().all(|key| report.unsettled.contains(key));
+            assert!(
+                report.outcome == Outcome::Cut || (report.outcome == Outcome::Partial && is_exact),
+                "{report:?}"
+            );
+        }
         assert!(count_held(&victim, &backlog) > 300);
         net.meet(dialer, listener, 60.0).assert_both(Outcome::Complete);
         assert_eq!(held(&victim), held(&honest));

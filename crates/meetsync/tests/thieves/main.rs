@@ -9,6 +9,7 @@ mod link;
 #[path = "../meetings/network.rs"]
 mod network;
 
+mod accomplices;
 mod by_hand;
 mod spy;
 
