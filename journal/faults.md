@@ -117,6 +117,7 @@ The check is instead that no item which the answer rests on was held by *all* th
 | A revocation that named an enrollment in a full subtree kept its own author's span from ever being agreed. | `Progress`, 1 in 999 | The meeting gives up on that fact alone. |
 | Declined facts counted against an allowance for the rest of their commit, so repeating one made a subtree seem full. | reading the code | They are taken off again. |
 | The leader widened a span to a subtree that had been cut off, cut that up around a full subtree in it, and widened the pieces again, **for ever, inside one call**. | a run that never ended, 1 seed in 2,000 | Such a span is not widened. |
+| With forged sums in its index, the leader asked the same question until its patience ended. | the `store` fuzz target | A span whose items still count is not widened, and a large one that cannot be divided is given up. |
 | A peer whose last facts revoked it got an acknowledgement and a complete meeting, not a refusal. | `Admission`, 1 in 1,500 | The peer is judged again after each commit. |
 
 ## Planted bugs

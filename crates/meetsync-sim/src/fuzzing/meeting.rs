@@ -130,6 +130,7 @@ pub fn meet(device: &Device, side: Side, peer: &Device) -> Vec<Vec<u8>> {
         if said.is_empty() && heard.is_empty() {
             return flights;
         }
+        assert!(flights.len() < MAX_TRANSMISSIONS, "the two talk without end: {:?}", own.report());
         flights.push(heard);
     }
 }

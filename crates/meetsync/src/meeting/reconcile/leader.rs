@@ -180,8 +180,9 @@ impl Leader {
         let around = address::subtree_around(&task.span);
         let Some(cut) = host.view()?.first_revoked(&around)? else { return Ok(Some(task)) };
         let span = task.tier().subtree(&around.up_to(cut + 1));
-        // It would only be cut up again around what is full, and each piece widened again.
-        if shared.progress.outside_full(&span) != [span.clone()] {
+        // If it has a full subtree, or its items still count, it would be cut up and each piece widened again.
+        let still_counts = host.view()?.sum(&span, &Tally::default())?.count > 0;
+        if still_counts || shared.progress.outside_full(&span) != [span.clone()] {
             return Ok(Some(task));
         }
         let is_asked = self.open.values().any(|open| open.task.span == span);
@@ -238,10 +239,6 @@ impl Leader {
         if theirs.len() != cuts.len() + 1 || cuts.last().is_some_and(|last| *last >= task.span.end) {
             return Err(Failure::Protocol("its parts do not make up the span"));
         }
-        if cuts.is_empty() && task.must_divide() {
-            // Its sums count items that it cannot list, and asking again would get the same answer.
-            return Ok(());
-        }
         if task.level == 0 {
             shared.peer_facts =
                 theirs.iter().map(Estimator::count).fold(shared.peer_facts, u64::saturating_add);
@@ -283,7 +280,8 @@ impl Leader {
         let view = host.view()?;
         let cuts = super::cuts(&view, &task.span)?;
         if cuts.is_empty() {
-            return Ok(false);
+            // The sums here count items that the index cannot list, so no answer could narrow the span.
+            return Ok(true);
         }
         let mut parts = Vec::new();
         for span in super::parts(&task.span, &cuts) {
