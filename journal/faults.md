@@ -120,6 +120,11 @@ The check is instead that no item which the answer rests on was held by *all* th
 | With forged sums in its index, the leader asked the same question until its patience ended. | the `store` fuzz target | A span whose items still count is not widened, and a large one that cannot be divided is given up. |
 | A peer whose last facts revoked it got an acknowledgement and a complete meeting, not a refusal. | `Admission`, 1 in 1,500 | The peer is judged again after each commit. |
 
+**Still open.** At commit `0e358fc`, 2 of the 5,000 seeds from 20,000 failed, and neither cause is known yet.
+In 21174 a device with a second copy trusted a revoked admin again after its disk was put back (`RevocationKept`).
+In 23677 a device called a subtree full that the simulator does not think can be (`Progress`).
+And a meeting that is cut 60 KB into a flood of revocations ends cut, where the first design had finished all the honest work.
+
 ## Planted bugs
 
 `scripts/plant-bugs` applies each patch in `crates/meetsync-sim/planted` and runs seeds until one fails. These figures are from batches of 100 seeds, without the one in each that has a large pool.
