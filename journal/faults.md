@@ -119,11 +119,10 @@ The check is instead that no item which the answer rests on was held by *all* th
 | The leader widened a span to a subtree that had been cut off, cut that up around a full subtree in it, and widened the pieces again, **for ever, inside one call**. | a run that never ended, 1 seed in 2,000 | Such a span is not widened. |
 | With forged sums in its index, the leader asked the same question until its patience ended. | the `store` fuzz target | A span whose items still count is not widened, and a large one that cannot be divided is given up. |
 | A peer whose last facts revoked it got an acknowledgement and a complete meeting, not a refusal. | `Admission`, 1 in 1,500 | The peer is judged again after each commit. |
+| A process was killed between renaming a new second copy into place and syncing the folder. The next one appended a revocation to that file and synced it, and a power loss then brought back the old file. With an old copy of the store, **a revoked admin was trusted again**. | `RevocationKept`, 1 in 5,000 | A start syncs the copy and its name before it relies on them. |
+| A key that one sponsor had enrolled both with and without a limit was held to the limit, since "no limit" and "no enrollment found" were the same value. | `Progress`, 1 in 5,000 | They are told apart. |
 
-**Still open.** At commit `0e358fc`, 2 of the 5,000 seeds from 20,000 failed, and neither cause is known yet.
-In 21174 a device with a second copy trusted a revoked admin again after its disk was put back (`RevocationKept`).
-In 23677 a device called a subtree full that the simulator does not think can be (`Progress`).
-And a meeting that is cut 60 KB into a flood of revocations ends cut, where the first design had finished all the honest work.
+**Still open.** A meeting that is cut 60 KB into a flood of revocations ends cut, where the first design had finished all the honest work.
 
 ## Planted bugs
 

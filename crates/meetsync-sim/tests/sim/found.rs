@@ -2,13 +2,14 @@
 //! A node checks every promise after every call, so most need no assertion of their own.
 
 use fastrand::Rng;
-use meetsync::fact::{Body, Fact, Guardians, Revocation, Role, Roster};
+use meetsync::fact::{Body, Fact, Guardians, Revocation, Role, Roster, Scope};
+use meetsync::ingest::Allowances;
 use meetsync::meeting::Outcome;
 use meetsync::platform::Disk;
 use meetsync::{Device, Settings};
 use meetsync_sim::checks::{CatchUp, Checked};
 use meetsync_sim::link::{Fate, Link};
-use meetsync_sim::machine::{Failure, Injury};
+use meetsync_sim::machine::{Failure, Injury, LyingDisk};
 use meetsync_sim::node::{Node, Stage, open_caught_up};
 use meetsync_sim::record::Record;
 use meetsync_sim::world::cast::{CAST, Member, scope};
@@ -29,7 +30,12 @@ impl Script {
     }
 
     fn node(&mut self, name: &str) -> Checked<Node> {
-        let settings = Settings { seal_after_facts: 1, disk_reserve_bytes: 0, ..Settings::default() };
+        self.node_with(name, Allowances::default())
+    }
+
+    fn node_with(&mut self, name: &str, allowances: Allowances) -> Checked<Node> {
+        let settings =
+            Settings { seal_after_facts: 1, disk_reserve_bytes: 0, allowances, ..Settings::default() };
         let mut node = Node::new(CAST.member(name).clone(), settings, self.stage.clone(), self.dice.fork());
         node.observer.catch_up = CatchUp::Unseen;
         node.start(open_caught_up).map(|()| node)
@@ -283,5 +289,47 @@ fn a_meeting_does_not_outlast_a_repair_that_lost_its_peers_revocation() -> Check
 
     while link.is_open() && link.step(&mut nodes)? {}
     assert_eq!(link.outcomes()[0], Outcome::Cut);
+    Ok(())
+}
+
+#[test]
+fn a_second_copy_that_a_killed_process_left_unsynced_is_not_built_on() -> Checked {
+    for (seed, operations) in itertools::iproduct!(0..10, 0..8) {
+        let mut script = Script::new(seed);
+        let (mut node, thief) = (script.node("root-0")?, CAST.member("north"));
+        node.add(&thief.chain)?;
+        node.stop(Failure::Kill);
+        let second_disk = node.second_disk.insert(LyingDisk::new(script.dice.fork())).clone();
+        second_disk.fail_after(operations, Failure::Kill);
+        node.start(Device::open)?;
+        node.maintain(10)?;
+        second_disk.stop_failing();
+        node.start(Device::open)?;
+        node.add(&script.revocation("root-0", thief))?;
+
+        node.stop(Failure::PowerLoss);
+        node.wipe();
+        node.start(Device::open)?;
+        assert!(node.observer.model.revoked.contains(&thief.key()), "killed after {operations}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_key_with_an_unlimited_enrollment_is_not_full_under_a_lesser_one() -> Checked {
+    let mut script = Script::new(0);
+    let small = Allowances { device_bytes: 1000, ..Allowances::default() };
+    let mut nodes = [script.node("root-0")?, script.node_with("root-2", small)?];
+    let (sponsor, twice) = (CAST.member("root-0"), Member::named("twice"));
+    let [as_admin, as_device] = [Role::Admin, Role::Device]
+        .map(|role| sponsor.enroll(&twice, role, Scope::ALL, Guardians::default()));
+    let subkeys = (0..10).map(|n| Member::named(&format!("subkey-{n}")));
+    let subkeys =
+        subkeys.flat_map(|key| as_device.enroll(&key, Role::Subkey, Scope::ALL, Guardians::default()).chain);
+    let facts: Vec<Fact> = as_admin.chain.iter().cloned().chain(subkeys).collect();
+    script.stage.notary.register(&facts);
+    nodes[0].add(&facts)?;
+    nodes[1].add(&as_admin.chain)?;
+    assert_eq!(script.meet(&mut nodes, |_| Ok(()))?, [Outcome::Complete; 2]);
     Ok(())
 }

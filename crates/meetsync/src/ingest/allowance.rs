@@ -39,6 +39,7 @@ impl Default for Allowances {
 #[derive(Clone, Copy, Debug)]
 pub struct Level {
     pub used: u64,
+    /// `u64::MAX` if it has no limit.
     pub allowance: u64,
 }
 
@@ -56,7 +57,7 @@ impl Level {
 }
 
 impl Allowances {
-    /// How full the subtree of an enrolled key is. `None` if it has no limit.
+    /// How full the subtree of an enrolled key is. `None` for a root, and if no enrollment of it is found.
     ///
     /// Only the device's own operator can put more in a subtree than it is allowed. That excess does not count
     /// against the keys above, which would otherwise decline their other teams' work. All such are `watched`.
@@ -89,7 +90,7 @@ impl Allowances {
                     .max(Some(self.under(link.enrollment(), view.usage().cost.saturating_sub(used))));
             }
         }
-        Ok(allowance.filter(|allowance| *allowance < u64::MAX).map(|allowance| Level { used, allowance }))
+        Ok(allowance.map(|allowance| Level { used, allowance }))
     }
 
     /// What an enrollment allows, where all other subtrees together cost `rest`.

@@ -77,7 +77,7 @@ impl CopyFile {
         self.size
     }
 
-    /// `None` unless the file ends in a whole batch.
+    /// `None` unless the file ends in a whole batch, and is durable.
     pub fn read_checkpoint(&mut self) -> Result<Option<Checkpoint>> {
         let Some(file) = unless_damaged(files::open(&*self.disk, &self.name))? else { return Ok(None) };
         self.size = file.size()?;
@@ -96,7 +96,10 @@ impl CopyFile {
         };
         let batch = files::read(&*file, start, facts_bytes as usize + TRAILER_BYTES)?;
         let lineage = Lineage { store, rebuilt_at };
-        Ok(files::unstamp(at, &batch).map(|_| Checkpoint { lineage, history, end, unread_before }))
+        // A process that was killed may have left the batch, or the file's name, in the page cache alone.
+        let is_durable = || file.sync().and_then(|()| self.disk.sync_names()).is_ok();
+        let is_sound = files::unstamp(at, &batch).is_some() && is_durable();
+        Ok(is_sound.then_some(Checkpoint { lineage, history, end, unread_before }))
     }
 
     /// Every fact that is intact. Their signatures are not checked here.
