@@ -111,14 +111,14 @@ pub(super) fn sponsor_of_ended(
     group: &[Verified],
     accepted: &Accepted,
     fact: &Fact,
-    suits: impl Fn(&Subtree) -> Result<bool>,
+    suits: impl Fn(&Subtree) -> bool,
 ) -> Result<Option<Subtree>> {
     for key in ended_with(view, &accepted.facts, fact)? {
         let sent = accepted.facts.iter().filter(|fact| fact.as_enrollment().is_some_and(|e| e.key == key));
         let sent = sent.filter_map(|fact| chain_of(view, group, fact).transpose()).map_ok(Subtree::from_iter);
         for chain in view.distinct_enrollments(&key)?.map_ok(|link| link.chain.clone()).chain(sent) {
             let chain = chain?;
-            if stays_live(view, &chain, &accepted.ending)? && suits(&chain)? {
+            if stays_live(view, &chain, &accepted.ending)? && suits(&chain) {
                 return Ok(Some(chain));
             }
         }

@@ -127,9 +127,8 @@ impl<'a> Admission<'a> {
                 }
                 let may_use_reserve = || accepted::ends_trust_by(&ledger.store().view()?, facts, fact);
                 if let Some(full) = meter.charge(draft, fact, accepted.exempt(fact), may_use_reserve)? {
-                    let (loans, allowances) = (ledger.loans.lock(), &ledger.options.allowances);
                     let may_lend =
-                        |chain: &Subtree| Ok(!full.holds(chain) && loans.are_left(draft, allowances, chain)?);
+                        |chain: &Subtree| !full.holds(chain) && ledger.loans.lock().are_left(chain);
                     match accepted::sponsor_of_ended(draft, group, &accepted, fact, may_lend)? {
                         Some(lender) => lenders.push(lender),
                         None => return Ok(Err(Delivery::OverAllowance(full))),

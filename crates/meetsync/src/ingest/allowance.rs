@@ -79,7 +79,7 @@ impl Allowances {
         Ok(level)
     }
 
-    pub(super) fn gross_level(&self, view: &View, subtree: &Subtree) -> Result<Option<Level>> {
+    fn gross_level(&self, view: &View, subtree: &Subtree) -> Result<Option<Level>> {
         let Some((key, sponsor)) = subtree.split_last() else { return Ok(None) };
         let used = view.cost_of_subtree(subtree)?;
         let mut allowance = None;

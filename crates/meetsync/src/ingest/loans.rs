@@ -6,37 +6,29 @@
 
 use std::collections::HashMap;
 
-use super::Allowances;
-use crate::store::{Result, Subtree, View};
+use crate::store::Subtree;
 
-/// A subtree lends once for each so many bytes of its allowance. What it lends is at most about a 64th of that.
-const ALLOWANCE_PER_LOAN: u64 = 1 << 20;
-const LEAST_LOANS: u64 = 8;
+/// Each level of the tree lends half as often as the one above, so that no key can use up its sponsor's loans.
+/// That is 128 times for a team's admin, and a loan is about 11 KB at most.
+const LOANS_AT_THE_TOP: u32 = 1024;
 
 #[derive(Default)]
 pub(super) struct Loans {
-    given: HashMap<Subtree, u64>,
+    given: HashMap<Subtree, u32>,
 }
 
 impl Loans {
     /// Whether every key of `chain` may lend once more.
-    pub fn are_left(&self, view: &View, allowances: &Allowances, chain: &Subtree) -> Result<bool> {
-        for subtree in subtrees_on(chain) {
-            if let Some(given) = self.given.get(&subtree)
-                && let Some(level) = allowances.gross_level(view, &subtree)?
-                && *given >= LEAST_LOANS.max(level.allowance / ALLOWANCE_PER_LOAN)
-            {
-                return Ok(false);
-            }
-        }
-        Ok(true)
+    pub fn are_left(&self, chain: &Subtree) -> bool {
+        let given = |subtree: &Subtree| self.given.get(subtree).copied().unwrap_or(0);
+        below_the_root(chain).all(|subtree| given(&subtree) < LOANS_AT_THE_TOP >> subtree.len())
     }
 
     pub fn note(&mut self, chain: &Subtree) {
-        subtrees_on(chain).for_each(|subtree| *self.given.entry(subtree).or_default() += 1);
+        below_the_root(chain).for_each(|subtree| *self.given.entry(subtree).or_default() += 1);
     }
 }
 
-fn subtrees_on(chain: &Subtree) -> impl Iterator<Item = Subtree> {
-    (1..=chain.len()).map(|len| chain.up_to(len))
+fn below_the_root(chain: &Subtree) -> impl Iterator<Item = Subtree> {
+    (2..=chain.len()).map(|len| chain.up_to(len))
 }

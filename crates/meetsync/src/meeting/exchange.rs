@@ -95,7 +95,7 @@ impl Exchange {
                         shared.probes.start(full);
                     }
                     for group in shared.outbox.acknowledge(host, messages, &failed.0)? {
-                        shared.progress.note_stranded(&host.view()?, &group)?;
+                        shared.progress.note_stranded(&host.view()?, &group, false)?;
                     }
                     shared.outbox.is_peers_disk_full |= full.0.iter().any(|full| full.is_empty());
                     if !failed.0.is_empty() {
@@ -116,7 +116,7 @@ impl Exchange {
             shared.probes.start(full);
         }
         for group in &receipt.declined {
-            shared.progress.note_stranded(&host.view()?, group)?;
+            shared.progress.note_stranded(&host.view()?, group, true)?;
         }
         self.consequences.extend(receipt.consequences);
         if self.consequences.len() > MAX_WAITING_MESSAGES {

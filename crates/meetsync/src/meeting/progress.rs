@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use itertools::Itertools;
 
 use super::limits::{MAX_AGREED_SPANS, MAX_FULL_SUBTREES, MAX_STRANDED_SINGLY, MAX_UNSETTLED_NAMED};
-use crate::fact::{Fact, Key};
+use crate::fact::{Enrollment, Fact, Key};
 use crate::store::address::{self, Span, Spans, Tier};
 use crate::store::{Result, Subtree, View};
 
@@ -17,8 +17,10 @@ pub struct Progress {
     /// The subtrees that either side takes no more of.
     full: Vec<Subtree>,
     full_spans: Spans,
-    /// For each chain, how many of its facts have been stranded.
-    stranded: BTreeMap<Subtree, usize>,
+    /// For each chain, how many of its enrollments have been stranded, and how many of its other facts.
+    stranded: BTreeMap<(Subtree, bool), usize>,
+    /// Where a revocation was declined. The digests there may have matched before it was known of.
+    declined: Spans,
     /// Either side takes nothing but revocations.
     pub is_disk_full: bool,
     /// Counts every change.
@@ -28,11 +30,13 @@ pub struct Progress {
 impl Progress {
     pub fn agree(&mut self, span: Span, peer_vouches: bool) {
         if self.agreed.len().max(self.vouched.len()) < MAX_AGREED_SPANS {
-            self.changes += 1;
-            if peer_vouches {
-                self.vouched.insert(span.clone());
+            for span in self.declined.gaps(&span) {
+                self.changes += 1;
+                if peer_vouches {
+                    self.vouched.insert(span.clone());
+                }
+                self.agreed.insert(span);
             }
-            self.agreed.insert(span);
         }
     }
 
@@ -47,36 +51,60 @@ impl Progress {
     }
 
     /// Gives up on what a declined group has outside the full subtree, and no more. That is a revocation which
-    /// names an enrollment in there, and the slots of the key that it revokes.
-    pub fn note_stranded(&mut self, view: &View, group: &[Fact]) -> Result<()> {
-        let revoked = group.iter().filter_map(|fact| Some(fact.as_revocation()?.key)).collect_vec();
+    /// names an enrollment in there, and the slots of the key that it revokes. The sender's other slots of that
+    /// key stay open, since the peer knows nothing of those.
+    pub fn note_stranded(&mut self, view: &View, group: &[Fact], was_declined_here: bool) -> Result<()> {
+        let revoked = group.iter().filter_map(|fact| Some(fact.as_revocation()?.key)).unique().collect_vec();
         for fact in group.iter().filter(|fact| fact.subject().is_some_and(|key| revoked.contains(&key))) {
-            if self.is_disk_full || view.missing(fact)?.contains(&fact.via()) {
-                continue;
+            if !view.missing(fact)?.contains(&fact.via()) {
+                self.strand(&view.chain_of(fact)?, fact);
             }
-            let chain = view.chain_of(fact)?;
-            if self.full.iter().any(|full| full.holds(&chain)) || self.full_spans.len() >= MAX_AGREED_SPANS {
-                continue;
-            }
-            let count = self.stranded.entry(chain.clone()).or_default();
-            *count += 1;
-            let are_many = *count > MAX_STRANDED_SINGLY;
-            let spans = match fact.as_enrollment() {
-                Some(body) => {
-                    let tiers = [Tier::of_mark(body.role), Tier::of_enrollment(body.role)];
-                    let slots = tiers.map(|tier| match are_many {
-                        true => tier.slots(&chain, body.role),
-                        false => tier.slot(&chain, body.role, &body.key),
-                    });
-                    [&slots[..], &Tier::ALL.map(|tier| tier.subtree(&chain.child(body.key)))].concat()
+        }
+        for key in &revoked {
+            for link in view.distinct_enrollments(key)? {
+                let link = link?;
+                if was_declined_here {
+                    self.strand(&link.chain, &link.fact);
+                } else {
+                    let [mark, ..] = spans_of_slot(&link.chain, link.enrollment());
+                    self.withdraw(&link.chain, mark);
                 }
-                None if are_many => vec![address::others(&chain)],
-                None => vec![address::exactly(&chain, fact)],
-            };
-            self.changes += 1;
-            spans.into_iter().for_each(|span| self.give_up(span));
+            }
         }
         Ok(())
+    }
+
+    fn strand(&mut self, chain: &Subtree, fact: &Fact) {
+        let spans_if = |are_many| match (fact.as_enrollment(), are_many) {
+            (Some(_), true) => Tier::ALL.map(|tier| tier.subtree(chain)).into(),
+            (Some(enrollment), false) => spans_of_slot(chain, enrollment).into(),
+            (None, true) => vec![address::others(chain)],
+            (None, false) => vec![address::exactly(chain, fact)],
+        };
+        if spans_if(false).iter().all(|span| self.outside_full(span).is_empty()) {
+            return;
+        }
+        let count = self.stranded.entry((chain.clone(), fact.as_enrollment().is_some())).or_default();
+        *count += 1;
+        for span in spans_if(*count > MAX_STRANDED_SINGLY) {
+            let span = self.withdraw(chain, span);
+            self.give_up(span);
+        }
+    }
+
+    /// Takes back any agreement on a span below `chain`, and returns that span. Once there is no room to note more
+    /// of them singly, it is widened to all that a root gave to one key.
+    fn withdraw(&mut self, chain: &Subtree, mut span: Span) -> Span {
+        if self.declined.len() >= MAX_AGREED_SPANS {
+            span = Tier::of(&span.start).subtree(&chain.up_to(chain.len().min(2)));
+        }
+        if self.declined.gaps(&span).next().is_some() {
+            self.changes += 1;
+            self.agreed.remove(span.clone());
+            self.vouched.remove(span.clone());
+            self.declined.insert(span.clone());
+        }
+        span
     }
 
     fn give_up(&mut self, span: Span) {
@@ -88,12 +116,15 @@ impl Progress {
     pub fn forget_full(&mut self) {
         self.full.clear();
         self.stranded.clear();
+        self.declined.clear();
         self.full_spans.clear();
     }
 
     pub fn room(&self) -> usize {
-        let spans = [&self.agreed, &self.vouched, &self.full_spans].into_iter().flat_map(Spans::iter);
-        let chains = self.stranded.keys().map(|chain| 4 * size_of::<Subtree>() + size_of_val(&chain[..]));
+        let spans =
+            [&self.agreed, &self.vouched, &self.full_spans, &self.declined].into_iter().flat_map(Spans::iter);
+        let chains =
+            self.stranded.keys().map(|(chain, _)| 4 * size_of::<Subtree>() + size_of_val(&chain[..]));
         spans.map(|span| 2 * size_of::<Span>() + span.start.len() + span.end.len()).chain(chains).sum()
     }
 
@@ -152,4 +183,13 @@ impl Progress {
         let is_narrow = widest.len() <= MAX_UNSETTLED_NAMED && widest.iter().all(|subtree| subtree.len() > 1);
         is_narrow.then(|| widest.iter().filter_map(|subtree| subtree.last().copied()).collect())
     }
+}
+
+/// Its mark, its enrollment, and what lies below it in each tier.
+fn spans_of_slot(chain: &Subtree, enrollment: &Enrollment) -> [Span; 6] {
+    let (role, key) = (enrollment.role, enrollment.key);
+    let [mark, slot] =
+        [Tier::of_mark(role), Tier::of_enrollment(role)].map(|tier| tier.slot(chain, role, &key));
+    let [a, b, c, d] = Tier::ALL.map(|tier| tier.subtree(&chain.child(key)));
+    [mark, slot, a, b, c, d]
 }

@@ -2,6 +2,7 @@
 
 use meetsync::fact::{Fact, Guardians, Role};
 use meetsync::ingest::Allowances;
+use meetsync::meeting::Outcome;
 use meetsync::{Device, Settings};
 
 use crate::link::both_ways;
@@ -65,7 +66,8 @@ fn evidence_has_to_fit_in_the_subtree_of_a_revoked_key() {
         }
         facts
     };
-    assert_bounded_and_harmless(junk, SMALL.team_bytes + SMALL.device_bytes);
+    // The tablet also lends 64 times.
+    assert_bounded_and_harmless(junk, SMALL.team_bytes + SMALL.device_bytes + 64 * 4000);
 }
 
 #[test]
@@ -76,6 +78,13 @@ fn a_revocation_that_names_a_full_subtree_still_ends_a_key_that_is_trusted_elsew
             let (admin, tablet) = (&net.teams[0][0], &net.teams[1][4]);
             let (carrier, victim) = (net.device(&net.teams[20][4], &[]), victim(&net, &[]));
             give(&victim, &tablet.subkeys(600));
+            // The admin first uses up what it may lend itself.
+            for _ in 0..140 {
+                let puppet = net.enroll(admin, Role::Device);
+                let decoy = net.enroll_again(tablet, &puppet, Role::Subkey);
+                give(&carrier, &[puppet.enrollment(), decoy.enrollment(), net.revoke(tablet, &decoy)]);
+            }
+            net.meet(&carrier, &victim, 30.0);
             let decoy = net.enroll_again(tablet, admin, Role::Subkey);
             give(&carrier, &[decoy.enrollment(), net.revoke(tablet, &decoy)]);
             give(&carrier, &Vec::from_iter(is_also_deposed.then(|| net.depose(0))));
@@ -84,4 +93,28 @@ fn a_revocation_that_names_a_full_subtree_still_ends_a_key_that_is_trusted_elsew
             assert!(meeting.reached.is_some_and(|round_trips| round_trips <= 7.0), "{:?}", meeting.reached);
         });
     }
+}
+
+/// The digests once agreed on the key's slot before the carrier had it, and that stood though the revocation was
+/// then declined.
+#[test]
+fn a_slot_is_not_agreed_while_the_revocation_of_its_key_is_declined() {
+    both_ways(|order| {
+        let net = Network::new();
+        let (sponsor, tablet) = (&net.teams[0][4], &net.teams[1][4]);
+        let (carrier, victim) = (net.device(&net.teams[20][4], &[]), victim(&net, &[]));
+        give(&victim, &tablet.subkeys(600));
+        // More than their sponsor lends room for.
+        let keys: Vec<Member> = (0..70).map(|_| net.enroll(sponsor, Role::Subkey)).collect();
+        for key in &keys {
+            let decoy = net.enroll_again(tablet, key, Role::Subkey);
+            give(&carrier, &[decoy.enrollment(), net.revoke(tablet, &decoy)]);
+            give(&victim, &[key.enrollment()]);
+        }
+        let [dialer, listener] = order([&carrier, &victim]);
+        net.meet(dialer, listener, 30.0).assert_both(Outcome::Partial);
+        let answers: Vec<_> = keys.iter().map(|key| victim.is_trusted(&key.key()).ok()).collect();
+        assert!(!answers.contains(&Some(true)) && answers.contains(&None), "{answers:?}");
+        assert!(victim.is_trusted(&sponsor.key()).unwrap());
+    });
 }

@@ -139,7 +139,7 @@ impl Leader {
             // A thief above the two devices' teams can make so many spans of theirs that they take every number.
             let is_searching = self.is_searching_for_revocations();
             let must_wait = |task: &Task| is_searching && task.step == Step::OwnTeams;
-            let may_start = |task: &Task| !must_wait(task) && (task.is_small() || has_room(task));
+            let may_start = |task: &Task| !must_wait(task) && (task.needs_no_room() || has_room(task));
             let goes_first = |task: &Task| self.urgent_asks <= URGENT_ASKS && task.is_search_step();
             let first = self.queue.pop(|task| goes_first(task) && may_start(task));
             let Some((flow, task)) = first.or_else(|| self.queue.pop(may_start)) else { break };

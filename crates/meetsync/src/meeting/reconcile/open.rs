@@ -157,6 +157,8 @@ impl Open {
             shared.outgoing.push(Message::Want { id, step, items: List(wanted) });
         }
         shared.outbox.push(Some(id), step, mine);
+        // Much rests on a whole tier, so it does not wait for the other spans as well.
+        let ahead = if self.task.level == 0 { self.expected_bytes } else { ahead };
         let overdue_at = shared.bytes_on_link() + 2 * ahead + MIN_LOOKAHEAD_BYTES;
         let awaited = [missing, cut_off].concat();
         let moving = Moving {

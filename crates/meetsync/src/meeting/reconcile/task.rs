@@ -75,6 +75,12 @@ impl Task {
         self.expected_bytes() <= SMALL_SPAN_BYTES
     }
 
+    /// Whether it starts however much is under way. Dividing is cheap, but a backlog would be searched all over
+    /// before any of it moved, and a cut meeting would have paid for that in vain.
+    pub fn needs_no_room(&self) -> bool {
+        self.is_small() && (!self.size.is_large || self.is_urgent() || self.step == Step::OwnTeams)
+    }
+
     /// The tasks for the parts of this one. Neighbours are taken together as long as `fits` says so of their
     /// joint size and their number.
     pub fn divide(&self, parts: Vec<(Span, Size)>, fits: impl Fn(Size, usize) -> bool) -> Vec<Self> {
