@@ -65,6 +65,7 @@ proptest! {
         let world = World::of(&steps);
         let travelling = Reference::of(world.facts()).accepted();
         let (whole, part) = (audit(world.facts(), seed), audit(&travelling, seed));
+        Reference::of(&travelling).judge_audit(&part);
         prop_assert_eq!(whole.verdicts_digest, part.verdicts_digest);
         prop_assert_eq!(whole.accepted_digest, part.accepted_digest);
         prop_assert_eq!(part.facts, travelling.len() as u64 + 1);
@@ -77,8 +78,11 @@ proptest! {
         let [held, further] = [(); 2].map(|()| {
             Reference::of(&world.facts().iter().filter(|_| rng.random_bool(0.85)).cloned().collect_vec())
         });
-        let [whole, compacted] = [held.valid.values().cloned().collect(), held.compacted()]
-            .map(|facts: Vec<Fact>| deliver_roughly(&facts, seed, |_, _| {}));
+        let facts = held.valid.values().cloned().collect_vec();
+        let [whole, compacted] = [(); 2].map(|()| deliver_roughly(&facts, seed, |_, _| {}));
+        compacted.compact(&mut |_, _| {}).unwrap();
+        let compacted = if rng.random() { compacted.restart() } else { compacted };
+        Reference::of(&held.compacted()).judge(&compacted);
         let verdicts = |phone: &Phone| phone.sound_audit().verdicts_digest;
         prop_assert_eq!(verdicts(&compacted), verdicts(&whole));
 

@@ -1,5 +1,6 @@
 //! The trust rules, judged twice over: by the cases of a model in Python, and by a plain evaluation here.
 
+mod agreement;
 mod conflicts;
 mod laws;
 mod model;

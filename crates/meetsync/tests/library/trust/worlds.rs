@@ -102,6 +102,28 @@ impl World {
         }
     }
 
+    /// Has one admin enroll `count` keys from outside the cast, and perhaps revoke each.
+    pub fn flood(&mut self, by: Index, role: Role, count: usize, revokes: bool) -> Vec<Fact> {
+        let admins = self.seats.iter().filter(|seat| seat.role == Role::Admin).collect_vec();
+        let by = by.get(&admins);
+        let mut sign =
+            |id, says| self.script.sign(&Line { id, author: by.key.clone(), via: by.id.clone(), says });
+        let mut facts = Vec::new();
+        for name in (0..count).map(|n| format!("junk{n}")) {
+            let (key, scope, guardians) = (name.clone(), by.scope.clone(), Vec::new());
+            facts.push(sign(
+                name.clone(),
+                Says::Enrollment { key, role, scope, guardians, quorum: 0, consent: true },
+            ));
+            if revokes {
+                let says =
+                    Says::Revocation { key: name.clone(), enrollment: name.clone(), cosigners: Vec::new() };
+                facts.push(sign(format!("{name} revoked"), says));
+            }
+        }
+        facts
+    }
+
     fn suits(&self, seat: &Seat, deed: &Deed) -> bool {
         match deed {
             Deed::Enroll { role: Role::Subkey, .. } => seat.role != Role::Subkey,
