@@ -61,6 +61,10 @@ fn a_thief_stays_within_its_allowance_over_any_meetings_restarts_and_keys() {
                     );
                 }
             }
+            // A device with a full subtree still gives all that it took.
+            let (victim, third) = (net.restart(disk, victim, small()), net.device(&net.teams[22][4], &[]));
+            net.meet(&third, &victim, 30.0);
+            assert_eq!(held(&third), held(&victim));
         });
     }
 }

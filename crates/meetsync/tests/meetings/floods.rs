@@ -1,5 +1,6 @@
 //! Floods, at a size that is quick to sign. The scenarios have them at a million facts.
 
+use meetsync::Error;
 use meetsync::fact::{Fact, Role};
 use meetsync::meeting::Outcome;
 use proptest::prelude::*;
@@ -36,6 +37,13 @@ fn life_of_a_flood(shape: Shape) {
                 count_held(&other, &honest[0]) + count_held(&holder, &honest[1]),
                 honest.concat().len()
             );
+        }
+        // The flooder's own team may go unanswered, but may not be answered without the flood.
+        match other.roster(&flooder.scope) {
+            Err(Error::Stale(_)) => {}
+            roster => {
+                assert_eq!(roster.unwrap(), holder.trust().unwrap().apparent_roster(&flooder.scope).unwrap())
+            }
         }
         assert!(
             !other.is_allowed(&victim.key(), &flooder.scope).unwrap()
@@ -98,14 +106,19 @@ fn a_flood_that_nearly_fits_one_sketch_silences_no_other_team() {
             let net = Network::new();
             let (holder, other) = net.pair(&net.filler(1000));
             give(&holder, &shape(&net, &net.teams[0][0], 860));
-            give(&holder, &net.filler_in(1..TEAMS, 50));
-            give(&other, &net.filler_in(1..TEAMS, 50));
+            let honest = [(); 2].map(|()| net.filler_in(1..TEAMS, 50));
+            give(&holder, &honest[0]);
+            give(&other, &honest[1]);
             let [dialer, listener] = order([&holder, &other]);
-            net.meet(dialer, listener, 0.65);
-            assert!(other.is_trusted(&net.teams[5][3].key()).unwrap());
+            let meeting = net.meet_until(dialer, listener, 1.5, || {
+                count_held(&other, &honest[0]) + count_held(&holder, &honest[1]) == honest.concat().len()
+                    && matches!(other.is_trusted(&net.teams[5][3].key()), Ok(true))
+            });
+            meeting.assert_reached_within(13.0);
             // It shares a sketch with the honest facts, and so delays their agreement by its own airtime.
-            net.meet(dialer, listener, 1.5);
-            assert!(other.is_allowed(&net.teams[5][3].key(), &net.teams[5][0].scope).unwrap());
+            assert!(
+                net.teams[1..].iter().all(|team| other.is_allowed(&team[3].key(), &team[0].scope).unwrap())
+            );
             net.meet(dialer, listener, 10.0).assert_both(Outcome::Complete);
             assert_eq!(held(&holder), held(&other));
         });
@@ -203,7 +216,7 @@ fn small_floods_of_revocations_do_not_hold_honest_facts_back_but_many_real_revoc
             assert!(!has_honest || count_held(&other, &revoked) == revoked.len());
             has_honest
         });
-        meeting.assert_both(Outcome::Complete).assert_reached_within(20.0);
+        meeting.assert_both(Outcome::Complete).assert_reached_within(16.0);
     });
 }
 

@@ -100,7 +100,8 @@ fn subkeys_strangers_clones_and_a_revoked_admins_new_keys_get_nothing() {
     both_ways(|order| {
         let net = Network::new();
         let subkey = net.enroll(&net.teams[1][1], Role::Subkey);
-        let honest = net.device(&net.teams[0][1], &[subkey.enrollment(), net.depose(3)]);
+        let deposal = net.depose(3);
+        let honest = net.device(&net.teams[0][1], &[subkey.enrollment(), deposal.clone()]);
         let mut stranger = net.enroll(&net.teams[1][0], Role::Device);
         stranger.chain.clear();
         let before = held(&honest);
@@ -109,8 +110,13 @@ fn subkeys_strangers_clones_and_a_revoked_admins_new_keys_get_nothing() {
             let peer = net.new_device(&member);
             let [dialer, listener] = order([&honest, &peer]);
             net.meet(dialer, listener, 3.0).assert_both(Outcome::Refused);
-            // At most the other's own chain, or the revocation above it with its author's enrollment.
-            assert!(held(&peer).len() <= member.chain.len() + 3 + 2);
+            // At most the other's own chain, and if it is cut off, the revocation with its author's enrollment.
+            let mut allowed = [&member.chain[..], &net.teams[0][1].chain].concat();
+            if member.chain.contains(&net.teams[3][0].enrollment()) {
+                allowed.extend([deposal.clone(), net.teams[3][1].enrollment()]);
+            }
+            let allowed: Vec<_> = allowed.iter().map(|fact| fact.id()).collect();
+            assert!(held(&peer).iter().all(|id| allowed.contains(id)));
             assert!(held(&honest) == before && is_stale(&honest));
         }
     });

@@ -8,14 +8,14 @@ use crate::link::both_ways;
 use crate::network::{Member, Network, count_held, give, held, is_revoked};
 
 #[test]
-fn devices_with_nothing_to_exchange_are_done_in_two_and_a_half_round_trips_and_two_kilobytes() {
+fn devices_with_nothing_to_exchange_are_done_in_little_over_two_round_trips_and_two_kilobytes() {
     let net = Network::new();
     let revocations = net.teams[..12].iter().map(|team| net.revoke(&team[0], &team[5]));
     let (a, b) = net.pair(&revocations.chain(net.filler(2000)).collect::<Vec<_>>());
     let meeting = net.meet(&a, &b, 3.0);
     meeting.assert_both(Outcome::Complete);
     assert!(
-        meeting.round_trips <= 2.5 && meeting.bytes <= 2000,
+        meeting.round_trips <= 2.3 && meeting.bytes <= 2000,
         "{} and {}",
         meeting.round_trips,
         meeting.bytes
@@ -51,7 +51,7 @@ fn a_revocation_goes_ahead_of_any_backlog() {
         let [dialer, listener] = order([&carrier, &other]);
         net.meet_until(dialer, listener, 0.5, || is_revoked(&other, stolen))
             .assert_both(Outcome::Cut)
-            .assert_reached_within(1.8);
+            .assert_reached_within(1.76);
     });
 }
 
@@ -171,6 +171,7 @@ fn one_keys_facts_cross_in_the_order_of_their_importance() {
         let [dialer, listener] = order([&ahead, &behind]);
         net.meet(dialer, listener, 10.0).assert_both(Outcome::Complete);
         let arrived = behind.arrivals(start, usize::MAX).unwrap().facts;
+        assert_eq!(arrived.len(), expected.concat().len());
         // The latest revocations of devices are pushed first, so those have no order among themselves.
         let rank = |fact| expected.iter().position(|facts| facts.contains(fact)).map(|rank| rank.max(8));
         assert!(arrived.iter().map(rank).is_sorted(), "{:?}", arrived.iter().map(rank).collect::<Vec<_>>());
@@ -221,7 +222,7 @@ fn a_meeting_completes_while_facts_keep_arriving_and_passes_a_new_revocation_on_
     both_ways(|order| {
         let net = Network::new();
         let (busy, other) = net.pair(&[]);
-        let backlog = net.filler_in(5..20, 1000);
+        let backlog = net.filler(1000);
         give(&busy, &backlog);
         let (stolen, mut calls) = (&net.teams[4][4], 0);
         let [dialer, listener] = order([&busy, &other]);
@@ -237,7 +238,8 @@ fn a_meeting_completes_while_facts_keep_arriving_and_passes_a_new_revocation_on_
             false
         });
         meeting.assert_both(Outcome::Complete);
-        assert_eq!(count_held(&other, &backlog), backlog.len());
+        let live: Vec<Fact> = backlog.into_iter().filter(|fact| fact.author() != stolen.key()).collect();
+        assert_eq!(count_held(&other, &live), live.len());
     });
 }
 
