@@ -31,8 +31,18 @@ impl Model {
             model.mark(&Subtree::default(), Role::Admin, root);
         }
         let (mut chains, mut revoked_before) = (HashMap::<FactId, Subtree>::new(), HashSet::new());
+        let by_id: HashMap<FactId, &Fact> = facts.iter().map(|fact| (fact.id(), fact)).collect();
         for fact in facts {
             let chain = chains.get(&fact.via()).cloned().unwrap_or_default().child(fact.author());
+            // A live revocation pays for the cut-off enrollments that it names.
+            let is_cut_off = |chain: &Subtree| chain.iter().any(|key| revoked_before.contains(key));
+            let target = fact
+                .as_revocation()
+                .filter(|_| !is_cut_off(&chain))
+                .and_then(|body| by_id.get(&body.enrollment));
+            let named = std::iter::successors(target, |link| by_id.get(&link.via()));
+            let carried: usize =
+                named.filter(|link| is_cut_off(&chains[&link.id()])).map(|link| link.bytes().len()).sum();
             // No key here has guardians but the roots, whose revocations are free.
             let (bytes, advance) = (fact.bytes().len() as u64, 208);
             let cost = match fact.body() {
@@ -42,7 +52,7 @@ impl Model {
                 }
                 _ => bytes,
             };
-            model.costs.push((chain.clone(), cost));
+            model.costs.push((chain.clone(), cost + carried as u64));
             if !chain.iter().any(|key| revoked.contains(key)) {
                 model.items.insert(address_of(&chain, fact), fact.id());
                 if let Some(body) = fact.as_enrollment().filter(|body| revoked.contains(&body.key)) {
