@@ -121,6 +121,7 @@ The check is instead that no item which the answer rests on was held by *all* th
 | A peer whose last facts revoked it got an acknowledgement and a complete meeting, not a refusal. | `Admission`, 1 in 1,500 | The peer is judged again after each commit. |
 | A process was killed between renaming a new second copy into place and syncing the folder. The next one appended a revocation to that file and synced it, and a power loss then brought back the old file. With an old copy of the store, **a revoked admin was trusted again**. | `RevocationKept`, 1 in 5,000 | A start syncs the copy and its name before it relies on them. |
 | A key that one sponsor had enrolled both with and without a limit was held to the limit, since "no limit" and "no enrollment found" were the same value. | `Progress`, 1 in 5,000 | They are told apart. |
+| One side held a cut-off revocation of a key, and the other a live enrollment. If the first got that enrollment from a third device midway, the peer's copy was not new, so the revocation stayed behind and **the peer said yes on this witness's word**. | `Agreement`, `Complete`, 2 in 8,000 | Every open meeting passes on an enrollment that comes after its key's revocation, wherever it came from. The last 16 are remembered, so a thief who meets the same device at that moment could crowd one out. |
 
 **Still open.** A meeting that is cut 60 KB into a flood of revocations ends cut, where the first design had finished all the honest work.
 

@@ -333,3 +333,28 @@ fn a_key_with_an_unlimited_enrollment_is_not_full_under_a_lesser_one() -> Checke
     assert_eq!(script.meet(&mut nodes, |_| Ok(()))?, [Outcome::Complete; 2]);
     Ok(())
 }
+
+#[test]
+fn a_revocation_travels_when_another_meeting_brings_its_keys_live_enrollment() -> Checked {
+    for (seed, holder, role) in itertools::iproduct!(0..60, 0..2, [Role::Device, Role::Subkey]) {
+        let mut script = Script::new(seed);
+        let mut nodes = [script.node("root-0")?, script.node("root-1")?];
+        let sponsors = if role == Role::Device { ["admin-a", "admin-c"] } else { ["phone-a1", "phone-c1"] };
+        let [dead, live] = sponsors.map(|name| CAST.member(name)).map(|sponsor| {
+            sponsor.enroll(&Member::named("twice"), role, sponsor.scope(), Guardians::default())
+        });
+        script.stage.notary.register(dead.chain.iter().chain(&live.chain));
+        for node in &mut nodes {
+            node.add(&script.revocation("root-0", CAST.member("north")))?;
+            node.add(&CAST.member(sponsors[1]).chain)?;
+        }
+        nodes[holder].add(&script.revocation(sponsors[0], &dead))?;
+        nodes[1 - holder].add(&live.chain)?;
+        let mut steps = 0..seed % 10;
+        script.meet(&mut nodes, |nodes| {
+            if steps.next().is_none() { nodes[holder].add(&live.chain) } else { Ok(()) }
+        })?;
+        assert!(nodes[1 - holder].observer.model.revoked.contains(&live.key()));
+    }
+    Ok(())
+}

@@ -19,6 +19,8 @@ pub struct Exchange {
     part: Part,
     /// The revocations that came before the log ended here are no news to this meeting.
     told_up_to: Position,
+    /// The same for the enrollments of keys that were revoked already.
+    enrollments_seen_up_to: Position,
     /// Until the peer has joined in, it may still be waiting for this device's chain, and could take no facts.
     has_peer_joined: bool,
     /// What the peer's facts have let travel. It is packed only when it can leave, since it may be cut off till then.
@@ -65,7 +67,14 @@ impl Exchange {
                 Part::Leader(Box::new(Leader::begin(host, &mut shared)?))
             }
         };
-        Ok(Self { shared, part, told_up_to, has_peer_joined: false, consequences: Vec::new() })
+        Ok(Self {
+            shared,
+            part,
+            told_up_to,
+            enrollments_seen_up_to: told_up_to,
+            has_peer_joined: false,
+            consequences: Vec::new(),
+        })
     }
 
     /// Takes all the facts among `messages` in one commit, and their acknowledgements. Returns the others.
@@ -195,13 +204,42 @@ impl Exchange {
 
     /// They go ahead of the acknowledgements, since the peer may agree on their spans as soon as it has those.
     fn pass_on_consequences(&mut self, host: &Host) -> Result<()> {
+        self.find_late_enrollments(host)?;
         let mut messages = Vec::new();
         for record in std::mem::take(&mut self.consequences) {
             if host.ledger.trust()?.may_travel(&record)? {
                 messages.push(self.shared.outbox.send_consequence(host, record)?);
             }
         }
-        self.shared.outgoing.splice(..0, messages);
+        // Acknowledgements count these messages, so they keep their order.
+        let outgoing = &mut self.shared.outgoing;
+        let is_counted = |message: &Message| {
+            matches!(message, Message::Facts(_) | Message::Piece { .. } | Message::Probe(_))
+        };
+        let at = outgoing.iter().rposition(is_counted).map_or(0, |last| last + 1);
+        outgoing.splice(at..at, messages);
+        Ok(())
+    }
+
+    /// An enrollment of a revoked key that comes from elsewhere makes a mark, in a span that may be agreed already.
+    /// The peer may hold that enrollment and trust the key, so it is sent, and the revocation with it.
+    fn find_late_enrollments(&mut self, host: &Host) -> Result<()> {
+        let Shared { inbox, outbox, .. } = &self.shared;
+        if !self.has_peer_joined || !outbox.has_room_for_news() {
+            return Ok(());
+        }
+        let trust = host.ledger.trust()?;
+        let since = std::mem::replace(&mut self.enrollments_seen_up_to, trust.view().end());
+        for enrollment in trust.view().late_enrollments(since) {
+            let enrollment = enrollment?;
+            if let Some(key) = enrollment.fact.subject()
+                && let Some(revocation) = trust.travelling_revocation(&key)?
+                && !inbox.brought(&revocation.fact.id())
+                && self.consequences.iter().all(|owed| owed.at != revocation.at)
+            {
+                self.consequences.push(enrollment);
+            }
+        }
         Ok(())
     }
 

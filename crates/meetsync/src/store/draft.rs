@@ -57,6 +57,7 @@ impl Draft<'_> {
             view.totals.clone(),
             view.usage.clone(),
             view.backlog.clone(),
+            view.late_enrollments.clone(),
             view.end,
             view.unsealed,
         );
@@ -64,7 +65,15 @@ impl Draft<'_> {
         let result = attempt(self);
         if !matches!(result, Ok(Ok(_))) {
             let view = &mut self.view;
-            (view.index, view.totals, view.usage, view.backlog, view.end, view.unsealed) = saved;
+            (
+                view.index,
+                view.totals,
+                view.usage,
+                view.backlog,
+                view.late_enrollments,
+                view.end,
+                view.unsealed,
+            ) = saved;
             view.staged.truncate(staged);
         }
         result

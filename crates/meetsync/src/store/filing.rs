@@ -10,7 +10,14 @@ use super::subtree::Subtree;
 use super::view::View;
 use crate::fact::{Body, Enrollment, Fact, Revocation, Role, Roster};
 
+const LATE_ENROLLMENTS_KEPT: usize = 16;
+
 impl View {
+    /// The last few enrollments from `since` on that came after their keys' revocations.
+    pub fn late_enrollments(&self, since: Position) -> impl Iterator<Item = Result<Record>> {
+        self.late_enrollments.iter().take_while(move |at| **at >= since).map(|at| self.read(*at))
+    }
+
     /// Indexes the record that comes next in the log. It must be readable already.
     pub(super) fn file(&mut self, record: &Record) -> Result<()> {
         let fact = &record.fact;
@@ -78,6 +85,9 @@ impl View {
         }
         if self.is_revoked(&body.key)? {
             self.mark(chain, body.role, &body.key, at)?;
+            let late = Arc::make_mut(&mut self.late_enrollments);
+            late.push_front(at);
+            late.truncate(LATE_ENROLLMENTS_KEPT);
             if body.role != Role::Subkey {
                 self.index.insert(Entry::of(Table::RevokedMembers).descending(at), at);
             }

@@ -1,6 +1,6 @@
 //! A view: the store as it was at one moment. Reading one takes no lock and waits for no commit.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use itertools::Itertools;
@@ -35,6 +35,8 @@ pub struct View {
     pub(super) totals: [Arc<Totals>; Tier::ALL.len()],
     pub(super) usage: Arc<Usage>,
     pub(super) backlog: Arc<Backlog>,
+    /// Where the last few enrollments lie whose keys were revoked already. Only open meetings need them.
+    pub(super) late_enrollments: Arc<VecDeque<Position>>,
     pub(super) end: Position,
     /// The runs cover the log up to here.
     pub(super) indexed: Position,
@@ -114,6 +116,7 @@ impl View {
             totals: Default::default(),
             usage: Arc::default(),
             backlog: Arc::default(),
+            late_enrollments: Arc::default(),
             end: 0,
             indexed: 0,
             unsealed: 0,
