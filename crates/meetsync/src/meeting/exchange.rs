@@ -204,12 +204,19 @@ impl Exchange {
 
     /// They go ahead of the acknowledgements, since the peer may agree on their spans as soon as it has those.
     fn pass_on_consequences(&mut self, host: &Host) -> Result<()> {
-        self.find_late_enrollments(host)?;
+        let late = self.late_enrollments(host)?;
         let mut messages = Vec::new();
         for record in std::mem::take(&mut self.consequences) {
             if host.ledger.trust()?.may_travel(&record)? {
                 messages.push(self.shared.outbox.send_consequence(host, record)?);
             }
+        }
+        for record in late {
+            // The follower's goes ahead of whatever answer it bears on. If it bears on none, the leader may be gone.
+            messages.push(match self.part {
+                Part::Leader(_) => self.shared.outbox.send_consequence(host, record)?,
+                Part::Follower(_) => self.shared.outbox.send_now(host, record)?,
+            });
         }
         // Acknowledgements count these messages, so they keep their order.
         let outgoing = &mut self.shared.outgoing;
@@ -223,10 +230,11 @@ impl Exchange {
 
     /// An enrollment of a revoked key that comes from elsewhere makes a mark, in a span that may be agreed already.
     /// The peer may hold that enrollment and trust the key, so it is sent, and the revocation with it.
-    fn find_late_enrollments(&mut self, host: &Host) -> Result<()> {
+    fn late_enrollments(&mut self, host: &Host) -> Result<Vec<Record>> {
+        let mut late = Vec::new();
         let Shared { inbox, outbox, .. } = &self.shared;
         if !self.has_peer_joined || !outbox.has_room_for_news() {
-            return Ok(());
+            return Ok(late);
         }
         let trust = host.ledger.trust()?;
         let since = std::mem::replace(&mut self.enrollments_seen_up_to, trust.view().end());
@@ -235,12 +243,13 @@ impl Exchange {
             if let Some(key) = enrollment.fact.subject()
                 && let Some(revocation) = trust.travelling_revocation(&key)?
                 && !inbox.brought(&revocation.fact.id())
+                && trust.may_travel(&enrollment)?
                 && self.consequences.iter().all(|owed| owed.at != revocation.at)
             {
-                self.consequences.push(enrollment);
+                late.push(enrollment);
             }
         }
-        Ok(())
+        Ok(late)
     }
 
     /// Sends the revocations that have come from elsewhere meanwhile. Their spans may be agreed already.
