@@ -83,6 +83,10 @@ impl Leader {
     /// Concludes what can be, and starts what there is room for.
     pub fn advance(&mut self, host: &Host, shared: &mut Shared) -> Result<()> {
         self.account(shared);
+        // Nothing more is asked for from a subtree that has turned out to be full.
+        self.open.retain(|_, open| {
+            !matches!(open.state, State::Found(..)) || !shared.progress.outside_full(&open.task.span).is_empty()
+        });
         let is_searching = self.is_searching_for_revocations();
         for id in self.open.keys().copied().collect_vec() {
             let ahead = self.bytes_ahead();
