@@ -85,7 +85,8 @@ impl Leader {
         self.account(shared);
         // Nothing more is asked for from a subtree that has turned out to be full.
         self.open.retain(|_, open| {
-            !matches!(open.state, State::Found(..)) || !shared.progress.outside_full(&open.task.span).is_empty()
+            !matches!(open.state, State::Found(..))
+                || !shared.progress.outside_full(&open.task.span).is_empty()
         });
         let is_searching = self.is_searching_for_revocations();
         for id in self.open.keys().copied().collect_vec() {
