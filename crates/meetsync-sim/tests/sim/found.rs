@@ -358,3 +358,22 @@ fn a_revocation_travels_when_another_meeting_brings_its_keys_live_enrollment() -
     }
     Ok(())
 }
+
+#[test]
+fn a_second_revocation_that_goes_along_does_not_keep_out_that_of_a_trusted_key() -> Checked {
+    let mut script = Script::new(0);
+    let small = Allowances { team_bytes: 500, ..Allowances::default() };
+    let mut nodes = [script.node("root-0")?, script.node_with("root-1", small)?];
+    let (admin, phone) = (CAST.member("admin-a"), CAST.member("phone-a1"));
+    let [dead, live] = [phone, CAST.member("phone-c1")]
+        .map(|by| by.enroll(&Member::named("twice"), Role::Subkey, by.scope(), Guardians::default()));
+    script.stage.notary.register(dead.chain.iter().chain(&live.chain));
+    for (node, author) in nodes.iter_mut().zip([admin, CAST.member("north")]) {
+        node.add(&live.chain)?;
+        node.add(&script.revocation(&author.name, phone))?;
+    }
+    nodes[0].add(&script.revocation(&admin.name, &dead))?;
+    script.meet(&mut nodes, |_| Ok(()))?;
+    assert!(nodes[1].observer.model.revoked.contains(&live.key()));
+    Ok(())
+}

@@ -1,6 +1,6 @@
 //! What is taken from a peer: accepted facts, and evidence for keys that are not known to be revoked yet.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use itertools::Itertools;
 
@@ -17,6 +17,8 @@ pub(super) struct Accepted<'g> {
     newly_ending: Vec<Key>,
     /// The live facts, and all that they name.
     paid_for: HashSet<FactId>,
+    /// For an enrollment, the revocation that a sender must add to it, even if the receiver has another.
+    ended_by: HashMap<FactId, FactId>,
 }
 
 impl Accepted<'_> {
@@ -36,11 +38,17 @@ pub(super) fn among<'g>(view: &View, group: &'g [Verified]) -> Result<Option<Acc
     let mut ending: Vec<Key> = group.iter().filter_map(|fact| Some(fact.as_revocation()?.key)).collect();
     let newly_ending = ending.iter().map(|key| Ok((!view.is_revoked(key)?).then_some(*key)));
     let newly_ending = newly_ending.filter_map(Result::transpose).collect::<Result<_>>()?;
-    let mut live = Vec::with_capacity(group.len());
+    let (mut live, mut ended_by) = (Vec::with_capacity(group.len()), HashMap::new());
     for fact in group {
         let Some(chain) = chain_of(view, group, fact)? else { return Ok(None) };
         if let Some(cut) = view.first_revoked(&chain)? {
             ending.push(chain[cut]);
+        }
+        if let Some(enrollment) = fact.as_enrollment().filter(|_| group.len() > 1) {
+            let revocation_of =
+                |key: &Key| group.iter().find(|fact| fact.as_revocation().is_some_and(|r| r.key == *key));
+            let highest = chain.iter().chain([&enrollment.key]).find_map(revocation_of);
+            ended_by.extend(highest.map(|revocation| (fact.id(), revocation.id())));
         }
         live.push(!chain.iter().any(|key| ending.contains(key)));
     }
@@ -66,7 +74,7 @@ pub(super) fn among<'g>(view: &View, group: &'g [Verified]) -> Result<Option<Acc
     let paid_for =
         with_names(group, with_liveness().filter(|(_, live)| **live).map(|(f, _)| f.id()).collect());
     let facts = group.iter().filter(|fact| needed.contains(&fact.id())).collect();
-    Ok(Some(Accepted { facts, ending, newly_ending, paid_for }))
+    Ok(Some(Accepted { facts, ending, newly_ending, paid_for, ended_by }))
 }
 
 fn with_names(group: &[Verified], mut ids: HashSet<FactId>) -> HashSet<FactId> {
@@ -79,16 +87,20 @@ fn with_names(group: &[Verified], mut ids: HashSet<FactId>) -> HashSet<FactId> {
     ids
 }
 
-/// The keys that are not revoked in `view`, and whose revocations in `group` need `fact`.
-fn ended_with(view: &View, group: &[&Verified], fact: &Fact) -> Result<Vec<Key>> {
-    let (mut needing, mut keys) = (vec![fact.id()], Vec::new());
-    for other in group.iter().skip_while(|other| other.id() != fact.id()) {
-        if other.id() == fact.id() || other.names().any(|id| needing.contains(&id)) {
-            needing.push(other.id());
-            if let Some(revocation) = other.as_revocation()
-                && !view.is_revoked(&revocation.key)?
-            {
-                keys.push(revocation.key);
+/// The keys that are not revoked in `view`, and whose revocations in the group cannot travel without `fact`.
+fn ended_with(view: &View, group: &Accepted, fact: &Fact) -> Result<Vec<Key>> {
+    let (mut needing, mut next) = (HashSet::from([fact.id()]), vec![fact]);
+    let mut keys = Vec::new();
+    while let Some(needed) = next.pop() {
+        if let Some(revocation) = needed.as_revocation()
+            && !view.is_revoked(&revocation.key)?
+        {
+            keys.push(revocation.key);
+        }
+        for other in &group.facts {
+            let mut needs = other.names().chain(group.ended_by.get(&other.id()).copied());
+            if needs.any(|id| id == needed.id()) && needing.insert(other.id()) {
+                next.push(other);
             }
         }
     }
@@ -96,7 +108,7 @@ fn ended_with(view: &View, group: &[&Verified], fact: &Fact) -> Result<Vec<Key>>
 }
 
 /// Whether `group` revokes a key that is trusted in `view`, and needs `fact` for that.
-pub(super) fn ends_trust_by(view: &View, group: &[&Verified], fact: &Fact) -> Result<bool> {
+pub(super) fn ends_trust_by(view: &View, group: &Accepted, fact: &Fact) -> Result<bool> {
     for key in ended_with(view, group, fact)? {
         if is_enrolled(view, &key, &[])? {
             return Ok(true);
@@ -113,7 +125,7 @@ pub(super) fn sponsor_of_ended(
     fact: &Fact,
     suits: impl Fn(&Subtree) -> bool,
 ) -> Result<Option<Subtree>> {
-    for key in ended_with(view, &accepted.facts, fact)? {
+    for key in ended_with(view, accepted, fact)? {
         let sent = accepted.facts.iter().filter(|fact| fact.as_enrollment().is_some_and(|e| e.key == key));
         let sent = sent.filter_map(|fact| chain_of(view, group, fact).transpose()).map_ok(Subtree::from_iter);
         for chain in view.distinct_enrollments(&key)?.map_ok(|link| link.chain.clone()).chain(sent) {

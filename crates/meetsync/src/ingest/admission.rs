@@ -125,7 +125,7 @@ impl<'a> Admission<'a> {
                     Check::Settled(Attempt::Refused(refusal)) => return Ok(Err(Delivery::Refused(refusal))),
                     Check::Settled(Attempt::New | Attempt::Held) => continue,
                 }
-                let may_use_reserve = || accepted::ends_trust_by(&ledger.store().view()?, facts, fact);
+                let may_use_reserve = || accepted::ends_trust_by(&ledger.store().view()?, &accepted, fact);
                 if let Some(full) = meter.charge(draft, fact, accepted.exempt(fact), may_use_reserve)? {
                     let may_lend =
                         |chain: &Subtree| !full.holds(chain) && ledger.loans.lock().are_left(chain);
