@@ -15,7 +15,7 @@ use super::Ledger;
 use super::admission::Admission;
 use crate::fact::{Fact, Key, NetworkId};
 use crate::platform::Disk;
-use crate::store::{CopyFile, Position, Result, StoreError, Subtree, View};
+use crate::store::{CopyFile, Generation, Position, Result, StoreError, Subtree, View};
 
 /// How much is copied in one go, which bounds the memory, the overshoot of the file's size and what a start reads.
 const KEYS_PER_BATCH: usize = 512;
@@ -73,7 +73,11 @@ impl SecondCopy {
 impl Ledger {
     /// Fails unless the store is known to hold every revocation that the second copy does.
     pub fn check_restored(&self, view: &View) -> Result<()> {
-        if self.second_copy.as_ref().is_some_and(|copy| !copy.is_restored(view)) {
+        let is_held = |copy: &SecondCopy| {
+            Generation::try_from(copy.restored.load(Ordering::Acquire))
+                .is_ok_and(|restored| view.has_revocations_of(restored))
+        };
+        if !self.second_copy.as_ref().is_none_or(is_held) {
             return Err(StoreError::Damaged(
                 "it is yet to be checked against the second copy of the revocations".into(),
             ));

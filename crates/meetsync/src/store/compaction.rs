@@ -95,7 +95,7 @@ impl Store {
         // The old head fits the new manifest too, since it ends before the segment.
         let mut reopened = Appender::open(disk, compacted.id, compacted.segment, compacted.segment)?;
         let retired = self.health();
-        let view = View::open(disk, &compacted, old.roots.clone(), Arc::new(retired.successor()))?;
+        let view = View::open(disk, &compacted, old.roots.clone(), Arc::new(retired.after_compaction()))?;
         if let Err(error) = compacted.write(disk) {
             // Either manifest may be in force now. Unless the old one is again, no commit may go to its log.
             if manifest.write(disk).is_err() {

@@ -26,6 +26,8 @@ impl Listeners {
 #[derive(Default)]
 pub struct Health {
     pub generation: Generation,
+    /// Since this generation there have been only compactions, which lose no revocation.
+    pub whole_since: Generation,
     pub listeners: Arc<Listeners>,
     damage: OnceLock<String>,
     is_silent: bool,
@@ -37,8 +39,13 @@ impl Health {
         Arc::new(Self { is_silent: true, ..Self::default() })
     }
 
-    pub fn successor(&self) -> Self {
-        Self { generation: self.generation + 1, listeners: self.listeners.clone(), ..Self::default() }
+    pub fn after_repair(&self) -> Self {
+        let generation = self.generation + 1;
+        Self { generation, whole_since: generation, listeners: self.listeners.clone(), ..Self::default() }
+    }
+
+    pub fn after_compaction(&self) -> Self {
+        Self { whole_since: self.whole_since, ..self.after_repair() }
     }
 
     /// Ends the use of this generation's views, whose positions mean nothing in the next.

@@ -119,8 +119,9 @@ impl Notes {
 impl Store {
     /// The facts as they are now, unless the store is damaged.
     pub fn view(&self) -> Result<View> {
-        let view = self.current.read().clone();
-        view.check().map(|()| view)
+        // Checked under the lock, or a compaction could retire the view in between, and that would pass for damage.
+        let view = self.current.read();
+        view.check().map(|()| view.clone())
     }
 
     /// Whether the store has held all that a peer held, and lost nothing since.

@@ -67,7 +67,8 @@ impl Store {
         manifest.update(disk, |manifest| manifest.caught_up = mended.caught_up)?;
         *manifest = opening::create(disk, mended)?;
 
-        let (view, reopened) = opening::load(disk, &manifest, &self.options, &Arc::new(damaged.successor()))?;
+        let (view, reopened) =
+            opening::load(disk, &manifest, &self.options, &Arc::new(damaged.after_repair()))?;
         tracing::warn!(what, facts = view.len(), lost_some = !is_whole, "the store is mended");
         *self.notes.write() = Notes::of(&manifest);
         self.jobs.lock().mended = Some(what);

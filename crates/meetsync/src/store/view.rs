@@ -157,6 +157,11 @@ impl View {
         self.shared.health.generation
     }
 
+    /// Whether the store still has every revocation that it had in an `earlier` generation.
+    pub fn has_revocations_of(&self, earlier: Generation) -> bool {
+        earlier >= self.shared.health.whole_since
+    }
+
     /// Fails if damage has been found since the view was taken.
     pub fn check(&self) -> Result<()> {
         self.shared.health.check()

@@ -6,10 +6,11 @@ use itertools::Itertools;
 use meetsync::device::{Audit, Provenance, provision};
 use meetsync::fact::{Fact, Role};
 use meetsync::meeting::Outcome;
-use meetsync::platform::Folder;
+use meetsync::platform::{Folder, MemoryDisk};
 use meetsync::store::Subtree;
 use meetsync::trust::Standing;
-use meetsync::{Error, Platform, Settings};
+use meetsync::{Device, Error, Platform, Settings};
+use parking_lot::Mutex;
 
 use super::fill;
 use crate::support::{CrashingDisk, Member, Phone, key, meet, roots, settings, tamper};
@@ -122,6 +123,19 @@ fn facts_are_taken_meanwhile_even_those_that_name_what_has_been_left_out() {
         (phone.standing(victim.key()), phone.sound_audit().facts),
         (Standing::Revoked, scene.kept.len() as u64 + 4)
     );
+}
+
+#[test]
+fn the_device_is_at_no_moment_taken_for_damaged() {
+    let scene = Scene::new(12);
+    let (store, copy) = (scene.fill(Phone::caught_up(&scene.root)).disk, Arc::new(MemoryDisk::default()));
+    let phone = Phone::with_copy(store, copy, &scene.root, settings());
+    let (device, looks) = (Device::clone(&phone), Arc::new(Mutex::new(Vec::new())));
+    let seen = looks.clone();
+    // This runs just after the swap, before the second copy has been looked at again.
+    phone.on_change(move || seen.lock().push(device.trust().is_ok()));
+    phone.compact(&mut |_, _| {}).unwrap();
+    assert_eq!(looks.lock().iter().all_equal_value(), Ok(&true));
 }
 
 #[test]
