@@ -73,6 +73,15 @@ fn a_snapshot_by_a_key_that_the_device_knows_as_revoked_is_refused() {
 }
 
 #[test]
+fn a_full_disk_is_not_blamed_on_the_snapshot() {
+    let root = Device::founder();
+    let (phone, snapshot) = (root.member(), root.path("snapshot"));
+    root.ok(&["snapshot", &snapshot]);
+    std::fs::write(phone.dir.join("config.toml"), format!("disk_reserve_bytes = {}", i64::MAX)).unwrap();
+    assert_eq!(phone.error(&["provision", &snapshot]), "disk_full");
+}
+
+#[test]
 fn a_foreign_or_damaged_snapshot_changes_nothing() {
     let root = founder_with_history();
     let (phone, snapshot) = (root.member(), root.path("snapshot"));

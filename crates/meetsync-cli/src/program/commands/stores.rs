@@ -155,6 +155,7 @@ fn unusable(snapshot: &Path, error: Error) -> Failure {
         Error::Damaged(what) => what,
         Error::ForeignStore => "another version of meetsync wrote it".into(),
         Error::StoreTooNew(_) => "a later release of meetsync wrote it".into(),
+        Error::Refused(Refusal::DiskFull) => return Error::DiskFull.into(),
         Error::Refused(refusal) => format!("a fact in it was refused: {refusal}"),
         error => return error.into(),
     };
