@@ -23,6 +23,7 @@ class Debt:
     claims_no_loss: bool = False
     excused_pending: set = field(default_factory=set)  # owed again if it claims no loss
     since_repair: int = 0  # no repair excuses what was acknowledged after it
+    may_have_compacted: bool = False
 
 
 def check(history, findings):
@@ -51,12 +52,14 @@ def check(history, findings):
 
 
 def check_refused_snapshot(history, findings, refusal):
-    """Only for want of room, or if the device's own facts showed that it, the signer, is revoked or cut off."""
+    """Only for want of room, or if the device's own facts showed that it, the signer, is revoked or cut off. The error must say which."""
     run = [run for run in history.runs_of[refusal["device"]] if run.start < refusal["t"]][-1]
     snapshot = [call for call in run.answers("snapshots") if call.end < refusal["t"]][-1]
     listing = run.listed_after(snapshot.end)
     is_finished = run.trust(listing.length if listing else len(run.arrivals)).finished(history.keys[run.device])
-    findings.require(refusal["free"] < TIGHT_DISK_BYTES or is_finished, DURABLE, run, f"its snapshot is refused: {refusal['error']}")
+    findings.count("snapshots refused")
+    lacks_room = refusal["free"] < (TIGHT_DISK_BYTES if '"disk_full"' in refusal["error"] else FULL_DISK_BYTES)
+    findings.require(lacks_room or is_finished and history.keys[run.device][:8] in refusal["error"], DURABLE, run, f"its snapshot is refused: {refusal['error']}")
 
 
 def check_run(history, findings, run, debt, following):
@@ -77,6 +80,11 @@ def check_run(history, findings, run, debt, following):
             findings.require(not held, DURABLE, call, "acknowledged, but not found")
     check_pending(history, findings, run, debt)
     debt.facts |= run.acks[-1].mask
+    if run.compacted_at < math.inf:
+        findings.count("compactions")
+        findings.count("compactions cut short", any(call.op == "compaction" and not call.body and not call.error for call in run.all_calls))
+        debt.may_have_compacted = True
+        debt.facts |= history.numbering.mask({id for call in run.all_calls for id in call.acknowledged()} - {history.catalog.charter})
     if run.on_damage:
         mended = any(call.body["mended"] for call in run.statuses())
         findings.count("repairs", mended)
@@ -100,6 +108,10 @@ def claims_no_loss(history, run, debt):
 
 def check_start(history, findings, run, debt):
     lost = set(history.numbering.members(debt.facts & ~run.listings[0].mask))
+    if debt.may_have_compacted:
+        dropped = droppable(history, run, lost | debt.pending)
+        findings.count("facts that a compaction dropped", len(lost & dropped))
+        lost, debt.pending = lost - dropped, debt.pending - dropped
     if not debt.may_have_mended or debt.claims_no_loss:
         findings.count("repairs held to their claim of no loss", debt.claims_no_loss)
         findings.count("restarts that owed facts", bool(debt.facts))
@@ -114,13 +126,19 @@ def check_start(history, findings, run, debt):
         vars(debt).update(vars(Debt(pending=debt.pending)))
 
 
+def droppable(history, run, ids):
+    """Those that are cut off, and are no revocation. That nothing held lacks what it names is checked for all arrivals."""
+    catalog, trust = history.catalog, run.trust(run.listings[0].length)
+    return {id for id in ids if id in history.views and catalog.body(id)["kind"] != "revocation" and any(map(trust.revoked, catalog.chain(id)))}
+
+
 def check_second_copy(history, findings, timeline):
     """An admin or device that was revoked while it was trusted stays so, whatever happens inside the store's folder."""
     catalog, owed, is_at_risk = history.catalog, set(), False
     for item in timeline:
         if not isinstance(item, Run):
-            is_at_risk |= item.get("kind") in ("wipe", *DAMAGE)
-            if item.get("kind") in ("new disk", "restore"):
+            is_at_risk |= item.get("kind") in ("wipe", "restore", *DAMAGE)
+            if item.get("kind") in ("new disk", "restore") and not item.get("store_only"):
                 owed = set()
         elif item.listings and not item.on_damage:
             first, last = item.trust(item.listings[0].length), item.trust(len(item.arrivals))
@@ -158,6 +176,8 @@ def check_health(findings, run):
     if run.stop and run.stop["signal"] == "SIGTERM" and not run.death:
         findings.require(run.stop["exit"] == 0, RUNNING, run, f"did not stop cleanly: {run.stop}")
     for call in run.all_calls:
+        if "disk_full" in (call.error, *(result.get("code") for result in (call.body or {}).get("results", ()))):
+            findings.require(call.free < TIGHT_DISK_BYTES, RUNNING, call, f"says that the disk is full, with {call.free} bytes free")
         if call.error == "disk_full":
             findings.count("requests refused for a full disk")
             check_reserve(findings, call)
@@ -166,6 +186,8 @@ def check_health(findings, run):
             findings.require(call.free < FULL_DISK_BYTES, RUNNING, call, "failed")
         elif call.error in ("bad_request", "no_such_endpoint", "too_large"):
             findings.require(False, RUNNING, call, f"a documented request got {call.error}")
+        elif call.error == "unknown_cursor" and call.end > run.compacted_at:
+            continue
         elif call.error in ("damaged", "unknown_cursor") or call.op == "status" and call.body and call.body["mended"]:
             findings.require(run.on_damage, REPAIR, call, f"reports damage where none was done: {call.error or call.body['mended']}")
         elif call.op == "status" and call.body:

@@ -19,6 +19,9 @@ def check(history, findings):
     honest = [device for device in final if not any(trust.finished(history.keys[device]) for trust in trusts.values())]
     findings.require(len(honest) >= 2, CONVERGENCE, "the fleet", "fewer than two devices are left to compare")
     findings.count("devices compared at the end", len(honest))
+    for device in final.keys() - honest:
+        unaware = [each for each in honest if not trusts[each].finished(history.keys[device])]
+        findings.require(not unaware, CONVERGENCE, device, f"is left out as revoked or cut off, but {unaware} do not know that")
     camps = defaultdict(list)
     for device, run in final.items():
         audit, accepted = run.answers("audit")[-1], trusts[device].accepted()

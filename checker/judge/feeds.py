@@ -87,8 +87,12 @@ def check_export(history, findings, call):
     held = set(run.arrivals[:listing.length])
     strange = ids - held - ({None} if held - history.views.keys() else set())
     findings.require(not strange, EXPORT, call, f"has facts that are not in force, or have other bytes: {strange}")
-    trust = run.trust(owed)
+    trust, imported = run.trust(owed), {None}
     for part in parts:
+        imported.update(part)
+        # A revocation that stays pending at the importer revokes nothing there.
+        unnamed = {name for id in part if id for name in catalog.names(id)} - imported
+        findings.require(not unnamed, EXPORT, call, f"a part names facts that it and those before it lack: {sorted(unnamed)[:3]}")
         revoked = {items.revoked_by[id] for id in part if id in items.revoked_by}
         chains = [{catalog.body(id)["key"], *catalog.chain(id)} for id in part if id and catalog.body(id)["kind"] == "enrollment"]
         exposed = [keys for keys in chains if any(map(trust.revoked, keys)) and not keys & revoked]

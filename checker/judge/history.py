@@ -108,6 +108,9 @@ class Run:
         self.catalog, self.sound_until = catalog, math.inf
         if self.on_damage:
             self.sound_until = max((call.start for call in self.statuses() if not call.body["mended"]), default=0)
+        # A compaction ends the cursors, so what follows is judged by the next run's first listing.
+        self.compacted_at = min((call.start for call in self.all_calls if call.op == "compaction"), default=math.inf)
+        self.sound_until = min(self.sound_until, self.compacted_at)
         self.calls = sorted((call for call in self.all_calls if call.end <= self.sound_until), key=lambda call: call.end)
         self.arrivals, self.listings, self.length_at, mask = [], [], {0: 0}, 0
         for call in self.answers("arrivals"):

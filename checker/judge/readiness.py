@@ -6,6 +6,7 @@ import math
 from dataclasses import dataclass
 
 from .history import Run
+from .visits import knows_finished
 
 
 @dataclass(frozen=True)
@@ -38,14 +39,17 @@ def follow_disk(history, timeline):
             readiness = advance(history, item, on_disk, item.answers("status"))
             has_changed |= readiness != item.readiness
             item.readiness, on_disk = readiness, advance(history, item, on_disk, item.statuses())
+            for call in item.answers("snapshots"):  # one counts only if a witness signed it
+                is_signed = readiness.confirmed <= call.end and not knows_finished(history, item, item, call.start)
+                copies[call.args["path"].rsplit("/", 1)[1]] = PROVISIONED if is_signed else EMPTY
         elif item["event"] == "emptied":
             on_disk = EMPTY
         elif item.get("kind") == "new disk":
             on_disk = PROVISIONED
         elif item.get("kind") == "backup":
             copies[item["copy"]] = on_disk
-        elif item.get("kind") == "restore":  # the power may go before the copy is in place; any other copy is from a snapshot
-            on_disk = on_disk.or_else(copies.get(item["copy"], PROVISIONED))
+        elif item.get("kind") == "restore":  # the power may go before the copy is in place
+            on_disk = on_disk.or_else(copies[item["copy"]])
     return has_changed
 
 

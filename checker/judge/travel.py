@@ -19,9 +19,11 @@ def check(history, findings):
     chains = catalog.with_names(id for key in [*history.keys.values(), *callers] for id in catalog.enrollments.get(key, ()))
     may_always_be_sent = mask(needed_by.keys() | chains)
     for timeline in history.timelines.values():
-        for run, own in runs_with_own_facts(history, timeline):
+        for run, own, waiting in runs_with_own_facts(history, timeline):
             for earlier, later in pairwise(run.listings):
-                if from_peers := later.mask & ~earlier.mask & history.items.known & ~own:
+                new = later.mask & ~earlier.mask & history.items.known
+                released = mask(id for id in history.numbering.members(new & waiting) if mask(catalog.names(id)) & new)
+                if from_peers := new & ~own & ~released:
                     findings.count("facts taken from peers", from_peers.bit_count())
                     check_taken(history, findings, run, later, from_peers, needed_by)
                     check_sent(history, findings, run, earlier, later, from_peers & ~may_always_be_sent)
@@ -30,25 +32,28 @@ def check(history, findings):
 
 
 def runs_with_own_facts(history, timeline):
-    """Each run, with the facts that it may have got without a peer: signed, handed in, or waiting on its disk."""
+    """Each run, with the facts that it may have got without a peer: those signed or handed in, and those waiting on its disk."""
     mask = history.numbering.mask
-    pending = ever_pending = ever_held = 0
+    pending = ever_pending = held = ever_held = 0
     was_damaged = False
     for run in timeline:
         if not isinstance(run, Run):
             was_damaged |= run.get("kind") in DAMAGE
             if run.get("kind") == "restore":
-                pending = ever_pending
+                pending, held = ever_pending, ever_held
+            elif run["event"] == "emptied" or run.get("kind") == "new disk":
+                pending = held = 0
             continue
         if was_damaged and run.listings:
-            pending |= stranded(history, ever_held, run.listings[0].mask)
+            pending |= stranded(history, held, run.listings[0].mask)
             was_damaged = run.on_damage
-        own = pending | signed_in(history, run)
+        own = signed_in(history, run)
         for call in (call for call in run.all_calls if call.op == "facts"):
             own |= (offered := mask(history.id_of[fact] for fact in call.args["facts"] if fact in history.id_of))
             pending |= mask(each["id"] for each in call.body["results"] if each["result"] == "pending") if call.body else offered
-        yield run, own
-        ever_held |= mask(id for call in run.all_calls for id in call.acknowledged()) if run.on_damage else run.acks[-1].mask
+        yield run, own, pending
+        held |= mask(id for call in run.all_calls for id in call.acknowledged()) if run.on_damage else run.acks[-1].mask
+        ever_held |= held
         ever_pending |= pending
         pending &= ~run.acks[-1].mask
 

@@ -5,6 +5,7 @@ import shutil
 import signal
 import subprocess
 import tempfile
+import threading
 import time
 from pathlib import Path
 
@@ -18,7 +19,9 @@ from .relay import Relay
 STALE_AFTER_SECONDS = 3
 PATIENCE_SECONDS = 3
 CONFIG = f'stale_after = "{STALE_AFTER_SECONDS}s"\nmeeting_patience = "{PATIENCE_SECONDS}s"\nverify_threads = 1\n'
-FAULTS = ("kill", "kill", "kill", "stop", "pause", "cut", "wipe", "backup", "restore", "flip", "flip", "truncate", "delete")
+FAULTS = ("kill", "kill", "kill", "stop", "pause", "cut", "wipe", "backup", "restore", "flip", "flip", "truncate", "delete",
+          "compact", "compact", "second copy")
+SECOND_COPY = "store.revocations"
 
 
 class Device:
@@ -147,6 +150,8 @@ class Device:
         if kind == "backup" and random.random() < 0.5:
             self.provision_copy()
             kind = "kill"
+        if kind == "compact":
+            return self.compact()
         cursor = self.daemon.cursors[0]
         self.stop(signal.SIGTERM if kind == "stop" else signal.SIGKILL)
         copies = sorted(self.backups.glob("*.copy"))
@@ -154,7 +159,9 @@ class Device:
             self.note("fault", kind=kind)
             self.empty()
         elif kind == "restore" and copies:
-            self.note("fault", kind=kind, copy=copies[0].name)
+            if store_only := random.random() < 0.5:
+                disk.copy(self.folder / SECOND_COPY, copies[0] / SECOND_COPY)
+            self.note("fault", kind=kind, copy=copies[0].name, store_only=store_only)
             disk.copy(copies[0], self.folder)
             disk.remove(copies[0])
         elif kind in ("backup", "restore"):
@@ -162,14 +169,32 @@ class Device:
             self.note("fault", kind="backup", copy=copy.name)
             disk.copy(self.folder, copy)
         elif kind in ("flip", "truncate", "delete") and (path := disk.pick_file(self.folder / "store")):
-            size = path.stat().st_size
-            offset = random.choice([random.randrange(size), max(0, size - random.randint(1, 300))])
             self.unexamined.touch()
-            self.note("fault", kind=kind, file=path.name, size=size, offset=offset)
-            disk.damage(path, kind, offset)
+            self.damage(kind, path, kind)
+        elif kind == "second copy" and (path := disk.pick_file(self.folder / SECOND_COPY)):
+            self.unexamined.touch()  # or the next fault would be a second injury, and one is all that is promised for
+            self.damage(kind, path, random.choice(["flip", "truncate", "delete"]))
         else:
             self.note("fault", kind="stop" if kind == "stop" else "kill")
             self.old_cursor = cursor
+
+    def damage(self, kind, path, how):
+        size = path.stat().st_size
+        offset = random.choice([random.randrange(size), max(0, size - random.randint(1, 300))])
+        self.note("fault", kind=kind, how=how, file=path.name, size=size, offset=offset)
+        disk.damage(path, how, offset)
+
+    def compact(self):
+        """Under load, and half the time killed midway. The run ends here either way, since its cursors do."""
+        def request(daemon):
+            with contextlib.suppress(NoAnswer):
+                daemon.post("compaction")
+
+        client = threading.Thread(target=request, args=[self.daemon])
+        client.start()
+        client.join(random.choice([None, random.expovariate(10)]))
+        self.stop()
+        client.join()
 
     def provision_copy(self):
         """Makes a backup the other way: an empty folder, provisioned from a snapshot that was taken under load."""
@@ -179,7 +204,7 @@ class Device:
             self.daemon.post("snapshots", path=str(snapshot))
             self.daemon.follow()
             free = self.daemon.free_bytes()
-            shutil.copytree(self.folder, folder, ignore=shutil.ignore_patterns("store", "api.sock", "lock"))
+            shutil.copytree(self.folder, folder, ignore=shutil.ignore_patterns("store", SECOND_COPY, "api.sock", "lock"))
             try:
                 kit.command(self.machine.program, folder, "provision", snapshot)
             except subprocess.CalledProcessError as failure:

@@ -100,7 +100,8 @@ class Api:
                 self.in_flight -= 1
                 self.changed.notify_all()
         code = body.get("error", {}).get("code")
-        circumstances = {"free": min(free, self.free_bytes())} if code in ("failed", "disk_full") else {}
+        codes = {code, *(result.get("code") for result in body.get("results", ()))}
+        circumstances = {"free": min(free, self.free_bytes())} if codes & {"failed", "disk_full"} else {}
         self.recorder.write("reply", n=number, body=body, **circumstances)
         if code:
             raise NoAnswer(code)

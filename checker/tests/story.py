@@ -154,8 +154,8 @@ class Story(Script):
         self.call("a", "export", export(ACCEPTED[:2], ACCEPTED[2:]), "export")
         self.call("a", "audit", audit(), "audit under load")
         self.call("a", "snapshots", {"path": "/copy"}, path="/copy")
-        if self.said("the snapshot is refused", False):
-            self.note("snapshot refused", device="a", error="", free=1 << 30)
+        if free := self.said("the snapshot is called unsound, with so much room", None):
+            self.note("snapshot refused", device="a", error="", free=free)
         self.call("a", "revocations", error("not_entitled"), "revoking a trusted key", key="B")
         self.follow("a")
         self.follow("c", "es")
@@ -248,6 +248,9 @@ class Story(Script):
         for device in self.DEVICES:
             self.call(device, "meetings", {"outcome": "refused"} if device == "c" else COMPLETE, address="b" if device == "a" else "a")
             self.call(device, "trusted", error("stale") if device == "c" else {"answer": "trusted"}, f"last answer of {device}", key="A")
+            if device == "b" and self.said("b keeps its own revocation to itself", False):
+                self.call("b", "revocations", view("rb", "B", "eb", kind="revocation", key="B", enrollment="eb", cosignatures=[]), key="B")
+                self.follow("b", "rb")
             self.call(device, "audit", audit(**counts[device]), f"audit of {device}")
             self.follow(device)
             if self.said(f"{device} settles", True):

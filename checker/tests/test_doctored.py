@@ -32,7 +32,9 @@ LIES = (
     (DURABLE, "status on a damaged disk", status(mended="a fact", caught_up=True)),
     (DURABLE, "status after the repair", status(caught_up=True)),
     (DURABLE, "facts from a snapshot", page(*ALL[:-1])),
-    (DURABLE, "the snapshot is refused", True),
+    (DURABLE, "the snapshot is called unsound, with so much room", 1 << 30),
+    (DURABLE, "the snapshot is called unsound, with so much room", 8 << 20),
+    (RUNNING, "read back", error("disk_full")),
     (RESERVE, "revoking a trusted key", error("disk_full")),
     (PENDING, "pending fact read", ROSTERS[0]),
     (PENDING, "pending comes due", page("ea")),
@@ -93,6 +95,7 @@ LIES = (
     (EXPORT, "export", export(ALL)),
     (EXPORT, "export", export(ACCEPTED, ["altered"])),
     (EXPORT, "export", export(ACCEPTED[:3], ACCEPTED[3:])),
+    (EXPORT, "export", export(["ec", "rc"], ["ea", "eb", *ACCEPTED[3:-1]])),
     (CATCH_UP, "half caught up", TRUSTED),
     (REPAIR, "status after a crash", status(mended="a torn write")),
     (REPAIR, "facts after the repair", page(*ALL[:4], "rc")),
@@ -105,6 +108,7 @@ LIES = (
     (CONVERGENCE, "audit of b", audit(facts=9, verdicts_digest="other")),
     (CONVERGENCE, "last answer of b", error("stale")),
     (CONVERGENCE, "b settles", False),
+    (CONVERGENCE, "b keeps its own revocation to itself", True),
 )
 
 

@@ -3,14 +3,14 @@ import unittest
 
 from ..judge import judge
 from ..judge.agreement import AGREED, UNHEARD, WITNESS
-from ..judge.durability import TWICE
+from ..judge.durability import DURABLE, REPAIR, TWICE
 from ..judge.ending import CONVERGENCE
 from ..judge.freshness import AVAILABLE, CATCH_UP, CONFIRM, STALE
 from ..judge.meetings import OUTSIDERS, PARTIAL, SAME, SHUT_OUT, TOLD
 from ..judge.replays import HIDDEN, REPLAY
 from ..judge.travel import SENT, TAKEN
-from .story import COMPLETE, in_force, page, status
-from .witnesses import NOT_AGREED, TRUSTED, UNCONFIRMED, UNTRUSTED, Repair, Witnesses, partial
+from .story import COMPLETE, error, in_force, page, status
+from .witnesses import FIRST, NOT_AGREED, TRUSTED, UNCONFIRMED, UNTRUSTED, Keeping, Repair, Witnesses, partial
 
 # (the promise, the label of a reply in the story, what is said instead)
 LIES = (
@@ -79,3 +79,19 @@ class Doctored(unittest.TestCase):
         self.assertEqual(violations({}, Repair), {})
         self.assertIn(TAKEN, violations({"the enrollment is kept": ["et"]}, Repair))
         self.assertIn(TAKEN, violations({"after a repair": page("et", "rt", "more junk")}, Repair))
+        self.assertIn(TAKEN, violations({"a wipe comes first": True}, Repair))
+        self.assertIn(TAKEN, violations({"after a repair": page("et", "rt"), "later": page("junk")}, Repair))
+
+    def test_only_what_is_cut_off_may_go_in_a_compaction_and_no_revocation_with_an_old_store(self):
+        self.assertEqual(violations({}, Keeping), {})
+        for promise, label, lie in (
+            (DURABLE, "it compacts", False),
+            (DURABLE, "facts after a compaction", page(*FIRST, "rt", "rt3", "r2")),
+            (DURABLE, "facts after a compaction", page(*FIRST, "r1", "rt", "r2")),
+            (DURABLE, "facts after a compaction", page(*FIRST, "r1", "rt", "rt3")),
+            (REPAIR, "during a compaction", error("damaged")),
+            (TWICE, "facts on an old store", page(*FIRST, "junk")),
+            (CONFIRM, "status from an unsigned snapshot", status()),
+        ):
+            with self.subTest(label=label, lie=lie):
+                self.assertIn(promise, violations({label: lie}, Keeping))

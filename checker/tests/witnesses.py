@@ -149,9 +149,40 @@ class Repair(Witnesses):
         self.start("d", *FIRST, "rt")
         self.link("d")
         self.start("r", *FIRST, "junk")
+        if self.said("a wipe comes first", False):
+            self.note("fault", device="r", kind="wipe")
+            self.note("emptied", device="r")
         self.note("fault", device="r", kind="delete")
         self.start("r", mended="a file", caught_up=False)
         self.note("examined", device="r")
         self.start("r", *FIRST[:4], *kept, caught_up=False)
         self.call("r", "meetings", CUT, address="d")
         self.follow("r", *["et"] * (not kept), "rt", "junk", label="after a repair")
+        self.follow("r", label="later")
+
+
+class Keeping(Witnesses):
+    """What a compaction, an old copy of the store and a snapshot may leave."""
+
+    def chapters(self):
+        return self.compaction, self.old_store, self.snapshot
+
+    def compaction(self):
+        self.start("r", *FIRST, "junk")
+        self.note("fault", device="r", kind="backup", copy="old")
+        self.start("r", *FIRST, "junk", "r1", "rt", "rt3")
+        if self.said("it compacts", True):
+            self.call("r", "compaction", {})
+        self.call("r", "facts", results("r2", "stored"), "during a compaction", facts=["#r2"])
+        self.start("r", *FIRST[:-1], "r1", "rt", "rt3", "r2", label="after a compaction")
+
+    def old_store(self):
+        self.note("fault", device="r", kind="restore", copy="old", store_only=True)
+        self.start("r", *FIRST, "junk", "rt", label="on an old store")
+
+    def snapshot(self):
+        self.note("emptied", device="b")
+        self.start("b", "eb", caught_up=False)
+        self.call("b", "snapshots", {"path": "/unsigned"}, path="/unsigned")
+        self.note("fault", device="b", kind="restore", copy="unsigned")
+        self.start("b", "eb", label="from an unsigned snapshot", caught_up=False)
