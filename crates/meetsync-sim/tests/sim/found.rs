@@ -377,3 +377,20 @@ fn a_second_revocation_that_goes_along_does_not_keep_out_that_of_a_trusted_key()
     assert!(nodes[1].observer.model.revoked.contains(&live.key()));
     Ok(())
 }
+
+#[test]
+fn a_peer_whose_known_chain_falls_midway_may_show_its_other_one() -> Checked {
+    for (seed, twice) in itertools::iproduct!(0..20, 0..2) {
+        let mut script = Script::new(seed);
+        let (phone, standby) = (CAST.member("phone-a1"), CAST.member("standby-a"));
+        let again = standby.enroll(phone, Role::Device, phone.scope(), Guardians::default());
+        script.stage.notary.register(&again.chain);
+        let mut nodes = [script.node("phone-a1")?, script.node("south")?];
+        nodes[0].add(&script.revocation("north", standby))?;
+        nodes[0].add(&script.news_from_all_but(standby, "news"))?;
+        nodes[1].add(&again.chain)?;
+        nodes.swap(0, twice);
+        assert_eq!(script.meet(&mut nodes, |_| Ok(()))?, [Outcome::Complete; 2]);
+    }
+    Ok(())
+}
