@@ -7,7 +7,7 @@ use meetsync::device::{Provenance, provision};
 
 use super::Fleet;
 use crate::checks::{Checked, demand};
-use crate::machine::{Failure, Injury, LyingDisk, pick};
+use crate::machine::{Failure, LyingDisk, pick};
 
 impl Fleet {
     pub(super) fn provision(&mut self) -> Checked {
@@ -39,7 +39,7 @@ impl Fleet {
                 || target.disk.troubles().is_none();
             demand!(Progress, has_excuse, "{} refused a sound snapshot: {result:?}", target.name());
             // Half of a snapshot promises no fact, but must not pass for the whole.
-            promised.injured(Injury::Truncation, promised.model.valid.keys().copied().collect());
+            promised.doomed.extend(promised.model.valid.keys());
         }
         target.observer.replace_store(Some(&promised));
         target.is_injured = is_injured || result.is_err();

@@ -1,5 +1,6 @@
 //! What a meeting of two members must have achieved, if no fault touched it.
 
+use meetsync::fact::{Fact, Key};
 use meetsync::meeting::Outcome;
 
 use super::Link;
@@ -23,10 +24,16 @@ impl Link {
         }
         for (index, taker) in [dialer, listener].into_iter().enumerate() {
             let (before, now) = (&self.ends[index].at_start.model, &taker.observer.model);
-            // A revocation of a key with no live enrollment is no evidence, and stays where it is.
+            // A cut-off revocation of a key with no live enrollment is no evidence, and stays where it is.
             let giver = &nodes[self.ends[1 - index].node].observer.model;
             let revoked = self.ends[1 - index].at_start.model.revoked.iter();
-            let mut revoked = revoked.filter(|key| giver.live_grants(**key).next().is_some());
+            let is_live_for = |key: Key, fact: &Fact| {
+                fact.as_revocation().is_some_and(|r| r.key == key) && giver.is_live(fact)
+            };
+            let mut revoked = revoked.filter(|key| {
+                giver.live_grants(**key).next().is_some()
+                    || giver.valid.values().any(|fact| is_live_for(**key, fact))
+            });
             let kept_out = revoked.find(|key| {
                 let chains = before.live_grants(**key).map(|grant| grant.chain_to(**key));
                 chains.into_iter().any(|chain| now.spares(&chain))

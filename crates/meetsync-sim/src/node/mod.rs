@@ -169,7 +169,10 @@ impl Node {
         if let Err(error) = device.trust() {
             // A start or a compaction that could not check the store against the second copy says the same.
             let is_new = was_blind || (self.compactions > 0 && failed_reads < self.failed_reads_seen);
-            let is_unchecked = is_new && self.second_disk.is_some() && self.disk.failed_reads() > 0;
+            let is_unchecked = is_new
+                && self.second_disk.is_some()
+                && self.disk.failed_reads() > 0
+                && error.to_string().contains("yet to be checked");
             let has_cause = self.is_injured || self.disk.errors() > 0 || is_unchecked;
             demand!(NoFalseDamage, has_cause, "{} was never harmed, but says: {error}", self.name());
             if !was_blind {
