@@ -124,6 +124,7 @@ The check is instead that no item which the answer rests on was held by *all* th
 | One side held a cut-off revocation of a key, and the other a live enrollment. If the first got that enrollment from a third device midway, the peer's copy was not new, so the revocation stayed behind and **the peer said yes on this witness's word**. | `Agreement`, `Complete`, 2 in 8,000 | Every open meeting passes on an enrollment that comes after its key's revocation, wherever it came from. The last 16 are remembered, so a thief who meets the same device at that moment could crowd one out. |
 | A trusted key's revocation named a cut-off enrollment in a full subtree, which travels with the revocation that ends it. The taker had another of those, so this one was charged in full, and **kept the whole group out**. | `RevocationKeptOut`, 1 in 8,000 | What must go along with a needed enrollment may use the reserve too. |
 | A revocation that a probe had asked for went first, but in one message and one commit with 23 facts of junk. | the script that cuts a meeting inside a flood | A message ends where the answers to a probe do. |
+| A device with a second sponsor was refused when the only chain that its peer knew fell in the middle of the meeting. | `Progress`, 3 in 24,000 | The exchange waits while it is asked for its chain. A peer is asked only once. |
 
 Two failures of `CutOffTaken` in 8,000 seeds were the simulator's own. A repair keeps an intact record whose names are lost, as pending, and it may be cut off by the time they return.
 The simulator allowed for that only if it had seen the fact held and no compaction had been tried. Now it looks in the log's bytes after each repair.

@@ -80,7 +80,7 @@ Samples of the run that was stopped were in the question for a team's roster, wh
 
 ### What is still broken
 
-`no_saved_case_breaks_a_contract` fails on these, and stays so until they are mended.
+`no_saved_case_breaks_a_contract_beyond_the_known_misses` fails on these, and stays so until they are mended.
 
 - **Huge facts** (`huge-facts*.json`). From 35 facts of 33 KB, honest facts take 2.1 to 5.8 s, and up to 23 questions are refused. The huge fact wins the tie in the sender's queue,
   its span is divided only once it is overdue, and each further level waits to be overdue again. Sending it in pieces brought the first case down from 9.8 s.

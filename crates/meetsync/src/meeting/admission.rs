@@ -25,6 +25,7 @@ use crate::trust::{Grant, Trust, may_revoke};
 
 /// A listener that has admitted this device says four things before it is admitted in turn.
 const MAX_EARLY_MESSAGES: usize = 4;
+pub const CUT_OFF: &str = "a key above the peer is revoked";
 
 pub enum Admission {
     /// With its key under the chain that admits it.
@@ -46,7 +47,7 @@ impl Admission {
     /// For a peer that has fallen with `key`, or is that key.
     pub fn fallen_with(trust: &Trust, key: &Key, peer: &Key) -> Result<Self> {
         let group = trust.travelling_revocation(key)?.map(|lead| group::whole(trust, lead)).transpose()?;
-        let reason = if key == peer { "the peer is revoked" } else { "a key above the peer is revoked" };
+        let reason = if key == peer { "the peer is revoked" } else { CUT_OFF };
         Ok(Self::Refused { revocation: bundle(&group.unwrap_or_default()), listening: true, reason })
     }
 }

@@ -37,6 +37,7 @@ use crate::ingest::Ledger;
 use crate::store::{self, Generation, Position, Subtree};
 use channel::Channel;
 pub use channel::LinkKey;
+use exchange::Exchange;
 use failure::{Failure, Result};
 pub use host::{Host, Share};
 use limits::{
@@ -66,6 +67,8 @@ pub struct Meeting {
     /// No meeting outlasts a repair: positions mean nothing across one, and it may have lost the peer's revocation.
     generation: Generation,
     stage: Stage,
+    /// The exchange, while a peer that has been cut off in the middle of it is asked for another chain.
+    suspended: Option<Box<Exchange>>,
     /// Messages are handled when the link can take an answer, so that urgent answers leave before slow work.
     waiting: VecDeque<Message>,
     outgoing: VecDeque<Message>,
@@ -76,6 +79,7 @@ pub struct Meeting {
     /// Facts that came with a refusal or as last words, and so outside the exchange.
     taken_on_parting: u64,
     has_shown_chain: bool,
+    has_asked_for_chain: bool,
     pace: Pace,
     report: Report,
     /// The peer's chain was live when the log ended here.
@@ -107,12 +111,14 @@ impl Meeting {
             channel: Channel::new(link_key, ledger.network(), secret, side, seed),
             side,
             stage: Stage::Handshake,
+            suspended: None,
             waiting: VecDeque::new(),
             outgoing: VecDeque::new(),
             refused: None,
             taken_on_parting: 0,
             strangers_bytes: Some(MAX_STRANGERS_BYTES),
             has_shown_chain: false,
+            has_asked_for_chain: false,
             pace: Pace::new(now),
             report: Report::default(),
             peer_checked_at: None,
@@ -191,8 +197,9 @@ impl Meeting {
     /// About how much memory it holds.
     pub fn room(&self) -> usize {
         let exchange = if let Stage::Exchanging(exchange) = &self.stage { exchange.room() } else { 0 };
+        let suspended = self.suspended.as_deref().map_or(0, Exchange::room);
         let messages: usize = self.waiting.iter().chain(&self.outgoing).map(Message::room).sum();
-        MEETING_BYTES + self.channel.room() + messages + exchange
+        MEETING_BYTES + self.channel.room() + messages + exchange + suspended
     }
 
     /// Ends the meeting, and frees what it holds.
@@ -200,7 +207,7 @@ impl Meeting {
         if !self.is_over() {
             self.fail(&Failure::NO_MEMORY);
         }
-        self.waiting = VecDeque::new();
+        (self.waiting, self.suspended) = (VecDeque::new(), None);
         self.channel.close();
     }
 
@@ -243,7 +250,7 @@ impl Meeting {
             self.watch_peer(host)?;
         }
         self.waiting.extend(messages);
-        if !matches!(self.stage, Stage::Exchanging(_)) {
+        if !matches!(self.stage, Stage::Exchanging(_)) && self.suspended.is_none() {
             admission::limit_waiting(&mut self.waiting, matches!(self.stage, Stage::Parting(_)))?;
         }
         let unsent = match &self.stage {

@@ -31,7 +31,9 @@ impl Progress {
     pub fn agree(&mut self, span: Span, peer_vouches: bool) {
         if self.agreed.len().max(self.vouched.len()) < MAX_AGREED_SPANS {
             for span in self.declined.gaps(&span) {
-                self.changes += 1;
+                self.changes += u64::from(
+                    !self.covers(&span) || (peer_vouches && self.vouched.gaps(&span).next().is_some()),
+                );
                 if peer_vouches {
                     self.vouched.insert(span.clone());
                 }

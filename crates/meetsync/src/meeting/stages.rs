@@ -6,6 +6,7 @@ use super::limits::MAX_LAST_WORDS;
 use super::message::Message;
 use super::{Failure, Host, Meeting, Outcome, Result};
 use crate::fact::Key;
+use crate::store::Subtree;
 
 pub enum Stage {
     Handshake,
@@ -37,16 +38,20 @@ impl Meeting {
     pub(super) fn consider(&mut self, host: &Host, peer: Key, admission: Admission) -> Result<()> {
         match admission {
             Admission::Unknown => {
+                self.has_asked_for_chain = true;
                 self.outgoing.push_back(Message::ShowChain);
                 self.stage = Stage::AwaitingChain(peer);
             }
             Admission::Full(chain) => {
                 self.strangers_bytes = None;
-                self.stage =
-                    Stage::Exchanging(Box::new(Exchange::new(host, self.side, chain, self.channel.salt())?));
+                self.stage = Stage::Exchanging(match self.suspended.take() {
+                    Some(exchange) => self.resume(host, exchange, chain)?,
+                    None => Box::new(Exchange::new(host, self.side, chain, self.channel.salt())?),
+                });
             }
             Admission::Refused { revocation, listening, reason } => {
                 self.take_stock(host);
+                self.suspended = None;
                 self.outgoing.push_back(Message::Refuse { revocation, listening });
                 self.stage = Stage::Parting(if listening { MAX_LAST_WORDS } else { 0 });
                 (self.report.outcome, self.report.unsettled) = (Outcome::Refused, Vec::new());
@@ -86,9 +91,30 @@ impl Meeting {
         {
             match trust.member_grant(peer)? {
                 Some(another) => exchange.shared.peer = another.subtree(),
+                None if !self.has_asked_for_chain && self.refused.is_none() && !trust.is_revoked(peer)? => {
+                    self.suspend(host, *peer)?;
+                }
                 None => self.consider(host, *peer, Admission::fallen_with(&trust, &chain[cut], peer)?)?,
             }
         }
         Ok(())
+    }
+
+    /// The peer may have a second sponsor of which this device has not heard. Until it shows one, it is refused.
+    fn suspend(&mut self, host: &Host, peer: Key) -> Result<()> {
+        self.take_stock(host);
+        (self.report.outcome, self.report.unsettled) = (Outcome::Refused, Vec::new());
+        self.report.reason = Some(admission::CUT_OFF.into());
+        if let Stage::Exchanging(exchange) = std::mem::replace(&mut self.stage, Stage::Over) {
+            self.suspended = Some(exchange);
+        }
+        self.consider(host, peer, Admission::Unknown)
+    }
+
+    fn resume(&mut self, host: &Host, mut exchange: Box<Exchange>, chain: Subtree) -> Result<Box<Exchange>> {
+        (self.report.outcome, self.report.reason, self.seen) = (Outcome::Cut, None, (0, false));
+        exchange.shared.peer = chain;
+        self.waiting = exchange.take_transfers(host, std::mem::take(&mut self.waiting).into())?.into();
+        Ok(exchange)
     }
 }

@@ -33,12 +33,12 @@ fn revocations_of_thieves(net: &Network) -> Vec<Fact> {
     net.teams[..2].iter().map(|team| net.revoke(&team[0], &team[2])).collect()
 }
 
-/// Leaving any flood out costs some reads, so a second meeting is compared with one in which no key is shared.
-/// Work for every key of a flood would be in both, so it is also compared with one whose floods are larger.
-fn assert_sharing_costs_nothing(history: fn(&Network) -> Vec<Fact>, outcome: Outcome) {
+/// Leaving any flood out costs some reads, so a second meeting is compared with one in which no key is shared:
+/// sharing `many` keys may cost a tenth of a read for each. Work for every key of a flood would be in both, so
+/// floods of two sizes are compared as well.
+fn assert_sharing_costs_nothing(history: fn(&Network) -> Vec<Fact>, outcome: Outcome, many: usize) {
     both_ways(|order| {
-        let cases = [(KEYS, false), (KEYS, true), (4 * KEYS, true)];
-        let [(apart, _), (shared, log_bytes), (larger, more_log_bytes)] = cases.map(|(keys, are_shared)| {
+        let measure = |(keys, are_shared)| {
             let (net, disk) = (Network::new(), Arc::<SpyDisk>::default());
             let allowances = Allowances { device_bytes: 0, ..Allowances::default() };
             let (history, takes_none) = (history(&net), Settings { allowances, ..settings() });
@@ -51,8 +51,13 @@ fn assert_sharing_costs_nothing(history: fn(&Network) -> Vec<Fact>, outcome: Out
             give(&other, &net.filler_in(2..20, 20));
             let before = disk.log_bytes_read();
             (disk.reads_during(meet), disk.log_bytes_read() - before)
-        });
-        assert!(shared < apart + KEYS / 10, "{shared} reads, and {apart} with no key shared");
+        };
+        let cases = [(many, false), (many, true), (KEYS, true), (4 * KEYS, true)];
+        let [(apart, _), (many_shared, _), (shared, log_bytes), (larger, more_log_bytes)] =
+            std::thread::scope(|scope| {
+                cases.map(|case| scope.spawn(move || measure(case))).map(|thread| thread.join().unwrap())
+            });
+        assert!(many_shared < apart + many / 10, "{many_shared} reads, and {apart} with no key shared");
         assert!(larger < shared + 3 * KEYS / 2, "{shared} reads, and {larger} with four times the keys");
         // Each further key puts over 600 bytes in the log.
         assert!(
@@ -64,12 +69,14 @@ fn assert_sharing_costs_nothing(history: fn(&Network) -> Vec<Fact>, outcome: Out
 
 #[test]
 fn keys_shared_between_two_revoked_floods_are_not_gone_through_in_every_meeting() {
-    assert_sharing_costs_nothing(revocations_of_thieves, Outcome::Complete);
+    assert_sharing_costs_nothing(revocations_of_thieves, Outcome::Complete, KEYS);
 }
 
+/// A slice of each live flood is offered before it is declined, and costs up to 2,300 reads more if its keys are
+/// shared. That does not grow with the flood, so it takes a large one to tell it from work for every key.
 #[test]
 fn keys_shared_between_two_live_floods_are_not_gone_through_in_every_meeting() {
-    assert_sharing_costs_nothing(|_| Vec::new(), Outcome::Partial);
+    assert_sharing_costs_nothing(|_| Vec::new(), Outcome::Partial, 16 * KEYS);
 }
 
 #[test]
