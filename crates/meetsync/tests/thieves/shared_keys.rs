@@ -72,8 +72,8 @@ fn keys_shared_between_two_revoked_floods_are_not_gone_through_in_every_meeting(
     assert_sharing_costs_nothing(revocations_of_thieves, Outcome::Complete, KEYS);
 }
 
-/// A slice of each live flood is offered before it is declined, and costs up to 2,300 reads more if its keys are
-/// shared. That does not grow with the flood, so it takes a large one to tell it from work for every key.
+/// A slice of each live flood is offered before it is declined, and costs up to 2,900 reads more if its keys are
+/// shared. That grows far more slowly than the flood, so it takes a large one to tell it from work for every key.
 #[test]
 fn keys_shared_between_two_live_floods_are_not_gone_through_in_every_meeting() {
     assert_sharing_costs_nothing(|_| Vec::new(), Outcome::Partial, 16 * KEYS);
