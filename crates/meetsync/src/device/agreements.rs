@@ -83,3 +83,100 @@ fn least_needed(kept: &[Arc<Agreement>]) -> usize {
     }
     branch.into_iter().max_by_key(|index| (!kept[*index].is_complete(), *index)).unwrap_or(0)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fact::Key;
+
+    fn chain(keys: &[u8]) -> Subtree {
+        keys.iter().map(|key| Key([*key; 32])).collect()
+    }
+
+    fn agreement(witness: &[u8], second: u64, spans: impl IntoIterator<Item = Span>) -> Agreement {
+        Agreement {
+            witness: chain(witness),
+            as_of: Duration::from_secs(second),
+            generation: 1,
+            spans: spans.into_iter().collect(),
+            is_exhaustive: false,
+        }
+    }
+
+    /// No other of these covers it.
+    fn partial(witness: &[u8], second: u64) -> Agreement {
+        agreement(witness, second, [Tier::Rest.subtree(&chain(&[second as u8]))])
+    }
+
+    fn complete(witness: &[u8], second: u64) -> Agreement {
+        agreement(witness, second, [address::everything()])
+    }
+
+    fn recorded(all: impl IntoIterator<Item = Agreement>) -> Agreements {
+        let mut agreements = Agreements::default();
+        all.into_iter().for_each(|agreement| agreements.record(agreement));
+        agreements
+    }
+
+    fn seconds_kept(all: impl IntoIterator<Item = Agreement>) -> Vec<u64> {
+        recorded(all).kept.iter().map(|agreement| agreement.as_of.as_secs()).collect()
+    }
+
+    /// Which of the agreements made at the seconds 0, 1, 2... is pushed out by the last.
+    fn pushed_out(made_at: impl Fn(u64) -> Agreement) -> Vec<u64> {
+        let seconds = 0..=MAX_KEPT as u64;
+        let kept = seconds_kept(seconds.clone().map(made_at));
+        seconds.filter(|second| !kept.contains(second)).collect()
+    }
+
+    #[test]
+    fn only_a_later_and_wider_agreement_with_the_same_witness_replaces_another() {
+        assert_eq!(seconds_kept([partial(&[1], 1), complete(&[1], 2)]), [2]);
+        assert_eq!(seconds_kept([partial(&[1], 1), complete(&[1], 1)]), [1]);
+        assert_eq!(seconds_kept([complete(&[1], 1), partial(&[1], 2)]), [2, 1]);
+        assert_eq!(seconds_kept([partial(&[1], 2), complete(&[1], 1)]), [2, 1]);
+        assert_eq!(seconds_kept([partial(&[1], 1), complete(&[2], 2)]), [2, 1]);
+    }
+
+    #[test]
+    fn the_newest_comes_first_in_whatever_order_meetings_end() {
+        assert_eq!(seconds_kept([2, 4, 1, 3].map(|second| partial(&[1], second))), [4, 3, 2, 1]);
+    }
+
+    #[test]
+    fn a_repair_drops_the_agreements_from_before_it() {
+        let after_repair = || Agreement { generation: 2, ..partial(&[2], 2) };
+        assert_eq!(seconds_kept([complete(&[1], 1), after_repair()]), [2]);
+        assert_eq!(seconds_kept([after_repair(), complete(&[1], 1)])[0], 2);
+    }
+
+    #[test]
+    fn the_oldest_of_the_busiest_branch_makes_room() {
+        let with_witnesses = |of: fn(u64) -> Vec<u8>| pushed_out(|second| partial(&of(second), second));
+        assert_eq!(with_witnesses(|second| vec![1, second as u8]), [0]);
+        assert_eq!(with_witnesses(|second| vec![1, if second < 9 { 1 } else { 2 }, second as u8]), [9]);
+        // An admin's own agreements are a branch beside those of its devices.
+        assert_eq!(with_witnesses(|second| if second < 9 { vec![1, 2] } else { vec![1] }), [9]);
+    }
+
+    #[test]
+    fn a_complete_agreement_outlasts_the_partial_ones_of_its_branch() {
+        for is_one_witness in [true, false] {
+            let made_at = |second| {
+                let witness = [1, if is_one_witness { 0 } else { second as u8 }];
+                if second == 0 { complete(&witness, 0) } else { partial(&witness, second) }
+            };
+            assert_eq!(pushed_out(made_at), [1]);
+        }
+    }
+
+    #[test]
+    fn of_a_ragged_agreement_only_the_first_spans_are_kept() {
+        let spans_kept = |length: usize| {
+            let bound = |number: u8, last: u8| [vec![number], vec![last; length - 1]].concat();
+            let spans = (0..200).map(|number| bound(number, 0)..bound(number, 1));
+            recorded([agreement(&[1], 0, spans)]).kept[0].spans.len()
+        };
+        assert_eq!((spans_kept(40), spans_kept(512)), (MAX_SPANS, 32));
+    }
+}

@@ -90,3 +90,39 @@ impl<'de, T: Deserialize<'de>> Deserialize<'de> for List<T> {
         deserializer.deserialize_seq(Capped(Vec::new()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_accepted(start: &[u8], end: &[u8]) -> bool {
+        WireSpan::of(&(start.to_vec()..end.to_vec())).resolve().is_ok()
+    }
+
+    #[test]
+    fn a_span_must_hold_something_and_lie_among_the_addresses() {
+        let all = address::everything();
+        assert_eq!(WireSpan::of(&all).resolve().unwrap(), all);
+        assert!(!is_accepted(&[1, 5], &[1, 5]) && !is_accepted(&[1, 5], &[1, 4]));
+        assert!(!is_accepted(&[], &all.end) && !is_accepted(&all.start, &[200]));
+    }
+
+    #[test]
+    fn neither_end_of_a_span_is_longer_than_an_address() {
+        let (longest, too_long) = ([1; MAX_ADDRESS_BYTES], [1; MAX_ADDRESS_BYTES + 1]);
+        assert!(is_accepted(&longest, &[2]) && is_accepted(&[0], &longest));
+        assert!(!is_accepted(&too_long, &[2]) && !is_accepted(&[0], &too_long));
+    }
+
+    #[test]
+    fn a_bound_does_not_repeat_what_it_shares() {
+        let bound = Bound::after(&[1, 2, 3], &[1, 2, 4, 5]);
+        assert_eq!((bound.shared, &bound.rest[..]), (2, &[4, 5][..]));
+    }
+
+    #[test]
+    fn a_list_has_a_greatest_length() {
+        let decode = |len| postcard::from_bytes::<List<u8>>(&postcard::to_stdvec(&vec![0u8; len]).unwrap());
+        assert!(decode(MAX_LIST).is_ok() && decode(MAX_LIST + 1).is_err());
+    }
+}

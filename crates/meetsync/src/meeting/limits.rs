@@ -118,3 +118,16 @@ pub const ANSWERS_AT_ONCE_BYTES: usize = 1024;
 pub const STRANGER_PATIENCE: Duration = Duration::from_secs(10);
 /// A meeting that moves fewer bytes of facts than this each second is given up.
 pub const LEAST_BYTES_PER_SECOND: u64 = 200;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A device that lowered one would hang up on other releases, and one that raised it would be hung up on.
+    #[test]
+    fn those_of_the_protocol_are_as_specified() {
+        assert_eq!([MAX_MESSAGE_BYTES, MAX_STRANGERS_BYTES], [192 * 1024, 256 * 1024]);
+        assert_eq!([MAX_WAITING_MESSAGES, 2 * MAX_WAITING_BYTES], [256, 1024 * 1024]);
+        assert_eq!([MAX_LIST, MAX_ADDRESS_BYTES, MAX_GROUP_FACTS, MAX_FULL_SUBTREES], [4096, 512, 64, 64]);
+    }
+}

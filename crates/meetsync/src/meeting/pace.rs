@@ -32,3 +32,32 @@ impl Pace {
         self.started
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PATIENCE: Duration = Duration::from_secs(30);
+
+    fn seconds_left(bytes_at_second_120: u64, is_admitted: bool) -> u64 {
+        let (mut pace, now) = (Pace::new(Duration::from_secs(100)), Duration::from_secs(120));
+        pace.moved(now, bytes_at_second_120);
+        pace.patience(now, PATIENCE, is_admitted).as_secs()
+    }
+
+    #[test]
+    fn a_trickle_of_facts_buys_only_a_little_time() {
+        assert_eq!(seconds_left(0, true), 10);
+        assert_eq!(seconds_left(5 * LEAST_BYTES_PER_SECOND, true), 15);
+        assert_eq!(seconds_left(1 << 30, true), 30);
+        assert_eq!(seconds_left(0, false), 0);
+    }
+
+    #[test]
+    fn what_moved_earlier_is_no_excuse_for_standing_still() {
+        let mut pace = Pace::new(Duration::ZERO);
+        pace.moved(Duration::ZERO, 1 << 30);
+        pace.moved(PATIENCE, 1 << 30);
+        assert!(pace.patience(PATIENCE, PATIENCE, true).is_zero());
+    }
+}

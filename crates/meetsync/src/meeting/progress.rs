@@ -195,3 +195,65 @@ fn spans_of_slot(chain: &Subtree, enrollment: &Enrollment) -> [Span; 6] {
     let [a, b, c, d] = Tier::ALL.map(|tier| tier.subtree(&chain.child(key)));
     [mark, slot, a, b, c, d]
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The subtree of one of the first root's admins.
+    fn admin(number: usize) -> Subtree {
+        [Key([0; 32]), Key(crate::fact::FactId::of(&number.to_le_bytes()).0)].into_iter().collect()
+    }
+
+    fn agreed_except(left: impl IntoIterator<Item = Span>) -> Progress {
+        let (mut progress, left) = (Progress::default(), Spans::from_iter(left));
+        left.gaps(&address::everything()).for_each(|span| progress.agree(span, true));
+        progress
+    }
+
+    #[test]
+    fn a_peer_cannot_leave_any_number_of_agreed_stretches() {
+        for vouches in [true, false] {
+            let mut progress = Progress::default();
+            (0..2 * MAX_AGREED_SPANS).for_each(|n| progress.agree(Tier::Rest.subtree(&admin(n)), vouches));
+            assert_eq!(progress.agreed.len(), MAX_AGREED_SPANS);
+            let addresses: usize = progress.agreed.iter().map(|span| span.start.len() + span.end.len()).sum();
+            assert!((addresses..4 * addresses).contains(&progress.room()));
+        }
+    }
+
+    #[test]
+    fn a_peer_cannot_name_any_number_of_full_subtrees() {
+        let mut progress = Progress::default();
+        (0..4 * MAX_FULL_SUBTREES).for_each(|number| progress.note_full(&admin(number / 2)));
+        assert_eq!(progress.full, (0..MAX_FULL_SUBTREES).map(admin).collect_vec());
+    }
+
+    #[test]
+    fn a_full_subtree_is_neither_vouched_for_nor_asked_about_until_it_is_forgotten() {
+        let (span, beside) = (Tier::Rest.subtree(&admin(1)), Tier::Members.subtree(&admin(1)));
+        let mut progress = agreed_except([span.clone()]);
+        let changes = progress.changes;
+        assert!(!progress.is_exhaustive() && progress.vouched().overlaps(&beside));
+
+        progress.note_full(&admin(1));
+        assert!(progress.changes > changes && !progress.vouched().overlaps(&beside));
+        assert!(progress.is_exhaustive() && progress.open_spans().is_empty());
+        assert!(progress.has_given_up(&(span.start.clone()..span.start.clone())));
+        assert!(!progress.has_given_up(&span));
+
+        progress.forget_full();
+        assert_eq!(progress.open_spans(), [span]);
+    }
+
+    #[test]
+    fn a_few_narrow_subtrees_are_named_as_unsettled() {
+        let unsettled = |subtrees: Vec<Subtree>| {
+            agreed_except(subtrees.iter().map(|subtree| Tier::Rest.subtree(subtree))).unsettled()
+        };
+        let admins = |count| (0..count).map(admin).collect_vec();
+        assert_eq!(unsettled(admins(MAX_UNSETTLED_NAMED)).map(|keys| keys.len()), Some(MAX_UNSETTLED_NAMED));
+        assert_eq!(unsettled(admins(MAX_UNSETTLED_NAMED + 1)), None);
+        assert_eq!(unsettled(vec![admin(0).up_to(1)]), None);
+    }
+}

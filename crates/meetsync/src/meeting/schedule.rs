@@ -254,4 +254,100 @@ mod tests {
         (0..49).for_each(|_| queue.evict());
         assert_eq!(serve(&mut queue, 2, 100).matches('h').count(), 1);
     }
+
+    /// Its line, its number, and the memory that it points to.
+    impl Work for (u8, u32, usize) {
+        fn is_urgent(&self) -> bool {
+            false
+        }
+
+        fn line(&self) -> u8 {
+            self.0
+        }
+
+        fn heap_bytes(&self) -> usize {
+            self.2
+        }
+    }
+
+    #[test]
+    fn each_line_and_each_child_has_a_share_whatever_its_key() {
+        let mut queue = FairQueue::new(&[0; 32]);
+        for number in 0..100 {
+            (0..3).for_each(|line| queue.push(Step::Rest, &[], (line, number, 0)));
+            // Keys that begin like the numbers of the lines.
+            for (child, first) in [(1, 0), (2, 3), (3, 4)] {
+                let key = Key(std::array::from_fn(|at| if at == 0 { first } else { 0 }));
+                queue.push(Step::Rest, &[key], (0, number, child));
+            }
+        }
+        let mut turns = BTreeMap::new();
+        for _ in 0..60 {
+            let (flow, (line, _, child)) = queue.pop(|_| true).unwrap();
+            queue.charge(&flow, 100);
+            *turns.entry((line, child)).or_insert(0) += 1;
+        }
+        assert!(turns.into_values().eq([10; 6]));
+    }
+
+    #[test]
+    fn its_room_follows_its_nodes_its_work_and_what_that_points_to() {
+        type Item = (u8, u32, usize);
+        let room = |keys: u32, each: u32, heap_bytes: usize| {
+            let mut queue = FairQueue::<Item>::new(&[7; 32]);
+            for (owner, number) in itertools::iproduct!(0..keys, 0..each) {
+                queue.push(Step::Rest, &[key(owner)], (0, number, heap_bytes));
+                queue.room();
+            }
+            queue.room()
+        };
+        assert_eq!(room(1, 100, 50) - room(1, 100, 0), 100 * 50);
+        assert_eq!(room(1, 200, 0) - room(1, 100, 0), 100 * 2 * size_of::<Item>());
+        // A key's node and its leaf, each with the first block of a map, and two places in its sponsor's.
+        let each_key = 2 * size_of::<Node<Item>>() + 12 * size_of::<Item>() + 14 * 16;
+        assert_eq!(room(200, 1, 0) - room(100, 1, 0), 100 * each_key);
+    }
+
+    #[test]
+    fn subtrees_that_have_been_served_are_soon_forgotten() {
+        let mut queue = FairQueue::new(&[7; 32]);
+        (0..1000).for_each(|number| queue.push(Step::Rest, &[key(number)], (true, 'o', number)));
+        let full = queue.room();
+        serve(&mut queue, 990, 100);
+        assert!(queue.room() < full / 20);
+    }
+
+    #[test]
+    fn a_pause_does_not_wipe_out_what_a_subtree_was_served() {
+        let mut queue = FairQueue::new(&[7; 32]);
+        (0..20).for_each(|number| queue.push(Step::Rest, &[key(0)], (true, 's', number)));
+        queue.push(Step::Rest, &[key(1)], (false, 'h', 0));
+        assert_eq!(serve(&mut queue, 1, 10_000), "h");
+        queue.push(Step::Rest, &[key(1)], (true, 'h', 1));
+        assert_eq!(serve(&mut queue, 20, 100), "s".repeat(20));
+    }
+
+    #[test]
+    fn a_latecomer_saves_up_no_share_by_queueing_one_thing_at_a_time() {
+        let mut queue = FairQueue::new(&[7; 32]);
+        (0..500).for_each(|number| queue.push(Step::Rest, &[key(0)], (true, 'e', number)));
+        serve(&mut queue, 200, 100);
+        let mut served = String::from("l");
+        for number in 0..100 {
+            if served.ends_with('l') {
+                queue.push(Step::Rest, &[key(1)], (true, 'l', number));
+            }
+            served += &serve(&mut queue, 1, 100);
+        }
+        assert!((49..=53).contains(&served.matches('l').count()), "{served}");
+    }
+
+    #[test]
+    fn the_same_work_is_queued_once() {
+        let mut queue = FairQueue::new(&[7; 32]);
+        (0..2).for_each(|_| queue.push(Step::Rest, &[key(0)], (false, 'u', 0)));
+        assert_eq!((queue.len(), queue.root.urgent), (1, 1));
+        queue.evict();
+        assert_eq!((queue.len(), queue.root.urgent, queue.root.children.len()), (0, 0, 0));
+    }
 }

@@ -161,3 +161,80 @@ impl PartialEq for Task {
 }
 
 impl Eq for Task {}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fact::Key;
+    use crate::store::Subtree;
+
+    fn chain(keys: &[u8]) -> Subtree {
+        keys.iter().map(|key| Key([*key; 32])).collect()
+    }
+
+    fn size(difference: u64) -> Size {
+        Size { mine: 1, theirs: 2, difference, is_large: difference > *SLICE_DIFFERENCE.end() }
+    }
+
+    fn task(tier: Tier, keys: &[u8], difference: u64) -> Task {
+        Task { size: size(difference), ..Task::new(tier.subtree(&chain(keys)), Step::Rest) }
+    }
+
+    /// Divides a span among one key's own items into parts that differ by so much.
+    fn divided(differences: &[u64], fits: impl Fn(Size, usize) -> bool) -> Vec<Task> {
+        let bound = |number: u8| [Tier::Rest.subtree(&chain(&[1])).start, vec![0, number]].concat();
+        let parts = (0..).zip(differences).map(|(n, difference)| (bound(n)..bound(n + 1), size(*difference)));
+        task(Tier::Rest, &[1], 0).divide(parts.collect(), fits)
+    }
+
+    fn differences(tasks: Vec<Task>) -> Vec<u64> {
+        tasks.iter().map(|task| task.size.difference).collect()
+    }
+
+    #[test]
+    fn light_neighbours_are_joined_while_they_fit() {
+        let tasks = divided(&[10; 7], |_, count| count <= 3);
+        assert_eq!((tasks[0].size.mine, tasks[0].size.theirs), (3, 6));
+        assert!(tasks.windows(2).all(|pair| pair[0].span.end == pair[1].span.start));
+        assert_eq!(differences(tasks), [30, 30, 10]);
+    }
+
+    #[test]
+    fn a_heavy_part_stands_alone_but_light_ones_may_add_up_to_as_much() {
+        assert_eq!(differences(divided(&[1, 1, 200, 1, 1, 9000, 1], |_, _| true)), [2, 200, 2, 9000, 1]);
+        assert_eq!(differences(divided(&[160; 3], |_, _| true)), [480]);
+    }
+
+    #[test]
+    fn the_parts_of_two_subtrees_or_two_tiers_are_never_joined() {
+        let whole = Task::new(crate::store::address::everything(), Step::Rest);
+        let subtrees = [1, 2].map(|key| Tier::Rest.subtree(&chain(&[key])));
+        for spans in [subtrees, [Tier::RevokedSubkeys.span(), Tier::Rest.span()]] {
+            assert_eq!(whole.divide(spans.map(|span| (span, size(1))).into(), |_, _| true).len(), 2);
+        }
+    }
+
+    #[test]
+    fn tasks_go_by_tier_and_then_the_lighter_first_but_for_the_own_teams() {
+        assert!(task(Tier::Members, &[2], 9000) < task(Tier::Rest, &[1], 1));
+        let (light, heavy) = (task(Tier::Rest, &[2], 1), task(Tier::Rest, &[1], 100));
+        assert!(light < heavy && light != heavy && light == light.clone());
+        assert!(Task { step: Step::OwnTeams, ..heavy } < Task { step: Step::OwnTeams, ..light });
+    }
+
+    #[test]
+    fn a_task_is_charged_for_its_facts_unless_it_will_only_be_divided() {
+        let of = |difference| task(Tier::Rest, &[1, 2], difference);
+        assert_eq!((of(100).expected_bytes(), of(100).depth()), (100 * BYTES_PER_ITEM, 2));
+        assert!(of(0).is_small() && of(20).is_small() && !of(100).is_small() && of(9000).is_small());
+        assert!((1000..4000).contains(&of(100).answer_bytes()) && of(0).answer_bytes() > 100);
+        assert!(of(100).heap_bytes() == 2 * of(100).span.start.len());
+    }
+
+    #[test]
+    fn each_tier_of_a_sponsors_children_has_a_line_apart_from_its_own_items() {
+        let own = divided(&[1], |_, _| true)[0].line();
+        let lines = Tier::ALL.map(|tier| task(tier, &[1], 1).line());
+        assert!(itertools::Itertools::all_unique(&mut lines.into_iter().chain([own])));
+    }
+}

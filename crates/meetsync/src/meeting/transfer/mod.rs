@@ -56,3 +56,19 @@ impl<T: Eq + Hash> Recent<T> {
         self.0.iter().any(|half| half.contains(item))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::meeting::limits::MAX_REMEMBERED;
+
+    #[test]
+    fn only_the_recent_are_remembered() {
+        let mut recent = Recent::default();
+        (0..3 * MAX_REMEMBERED).for_each(|number| recent.insert(number));
+        recent.remove(&MAX_REMEMBERED);
+        let remembered = (0..3 * MAX_REMEMBERED).filter(|number| recent.contains(number));
+        assert!(remembered.eq(MAX_REMEMBERED + 1..3 * MAX_REMEMBERED));
+        assert!(recent.room() > 2 * MAX_REMEMBERED * size_of::<usize>());
+    }
+}

@@ -1,0 +1,175 @@
+//! The edges of who gets a meeting, and of what counts as having had one.
+
+use meetsync::Error;
+use meetsync::device::Staleness;
+use meetsync::fact::{Fact, Role, file};
+use meetsync::meeting::wire::{Message, WireSpan};
+use meetsync::meeting::{Outcome, Side};
+use meetsync::store::address;
+
+use crate::by_hand::{Call, assert_ended_because, raw, tell};
+use crate::network::{Network, count_held, give, is_revoked};
+
+fn forged(fact: &Fact) -> Fact {
+    let mut bytes = fact.bytes().to_vec();
+    let in_signature = bytes.len() - 40;
+    bytes[in_signature] ^= 1;
+    Fact::decode(&bytes).unwrap()
+}
+
+fn all_agreed() -> Message {
+    Message::Agreed { span: WireSpan::of(&address::everything()), vouches: true }
+}
+
+#[test]
+fn a_forged_enrollment_earns_no_meeting() {
+    let net = Network::new();
+    let (stranger, victim) = (net.enroll(&net.teams[3][0], Role::Device), net.device(&net.teams[20][4], &[]));
+    let [above @ .., own] = &stranger.chain[..] else { unreachable!() };
+    for (own, is_admitted) in [(forged(own), false), (own.clone(), true)] {
+        let mut call = Call::new(&net, &stranger, Side::Listener, &victim);
+        call.say([Message::Chain(file::encode(above.iter().chain([&own])).into())]).listen();
+        assert_eq!(call.session.is_admitted(), is_admitted);
+    }
+}
+
+#[test]
+fn a_peer_that_shows_its_own_revocation_gets_no_meeting_though_that_is_not_stored() {
+    let net = Network::new();
+    let (admin, victim) = (&net.teams[3][0], net.device(&net.teams[20][4], &[]));
+    let peer = net.enroll(admin, Role::Device);
+    let showing = |revoked| {
+        let chain = file::encode(peer.chain.iter().chain([&net.revoke(admin, revoked)]));
+        tell(&net, &peer, &victim, vec![vec![Message::Chain(chain.into())]])
+    };
+    assert_ended_because(showing(&peer), "says that it is revoked");
+    assert_eq!(showing(&net.teams[3][4]).reason, None);
+}
+
+#[test]
+fn a_refusal_says_whether_the_peer_or_a_key_above_it_is_revoked() {
+    let net = Network::new();
+    let (team, victim) = (&net.teams[3], net.device(&net.teams[20][4], &[net.depose(3)]));
+    assert_ended_because(tell(&net, &team[0], &victim, vec![]), "the peer is revoked");
+    let chain = Message::Chain(file::encode(&team[4].chain).into());
+    assert_ended_because(tell(&net, &team[4], &victim, vec![vec![chain]]), "a key above the peer");
+}
+
+#[test]
+fn a_refusal_brings_in_no_revocation_but_the_devices_own() {
+    let net = Network::new();
+    let (victim, other) = (net.device(&net.teams[20][4], &[]), &net.teams[4]);
+    let revocation = file::encode([&net.revoke(&other[0], &other[3])]).into();
+    tell(&net, &net.teams[3][3], &victim, vec![vec![Message::Refuse { revocation, listening: false }]]);
+    assert!(!is_revoked(&victim, &other[3]));
+}
+
+#[test]
+fn a_revoked_admin_hands_over_its_own_devices_revocation_however_many_came_later() {
+    let net = Network::new();
+    let (admin, lost, thief) = (&net.teams[3][0], &net.teams[3][4], &net.teams[4][0]);
+    let (deposed, honest) =
+        (net.device(admin, &[net.revoke(admin, lost)]), net.device(&net.teams[20][4], &[]));
+    for junk in (0..40).map(|_| net.enroll(thief, Role::Device)) {
+        give(&deposed, &[junk.enrollment(), net.revoke(thief, &junk)]);
+    }
+    // With a second sponsor the lost device does not fall with its admin.
+    give(&honest, &[net.depose(3), net.enroll_again(&net.coordinators[0], lost, Role::Device).enrollment()]);
+    net.meet(&deposed, &honest, 3.0).assert_both(Outcome::Refused);
+    assert!(is_revoked(&honest, lost));
+}
+
+#[test]
+fn what_a_refused_peer_says_besides_does_not_cost_it_its_last_words() {
+    let net = Network::new();
+    let (victim, news) = (net.device(&net.teams[20][4], &[net.depose(3)]), [net.depose(4)]);
+    let mut flight = vec![raw(&net.filler(1)); 10];
+    flight.push(Message::Revocation(file::encode(&news).into()));
+    tell(&net, &net.teams[3][0], &victim, vec![flight]);
+    assert_eq!(count_held(&victim, &news), 1);
+}
+
+#[test]
+fn a_strangers_bytes_are_counted_over_all_its_flights() {
+    let net = Network::new();
+    let (stranger, victim) = (net.enroll(&net.teams[3][0], Role::Device), net.device(&net.teams[20][4], &[]));
+    let report = tell(&net, &stranger, &victim, vec![vec![Message::Cells(0, vec![0; 100_000].into())]; 3]);
+    assert_ended_because(report, "too much without being admitted");
+}
+
+#[test]
+fn a_peer_that_is_revoked_before_its_last_message_is_handled_catches_no_device_up() {
+    for is_revoked in [true, false] {
+        let net = Network::new();
+        let (thief, new) = (&net.teams[3][0], net.new_device(&net.teams[20][4]));
+        give(&new, &net.enrollments());
+        let mut call = Call::new(&net, thief, Side::Listener, &new);
+        call.say([all_agreed()]);
+        give(&new, &Vec::from_iter(is_revoked.then(|| net.depose(3))));
+        call.session.finish();
+        let answer = new.is_trusted(&new.key());
+        assert_eq!(matches!(answer, Err(Error::Stale(Staleness::NotCaughtUp))), is_revoked, "{answer:?}");
+    }
+}
+
+#[test]
+fn what_follows_a_goodbye_does_not_spoil_the_report() {
+    let net = Network::new();
+    let mut call = Call::new(&net, &net.teams[3][3], Side::Listener, &net.device(&net.teams[20][4], &[]));
+    call.say([all_agreed(), Message::Bye, Message::Finished]);
+    let report = call.session.finish();
+    assert_eq!((report.outcome, report.reason), (Outcome::Complete, None));
+}
+
+#[test]
+fn every_meeting_has_a_salt_of_its_own() {
+    let net = Network::new();
+    let victim = net.device(&net.teams[20][4], &[]);
+    let salt = || Call::new(&net, &net.teams[3][3], Side::Dialer, &victim).channel.salt();
+    assert_ne!(salt(), salt());
+}
+
+#[test]
+fn not_one_more_message_of_facts_is_taken_from_a_peer_that_has_just_been_revoked() {
+    let net = Network::new();
+    let (victim, facts) = (net.device(&net.teams[20][4], &[]), net.filler(5));
+    let mut call = Call::new(&net, &net.teams[3][0], Side::Listener, &victim);
+    give(&victim, &[net.depose(3)]);
+    call.say([raw(&facts)]).listen();
+    assert_eq!(count_held(&victim, &facts), 0);
+}
+
+#[test]
+fn last_words_go_only_to_a_trusted_peer_that_listens() {
+    let net = Network::new();
+    let device = net.device(&net.teams[20][4], &[net.depose(3)]);
+    for (team, listening, words) in [(4, true, 1), (4, false, 0), (3, true, 0)] {
+        let mut call = Call::new(&net, &net.teams[team][0], Side::Listener, &device);
+        call.say([Message::Refuse { revocation: Default::default(), listening }]).listen();
+        assert_eq!(call.count_heard(|message| matches!(message, Message::Revocation(_))), words);
+    }
+}
+
+#[test]
+fn the_first_last_words_of_a_peer_revoked_midway_count_however_large_the_later_ones() {
+    let net = Network::new();
+    let (victim, news) = (net.device(&net.teams[20][4], &[]), [net.depose(4)]);
+    let mut call = Call::new(&net, &net.teams[3][0], Side::Listener, &victim);
+    give(&victim, &[net.depose(3)]);
+    let large = vec![Message::Revocation(vec![0; 150_000].into()); 8];
+    call.listen().say([Message::Revocation(file::encode(&news).into())].into_iter().chain(large)).listen();
+    assert_eq!(count_held(&victim, &news), 1);
+}
+
+#[test]
+fn a_revoked_admins_own_revocations_leave_room_for_the_latest_in_its_last_words() {
+    let net = Network::new();
+    let (admin, news) = (&net.teams[3][0], [net.depose(4)]);
+    let (deposed, honest) = (net.device(admin, &[]), net.device(&net.teams[20][4], &[net.depose(3)]));
+    for device in (0..40).map(|_| net.enroll(admin, Role::Device)) {
+        give(&deposed, &[device.enrollment(), net.revoke(admin, &device)]);
+    }
+    give(&deposed, &news);
+    net.meet(&deposed, &honest, 3.0).assert_both(Outcome::Refused);
+    assert_eq!(count_held(&honest, &news), 1);
+}

@@ -1,0 +1,269 @@
+//! What a follower sends, and when it stops, as a leader that is played by hand sees it.
+
+use meetsync::fact::{Body, Enrollment, Fact, Role};
+use meetsync::meeting::Side;
+use meetsync::meeting::wire::{Ask, Contents, Estimator, Fault, Items, List, Message, Step, WireSpan};
+use meetsync::store::Subtree;
+use meetsync::store::address::{self, Tier};
+use meetsync::store::sums::Tally;
+
+use crate::by_hand::{Call, subtree_of, tell};
+use crate::network::{Network, count_held, give};
+
+fn leading(net: &Network, history: &[Fact]) -> Call {
+    Call::new(net, &net.teams[3][3], Side::Listener, &net.device(&net.teams[20][4], history))
+}
+
+fn want(facts: &[Fact]) -> Message {
+    let items = facts.iter().map(|fact| fact.id().short().to_be_bytes()).collect();
+    Message::Want { id: 0, step: Step::Rest, items }
+}
+
+fn ack(messages: usize) -> Message {
+    Message::Ack { messages: messages as u32, failed: List(vec![]), full: List(vec![]) }
+}
+
+fn is_facts(message: &Message) -> bool {
+    matches!(message, Message::Facts(_))
+}
+
+/// Acknowledges all that comes, until no more does.
+fn take_all(call: &mut Call, mut acknowledged: usize) {
+    let needs_ack = |message: &Message| is_facts(message) || matches!(message, Message::Probe(_));
+    while let new @ 1.. = call.listen().count_heard(needs_ack) - acknowledged {
+        call.say([ack(new)]);
+        acknowledged += new;
+    }
+}
+
+#[test]
+fn it_finishes_only_once_its_facts_are_acknowledged() {
+    let net = Network::new();
+    let facts = net.filler(5);
+    let mut call = leading(&net, &facts);
+    let finished = |call: &Call| call.count_heard(|message| matches!(message, Message::Finished));
+    assert_eq!(finished(call.say([want(&facts), Message::Finished]).listen()), 0);
+    take_all(&mut call, 0);
+    assert_eq!(finished(&call), 1);
+}
+
+#[test]
+fn it_sends_no_more_of_what_the_peer_has_no_room_for() {
+    let net = Network::new();
+    let author = &net.teams[4][3];
+    let facts: Vec<Fact> = (0..600).map(|_| net.enroll(author, Role::Subkey).enrollment()).collect();
+    for full in [subtree_of(author), Subtree::default()] {
+        let mut call = leading(&net, &facts);
+        let first_window = call.say([want(&facts)]).listen().count_heard(is_facts);
+        call.say([Message::Ack {
+            messages: 1,
+            failed: List(vec![(0, Fault::Declined)]),
+            full: List(vec![full]),
+        }]);
+        take_all(&mut call, 1);
+        assert_eq!(call.count_heard(is_facts), first_window);
+        assert_eq!(call.count_heard(|message| matches!(message, Message::Served(0))), 1);
+    }
+}
+
+#[test]
+fn news_from_elsewhere_stops_when_the_peer_acknowledges_none() {
+    let net = Network::new();
+    let (admin, device) = (&net.teams[4][0], net.device(&net.teams[20][4], &[]));
+    let mut call = Call::new(&net, &net.teams[3][3], Side::Listener, &device);
+    call.say([want(&[])]).listen();
+    for key in (0..100).map(|_| net.enroll(admin, Role::Device)) {
+        give(&device, &[key.enrollment(), net.revoke(admin, &key)]);
+        call.listen();
+    }
+    assert_eq!((call.count_heard(is_facts), call.session.is_over()), (64, false));
+}
+
+#[test]
+fn large_revocations_do_not_swell_the_unasked_push() {
+    let net = Network::new();
+    let device = net.device(&net.teams[20][4], &(4..12).map(|team| net.depose(team)).collect::<Vec<_>>());
+    let call = Call::new(&net, &net.teams[3][3], Side::Dialer, &device);
+    let is_modest = |message: &Message| matches!(message, Message::Latest(packed) if packed.len() <= 8 * 72);
+    assert_eq!(call.count_heard(is_modest), 1);
+}
+
+#[test]
+fn the_keys_that_it_probes_are_bounded_for_a_sponsor_a_subtree_and_a_meeting() {
+    let net = Network::new();
+    let (thieves, mut junk) =
+        ([4, 5, 6].map(|team| net.enroll(&net.teams[team][0], Role::Admin)), Vec::new());
+    junk.extend(thieves.iter().map(|thief| thief.enrollment()));
+    let sponsors: Vec<_> =
+        thieves.iter().flat_map(|thief| [(); 10].map(|()| net.enroll(thief, Role::Admin))).collect();
+    for sponsor in &sponsors {
+        junk.push(sponsor.enrollment());
+        junk.extend((0..260).map(|_| net.enroll(sponsor, Role::Subkey).enrollment()));
+    }
+    let device = net.device(&net.teams[20][4], &junk);
+    let probed = |crowded: &[_]| {
+        let mut call = Call::new(&net, &net.teams[3][3], Side::Listener, &device);
+        take_all(call.say(crowded.iter().map(|key| Message::Crowded(subtree_of(key)))), 0);
+        call.heard
+            .iter()
+            .map(|message| if let Message::Probe(marks) = message { marks.0.len() } else { 0 })
+            .sum()
+    };
+    let counts: [usize; 3] = [probed(&sponsors[..1]), probed(&thieves[..1]), probed(&thieves)];
+    // The sponsor that reaches a bound is finished.
+    assert_eq!(counts, [256, 10 + 2048, 30 + 4096]);
+    let teams: Vec<_> = net.teams[7..].iter().map(|team| team[0].clone()).collect();
+    assert_eq!((teams.len(), probed(&teams)), (17, 16 * 5));
+}
+
+fn bytes_of_facts(call: &Call) -> usize {
+    call.heard.iter().filter(|message| is_facts(message)).map(Message::size).sum()
+}
+
+#[test]
+fn a_window_of_facts_goes_unacknowledged_and_a_new_question_drops_the_rest() {
+    let net = Network::new();
+    let facts = net.filler(600);
+    let mut call = leading(&net, &facts);
+    let window = bytes_of_facts(call.say([want(&facts)]).listen());
+    assert!((11 << 10..15 << 10).contains(&window), "{window} bytes");
+
+    let (span, estimator) = (WireSpan::of(&Tier::Members.span()), Estimator::default());
+    call.say([Message::Ask(Ask {
+        id: 0,
+        span,
+        estimator,
+        most: 0,
+        divide: false,
+        cells: Default::default(),
+    })]);
+    take_all(&mut call, 0);
+    assert_eq!(bytes_of_facts(&call), window);
+}
+
+#[test]
+fn one_probe_is_in_flight_at_a_time() {
+    let net = Network::new();
+    let mut call = leading(&net, &[]);
+    let probes = |call: &Call| call.count_heard(|message| matches!(message, Message::Probe(_)));
+    for team in [4, 5] {
+        assert_eq!(probes(call.say([Message::Crowded(subtree_of(&net.teams[team][0]))]).listen()), 1);
+    }
+    assert_eq!(probes(call.say([ack(1)]).listen()), 2);
+}
+
+#[test]
+fn every_kind_of_fact_crosses_packed_and_at_the_first_attempt() {
+    let net = Network::new();
+    let (team, coordinator) = (&net.teams[4], &net.coordinators[1]);
+    let labelled = |sponsor, role, allowance_mb| {
+        let plain = net.enroll(sponsor, role).enrollment().as_enrollment().unwrap().clone();
+        let label = Some("tablet".parse().unwrap());
+        net.sign(sponsor, Body::Enrollment(Enrollment { label, allowance_mb, ..plain }))
+    };
+    let roster = |version, members| net.roster(&team[0], version, members);
+    let history = [roster(1, &team[..2]), roster(5, &team[..5])];
+    for (fact, most_bytes) in [
+        (labelled(&team[0], Role::Device, 5), 200),
+        (labelled(&team[3], Role::Subkey, 0), 200),
+        (net.revoke(&team[0], &team[4]), 80),
+        (net.revoke(coordinator, &team[4]), 80),
+        (roster(6, &team[..5]), 80),
+        (roster(6, &team[1..]), 90),
+    ] {
+        let (facts, taker) = ([fact], net.device(&net.teams[21][4], &history));
+        let mut call = leading(&net, &[&history[..], &facts].concat());
+        let bytes = bytes_of_facts(call.say([want(&facts)]).listen());
+        call.heard.retain(is_facts);
+        tell(&net, &net.teams[3][3], &taker, vec![call.heard]);
+        assert!(count_held(&taker, &facts) == 1 && bytes <= most_bytes, "{bytes} bytes for {facts:?}");
+    }
+}
+
+#[test]
+fn only_a_huge_fact_goes_in_pieces() {
+    let net = Network::new();
+    for (bytes, pieces) in [(4000, 0), (30_000, 11)] {
+        let facts = [net.sign(&net.teams[4][3], Body::Unknown { kind: 200, bytes: vec![7; bytes] })];
+        let mut call = leading(&net, &facts);
+        call.say([want(&facts)]).listen();
+        assert_eq!(call.count_heard(|message| matches!(message, Message::Piece { .. })), pieces);
+    }
+}
+
+#[test]
+fn a_span_that_has_failed_is_listed_if_it_holds_few_items_of_one_key() {
+    let net = Network::new();
+    let author = &net.teams[4][3];
+    for (count, is_listed) in [(32, true), (33, false)] {
+        let device = net.device(&net.teams[20][4], &author.subkeys(count));
+        let span = Tier::Rest.slots(&subtree_of(author), Role::Subkey);
+        let tally = device.trust().unwrap().view().sum(&span, &Tally::default()).unwrap();
+        let (span, estimator) = (WireSpan::of(&span), Estimator::of(&tally, Estimator::FINE));
+        let ask = Ask { id: 0, span, estimator, most: 256, divide: true, cells: Default::default() };
+        let mut call = Call::new(&net, &net.teams[3][3], Side::Listener, &device);
+        match call.say([Message::Ask(ask)]).listen().heard.last().unwrap() {
+            Message::Contents(Contents { items: Items::Listed(_), .. }) => assert!(is_listed),
+            answer => assert!(!is_listed && matches!(answer, Message::Parts { .. }), "{answer:?}"),
+        }
+    }
+}
+
+#[test]
+fn one_teams_revocations_go_ahead_of_the_other_teams_facts() {
+    let net = Network::new();
+    let admin = &net.teams[4][0];
+    let lost: Vec<_> = (0..20).map(|_| net.enroll(admin, Role::Device)).collect();
+    let (enrollments, revocations): (Vec<_>, Vec<_>) =
+        lost.iter().map(|device| (device.enrollment(), net.revoke(admin, device))).unzip();
+    let ordinary = net.filler_in(5..24, 300);
+    let mut call = leading(&net, &[&enrollments[..], &revocations, &ordinary].concat());
+    let marks = lost.iter().map(|device| address::mark_id(&subtree_of(admin), Role::Device, &device.key()));
+    let items = marks.chain(ordinary.iter().map(Fact::id)).map(|id| id.short().to_be_bytes()).collect();
+    call.say([Message::Want { id: 0, step: Step::Rest, items }]).listen().heard.retain(is_facts);
+
+    let taker = net.device(&net.teams[21][4], &enrollments);
+    tell(&net, &net.teams[3][3], &taker, vec![call.heard]);
+    assert!(count_held(&taker, &revocations) == 20 && count_held(&taker, &ordinary) < 100);
+}
+
+#[test]
+fn once_an_author_is_found_missing_the_later_ones_go_along_unasked_but_no_whole_chain() {
+    let net = Network::new();
+    let authors = [4, 5].map(|team| net.enroll(&net.teams[team][0], Role::Device));
+    let facts = authors.each_ref().map(|author| author.subkeys(1));
+    let history = [vec![authors[0].enrollment(), authors[1].enrollment()], facts.concat()].concat();
+    let mut call = leading(&net, &history);
+    let missing = Message::Ack { messages: 1, failed: List(vec![(0, Fault::Missing)]), full: List(vec![]) };
+    call.say([want(&facts[0])]).listen().heard.clear();
+    call.say([missing]).listen().say([want(&facts[1])]).listen().heard.retain(is_facts);
+    assert!(bytes_of_facts(&call) < 4 * 190, "{} bytes", bytes_of_facts(&call));
+
+    let taker = net.device(&net.teams[21][4], &[]);
+    tell(&net, &net.teams[3][3], &taker, vec![call.heard]);
+    assert_eq!(count_held(&taker, &history), 4);
+}
+
+#[test]
+fn a_span_that_seems_equal_gets_no_sketch_and_one_that_differs_gets_more_cells_in_parts() {
+    let net = Network::new();
+    let device = net.device(&net.teams[20][4], &net.filler(2000));
+    let mut call = Call::new(&net, &net.teams[3][3], Side::Listener, &device);
+    let mut tally = device.trust().unwrap().view().sum(&Tier::Rest.span(), &Tally::default()).unwrap();
+    let mut cells_for = |message| match call.say([message]).listen().heard.last().unwrap() {
+        Message::Contents(Contents { items: Items::Sketched(cells), .. }) | Message::Cells(_, cells) => {
+            cells.len()
+        }
+        answer => panic!("{answer:?}"),
+    };
+    let ask = |tally: &Tally| {
+        let (span, estimator) = (WireSpan::of(&Tier::Rest.span()), Estimator::of(tally, 0));
+        Message::Ask(Ask { id: 0, span, estimator, most: 1280, divide: false, cells: Default::default() })
+    };
+    assert_eq!(cells_for(ask(&tally)), 0);
+    tally.count += 300;
+    let first = cells_for(ask(&tally));
+    let more: Vec<usize> = (0..8).map(|_| cells_for(Message::More(0))).collect();
+    assert!((first / 4..first / 2).contains(&more[0]), "{first}, then {more:?}");
+    assert_eq!((more.iter().sum(), more[7]), (first, 0));
+}
