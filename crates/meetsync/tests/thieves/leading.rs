@@ -137,6 +137,14 @@ fn searched_before_facts(width: usize) -> Vec<Span> {
 }
 
 #[test]
+fn facts_wait_for_the_first_levels_of_the_search_for_revocations_and_for_no_more() {
+    // The other questions are about the two devices' own teams.
+    let is_step_down = |span: &&Span| span.end == Tier::RevokedMembers.span().end;
+    let levels = searched_before_facts(1).iter().filter(is_step_down).count();
+    assert!((5..=6).contains(&levels), "{levels} levels");
+}
+
+#[test]
 fn a_thiefs_endless_marks_hold_facts_up_for_a_few_dozen_questions() {
     let questions = searched_before_facts(200).len();
     assert!((25..=32).contains(&questions), "{questions} questions");

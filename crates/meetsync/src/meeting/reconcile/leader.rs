@@ -88,6 +88,10 @@ impl Leader {
             !matches!(open.state, State::Found(..))
                 || !shared.progress.outside_full(&open.task.span).is_empty()
         });
+        // Between an answer and the next question, the search would seem to be over.
+        if self.open.values().any(|open| matches!(open.state, State::Found(..))) {
+            self.start_tasks(host, shared)?;
+        }
         let is_searching = self.is_searching_for_revocations();
         for id in self.open.keys().copied().collect_vec() {
             let ahead = self.bytes_ahead();
