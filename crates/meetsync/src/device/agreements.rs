@@ -7,7 +7,7 @@ use std::time::Duration;
 use itertools::Itertools;
 
 use crate::meeting::Agreement;
-use crate::store::address::{self, Span, Tier};
+use crate::store::address::{self, Span, Spans, Tier};
 use crate::store::{Generation, Subtree};
 
 /// A device that meets four peers an hour keeps most of a day's.
@@ -39,7 +39,9 @@ impl Agreements {
         let is_superseded = |old: &Agreement| {
             let is_covered = || old.spans.iter().all(|span| agreement.spans.gaps(span).next().is_none());
             old.generation < agreement.generation
-                || (old.witness == agreement.witness && old.as_of <= agreement.as_of && is_covered())
+                // A meeting may take back some of what it had agreed on.
+                || (old.witness == agreement.witness && old.as_of == agreement.as_of)
+                || (old.witness == agreement.witness && old.as_of < agreement.as_of && is_covered())
         };
         let kept = Arc::make_mut(&mut self.kept);
         kept.retain(|old| !is_superseded(old));
@@ -60,9 +62,32 @@ impl Agreements {
 }
 
 impl Agreement {
+    /// What it does not show of `span`. An enrollment counts only along with the place of its mark, where that is
+    /// `needed`: a witness has no mark for a key that it knows to be revoked, until it has the enrollment.
+    pub(super) fn leaves_open(&self, span: &Span, needed: &Spans) -> Vec<Span> {
+        let mut open = self.spans.gaps(span).collect_vec();
+        for part in [Tier::Members, Tier::Rest].iter().filter_map(|tier| address::overlap(span, &tier.span()))
+        {
+            for gap in self.spans.gaps(&shifted(&part, -1)) {
+                let marks = needed.overlapping(&gap).filter_map(|needed| address::overlap(needed, &gap));
+                open.extend(marks.map(|marks| shifted(&marks, 1)));
+            }
+        }
+        open
+    }
+
     pub(super) fn is_complete(&self) -> bool {
         self.spans.gaps(&address::everything()).next().is_none()
     }
+}
+
+/// The same place in another tier. Each tier of marks comes just before that of its enrollments.
+fn shifted(span: &Span, tiers: i8) -> Span {
+    let shift = |bound: &[u8]| {
+        let tier = bound.first().map(|tier| tier.wrapping_add_signed(tiers));
+        tier.into_iter().chain(bound.iter().skip(1).copied()).collect()
+    };
+    shift(&span.start)..shift(&span.end)
 }
 
 /// The oldest agreement of the branch that has the most, so that a thief's many keys push out only each other.
@@ -178,5 +203,28 @@ mod tests {
             recorded([agreement(&[1], 0, spans)]).kept[0].spans.len()
         };
         assert_eq!((spans_kept(40), spans_kept(512)), (MAX_SPANS, 32));
+    }
+
+    #[test]
+    fn an_enrollment_counts_only_in_an_agreement_that_has_the_place_of_its_mark() {
+        use crate::fact::Role;
+        let chain = Subtree::from_iter([Key([2; 32])]);
+        for role in [Role::Device, Role::Subkey] {
+            let both = [Tier::of_mark(role), Tier::of_enrollment(role)]
+                .map(|tier| tier.slot(&chain, role, &Key([3; 32])));
+            let (needed, slot) = (both.iter().cloned().collect(), &both[1]);
+            let alone = agreement(&[1], 0, [slot.clone()]);
+            assert_eq!(alone.leaves_open(slot, &needed), both[1..]);
+            assert_eq!(alone.leaves_open(slot, &Spans::new()), []);
+            assert_eq!(agreement(&[1], 0, both.clone()).leaves_open(slot, &needed), []);
+        }
+    }
+
+    #[test]
+    fn what_a_meeting_takes_back_does_not_stand() {
+        let mut agreements = Agreements::default();
+        agreements.record(agreement(&[1], 0, [Tier::RevokedMembers.span(), Tier::Members.span()]));
+        agreements.record(agreement(&[1], 0, [Tier::Members.span()]));
+        assert!(agreements.kept.iter().all(|kept| !kept.spans.overlaps(&Tier::RevokedMembers.span())));
     }
 }

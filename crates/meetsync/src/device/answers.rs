@@ -1,5 +1,6 @@
 //! The privileged questions. A yes is given only where the device has agreed with a witness on all that it rests on.
 
+use std::collections::hash_map::{Entry, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -142,9 +143,14 @@ impl Grounds<'_> {
 
     fn for_team(&self, team: &Scope, lowest: u64) -> Result<Support, Error> {
         self.unless_all_agreed(|| {
-            let is_settled = |subtree: &Subtree| {
-                Ok(self.for_spans(Tier::ALL.map(|tier| tier.subtree(subtree)).into())?.is_ok())
-            };
+            // It is asked for each of a thief's admins, about the same few subtrees above them.
+            let mut known = HashMap::new();
+            let is_settled =
+                |subtree: &Subtree| match known.entry(subtree.clone()) {
+                    Entry::Occupied(known) => Ok(*known.get()),
+                    Entry::Vacant(new) => Ok(*new
+                        .insert(self.for_spans(Tier::ALL.map(|tier| tier.subtree(subtree)).into())?.is_ok())),
+                };
             Ok(self.trust.basis_of_team(team, lowest, is_settled)?)
         })
     }
@@ -168,7 +174,8 @@ impl Grounds<'_> {
     }
 
     fn for_spans(&self, needed: Vec<Span>) -> crate::store::Result<Support> {
-        let mut missing: Spans = needed.into_iter().collect();
+        let needed: Spans = needed.into_iter().collect();
+        let mut missing = needed.clone();
         if let Some(doubted) = &self.doubted
             && Tier::ALL.iter().any(|tier| missing.overlaps(&tier.subtree(doubted)))
         {
@@ -176,7 +183,7 @@ impl Grounds<'_> {
         }
         for (index, agreement) in self.agreements.iter().enumerate() {
             if missing.iter().any(|span| agreement.spans.overlaps(span)) && self.stands(agreement)? {
-                missing = missing.iter().flat_map(|span| agreement.spans.gaps(span)).collect();
+                missing = missing.iter().flat_map(|span| agreement.leaves_open(span, &needed)).collect();
                 if missing.is_empty() {
                     return Ok(Ok(index));
                 }

@@ -56,7 +56,12 @@ impl Progress {
     /// names an enrollment in there, and the slots of the key that it revokes. The sender's other slots of that
     /// key stay open, since the peer knows nothing of those.
     pub fn note_stranded(&mut self, view: &View, group: &[Fact], was_declined_here: bool) -> Result<()> {
-        let revoked = group.iter().filter_map(|fact| Some(fact.as_revocation()?.key)).unique().collect_vec();
+        let mut revoked = Vec::new();
+        for (fact, key) in group.iter().filter_map(|fact| Some((fact, fact.as_revocation()?.key))) {
+            if !revoked.contains(&key) && !(was_declined_here && view.get(&fact.id())?.is_some()) {
+                revoked.push(key);
+            }
+        }
         for fact in group.iter().filter(|fact| fact.subject().is_some_and(|key| revoked.contains(&key))) {
             if !view.missing(fact)?.contains(&fact.via()) {
                 self.strand(&view.chain_of(fact)?, fact);
