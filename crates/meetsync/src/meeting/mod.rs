@@ -143,34 +143,6 @@ impl Meeting {
 
     pub fn transmit(&mut self, host: &Host) -> Option<Vec<u8>> {
         self.guarded(host, |meeting| meeting.watch_peer(host).and_then(|()| meeting.prepare(host)));
-        if std::env::var("TR").is_ok() {
-            for m in &self.outgoing {
-                let x = match m {
-                    Message::Ask(a) => {
-                        let s = a.span.resolve().unwrap();
-                        format!(
-                            "#{} tier {:?} depth {} n {} div {}",
-                            a.id,
-                            s.start[0],
-                            crate::store::address::subtree_around(&s).len(),
-                            a.estimator.count(),
-                            a.divide
-                        )
-                    }
-                    Message::Contents(c) => format!("#{} n {}", c.id, c.count),
-                    Message::Parts { id, parts, .. } => format!("#{id} {}", parts.0.len()),
-                    Message::Want { id, items, .. } => format!("#{id} {}", items.0.len()),
-                    Message::Ack { failed, full, .. } => format!(
-                        "{:?} {:?} {:?}",
-                        failed.0.len(),
-                        failed.0.first(),
-                        full.0.iter().map(|s| s.last().copied()).collect::<Vec<_>>()
-                    ),
-                    _ => String::new(),
-                };
-                eprintln!("{:6} {:?} {m} {x}", (host.now - self.pace.started()).as_millis(), self.side);
-            }
-        } // TRACE
         self.outgoing.iter().for_each(|message| tracing::trace!(%message, "sending"));
         let bytes =
             self.channel.write(self.outgoing.drain(..)).map_err(|failure| self.fail(&failure)).ok()?;
