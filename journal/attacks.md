@@ -103,3 +103,12 @@ Someone who wrote none of them planted bugs. No bug was found in the product.
 
 [The promises](../docs/promises.md#what-a-thief-can-still-do) list it. The largest is that a stolen admin's spare keys still get meetings.
 Nothing tells them from its honest team, which needs those meetings to hear of the theft and to be rescued.
+
+## The second design
+
+An independent check attacked the second design from its documents, on running devices. It found what the simulator had not, mostly with two stolen keys:
+a way to block an admin's revocation for good, three wrong answers, a way to fill an honest region, and a meeting that never ended. [Allowances](allowances.md) and [agreement](agreement.md) have each case and the rule that mended it.
+Its scripts for the last wrong answer and the endless meeting were run again after those fixes, but nobody has attacked the fixes themselves. Two ways past the bound on the disk remain.
+
+These held: false claims of a full subtree, crowding out honest agreements or the second copy, raising an allowance through a second sponsor, telling devices apart by replays, and 7,600 fuzzed meetings.
+It did not try large stores, slow links, full disks or knocking.

@@ -80,14 +80,15 @@ Samples of the run that was stopped were in the question for a team's roster, wh
 
 ### What is still broken
 
-`no_saved_case_breaks_a_contract_beyond_the_known_misses` fails on these, and stays so until they are mended.
+`meetsync-sim floods --replay FILE` reports these as broken. The test of the saved cases lists them with their figures, and fails if one gets worse or another joins them.
 
-- **Huge facts** (`huge-facts*.json`). From 35 facts of 33 KB, honest facts take 2.1 to 5.8 s, and up to 23 questions are refused. The huge fact wins the tie in the sender's queue,
+- **Huge facts** (`huge-facts*.json`). From 35 facts of 33 KB, honest facts take 2.1 to 6.2 s, and up to 22 questions are refused. The huge fact wins the tie in the sender's queue,
   its span is divided only once it is overdue, and each further level waits to be overdue again. Sending it in pieces brought the first case down from 9.8 s.
-- **A flood in both directions** (`own-revocation.json`, `six-thieves-both-ways.json`): 3.2 and 2.7 s. Each side shares only what it sends, so the flood has all of one direction and its share of the other.
-- **A whole tier waits on the junk in it** (`unanswered.json`). The members fit one sketch, whose 172 junk items queue behind the thief's marks. The span is overdue only after 2.4 s, and no key is answered for.
+- **A flood in both directions** (`own-revocation.json`, `six-thieves-both-ways.json`): 3.3 and 3.9 s. Each side shares only what it sends, so the flood has all of one direction and its share of the other.
+- **A whole tier waits on the junk in it** (`unanswered.json`). The members fit one sketch, whose 172 junk items queue behind the thief's marks. Honest facts take 3.3 s, and 61 questions are refused.
 - **A large first answer** (`coordinator-beside-a-thief.json`): the revocation waits behind 12.8 KB about other tiers, and takes 6.2 round trips against 6.
 - **Two stolen coordinators** (`own-team-takes-all-spans.json`): 7.7 round trips against 7, down from 11.
+- **Behind a slice** (`revocation-behind-a-slice.json`): honest facts take 2.1 s.
 - **Six small floods** (`six-small-floods.json`): one question is refused.
 
 ## Choices
