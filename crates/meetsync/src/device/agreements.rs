@@ -29,6 +29,11 @@ pub(super) struct Agreements {
 impl Agreements {
     /// Adds what a meeting has agreed on so far, in place of what it had before.
     pub fn record(&mut self, mut agreement: Agreement) {
+        // A meeting may take back some of what it had agreed on.
+        for old in Arc::make_mut(&mut self.kept).iter_mut().filter(|old| old.meeting == agreement.meeting) {
+            let spans = &mut Arc::make_mut(old).spans;
+            agreement.spans.gaps(&address::everything()).for_each(|gap| spans.remove(gap));
+        }
         let mut bytes = 0;
         let fits = |span: &Span| {
             bytes += span.start.len() + span.end.len();
@@ -39,9 +44,7 @@ impl Agreements {
         let is_superseded = |old: &Agreement| {
             let is_covered = || old.spans.iter().all(|span| agreement.spans.gaps(span).next().is_none());
             old.generation < agreement.generation
-                // A meeting may take back some of what it had agreed on.
-                || (old.witness == agreement.witness && old.as_of == agreement.as_of)
-                || (old.witness == agreement.witness && old.as_of < agreement.as_of && is_covered())
+                || (old.witness == agreement.witness && old.as_of <= agreement.as_of && is_covered())
         };
         let kept = Arc::make_mut(&mut self.kept);
         kept.retain(|old| !is_superseded(old));
@@ -120,6 +123,7 @@ mod tests {
 
     fn agreement(witness: &[u8], second: u64, spans: impl IntoIterator<Item = Span>) -> Agreement {
         Agreement {
+            meeting: [second as u8; 32],
             witness: chain(witness),
             as_of: Duration::from_secs(second),
             generation: 1,

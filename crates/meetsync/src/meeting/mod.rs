@@ -342,6 +342,7 @@ impl Meeting {
                 None => (Outcome::Cut, Vec::new()),
             };
             self.findings.agreement = (!progress.vouched().is_empty()).then(|| Agreement {
+                meeting: shared.salt,
                 witness: shared.peer.clone(),
                 as_of: self.pace.started(),
                 generation: self.generation,

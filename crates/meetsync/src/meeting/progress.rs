@@ -58,7 +58,8 @@ impl Progress {
     pub fn note_stranded(&mut self, view: &View, group: &[Fact], was_declined_here: bool) -> Result<()> {
         let mut revoked = Vec::new();
         for (fact, key) in group.iter().filter_map(|fact| Some((fact, fact.as_revocation()?.key))) {
-            if !revoked.contains(&key) && !(was_declined_here && view.get(&fact.id())?.is_some()) {
+            let is_held_anyway = was_declined_here && view.get(&fact.id())?.is_some();
+            if !is_held_anyway && !revoked.contains(&key) {
                 revoked.push(key);
             }
         }
