@@ -77,8 +77,8 @@ impl Sum for Tally {
 
     fn from_bytes(bytes: &[u8]) -> Option<Self> {
         let (words, ones) = bytes.split_last_chunk()?;
-        let words: [[u8; 8]; 3] = words.as_chunks().0.try_into().ok()?;
-        let [count, entries, cost] = words.map(u64::from_le_bytes);
+        let (&[count, entries, cost], []) = words.as_chunks() else { return None };
+        let [count, entries, cost] = [count, entries, cost].map(u64::from_le_bytes);
         Some(Self { count, ones: *ones, entries, cost })
     }
 
