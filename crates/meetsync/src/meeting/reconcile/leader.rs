@@ -92,7 +92,8 @@ impl Leader {
         if self.open.values().any(|open| matches!(open.state, State::Found(..))) {
             self.start_tasks(host, shared)?;
         }
-        let is_searching = self.is_searching_for_revocations();
+        // Facts that arrive with a revocation are verified with it, and so hold it up.
+        let is_searching = self.is_searching_for_revocations() || shared.outbox.is_answering_first_probe();
         for id in self.open.keys().copied().collect_vec() {
             let ahead = self.bytes_ahead();
             let Some(open) = self.open.get_mut(&id) else { continue };
