@@ -123,13 +123,13 @@ The check is instead that no item which the answer rests on was held by *all* th
 | A key that one sponsor had enrolled both with and without a limit was held to the limit, since "no limit" and "no enrollment found" were the same value. | `Progress`, 1 in 5,000 | They are told apart. |
 | One side held a cut-off revocation of a key, and the other a live enrollment. If the first got that enrollment from a third device midway, the peer's copy was not new, so the revocation stayed behind and **the peer said yes on this witness's word**. | `Agreement`, `Complete`, 2 in 8,000 | Every open meeting passes on an enrollment that comes after its key's revocation, wherever it came from. The last 16 are remembered, so a thief who meets the same device at that moment could crowd one out. |
 | A trusted key's revocation named a cut-off enrollment in a full subtree, which travels with the revocation that ends it. The taker had another of those, so this one was charged in full, and **kept the whole group out**. | `RevocationKeptOut`, 1 in 8,000 | What must go along with a needed enrollment may use the reserve too. |
-| A revocation that a probe had asked for went first, but in one message and one commit with 23 facts of junk. | the script that cuts a meeting inside a flood | A message ends where the answers to a probe do. |
+| A revocation that a probe had asked for went first, but in one message and one commit with 23 facts of junk. | the script that cuts a meeting inside a flood | A message ends where the answers to a probe do, and no large span starts until the first are acknowledged. |
+| Honest facts in one span with a flood waited for room to divide it, although the leader could do that without asking. | the same script | The part with most of the leader's items is divided at once. Doing so for every large part cost a quarter more reads beside 32,000 shared keys. |
+| A tally was decoded with spare bytes in it. | the `sums` fuzz target | It is refused. |
 | A device with a second sponsor was refused when the only chain that its peer knew fell in the middle of the meeting. | `Progress`, 3 in 24,000 | The exchange waits while it is asked for its chain. A peer is asked only once. |
 
 Two failures of `CutOffTaken` in 8,000 seeds were the simulator's own. A repair keeps an intact record whose names are lost, as pending, and it may be cut off by the time they return.
 The simulator allowed for that only if it had seen the fact held and no compaction had been tried. Now it looks in the log's bytes after each repair.
-
-**Still open.** A meeting that is cut 60 KB into a flood of revocations ends cut, where the first design had finished all the honest work.
 
 ## Planted bugs
 

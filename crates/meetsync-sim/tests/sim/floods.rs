@@ -97,10 +97,8 @@ const KNOWN_MISSES: &[(&str, Objective, f64)] = &[
     ("own-revocation", Objective::HonestFacts, 3.3),
     ("own-revocation", Objective::Unanswered, 5.0),
     ("own-team-takes-all-spans", Objective::OtherRevocation, 7.8),
-    ("revocation-behind-a-slice", Objective::HonestFacts, 2.2),
     ("six-small-floods", Objective::Unanswered, 1.0),
     ("six-thieves-both-ways", Objective::HonestFacts, 3.9),
-    ("six-thieves-both-ways", Objective::Unanswered, 6.0),
     ("unanswered", Objective::HonestFacts, 3.3),
     ("unanswered", Objective::Unanswered, 61.0),
 ];

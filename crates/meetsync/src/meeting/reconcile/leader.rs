@@ -283,8 +283,8 @@ impl Leader {
 
     /// Divides a span of which most lies on this side. The follower could not: it does not know those children.
     fn divide_alone(&mut self, host: &Host, shared: &mut Shared, task: &Task) -> Result<bool> {
-        let (Size { mine, theirs, .. }, slice) = (task.size, slice(shared));
-        if !task.size.is_large || mine <= 2 * theirs {
+        let (theirs, slice) = (task.size.theirs, slice(shared));
+        if !task.is_divided_alone() {
             return Ok(false);
         }
         let view = host.view()?;

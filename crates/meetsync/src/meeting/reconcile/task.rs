@@ -16,6 +16,8 @@ pub struct Task {
     pub level: u8,
     /// How often it, or the span that it was part of, has just failed.
     pub failures: u8,
+    /// It has most of the leader's items in the span that it was part of.
+    pub is_most_of_parent: bool,
 }
 
 /// What is known of the two sides' items in a span.
@@ -35,7 +37,7 @@ impl Task {
     pub const FAILURES_TO_DIVIDE: u8 = 2;
 
     pub fn new(span: Span, step: Step) -> Self {
-        Self { span, step, size: Size::default(), level: 0, failures: 0 }
+        Self { span, step, size: Size::default(), level: 0, failures: 0, is_most_of_parent: false }
     }
 
     pub fn tier(&self) -> Tier {
@@ -78,13 +80,21 @@ impl Task {
     /// Whether it starts however much is under way. Dividing is cheap, but a backlog would be searched all over
     /// before any of it moved, and a cut meeting would have paid for that in vain.
     pub fn needs_no_room(&self) -> bool {
-        self.is_small() && (!self.size.is_large || self.is_urgent() || self.step == Step::OwnTeams)
+        // Following the one heavy part down takes a few steps and no airtime, and frees the work beside a flood.
+        let is_cheap = !self.size.is_large || (self.is_most_of_parent && self.is_divided_alone());
+        self.is_small() && (is_cheap || self.is_urgent() || self.step == Step::OwnTeams)
+    }
+
+    /// Whether the leader has most of it, and so divides it without asking.
+    pub fn is_divided_alone(&self) -> bool {
+        self.size.is_large && self.size.mine > 2 * self.size.theirs
     }
 
     /// The tasks for the parts of this one. Neighbours are taken together as long as `fits` says so of their
     /// joint size and their number.
     pub fn divide(&self, parts: Vec<(Span, Size)>, fits: impl Fn(Size, usize) -> bool) -> Vec<Self> {
         let mut tasks: Vec<(Self, usize)> = Vec::new();
+        let all: u64 = parts.iter().map(|(_, size)| size.mine).sum();
         for (span, size) in parts {
             if let Some((last, count)) = tasks.last_mut()
                 && last.tier() == Tier::of(&span.start)
@@ -96,7 +106,8 @@ impl Task {
                 (last.span.end, last.size, *count) = (span.end, last.size.and(size), *count + 1);
             } else {
                 let failures = u8::from(self.must_divide());
-                tasks.push((Self { span, size, failures, ..self.clone() }, 1));
+                let is_most_of_parent = size.mine > all / 2;
+                tasks.push((Self { span, size, failures, is_most_of_parent, ..self.clone() }, 1));
             }
         }
         tasks.into_iter().map(|(task, _)| task).collect()
