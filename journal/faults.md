@@ -131,6 +131,8 @@ The check is instead that no item which the answer rests on was held by *all* th
 Two failures of `CutOffTaken` in 8,000 seeds were the simulator's own. A repair keeps an intact record whose names are lost, as pending, and it may be cut off by the time they return.
 The simulator allowed for that only if it had seen the fact held and no compaction had been tried. Now it looks in the log's bytes after each repair.
 
+**Still open.** A meeting that is cut 60 KB into a flood ends partial, and the first design then named the flooder alone. Where the dialer holds a flood of revocations, this one has named the flooder's sponsor. The script does not demand more.
+
 ## Planted bugs
 
 `scripts/plant-bugs` applies each patch in `crates/meetsync-sim/planted` and runs seeds until one fails. These figures are from batches of 100 seeds, without the one in each that has a large pool.
