@@ -125,13 +125,17 @@ The check is instead that no item which the answer rests on was held by *all* th
 | A trusted key's revocation named a cut-off enrollment in a full subtree, which travels with the revocation that ends it. The taker had another of those, so this one was charged in full, and **kept the whole group out**. | `RevocationKeptOut`, 1 in 8,000 | What must go along with a needed enrollment may use the reserve too. |
 | A revocation that a probe had asked for went first, but in one message and one commit with 23 facts of junk. | the script that cuts a meeting inside a flood | A message ends where the answers to a probe do, and no large span starts until the first are acknowledged. |
 | Honest facts in one span with a flood waited for room to divide it, although the leader could do that without asking. | the same script | The part with most of the leader's items is divided at once. Doing so for every large part cost a quarter more reads beside 32,000 shared keys. |
+| Two meetings with one witness that began at the same moment were taken for one, so the slower took back what the other had agreed. | `Lapse`, 59 in 12,000 with the next | An agreement carries its meeting's salt. |
+| A peer's word that a subtree is full took back what that meeting had agreed there. | `Lapse`, 15 in 10,000 | Only a revocation that the device itself declined does. |
+| A sum of forged counts overflowed while a span was divided. | the `store` fuzz target | It saturates. |
 | A tally was decoded with spare bytes in it. | the `sums` fuzz target | It is refused. |
 | A device with a second sponsor was refused when the only chain that its peer knew fell in the middle of the meeting. | `Progress`, 3 in 24,000 | The exchange waits while it is asked for its chain. A peer is asked only once. |
 
 Two failures of `CutOffTaken` in 8,000 seeds were the simulator's own. A repair keeps an intact record whose names are lost, as pending, and it may be cut off by the time they return.
 The simulator allowed for that only if it had seen the fact held and no compaction had been tried. Now it looks in the log's bytes after each repair.
 
-**Still open.** A meeting that is cut 60 KB into a flood ends partial, and the first design then named the flooder alone. Where the dialer holds a flood of revocations, this one has named the flooder's sponsor. The script does not demand more.
+**Still open.** In 1 seed of 15,000 (111,863, just before `d9f6ef8`), `Progress` missed an enrollment outside a full subtree, whose key had revoked itself and was also enrolled inside it. The cause is not known.
+A meeting that is cut 60 KB into a flood ends partial, and the first design then named the flooder alone. Where the dialer holds a flood of revocations, this one has named the flooder's sponsor. The script does not demand more.
 
 ## Planted bugs
 

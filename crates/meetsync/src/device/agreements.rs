@@ -29,8 +29,9 @@ pub(super) struct Agreements {
 impl Agreements {
     /// Adds what a meeting has agreed on so far, in place of what it had before.
     pub fn record(&mut self, mut agreement: Agreement) {
-        // A meeting may take back some of what it had agreed on.
-        for old in Arc::make_mut(&mut self.kept).iter_mut().filter(|old| old.meeting == agreement.meeting) {
+        // A meeting may take back some of what it had agreed on, but not on the peer's word alone.
+        let is_taken_back = |old: &Agreement| agreement.takes_back && old.meeting == agreement.meeting;
+        for old in Arc::make_mut(&mut self.kept).iter_mut().filter(|old| is_taken_back(old)) {
             let spans = &mut Arc::make_mut(old).spans;
             agreement.spans.gaps(&address::everything()).for_each(|gap| spans.remove(gap));
         }
@@ -124,6 +125,7 @@ mod tests {
     fn agreement(witness: &[u8], second: u64, spans: impl IntoIterator<Item = Span>) -> Agreement {
         Agreement {
             meeting: [second as u8; 32],
+            takes_back: true,
             witness: chain(witness),
             as_of: Duration::from_secs(second),
             generation: 1,
@@ -222,6 +224,12 @@ mod tests {
             assert_eq!(alone.leaves_open(slot, &Spans::new()), []);
             assert_eq!(agreement(&[1], 0, both.clone()).leaves_open(slot, &needed), []);
         }
+    }
+
+    #[test]
+    fn what_the_peer_alone_calls_full_stays_agreed() {
+        let narrower = Agreement { takes_back: false, ..partial(&[1], 1) };
+        assert!(recorded([complete(&[1], 1), narrower]).kept.iter().any(|kept| kept.is_complete()));
     }
 
     #[test]

@@ -343,6 +343,7 @@ impl Meeting {
             };
             self.findings.agreement = (!progress.vouched().is_empty()).then(|| Agreement {
                 meeting: shared.salt,
+                takes_back: progress.has_declined_revocation,
                 witness: shared.peer.clone(),
                 as_of: self.pace.started(),
                 generation: self.generation,

@@ -23,6 +23,8 @@ pub struct Progress {
     declined: Spans,
     /// Either side takes nothing but revocations.
     pub is_disk_full: bool,
+    /// This side has, which unlike the peer's word can undo an agreement.
+    pub has_declined_revocation: bool,
     /// Counts every change.
     pub changes: u64,
 }
@@ -62,6 +64,10 @@ impl Progress {
             if !is_held_anyway && !revoked.contains(&key) {
                 revoked.push(key);
             }
+        }
+        if was_declined_here && !revoked.is_empty() && !self.has_declined_revocation {
+            self.has_declined_revocation = true;
+            self.changes += 1;
         }
         for fact in group.iter().filter(|fact| fact.subject().is_some_and(|key| revoked.contains(&key))) {
             if !view.missing(fact)?.contains(&fact.via()) {

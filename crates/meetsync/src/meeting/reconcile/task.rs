@@ -94,7 +94,7 @@ impl Task {
     /// joint size and their number.
     pub fn divide(&self, parts: Vec<(Span, Size)>, fits: impl Fn(Size, usize) -> bool) -> Vec<Self> {
         let mut tasks: Vec<(Self, usize)> = Vec::new();
-        let all: u64 = parts.iter().map(|(_, size)| size.mine).sum();
+        let all = parts.iter().map(|(_, size)| size.mine).fold(0, u64::saturating_add);
         for (span, size) in parts {
             if let Some((last, count)) = tasks.last_mut()
                 && last.tier() == Tier::of(&span.start)
