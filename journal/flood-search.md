@@ -81,13 +81,13 @@ Samples of the run that was stopped were in the question for a team's roster, wh
 ### What is still broken
 
 `meetsync-sim floods --replay FILE` reports these as broken. The test of the saved cases lists them with their figures, and fails if one gets worse or another joins them.
+Two of those figures were raised once (from 3.3 s to 4.3 and 3.5), for a fix that brought a revocation beside two stolen coordinators within its bound.
 
 - **Huge facts** (`huge-facts*.json`). From 35 facts of 33 KB, honest facts take 2.1 to 6.2 s, and up to 22 questions are refused. The huge fact wins the tie in the sender's queue,
   its span is divided only once it is overdue, and each further level waits to be overdue again. Sending it in pieces brought the first case down from 9.8 s.
-- **A flood in both directions** (`own-revocation.json`, `six-thieves-both-ways.json`): 3.3 and 3.9 s. Each side shares only what it sends, so the flood has all of one direction and its share of the other.
-- **A whole tier waits on the junk in it** (`unanswered.json`). The members fit one sketch, whose 172 junk items queue behind the thief's marks. Honest facts take 3.3 s, and 61 questions are refused.
+- **A flood in both directions** (`own-revocation.json`, `six-thieves-both-ways.json`): 4.3 and about 2.9 s. Each side shares only what it sends, so the flood has all of one direction and its share of the other.
+- **A whole tier waits on the junk in it** (`unanswered.json`). The members fit one sketch, whose 172 junk items queue behind the thief's marks. Honest facts take 3.5 s, and up to 61 questions are refused.
 - **A large first answer** (`coordinator-beside-a-thief.json`): the revocation waits behind 12.8 KB about other tiers, and takes 6.2 round trips against 6.
-- **Two stolen coordinators** (`own-team-takes-all-spans.json`): 7.7 round trips against 7, down from 11.
 - **Behind a slice** (`revocation-behind-a-slice.json`): honest facts take 2.1 s.
 - **Six small floods** (`six-small-floods.json`): one question is refused.
 
