@@ -42,7 +42,6 @@ pub(super) struct Prelude {
     received: Vec<u8>,
     unsent: Option<Vec<u8>>,
     /// What has crossed that the meeting has not seen, for the report.
-    pub bytes_received: u64,
     pub bytes_sent: u64,
 }
 
@@ -61,8 +60,7 @@ impl Prelude {
     pub fn new(device: &Device, side: Side) -> Self {
         let lacks_secret = device.members_secret().is_none();
         let stage = Stage::Listening { lacks_secret };
-        let mut prelude =
-            Self { stage, received: Vec::new(), unsent: None, bytes_received: 0, bytes_sent: 0 };
+        let mut prelude = Self { stage, received: Vec::new(), unsent: None, bytes_sent: 0 };
         if lacks_secret && side == Side::Dialer {
             prelude.knock(device);
         }
@@ -94,7 +92,6 @@ impl Prelude {
 
     /// Takes bytes from the peer. Once it is over, it returns all those that belong to the meeting.
     pub fn receive(&mut self, device: &Device, bytes: &[u8]) -> Option<Vec<u8>> {
-        self.bytes_received += bytes.len() as u64;
         if self.is_turned_away() {
             return None;
         }
@@ -112,7 +109,7 @@ impl Prelude {
             _ => Stage::Over,
         };
         let rest = std::mem::take(&mut self.received);
-        self.is_over().then_some(rest).inspect(|rest| self.bytes_received -= rest.len() as u64)
+        self.is_over().then_some(rest)
     }
 
     fn knock(&mut self, device: &Device) {

@@ -23,6 +23,8 @@ pub struct Session {
     side: Side,
     prelude: Prelude,
     seat: Seat,
+    /// Counted here, since a meeting that was cut for memory is shown no more of them.
+    bytes_received: u64,
 }
 
 impl Device {
@@ -33,6 +35,7 @@ impl Device {
             side,
             seat: self.0.budget.seat(self.new_meeting(side)?),
             device: self.clone(),
+            bytes_received: 0,
         })
     }
 
@@ -64,10 +67,8 @@ impl Session {
     /// Takes bytes from the peer, in pieces of any size. All the facts in one call share one commit, so
     /// hand over as much as has arrived.
     pub fn receive(&mut self, bytes: &[u8]) {
-        if !self.prelude.is_over() {
-            return self.receive_prelude(bytes);
-        }
-        self.work(bytes.len(), |meeting, host| meeting.receive(host, bytes));
+        self.bytes_received += bytes.len() as u64;
+        self.take_in(bytes);
     }
 
     /// The next bytes for the peer, or `None` until more has been received.
@@ -98,7 +99,7 @@ impl Session {
     /// How it stands so far.
     pub fn report(&self) -> Report {
         let mut report = self.seat.meeting.lock().report(&self.host());
-        report.bytes_received += self.prelude.bytes_received;
+        report.bytes_received = self.bytes_received;
         report.bytes_sent += self.prelude.bytes_sent;
         if self.prelude.is_turned_away() {
             report.outcome = Outcome::Refused;
@@ -114,6 +115,13 @@ impl Session {
         self.report()
     }
 
+    fn take_in(&mut self, bytes: &[u8]) {
+        if !self.prelude.is_over() {
+            return self.receive_prelude(bytes);
+        }
+        self.work(bytes.len(), |meeting, host| meeting.receive(host, bytes));
+    }
+
     fn receive_prelude(&mut self, bytes: &[u8]) {
         let lacked_secret = self.prelude.lacks_secret();
         let rest = self.seat.work(bytes.len(), |_| self.prelude.receive(&self.device, bytes));
@@ -124,7 +132,7 @@ impl Session {
                 Err(error) => tracing::warn!(%error, "could not begin the meeting after the knock"),
             }
         }
-        self.receive(&rest);
+        self.take_in(&rest);
     }
 
     fn host(&self) -> Host<'_> {

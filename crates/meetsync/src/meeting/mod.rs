@@ -128,7 +128,6 @@ impl Meeting {
     }
 
     pub fn receive(&mut self, host: &Host, bytes: &[u8]) {
-        self.report.bytes_received += bytes.len() as u64;
         let (allowed, excess) = bytes.split_at(bytes.len().min(self.strangers_bytes.unwrap_or(usize::MAX)));
         self.strangers_bytes = self.strangers_bytes.map(|left| left - allowed.len());
         self.guarded(host, |meeting| meeting.take_in(host, allowed));
