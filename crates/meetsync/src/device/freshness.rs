@@ -73,7 +73,7 @@ impl Device {
         if trust.view().generation() != agreement.generation || !trust.is_witness(&agreement.witness)? {
             return Ok(());
         }
-        if agreement.is_exhaustive && !self.store().is_confirmed() {
+        if agreement.is_exhaustive {
             self.catch_up(&trust, &agreement.witness)?;
         }
         self.0.agreements.lock().record(agreement);
@@ -84,6 +84,10 @@ impl Device {
     /// A first witness could be a thief that leaves out its own revocation, or its sponsor's. So until one from
     /// elsewhere says the same, its branch is in doubt.
     fn catch_up(&self, trust: &Trust, witness: &Subtree) -> Result<(), Error> {
+        let _turn = self.0.catching_up.lock();
+        if self.store().is_confirmed() {
+            return Ok(());
+        }
         let own = trust.best_grant(&self.key())?.map(|grant| grant.subtree()).unwrap_or_default();
         let shared = own.iter().zip(witness.iter()).take_while(|(a, b)| a == b).count();
         let branch = (shared < witness.len()).then(|| witness.up_to(shared + 1));

@@ -80,6 +80,8 @@ struct Inner {
     knocker: Option<Knocker>,
     link_key: LinkKey,
     agreements: Mutex<Agreements>,
+    /// Meetings that end together take turns, or one would undo what the other had confirmed.
+    catching_up: Mutex<()>,
     budget: Arc<Budget>,
 }
 
@@ -125,6 +127,7 @@ impl Device {
             knocker,
             link_key,
             agreements: Mutex::default(),
+            catching_up: Mutex::default(),
         }));
         device.fill_gaps();
         Ok(device)

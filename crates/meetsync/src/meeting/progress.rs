@@ -179,9 +179,11 @@ impl Progress {
         self.agreed.gaps(&address::everything()).flat_map(|gap| self.outside_full(&gap)).collect()
     }
 
-    /// Whether the peer has vouched for all that is not full.
+    /// Whether the peer has vouched for all that is not full. A full disk can have the whole network given up on,
+    /// so then nothing may be left out.
     pub fn is_exhaustive(&self) -> bool {
-        self.vouched.gaps(&address::everything()).all(|gap| self.outside_full(&gap).is_empty())
+        let may_be_left = |gap| !self.is_disk_full && self.outside_full(&gap).is_empty();
+        self.vouched.gaps(&address::everything()).all(may_be_left)
     }
 
     /// The keys whose subtrees hold all that is not agreed, if they are few and narrower than a root's.

@@ -1,10 +1,12 @@
 //! When a device answers, on a clock that the test turns.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use meetsync::device::{Staleness, WhenStale};
 use meetsync::fact::{Guardians, Role};
 use meetsync::meeting::Outcome;
+use meetsync::platform::Folder;
 use meetsync::{Error, Settings};
 
 use crate::support::{Member, Phone, meet, roots, scope, settings, tamper};
@@ -135,4 +137,18 @@ fn a_device_that_lost_a_revocation_answers_nothing_until_a_peer_has_brought_it_b
     assert_eq!(staleness(&phone), Some(Staleness::NotCaughtUp));
     meet(&phone, &peer);
     assert!(!phone.is_trusted(&tablet.key()).unwrap());
+}
+
+#[test]
+fn what_a_full_disk_declines_does_not_count_towards_catching_up() {
+    let [owner, peer, _] = roots();
+    let gone = peer.enroll("gone", Role::Subkey, "n");
+    let witness = Phone::caught_up(&peer).holding(&[gone.enrollment(), peer.revoke(&gone)]);
+    let folder = tempfile::tempdir().unwrap();
+    let disk = Arc::new(Folder::lock(folder.path()).unwrap());
+    let phone = Phone::on(disk, &owner, Settings { disk_reserve_bytes: u64::MAX, ..settings() });
+    for (dialer, listener) in [(&phone, &witness), (&witness, &phone)] {
+        assert_ne!(meet(dialer, listener)[0].outcome, Outcome::Complete);
+        assert_eq!(staleness(&phone), Some(Staleness::NotCaughtUp));
+    }
 }
