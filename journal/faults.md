@@ -227,3 +227,8 @@ It is also by far the slowest, since each input opens a store, mends it and hold
 | `listener` | 164,296 | 11,432 |
 | `snapshot` | 247,542 | 4,217 |
 | `store` | 21,871 | 11,456 |
+
+## Left open in the second design
+
+- Seeds 40824 and 41349 failed `CutOffTaken` near `40c6d83`, by reading because a record that a repair left pending took effect later, which is right. We widened the check's excuse for that. An independent check found the new one too wide, so it was taken back, and such a false alarm can come again.
+- Seed 111863 failed `Progress` once, just before `d9f6ef8`: a root's enrollment stayed behind, outside any full subtree. The cause is unknown. The 20,000 seeds run at `75d1dbf` showed nothing like it.

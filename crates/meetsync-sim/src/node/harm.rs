@@ -32,15 +32,6 @@ impl Node {
         }
     }
 
-    /// A repair keeps every intact record. One that names a lost fact is pending, whoever brought it.
-    pub(super) fn note_orphans(&mut self) {
-        for (_, log) in self.disk.image().iter().filter(|(name, _)| name.starts_with("facts")) {
-            let orphans =
-                self.stage.notary.spot(log).into_iter().filter(|fact| !self.observer.model.holds(fact));
-            self.observer.handed_in.extend(orphans.map(|fact| fact.id()));
-        }
-    }
-
     pub fn wipe(&mut self) {
         self.stop(Failure::Kill);
         self.event("wipe", "");

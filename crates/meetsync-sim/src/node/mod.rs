@@ -230,9 +230,6 @@ impl Node {
             let (troubles, is_repair) = (self.troubles(), self.observer.is_blind);
             let failed_reads = self.disk.failed_reads();
             let maintained = self.call(Device::maintain)?;
-            if is_repair && self.is_injured {
-                self.note_orphans();
-            }
             let what = if is_repair { "read failed in a repair" } else { "read failed in a seal or merge" };
             self.note_failed_reads(failed_reads, what);
             match maintained {
