@@ -139,6 +139,56 @@ The run on 10 machines also judged 185,062 events, 89 catch-ups, 524 calls by ou
 
 [The simulator, the fuzzers and the planted bugs](faults.md#the-long-runs) were run again on the same commit.
 
+## The second design
+
+Someone who wrote neither the code nor the checker listed the promises from the documents, held the checker against that list, and made these runs.
+Both runs on machines had 10 of one core each, 50 daemons, floods of 500 facts, disks filled on six machines, and one machine replaced. They cost 4.1 core-hours.
+
+| | commit `d9f6ef8` | `e7f9b60` with the fixes of `0890ac4` |
+| --- | --- | --- |
+| seconds of load | 510 | 330 |
+| **power losses** / partitions / paused machines | **64** / 6 / 5 | **57** / 4 / 3 |
+| requests | 540,910 | 345,436 |
+| answers judged against the rules | 127,137 | 68,833 |
+| complete / partial meetings | 6,494 / 1 | 3,397 / 5 |
+| restarts that owed facts | 806 | 627 |
+| floods | 25 | 20 |
+| kills / wipes / old copies put back | 145 / 38 / 12 | 104 / 22 / 12 |
+| store files damaged / repairs / second copies damaged | 172 / 145 / 41 | 118 / 95 / 36 |
+| compactions / those cut short | 87 / 30 | 51 / 14 |
+| requests refused for a full disk | 741 | 1,349 |
+| devices that ended with the same digests, of those still trusted | 30 of 30 | 30 of 30 |
+| **violations** | **8, of two bugs** | **0** |
+
+Two changes to the library, `75d1dbf` and `405bbf7`, came too late for the second run. `0890ac4` has them, and had one run on one machine, with disks that filled and no power loss: 89,828 requests, no violation.
+
+### What it found
+
+| bug | how it showed | guarded by |
+| --- | --- | --- |
+| **A wiped device with a full disk caught up from a cut meeting.** What it declined was given up on like a full subtree, until nothing was left | On the machines. It held 2,479 of its peer's 16,449 facts, answered, and two seconds later was a witness | `what_a_full_disk_declines_does_not_count_towards_catching_up` |
+| A complete meeting with its own sponsor left a device unconfirmed. Another ended 2 ms apart, and both read the doubt before either wrote it | On the machines, as 3 refusals. The cause was read from the code, and not reproduced | only the checker |
+| For some milliseconds after a compaction, requests got `damaged`, a revocation among them | On one machine, in 2 of 24 compactions | `the_device_is_at_no_moment_taken_for_damaged` |
+| `provision` on a full disk called the snapshot unsound | On one machine, in the history. The judge had excused any error on a tight disk | `a_full_disk_is_not_blamed_on_the_snapshot` |
+
+The first two each happened once in 510 s, so the clean run is little evidence for their fixes. The first's test fails without its fix.
+
+### The checks that the port had changed after failures
+
+| change | finding |
+| --- | --- |
+| A part of an export may revoke a key above the one that it enrolls | Right, but that revocation could have lacked what it names, and stayed pending. Each part must now be importable |
+| After a repair, a fact that lost its enrollment may come back without a peer | Too wide: it held for facts from before a wipe, and at any later time. Now only for this disk's, and together with what they name |
+| A snapshot may be refused if its signer is finished, or the disk is tight | Too wide: any error passed. It must now give that reason. An unsigned snapshot also counted as catching up, and no longer does |
+| The recorder waits for maintenance after an audit | As strict. Maintenance that never ends leaves the device unsettled, which is a violation |
+| Convergence leaves out cut-off devices | Right, but a device could leave itself out by a revocation that only it held. All the others must now know |
+
+The recorder had never compacted, put back only the store, or damaged the second copy, and a device could have called any disk full. Each is now covered, with doctored histories.
+
+**One of these additions was itself changed after a failure, and has had no second review.** A bit was flipped in the middle of a second copy, nothing read it, and the store was then wiped: one revocation was lost.
+Those are two injuries, and one is promised for. The recorder now audits after that damage, as after any other; the judge is unchanged. It shows that an unaudited second copy can rot unnoticed.
+
 ## Not covered
 
-Lying peers, and clocks that are set, are left to the tests and the simulator.
+Lying peers, and clocks that are set, are left to the tests and the simulator. So are full allowances, the airtime of a flood, the budget of memory, mixed releases, a revoked root, and catching up from a bundle.
+Partial meetings were too rare here to say much about them.
