@@ -38,6 +38,9 @@ We built the variants and ran them in virtual time: 2,500 teams, six cut meeting
 
 We kept the fourth, since devices come back from a week away far more often than six are stolen together. Only the first and the fourth were committed.
 
+**That choice probably cost more than the table shows.** The scenario `floods` passed before it, and fails after it beside a million junk revocations ([results](../results/second-design.md#scenarios-as-written)).
+The saved floods have only thousands of facts. Letting the heaviest part of a span be divided at once saved up to 0.2 s at 60,000, but broke two saved cases, so it was not kept.
+
 ## What went wrong
 
 | what we saw | the cause | the rule now |
@@ -54,6 +57,7 @@ Telling of one when it was reached changed nothing in the case that it was meant
 
 ## What is left
 
-- Half of the saved floods still miss a target of speed; see [flood-search](flood-search.md#what-is-still-broken).
+- An ordinary meeting takes 1.75 round trips to a revocation in virtual time, but 1.9 to 2.1 on real devices with 3 million facts. So the rest is computing, which has not been profiled at that size.
+- Nine of the 20 saved floods still miss a target of speed; see [flood-search](flood-search.md#what-is-still-broken).
 - Lighter spans start sooner, so a heavy subtree can wait for seconds beside a backlog of light ones.
 - `meeting/` has 20 messages and about 5,000 lines without its tests, against an aim of 18 and 3,000. The packing of facts, the handshake and the memory budget are part of that.
