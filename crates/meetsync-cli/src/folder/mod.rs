@@ -7,6 +7,7 @@
 //! | `config.toml` | see [`Config`]; it may be missing |
 //! | `names.toml` | see [`Names`]; it may be missing |
 //! | `retired-KEY.key` | a secret key that a rescue replaced |
+//! | `fresh` | an empty file, from when the key is made until it has a store |
 //! | `store/` | the facts. Without it the device starts again from its key and credentials |
 //! | `store.revocations/` | a second copy of the revocations of admins and devices, which outlives the store |
 //! | `api.sock` | the local API, while a daemon runs |
@@ -25,7 +26,7 @@ use std::sync::Arc;
 use meetsync::device::{Provenance, provision};
 use meetsync::fact::{Key, SecretKey, Signer};
 use meetsync::platform::Folder;
-use meetsync::{Identity, Platform};
+use meetsync::{Device, Error, Identity, Platform, Settings};
 use zeroize::Zeroizing;
 
 use crate::Config;
@@ -39,6 +40,7 @@ pub const CONFIG: &str = "config.toml";
 pub const STORE: &str = "store";
 pub const SOCKET: &str = "api.sock";
 const NAMES: &str = "names.toml";
+const FRESH: &str = "fresh";
 const LOCK: &str = "lock";
 
 /// Far more than any of the small files needs.
@@ -120,6 +122,38 @@ impl DeviceFolder {
 
     pub fn store(&self) -> PathBuf {
         self.path.join(STORE)
+    }
+
+    /// Records that the key has just been made. A key without this record may have had a store, and lost it.
+    pub fn mark_fresh(&self) -> Result<()> {
+        self.replace(FRESH, &[])
+    }
+
+    pub fn is_fresh(&self) -> bool {
+        self.path.join(FRESH).exists()
+    }
+
+    /// Opens the store, or makes it. The caller holds the [lock](Self::lock).
+    pub fn open_device(&self, settings: Settings) -> Result<Device> {
+        let (platform, identity) = (Platform::system(&self.store()).at(&self.store())?, self.identity()?);
+        if !self.is_fresh() {
+            return Ok(Device::open(platform, identity, settings)?);
+        }
+        let device = match Device::join(platform.clone(), identity.clone(), settings.clone()) {
+            // The power failed last time, before the record was removed.
+            Err(Error::NotEmpty) => Device::open(platform, identity, settings),
+            joined => joined,
+        }?;
+        self.unmark_fresh().map(|()| device)
+    }
+
+    /// Call it once the key has a store, and before anything is put there that could be lost.
+    pub fn unmark_fresh(&self) -> Result<()> {
+        let path = self.path.join(FRESH);
+        match fs::remove_file(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            removed => removed.at(&path).and_then(|()| self.sync_names()),
+        }
     }
 
     /// Claims the folder for this process.

@@ -1,5 +1,6 @@
 //! What an answer rests on, and whose word a new device takes.
 
+use meetsync_cli::{Config, DeviceFolder};
 use serde_json::json;
 
 use crate::harness::*;
@@ -29,9 +30,30 @@ fn each_answer_says_with_whom_it_was_agreed_and_when() {
 }
 
 #[test]
-fn a_device_that_has_met_one_branch_says_so_and_what_would_confirm_it() {
+fn a_new_device_and_a_further_root_are_confirmed_by_their_first_witness() {
+    let (root, further, restored) = (Device::new(), Device::new(), Device::new());
+    let key = text(&further.ok(&["key"])["key"]);
+    let welcome = text(&root.ok(&["found", "--root", &key])["welcome"]);
+    // The same key, put back from a copy: nothing says that it has never had a store.
+    DeviceFolder::create_unjoined(&restored.dir, &further.folder().secret().unwrap(), &Config::default())
+        .unwrap();
+    let [phone, neighbour] = [(); 2].map(|()| root.member());
+    neighbour.meet(&root.serve());
+    let next_door = neighbour.serve();
+    for root in [&further, &restored] {
+        root.ok(&["accept", &welcome]);
+    }
+    for (device, is_confirmed) in [(&phone, true), (&further, true), (&restored, false)] {
+        device.meet(&next_door);
+        assert_eq!(device.ok(&["status"])["confirmed"], is_confirmed);
+    }
+}
+
+#[test]
+fn a_wiped_device_that_has_met_one_branch_says_so_and_what_would_confirm_it() {
     let root = Device::founder();
     let [phone, neighbour] = [(); 2].map(|()| root.member());
+    std::fs::remove_dir_all(phone.folder().store()).unwrap();
     let (hub, next_door, _daemon) = (root.serve(), neighbour.serve(), phone.serve());
     neighbour.meet(&hub);
 

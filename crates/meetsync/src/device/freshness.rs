@@ -82,7 +82,8 @@ impl Device {
     }
 
     /// A first witness could be a thief that leaves out its own revocation, or its sponsor's. So until one from
-    /// elsewhere says the same, its branch is in doubt.
+    /// elsewhere says the same, its branch is in doubt. A device that has lost nothing is spared that: it knows
+    /// all that it ever knew, and believes its witness as any other device does.
     fn catch_up(&self, trust: &Trust, witness: &Subtree) -> Result<(), Error> {
         let _turn = self.0.catching_up.lock();
         if self.store().is_confirmed() {
@@ -92,6 +93,7 @@ impl Device {
         let shared = own.iter().zip(witness.iter()).take_while(|(a, b)| a == b).count();
         let branch = (shared < witness.len()).then(|| witness.up_to(shared + 1));
         let doubted = match self.store().doubted_branch() {
+            _ if self.store().is_made_with(&self.key()) => None,
             Some(first) if is_of_branch(trust, &witness[shared..], &first)? => return Ok(()),
             Some(_) => None,
             None => branch,

@@ -32,7 +32,7 @@ use crate::fact::{self, Fact, FactId, Key, MembersSecret, NetworkId, Scope, Sign
 use crate::ingest::{Intake, Ledger};
 use crate::meeting::LinkKey;
 use crate::platform::{Disk, Platform};
-use crate::store::{Compaction, Position, Store, StoreId};
+use crate::store::{Compaction, Position, Store, StoreError, StoreId};
 use crate::trust::{Conflict, ConflictCursor, Trust};
 
 use agreements::Agreements;
@@ -100,10 +100,32 @@ pub struct ConflictPage {
 }
 
 impl Device {
-    /// Opens the store on the platform's disk, or makes an empty one. The device starts stale.
+    /// Opens the store on the platform's disk. The device starts stale. If there is no store, it makes an empty one
+    /// and takes it that the key has lost its past: a key's first store is made by [`Device::join`].
     ///
     /// A damaged store opens too: it gives [`Error::Damaged`] until [`Device::maintain`] has mended it.
     pub fn open(platform: Platform, identity: Identity, settings: Settings) -> Result<Self, Error> {
+        let device = Self::assemble(platform, identity, settings)?;
+        device.fill_gaps();
+        Ok(device)
+    }
+
+    /// As [`Device::open`], for a key that has never had a store. The disk must be empty.
+    ///
+    /// Such a device cannot have forgotten a revocation, so it is confirmed as soon as it has caught up. Call this
+    /// once, when the key is made, and never because the store is missing: a wiped device calls `open`.
+    pub fn join(platform: Platform, identity: Identity, settings: Settings) -> Result<Self, Error> {
+        if !platform.disk.list().map_err(StoreError::from)?.is_empty() {
+            return Err(Error::NotEmpty);
+        }
+        let device = Self::assemble(platform, identity, settings)?;
+        // First, so that a second copy which shows an earlier life takes it back.
+        device.store().mark_made_with(device.key())?;
+        device.fill_gaps();
+        Ok(device)
+    }
+
+    fn assemble(platform: Platform, identity: Identity, settings: Settings) -> Result<Self, Error> {
         let network = identity.charter.id();
         let is_foreign =
             |secret: &MembersSecret| MembersSecret::checked(secret.expose(), &identity.charter).is_none();
@@ -117,7 +139,7 @@ impl Device {
             Some(secret) => (OnceLock::from(secret.clone()), None),
             None => (OnceLock::new(), Some(Knocker::new(&*identity.signer, network, seed()?)?)),
         };
-        let device = Self(Arc::new(Inner {
+        Ok(Self(Arc::new(Inner {
             budget: Arc::new(Budget::new(&settings, platform.clock.clone())),
             identity,
             platform,
@@ -128,9 +150,7 @@ impl Device {
             link_key,
             agreements: Mutex::default(),
             catching_up: Mutex::default(),
-        }));
-        device.fill_gaps();
-        Ok(device)
+        })))
     }
 
     /// As [`Device::open`], for the founder of a new network, who has nothing to catch up on. The key must be

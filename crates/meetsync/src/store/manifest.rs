@@ -15,7 +15,7 @@ use super::maintenance::numbers;
 use super::subtree::Subtree;
 use super::view::View;
 use super::{STORE_FORMAT, StoreId, files, older};
-use crate::fact::{Date, NetworkId};
+use crate::fact::{Date, Key, NetworkId};
 use crate::platform::Disk;
 
 const MANIFEST: &str = "manifest";
@@ -48,6 +48,8 @@ pub struct Header {
     pub caught_up: bool,
     /// It has caught up only from peers in this branch.
     pub doubted: Option<Subtree>,
+    /// The key that this store was made together with, if it has lost nothing since.
+    pub made_with: Option<Key>,
     /// Damage that was found and is not yet mended, so that a restart does not forget it.
     pub damage: Option<String>,
 }
@@ -88,8 +90,14 @@ impl Header {
             rebuilt_at: 0,
             caught_up: false,
             doubted: None,
+            made_with: None,
             damage: None,
         }
+    }
+
+    /// Drops all that the header says of how complete the store is.
+    pub fn forget_past(&mut self) {
+        (self.caught_up, self.made_with) = (false, None);
     }
 }
 

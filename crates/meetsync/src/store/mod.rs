@@ -102,6 +102,7 @@ struct Notes {
     lineage: Lineage,
     caught_up: bool,
     doubted: Option<Subtree>,
+    made_with: Option<Key>,
     watched: Vec<Watched>,
 }
 
@@ -111,6 +112,7 @@ impl Notes {
             lineage: Lineage { store: manifest.id, rebuilt_at: manifest.rebuilt_at },
             caught_up: manifest.caught_up,
             doubted: manifest.doubted.clone(),
+            made_with: manifest.made_with,
             watched: manifest.indexing.watched.clone(),
         }
     }
@@ -141,6 +143,15 @@ impl Store {
         notes.doubted.clone().filter(|_| notes.caught_up)
     }
 
+    /// Whether the store was made together with `key`, and has lost nothing since.
+    pub fn is_made_with(&self, key: &Key) -> bool {
+        self.notes.read().made_with == Some(*key)
+    }
+
+    pub fn mark_made_with(&self, key: Key) -> Result<()> {
+        self.note(&self.view()?, |manifest| manifest.made_with = Some(key))
+    }
+
     /// Records that `view` has caught up, unless damage has been found since.
     pub fn mark_caught_up(&self, view: &View) -> Result<()> {
         self.mark_caught_up_doubting(view, None)
@@ -152,7 +163,7 @@ impl Store {
 
     /// Records that facts were lost, although the store's own files do not show it.
     pub fn mark_lost_facts(&self, view: &View) -> Result<()> {
-        self.note(view, |manifest| manifest.caught_up = false)
+        self.note(view, |manifest| manifest.forget_past())
     }
 
     pub fn lineage(&self) -> Lineage {

@@ -36,7 +36,9 @@ impl Store {
             && unless_damaged(manifest.history_up_to(disk, manifest.indexed))? == Some(manifest.history);
         manifest.update(disk, |manifest| {
             manifest.damage = Some(what.clone());
-            manifest.caught_up &= is_same_log;
+            if !is_same_log {
+                manifest.forget_past();
+            }
             manifest.indexing.runs.clear();
         })?;
         // The old index goes first, to make room for the new.
@@ -57,14 +59,19 @@ impl Store {
         let is_whole = manifest.extents().iter().all(|old| covers(&mended.closed, old, acknowledged));
         // Records beyond the head may be half of a commit, such as an enrollment without its revocation.
         let has_fragments = mended.closed.last().is_some_and(|last| last.end > acknowledged);
-        mended.caught_up = manifest.caught_up && is_whole && !has_fragments;
+        let keeps_past = is_whole && !has_fragments;
+        if keeps_past {
+            (mended.caught_up, mended.made_with) = (manifest.caught_up, manifest.made_with);
+        }
         (mended.doubted, mended.indexing.watched) =
             (manifest.doubted.clone(), manifest.indexing.watched.clone());
         mended.take_index_of(&view);
         mended.segment = segments.iter().map(|segment| segment.end).fold(acknowledged, Position::max) + 1;
         mended.close_log(disk)?;
         // Replacing the head erases the evidence of a loss, so that is recorded first.
-        manifest.update(disk, |manifest| manifest.caught_up = mended.caught_up)?;
+        if !keeps_past {
+            manifest.update(disk, |manifest| manifest.forget_past())?;
+        }
         *manifest = opening::create(disk, mended)?;
 
         let (view, reopened) =

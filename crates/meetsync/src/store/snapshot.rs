@@ -40,7 +40,7 @@ impl Store {
             let mut copy = manifest.clone();
             share_files(&copy, &*self.disk, to)?;
             files::write_whole(to, CHARTER, charter.bytes().to_vec())?;
-            copy.caught_up = false;
+            copy.forget_past();
             copy.write(to)?;
             return Ok(self.is_confirmed().then_some(copied));
         }
@@ -119,7 +119,8 @@ impl Snapshot {
     pub fn share_with(&self, to: &dyn Disk, id: StoreId) -> Result<()> {
         share_files(&self.manifest, &*self.disk, to)?;
         let mut manifest = self.manifest.clone();
-        (manifest.id, manifest.caught_up) = (id, false);
+        manifest.id = id;
+        manifest.forget_past();
         opening::create(to, manifest).map(drop)
     }
 }

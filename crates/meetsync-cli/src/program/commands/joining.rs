@@ -47,6 +47,7 @@ pub fn found(context: &Context, roots: &[KeyName], quorum: Option<u8>, carry: &C
         credentials.clone().identity(Arc::new(secret)),
         folder.config_despite_mistakes().settings(),
     )?;
+    folder.unmark_fresh()?;
     folder.write_credentials(&credentials)?;
 
     let network = credentials.charter.id();
@@ -184,7 +185,8 @@ pub fn own_secret(folder: &DeviceFolder) -> Result<SecretKey> {
                 folder.path(),
                 &secret,
                 &Config { find_peers: true, ..Config::default() },
-            )?;
+            )?
+            .mark_fresh()?;
             Ok(secret)
         }
         secret => Ok(secret?),

@@ -69,13 +69,9 @@ pub fn provision(context: &Context, snapshot: &Path, same_machine: bool) -> Resu
 fn build(context: &Context, snapshot: &Path, provenance: Provenance, path: &Path) -> Result<Status> {
     let (identity, settings) =
         (context.folder.identity()?, context.folder.config_despite_mistakes().settings());
-    let open = |platform: Platform| -> Result<Device> {
-        // The device's pending facts were acknowledged, so those of the snapshot must not keep them out.
-        let settings = Settings { max_pending_facts: usize::MAX, ..settings.clone() };
-        Ok(Device::open(platform, identity.clone(), settings)?)
-    };
-    let store = context.folder.store();
-    let old = open(Platform::system(&store).at(&store)?)?;
+    // The device's pending facts were acknowledged, so those of the snapshot must not keep them out.
+    let uncapped = Settings { max_pending_facts: usize::MAX, ..settings.clone() };
+    let old = context.folder.open_device(uncapped.clone())?;
     while old.maintain()? {}
 
     let source = Arc::new(Folder::read_only(snapshot).at(snapshot)?);
@@ -104,7 +100,7 @@ fn build(context: &Context, snapshot: &Path, provenance: Provenance, path: &Path
     .map_err(unusable)?;
 
     progress.say("keeping what the device held".into());
-    let new = open(platform)?;
+    let new = Device::open(platform, identity, uncapped)?;
     copy_facts(&old, &new)?;
     copy_pending_facts(&old, &new)?;
     Ok(new.status()?)

@@ -4,9 +4,9 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use meetsync::fact::Signer;
 use meetsync::trust::Standing;
-use meetsync::{Device, Identity, Platform};
+use meetsync::{Device, Identity};
 use meetsync_cli::api::Progress;
-use meetsync_cli::folder::{AtPath, FolderLock};
+use meetsync_cli::folder::FolderLock;
 use meetsync_cli::{Config, Credentials, DeviceFolder, FolderError};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -47,11 +47,9 @@ pub struct Node {
 impl Node {
     pub fn open(folder: &DeviceFolder, config: Config) -> Result<Self, FolderError> {
         let lock = folder.lock()?;
-        let identity = folder.identity()?;
-        let Identity { signer, charter, chain, members_secret } = identity.clone();
+        let Identity { signer, charter, chain, members_secret } = folder.identity()?;
         let credentials = Credentials { charter, chain, members_secret };
-        let platform = Platform::system(&folder.store()).at(&folder.store())?;
-        let device = Device::open(platform, identity, config.settings())?;
+        let device = folder.open_device(config.settings())?;
 
         let changes = watch::Sender::new(());
         let announcer = changes.clone();
