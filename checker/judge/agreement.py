@@ -26,7 +26,10 @@ def check(history, findings):
 
 def check_named_witness(history, findings, call, visits):
     """An answer may not seem fresher than it is. Ages are in whole seconds."""
-    if "witness" in call.body:
+    if call.body.get("witness", "") is None:
+        # Only a no for a revoked or cut-off key rests on no witness.
+        findings.require(call.body.get("answer") in ("untrusted", "denied"), WITNESS, call, f"answered {call.body}")
+    elif "witness" in call.body:
         findings.count("answers that named a witness")
         ends = [visit.end for visit in visits if history.keys[visit.peer.device] == call.body["witness"]]
         findings.require(ends and call.body["age_seconds"] + 1 >= call.start - max(ends), WITNESS, call, f"answered {call.body}")

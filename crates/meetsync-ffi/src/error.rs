@@ -77,7 +77,7 @@ impl From<Error> for MeetsyncError {
             Error::DiskFull => Self::DiskFull { reason },
             Error::Disk(_) | Error::Entropy(_) | Error::StoreTooNew(_) => Self::Platform { reason },
             Error::UnknownKey(_) => Self::UnknownKey { reason },
-            Error::NotEntitled => Self::NotEntitled { reason },
+            Error::NotEntitled | Error::NoConsent(_) => Self::NotEntitled { reason },
             Error::Refused(refusal) => Self::Refused { code: refusal.code().into(), reason },
             Error::Sign(SignError::KeyStore(_)) => Self::Signing { reason },
             _ => Self::InvalidArgument { reason },

@@ -1,5 +1,5 @@
 use meetsync::Error;
-use meetsync::device::Staleness;
+use meetsync::device::{ConsentRefusal, Staleness};
 use meetsync::ingest::Refusal;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -30,6 +30,7 @@ pub struct ApiError {
 pub enum ErrorCode {
     BadRequest,
     NotEntitled,
+    AskOwner,
     Forbidden,
     NotFound,
     UnknownKey,
@@ -49,7 +50,7 @@ impl ErrorCode {
     pub fn http_status(self) -> u16 {
         match self {
             Self::BadRequest => 400,
-            Self::NotEntitled | Self::Forbidden => 403,
+            Self::NotEntitled | Self::AskOwner | Self::Forbidden => 403,
             Self::NotFound | Self::UnknownKey | Self::NoSuchEndpoint => 404,
             Self::NotEmpty => 409,
             Self::UnknownCursor => 410,
@@ -82,7 +83,9 @@ impl From<Error> for ApiError {
             Error::UnknownCursor => ErrorCode::UnknownCursor,
             Error::NotRevoked(_) => ErrorCode::NotFound,
             Error::UnknownKey(_) => ErrorCode::UnknownKey,
-            Error::NotEntitled => ErrorCode::NotEntitled,
+            Error::NoConsent(ConsentRefusal::BadInvitation) => ErrorCode::BadRequest,
+            Error::NoConsent(ConsentRefusal::NotAgreed) => ErrorCode::AskOwner,
+            Error::NotEntitled | Error::NoConsent(_) => ErrorCode::NotEntitled,
             Error::NoNextVersion | Error::Sign(meetsync::fact::SignError::Format(_)) => ErrorCode::BadRequest,
             _ => ErrorCode::Failed,
         };

@@ -21,8 +21,8 @@ pub use bundles::{BundleEnd, CaughtUp, Vouched, VoucherBytes};
 pub use error::{ApiError, ErrorBody, ErrorCode};
 pub use facts::{Added, Arrivals, ArrivalsQuery, ExportQuery, FactList, FactResult, FactView, Fate};
 pub use signing::{
-    AllowanceRequest, CosignRequest, EnrollRequest, Enrolled, RevokeRequest, RosterRequest, SuccessorQuery,
-    WelcomeTicket,
+    AllowanceRequest, ConsentRequest, CosignRequest, EnrollRequest, Enrolled, RevokeRequest, RosterRequest,
+    SuccessorQuery, WelcomeTicket,
 };
 pub use watching::{Attempt, EventsQuery, PastMeeting, PastMeetings, Peer, Peers};
 
@@ -129,9 +129,9 @@ impl Answer {
 /// The oldest agreement that an answer rests on. The answer says nothing of what has been signed since.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Agreed {
-    /// The peer with which it was reached.
-    pub witness: Key,
-    /// How long ago that meeting began.
+    /// The peer with which it was reached. A no for a revoked or cut-off key has none: it rests on the revocation.
+    pub witness: Option<Key>,
+    /// How long ago that meeting began. Without a witness, the last meeting that counted.
     pub age_seconds: u64,
 }
 

@@ -1,11 +1,25 @@
 //! Signing with the device's key.
 
 use meetsync::device::RevocationPlan;
-use meetsync::fact::{Consent, Cosignature, Fact, Key, Label, Role, Scope};
+use meetsync::fact::{Consent, Cosignature, Fact, Guardians, Key, Label, Role, Scope};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::FactView;
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ConsentRequest {
+    /// The second sponsor's, as a ticket.
+    pub invitation: String,
+    #[serde(default)]
+    pub guardians: Guardians,
+    /// Whether a person has agreed that the sponsor, those above it and the guardians can revoke this key for good.
+    #[serde(default)]
+    pub owner_agrees: bool,
+    #[serde(default)]
+    pub even_if_stale: bool,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

@@ -1,7 +1,7 @@
 //! The requests behind an admin's tools: finding keys, previews, rescue and bundles.
 
 use meetsync::device::{BundleStart, ExportPart, SuccessorRoster, UrgentChoice, UrgentExport};
-use meetsync::fact::{Fact, Key};
+use meetsync::fact::{Consent, Fact, Key};
 use meetsync::store::{Compaction, Position};
 use meetsync::trust::Preview;
 
@@ -12,6 +12,11 @@ impl Client {
     /// Up to 20 known keys that begin with these hex digits.
     pub fn keys(&mut self, prefix: &str) -> Result<Vec<Key>> {
         Ok(self.get::<api::KeyList>("/v1/keys", api::PrefixQuery { prefix: prefix.to_owned() })?.keys)
+    }
+
+    /// This device's consent to a second sponsor.
+    pub fn consent(&mut self, request: &api::ConsentRequest) -> Result<Consent> {
+        self.post("/v1/consents", request)
     }
 
     /// What revoking the key would change.

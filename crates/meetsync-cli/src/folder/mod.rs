@@ -6,7 +6,8 @@
 //! | `credentials` | the members' secret, the charter and the device's own chain: see [`Credentials::encode`] |
 //! | `config.toml` | see [`Config`]; it may be missing |
 //! | `names.toml` | see [`Names`]; it may be missing |
-//! | `retired-KEY.key` | a secret key that a rescue replaced |
+//! | `retired-KEY.key` | a secret key that `join` or `rescue` replaced |
+//! | `request` | the last request to join that the key made |
 //! | `fresh` | an empty file, from when the key is made until it has a store |
 //! | `store/` | the facts. Without it the device starts again from its key and credentials |
 //! | `store.revocations/` | a second copy of the revocations of admins and devices, which outlives the store |
@@ -26,6 +27,7 @@ use std::sync::Arc;
 use meetsync::device::{Provenance, provision};
 use meetsync::fact::{Key, SecretKey, Signer};
 use meetsync::platform::Folder;
+use meetsync::ticket::{Request, Ticket};
 use meetsync::{Device, Error, Identity, Platform, Settings};
 use zeroize::Zeroizing;
 
@@ -41,6 +43,7 @@ pub const STORE: &str = "store";
 pub const SOCKET: &str = "api.sock";
 const NAMES: &str = "names.toml";
 const FRESH: &str = "fresh";
+const REQUEST: &str = "request";
 const LOCK: &str = "lock";
 
 /// Far more than any of the small files needs.
@@ -182,6 +185,15 @@ impl DeviceFolder {
         };
         write(&retired_name(&old.key()), &old)?;
         write(SECRET_KEY, new)
+    }
+
+    /// `None` if there is none, or it cannot be understood.
+    pub fn last_request(&self) -> Result<Option<Request>> {
+        Ok(self.read(REQUEST)?.and_then(|text| Request::parse(&String::from_utf8_lossy(&text)).ok()))
+    }
+
+    pub fn write_request(&self, request: &Request) -> Result<()> {
+        self.replace(REQUEST, request.to_text().as_bytes())
     }
 
     pub fn retired_secret(&self, key: &Key) -> Result<Option<SecretKey>> {

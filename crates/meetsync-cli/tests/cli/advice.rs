@@ -49,3 +49,48 @@ fn a_stale_admin_can_look_up_a_key_and_sees_which_are_revoked() {
     assert!(shown.stdout.contains(&format!("{phone}\n")), "{}", shown.stdout);
     assert!(shown.stdout.contains(&format!("{tablet}  ✗ revoked\n")), "{}", shown.stdout);
 }
+
+#[test]
+fn a_device_without_the_members_secret_says_so_and_how_to_get_it() {
+    let (root, newcomer) = (Device::founder(), Device::new());
+    let request = text(&newcomer.ok(&["join", &text(&root.ok(&["invite"])["invitation"])])["request"]);
+    let hub = root.serve();
+    for said in [newcomer.plain(&["status"]).stdout, newcomer.plain(&["meet", &hub.address]).stdout] {
+        assert!(said.contains("does not have the members' secret") && said.contains("welcome"), "{said}");
+    }
+    root.ok(&["enroll", &request, "--even-if-stale", "--yes"]);
+    newcomer.meet(&hub);
+    assert!(!newcomer.plain(&["status"]).stdout.contains("secret"));
+}
+
+#[test]
+fn once_the_only_witness_is_revoked_the_status_says_so_and_no_answer_cites_it() {
+    let root = Device::founder();
+    let (thief, _daemon) = (root.member(), root.serve());
+    let meet = || root.plain(&["meet", &thief.serve().address]).stderr;
+    assert!(meet().contains("does not count"));
+    assert!(!meet().contains("does not count"));
+    assert!(root.plain(&["status"]).stdout.contains("answers    yes"));
+    root.ok(&["revoke", &thief.key(), "--yes"]);
+
+    let status = root.plain(&["status"]).stdout;
+    assert!(status.contains("answers    not about its own team") && status.contains("no longer trusted"));
+    assert_eq!(root.expect(STALE, &["check", "self"])["error"]["stale"]["reason"], "witness_untrusted");
+    let checked = root.plain(&["check", &thief.key()]);
+    assert!(checked.exit == NO && !checked.stderr.contains("As agreed"), "{}", checked.stderr);
+}
+
+#[test]
+fn enrolling_an_admin_says_what_its_allowance_lasts_for() {
+    let root = Device::founder();
+    let invitation = text(&root.ok(&["invite"])["invitation"]);
+    let said = |role, scope| {
+        let request = text(&Device::new().ok(&["join", &invitation])["request"]);
+        root.plain(&["enroll", &request, "--role", role, "--scope", scope, "--even-if-stale", "--yes"]).stderr
+    };
+    assert!(
+        said("admin", "north").contains("256 MB. In usual use that lasts 3,650 devices below it for a year")
+    );
+    assert!(said("admin", "north/team-17").contains("64 MB. In usual use that lasts 910 devices"));
+    assert!(!said("device", "north").contains("allowance"));
+}

@@ -65,7 +65,7 @@ fn a_wiped_device_that_has_met_one_branch_says_so_and_what_would_confirm_it() {
     phone.ok(&["check", &root.key()]);
     let refused = &phone.expect(STALE, &["check", &neighbour.key()])["error"];
     assert_eq!(refused["stale"], json!({"reason": "unconfirmed", "branch": neighbour.key()}));
-    assert!(text(&refused["message"]).contains("meet this device's sponsor"));
+    assert!(text(&refused["message"]).contains("a confirmed device outside that branch"));
 
     phone.meet(&hub);
     assert!(phone.plain(&["status"]).stdout.contains("confirmed  yes"));

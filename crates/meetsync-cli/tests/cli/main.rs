@@ -13,6 +13,7 @@ mod crowding;
 mod daemon;
 mod discovery;
 mod field_guide;
+mod fresh_keys;
 mod harness;
 mod joining;
 mod openapi;

@@ -53,7 +53,7 @@ fn enrolling_twice_signs_once() {
     assert_eq!(root.ok(&enroll), first);
     assert_eq!(root.ok(&["audit"]), before);
 
-    let promoted = root.ok(&[&enroll[..], &["--role", "admin"]].concat());
+    let promoted = root.ok(&[&enroll[..], &["--role", "admin", "--even-if-known"]].concat());
     assert_eq!(promoted["enrollment"]["body"]["role"], "admin");
 }
 

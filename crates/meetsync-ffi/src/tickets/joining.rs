@@ -9,7 +9,7 @@ use meetsync::trust::Standing;
 use crate::error::{MeetsyncError, Result};
 use crate::{Device, Signer};
 
-/// A sponsor's offer to enroll. Nothing proves who made it, so show the user what it says.
+/// A sponsor's offer to enroll. The sponsor has signed it, but may be anyone, so show the user what it says.
 #[derive(uniffi::Object)]
 pub struct Invitation {
     pub(crate) charter: Fact,
@@ -82,7 +82,7 @@ impl Device {
     pub fn invite(&self, guardians: Option<Guardians>) -> Result<String> {
         let Guardians { keys, quorum } = guardians.unwrap_or_default();
         let guardians = Guardians::new(keys, quorum);
-        Ok(ticket::Invitation::new(self.inner()?.charter(), self.key(), guardians)?.to_text())
+        Ok(self.inner()?.invite(guardians)?.to_text())
     }
 
     /// Checks that a request is meant for this device, and signs nothing. It refuses the rescue of a revoked

@@ -94,7 +94,7 @@ pub struct Verdict {
     /// Trusted or, if a team was asked about, allowed.
     pub yes: bool,
     /// The peer with which that agreement was reached.
-    pub witness: Key,
+    pub witness: Option<Key>,
     pub age_seconds: u64,
 }
 
@@ -103,7 +103,7 @@ pub struct Verdict {
 pub struct RosterAnswer {
     pub roster: Option<InForce>,
     /// The peer with which that agreement was reached.
-    pub witness: Key,
+    pub witness: Option<Key>,
     pub age_seconds: u64,
 }
 

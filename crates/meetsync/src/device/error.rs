@@ -1,6 +1,6 @@
 use std::io;
 
-use super::Staleness;
+use super::{ConsentRefusal, Staleness};
 use crate::fact::{Key, SignError};
 use crate::ingest::Refusal;
 use crate::store::{STORE_FORMAT, StoreError};
@@ -42,6 +42,8 @@ pub enum Error {
     NoNextVersion,
     #[error("the fact was refused, and nothing changed ({0}); check what was given, and sign again")]
     Refused(#[from] Refusal),
+    #[error(transparent)]
+    NoConsent(#[from] ConsentRefusal),
     #[error(transparent)]
     Sign(#[from] SignError),
     #[error("the system gave no randomness ({0}); restart the device, and try again")]

@@ -10,41 +10,51 @@ use super::{Device, Error};
 use crate::fact::Key;
 use crate::meeting::Agreement;
 use crate::store::{Subtree, View};
-use crate::trust::Trust;
+use crate::trust::{Standing, Trust};
 
-/// Why a device refuses a privileged request. With the first three it refuses all of them.
+/// Why a device refuses a privileged request, and what cures that. With the first four it refuses all of them.
+///
+/// A **witness** is a trusted root, admin or device that has caught up and is confirmed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(tag = "reason", rename_all = "snake_case")]
 pub enum Staleness {
-    #[error("it has not caught up yet; finish a meeting with a trusted device that has caught up")]
+    #[error("it has not caught up yet; finish a meeting with {WITNESS}, or provision it from a snapshot")]
     NotCaughtUp,
-    #[error("it has met no trusted device since it started; meet one")]
+    #[error("no meeting has counted since it started or its store was rewritten; meet {WITNESS}")]
     JustStarted,
-    #[error("it last met a trusted device {seconds} s ago; meet one")]
+    #[error("the last meeting that counted was {seconds} s ago; meet {WITNESS}")]
     Expired { seconds: u64 },
-    /// `subtree` is the narrowest that holds the first thing missing, unless that is the whole network.
+    /// It stands for any of the three above, since no meeting can cure them then.
+    #[error(
+        "its own key is revoked or cut off, so no device will meet it; have a trusted admin rescue it under a fresh key"
+    )]
+    Excluded,
+    /// `subtree` is the narrowest that holds the first thing missing, unless that is a root's or the whole network.
     #[error("{}", not_agreed(.subtree))]
     NotAgreed { subtree: Option<Key> },
     #[error(
-        "it has caught up only from the branch of {branch:.8}, and does not take that branch's word about itself; \
-         meet this device's sponsor or a device of another branch, or provision it from a snapshot"
+        "what this answer rests on was agreed with {witness:.8}, which is no longer trusted; meet {WITNESS}"
+    )]
+    WitnessUntrusted { witness: Key },
+    #[error(
+        "it may have lost a revocation, and has caught up only from the branch of {branch:.8}, whose word about itself \
+         it does not take; finish a meeting with a confirmed device outside that branch, or provision it from a snapshot"
     )]
     Unconfirmed { branch: Key },
 }
 
+const WITNESS: &str = "a trusted device whose status says that it is confirmed";
+
 fn not_agreed(subtree: &Option<Key>) -> String {
-    match subtree {
-        Some(key) => format!(
-            "no recent meeting has settled the subtree of {key:.8}, on which this answer rests; meet a trusted \
-             device for longer. If that subtree has used up its allowance, its sponsor must raise that or revoke the key"
-        ),
-        None => {
-            "no recent meeting has settled all that this answer rests on; meet a trusted device until the \
-                 meeting is complete"
-                .into()
-        }
-    }
+    let (what, which) = match subtree {
+        Some(key) => (format!("the subtree of {key:.8}, on which this answer rests"), "that subtree"),
+        None => ("all that this answer rests on".into(), "a subtree"),
+    };
+    format!(
+        "no recent meeting has settled {what}; meet {WITNESS} until the meeting is complete. If {which} has used \
+         up its allowance, its sponsor must first raise that"
+    )
 }
 
 impl Device {
@@ -55,6 +65,14 @@ impl Device {
     }
 
     pub(super) fn fresh_for(&self, agreements: &Agreements, view: &View) -> Result<Duration, Staleness> {
+        let standing = || self.trust().and_then(|trust| Ok(trust.standing(&self.key())?));
+        self.time_left(agreements, view).map_err(|why| match standing() {
+            Ok(Standing::Revoked | Standing::CutOff) => Staleness::Excluded,
+            _ => why,
+        })
+    }
+
+    fn time_left(&self, agreements: &Agreements, view: &View) -> Result<Duration, Staleness> {
         // A store that was repaired since may have lost what it had agreed on.
         match agreements.last.filter(|(generation, _)| *generation == view.generation()) {
             _ if !self.store().is_caught_up() => Err(Staleness::NotCaughtUp),
@@ -67,18 +85,18 @@ impl Device {
         }
     }
 
-    /// Counts what a meeting has agreed on, if its peer is trusted.
-    pub(super) fn record(&self, agreement: Agreement) -> Result<(), Error> {
+    /// Counts what a meeting has agreed on, if its peer is trusted, and says whether it did.
+    pub(super) fn record(&self, agreement: Agreement) -> Result<bool, Error> {
         let trust = self.trust()?;
         if trust.view().generation() != agreement.generation || !trust.is_witness(&agreement.witness)? {
-            return Ok(());
+            return Ok(false);
         }
         if agreement.is_exhaustive {
             self.catch_up(&trust, &agreement.witness)?;
         }
         self.0.agreements.lock().record(agreement);
         self.store().notify();
-        Ok(())
+        Ok(true)
     }
 
     /// A first witness could be a thief that leaves out its own revocation, or its sponsor's. So until one from

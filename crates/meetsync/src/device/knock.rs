@@ -5,8 +5,13 @@
 //! peer answers with the secret, sealed to the reply key, if it trusts that key for meetings. The ordinary
 //! meeting follows on the same stream.
 //!
+//! If the peer has no secret either, as when a team was provisioned from a snapshot, it answers with a
+//! **stand-in** that its own key has signed. The two meet under that if each trusts the other, and neither keeps it.
+//!
 //! Any other knock gets an answer of the same size that nobody can open, and no answer names its sender. So
 //! an outsider learns nothing by knocking, or by replaying a knock.
+
+use zeroize::Zeroizing;
 
 use super::Device;
 use crate::fact::seal::{OVERHEAD_BYTES, Opener, Recipient};
@@ -16,23 +21,38 @@ use crate::meeting::Side;
 
 /// Comes before a knock or an answer, in place of a frame's length, which is never zero.
 const MARK: [u8; 2] = [0, 0];
-const KNOCK_BYTES: usize = 32 + 32 + 64 + OVERHEAD_BYTES;
-const ANSWER_BYTES: usize = 32 + OVERHEAD_BYTES;
+/// A key, 32 bytes, and the key's signature of those.
+const SIGNED_BYTES: usize = 32 + 32 + 64;
+const KNOCK_BYTES: usize = SIGNED_BYTES + OVERHEAD_BYTES;
+const ANSWER_BYTES: usize = SIGNED_BYTES + OVERHEAD_BYTES;
 /// What a listener keeps of a meeting that it cannot read yet.
 const MAX_FIRST_FLIGHT_BYTES: usize = 64 * 1024;
 
-/// What a device without the secret knocks with. It is made at the start, so that no meeting needs the signer.
+const NOT_GIVEN: &str = "this device does not have the members' secret yet, and the peer did not give it: the peer \
+    does not know this device's key as trusted, or has no secret itself, or is in another network; meet the device \
+    that enrolled this key, or accept a welcome from it";
+const NOT_KNOWN: &str = "the peer does not have the members' secret yet, and this device does not know the peer's \
+    key as trusted; let the peer meet the device that enrolled it, or accept a welcome from that";
+
+/// What a device without the secret knocks and answers with. It is made at the start, so that no meeting needs the signer.
 pub(super) struct Knocker {
     reply_key: Opener,
-    plaintext: Vec<u8>,
+    knock: Vec<u8>,
+    stand_in: MembersSecret,
+    answer: Vec<u8>,
 }
 
 impl Knocker {
     pub fn new(signer: &dyn Signer, network: NetworkId, seed: [u8; 32]) -> Result<Self, SignError> {
         let reply_key = Opener::from_bytes(seed);
         let Recipient(reply_to) = reply_key.recipient();
-        let signature = signer.sign(&Purpose::Knock.message(network, &reply_to))?;
-        Ok(Self { reply_key, plaintext: [&signer.key().0[..], &reply_to, &signature.0].concat() })
+        let stand_in = MembersSecret::from_bytes(blake3::derive_key("meetsync 2 stand-in", &seed));
+        let sign = |purpose: Purpose, payload: &[u8; 32]| {
+            let signature = signer.sign(&purpose.message(network, payload))?;
+            Ok::<_, SignError>([&signer.key().0[..], payload, &signature.0].concat())
+        };
+        let (knock, answer) = (sign(Purpose::Knock, &reply_to)?, sign(Purpose::StandIn, stand_in.expose())?);
+        Ok(Self { reply_key, knock, stand_in, answer })
     }
 }
 
@@ -43,6 +63,10 @@ pub(super) struct Prelude {
     unsent: Option<Vec<u8>>,
     /// What has crossed that the meeting has not seen, for the report.
     pub bytes_sent: u64,
+    /// What was given in answer to the knock, by either side. It keys the meeting.
+    pub secret: Option<MembersSecret>,
+    /// Why a knock came to nothing.
+    pub refusal: Option<&'static str>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -60,7 +84,8 @@ impl Prelude {
     pub fn new(device: &Device, side: Side) -> Self {
         let lacks_secret = device.members_secret().is_none();
         let stage = Stage::Listening { lacks_secret };
-        let mut prelude = Self { stage, received: Vec::new(), unsent: None, bytes_sent: 0 };
+        let mut prelude =
+            Self { stage, received: Vec::new(), unsent: None, bytes_sent: 0, secret: None, refusal: None };
         if lacks_secret && side == Side::Dialer {
             prelude.knock(device);
         }
@@ -98,8 +123,10 @@ impl Prelude {
         self.received.extend(bytes);
         self.stage = match self.stage {
             Stage::Listening { lacks_secret } if *self.received.first_chunk()? == MARK => {
-                self.unsent = answer(device, &self.take_marked(0, KNOCK_BYTES)?);
-                if lacks_secret { Stage::TurnedAway } else { Stage::Over }
+                let knock = self.take_marked(0, KNOCK_BYTES)?;
+                self.answer(device, &knock);
+                // With the secret it goes on either way, so that an outsider cannot tell whom it trusts.
+                if lacks_secret && self.secret.is_none() { Stage::TurnedAway } else { Stage::Over }
             }
             Stage::Listening { lacks_secret: true } => {
                 self.knock(device);
@@ -114,9 +141,29 @@ impl Prelude {
 
     fn knock(&mut self, device: &Device) {
         let seal =
-            |knocker: &Knocker| network_key(device).recipient().seal(&knocker.plaintext, device.seed().ok()?);
+            |knocker: &Knocker| network_key(device).recipient().seal(&knocker.knock, device.seed().ok()?);
         self.unsent = device.0.knocker.as_ref().and_then(seal);
-        self.stage = if self.has_unsent() { Stage::AwaitingAnswer } else { Stage::TurnedAway };
+        self.stage = if self.has_unsent() { Stage::AwaitingAnswer } else { self.turned_away() };
+    }
+
+    fn turned_away(&mut self) -> Stage {
+        self.refusal = Some(NOT_GIVEN);
+        Stage::TurnedAway
+    }
+
+    fn answer(&mut self, device: &Device, knock: &[u8]) {
+        let Ok(seed) = device.seed() else { return };
+        let reply_to =
+            network_key(device).open(knock).and_then(|knock| by_member(device, Purpose::Knock, &knock));
+        let given = reply_to.zip(secret_to_give(device)).and_then(|(reply_to, (secret, plaintext))| {
+            Some((secret, Recipient(reply_to).seal(&plaintext, seed)?))
+        });
+        (self.secret, self.unsent) = given.unzip();
+        if self.secret.is_none() {
+            let nobody = device.seed().ok().map(|seed| Opener::from_bytes(seed).recipient());
+            self.unsent = nobody.and_then(|nobody| nobody.seal(&[0; SIGNED_BYTES], seed));
+            self.refusal = Some(NOT_KNOWN);
+        }
     }
 
     /// The next stage, once that is known. A dialer's answer comes behind the frames that began its meeting.
@@ -125,14 +172,11 @@ impl Prelude {
         while let len @ 1.. = u16::from_be_bytes(*self.received.get(start..)?.first_chunk()?) {
             start += MARK.len() + usize::from(len);
             if start > MAX_FIRST_FLIGHT_BYTES {
-                return Some(Stage::TurnedAway);
+                return Some(self.turned_away());
             }
         }
-        let Some(secret) = open_answer(device, &self.take_marked(start, ANSWER_BYTES)?) else {
-            return Some(Stage::TurnedAway);
-        };
-        device.0.members_secret.get_or_init(|| secret);
-        Some(Stage::Over)
+        self.secret = take_answer(device, &self.take_marked(start, ANSWER_BYTES)?);
+        Some(if self.secret.is_some() { Stage::Over } else { self.turned_away() })
     }
 
     /// Removes the mark at `start` and returns the `len` bytes behind it, if they have all come.
@@ -147,27 +191,32 @@ fn network_key(device: &Device) -> Opener {
     Opener::from_bytes(blake3::derive_key("meetsync 2 knock", &device.network().0))
 }
 
-fn answer(device: &Device, knock: &[u8]) -> Option<Vec<u8>> {
-    let seed = device.seed().ok()?;
-    let sealed = member_behind(device, knock)
-        .zip(device.members_secret())
-        .and_then(|(reply_to, secret)| reply_to.seal(secret.expose(), seed));
-    sealed.or_else(|| Opener::from_bytes(device.seed().ok()?).recipient().seal(&[0; 32], seed))
+/// The members' secret or else the stand-in, and the answer that gives it. The charter vouches for the first, so
+/// that has zeros for a key and a signature.
+fn secret_to_give(device: &Device) -> Option<(MembersSecret, Zeroizing<Vec<u8>>)> {
+    match device.members_secret() {
+        Some(secret) => Some((secret.clone(), [&[0; 32][..], secret.expose(), &[0; 64]].concat().into())),
+        None => device.0.knocker.as_ref().map(|own| (own.stand_in.clone(), own.answer.clone().into())),
+    }
 }
 
-/// The reply key of a knock, if a key that is due the secret has signed it.
-fn member_behind(device: &Device, knock: &[u8]) -> Option<Recipient> {
-    let plaintext = network_key(device).open(knock)?;
-    let (key, rest) = plaintext.split_first_chunk()?;
-    let (reply_to, signature) = rest.split_first_chunk()?;
+/// The secret in an answer. The device keeps it, unless it is a stand-in.
+fn take_answer(device: &Device, answer: &[u8]) -> Option<MembersSecret> {
+    let plaintext = device.0.knocker.as_ref()?.reply_key.open(answer)?;
+    match MembersSecret::checked(plaintext.get(32..64)?, device.charter()) {
+        Some(secret) => Some(device.0.members_secret.get_or_init(|| secret).clone()),
+        None => by_member(device, Purpose::StandIn, &plaintext).map(MembersSecret::from_bytes),
+    }
+}
+
+/// The 32 bytes in `signed`, if a key that is due the secret has signed them.
+fn by_member(device: &Device, purpose: Purpose, signed: &[u8]) -> Option<[u8; 32]> {
+    let (key, rest) = signed.split_first_chunk()?;
+    let (payload, signature) = rest.split_first_chunk()?;
     let claim = Claim {
         key: Key(*key),
-        message: Purpose::Knock.message(device.network(), reply_to),
+        message: purpose.message(device.network(), payload),
         signature: Signature(signature.try_into().ok()?),
     };
-    (claim.holds() && device.is_due_secret(&claim.key).ok()?).then_some(Recipient(*reply_to))
-}
-
-fn open_answer(device: &Device, answer: &[u8]) -> Option<MembersSecret> {
-    MembersSecret::checked(&device.0.knocker.as_ref()?.reply_key.open(answer)?, device.charter())
+    (claim.holds() && device.is_due_secret(&claim.key).ok()?).then_some(*payload)
 }

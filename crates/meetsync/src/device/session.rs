@@ -1,5 +1,6 @@
 //! A meeting as an app drives it: bytes in, bytes out.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use super::budget::Seat;
@@ -7,9 +8,6 @@ use super::knock::Prelude;
 use super::{Device, Error};
 use crate::fact::MembersSecret;
 use crate::meeting::{Findings, Host, Meeting, Outcome, Report, Share, Side};
-
-const TURNED_AWAY: &str = "the peer does not trust this device's key, or is in another network; once this \
-                           device is enrolled, let it meet its sponsor";
 
 /// One side of a meeting, over any reliable byte stream.
 ///
@@ -25,6 +23,7 @@ pub struct Session {
     seat: Seat,
     /// Counted here, since a meeting that was cut for memory is shown no more of them.
     bytes_received: u64,
+    witnessed: AtomicBool,
 }
 
 impl Device {
@@ -33,18 +32,19 @@ impl Device {
         Ok(Session {
             prelude: Prelude::new(self, side),
             side,
-            seat: self.0.budget.seat(self.new_meeting(side)?),
+            seat: self.0.budget.seat(self.new_meeting(side, self.members_secret())?),
             device: self.clone(),
             bytes_received: 0,
+            witnessed: AtomicBool::new(false),
         })
     }
 
-    fn new_meeting(&self, side: Side) -> Result<Meeting, Error> {
+    fn new_meeting(&self, side: Side, secret: Option<&MembersSecret>) -> Result<Meeting, Error> {
         // A store that may have lost revocations could let a thief in.
         self.trust()?;
-        let secret = match self.members_secret() {
+        let secret = match secret {
             Some(secret) => secret.clone(),
-            // It stands in until the knock is answered, for the patience and the report.
+            // Until the knock is answered, the meeting only keeps the patience and the report.
             None => MembersSecret::from_bytes(self.seed()?),
         };
         let now = self.0.platform.clock.uptime();
@@ -101,9 +101,10 @@ impl Session {
         let mut report = self.seat.meeting.lock().report(&self.host());
         report.bytes_received = self.bytes_received;
         report.bytes_sent += self.prelude.bytes_sent;
-        if self.prelude.is_turned_away() {
+        report.witnessed = self.witnessed.load(Ordering::Relaxed);
+        if let Some(refusal) = self.prelude.refusal.filter(|_| report.peer.is_none()) {
             report.outcome = Outcome::Refused;
-            report.reason = Some(TURNED_AWAY.into());
+            report.reason = Some(refusal.into());
         }
         report
     }
@@ -127,7 +128,7 @@ impl Session {
         let rest = self.seat.work(bytes.len(), |_| self.prelude.receive(&self.device, bytes));
         let Some(rest) = rest.flatten() else { return };
         if lacked_secret {
-            match self.device.new_meeting(self.side) {
+            match self.device.new_meeting(self.side, self.prelude.secret.as_ref()) {
                 Ok(meeting) => *self.seat.meeting.lock() = meeting,
                 Err(error) => tracing::warn!(%error, "could not begin the meeting after the knock"),
             }
@@ -149,10 +150,10 @@ impl Session {
 
     fn act_on(&self, Findings { full, agreement }: Findings) {
         full.iter().for_each(|subtree| self.device.0.agreements.lock().withdraw(subtree));
-        if let Some(agreement) = agreement
-            && let Err(error) = self.device.record(agreement)
-        {
-            tracing::warn!(%error, "the meeting could not be counted");
+        match agreement.map(|agreement| self.device.record(agreement)) {
+            Some(Ok(true)) => self.witnessed.store(true, Ordering::Relaxed),
+            Some(Err(error)) => tracing::warn!(%error, "the meeting could not be counted"),
+            Some(Ok(false)) | None => {}
         }
     }
 }

@@ -3,7 +3,7 @@ use serde::{Deserialize, Serialize};
 use super::{AllowanceWarning, Device, Error, Staleness};
 use crate::fact::{Key, NetworkId};
 use crate::store::Position;
-use crate::trust::Standing;
+use crate::trust::{Standing, Trust};
 
 /// A look at a device. It works when the device is stale.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,10 +21,17 @@ pub struct Status {
     #[cfg_attr(feature = "openapi", schema(value_type = u64))]
     pub cursor: Position,
     pub caught_up: bool,
-    /// Whether it has caught up on more than the word of one branch, and so can be a witness for others.
+    /// Whether it has caught up and needs no confirming, and so can be a witness for others.
     pub confirmed: bool,
-    /// Why all privileged requests are refused, if they are. Otherwise single ones still may be.
+    /// Why all privileged requests are refused, if they are.
     pub stale: Option<Staleness>,
+    /// Why some are refused, if only some are. Without either reason, every question is answered.
+    pub partly_stale: Option<Staleness>,
+    /// Whether it answers about its own key, and about the roster of its own scope.
+    pub answers_own_team: bool,
+    /// Without it, the device meets only peers that already know its key. It comes in a welcome, or from the first
+    /// such peer that has it.
+    pub has_members_secret: bool,
     pub fresh_for_seconds: u64,
     /// Whether the disk is so full that only revocations are taken.
     pub disk_full: bool,
@@ -39,6 +46,12 @@ impl Device {
         let trust = self.trust()?;
         let view = trust.view();
         let freshness = self.freshness(view);
+        let partly_stale = match self.grounds() {
+            Err(Error::Stale(_)) => None,
+            grounds => grounds?.limit()?,
+        };
+        let answers_own_team =
+            freshness.is_ok() && (partly_stale.is_none() || self.answers_own_team(&trust)?);
         Ok(Status {
             network: self.network(),
             key: self.key(),
@@ -50,9 +63,20 @@ impl Device {
             confirmed: self.store().is_confirmed(),
             fresh_for_seconds: freshness.as_ref().map_or(0, |left| left.as_secs()),
             stale: freshness.err(),
+            partly_stale,
+            answers_own_team,
+            has_members_secret: self.members_secret().is_some(),
             disk_full: self.store().is_tight(),
             mended: self.store().mended(),
             allowances: self.allowance_warnings(&trust)?,
         })
+    }
+
+    fn answers_own_team(&self, trust: &Trust) -> Result<bool, Error> {
+        let Some(own) = trust.best_grant(&self.key())? else { return Ok(false) };
+        match self.is_trusted(&own.key).and_then(|_| self.roster(&own.scope)) {
+            Err(Error::Stale(_)) => Ok(false),
+            answer => answer.map(|_| true),
+        }
     }
 }

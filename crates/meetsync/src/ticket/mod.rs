@@ -17,8 +17,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::device::{Credentials, RevocationPlan};
 use crate::fact::seal::Recipient;
+use crate::fact::signature::Claim;
 use crate::fact::{
-    self, Consent, Cosignature, Fact, Guardians, Handover, Key, MembersSecret, NetworkId, Signer,
+    self, Consent, Cosignature, Fact, Guardians, Handover, Key, MembersSecret, NetworkId, Purpose, Signature,
+    Signer,
 };
 pub use nickname::{BadNickname, MIN_PREFIX_DIGITS, Nickname, OWN_NAME, is_key_prefix};
 
@@ -36,8 +38,8 @@ pub enum TicketError {
     Damaged(&'static str),
     #[error("the {0} was made by another version of meetsync; upgrade the older of the two devices")]
     UnknownVersion(&'static str),
-    #[error("the invitation's charter is forged; get another from the sponsor")]
-    ForgedCharter,
+    #[error("the invitation is forged; get another from the sponsor")]
+    ForgedInvitation,
     #[error("the request is for the sponsor {0:.8}; take it there, or answer an invitation from this device")]
     OtherSponsor(Key),
     #[error("the request claims an old key that did not sign it; have the rescue begun again, in your sight")]
@@ -49,27 +51,39 @@ pub enum TicketError {
 }
 
 /// From a sponsor, to anyone. With the charter, a device can check its peers from its first meeting on, and so
-/// needs no answer to its request.
+/// needs no answer to its request. The sponsor signs it, or anyone could put guardians of their own under its name.
 #[derive(Serialize, Deserialize)]
 pub struct Invitation {
     charter: Vec<u8>,
     pub sponsor: Key,
     /// A proposal. It is the new key that consents to its guardians.
     pub guardians: Guardians,
+    signature: Signature,
 }
 
 impl Invitation {
     /// A bad choice of guardians is found here, not on each device that joins.
-    pub fn new(charter: &Fact, sponsor: Key, guardians: Guardians) -> Result<Self, fact::SignError> {
+    pub fn new(charter: &Fact, sponsor: &dyn Signer, guardians: Guardians) -> Result<Self, fact::SignError> {
         fact::check_guardians(&guardians)?;
-        Ok(Self { charter: charter.bytes().to_vec(), sponsor, guardians })
+        let signature = sponsor.sign(&Self::message(charter.id(), &sponsor.key(), &guardians))?;
+        Ok(Self { charter: charter.bytes().to_vec(), sponsor: sponsor.key(), guardians, signature })
     }
 
+    /// Checks the whole invitation. That shows that `sponsor` made it, but not that this key is trusted.
     pub fn charter(&self) -> Result<Fact, TicketError> {
         let is_good = |fact: &Fact| {
-            fact.as_charter().is_some() && fact::verify(fact.id(), std::slice::from_ref(fact))[0].is_ok()
+            let message = Self::message(fact.id(), &self.sponsor, &self.guardians);
+            fact.as_charter().is_some()
+                && fact::verify(fact.id(), std::slice::from_ref(fact))[0].is_ok()
+                && Claim { key: self.sponsor, message, signature: self.signature }.holds()
         };
-        Fact::decode(&self.charter).ok().filter(is_good).ok_or(TicketError::ForgedCharter)
+        Fact::decode(&self.charter).ok().filter(is_good).ok_or(TicketError::ForgedInvitation)
+    }
+
+    fn message(network: NetworkId, sponsor: &Key, Guardians { keys, quorum }: &Guardians) -> Vec<u8> {
+        let mut payload = [&sponsor.0[..], &[*quorum]].concat();
+        payload.extend(keys.iter().flat_map(|key| key.0));
+        Purpose::Invitation.message(network, &payload)
     }
 }
 

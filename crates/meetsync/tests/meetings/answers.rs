@@ -115,18 +115,18 @@ fn an_agreement_lapses_with_its_witness_and_an_older_one_stands() {
     let thief = net.device(stolen, &history);
     net.meet(&device, &thief, 3.0).assert_both(Outcome::Complete);
     give(&device, &[net.revoke(&net.teams[2][0], stolen)]);
-    assert!(matches!(why(allowed(&device, team)), Staleness::NotAgreed { .. }));
-    assert!(matches!(why(device.is_trusted(&Key([7; 32]))), Staleness::NotAgreed { .. }));
+    assert_eq!(why(allowed(&device, team)), Staleness::WitnessUntrusted { witness: stolen.key() });
+    assert_eq!(why(device.is_trusted(&Key([7; 32]))), Staleness::WitnessUntrusted { witness: stolen.key() });
     assert!(!device.is_trusted(&stolen.key()).unwrap(), "a no for a revoked key needs no more");
 
     net.meet(&device, &honest, 3.0);
     wait(&net, HOUR);
     let second = &net.teams[5][2];
     net.meet(&device, &net.device(second, &history), 3.0).assert_both(Outcome::Complete);
-    assert_eq!(device.verdict(&team[3].key(), None).unwrap().witness, second.key());
+    assert_eq!(device.verdict(&team[3].key(), None).unwrap().witness, Some(second.key()));
     give(&device, &[net.depose(5)]);
     let answer = device.verdict(&team[3].key(), Some(&team[0].scope)).unwrap();
-    assert_eq!((answer.value, answer.witness, answer.age_seconds / 60), (true, honest.key(), 60));
+    assert_eq!((answer.value, answer.witness, answer.age_seconds / 60), (true, Some(honest.key()), 60));
     assert!(!device.is_trusted(&Key([7; 32])).unwrap());
 }
 
@@ -160,7 +160,7 @@ fn a_thiefs_many_keys_cannot_push_out_an_honest_agreement() {
         net.meet(&device, &net.device(&spare, &[]), 3.0).assert_both(Outcome::Complete);
     }
     give(&device, &[net.depose(2)]);
-    assert_eq!(device.verdict(&net.teams[4][3].key(), None).unwrap().witness, honest.key());
+    assert_eq!(device.verdict(&net.teams[4][3].key(), None).unwrap().witness, Some(honest.key()));
 }
 
 #[test]

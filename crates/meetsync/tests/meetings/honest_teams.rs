@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use itertools::Itertools;
-use meetsync::device::Staleness;
+use meetsync::device::{Provenance, Staleness, provision};
 use meetsync::fact::{Fact, Role};
 use meetsync::platform::{Clock, Disk, MemoryDisk};
 use meetsync::{Device, Error, Identity, Platform, Settings};
@@ -32,7 +32,7 @@ struct Field {
 impl Field {
     fn under(root: &Member) -> Self {
         let net = Network::new();
-        let founder = Device::found(platform(&net), roots()[0].identity(), Settings::default()).unwrap();
+        let founder = Device::found(net.platform(), roots()[0].identity(), Settings::default()).unwrap();
         let coordinator = root.enroll("coordinator", Role::Admin, "north");
         let admin = coordinator.enroll("admin", Role::Admin, TEAM);
         let tablets = (0..8).map(|n| admin.enroll(&format!("tablet {n}"), Role::Device, TEAM)).collect();
@@ -40,7 +40,7 @@ impl Field {
     }
 
     fn join(&self, identity: Identity) -> Device {
-        Device::join(platform(&self.net), identity, Settings::default()).unwrap()
+        Device::join(self.net.platform(), identity, Settings::default()).unwrap()
     }
 
     /// A device that has answered an invitation, and got no welcome.
@@ -81,10 +81,6 @@ impl Field {
     }
 }
 
-fn platform(net: &Network) -> Platform {
-    Platform { clock: net.clock.clone(), ..Platform::on(Arc::new(MemoryDisk::default())) }
-}
-
 fn unwelcomed(member: &Member) -> Identity {
     Identity { chain: Vec::new(), members_secret: None, ..member.identity() }
 }
@@ -123,6 +119,20 @@ fn a_team_under_a_further_root() {
     assert_eq!(field.refusals_on_the_third_day(&devices), []);
 }
 
+/// None has the members' secret, and none ever meets a device that has.
+#[test]
+fn a_team_that_was_provisioned_from_a_snapshot_and_got_no_welcome() {
+    let field = Field::under(&roots()[0]);
+    let snapshot = Arc::new(MemoryDisk::default());
+    field.admin_after(&field.founder).snapshot(&*snapshot).unwrap();
+    let provisioned = |tablet| {
+        let (platform, settings) = (field.net.platform(), Settings::default());
+        provision(&platform, snapshot.clone(), Provenance::Outside, &settings, &mut |_, _| ()).unwrap();
+        Device::open(platform, unwelcomed(tablet), settings).unwrap()
+    };
+    assert_eq!(field.refusals_on_the_third_day(&field.tablets.iter().map(provisioned).collect_vec()), []);
+}
+
 /// Whether a device on `disk` is confirmed by a first witness from another branch than its own.
 fn is_confirmed_at_once(field: &Field, disk: Arc<dyn Disk>, member: &Member) -> bool {
     let device = field.net.restart(disk, member, Settings::default());
@@ -138,7 +148,7 @@ fn only_a_store_that_was_made_with_the_key_and_has_lost_nothing_needs_no_confirm
     let field = Field::under(&roots()[1]);
     let joined = || {
         let disk = Arc::new(MemoryDisk::default());
-        let platform = Platform { disk: disk.clone(), ..platform(&field.net) };
+        let platform = Platform { disk: disk.clone(), ..field.net.platform() };
         (disk, Device::join(platform, field.admin.identity(), Settings::default()).unwrap())
     };
     assert!(is_confirmed_at_once(&field, joined().0, &field.admin), "restarted");
@@ -151,16 +161,15 @@ fn only_a_store_that_was_made_with_the_key_and_has_lost_nothing_needs_no_confirm
     }
     assert!(!is_confirmed_at_once(&field, damaged, &field.admin), "damaged");
 
-    let (snapshot, copy) = (Arc::new(MemoryDisk::default()), platform(&field.net));
+    let (snapshot, copy) = (Arc::new(MemoryDisk::default()), field.net.platform());
     joined().1.snapshot(&*snapshot).unwrap();
-    let provenance = meetsync::device::Provenance::ThisMachine;
-    meetsync::device::provision(&copy, snapshot, provenance, &Settings::default(), &mut |_, _| ()).unwrap();
+    provision(&copy, snapshot, Provenance::ThisMachine, &Settings::default(), &mut |_, _| ()).unwrap();
     assert!(!is_confirmed_at_once(&field, copy.disk, &field.admin), "from its own old snapshot");
 }
 
 #[test]
 fn a_key_cannot_join_on_a_store_that_is_there() {
-    let (platform, identity) = (platform(&Network::new()), roots()[1].identity());
+    let (platform, identity) = (Network::new().platform(), roots()[1].identity());
     Device::open(platform.clone(), identity.clone(), Settings::default()).unwrap();
     assert!(matches!(Device::join(platform, identity, Settings::default()), Err(Error::NotEmpty)));
 }

@@ -182,7 +182,7 @@ impl Network {
         (self.device(&self.teams[20][4], history), self.device(&self.teams[21][4], history))
     }
 
-    fn platform(&self) -> Platform {
+    pub fn platform(&self) -> Platform {
         Platform {
             clock: self.clock.clone(),
             entropy: self.entropy.clone(),

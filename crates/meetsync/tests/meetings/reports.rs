@@ -49,7 +49,7 @@ fn an_older_agreement_ends_with_its_period_and_the_refusal_says_what_to_do() {
     net.clock.set(day - Duration::from_nanos(1));
     assert!(device.is_trusted(&asked).unwrap());
     net.clock.set(day);
-    assert!(matches!(device.is_trusted(&asked), Err(Error::Stale(Staleness::NotAgreed { .. }))));
+    assert!(matches!(device.is_trusted(&asked), Err(Error::Stale(Staleness::WitnessUntrusted { .. }))));
     let advice = Staleness::NotAgreed { subtree: Some(asked) }.to_string();
     assert!(advice.contains(&format!("{asked:.8}")) && advice.contains("meet a trusted device"));
 }

@@ -48,6 +48,7 @@ pub struct ChosenGuardians {
 }
 
 #[derive(Args)]
+#[group(skip)]
 pub struct Join {
     #[arg(value_hint = ValueHint::FilePath)]
     pub invitation: String,
@@ -91,6 +92,9 @@ pub struct Enroll {
     /// Rescue a device whose own key was revoked, and that is back in safe hands
     #[arg(long)]
     pub even_if_revoked: bool,
+    /// Enroll a key that is or was enrolled already, as its second sponsor or on other terms
+    #[arg(long)]
+    pub even_if_known: bool,
     /// Do not ask first. In a rescue, this signs the successor roster too
     #[arg(long, short)]
     pub yes: bool,

@@ -64,8 +64,17 @@ pub enum Command {
         #[command(flatten)]
         carry: Carry,
     },
-    /// Joining, step 1: turn an invitation into a request
-    Join(Join),
+    /// Joining, moving or promotion, step 1: make a fresh key, and turn an invitation into a request
+    Join {
+        #[command(flatten)]
+        join: Join,
+        /// Keep this device's key, and give it a second sponsor, who can then revoke it for good
+        #[arg(long)]
+        keep_key: bool,
+        /// Consent although this device may have missed the sponsor's revocation
+        #[arg(long, requires = "keep_key")]
+        even_if_stale: bool,
+    },
     /// Joining or rescue, step 2: enroll the device that made a request
     Enroll(Enroll),
     /// Rescue, step 1: give this cut-off device a fresh key, and turn an invitation into a request

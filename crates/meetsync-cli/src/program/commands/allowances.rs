@@ -1,8 +1,10 @@
-//! Telling of a subtree that nears its allowance. It is a figure, and says nothing of whose doing that is.
+//! Telling what an allowance lasts for, and of a subtree that nears its own. That is a figure, and says nothing of whose doing that is.
 
-use indicatif::DecimalBytes;
+use indicatif::{DecimalBytes, HumanCount};
 use itertools::Itertools;
 use meetsync::device::AllowanceWarning;
+use meetsync::fact::Enrollment;
+use meetsync::ingest::Allowances;
 use meetsync_cli::Client;
 use meetsync_cli::folder::Names;
 
@@ -10,6 +12,27 @@ use super::describe::{self, FEW};
 use crate::failure::Result;
 
 const MB: u64 = 1_000_000;
+/// A fact every second day, at the 384 bytes that one costs in the usual mix of subkeys, rosters and revocations.
+const BYTES_PER_DEVICE_AND_YEAR: u64 = 70_000;
+
+/// What a new admin's allowance lasts for, on devices with the default settings. `key` is as it would be typed.
+pub fn forecast(admin: &Enrollment, key: &str) -> String {
+    let Allowances { region_bytes, team_bytes, .. } = Allowances::default();
+    let floor = match admin.scope.segments() {
+        0 => return "An admin of the whole network has no limit on what it may add to every device.".into(),
+        1 => region_bytes,
+        _ => team_bytes,
+    };
+    let bytes = floor.max(u64::from(admin.allowance_mb) * MB);
+    let devices_for = |years: u64| HumanCount(bytes / BYTES_PER_DEVICE_AND_YEAR / years / 10 * 10);
+    format!(
+        "Its allowance is at least {} MB. In usual use that lasts {} devices below it for a year, or {} for five \
+         years. If it needs more, run `meetsync allowance raise {key} MB`.",
+        bytes / MB,
+        devices_for(1),
+        devices_for(5)
+    )
+}
 
 pub fn warn(client: &mut Client, names: &Names, warning: &AllowanceWarning) -> Result<String> {
     let AllowanceWarning { key, used_bytes, allowance_bytes, grown_bytes, since } = *warning;

@@ -54,7 +54,10 @@ pub fn day(date: Date) -> String {
 
 pub fn agreed(names: &Names, Agreed { witness, age_seconds }: Agreed) -> String {
     let age = HumanDuration(Duration::from_secs(age_seconds));
-    format!("As agreed with {} {age} ago.", names.label(&witness))
+    match witness {
+        Some(witness) => format!("As agreed with {} {age} ago.", names.label(&witness)),
+        None => "This device holds the revocation that decides it, which is final.".into(),
+    }
 }
 
 /// To follow a key or its fingerprint. A thief can copy a label, so it never stands without those and the scope.

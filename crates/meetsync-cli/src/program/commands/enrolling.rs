@@ -4,7 +4,7 @@ use std::io::{self, IsTerminal};
 
 use itertools::Itertools;
 use meetsync::device::{Chain, ChainLink, SuccessorRoster};
-use meetsync::fact::{Consent, Key, Role, Scope, Signer};
+use meetsync::fact::{Body, Consent, Key, Role, Scope, Signer};
 use meetsync::ticket::{Nickname, Request};
 use meetsync::trust::Standing;
 use meetsync_cli::api::{AllowanceRequest, EnrollRequest, Enrolled, FactView, RosterRequest, SuccessorQuery};
@@ -12,7 +12,7 @@ use meetsync_cli::folder::Names;
 use serde_json::json;
 
 use super::settling::Dispute;
-use super::{Context, describe, naming, rosters};
+use super::{Context, allowances, describe, naming, rosters};
 use crate::args::{Enroll, KeyName};
 use crate::failure::{Exit, Failure, Result};
 use crate::input;
@@ -48,6 +48,7 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
         context.output.advise(&format!("Already signed: {}", describe::body(&enrolled.enrollment.body)));
         enrolled
     } else {
+        check_is_new(context, args, &key)?;
         if !args.yes {
             let (consent, scope) = (&request.consent, request.scope.as_ref());
             context.output.confirm(&question(&context.names(), consent, name.as_ref(), role, scope))?;
@@ -57,6 +58,11 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
         context.output.advise(&format!("Signed: {}", describe::body(&enrolled.enrollment.body)));
         enrolled
     };
+    if let Body::Enrollment(enrollment) = &enrolled.enrollment.body
+        && role == Role::Admin
+    {
+        context.output.advise(&allowances::forecast(enrollment, &spelling(&names, &key)));
+    }
     if let Some(name) = name {
         names.give(name, key);
         context.folder.write_names(&names)?;
@@ -116,6 +122,23 @@ fn check(context: &Context, request: &Request, args: &Enroll) -> Result<Option<O
     }
     let enrolled = explanation.chains.first().and_then(|chain| chain.links.last()).cloned();
     Ok(Some(OldKey { key: old, standing: explanation.standing, enrolled }))
+}
+
+/// An old key may have been revoked where this device has not heard of it, and a thief would ask in the same way.
+fn check_is_new(context: &Context, args: &Enroll, key: &Key) -> Result<()> {
+    let standing = context.client()?.explain(*key, None)?.standing;
+    let known = format!("the key {} is {}", context.names().label(key), describe::standing(standing));
+    match standing {
+        Standing::Unknown => Ok(()),
+        Standing::Revoked => Err(Failure::Usage(format!(
+            "{known}, and no enrollment undoes that; run `meetsync rescue` on its device, which makes a fresh key"
+        ))),
+        _ if args.even_if_known => Ok(()),
+        _ => Err(Failure::Usage(format!(
+            "{known}, so it has been enrolled before, and may have been stolen since. Run `meetsync join` on its \
+             device, which makes a fresh key. If its owner is in front of you and wants to keep it, add --even-if-known"
+        ))),
+    }
 }
 
 /// Before anything is signed, since the enrollment cannot be taken back.
@@ -201,7 +224,7 @@ fn choose_name(
 
 fn rescue_notice(names: &Names, old: &OldKey, role: Role) -> String {
     let (label, standing) = (names.label(&old.key), describe::standing(old.standing));
-    let mut text = format!("This rescues the device that had the key {label}, which is {standing}.");
+    let mut text = format!("This is the device that had the key {label}, which is {standing}.");
     if let Some(was) = &old.enrolled {
         text += &format!("\nThat key was enrolled as {}.", was.role.in_words_of(&was.scope));
         if was.role == Role::Admin && role != Role::Admin {

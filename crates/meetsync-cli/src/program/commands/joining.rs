@@ -1,14 +1,11 @@
-//! Founding a network, and the new device's side of joining one.
-//!
-//! A key must consent to its sponsor, and the sponsor must then sign. So joining takes two steps, and cannot take
-//! fewer: `join` here, and `enroll` there.
+//! Founding a network, inviting others to it, and welcomes.
 
 use std::sync::Arc;
 
 use itertools::Itertools;
-use meetsync::fact::{Charter, Consent, Guardians, MembersSecret, SecretKey, Signer};
+use meetsync::fact::{Charter, Guardians, MembersSecret, SecretKey, Signer};
 use meetsync::platform::{Clock, Entropy, SystemClock, SystemEntropy};
-use meetsync::ticket::{Invitation, Nickname, Request, Ticket, Welcome};
+use meetsync::ticket::{Invitation, Ticket, Welcome};
 use meetsync::trust::Standing;
 use meetsync::{Device, Platform};
 use meetsync_cli::folder::AtPath;
@@ -16,7 +13,7 @@ use meetsync_cli::{Config, Credentials, DeviceFolder, FolderError};
 use serde_json::json;
 
 use super::{Context, describe};
-use crate::args::{Carry, ChosenGuardians, Join, KeyName};
+use crate::args::{Carry, ChosenGuardians, KeyName};
 use crate::failure::{Exit, Failure, Result};
 use crate::input;
 
@@ -68,7 +65,7 @@ pub fn found(context: &Context, roots: &[KeyName], quorum: Option<u8>, carry: &C
 pub fn invite(context: &Context, guardians: &ChosenGuardians, carry: &Carry) -> Result<Exit> {
     let (identity, guardians) = (context.folder.identity()?, resolve(context, guardians)?);
     let (network, sponsor) = (identity.charter.id(), identity.signer.key());
-    let invitation = Invitation::new(&identity.charter, sponsor, guardians)?.to_text();
+    let invitation = Invitation::new(&identity.charter, &*identity.signer, guardians)?.to_text();
     context
         .output
         .advise("On each new device run `meetsync join` with this, and on a cut-off one `meetsync rescue`:");
@@ -77,68 +74,10 @@ pub fn invite(context: &Context, guardians: &ChosenGuardians, carry: &Carry) -> 
     Ok(Exit::Yes)
 }
 
-pub fn join(context: &Context, args: &Join) -> Result<Exit> {
-    let (folder, invitation) = (&context.folder, input::ticket::<Invitation>(&args.invitation)?);
-    let charter = invitation.charter()?;
-    let guardians = choose_guardians(context, args, &invitation)?;
-    let request = request(&own_secret(folder)?, &invitation, guardians, args.name.clone())?;
-    match folder.credentials()? {
-        Some(held) if held.charter == charter => {}
-        // Until a device has a store, a wrong invitation has done no harm.
-        Some(held) if folder.store().exists() || !held.chain.is_empty() => return Err(in_another_network()),
-        _ => {
-            let _lock = folder.lock()?;
-            folder.write_credentials(&Credentials { charter, chain: Vec::new(), members_secret: None })?;
-        }
-    }
-    show(context, &request, &args.carry)
-}
-
-/// Those on the command line, or else those that the invitation proposes, if their ward agrees.
-pub fn choose_guardians(context: &Context, args: &Join, invitation: &Invitation) -> Result<Guardians> {
-    if !args.guardians.keys.is_empty() {
-        return resolve(context, &args.guardians);
-    }
-    if !invitation.guardians.keys.is_empty() {
-        let guardians = describe::guardians(&context.names(), &invitation.guardians);
-        context.output.advise(&format!("The invitation is for a key{guardians}"));
-        if !args.yes {
-            context.output.confirm("They cannot be changed later. Agree to them?")?;
-        }
-    }
-    Ok(invitation.guardians.clone())
-}
-
-fn resolve(context: &Context, ChosenGuardians { keys, quorum }: &ChosenGuardians) -> Result<Guardians> {
+pub fn resolve(context: &Context, ChosenGuardians { keys, quorum }: &ChosenGuardians) -> Result<Guardians> {
     let keys = context.keys(keys)?;
     let quorum = quorum.unwrap_or(majority(keys.iter().unique().count()));
     Ok(Guardians::new(keys, quorum))
-}
-
-pub fn request(
-    secret: &SecretKey,
-    to: &Invitation,
-    guardians: Guardians,
-    name: Option<Nickname>,
-) -> Result<Request> {
-    let (network, sponsor) = (to.charter()?.id(), to.sponsor);
-    let consent = Consent::sign(secret, network, sponsor, guardians)?;
-    Ok(Request { network, sponsor, consent, name, handover: None })
-}
-
-pub fn show(context: &Context, request: &Request, carry: &Carry) -> Result<Exit> {
-    let (Request { consent, sponsor, .. }, text) = (request, request.to_text());
-    context.output.advise(&format!(
-        "This device's key is {}\nOn the sponsor's device, {}, run `meetsync enroll` with this. Then meet that device.",
-        consent.key,
-        context.names().label(sponsor)
-    ));
-    context.output.ticket(
-        &json!({ "key": consent.key, "consent": consent, "request": text }),
-        &text,
-        carry,
-    )?;
-    Ok(Exit::Yes)
 }
 
 pub fn welcome(context: &Context, key: &KeyName, carry: &Carry) -> Result<Exit> {

@@ -43,13 +43,19 @@ fn status_text(Status { device, listen, conflicts, .. }: &Status, warnings: Vec<
     } else {
         String::new()
     };
-    let answers = match &device.stale {
-        Some(why) => format!("no, it is STALE: {why}"),
-        None => format!("yes, fresh for {}", HumanDuration(Duration::from_secs(device.fresh_for_seconds))),
+    let answers = match (&device.stale, &device.partly_stale) {
+        (Some(why), _) => format!("no, it is STALE: {why}"),
+        (None, Some(why)) if device.answers_own_team => {
+            format!("about its own team, but not everything: {why}")
+        }
+        (None, Some(why)) => format!("not about its own team, and maybe little else: {why}"),
+        (None, None) => {
+            format!("yes, fresh for {}", HumanDuration(Duration::from_secs(device.fresh_for_seconds)))
+        }
     };
     let confirmed = match (device.confirmed, device.caught_up) {
         (true, _) => "yes",
-        (false, true) => "no, it has caught up on the word of one branch only",
+        (false, true) => "no, it may have lost its past, and has caught up on the word of one branch only",
         (false, false) => "no, it has not caught up",
     };
     let daemon =
@@ -69,10 +75,17 @@ fn status_text(Status { device, listen, conflicts, .. }: &Status, warnings: Vec<
         Standing::Unknown => lines.push("Once its request is enrolled, meet the sponsor's device.".into()),
         _ => lines.push("`meetsync explain self` says why, and `meetsync rescue` is the way back.".into()),
     }
+    if !device.has_members_secret {
+        lines.push(
+            "It does not have the members' secret yet, so it can meet only devices that already know its key. It gets the\n\
+             secret from the first of them that has it, or from a welcome: `meetsync welcome` there, `meetsync accept` here."
+                .into(),
+        );
+    }
     if device.caught_up && !device.confirmed {
         lines.push(
-            "Until it is confirmed, it vouches for nothing in that branch, and is no witness for others. Meet its sponsor\n\
-             or a device of another branch, or run `meetsync provision` with a snapshot."
+            "Until it is confirmed, it vouches for nothing in that branch, and is no witness for others. Meet a\n\
+             confirmed device outside that branch, or run `meetsync provision` with a snapshot."
                 .into(),
         );
     }

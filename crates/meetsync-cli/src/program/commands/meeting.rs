@@ -91,13 +91,14 @@ fn next_steps(report: &Report, now: &Status) -> impl Iterator<Item = &'static st
         ),
         Outcome::Cut if report.peer.is_none() => Some("The other end proved no key. Try again."),
         Outcome::Cut => Some("What crossed is kept. Meet again to go on from there."),
+        Outcome::Complete | Outcome::Partial if !report.witnessed => Some(
+            "The facts crossed, but the meeting does not count for this device's answers: the peer had not caught up, \
+             or was not confirmed. If `meetsync status` on the peer says that it is now, meet it once more. If not, \
+             meet another.",
+        ),
         Outcome::Partial => Some(
             "Meet again to go on with those subtrees. If one has used up its allowance, `meetsync status` shows \
              that on the device that declines it.",
-        ),
-        Outcome::Complete if now.stale.is_some() => Some(
-            "This device is still stale: a peer counts only if it is trusted, and was confirmed before the \
-             meeting. If `meetsync status` on the peer says that it is now, meet it once more. If not, meet another.",
         ),
         Outcome::Complete if !now.confirmed => {
             Some("This device has caught up, but is not confirmed yet. `meetsync status` says what it needs.")

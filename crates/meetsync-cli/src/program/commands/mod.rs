@@ -12,7 +12,7 @@ mod joining;
 mod looking;
 mod meeting;
 mod naming;
-mod rescue;
+mod requesting;
 mod revoking;
 mod rosters;
 mod settling;
@@ -57,12 +57,15 @@ fn dispatch(context: &Context, command: Command) -> Result<Exit> {
         Command::Key(carry) => joining::key(context, &carry),
         Command::Name(args) => naming::name(context, args),
         Command::Invite { guardians, carry } => joining::invite(context, &guardians, &carry),
-        Command::Join(args) => joining::join(context, &args),
+        Command::Join { join, keep_key: false, .. } => requesting::join(context, &join),
+        Command::Join { join, even_if_stale, .. } => {
+            requesting::second_sponsor(context, &join, even_if_stale)
+        }
         Command::Enroll(args) => enrolling::enroll(context, &args),
         Command::Allowance(Allowance::Raise { key, mb, even_if_stale }) => {
             enrolling::raise_allowance(context, &key, mb, even_if_stale)
         }
-        Command::Rescue(args) => rescue::rescue(context, &args),
+        Command::Rescue(args) => requesting::rescue(context, &args),
         Command::Accept { welcome } => joining::accept(context, &welcome),
         Command::Welcome { key, carry } => joining::welcome(context, &key, &carry),
         Command::Serve { listen } => meeting::serve(context, listen),

@@ -7,7 +7,7 @@ use meetsync::meeting::{Outcome, Report, Side};
 use meetsync::store::Position;
 use meetsync::trust::Standing;
 
-/// Why a device refuses a privileged request. With the first three it refuses all of them.
+/// Why a device refuses a privileged request. With the first four it refuses all of them.
 #[uniffi::remote(Enum)]
 enum Staleness {
     NotCaughtUp,
@@ -15,9 +15,15 @@ enum Staleness {
     Expired {
         seconds: u64,
     },
+    /// The device's own key is revoked or cut off, so no meeting can make it fresh.
+    Excluded,
     /// No recent meeting has settled all that the answer rests on. `subtree` holds the first thing missing.
     NotAgreed {
         subtree: Option<Key>,
+    },
+    /// What the answer rests on was agreed only with a peer that is no longer trusted.
+    WitnessUntrusted {
+        witness: Key,
     },
     /// The device has caught up only from this branch, and the question is about it.
     Unconfirmed {
@@ -38,10 +44,16 @@ struct Status {
     /// Where `Device.arrivals` goes on from now.
     cursor: Position,
     caught_up: bool,
-    /// Whether it has caught up on more than the word of one branch, and so can be a witness for others.
+    /// Whether it has caught up and needs no confirming, and so can be a witness for others.
     confirmed: bool,
-    /// Why all privileged requests are refused, if they are. Otherwise single ones still may be.
+    /// Why all privileged requests are refused, if they are.
     stale: Option<Staleness>,
+    /// Why some are refused, if only some are. Without either reason, every question is answered.
+    partly_stale: Option<Staleness>,
+    /// Whether it answers about its own key, and about the roster of its own scope.
+    answers_own_team: bool,
+    /// Without it, the device meets only peers that already know its key.
+    has_members_secret: bool,
     fresh_for_seconds: u64,
     /// Whether the disk is so full that only revocations are taken.
     disk_full: bool,
@@ -116,6 +128,8 @@ struct Report {
     reason: Option<String>,
     /// The key that the peer proved. Without one this was no meeting: the caller may have been a recording.
     peer: Option<Key>,
+    /// Whether anything that was agreed counts for this device's answers.
+    witnessed: bool,
     /// In a partial meeting, the keys whose subtrees are not reconciled.
     unsettled: Vec<Key>,
     /// Facts that were new here.

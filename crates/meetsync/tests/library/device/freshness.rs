@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meetsync::device::{Staleness, WhenStale};
-use meetsync::fact::{Guardians, Role};
+use meetsync::fact::{Consent, Guardians, Role};
 use meetsync::meeting::Outcome;
 use meetsync::platform::Folder;
 use meetsync::{Error, Settings};
@@ -106,7 +106,7 @@ fn a_stale_device_revokes_and_takes_facts_but_signs_nothing_else_unasked() {
     let [root, ..] = roots();
     let tablet = root.enroll("tablet", Role::Device, "n");
     let phone = Phone::caught_up(&root).holding(&tablet.chain);
-    let consent = Phone::of(&tablet).consent(root.key(), Guardians::default()).unwrap();
+    let consent = Consent::sign(&tablet.secret, root.charter.id(), root.key(), Guardians::default()).unwrap();
     let enroll = |when_stale| phone.enroll(consent.clone(), Role::Admin, None, when_stale);
     let sign_roster = |when_stale| phone.sign_roster(scope("n"), None, Vec::new(), when_stale);
     assert!(matches!(

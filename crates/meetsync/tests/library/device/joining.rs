@@ -96,16 +96,30 @@ fn every_knock_is_answered_alike_and_no_two_answers_are_the_same() {
     let knocks =
         [good.clone(), good.clone(), knock_of(&invited(&Member::founder("other"))), vec![0; good.len()]];
     let answers = knocks.map(|knock| answer_of(&listener, &knock));
-    assert!(answers.iter().all(|answer| answer.len() == 82));
+    assert!(answers.iter().all(|answer| answer.len() == 178));
     assert_ne!(answers[0][..34], answers[1][..34]);
 }
 
 #[test]
-fn two_devices_without_the_secret_part_and_one_keeps_little_while_it_waits() {
+fn two_devices_without_the_secret_meet_only_if_each_trusts_the_other() {
     let [root, second, _] = roots();
-    let reports = meet(&invited(&root), &invited(&second));
-    assert_eq!(reports.map(|report| report.outcome), [Outcome::Refused; 2]);
+    let pair = [invited(&root), invited(&second)];
+    assert_eq!(meet(&pair[0], &pair[1]).map(|report| report.outcome), [Outcome::Complete; 2]);
+    assert!(pair.iter().all(|device| !device.status().unwrap().has_members_secret));
 
+    // It trusts the root, but the root has never heard of it.
+    let stranger = invited(&root.enroll("stranger", Role::Device, "n"));
+    let [dialer, listener] = meet(&stranger, &pair[0]);
+    assert_eq!([dialer.outcome, listener.outcome], [Outcome::Refused; 2]);
+    assert!(dialer.reason.unwrap().starts_with("this device does not have the members' secret"));
+    assert!(listener.reason.unwrap().starts_with("the peer does not have the members' secret"));
+    let [dialer, listener] = meet(&pair[0], &stranger);
+    assert_eq!((dialer.outcome, dialer.peer, listener.peer), (Outcome::Refused, None, None));
+}
+
+#[test]
+fn a_device_without_the_secret_keeps_little_while_it_waits() {
+    let [_, second, _] = roots();
     let mut session = invited(&second).meet(Side::Listener).unwrap();
     for _ in 0..70 {
         session.receive(&[1; 1024]);

@@ -1,4 +1,5 @@
 mod audit;
+mod consenting;
 mod explain;
 mod export;
 mod freshness;

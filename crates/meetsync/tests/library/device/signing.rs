@@ -3,7 +3,7 @@
 use meetsync::Error;
 use meetsync::device::WhenStale::SignAnyway;
 use meetsync::device::{Terms, WhenStale};
-use meetsync::fact::{Enrollment, Guardians, Role};
+use meetsync::fact::{Consent, Enrollment, Guardians, Role};
 use meetsync::trust::Standing;
 
 use crate::support::{Phone, key, roots, scope};
@@ -80,7 +80,13 @@ fn a_revocation_that_could_only_wait_is_an_error() {
 fn a_sponsor_raises_an_allowance_without_the_key_and_changes_nothing_else() {
     let [root, second, _] = roots();
     let (sponsor, tablet) = (Phone::of(&root), Phone::of(&second.enroll("tablet", Role::Device, "n")));
-    let consent = tablet.consent(root.key(), Guardians::new([second.key()], 1)).unwrap();
+    let consent = Consent::sign(
+        &crate::support::secret("tablet"),
+        tablet.network(),
+        root.key(),
+        Guardians::new([second.key()], 1),
+    )
+    .unwrap();
     let terms =
         Terms { role: Role::Device, scope: Some(scope("n")), label: "Ana".parse().ok(), allowance_mb: 0 };
     let first = sponsor.enroll_with(consent, terms, SignAnyway).unwrap();

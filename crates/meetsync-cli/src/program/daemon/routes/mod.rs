@@ -50,6 +50,7 @@ fn endpoints() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(facts::add))
         .routes(routes!(facts::get))
         .routes(routes!(facts::arrivals))
+        .routes(routes!(signing::consent))
         .routes(routes!(signing::enroll))
         .routes(routes!(signing::raise_allowance))
         .routes(routes!(welcomes::welcome, welcomes::accept))

@@ -2,17 +2,31 @@
 
 use axum::extract::State;
 use meetsync::device::{Credentials, RevocationPlan, Terms, WhenStale};
-use meetsync::fact::Cosignature;
-use meetsync::ticket::{Ticket, Welcome};
+use meetsync::fact::{Consent, Cosignature};
+use meetsync::ticket::{Invitation, Ticket, Welcome};
 use meetsync::trust::Preview;
 use meetsync::{Device, Error};
 use meetsync_cli::api::{
-    AllowanceRequest, ApiError, CosignRequest, EnrollRequest, Enrolled, ErrorCode, FactList, FactView,
-    KeyQuery, RevokeRequest, RosterRequest,
+    AllowanceRequest, ApiError, ConsentRequest, CosignRequest, EnrollRequest, Enrolled, ErrorCode, FactList,
+    FactView, KeyQuery, RevokeRequest, RosterRequest,
 };
 
 use super::Shared;
 use super::plumbing::{Json, Query, Reply, answer, bad_request};
+
+/// Lets this device's key take a second sponsor, who must be a trusted admin that is not below it.
+#[utoipa::path(
+    post, path = "/v1/consents", request_body = ConsentRequest,
+    responses((status = OK, body = Consent))
+)]
+pub async fn consent(State(node): Shared, Json(request): Json<ConsentRequest>) -> Reply {
+    let ConsentRequest { invitation, guardians, owner_agrees, even_if_stale } = request;
+    let invitation = Invitation::parse(&invitation).map_err(|error| bad_request("body", error))?;
+    answer(node, move |node| {
+        Ok(node.device.consent(&invitation, guardians, when_stale(even_if_stale), || owner_agrees)?)
+    })
+    .await
+}
 
 /// Signs an enrollment.
 #[utoipa::path(

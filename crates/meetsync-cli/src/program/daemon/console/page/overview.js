@@ -52,26 +52,38 @@ export async function overview(_, status) {
   ];
 }
 
-function freshness({ stale, fresh_for_seconds }) {
+function freshness({ stale, partly_stale, answers_own_team, fresh_for_seconds }) {
+  if (partly_stale) {
+    const what = answers_own_team
+      ? "This device answers about its own team, but refuses some other questions. "
+      : "This device refuses questions, also about its own team. ";
+    return headline("warn", "Partly stale", what, whyStale(partly_stale));
+  }
   if (!stale) {
     const left = duration(fresh_for_seconds);
     return headline(
       "good",
       "Fresh",
-      `For another ${left}, this device answers for all that its meetings have settled. Each meeting renews that.`,
+      `For another ${left}, this device answers every question. Each meeting renews that.`,
     );
   }
   const what = "This device may have missed a revocation, so it will not say who is trusted. ";
   return headline("warn", "Stale", what, whyStale(stale));
 }
 
-function troubles({ standing, key, caught_up, confirmed, disk_full, mended }) {
+function troubles({ standing, key, caught_up, confirmed, has_members_secret, disk_full, mended }) {
   return [
     standing !== "trusted" &&
       banner("bad", "This device is not trusted", "Its key's page says why, and what to do: ", keyLink(key), "."),
     caught_up &&
       !confirmed &&
       banner("warn", "This device is not confirmed yet", "It has caught up on the word of one branch. ", HOW_TO_CONFIRM),
+    !has_members_secret &&
+      banner(
+        "warn",
+        "This device does not have the members' secret yet",
+        "It can meet only devices that know its key. It gets the secret from the first of them that has it, or from a welcome.",
+      ),
     disk_full && banner("bad", "The disk is full", "Only revocations are taken. Free some space."),
     mended && banner("warn", "The store was mended", sentence(mended), " Peers will bring back what was lost."),
   ];

@@ -62,14 +62,20 @@ export const wholeKey = (key) =>
     key.match(/.{8}/g).map((group) => el("span", group)),
   );
 
-export function whyStale({ reason, seconds, subtree, branch }) {
+const WITNESS = "a trusted device that is confirmed";
+
+export function whyStale({ reason, seconds, subtree, branch, witness }) {
   switch (reason) {
     case "not_caught_up":
-      return "It has not caught up yet. Let it finish a meeting with a trusted device that has caught up.";
+      return `It has not caught up yet. Let it finish a meeting with ${WITNESS}, or provision it from a snapshot.`;
     case "just_started":
-      return "It has met no trusted device since it started. Bring it near one.";
+      return `No meeting has counted since it started or its store was rewritten. Bring it near ${WITNESS}.`;
     case "expired":
-      return `It last met a trusted device ${duration(seconds)} ago. Bring it near one.`;
+      return `The last meeting that counted was ${duration(seconds)} ago. Bring it near ${WITNESS}.`;
+    case "excluded":
+      return "Its own key is revoked or cut off, so no device will meet it. Have a trusted admin rescue it.";
+    case "witness_untrusted":
+      return ["It agreed on this with ", keyLink(witness), `, which is no longer trusted. Bring it near ${WITNESS}.`];
     case "unconfirmed":
       return ["It has caught up only from the branch of ", keyLink(branch), `. ${HOW_TO_CONFIRM}`];
     default:
@@ -81,7 +87,7 @@ export function whyStale({ reason, seconds, subtree, branch }) {
   }
 }
 
-export const HOW_TO_CONFIRM = "Let it meet its sponsor or a device of another branch, or provision it from a snapshot.";
+export const HOW_TO_CONFIRM = "Let it meet a confirmed device outside that branch, or provision it from a snapshot.";
 
 export const staleNote = ({ stale }) =>
   stale && banner("warn", "This may be out of date", "This device would not answer for it. ", whyStale(stale));

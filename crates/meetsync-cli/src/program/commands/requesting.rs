@@ -1,0 +1,209 @@
+//! The device's side of joining, moving, being promoted and being rescued: turning an invitation into a request.
+//!
+//! A key must consent to its sponsor, and the sponsor must then sign. So all of these take two steps, and cannot take
+//! fewer: `join` here, and `enroll` there. A consent lets the sponsor revoke the key for good, so each request is
+//! made with a fresh key. The store stays.
+
+use std::time::{Duration, Instant};
+
+use meetsync::fact::{Consent, Fact, Guardians, Handover, Key, NetworkId, SecretKey, Signer};
+use meetsync::ticket::{Invitation, Request, Ticket};
+use meetsync::trust::Standing;
+use meetsync_cli::api::{ConsentRequest, ErrorCode};
+use meetsync_cli::{Client, ClientError, Credentials};
+use serde_json::json;
+
+use super::{Context, FOLDER_WAIT, describe, joining};
+use crate::args::{Carry, Join};
+use crate::failure::{Exit, Failure, Result};
+use crate::input;
+
+pub fn join(context: &Context, args: &Join) -> Result<Exit> {
+    let (folder, invitation) = (&context.folder, input::ticket::<Invitation>(&args.invitation)?);
+    let charter = invitation.charter()?;
+    let request = match folder.credentials()? {
+        Some(held) if folder.store().exists() || !held.chain.is_empty() => {
+            change_key(context, args, &invitation)?
+        }
+        // Until a device has a store, a wrong invitation has done no harm.
+        _ => first_request(context, args, &invitation, charter)?,
+    };
+    show(context, &request, &args.carry)
+}
+
+/// As [`join`], but only for a device that has been enrolled.
+pub fn rescue(context: &Context, args: &Join) -> Result<Exit> {
+    let invitation = input::ticket::<Invitation>(&args.invitation)?;
+    if context.client()?.status()?.device.standing == Standing::Unknown && replaced_secret(context)?.is_none()
+    {
+        return Err(Failure::usage(
+            "this device was never enrolled, so it needs no rescue; use `meetsync join`",
+        ));
+    }
+    show(context, &change_key(context, args, &invitation)?, &args.carry)
+}
+
+/// The one request that is made with an old key. The library decides whether it may be, and this asks the owner.
+pub fn second_sponsor(context: &Context, args: &Join, even_if_stale: bool) -> Result<Exit> {
+    let invitation = input::ticket::<Invitation>(&args.invitation)?;
+    let (network, sponsor) = (invitation.charter()?.id(), invitation.sponsor);
+    let guardians = choose_guardians(context, args, &invitation)?;
+    let (mut client, invitation) = (context.client()?, invitation.to_text());
+    let asked = ConsentRequest { invitation, guardians, owner_agrees: args.yes, even_if_stale };
+    let consent = match client.consent(&asked) {
+        Err(ClientError::Api(error)) if error.code == ErrorCode::AskOwner => {
+            context.output.confirm(&format!(
+                "{}, and every admin above it, will be able to revoke this device's key for good, whether or not \
+                 it enrolls the key. Agree to that?",
+                context.names().full_label(&sponsor)
+            ))?;
+            client.consent(&ConsentRequest { owner_agrees: true, ..asked })
+        }
+        consent => consent,
+    };
+    let consent = consent.map_err(|error| describe::offer_override(context, error))?;
+    context.output.advise("The sponsor knows this key already, so `enroll` will need --even-if-known.");
+    show(
+        context,
+        &Request { network, sponsor, consent, name: args.name.clone(), handover: None },
+        &args.carry,
+    )
+}
+
+/// For a device that has no store yet.
+fn first_request(context: &Context, args: &Join, invitation: &Invitation, charter: Fact) -> Result<Request> {
+    let (folder, guardians) = (&context.folder, choose_guardians(context, args, invitation)?);
+    let current = joining::own_secret(folder)?;
+    let _lock = folder.lock()?;
+    let request = |secret: &SecretKey| request(secret, charter.id(), invitation, guardians.clone(), args);
+    // `meetsync key` may have made it, so that others could name it as a guardian.
+    let is_unused = folder.is_fresh() && folder.credentials()?.is_none();
+    let mut made = request(&current)?;
+    if !is_unused && !is_repeated(context, &made)? {
+        let new = joining::new_secret()?;
+        made = request(&new)?;
+        folder.replace_secret(&new)?;
+        folder.mark_fresh()?;
+        tell_of_new_key(context, current.key());
+    }
+    folder.write_credentials(&Credentials { charter, chain: Vec::new(), members_secret: None })?;
+    folder.write_request(&made)?;
+    Ok(made)
+}
+
+/// For a device that has a store. If it has been enrolled, that key signs a handover to the new one.
+fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result<Request> {
+    let status = context.client()?.status()?.device;
+    if invitation.charter()?.id() != status.network {
+        return Err(joining::in_another_network());
+    }
+    let sponsor = context.client()?.explain(invitation.sponsor, None)?.standing;
+    if matches!(sponsor, Standing::Revoked | Standing::CutOff) || invitation.sponsor == status.key {
+        return Err(Failure::Usage(format!(
+            "the invitation is from {}, which cannot enroll this device; get one from another admin, who is trusted",
+            context.names().label(&invitation.sponsor)
+        )));
+    }
+    let guardians = choose_guardians(context, args, invitation)?;
+    let request = |secret: &SecretKey| request(secret, status.network, invitation, guardians.clone(), args);
+
+    let current = context.folder.secret()?;
+    let is_enrolled = status.standing != Standing::Unknown && status.key == current.key();
+    let enrolled = if is_enrolled { Some(current.clone()) } else { replaced_secret(context)? };
+    // Before the key changes, since it fails on a bad choice of guardians.
+    let mut made = request(&current)?;
+    if is_enrolled || !is_repeated(context, &made)? {
+        if is_enrolled && !args.yes {
+            context.output.confirm(&format!(
+                "As far as this device knows, its key is {}. It will use a new one, which is good for nothing \
+                 until it is enrolled. Go on?",
+                if status.standing == Standing::Trusted { "still trusted" } else { describe::standing(status.standing) }
+            ))?;
+        }
+        let new = joining::new_secret()?;
+        made = request(&new)?;
+        context.folder.replace_secret(&new)?;
+        tell_of_new_key(context, current.key());
+    }
+    let key = made.consent.key;
+    made.handover = enrolled.map(|old| Handover::sign(&old, status.network, key)).transpose()?;
+    context.folder.write_request(&made)?;
+    if status.key != key && context.embedded.get().is_none() {
+        restart_daemon(context, key)?;
+    }
+    Ok(made)
+}
+
+/// Whether the key has given this very consent before. A request that was lost can then be shown again.
+fn is_repeated(context: &Context, request: &Request) -> Result<bool> {
+    Ok(context.folder.last_request()?.is_some_and(|last| last.consent == request.consent))
+}
+
+fn tell_of_new_key(context: &Context, old: Key) {
+    context.output.advise(&format!("This device has a new key in place of {old:.8}, and keeps its facts."));
+}
+
+/// Those on the command line, or else those that the invitation proposes, if their ward agrees.
+fn choose_guardians(context: &Context, args: &Join, invitation: &Invitation) -> Result<Guardians> {
+    if !args.guardians.keys.is_empty() {
+        return joining::resolve(context, &args.guardians);
+    }
+    if !invitation.guardians.keys.is_empty() {
+        let guardians = describe::guardians(&context.names(), &invitation.guardians);
+        context.output.advise(&format!("The invitation is for a key{guardians}"));
+        if !args.yes {
+            context.output.confirm("They cannot be changed later. Agree to them?")?;
+        }
+    }
+    Ok(invitation.guardians.clone())
+}
+
+fn request(
+    secret: &SecretKey,
+    network: NetworkId,
+    &Invitation { sponsor, .. }: &Invitation,
+    guardians: Guardians,
+    args: &Join,
+) -> Result<Request> {
+    let consent = Consent::sign(secret, network, sponsor, guardians)?;
+    Ok(Request { network, sponsor, consent, name: args.name.clone(), handover: None })
+}
+
+fn show(context: &Context, request: &Request, carry: &Carry) -> Result<Exit> {
+    let (Request { consent, sponsor, .. }, text) = (request, request.to_text());
+    context.output.advise(&format!(
+        "This device's key is {}\nOn the sponsor's device, {}, run `meetsync enroll` with this. Then meet that device.",
+        consent.key,
+        context.names().label(sponsor)
+    ));
+    context.output.ticket(
+        &json!({ "key": consent.key, "consent": consent, "request": text }),
+        &text,
+        carry,
+    )?;
+    Ok(Exit::Yes)
+}
+
+/// The key that the credentials are still for, if it has been replaced.
+fn replaced_secret(context: &Context) -> Result<Option<SecretKey>> {
+    let identity = context.folder.identity()?;
+    let enrolled = identity.chain.last().and_then(|fact| fact.as_enrollment()).map(|own| vec![own.key]);
+    let roots = || identity.charter.as_charter().map(|charter| charter.roots.clone());
+    let keys = enrolled.or_else(roots).unwrap_or_default();
+    Ok(keys.iter().find_map(|key| context.folder.retired_secret(key).transpose()).transpose()?)
+}
+
+fn restart_daemon(context: &Context, key: Key) -> Result<()> {
+    // Not the context's client: that would take the folder while the daemon has let go of it.
+    let mut daemon = Client::new(context.folder.path());
+    daemon.restart()?;
+    let deadline = Instant::now() + 3 * FOLDER_WAIT;
+    while !daemon.status().is_ok_and(|status| status.device.key == key) {
+        if Instant::now() > deadline {
+            context.output.advise("The daemon has not come back with the new key: run `meetsync serve`.");
+            break;
+        }
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    Ok(())
+}

@@ -1,0 +1,94 @@
+//! A refusal gives its true reason, the step that it advises cures it, and the status agrees with the questions.
+
+use meetsync::device::Staleness;
+use meetsync::fact::Key;
+use meetsync::meeting::Outcome;
+use meetsync::{Device, Error, Settings};
+
+use crate::common::roots;
+use crate::network::{Member, Network, give};
+
+/// The refusals among questions about every admin, every team and a stranger, which the status must foretell.
+#[track_caller]
+fn refusals(net: &Network, device: &Device) -> Vec<Staleness> {
+    let about_team = |team: &Vec<Member>| device.is_allowed(&team[0].key(), &team[0].scope);
+    let answers = net.teams.iter().map(about_team).chain([device.is_trusted(&Key([7; 32]))]);
+    let refusal = |error| if let Error::Stale(why) = error { why } else { panic!("{error}") };
+    let mut refusals: Vec<_> = answers.filter_map(Result::err).map(refusal).collect();
+    refusals.dedup();
+    let status = device.status().unwrap();
+    match status.stale.or(status.partly_stale) {
+        Some(why) => assert!(refusals.contains(&why), "{why:?} is not among {refusals:?}"),
+        None => assert_eq!(refusals, []),
+    }
+    refusals
+}
+
+#[test]
+fn a_meeting_with_a_trusted_peer_that_is_no_witness_says_that_it_does_not_count() {
+    let net = Network::new();
+    let (device, witness) = net.pair(&[]);
+    let meeting = net.meet(&device, &net.new_device(&net.teams[3][1]), 3.0);
+    meeting.assert_both(Outcome::Complete);
+    assert_eq!(meeting.reports.map(|report| report.witnessed), [false, true]);
+    assert_eq!(refusals(&net, &device), [Staleness::JustStarted]);
+    let advice = Staleness::JustStarted.to_string();
+    assert!(advice.contains("confirmed") && !advice.contains("met no"), "{advice}");
+
+    assert!(net.meet(&device, &witness, 3.0).reports[0].witnessed);
+    assert_eq!(refusals(&net, &device), []);
+}
+
+#[test]
+fn a_device_whose_only_witness_is_revoked_says_so_and_cites_the_thief_for_nothing() {
+    let net = Network::new();
+    let (device, honest) = net.pair(&[]);
+    let [admin, _, stolen, ..] = &net.teams[2][..] else { unreachable!() };
+    net.meet(&device, &net.device(stolen, &[]), 3.0);
+    give(&device, &[net.revoke(admin, stolen)]);
+
+    assert_eq!(refusals(&net, &device), [Staleness::WitnessUntrusted { witness: stolen.key() }]);
+    assert!(!device.status().unwrap().answers_own_team);
+    let answer = device.verdict(&stolen.key(), None).unwrap();
+    assert_eq!((answer.value, answer.witness), (false, None));
+
+    net.meet(&device, &honest, 3.0);
+    assert_eq!(refusals(&net, &device), []);
+}
+
+#[test]
+fn after_a_short_meeting_the_status_says_that_only_some_questions_are_answered() {
+    let net = Network::new();
+    let (behind, ahead) = net.pair(&[]);
+    give(&ahead, &net.filler_in(0..12, 6000));
+    net.meet(&behind, &ahead, 2.0).assert_both(Outcome::Partial);
+    let status = behind.status().unwrap();
+    assert!(status.stale.is_none() && status.answers_own_team && !refusals(&net, &behind).is_empty());
+
+    net.meet(&behind, &ahead, 60.0).assert_both(Outcome::Complete);
+    assert_eq!(refusals(&net, &behind), []);
+}
+
+#[test]
+fn a_device_that_nobody_will_meet_is_not_told_to_meet_somebody() {
+    let net = Network::new();
+    let device = net.device(&net.teams[2][3], &[net.depose(2)]);
+    assert_eq!(refusals(&net, &device), [Staleness::Excluded]);
+}
+
+#[test]
+fn a_wiped_root_is_told_of_no_sponsor_and_the_advice_confirms_it() {
+    let (net, [founder, wiped, third]) = (Network::new(), roots());
+    let founder = Device::found(net.platform(), founder.identity(), Settings::default()).unwrap();
+    let third = Device::join(net.platform(), third.identity(), Settings::default()).unwrap();
+    let wiped = net.new_device(&wiped);
+    for device in [&wiped, &third] {
+        net.meet(device, &founder, 3.0);
+    }
+    let why = wiped.status().unwrap().partly_stale.unwrap();
+    assert_eq!(why, Staleness::Unconfirmed { branch: founder.key() });
+    assert!(!why.to_string().contains("sponsor"));
+
+    net.meet(&wiped, &third, 3.0);
+    assert!(wiped.is_trusted(&founder.key()).unwrap());
+}
