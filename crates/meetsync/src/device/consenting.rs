@@ -72,7 +72,7 @@ impl Device {
         if is_root || !trust.looks_trusted(&own)? {
             return Err(ConsentRefusal::NotEnrolled.into());
         }
-        let grants: Vec<Grant> = trust.live_grants(sponsor)?.try_collect()?;
+        let grants = trust.live_grants(sponsor)?;
         if grants.iter().any(|grant| grant.subtree().contains(&own)) {
             return Err(ConsentRefusal::SponsorBelow.into());
         }

@@ -1,10 +1,9 @@
 use std::sync::Arc;
 
-use itertools::Itertools;
 use zeroize::Zeroizing;
 
 use super::{Device, Error, Identity, Settings};
-use crate::fact::{Fact, Key, MembersSecret, Role, Signer, file};
+use crate::fact::{Fact, Key, MembersSecret, Signer, file};
 use crate::ingest::Intake;
 use crate::platform::{MemoryDisk, Platform};
 use crate::trust::Standing;
@@ -41,10 +40,7 @@ impl Device {
 
     /// Whether `key` is trusted as a root, an admin or a device.
     pub(super) fn is_due_secret(&self, key: &Key) -> Result<bool, Error> {
-        let trust = self.trust()?;
-        let grant =
-            trust.live_grants(key)?.filter_ok(|grant| grant.role != Role::Subkey).next().transpose()?;
-        Ok(grant.is_some() && !trust.is_revoked(key)?)
+        Ok(self.trust()?.member_grant(key)?.is_some())
     }
 }
 

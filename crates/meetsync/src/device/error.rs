@@ -16,12 +16,16 @@ pub enum Error {
     DiskFull,
     #[error("the disk failed ({0}); check the disk and its permissions, and try again")]
     Disk(#[source] io::Error),
-    #[error("the store belongs to another network or format version; give this device a folder of its own")]
+    #[error("the store belongs to another network; give this device a folder of its own")]
     ForeignStore,
     #[error(
         "the store has format {0}, from a later release, and this one reads up to {STORE_FORMAT}; upgrade meetsync. Nothing was changed"
     )]
     StoreTooNew(u32),
+    #[error(
+        "the store has format {0}, from before the first release, and its facts are no longer read; found the network anew in another folder. Nothing was changed"
+    )]
+    StoreTooOld(u32),
     #[error("the folder is not empty; choose one that is")]
     NotEmpty,
     #[error(
@@ -58,6 +62,7 @@ impl From<StoreError> for Error {
             StoreError::Io(error) => Self::Disk(error),
             StoreError::Foreign => Self::ForeignStore,
             StoreError::TooNew(format) => Self::StoreTooNew(format),
+            StoreError::TooOld(format) => Self::StoreTooOld(format),
             StoreError::NotEmpty => Self::NotEmpty,
         }
     }

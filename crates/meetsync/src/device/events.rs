@@ -181,7 +181,10 @@ fn events_of(trust: &Trust, facts: &[Fact]) -> Result<Vec<Event>, Error> {
         *count <= EVENTS_PER_AUTHOR
     };
     let mut events = Vec::new();
-    let revocations = facts.iter().filter_map(|fact| Some((fact, fact.as_revocation()?.key)));
+    let revocations = facts
+        .iter()
+        .filter_map(|fact| fact.revocation().zip(fact.revoked_key()))
+        .unique_by(|(fact, _)| fact.id());
     for (fact, key) in revocations.filter(|(fact, _)| fits(fact)).unique_by(|(_, key)| *key) {
         events.push(Event::KeyRevoked { key, by: fact.author(), id: fact.id() });
     }
@@ -203,8 +206,7 @@ fn events_of(trust: &Trust, facts: &[Fact]) -> Result<Vec<Event>, Error> {
 /// It does not look for the roster in force, which may lie below any number of conflicts.
 fn roster_event(trust: &Trust, fact: &Fact, roster: &Roster) -> Result<Option<Event>, Error> {
     let (team, version, signer) = (roster.team.clone(), roster.version, fact.author());
-    let chain = trust.ancestry(&fact.via())?.iter().map(Fact::author).chain([signer]).collect_vec();
-    if !trust.is_live(&chain)? {
+    if !trust.is_live(&trust.view().chain_of(fact)?)? {
         return Ok(None);
     }
     Ok(Some(if has_few_signers(trust, &team)? && trust.is_in_conflict(&team, version)? {

@@ -42,6 +42,11 @@ pub enum Staleness {
          it does not take; finish a meeting with a confirmed device outside that branch, or provision it from a snapshot"
     )]
     Unconfirmed { branch: Key },
+    #[error(
+        "its disk was too full to store a revocation, which may be that of {key:.8}; free some space, and meet a \
+device that has the revocation. If the refusal stays, restart this device"
+    )]
+    RevocationDeclined { key: Key },
 }
 
 const WITNESS: &str = "a trusted device whose status says that it is confirmed";
@@ -124,6 +129,6 @@ impl Device {
 
 /// Whether any of `keys` is enrolled in `branch`. With a second sponsor, a thief could otherwise confirm itself.
 fn is_of_branch(trust: &Trust, keys: &[Key], branch: &Subtree) -> Result<bool, Error> {
-    let grants = keys.iter().map(|key| trust.distinct_grants(key)).flatten_ok().map(Result::flatten);
+    let grants = keys.iter().map(|key| trust.all_grants(key)).flatten_ok().map(Result::flatten);
     Ok(grants.process_results(|mut grants| grants.any(|grant| branch.holds(&grant.subtree())))?)
 }

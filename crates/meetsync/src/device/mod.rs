@@ -143,6 +143,7 @@ impl Device {
         };
         Ok(Self(Arc::new(Inner {
             budget: Arc::new(Budget::new(&settings, platform.clock.clone())),
+            agreements: Agreements::new(settings.caps).into(),
             identity,
             platform,
             settings,
@@ -150,7 +151,7 @@ impl Device {
             members_secret,
             knocker,
             link_key,
-            agreements: Mutex::default(),
+
             catching_up: Mutex::default(),
         })))
     }
@@ -211,14 +212,14 @@ impl Device {
         Ok(self.trust()?.fact(id)?)
     }
 
-    /// Up to `limit` valid facts from `after` on, each after all that it names. Zero is the start, and
+    /// Up to `limit` valid facts from `after` on, each after its `via`. Zero is the start, and
     /// [`Status::cursor`] the present. The charter is not among them.
     pub fn arrivals(&self, after: Position, limit: usize) -> Result<Arrivals, Error> {
         let (facts, next) = self.trust()?.view().arrivals(after, limit)?.ok_or(Error::UnknownCursor)?;
         Ok(Arrivals { facts, next })
     }
 
-    /// The facts that wait for others that they name, in the order in which they came.
+    /// The facts that wait for their `via`, in the order in which they came.
     pub fn pending_facts(&self) -> Result<impl Iterator<Item = Result<Fact, Error>> + use<>, Error> {
         let view = self.store().view()?;
         Ok(view.pending()?.into_keys().map(move |at| Ok(view.read(at)?.fact)))
@@ -275,7 +276,7 @@ impl Device {
     }
 
     /// Drops the facts that are cut off, which frees their disk and their share of the allowances. It keeps every
-    /// revocation, every pending fact, and all that those name, so no verdict changes. It needs room for a second
+    /// revocation and every pending fact, so no verdict changes. It needs room for a second
     /// copy of what stays. `progress` gets the bytes of the log done and the bytes in all.
     ///
     /// The device works meanwhile. At the end, as after a repair, meetings are cut, cursors are void, watchers get

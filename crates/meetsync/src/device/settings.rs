@@ -4,7 +4,7 @@ use std::time::Duration;
 use crate::fact::Key;
 use crate::ingest::{self, Allowances};
 use crate::platform::Platform;
-use crate::store;
+use crate::{Caps, store};
 
 /// What an app may choose. No setting changes a verdict.
 #[derive(Clone, Debug)]
@@ -17,18 +17,21 @@ pub struct Settings {
     pub meeting_memory_bytes: usize,
     /// How much each subtree may add to the store through meetings.
     pub allowances: Allowances,
-    /// The most facts of one root, admin or device that may wait for others that they name. Unknown keys share
+    /// The most facts of one root, admin or device that may wait for their `via`. Unknown keys share
     /// one such cap, as do the subkeys of one key, and the keys that one revocation cut off.
     pub max_pending_facts: usize,
     /// With less free space than this, only revocations are taken.
     pub disk_reserve_bytes: u64,
-    /// The size of the second copy of the revocations. The default holds about 25,000 admins and devices, and
+    /// The size of the second copy of the revocations. The default holds about 60,000 admins and devices, and
     /// beyond that the room is shared fairly down the tree.
     pub max_second_copy_bytes: u64,
     /// How many threads may check one large batch of signatures, and how many meetings may work at once.
     pub verify_threads: usize,
     /// How many facts are indexed in memory before that index is written out. Each start reads them again.
     pub seal_after_facts: usize,
+    /// For the simulator.
+    #[doc(hidden)]
+    pub caps: Caps,
 }
 
 impl Default for Settings {
@@ -43,6 +46,7 @@ impl Default for Settings {
             max_second_copy_bytes: 16 << 20,
             verify_threads: std::thread::available_parallelism().map_or(1, usize::from),
             seal_after_facts: 1024,
+            caps: Caps::default(),
         }
     }
 }
@@ -54,6 +58,7 @@ impl Settings {
             new_id,
             seal_after_facts: self.seal_after_facts.max(1),
             reserve_bytes: self.disk_reserve_bytes,
+            caps: self.caps,
         }
     }
 

@@ -12,6 +12,7 @@ use crate::trust::Trust;
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct AllowanceWarning {
     pub key: Key,
+    /// What this device's operator has handed in over the allowance is not counted.
     pub used_bytes: u64,
     pub allowance_bytes: u64,
     /// How much it has grown since just before this device first warned of it.
@@ -24,10 +25,9 @@ pub struct AllowanceWarning {
 impl Device {
     pub(super) fn allowance_warnings(&self, trust: &Trust) -> Result<Vec<AllowanceWarning>, Error> {
         let mut warnings = Vec::new();
-        let all = self.store().watched();
-        for watched in &all {
+        for watched in self.store().watched() {
             if trust.is_live(&watched.subtree)?
-                && let Some(level) = self.0.settings.allowances.level(trust.view(), &watched.subtree, &all)?
+                && let level = self.0.settings.allowances.level(trust.view(), &watched.subtree)?
                 && let Some(key) = watched.subtree.last().filter(|_| level.is_nearly_full())
             {
                 warnings.push(AllowanceWarning {

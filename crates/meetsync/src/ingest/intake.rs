@@ -7,7 +7,7 @@ pub enum Intake {
     /// It is valid, durable and in force.
     Stored,
     AlreadyHeld,
-    /// It is durable, but has no effect and is not passed on until the facts that it names have come.
+    /// It is durable, but has no effect and is not passed on until its `via` has come.
     Pending,
     /// It changed nothing.
     Refused(Refusal),
@@ -32,7 +32,10 @@ impl Refusal {
     pub fn code(&self) -> &'static str {
         match self {
             Self::Format(
-                FormatError::Malformed(_) | FormatError::UnknownVersion(_) | FormatError::UnknownAlgorithm(_),
+                FormatError::Malformed(_)
+                | FormatError::ObsoleteVersion(_)
+                | FormatError::UnknownVersion(_)
+                | FormatError::UnknownAlgorithm(_),
             ) => "malformed",
             Self::Format(FormatError::Oversized(_)) => "oversized",
             Self::Format(FormatError::NonCanonical(_)) => "non_canonical",

@@ -8,16 +8,15 @@ use super::codec::{Bound, List, Short, WireSpan};
 use super::estimator::Estimator;
 use crate::store::Subtree;
 
-/// Facts as a fact file, each after those that it names.
+/// Facts as a fact file, each after its `via`.
 pub type Bundle = ByteBuf;
 /// The leader's number for a span that is under way. Using it again ends whatever it stood for.
 pub type SpanId = u8;
 
 #[derive(Clone, Debug, Serialize, Deserialize, strum::IntoStaticStr)]
 pub enum Message {
-    /// A revocation with all that it names, where there is no full meeting. This and `Bye` are the same in every
-    /// version of the protocol.
-    Revocation(Bundle),
+    /// One revocation, where there is no full meeting. This and `Bye` are the same in every version of the protocol.
+    Revocation(ByteBuf),
     Bye,
 
     /// The sender holds no live enrollment that earns the receiver a meeting.
@@ -25,7 +24,7 @@ pub enum Message {
     Chain(Bundle),
     /// The sender will say no more. If the receiver is revoked or cut off, this has the revocation that decides it.
     Refuse {
-        revocation: Bundle,
+        revocation: ByteBuf,
         listening: bool,
     },
     /// The sender's latest revocations of admins and devices, packed. They are not acknowledged.
@@ -59,12 +58,13 @@ pub enum Message {
     },
     /// Very many members differ in being revoked there, so the follower should ask about those that it trusts.
     Crowded(Subtree),
-    /// The marks of keys that the sender trusts, in case the receiver has them. It is acknowledged like `Facts`.
+    /// The first bytes of keys that the sender trusts, in case the receiver has revocations of them.
+    /// It is acknowledged like `Facts`.
     Probe(List<Short>),
     /// The sender has nothing more to do, though not all is agreed.
     Finished,
 
-    /// Groups of packed facts, each to be committed whole.
+    /// Groups of packed facts, in which an enrollment is committed together with its revocation.
     Facts(ByteBuf),
     /// The oldest unanswered messages are durable, but for some groups, which are counted through them from zero.
     Ack {
@@ -78,6 +78,19 @@ pub enum Message {
         bytes: ByteBuf,
         is_last: bool,
     },
+    /// All the subtrees that the sender knows to be full there. It would decline their facts, so none are to be sent.
+    KnownFull(List<Subtree>),
+    /// The sender reconciles no more in these subtrees.
+    LeftOut(Omission, List<Subtree>),
+}
+
+/// Why a subtree is left out of a meeting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Omission {
+    /// The two sides differ there, and one takes no more.
+    Full,
+    /// So much has changed there during the meeting that the sender's earlier answers no longer hold.
+    Changed,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -121,7 +134,7 @@ pub enum Step {
 /// Why a group was not stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fault {
-    /// It names an enrollment that is not held. It is to be sent again, with more.
+    /// It refers to an enrollment that is not held. It is to be sent again, with more.
     Missing,
     /// It was not rebuilt into valid facts. It is to be sent again, less packed.
     Garbled,
@@ -146,6 +159,7 @@ impl Message {
         let pieces = match self {
             Self::Parts { cuts, parts, .. } => cuts.0.len() + parts.0.len(),
             Self::Ack { failed, full, .. } => failed.0.len() / 8 + full.0.len(),
+            Self::KnownFull(subtrees) | Self::LeftOut(_, subtrees) => subtrees.0.len(),
             _ => 0,
         };
         size_of::<Self>() + pieces * BYTES_PER_PIECE
@@ -153,6 +167,10 @@ impl Message {
 
     pub fn carries_facts(&self) -> bool {
         matches!(self, Self::Facts(_) | Self::Piece { .. } | Self::Latest(_))
+    }
+
+    pub fn is_acknowledged(&self) -> bool {
+        matches!(self, Self::Facts(_) | Self::Piece { .. } | Self::Probe(_))
     }
 
     /// Whether it is about who may meet, not part of the exchange.

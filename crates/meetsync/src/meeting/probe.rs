@@ -1,14 +1,15 @@
 //! Asking for the revocations of the keys that this device has trusted longest.
 //!
 //! Only the receiver knows which revocations matter to it. Where a subtree has too many to reconcile soon, or is
-//! full, it names the keys that it trusts there, sponsor by sponsor and oldest first.
+//! full, it names the keys that it trusts there, sponsor by sponsor and oldest first. It names keys and not their
+//! marks, since the peer may hold a revocation without the enrollment.
 
 use std::collections::VecDeque;
 
-use super::codec::{Short, short};
+use super::codec::Short;
 use super::limits::{PROBES_PER_MEETING, PROBES_PER_SPONSOR, PROBES_PER_SUBTREE};
 use crate::fact::Role;
-use crate::store::{Result, Subtree, View, address};
+use crate::store::{Item, Result, Subtree, View, Wanted, crowded};
 
 #[derive(Default)]
 pub struct Probes {
@@ -20,6 +21,7 @@ pub struct Probes {
 
 /// Goes through a subtree breadth first.
 struct Walk {
+    subtree: Subtree,
     sponsors: VecDeque<Subtree>,
     keys_seen: usize,
 }
@@ -28,12 +30,23 @@ impl Probes {
     /// Says whether `subtree` is new.
     pub fn start(&mut self, subtree: &Subtree) -> bool {
         const MAX_WALKS: usize = PROBES_PER_MEETING / PROBES_PER_SPONSOR;
-        let is_new = !subtree.is_empty() && self.started.len() < MAX_WALKS && !self.started.contains(subtree);
-        if is_new {
-            self.started.push(subtree.clone());
-            self.walks.push_back(Walk { sponsors: [subtree.clone()].into(), keys_seen: 0 });
+        if subtree.is_empty() || self.started.contains(subtree) {
+            return false;
         }
-        is_new
+        // A narrower walk gets further than a wider one that holds it, so both go on.
+        self.started.push(subtree.clone());
+        self.walks.push_back(Walk {
+            subtree: subtree.clone(),
+            sponsors: [subtree.clone()].into(),
+            keys_seen: 0,
+        });
+        if self.started.len() > MAX_WALKS {
+            let crowded = crowded(&self.started);
+            let place = self.started.iter().rposition(|started| crowded.holds(started)).unwrap_or(0);
+            let dropped = self.started.remove(place);
+            self.walks.retain(|walk| walk.subtree != dropped);
+        }
+        self.started.contains(subtree)
     }
 
     pub fn room(&self) -> usize {
@@ -42,28 +55,30 @@ impl Probes {
     }
 
     pub fn is_done(&self) -> bool {
-        self.walks.is_empty() || self.keys_seen >= PROBES_PER_MEETING
+        self.walks.is_empty()
     }
 
-    /// The marks that the next few trusted keys would have.
+    /// The next few trusted keys. Every walk gets its first step, however many keys the others have taken.
     pub fn next(&mut self, view: &View) -> Result<Vec<Short>> {
-        let mut marks = Vec::new();
-        while marks.len() < PROBES_PER_SPONSOR / 2
-            && !self.is_done()
+        let mut keys = Vec::new();
+        while keys.len() < PROBES_PER_SPONSOR / 2
             && let Some(mut walk) = self.walks.pop_front()
         {
-            self.keys_seen += walk.step(view, &mut marks)?;
-            if !walk.sponsors.is_empty() && walk.keys_seen < PROBES_PER_SUBTREE {
+            self.keys_seen += walk.step(view, &mut keys)?;
+            if !walk.sponsors.is_empty()
+                && walk.keys_seen < PROBES_PER_SUBTREE
+                && self.keys_seen < PROBES_PER_MEETING
+            {
                 self.walks.push_back(walk);
             }
         }
-        Ok(marks)
+        Ok(keys)
     }
 }
 
 impl Walk {
     /// Goes through the keys of one sponsor, and returns how many they were.
-    fn step(&mut self, view: &View, marks: &mut Vec<Short>) -> Result<usize> {
+    fn step(&mut self, view: &View, keys: &mut Vec<Short>) -> Result<usize> {
         let Some(sponsor) = self.sponsors.pop_front() else { return Ok(0) };
         let Some(sponsors_key) = sponsor.last() else { return Ok(0) };
         let mut seen = 0;
@@ -72,7 +87,7 @@ impl Walk {
             let Some(link) = view.link_from(record?)?.filter(|link| link.chain == sponsor) else { continue };
             let (key, role) = (link.enrollment().key, link.enrollment().role);
             if !view.is_revoked(&key)? {
-                marks.push(short(&address::mark_id(&sponsor, role, &key)));
+                keys.push(std::array::from_fn(|i| key.0[i]));
                 if role != Role::Subkey {
                     self.sponsors.push_back(sponsor.child(key));
                 }
@@ -81,4 +96,17 @@ impl Walk {
         self.keys_seen += seen;
         Ok(seen)
     }
+}
+
+/// What to send for the keys that a probe names: of each that is revoked, its first mark, or else its revocation.
+pub fn answers(view: &View, prefix: &Short) -> Result<Vec<Item>> {
+    let mut items = Vec::new();
+    for revoking in view.revoking_any(prefix)? {
+        let revoking = revoking?;
+        let slots =
+            revoking.fact.revoked_key().map(|key| view.live_enrollments(&key, Wanted::ANY, 0)).transpose()?;
+        let record = slots.into_iter().flatten().next().map_or(revoking, |slot| slot.record());
+        items.extend(view.mark_at(&record.fact, record.at)?);
+    }
+    Ok(items)
 }

@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use super::limits::URGENT_CREDIT_BYTES;
 use super::message::Step;
 use crate::fact::Key;
+use crate::store::address::{self, Address, Spans};
 
 /// Within one key's own work, the least goes first.
 pub trait Work: Ord {
@@ -88,8 +89,33 @@ impl<T: Work> FairQueue<T> {
     }
 
     /// Drops the last work of the subtree that has the most.
-    pub fn evict(&mut self) {
-        self.root.evict();
+    pub fn evict(&mut self) -> Option<T> {
+        self.root.evict()
+    }
+}
+
+/// Drops spans until there are at most so many, with addresses of so many bytes. The subtree that holds the most
+/// loses its least important first, so a thief's ragged subtree costs no other anything.
+pub fn thin_out(spans: &mut Spans, most: usize, most_bytes: usize) {
+    let mut bytes: usize = spans.iter().map(|span| span.start.len() + span.end.len()).sum();
+    if spans.len() <= most && bytes <= most_bytes {
+        return;
+    }
+    let mut queue = FairQueue::new(&[0; 32]);
+    for span in spans.iter() {
+        queue.push(Step::Rest, &address::subtree_around(span), (span.start.clone(), span.end.clone()));
+    }
+    while (spans.len() > most || bytes > most_bytes)
+        && let Some((start, end)) = queue.evict()
+    {
+        bytes -= start.len() + end.len();
+        spans.remove(start..end);
+    }
+}
+
+impl Work for (Address, Address) {
+    fn is_urgent(&self) -> bool {
+        false
     }
 }
 

@@ -2,6 +2,8 @@
 
 mod memory;
 mod system;
+#[doc(hidden)]
+pub mod work;
 
 use std::io;
 use std::path::{Path, PathBuf};

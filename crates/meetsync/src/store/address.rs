@@ -1,8 +1,9 @@
 //! The items that two devices reconcile, and the order in which they are filed.
 //!
-//! An **item** is a live fact, or a **mark** that says that the key of a live enrollment is revoked. A mark lies
+//! An **item** is a live fact of the tree, or a **mark** that says that the key of a live enrollment is revoked. A mark lies
 //! beside that enrollment, under the sponsor, whoever signed the revocation. So it lies above all that the key
-//! signed, and two devices that hold different revocations of one key have the same mark.
+//! signed, and two devices that hold different revocations of one key have the same mark. A revocation is no
+//! item itself: it travels when a mark does.
 //!
 //! An item's **address** is its tier, its chain, its class, a field to sort by, and its id. Within a tier every
 //! subtree is therefore one range of addresses, the same on every device.
@@ -40,7 +41,7 @@ enum Class {
     Device,
     Roster,
     Subkey,
-    /// Revocations, which have done their work as marks, and facts of unknown kinds.
+    /// Notices, and facts of unknown kinds.
     Other,
 }
 
@@ -96,6 +97,11 @@ impl From<Role> for Class {
     }
 }
 
+/// All the items of a subtree.
+pub fn below(subtree: &Subtree) -> [Span; 4] {
+    Tier::ALL.map(|tier| tier.subtree(subtree))
+}
+
 /// Every item.
 pub fn everything() -> Span {
     Tier::RevokedMembers.span().start..Tier::Rest.span().end
@@ -104,15 +110,6 @@ pub fn everything() -> Span {
 /// The rosters of `team` that the last key of `signer` signed, from version `lowest` up.
 pub fn rosters(signer: &Subtree, team: &Scope, lowest: u64) -> Span {
     roster_prefix(signer, team, u64::MAX)..successor(&roster_prefix(signer, team, lowest))
-}
-
-/// The revocations and the facts of unknown kinds that the last key of `signer` signed.
-pub fn others(signer: &Subtree) -> Span {
-    starting_with(Tier::Rest.class(signer, Class::Other))
-}
-
-pub fn exactly(chain: &Subtree, fact: &Fact) -> Span {
-    starting_with(of_fact(chain, fact))
 }
 
 /// What two spans have in common, if anything.

@@ -9,10 +9,12 @@ pub enum StoreError {
     Full,
     #[error("the disk failed: {0}")]
     Io(#[source] io::Error),
-    #[error("the store belongs to another network or format version")]
+    #[error("the store belongs to another network")]
     Foreign,
     #[error("the store has format {0}, which is from a later release")]
     TooNew(u32),
+    #[error("the store has format {0}, which is from before the first release")]
+    TooOld(u32),
     #[error("the folder is not empty")]
     NotEmpty,
 }

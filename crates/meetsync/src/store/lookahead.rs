@@ -42,7 +42,7 @@ impl View {
             for entry in lookups(fact) {
                 found.absent.try_add(&self.index, &entry)?;
             }
-            for id in fact.names().filter(|id| *id != self.network) {
+            if let Some(id) = fact.via().filter(|id| *id != self.network) {
                 found.links.extend(self.link(&id)?.map(|link| (id, link)));
             }
         }

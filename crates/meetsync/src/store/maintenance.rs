@@ -105,10 +105,11 @@ impl Store {
     }
 
     pub(crate) fn work_off_backlog(&self) -> Result<()> {
-        let _no_commit = self.appender.lock();
+        let no_commit = self.appender.lock();
         let mut view = self.view()?;
         view.work_off_backlog()?;
         *self.current.write() = view;
+        parking_lot::MutexGuard::unlock_fair(no_commit);
         Ok(())
     }
 

@@ -14,7 +14,7 @@ use super::log::{Extent, Position, SEGMENTS, history_at};
 use super::maintenance::numbers;
 use super::subtree::Subtree;
 use super::view::View;
-use super::{STORE_FORMAT, StoreId, files, older};
+use super::{STORE_FORMAT, StoreId, files};
 use crate::fact::{Date, Key, NetworkId};
 use crate::platform::Disk;
 
@@ -57,8 +57,6 @@ pub struct Header {
 /// What a conversion makes afresh.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Indexing {
-    /// The runs were of an older format, so there are none yet.
-    pub is_outdated: bool,
     /// Oldest first.
     pub runs: Vec<u64>,
     /// The runs' fingerprint. Their numbers do not identify them, since a crash or a wipe frees those again.
@@ -130,11 +128,9 @@ impl Manifest {
         let malformed = || damaged("the manifest is malformed");
         let bytes = files::read_whole(disk, MANIFEST)?;
         let (format, rest) = postcard::take_from_bytes::<u32>(&bytes).map_err(|_| malformed())?;
-        let outdated = |header| (header, Indexing { is_outdated: true, ..Indexing::default() });
         let parts = match format {
-            ..older::FIRST_FORMAT => return Err(StoreError::Foreign),
+            ..STORE_FORMAT => return Err(StoreError::TooOld(format)),
             STORE_FORMAT => postcard::from_bytes(rest),
-            _ if format < STORE_FORMAT => older::header(format, rest).map(outdated),
             _ => return Err(StoreError::TooNew(format)),
         };
         let manifest = parts.ok().map(|(header, indexing)| Self { header, indexing });
@@ -156,7 +152,7 @@ impl Manifest {
     pub fn take_index_of(&mut self, view: &View) {
         let (runs, indexing) = (&view.index.runs, &mut self.indexing);
         (indexing.runs, indexing.fingerprint) = (numbers(runs), Run::fingerprint(runs));
-        (indexing.backlog, indexing.is_outdated) = (view.backlog.clone(), false);
+        indexing.backlog = view.backlog.clone();
     }
 
     /// After a repair or a compaction: the runs cover every closed extent, and the segment is new.

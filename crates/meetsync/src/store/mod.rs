@@ -20,11 +20,12 @@ mod filing;
 mod head;
 mod health;
 mod index;
+mod live;
 mod log;
 mod lookahead;
 mod maintenance;
 mod manifest;
-mod older;
+
 mod opening;
 mod pending;
 mod repair;
@@ -32,15 +33,17 @@ mod reserve;
 mod second_copy;
 mod snapshot;
 mod subtree;
+mod subtrees;
 pub mod sums;
 mod usage;
 mod view;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use parking_lot::{Mutex, RwLock};
 
+use crate::Caps;
 use crate::fact::Key;
 use crate::platform::Disk;
 use appender::Appender;
@@ -52,6 +55,7 @@ pub use draft::Draft;
 pub use error::{Result, StoreError};
 pub use health::Generation;
 use health::Health;
+pub use live::Wanted;
 pub use log::{Position, Record, Records};
 pub use lookahead::Lookahead;
 use maintenance::Jobs;
@@ -61,12 +65,13 @@ pub use reserve::Reserve;
 pub use second_copy::{Checkpoint, CopyFile, Lineage};
 pub use snapshot::Snapshot;
 pub use subtree::Subtree;
-pub use usage::Usage;
+pub use subtrees::{Subtrees, crowded};
+pub use usage::{Entitlement, Usage, cost_of};
 pub use view::{Link, View};
 
-/// Goes up with every change to the index or to the manifest. Older stores are converted when they are opened, and
-/// each format leaves a fixture in `tests/library/frozen`.
-pub const STORE_FORMAT: u32 = 11;
+/// Goes up with every change to the index or to the manifest. From this one on, a release must convert
+/// the stores of those before it, and each format leaves a fixture in `tests/library/frozen`.
+pub const STORE_FORMAT: u32 = 12;
 
 /// Drawn when a store is made. It tells the files of one life of a folder from those of a life before a wipe.
 pub type StoreId = u64;
@@ -79,6 +84,7 @@ pub struct Options {
     pub new_id: StoreId,
     pub seal_after_facts: usize,
     pub reserve_bytes: u64,
+    pub caps: Caps,
 }
 
 /// Locks are taken in the order of their fields.
@@ -91,6 +97,8 @@ pub struct Store {
     manifest: Mutex<Manifest>,
     /// Held by whoever is about to replace `current`. Empty if the store was damaged when it was opened.
     appender: Mutex<Option<Appender>>,
+    /// How many commits wait for that.
+    commits_waiting: AtomicUsize,
     jobs: Mutex<Jobs>,
     current: RwLock<View>,
     notes: RwLock<Notes>,

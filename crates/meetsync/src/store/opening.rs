@@ -29,13 +29,14 @@ impl Store {
         let last_run = RUNS.list(&*disk)?.into_iter().chain(manifest.indexing.runs.iter().copied()).max();
         let no_log = Log::open(&*disk, &[], health.clone())?;
         let store = Self {
-            current: View::empty(network, options.roots.clone(), no_log, health.clone()).into(),
+            current: View::empty(network, &options, no_log, health.clone()).into(),
             disk,
             options,
             notes: Notes::of(&manifest).into(),
             reshaping: Default::default(),
             manifest: manifest.clone().into(),
             appender: None.into(),
+            commits_waiting: 0.into(),
             jobs: Default::default(),
             next_run: last_run.map_or(0, |last| last.saturating_add(1)).into(),
         };
@@ -48,9 +49,6 @@ impl Store {
     }
 
     fn start(&self, manifest: &mut Manifest, health: &Arc<Health>) -> Result<(View, Appender)> {
-        if manifest.indexing.is_outdated && manifest.damage.is_none() {
-            self.convert(manifest)?;
-        }
         let loaded = load(&*self.disk, manifest, &self.options, health)?;
         if let Err(error) = manifest.remove_discarded(&*self.disk) {
             tracing::warn!(%error, "could not tidy up after a compaction");
@@ -94,7 +92,7 @@ pub(super) fn load(
     if manifest.history_up_to(disk, manifest.indexed)? != manifest.history {
         return Err(damaged("the log is not the one that was indexed"));
     }
-    let mut view = View::open(disk, manifest, options.roots.clone(), health.clone())?;
+    let mut view = View::open(disk, manifest, options, health.clone())?;
     let head = Head::read(disk)?;
     let mut appender = Appender::open(disk, manifest.id, manifest.segment, head.end.max(manifest.indexed))?;
     if !head.fits(disk, manifest)? {

@@ -21,7 +21,7 @@ impl View {
         self.listed(Entry::waiting(missing))
     }
 
-    /// The pending facts for which one that they lacked has come. Some are invalid, or lack a second.
+    /// The pending facts whose `via` has come. Some are invalid.
     pub fn overdue(&self) -> Result<Vec<Fact>> {
         let mut facts = Vec::new();
         let mut scan = self.index.scan(&Entry::of(Table::Waiting))?;

@@ -138,7 +138,7 @@ impl Store {
         let health = Arc::new(Default::default());
         let mut view = View::empty(
             mended.network,
-            self.options.roots.clone(),
+            &self.options,
             Log::open(&*self.disk, segments, Arc::clone(&health))?,
             health,
         );

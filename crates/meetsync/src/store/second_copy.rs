@@ -12,7 +12,7 @@ use super::log::Position;
 use super::view::View;
 use super::{Store, StoreId};
 use crate::fact::{Fact, NetworkId};
-use crate::platform::Disk;
+use crate::platform::{Disk, File};
 
 /// No more is read of a file that has grown by some accident.
 const MAX_READ_BYTES: u64 = 64 << 20;
@@ -81,25 +81,21 @@ impl CopyFile {
     pub fn read_checkpoint(&mut self) -> Result<Option<Checkpoint>> {
         let Some(file) = unless_damaged(files::open(&*self.disk, &self.name))? else { return Ok(None) };
         self.size = file.size()?;
-        let Some(at) = self.size.checked_sub(TRAILER_BYTES as u64) else { return Ok(None) };
-        let words: Vec<u64> = files::read(&*file, at, TRAILER_BYTES)?
-            .as_chunks()
-            .0
-            .iter()
-            .map(|word| u64::from_le_bytes(*word))
-            .collect();
-        let [store, rebuilt_at, history, end, unread_before, facts_bytes] = words[..] else {
-            return Ok(None);
-        };
-        let Some(start) = at.checked_sub(facts_bytes).filter(|_| facts_bytes <= MAX_READ_BYTES) else {
-            return Ok(None);
-        };
-        let batch = files::read(&*file, start, facts_bytes as usize + TRAILER_BYTES)?;
-        let lineage = Lineage { store, rebuilt_at };
         // A process that was killed may have left the batch, or the file's name, in the page cache alone.
-        let is_durable = || file.sync().and_then(|()| self.disk.sync_names()).is_ok();
-        let is_sound = files::unstamp(at, &batch).is_some() && is_durable();
-        Ok(is_sound.then_some(Checkpoint { lineage, history, end, unread_before }))
+        let is_durable = |_: &_| file.sync().and_then(|()| self.disk.sync_names()).is_ok();
+        Ok(batch_before(&*file, self.size)?.map(|(_, checkpoint)| checkpoint).filter(is_durable))
+    }
+
+    /// Reads all of the file, and says whether it is as it was left.
+    pub fn is_intact(&self) -> Result<bool> {
+        let Some(file) = unless_damaged(files::open(&*self.disk, &self.name))? else { return Ok(false) };
+        let mut end = self.size;
+        while end > 0
+            && let Some((start, _)) = batch_before(&*file, end)?
+        {
+            end = start;
+        }
+        Ok(end == 0 && file.size()? == self.size)
     }
 
     /// Every fact that is intact. Their signatures are not checked here.
@@ -137,6 +133,20 @@ impl CopyFile {
         self.size = bytes.len() as u64;
         Ok(())
     }
+}
+
+/// Where the batch begins that ends at `end`, and its checkpoint, if it is intact.
+fn batch_before(file: &dyn File, end: u64) -> Result<Option<(u64, Checkpoint)>> {
+    let Some(at) = end.checked_sub(TRAILER_BYTES as u64) else { return Ok(None) };
+    let trailer = files::read(file, at, TRAILER_BYTES)?;
+    let words: Vec<u64> = trailer.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word)).collect();
+    let [store, rebuilt_at, history, end, unread_before, facts_bytes] = words[..] else { return Ok(None) };
+    let Some(start) = at.checked_sub(facts_bytes).filter(|_| facts_bytes <= MAX_READ_BYTES) else {
+        return Ok(None);
+    };
+    let batch = files::read(file, start, facts_bytes as usize + TRAILER_BYTES)?;
+    let lineage = Lineage { store, rebuilt_at };
+    Ok(files::unstamp(at, &batch).map(|_| (start, Checkpoint { lineage, history, end, unread_before })))
 }
 
 /// The length is there twice, once inverted, so that the search for the next entry is quick.

@@ -25,7 +25,7 @@ use crate::fact::{
 pub use nickname::{BadNickname, MIN_PREFIX_DIGITS, Nickname, OWN_NAME, is_key_prefix};
 
 const PREFIX: &str = "meetsync-";
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TicketError {

@@ -1,13 +1,11 @@
 //! What an answer rests on: the items that must be the same as a peer's, for the peer's facts to change nothing.
 
 use super::{Grant, Trust};
-use crate::fact::limits::MAX_ROOTS;
+
 use crate::fact::{Key, Role, Scope};
 use crate::store::address::{self, Span, Tier};
 use crate::store::{Onward, Result, Subtree};
 
-/// Only a thief gives a team more admins than this. Its subtree must then be agreed on as a whole.
-const MAX_ADMINS: usize = 256;
 const USUAL_ADMINS: usize = 12;
 
 impl Trust<'_> {
@@ -15,12 +13,12 @@ impl Trust<'_> {
     pub(crate) fn basis_of_grant(&self, grant: &Grant) -> Result<Vec<Span>> {
         let root = grant.chain.first().unwrap_or(&grant.key);
         let mut spans = vec![Tier::RevokedMembers.slot(&Subtree::default(), Role::Admin, root)];
-        let mut next = grant.id;
-        while let Some(link) = self.view.named_link(&next)? {
+        let mut next = self.view.named_link(&grant.id)?;
+        while let Some(link) = next {
             let (key, role) = (&link.enrollment().key, link.enrollment().role);
             let tiers = [Tier::of_mark(role), Tier::of_enrollment(role)];
             spans.extend(tiers.map(|tier| tier.slot(&link.chain, role, key)));
-            next = link.fact.via();
+            next = self.view.link_above(&link.fact)?;
         }
         Ok(spans)
     }
@@ -49,19 +47,20 @@ impl Trust<'_> {
         let mut admins = 0;
         for scope in team.and_above() {
             self.view.visit_admins(&scope, |admin| {
-                if let Some(cut) = self.first_revoked(admin)? {
-                    return Ok(Onward::Past(cut + 1));
-                }
+                // Only a thief gives a team so many, live or not.
                 admins += 1;
-                if admins > MAX_ADMINS {
+                if admins > self.view.caps().team_admins {
                     spans.push(address::everything());
                     return Ok(Onward::Stop);
+                }
+                if let Some(cut) = self.first_revoked(admin)? {
+                    return Ok(Onward::Past(cut + 1));
                 }
                 for above in
                     (1..=admin.len()).filter(|_| admins > USUAL_ADMINS).map(|depth| admin.up_to(depth))
                 {
                     if is_settled(&above)? {
-                        spans.extend(Tier::ALL.map(|tier| tier.subtree(&above)));
+                        spans.extend(address::below(&above));
                         return Ok(Onward::Past(above.len()));
                     }
                 }
@@ -72,17 +71,35 @@ impl Trust<'_> {
         Ok(spans)
     }
 
+    /// The subtrees of the live admins whose scopes hold `team`, roots aside. `None` if it takes more than `most` steps.
+    pub(crate) fn admins_of(&self, team: &Scope, most: usize) -> Result<Option<Vec<Subtree>>> {
+        let (mut admins, mut steps) = (Vec::new(), 0);
+        for scope in team.and_above() {
+            self.view.visit_admins(&scope, |admin| {
+                steps += 1;
+                Ok(match self.first_revoked(admin)? {
+                    _ if steps > most => Onward::Stop,
+                    Some(cut) => Onward::Past(cut + 1),
+                    None => {
+                        admins.push(admin.clone());
+                        Onward::Next
+                    }
+                })
+            })?;
+        }
+        Ok((steps <= most).then_some(admins))
+    }
+
     /// What the answers about a key's own teams rest on, and the marks of those teams' subkeys.
     pub(crate) fn basis_of_own_teams(&self, key: &Key) -> Result<Vec<Span>> {
         const MAX_TEAMS: usize = 2;
-        // Three for each root and each admin. A team with more is a thief's to silence anyway.
-        const MAX_SPANS: usize = 3 * (MAX_ROOTS + USUAL_ADMINS);
         let mut spans = Vec::new();
-        for grant in self.live_grants(key)?.take(MAX_TEAMS) {
-            let grant = grant?;
-            let in_force = self.apparent_roster(&grant.scope)?.map_or(0, |roster| roster.version);
-            let team = self.basis_of_team(&grant.scope, in_force, |_| Ok(false))?;
-            spans.extend(team.into_iter().take(MAX_SPANS));
+        for grant in self.live_grants(key)?.into_iter().take(MAX_TEAMS) {
+            // A team with more admins is a thief's to silence anyway, and a peer could ask for that search at will.
+            if self.admins_of(&grant.scope, 2 * USUAL_ADMINS)?.is_some() {
+                let in_force = self.apparent_roster(&grant.scope)?.map_or(0, |roster| roster.version);
+                spans.extend(self.basis_of_team(&grant.scope, in_force, |_| Ok(false))?);
+            }
             let admin = if grant.role == Role::Admin { grant.subtree() } else { grant.chain.clone() };
             spans.extend([Tier::RevokedMembers, Tier::Members].map(|tier| tier.slots(&admin, Role::Device)));
             spans.push(Tier::RevokedSubkeys.subtree(&admin));

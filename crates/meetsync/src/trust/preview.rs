@@ -85,7 +85,10 @@ impl Trust<'_> {
         let after = Trust { memos: &memos, supposed_revoked: Some(*key), ..self.clone() };
         let mut look = Look { before: self, after, preview, seen: HashSet::from([*key]) };
 
-        let grants: Vec<_> = self.live_grants(key)?.take(MAX_LISTED + 1).try_collect()?;
+        let live = |grant: Result<Grant>| {
+            grant.and_then(|grant| Ok(self.is_live(&grant.chain)?.then_some(grant))).transpose()
+        };
+        let grants: Vec<_> = self.all_grants(key)?.filter_map(live).take(MAX_LISTED + 1).try_collect()?;
         look.preview.exact = grants.len() <= MAX_LISTED;
         let chains = grants.iter().map(|grant| grant.chain.child(*key)).unique().collect_vec();
         for chain in &chains {

@@ -85,8 +85,8 @@ impl Trust<'_> {
         let (now, mut placed) = (Moment::of(&self.view), 0);
         for record in self.view.records_from(search.as_of.end) {
             let record = record?;
-            if let Some(revocation) = record.fact.as_revocation()
-                && self.may_have_rosters_below(&revocation.key, team)?
+            if let Some(key) = record.fact.revoked_key()
+                && self.may_have_rosters_below(&key, team)?
             {
                 return Ok(false);
             }
@@ -135,7 +135,7 @@ impl Trust<'_> {
     }
 
     fn may_have_rosters_below(&self, key: &Key, team: &Scope) -> Result<bool> {
-        for (seen, grant) in self.distinct_grants(key)?.enumerate() {
+        for (seen, grant) in self.all_grants(key)?.enumerate() {
             let grant = grant?;
             if grant.role != Role::Admin {
                 break;

@@ -1,5 +1,6 @@
 //! Comparing the index, and the verdicts that are read from it, with the audit's own.
 
+use std::collections::HashSet;
 use std::fmt::{Debug, Display};
 
 use itertools::Itertools;
@@ -64,12 +65,18 @@ pub fn keys(trust: &Trust, set: &ValidSet, verdicts: &Verdicts, threads: usize) 
     });
     let roots = set.charter.roots.iter().filter_map(|root| set.keys.find(root));
     let others = sample(0..set.keys.values().len() as Number, SAMPLE);
+    let known: HashSet<Number> = set
+        .rows
+        .iter()
+        .filter_map(|row| if let Says::Enrollment { key, .. } = row.says { Some(key) } else { None })
+        .collect();
     let keys = roots.chain(devices).chain(others).sorted_unstable().dedup().collect_vec();
     check_each(threads, &keys, |&number, found| {
         let expected = match (verdicts.revoked[number as usize], verdicts.trusted[number as usize]) {
             (true, _) => Standing::Revoked,
             (false, true) => Standing::Trusted,
-            (false, false) => Standing::CutOff,
+            (false, false) if known.contains(&number) => Standing::CutOff,
+            (false, false) => Standing::Unknown,
         };
         let key = set.keys[number];
         found.compare(format_args!("the standing of {key}"), trust.standing(&key)?, expected);

@@ -18,6 +18,7 @@ use crate::meeting::limits::{
 use crate::meeting::message::{Ask, Message, SpanId, Step};
 use crate::meeting::schedule::{FairQueue, Work};
 use crate::meeting::{Failure, Host, Result};
+use crate::store::Subtree;
 use crate::store::address::{self, Span, Tier};
 use crate::store::sums::{Sketch, Sum, Tally};
 
@@ -259,6 +260,12 @@ impl Leader {
         for (span, theirs) in super::parts(&task.span, &cuts).into_iter().zip(theirs) {
             let mine = view.sum(&span, &Tally::default())?;
             let difference = theirs.difference(&mine);
+            // Where neither side takes any more, there is no use in finding out what differs.
+            let around = address::subtree_around(&span);
+            let is_full = |full: &&Subtree| full.holds(&around) && shared.outbox.full_at_peer.contains(full);
+            if let Some(full) = shared.full_here.iter().find(is_full).filter(|_| difference > 0) {
+                shared.leave_out_full(full.clone());
+            }
             let size =
                 Size { mine: mine.count, theirs: theirs.count(), difference, is_large: difference > slice };
             parts.push((span, size));

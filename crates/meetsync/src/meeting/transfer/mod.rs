@@ -1,7 +1,7 @@
 //! Moving facts that are known to be missing.
 //!
 //! The sender guesses what else the receiver needs to take a fact, and sends that along as a **group**. The
-//! receiver stores a group whole or asks for it again, and the sender then guesses less. So the receiver never
+//! receiver stores a group or asks for it again, and the sender then guesses less. So the receiver never
 //! parks anything, and its memory does not depend on the peer.
 
 mod attempt;
@@ -15,9 +15,10 @@ mod window;
 use std::collections::HashSet;
 use std::hash::Hash;
 
+pub use attempt::Lead;
 pub use inbox::Inbox;
 pub use outbox::Outbox;
-pub use packing::{Members, Packed, Packer, Style};
+pub use packing::{Members, Packed, Packer, Revoker};
 pub use unpacking::{Groups, Unpacker};
 
 fn room_of<T>(set: &HashSet<T>) -> usize {
@@ -25,7 +26,7 @@ fn room_of<T>(set: &HashSet<T>) -> usize {
 }
 
 /// A set that forgets its older half when it grows large.
-struct Recent<T>([HashSet<T>; 2]);
+pub struct Recent<T>([HashSet<T>; 2]);
 
 impl<T> Default for Recent<T> {
     fn default() -> Self {
@@ -34,7 +35,7 @@ impl<T> Default for Recent<T> {
 }
 
 impl<T: Eq + Hash> Recent<T> {
-    fn insert(&mut self, item: T) {
+    pub fn insert(&mut self, item: T) {
         if self.0[0].len() == super::limits::MAX_REMEMBERED {
             self.0.swap(0, 1);
             self.0[0].clear();
@@ -48,11 +49,11 @@ impl<T: Eq + Hash> Recent<T> {
         });
     }
 
-    fn room(&self) -> usize {
+    pub fn room(&self) -> usize {
         self.0.iter().map(room_of).sum()
     }
 
-    fn contains(&self, item: &T) -> bool {
+    pub fn contains(&self, item: &T) -> bool {
         self.0.iter().any(|half| half.contains(item))
     }
 }

@@ -1,6 +1,6 @@
 //! What the index holds. An entry is a byte string: a table, fields to sort by, and a fact's position.
 //!
-//! Entries say where facts are and how they relate. No answer is read from one, and none ever changes.
+//! Entries say where facts are and how they relate. No verdict is written in one, and none ever changes.
 //! A field of 6 or 8 bytes is a prefix, which can be ground to collide: a hit is confirmed against the fact.
 
 use crate::fact::{FactId, Key, Scope};
@@ -15,13 +15,13 @@ pub const SHORT_BYTES: usize = 8;
 
 #[derive(Clone, Copy)]
 pub enum Table {
-    /// Every valid fact and every mark: its address, and a [`Posting`]. The sums are kept over this table.
+    /// Every valid fact of the tree and every mark: its address, and a [`Posting`]. The sums are kept over this table.
     Items,
-    /// Every valid fact and every mark: id (6).
+    /// Every valid fact: id (6). Every mark: id (6), and a zero.
     Ids,
-    /// Enrollments: key (8), role, `via`.
+    /// Enrollments: key (8), role.
     Keys,
-    /// Revocations: the revoked key (8).
+    /// The first revocation or notice of each revoked key: the whole key.
     Revocations,
     /// Team, subtree, version (highest first), hash of the members.
     Rosters,
@@ -41,6 +41,10 @@ pub enum Table {
     RevokedAdmins,
     /// The facts by which a key came to be both revoked and a root, admin or device, newest first.
     RevokedMembers,
+    /// Live enrollments that came after their keys' revocations.
+    LateEnrollments,
+    /// Enrollments that allow more than a device gets: a hash of the subtree, a kind of figure, and that figure.
+    Entitlements,
 }
 
 /// An entry, or the prefix of some, as it is put together.
@@ -56,6 +60,10 @@ impl Entry {
 
     pub fn item(address: &[u8]) -> Self {
         Self::of(Table::Items).bytes(address)
+    }
+
+    pub fn revoked(key: &Key) -> Self {
+        Self::of(Table::Revocations).bytes(&key.0)
     }
 
     pub fn waiting(missing: &FactId) -> Self {
@@ -109,6 +117,10 @@ impl std::ops::Deref for Entry {
 pub fn split(entry: &[u8]) -> (&[u8], Position) {
     let (fields, position) = entry.split_at(entry.len().saturating_sub(POSITION_BYTES));
     (fields, number(position))
+}
+
+pub fn is_id_of_fact(entry: &[u8]) -> bool {
+    entry.first() == Some(&(Table::Ids as u8)) && entry.len() == 1 + ID_BYTES + POSITION_BYTES
 }
 
 pub fn number(bytes: &[u8]) -> u64 {

@@ -19,7 +19,7 @@ use super::address::Span;
 use super::error::Result;
 use super::log::Position;
 use super::sums::Sum;
-use crate::platform::Disk;
+use crate::platform::{Disk, work};
 pub(super) use absent::Absent;
 use entry::{Entry, Posting, Table};
 use filter::Filter;
@@ -65,6 +65,7 @@ impl Index {
         prefix: &[u8],
         confirm: impl Fn(Position) -> Result<Option<T>>,
     ) -> Result<Option<T>> {
+        work::note_read();
         for entry in self.recent.with_prefix(prefix) {
             if let Some(found) = confirm(entry::split(entry).1)? {
                 return Ok(Some(found));
@@ -95,6 +96,7 @@ impl Index {
 
     /// Takes the entries of `span` into `sum`.
     pub fn add_to<S: Sum>(&self, sum: &mut S, span: &Span, empty: &S) -> Result<()> {
+        work::note_read();
         let (start, end) = (Entry::item(&span.start), Entry::item(&span.end));
         let recent = self.recent.starting_at(&start).take_while(|entry| **entry < *end);
         recent.filter_map(Posting::parse).for_each(|(_, posting)| sum.post(&posting));

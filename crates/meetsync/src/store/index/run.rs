@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::entry::Posting;
+use super::entry::{self, Posting};
 use super::filter::{Filter, FilterReader, FilterWriter};
 use super::tree::{BlockSink, BlockSource, Cursor, Place, Root, Shared, TreeWriter};
 use crate::platform::Disk;
@@ -199,6 +199,7 @@ impl RunWriter {
             self.totals.post(&posting);
             self.usage.post(address, &posting);
         }
+        self.usage.facts += u64::from(entry::is_id_of_fact(entry));
         self.fingerprint = self.fingerprint.wrapping_add(crc32fast::hash(entry).into());
         self.filter.push(entry)?;
         self.entries.push(&mut self.sink, entry, &[])

@@ -2,6 +2,7 @@ use super::Index;
 use super::entry::{self, successor};
 use super::recent::RecentIter;
 use super::tree::Cursor;
+use crate::platform::work;
 use crate::store::error::Result;
 use crate::store::log::Position;
 
@@ -34,6 +35,7 @@ impl<'a> Source<'a> {
 
 impl<'a> Scan<'a> {
     pub(super) fn new(index: &'a Index, prefix: &[u8], start: &[u8]) -> Result<Self> {
+        work::note_read();
         let mut scan = Self { index, prefix: prefix.to_vec(), sources: Vec::new() };
         if index.recent.has_prefix(prefix) {
             scan.keep(Source::recent(index, start));
@@ -55,6 +57,7 @@ impl<'a> Scan<'a> {
     }
 
     pub fn advance(&mut self) -> Result<()> {
+        work::note_read();
         if let Some(mut source) = self.sources.pop() {
             match &mut source {
                 Source::Run(cursor) => cursor.advance()?,
@@ -73,6 +76,7 @@ impl<'a> Scan<'a> {
 
     /// Passes all entries below `target`.
     pub fn skip_to(&mut self, target: &[u8]) -> Result<()> {
+        work::note_read();
         while let Some(mut source) = self.sources.pop_if(|source| source.entry() < Some(target)) {
             match &mut source {
                 Source::Run(cursor) => cursor.advance_to(target)?,

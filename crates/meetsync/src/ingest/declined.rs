@@ -1,0 +1,69 @@
+//! The revocations that a full disk has declined. Until the device restarts, no yes rests on their keys.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::Ledger;
+use crate::fact::{Fact, Key};
+use crate::store::{Result, Subtree, Subtrees, View, crowded};
+use crate::trust::validity;
+
+/// A key is filed under its [home](View::home), which a thief cannot move into or out of its own subtree.
+#[derive(Clone, Default)]
+pub(crate) struct Declined {
+    homes: BTreeMap<Key, Subtree>,
+    /// Where they were too many to remember singly. Any key whose home is in there may be among them.
+    crowds: Subtrees,
+}
+
+impl Declined {
+    pub fn is_empty(&self) -> bool {
+        self.homes.is_empty() && self.crowds.is_empty()
+    }
+
+    /// The first key of `chain` that may be revoked.
+    pub fn first_on(&self, view: &View, chain: &[Key]) -> Result<Option<Key>> {
+        for key in chain {
+            let is_in_crowd = || {
+                Ok::<_, crate::store::StoreError>(
+                    view.home(key)?.is_some_and(|home| self.crowds.holds(&home)),
+                )
+            };
+            if self.homes.contains_key(key) || (!self.crowds.is_empty() && is_in_crowd()?) {
+                return Ok(Some(*key));
+            }
+        }
+        Ok(None)
+    }
+
+    fn insert(&mut self, key: Key, home: Subtree, cap: usize) {
+        if !self.crowds.holds(&home) {
+            self.homes.insert(key, home);
+        }
+        if self.homes.len() > cap {
+            self.crowds.insert(&crowded(self.homes.values()), cap);
+            self.homes.retain(|_, home| !self.crowds.holds(home));
+        }
+    }
+}
+
+impl Ledger {
+    pub(crate) fn declined(&self) -> Arc<Declined> {
+        self.declined.lock().clone()
+    }
+
+    /// Remembers the valid revocations among `facts` whose keys are known here and not revoked. Their signatures must be good.
+    pub(super) fn note_declined<'f>(&self, facts: impl Iterator<Item = &'f Fact>) -> Result<()> {
+        let view = self.store().view()?;
+        for revocation in facts.filter_map(Fact::revocation) {
+            if let Some(key) = revocation.revoked_key()
+                && validity::check(&view, &self.charter, revocation)?.is_ok()
+                && !view.is_revoked(&key)?
+                && let Some(home) = view.home(&key)?
+            {
+                Arc::make_mut(&mut self.declined.lock()).insert(key, home, view.caps().declined_revocations);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,186 @@
+//! Taking facts from a peer: live facts that fit their allowances, and the revocations of trusted keys.
+
+use std::collections::HashMap;
+
+use itertools::Itertools;
+
+use super::admission::{Admission, Attempt, Source};
+use super::{Ledger, Refusal};
+use crate::fact::{Fact, Key, Verified};
+use crate::store::{Position, Result, StoreError, Subtree, View};
+use crate::trust::{Unauthorised, validity};
+
+/// A commit that another waits for ends after so many facts, which are some milliseconds of work however they
+/// were chosen. So no peer keeps a revocation waiting for long.
+const FACTS_PER_TURN: usize = 64;
+
+/// What became of a group of facts from a peer. Whatever it is, the group's revocations of trusted keys are held,
+/// unless the disk is full.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Delivery {
+    /// How many facts were new, and their size.
+    pub new: usize,
+    pub new_bytes: usize,
+    /// The pending facts that those made valid.
+    pub released: Vec<Fact>,
+    /// Why not all of it that may travel is held.
+    pub obstacle: Option<Obstacle>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Obstacle {
+    /// A fact's `via` is missing.
+    Incomplete,
+    /// A fact would overfill this subtree.
+    OverAllowance(Subtree),
+    Refused(Refusal),
+}
+
+/// A group whose signatures have been checked.
+struct Checked {
+    /// Its facts of the tree. There are none if any fact is bad: that may be an enrollment's revocation.
+    tree: Vec<Verified>,
+    /// Its valid revocations, those in notices included.
+    revocations: Vec<Verified>,
+    refusal: Option<Refusal>,
+}
+
+/// For each key that is to be revoked: `None` if it has been seen to be enrolled, or else up to where it has not.
+type Searched = HashMap<Key, Option<Position>>;
+
+impl Ledger {
+    /// Takes groups of facts from a peer. In a group each fact comes after its `via`, and an enrollment is committed
+    /// together with its key's revocation.
+    pub fn deliver(&self, groups: &[Vec<Fact>]) -> Result<Vec<Delivery>> {
+        let mut verified = self.verify(&groups.concat()).into_iter();
+        let view = self.store().view()?;
+        let check = |group: &Vec<Fact>| self.check_group(&view, verified.by_ref().take(group.len()));
+        let mut checked: Vec<Checked> = groups.iter().map(check).try_collect()?;
+
+        // Before the lock is taken, since a thief can give one key any number of dead enrollments.
+        let mut searched = Searched::new();
+        for key in
+            checked.iter().flat_map(|group| &group.revocations).filter_map(|fact| fact.revoked_key()).unique()
+        {
+            let is_enrolled = !view.is_revoked(&key)? && view.is_enrolled(&key)?;
+            searched.insert(key, (!is_enrolled).then_some(view.end()));
+        }
+
+        let mut deliveries = Vec::with_capacity(groups.len());
+        while let rest @ [_, ..] = &mut checked[deliveries.len()..] {
+            match self.commit_some(rest, searched.clone()) {
+                // The room that is left may still hold the revocations.
+                Err(StoreError::Full) if rest.iter().any(|group| !group.tree.is_empty()) => {
+                    for group in rest.iter_mut().filter(|group| !group.tree.is_empty()) {
+                        (group.tree, group.refusal) = (Vec::new(), Some(Refusal::DiskFull));
+                    }
+                }
+                Err(StoreError::Full) => {
+                    deliveries.extend(rest.iter().map(|_| Delivery::refused(Refusal::DiskFull)))
+                }
+                done => deliveries.extend(done?),
+            }
+        }
+        let is_declined =
+            |delivery: &Delivery| delivery.obstacle == Some(Obstacle::Refused(Refusal::DiskFull));
+        let declined = checked.iter().zip(&deliveries).filter(|(_, delivery)| is_declined(delivery));
+        self.note_declined(declined.flat_map(|(group, _)| &group.revocations).map(|fact| &**fact))?;
+        Ok(deliveries)
+    }
+
+    fn check_group<E: Into<Refusal>>(
+        &self,
+        view: &View,
+        facts: impl Iterator<Item = Result<Verified, E>>,
+    ) -> Result<Checked> {
+        let mut group = Checked { tree: Vec::new(), revocations: Vec::new(), refusal: None };
+        for fact in facts {
+            let Ok(fact) = fact.map_err(|error| group.refusal = Some(error.into())) else { continue };
+            match fact.verified_revocation() {
+                Some(revocation) if validity::check(view, &self.charter, &revocation)?.is_ok() => {
+                    group.revocations.push(revocation)
+                }
+                Some(_) => group.refusal = Some(Unauthorised::MayNotRevoke.into()),
+                None => {}
+            }
+            if fact.via().is_some() {
+                group.tree.push(fact);
+            }
+        }
+        if group.refusal.is_some() {
+            group.tree.clear();
+        }
+        Ok(group)
+    }
+
+    /// Commits the first groups, and all of them unless another commit is waiting.
+    fn commit_some(&self, groups: &[Checked], mut searched: Searched) -> Result<Vec<Delivery>> {
+        let all = groups.iter().flat_map(|group| group.tree.iter().chain(&group.revocations));
+        let mut admission = Admission::begin(self, all)?;
+        let (mut deliveries, mut facts) = (Vec::new(), 0);
+        for group in groups {
+            if facts >= FACTS_PER_TURN && admission.draft.is_holding_up() {
+                break;
+            }
+            facts += group.tree.len() + group.revocations.len();
+            deliveries.push(admission.admit_group(group, &mut searched)?);
+        }
+        admission.commit().map(|()| deliveries)
+    }
+}
+
+impl Delivery {
+    fn refused(refusal: Refusal) -> Self {
+        Self { obstacle: Some(Obstacle::Refused(refusal)), ..Self::default() }
+    }
+}
+
+impl Admission<'_> {
+    fn admit_group(&mut self, group: &Checked, searched: &mut Searched) -> Result<Delivery> {
+        let mut delivery = group.refusal.clone().map_or_else(Delivery::default, Delivery::refused);
+        let mut new = Vec::new();
+        for fact in &group.tree {
+            delivery.obstacle = match self.admit(fact, Source::Peer)? {
+                Attempt::New => {
+                    new.push(fact);
+                    continue;
+                }
+                Attempt::Held => continue,
+                // So is the rest of a chain.
+                Attempt::CutOff => None,
+                Attempt::Missing(_) => Some(Obstacle::Incomplete),
+                Attempt::OverAllowance(subtree) => Some(Obstacle::OverAllowance(subtree)),
+                Attempt::Refused(refusal) => Some(Obstacle::Refused(refusal)),
+            };
+            break;
+        }
+        for revocation in &group.revocations {
+            if self.is_trusted(revocation, searched)? {
+                match self.admit(revocation, Source::Peer)? {
+                    Attempt::New => new.push(revocation),
+                    Attempt::Refused(refusal) => delivery.obstacle = Some(Obstacle::Refused(refusal)),
+                    _ => {}
+                }
+            }
+        }
+        for fact in new {
+            (delivery.new, delivery.new_bytes) = (delivery.new + 1, delivery.new_bytes + fact.bytes().len());
+            delivery.released.extend(self.release_dependents(fact)?);
+        }
+        Ok(delivery)
+    }
+
+    /// Whether the key of `revocation` was trusted when the delivery began, or has come to be.
+    fn is_trusted(&self, revocation: &Fact, searched: &mut Searched) -> Result<bool> {
+        let Some(key) = revocation.revoked_key() else { return Ok(false) };
+        if self.draft.is_revoked(&key)? {
+            return Ok(false);
+        }
+        match searched.get_mut(&key) {
+            Some(Some(since)) => {
+                self.draft.is_enrolled_since(&key, std::mem::replace(since, self.draft.end()))
+            }
+            _ => Ok(true),
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! What is remembered of subtrees that are nearly full, or full. It saves work and warns people, and declines nothing.
+
+use itertools::Itertools;
+
+use super::Ledger;
+use super::allowance::Overflow;
+use crate::store::{Generation, Result, Subtree, View, Watched, crowded};
+
+/// A thief can fill any number of subtrees of its own. The widest are the ones to tell of.
+const MAX_WATCHED: usize = 32;
+
+/// The subtrees in which a peer's fact has not fitted.
+#[derive(Default)]
+pub(super) struct KnownFull {
+    /// A compaction frees room.
+    generation: Generation,
+    overflows: Vec<Overflow>,
+}
+
+impl Ledger {
+    /// The live subtrees that have declined a fact, and would do so again.
+    pub(crate) fn full_subtrees(&self, view: &View) -> Result<Vec<Subtree>> {
+        let known = self.known_full.lock();
+        let overflows =
+            if known.generation == view.generation() { known.overflows.clone() } else { Vec::new() };
+        drop(known);
+        let mut full = Vec::new();
+        for Overflow { subtree, used, cost } in overflows {
+            let level = self.options.allowances.level_of(view, used, view.entitlement(&subtree)?);
+            if used + cost > level.allowance && view.first_revoked(&subtree)?.is_none() {
+                full.push(subtree);
+            } else {
+                self.known_full.lock().overflows.retain(|known| known.subtree != subtree);
+            }
+        }
+        Ok(full)
+    }
+
+    pub(super) fn note_overflow(&self, view: &View, overflow: Overflow) {
+        let known = &mut *self.known_full.lock();
+        if std::mem::replace(&mut known.generation, view.generation()) != view.generation() {
+            known.overflows.clear();
+        }
+        known.overflows.retain(|known| known.subtree != overflow.subtree);
+        known.overflows.push(overflow);
+        if known.overflows.len() > view.caps().known_full {
+            let crowded = crowded(known.overflows.iter().map(|known| &known.subtree));
+            let inside =
+                known.overflows.iter().enumerate().filter(|(_, known)| crowded.holds(&known.subtree));
+            let narrowest = inside.max_by_key(|(_, known)| known.subtree.len()).map_or(0, |(place, _)| place);
+            known.overflows.remove(narrowest);
+        }
+    }
+
+    /// Notes subtrees that near their allowances, for the warnings. Failing to loses no fact, so it is no error.
+    ///
+    /// Growth counts from the `earlier` view, or a subtree that filled in one commit would seem not to have grown.
+    pub(super) fn watch(&self, earlier: &View, mut new: Vec<Subtree>) {
+        let watched = self.store().watched();
+        new.retain(|subtree| watched.iter().all(|old| old.subtree != *subtree));
+        if !new.is_empty()
+            && let Err(error) = self.add_watched(earlier, watched, new)
+        {
+            tracing::warn!(%error, "could not note a subtree that nears its allowance");
+        }
+    }
+
+    fn add_watched(&self, earlier: &View, before: Vec<Watched>, new: Vec<Subtree>) -> Result<()> {
+        let (view, since) = (self.store().view()?, self.options.clock.date());
+        let mut all = before.clone();
+        for subtree in new {
+            all.push(Watched { cost: earlier.cost_of_subtree(&subtree)?, subtree, since });
+        }
+        let mut kept = Vec::new();
+        for one in all.into_iter().sorted_by_key(|one| (one.subtree.len(), one.since, one.subtree.clone())) {
+            if kept.len() < MAX_WATCHED
+                && view.first_revoked(&one.subtree)?.is_none()
+                && self.options.allowances.level(&view, &one.subtree)?.is_nearly_full()
+            {
+                kept.push(one);
+            }
+        }
+        let is_same = kept.iter().map(|one| &one.subtree).eq(before.iter().map(|one| &one.subtree));
+        if is_same { Ok(()) } else { self.store().set_watched(kept) }
+    }
+}

@@ -1,0 +1,128 @@
+//! What comes to travel while a meeting is under way. It was in none of the sums, so it is sent out of turn.
+//!
+//! A device has no mark for a revoked key until it has a live enrollment of it. So the marks can agree, the
+//! enrollment can come afterwards, and the peer would be left with a yes. The rule is that the revocation leaves
+//! ahead of anything that this device says later, or else the peer is told not to count on that subtree.
+
+use std::collections::BTreeSet;
+
+use super::exchange::Shared;
+use super::limits::EAGER_REVOCATIONS;
+use super::message::{Message, Omission};
+use super::transfer::Lead;
+use super::{Host, Result, Side, eager};
+use crate::fact::{Fact, Key};
+use crate::store::{Position, Record, Subtree, Subtrees, View, crowded};
+
+pub struct Late {
+    side: Side,
+    /// What came before the log ended here has been dealt with.
+    seen_up_to: Position,
+    /// Keys that the peer has sent enrollments of. Its own bytes have paid for an answer about each.
+    asked: BTreeSet<Key>,
+    /// Pending facts that the peer's own have made valid.
+    released: Vec<Fact>,
+    /// The chains of the other facts that have been sent out of turn, outside the subtrees that are left out.
+    sent: Vec<Subtree>,
+    left_out: Subtrees,
+}
+
+impl Late {
+    pub fn new(side: Side, seen_up_to: Position) -> Self {
+        let (asked, released, sent, left_out) = Default::default();
+        Self { side, seen_up_to, asked, released, sent, left_out }
+    }
+
+    pub fn note(&mut self, enrolled: Vec<Key>, released: Vec<Fact>) {
+        self.asked.extend(enrolled);
+        self.released.extend(released);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.asked.is_empty() && self.released.is_empty()
+    }
+
+    pub fn room(&self) -> usize {
+        let chains = self.sent.iter().map(|chain| 2 * size_of::<Subtree>() + size_of_val(&chain[..]));
+        // A fact is held both as bytes and decoded.
+        let facts = self.released.iter().map(|fact| 3 * fact.bytes().len());
+        2 * size_of::<Key>() * self.asked.len() + chains.chain(facts).sum::<usize>()
+    }
+
+    /// Puts all that is due ahead of what `shared` has to say. It must be called after that was put together.
+    pub fn pass_on(&mut self, host: &Host, shared: &mut Shared) -> Result<()> {
+        let (view, left_out_before) = (host.view()?, self.left_out.clone());
+        let (mut items, asked) = (Vec::new(), std::mem::take(&mut self.asked));
+        for key in &asked {
+            items.extend(view.revoking(key)?.map(|record| Lead::Mark(record.at)));
+        }
+        for fact in std::mem::take(&mut self.released) {
+            if let Some(record) = view.get(&fact.id())? {
+                items.extend(self.item_for(&view, &record)?);
+            }
+        }
+        // The leader may be gone before anything else reaches it, and has then agreed on nothing that it bears on.
+        let is_owed = !items.is_empty() || self.side == Side::Listener;
+
+        let since = std::mem::replace(&mut self.seen_up_to, view.end());
+        let is_news = |record: &Record| {
+            record
+                .fact
+                .subject()
+                .is_some_and(|key| !asked.contains(&key) && !shared.inbox.known_revoked.contains(&key))
+        };
+        let mut latest = Vec::new();
+        if since < view.end() {
+            for enrollment in view.late_enrollments(since)? {
+                let enrollment = enrollment?;
+                if is_news(&enrollment) {
+                    items.extend(self.item_for(&view, &enrollment)?);
+                }
+            }
+            // Nothing rests on these, but a peer that is met for long should not have to wait for its next meeting.
+            if shared.outbox.has_room_for_news() {
+                latest = eager::latest(&view, since, *EAGER_REVOCATIONS.start())?;
+                latest.retain(is_news);
+            }
+        }
+        let is_owed = is_owed && !items.is_empty();
+        items.extend(latest.iter().map(|record| Lead::Mark(record.at)));
+
+        if !items.is_empty() {
+            let sent = shared.outbox.send_now(host, &view, &items)?;
+            if is_owed {
+                shared.outbox.owe();
+            }
+            // Acknowledgements count messages of facts, so those keep their order.
+            let first: Vec<_> =
+                shared.outgoing.extract_if(.., |message| message.is_acknowledged()).chain(sent).collect();
+            shared.outgoing.splice(..0, first);
+        }
+        if *self.left_out != *left_out_before {
+            self.left_out.iter().for_each(|subtree| shared.leave_out(Omission::Changed, subtree));
+            shared
+                .outgoing
+                .insert(0, Message::LeftOut(Omission::Changed, self.left_out.iter().cloned().collect()));
+        }
+        Ok(())
+    }
+
+    /// What to send for a record, if anything. Where they are too many, the subtree with the most is left out instead.
+    fn item_for(&mut self, view: &View, record: &Record) -> Result<Option<Lead>> {
+        let chain = view.chain_of(&record.fact)?;
+        let lead = match record.fact.revoked_key() {
+            _ if view.first_revoked(&chain)?.is_none() => Lead::Fact(record.at),
+            // A notice that is cut off still revokes.
+            Some(key) if view.is_enrolled(&key)? => Lead::Mark(record.at),
+            _ => return Ok(None),
+        };
+        if !self.left_out.holds(&chain) {
+            self.sent.push(chain.clone());
+        }
+        if self.sent.len() > view.caps().late_facts {
+            self.left_out.insert(&crowded(&self.sent), view.caps().left_out);
+            self.sent.retain(|sent| !self.left_out.holds(sent));
+        }
+        Ok((!self.left_out.holds(&chain)).then_some(lead))
+    }
+}

@@ -1,0 +1,109 @@
+//! Finding a key's live enrollments, of which a thief can put any number of dead ones in front.
+//!
+//! What is cut off stays so, and a new enrollment goes behind the others of its role. So a search that has passed
+//! some never needs to pass them again. Remembering that is the only state here, and no answer depends on it.
+
+use std::sync::Arc;
+
+use quick_cache::UnitWeighter;
+use quick_cache::sync::Cache;
+
+use super::cache;
+use super::error::Result;
+use super::index::entry::{Entry, Table};
+use super::log::Position;
+use super::view::{Link, View};
+use crate::fact::Key;
+
+/// To have one long search forgotten, a thief must ask about as many other keys, which pays for it again.
+const REMEMBERED: usize = 4096;
+/// A shorter search is cheaper to repeat than to keep.
+const WORTH_KEEPING: usize = 4;
+
+/// Which live enrollments a search is for.
+#[derive(Clone, Copy)]
+pub struct Wanted<'a> {
+    /// Searches with the same name must have the same `test`, and that must depend on nothing but the link.
+    pub name: [u8; 32],
+    pub test: &'a dyn Fn(&Link) -> bool,
+}
+
+impl Wanted<'_> {
+    pub const ANY: Wanted<'static> = Wanted { name: [0; 32], test: &|_| true };
+}
+
+/// How far the long searches have come, by key and name.
+pub(super) struct Passed(Cache<(Key, [u8; 32]), Progress>);
+
+#[derive(Clone, Copy, Default)]
+struct Progress {
+    /// It holds for the views whose logs end here or later.
+    as_of: Position,
+    /// For each role, nothing that is wanted lies before this.
+    from: [Position; 3],
+}
+
+impl Default for Passed {
+    fn default() -> Self {
+        Self(cache::new(0, REMEMBERED as u64, UnitWeighter))
+    }
+}
+
+impl View {
+    /// The first live enrollment of `key` that is wanted, in the order of [`Self::enrollments`], and those among the
+    /// `further` enrollments after it.
+    pub fn live_enrollments(&self, key: &Key, wanted: Wanted, further: usize) -> Result<Vec<Arc<Link>>> {
+        let known = self.passed.0.get(&(*key, wanted.name)).filter(|known| known.as_of <= self.end);
+        let mut progress = Progress { as_of: self.end, ..known.unwrap_or_default() };
+        let (links, passed) = self.search(key, wanted, further, &mut progress.from)?;
+        // A draft may yet fail.
+        if passed >= WORTH_KEEPING && self.staged.is_empty() {
+            self.passed.0.insert((*key, wanted.name), progress);
+        }
+        Ok(links)
+    }
+
+    /// Whether `key` is a root or has a live enrollment.
+    pub fn is_enrolled(&self, key: &Key) -> Result<bool> {
+        Ok(self.roots.contains(key) || !self.live_enrollments(key, Wanted::ANY, 0)?.is_empty())
+    }
+
+    /// Whether `key` has a live enrollment among those that came from `since` on.
+    pub fn is_enrolled_since(&self, key: &Key, since: Position) -> Result<bool> {
+        Ok(!self.search(key, Wanted::ANY, 0, &mut [since; 3])?.0.is_empty())
+    }
+
+    /// Also moves `from` up to the first that it finds, and says how many it passed before that.
+    fn search(
+        &self,
+        key: &Key,
+        wanted: Wanted,
+        mut further: usize,
+        from: &mut [Position; 3],
+    ) -> Result<(Vec<Arc<Link>>, usize)> {
+        let entries = Entry::of(Table::Keys).key(key);
+        let (mut scan, mut links, mut passed) = (self.index.scan(&entries)?, Vec::new(), 0);
+        while let Some((&[role], at)) = scan.rest()
+            && let Some(from) = from.get_mut(usize::from(role))
+        {
+            if at < *from {
+                scan.skip_to(&entries.clone().byte(role).position(*from))?;
+                continue;
+            }
+            match self
+                .link_from(self.read(at)?)?
+                .filter(|link| link.enrollment().key == *key && (wanted.test)(link))
+            {
+                Some(link) if self.first_revoked(&link.chain)?.is_none() => links.push(link),
+                _ if links.is_empty() => (*from, passed) = (at + 1, passed + 1),
+                _ => {}
+            }
+            if !links.is_empty() {
+                let Some(left) = further.checked_sub(1) else { break };
+                further = left;
+            }
+            scan.advance()?;
+        }
+        Ok((links, passed))
+    }
+}

@@ -1,0 +1,92 @@
+//! Lists that a thief can lengthen, and that must stay short all the same.
+//!
+//! Cutting one short would let the thief push out an honest entry. Instead the overflow falls on the subtree that
+//! has the most entries, which is the thief's however many keys it has.
+
+use itertools::Itertools;
+
+use super::subtree::Subtree;
+
+/// Steps down from the charter into the child with the most entries, while that has more than one.
+pub fn crowded<'a>(entries: impl IntoIterator<Item = &'a Subtree>) -> Subtree {
+    let sorted = entries.into_iter().sorted().collect_vec();
+    let (mut branch, mut depth) = (&sorted[..], 0);
+    while let Some(child) = branch
+        .chunk_by(|a, b| a.get(depth) == b.get(depth))
+        .filter(|child| child.len() > 1 && child[0].len() > depth)
+        .max_by_key(|child| child.len())
+    {
+        (branch, depth) = (child, depth + 1);
+    }
+    branch.first().map_or_else(Subtree::default, |entry| entry.up_to(depth))
+}
+
+/// A union of subtrees that never loses one. When they are too many, some are replaced by one that holds them.
+#[derive(Clone, Debug, Default)]
+pub struct Subtrees(Vec<Subtree>);
+
+impl Subtrees {
+    /// Returns the entries that are new.
+    pub fn insert(&mut self, subtree: &Subtree, cap: usize) -> Vec<Subtree> {
+        if self.holds(subtree) {
+            return Vec::new();
+        }
+        let mut added = vec![subtree.clone()];
+        self.absorb(subtree);
+        if self.0.len() > cap {
+            let wider = crowded(&self.0);
+            self.absorb(&wider);
+            added.retain(|added| !wider.holds(added));
+            added.push(wider);
+        }
+        added
+    }
+
+    pub fn holds(&self, subtree: &Subtree) -> bool {
+        self.0.iter().any(|entry| entry.holds(subtree))
+    }
+
+    fn absorb(&mut self, subtree: &Subtree) {
+        self.0.retain(|entry| !subtree.holds(entry));
+        self.0.push(subtree.clone());
+    }
+}
+
+impl std::ops::Deref for Subtrees {
+    type Target = [Subtree];
+
+    fn deref(&self) -> &[Subtree] {
+        &self.0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fact::Key;
+
+    fn chain(keys: &[u8]) -> Subtree {
+        keys.iter().map(|key| Key([*key; 32])).collect()
+    }
+
+    #[test]
+    fn an_overflow_widens_only_the_subtree_with_the_most_entries() {
+        let (honest, mut list) = ([chain(&[0, 1, 1]), chain(&[0, 2, 1])], Subtrees::default());
+        honest.iter().for_each(|subtree| drop(list.insert(subtree, 6)));
+        let puppets = (0..100).map(|puppet| chain(&[0, 1, 2, puppet / 2, puppet])).collect_vec();
+        for puppet in &puppets {
+            list.insert(puppet, 6);
+            assert!(list.len() <= 6);
+        }
+        assert!(puppets.iter().chain(&honest).all(|subtree| list.holds(subtree)));
+        assert!(list.iter().all(|entry| honest.contains(entry) || chain(&[0, 1, 2]).holds(entry)));
+    }
+
+    #[test]
+    fn entries_with_nothing_in_common_become_the_whole_network() {
+        let mut list = Subtrees::default();
+        list.insert(&chain(&[1, 1]), 1);
+        assert_eq!(list.insert(&chain(&[2, 1]), 1), [chain(&[])]);
+        assert_eq!(list.insert(&chain(&[3]), 1), []);
+    }
+}
