@@ -14,6 +14,11 @@ impl Client {
         Ok(self.get::<api::KeyList>("/v1/keys", api::PrefixQuery { prefix: prefix.to_owned() })?.keys)
     }
 
+    /// Those of `keys` that are no roots, and of which no valid enrollment is held.
+    pub fn unenrolled(&mut self, keys: Vec<Key>) -> Result<Vec<Key>> {
+        Ok(self.post::<api::KeyList>("/v1/unenrolled", api::KeyList { keys })?.keys)
+    }
+
     /// This device's consent to a second sponsor.
     pub fn consent(&mut self, request: &api::ConsentRequest) -> Result<Consent> {
         self.post("/v1/consents", request)

@@ -130,6 +130,11 @@ impl Progress {
         self.0.set_position(done);
     }
 
+    /// Takes it off the screen meanwhile, as for a question.
+    pub fn pause<T>(&self, work: impl FnOnce() -> T) -> T {
+        self.0.suspend(work)
+    }
+
     pub fn say(&self, text: String) {
         self.0.set_message(text);
     }

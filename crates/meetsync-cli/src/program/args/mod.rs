@@ -138,7 +138,7 @@ pub enum Command {
     Import {
         #[arg(value_hint = ValueHint::FilePath)]
         bundle: String,
-        /// Do not ask before a paper revocation
+        /// Do not ask before a paper revocation, or before storing many revocations of unknown keys
         #[arg(long, short)]
         yes: bool,
     },

@@ -16,7 +16,8 @@ use meetsync_cli::folder::AtPath;
 use serde_json::json;
 
 use super::describe::{self, FEW, count};
-use super::facts::{self, Tally};
+use super::facts;
+use super::strays::Importer;
 use super::{Context, consequences};
 use crate::args::Export;
 use crate::failure::{Exit, Failure, Result};
@@ -137,22 +138,23 @@ fn export_urgent(context: &Context, args: &Export) -> Result<Exit> {
 
 pub fn import(context: &Context, argument: &str, yes: bool) -> Result<Exit> {
     let (source, size) = open(context, argument, yes)?;
-    let (mut client, mut tally, progress) =
-        (context.client()?, Tally::default(), Progress::start("Importing"));
+    let mut importer = Importer::new(context.client()?, context.output, yes);
+    let progress = Progress::start("Importing");
     let mut done = 0;
     let mut reader = bundle::Reader::new(source).map_err(|_| not_a_bundle())?;
     // A device that cannot say so yet, being damaged, is told of that when the first part is added.
-    let start = client.start_bundle().ok();
+    let start = importer.client.start_bundle().ok();
     for part in reader.by_ref() {
         let part = part.map_err(|error| {
-            let stored = count(tally.stored, "new fact");
+            let stored = count(importer.tally.stored, "new fact");
             Failure::Usage(format!("{error}. What came before that point is kept: {stored}"))
         })?;
-        tally.add_part(&mut client, &part)?;
+        importer.add_part(&part, &progress)?;
         done += part.len() as u64;
         progress.set(done, size.max(done));
     }
     drop(progress);
+    let Importer { mut client, tally, .. } = importer;
     let mut text = tally.to_text();
     if !tally.revoked.is_empty() {
         text += &format!("Now revoked: {}.", describe::some(&context.names(), &tally.revoked, FEW));

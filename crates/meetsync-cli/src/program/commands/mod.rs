@@ -17,6 +17,7 @@ mod revoking;
 mod rosters;
 mod settling;
 mod stores;
+mod strays;
 
 use std::cell::{LazyCell, OnceCell};
 use std::path::PathBuf;

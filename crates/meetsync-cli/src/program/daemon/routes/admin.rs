@@ -23,6 +23,21 @@ pub async fn keys(State(node): Shared, Query(PrefixQuery { prefix }): Query<Pref
     .await
 }
 
+/// Those of some keys that are no roots, and of which no valid enrollment is held.
+#[utoipa::path(post, path = "/v1/unenrolled", request_body = KeyList, responses((status = OK, body = KeyList)))]
+pub async fn unenrolled(State(node): Shared, Json(KeyList { keys }): Json<KeyList>) -> Reply {
+    answer(node, move |node| {
+        let (trust, mut unenrolled) = (node.device.trust()?, Vec::new());
+        for key in keys {
+            if trust.best_grant(&key).map_err(Error::from)?.is_none() {
+                unenrolled.push(key);
+            }
+        }
+        Ok(KeyList { keys: unenrolled })
+    })
+    .await
+}
+
 /// Proposes the roster that gives a rescued device's new key the place of its old one.
 #[utoipa::path(
     get, path = "/v1/successor-roster", params(SuccessorQuery),

@@ -61,6 +61,7 @@ fn endpoints() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(signing::revoke))
         .routes(routes!(signing::revoke_later))
         .routes(routes!(admin::keys))
+        .routes(routes!(admin::unenrolled))
         .routes(routes!(admin::successor_roster))
         .routes(routes!(admin::export))
         .routes(routes!(admin::export_urgent))

@@ -1,0 +1,122 @@
+//! Importing a bundle without filling the disk unawares.
+//!
+//! Anyone can make a key and revoke it, and a revocation is kept for ever. So an import asks before it stores many
+//! **strays**: revocations of keys that neither the bundle nor the store enrolls.
+
+use std::collections::{BTreeMap, HashSet};
+
+use indicatif::HumanCount;
+use itertools::Itertools;
+use meetsync::fact::{Fact, Key, file};
+use meetsync_cli::Client;
+
+use super::describe::count;
+use super::facts::Tally;
+use crate::failure::{Failure, Result};
+use crate::output::{Output, Progress};
+
+const MAX_STRAYS_UNASKED: usize = 1000;
+
+pub struct Importer {
+    pub client: Client,
+    pub tally: Tally,
+    output: Output,
+    /// How many more strays may be stored. `None` once the operator has agreed to any number.
+    room: Option<usize>,
+}
+
+/// Facts that are stored together, and the key of each revocation among them that may be a stray.
+#[derive(Default)]
+struct Commit<'a> {
+    facts: Vec<&'a [u8]>,
+    suspects: Vec<Key>,
+}
+
+impl Importer {
+    pub fn new(client: Client, output: Output, yes: bool) -> Self {
+        Self { client, tally: Tally::default(), output, room: (!yes).then_some(MAX_STRAYS_UNASKED) }
+    }
+
+    pub fn add_part(&mut self, part: &[u8], progress: &Progress) -> Result<()> {
+        let Some(room) = self.room else { return self.tally.add_part(&mut self.client, part) };
+        let facts = file::entries(part).flatten().collect_vec();
+        let suspects = self.unenrolled(facts.iter().filter_map(|fact| revoked_key(fact)).collect())?;
+        if suspects.len() <= room {
+            return self.store(part, suspects);
+        }
+        // Only storing an enrollment shows whether it is valid, so the part goes in several commits.
+        let mut commit = Commit::default();
+        for next in least_commits(&facts, &suspects.into_iter().collect()) {
+            if !self.has_room_for(commit.suspects.len() + next.suspects.len()) {
+                let Commit { facts, suspects } = std::mem::take(&mut commit);
+                self.store(&file::encode(facts), suspects)?;
+                if !self.has_room_for(next.suspects.len()) {
+                    progress.pause(|| self.ask())?;
+                }
+            }
+            commit.facts.extend(next.facts);
+            commit.suspects.extend(next.suspects);
+        }
+        self.store(&file::encode(commit.facts), commit.suspects)
+    }
+
+    fn has_room_for(&self, strays: usize) -> bool {
+        self.room.is_none_or(|room| strays <= room)
+    }
+
+    fn store(&mut self, fact_file: &[u8], suspects: Vec<Key>) -> Result<()> {
+        self.tally.add_part(&mut self.client, fact_file)?;
+        let strays = self.unenrolled(suspects)?.len();
+        self.room = self.room.map(|room| room.saturating_sub(strays));
+        Ok(())
+    }
+
+    fn unenrolled(&mut self, keys: Vec<Key>) -> Result<Vec<Key>> {
+        Ok(if keys.is_empty() { keys } else { self.client.unenrolled(keys)? })
+    }
+
+    fn ask(&mut self) -> Result<()> {
+        let what = format!(
+            "bundle has more than {} revocations of keys that nobody is known to have enrolled. Anyone can make such \
+             revocations, and they are never deleted",
+            HumanCount(MAX_STRAYS_UNASKED as u64)
+        );
+        if self.output.ask(&format!("This {what}. Store them all?"))? != Some(true) {
+            let kept = count(self.tally.stored, "new fact");
+            return Err(Failure::Usage(format!(
+                "this {what}. The import has stopped, and kept {kept}. To store the rest, add --yes"
+            )));
+        }
+        self.room = None;
+        Ok(())
+    }
+}
+
+/// The smallest pieces in which the facts can be stored so that no key is enrolled before it is revoked.
+fn least_commits<'a>(facts: &[&'a [u8]], suspects: &HashSet<Key>) -> Vec<Commit<'a>> {
+    let (mut of_enrolled, mut of_suspects) = (Commit::default(), BTreeMap::<Key, Commit>::new());
+    let mut others = Vec::new();
+    for &fact in facts {
+        match revoked_key(fact) {
+            Some(key) if suspects.contains(&key) => {
+                let commit = of_suspects.entry(key).or_default();
+                commit.facts.push(fact);
+                commit.suspects.push(key);
+            }
+            Some(_) => of_enrolled.facts.push(fact),
+            None => others.push(fact),
+        }
+    }
+    let mut commits = vec![of_enrolled];
+    for fact in others {
+        let enrolled = Fact::decode(fact).ok().and_then(|fact| Some(fact.as_enrollment()?.key));
+        let mut commit = enrolled.and_then(|key| of_suspects.remove(&key)).unwrap_or_default();
+        commit.facts.insert(0, fact);
+        commits.push(commit);
+    }
+    commits.into_iter().chain(of_suspects.into_values()).collect()
+}
+
+fn revoked_key(fact: &[u8]) -> Option<Key> {
+    Some(Fact::decode(fact).ok()?.as_revocation()?.key)
+}
