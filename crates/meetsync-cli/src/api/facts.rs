@@ -64,7 +64,8 @@ impl From<Intake> for Fate {
 pub struct FactView {
     pub id: FactId,
     pub author: Key,
-    pub via: FactId,
+    /// The enrollment under which the author acts. The charter and a revocation have none.
+    pub via: Option<FactId>,
     #[schema(value_type = u32)]
     pub date: Date,
     pub body: Body,

@@ -57,7 +57,7 @@ fn facts_wait_for_what_they_name_and_come_back_byte_for_byte() {
     assert_eq!(phone.ok(&["add", "--hex", &bytes])["pending"], 1);
     phone.expect(NO, &["get", &id]);
 
-    root.ok(&["get", &roster.via().to_string(), "--out", &root.path("enrollment")]);
+    root.ok(&["get", &roster.via().unwrap().to_string(), "--out", &root.path("enrollment")]);
     assert_eq!(phone.ok(&["add", &root.path("enrollment")])["stored"], 1);
     assert_eq!(phone.ok(&["get", &id])["facts"][0]["bytes"], bytes);
     assert_eq!(phone.ok(&["add", "--hex", &bytes])["already_held"], 1);

@@ -4,8 +4,6 @@
 //! it is never used. So a device joins, moves and is promoted with a fresh key, which has nothing to lose. The key
 //! of an open device has consented once already, and does so again only under the rules here.
 
-use itertools::Itertools;
-
 use super::{Device, Error, WhenStale};
 use crate::fact::{Consent, Guardians, Key, Role};
 use crate::ticket::Invitation;

@@ -136,15 +136,12 @@ pub struct Export {
     /// A new file, or - for standard output. Without either, an urgent bundle is printed as text
     #[arg(required_unless_present = "urgent")]
     pub file: Option<PathBuf>,
-    /// Only the latest revocations of admins and devices, with the enrollments that they name
+    /// Only the latest revocations of admins and devices. The usual one fits in a LoRa packet
     #[arg(long)]
     pub urgent: bool,
     /// Only this key's revocation
     #[arg(long = "key", value_name = "KEY", requires = "urgent")]
     pub keys: Vec<KeyName>,
-    /// Leave out the enrollments, so that a revocation fits in one LoRa packet
-    #[arg(long, requires = "urgent")]
-    pub bare: bool,
     /// The most that the bundle may weigh [default: 1500 as text or a QR code, 1 MiB in a file]
     #[arg(long, value_name = "N", requires = "urgent")]
     pub max_bytes: Option<usize>,

@@ -98,11 +98,11 @@ fn export_urgent(context: &Context, args: &Export) -> Result<Exit> {
     let is_ticket = args.file.is_none() || args.carry.is_qr();
     let default_bytes = if is_ticket { TICKET_BYTES } else { UrgentChoice::default().max_bytes };
     let max_bytes = args.max_bytes.unwrap_or(default_bytes);
-    let choice = UrgentChoice { keys: context.keys(&args.keys)?, bare: args.bare, max_bytes };
+    let choice = UrgentChoice { keys: context.keys(&args.keys)?, max_bytes };
     let export = context.client()?.export_urgent(&choice)?;
     if export.left_out > 0 && (export.facts.is_empty() || !choice.keys.is_empty()) {
         return Err(Failure::Usage(format!(
-            "that does not fit in {max_bytes} bytes; add --bare, raise --max-bytes, or write to a file"
+            "that does not fit in {max_bytes} bytes; raise --max-bytes, or write to a file"
         )));
     }
     if export.facts.is_empty() {
@@ -157,7 +157,8 @@ pub fn import(context: &Context, argument: &str, yes: bool) -> Result<Exit> {
     let Importer { mut client, tally, .. } = importer;
     let mut text = tally.to_text();
     if !tally.revoked.is_empty() {
-        text += &format!("Now revoked: {}.", describe::some(&context.names(), &tally.revoked, FEW));
+        let revoked = tally.revoked.iter().copied().collect_vec();
+        text += &format!("Now revoked: {}.", describe::some(&context.names(), &revoked, FEW));
     }
     let mut doubted = false;
     if let (Some(start), Some((contents, voucher)), 0) =
@@ -213,7 +214,7 @@ fn open(context: &Context, argument: &str, yes: bool) -> Result<(Box<dyn BufRead
 fn confirm_paper(context: &Context, paper: &[u8], yes: bool) -> Result<()> {
     let parts = bundle::Reader::new(paper).map_err(|_| not_a_bundle())?.flatten().collect_vec();
     let facts = parts.iter().flat_map(|part| file::entries(part)).flat_map(|entry| Fact::decode(entry?));
-    let keys = facts.filter_map(|fact| Some(fact.as_revocation()?.key));
+    let keys = facts.filter_map(|fact| fact.revoked_key());
     keys.unique().for_each(|key| consequences::show(context, key));
     if yes { Ok(()) } else { context.output.confirm("Put this revocation in force? It cannot be undone.") }
 }

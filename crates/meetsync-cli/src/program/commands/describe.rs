@@ -82,6 +82,7 @@ pub fn body(body: &Body) -> String {
             format!("{} is {position}{allowance}{guardians}", enrollment.key)
         }
         Body::Revocation(revocation) => format!("{} is revoked", revocation.key),
+        Body::Notice(notice) => format!("a notice that {}", self::body(notice.revocation.body())),
         Body::Roster(roster) => {
             let members = count(roster.members.len() as u64, "member");
             format!("version {} of {} has {members}", roster.version, roster.team)

@@ -1,5 +1,6 @@
 //! Adding and getting raw facts.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader};
 use std::path::{Path, PathBuf};
@@ -35,7 +36,7 @@ pub struct Tally {
     refusals: Vec<Refusal>,
     /// The keys of the revocations that a bundle brought.
     #[serde(skip)]
-    pub revoked: Vec<Key>,
+    pub revoked: BTreeSet<Key>,
 }
 
 #[derive(Serialize)]
@@ -92,7 +93,8 @@ impl Tally {
         let results = client.add_file(part)?;
         let stored = file::entries(part).zip(&results).filter(|(_, result)| result.fate == Fate::Stored);
         let facts = stored.flat_map(|(entry, _)| Fact::decode(entry?));
-        self.revoked.extend(facts.filter_map(|fact| Some(fact.as_revocation()?.key)));
+        // A revocation may come both alone and in its notice.
+        self.revoked.extend(facts.filter_map(|fact| fact.revoked_key()));
         self.count(results);
         Ok(())
     }
@@ -127,7 +129,7 @@ impl Tally {
         let mut text =
             format!("{stored} stored, {held} held already, {pending} pending, {refused} refused.\n");
         if self.pending > 0 {
-            text += "A pending fact is kept, and takes effect once the enrollments that it names arrive.\n";
+            text += "A pending fact is kept, and takes effect once its author's enrollment arrives.\n";
         }
         for refusal in &self.refusals {
             text += &format!("Fact {} was refused: {}\n", refusal.index + 1, refusal.message);
@@ -175,7 +177,6 @@ fn fact_text(FactView { id, author, via, date, body, bytes }: &FactView) -> Stri
     let date =
         humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_secs((*date).into()));
     let (says, bytes) = (describe::body(body), hex::encode(bytes));
-    format!(
-        "fact    {id}\nsays    {says}\nauthor  {author}\nvia     {via}\ndated   {date}\nbytes   {bytes}\n"
-    )
+    let via = via.map(|via| format!("via     {via}\n")).unwrap_or_default();
+    format!("fact    {id}\nsays    {says}\nauthor  {author}\n{via}dated   {date}\nbytes   {bytes}\n")
 }

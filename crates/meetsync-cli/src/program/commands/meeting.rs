@@ -77,7 +77,7 @@ pub fn meet(context: &Context, address: &str, limit: Option<Duration>) -> Result
 /// Revocations cross first, so the first part of what arrived is enough to look at.
 fn revoked_since(client: &mut Client, names: &Names, before: &Status) -> Option<String> {
     let arrived = client.export(before.cursor).ok()?;
-    let keys = arrived.facts.iter().filter_map(|fact| Some(fact.as_revocation()?.key)).unique().collect_vec();
+    let keys = arrived.facts.iter().filter_map(|fact| fact.revoked_key()).unique().collect_vec();
     let perhaps_more = if arrived.next.is_some() { ", and perhaps others" } else { "" };
     (!keys.is_empty()).then(|| format!("\nNow revoked: {}{perhaps_more}.", describe::some(names, &keys, FEW)))
 }

@@ -149,7 +149,7 @@ fn copy_pending_facts(from: &Device, to: &Device) -> std::result::Result<(), Err
 fn unusable(snapshot: &Path, error: Error) -> Failure {
     let why = match error {
         Error::Damaged(what) => what,
-        Error::ForeignStore => "another version of meetsync wrote it".into(),
+        Error::StoreTooOld(_) => "it is from before the first release of meetsync".into(),
         Error::StoreTooNew(_) => "a later release of meetsync wrote it".into(),
         Error::Refused(Refusal::DiskFull) => return Error::DiskFull.into(),
         Error::Refused(refusal) => format!("a fact in it was refused: {refusal}"),
@@ -169,7 +169,7 @@ pub fn compact(context: &Context, yes: bool) -> Result<Exit> {
     let mut client = context.client()?;
     if !yes {
         context.output.advise(
-            "This deletes what revoked keys signed, except revocations and the enrollments that they name. No verdict\n\
+            "This deletes what revoked keys signed, except revocations. No verdict\n\
              changes, but `explain` can no longer show those facts. Afterwards the device answers once it has met a peer.",
         );
         context.output.confirm("Compact the store? It cannot be undone.")?;

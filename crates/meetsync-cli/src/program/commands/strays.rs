@@ -117,6 +117,7 @@ fn least_commits<'a>(facts: &[&'a [u8]], suspects: &HashSet<Key>) -> Vec<Commit<
     commits.into_iter().chain(of_suspects.into_values()).collect()
 }
 
+/// A notice does not count, since only a member can sign one.
 fn revoked_key(fact: &[u8]) -> Option<Key> {
     Some(Fact::decode(fact).ok()?.as_revocation()?.key)
 }

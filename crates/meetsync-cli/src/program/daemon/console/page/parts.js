@@ -64,7 +64,7 @@ export const wholeKey = (key) =>
 
 const WITNESS = "a trusted device that is confirmed";
 
-export function whyStale({ reason, seconds, subtree, branch, witness }) {
+export function whyStale({ reason, seconds, subtree, branch, witness, key }) {
   switch (reason) {
     case "not_caught_up":
       return `It has not caught up yet. Let it finish a meeting with ${WITNESS}, or provision it from a snapshot.`;
@@ -76,6 +76,12 @@ export function whyStale({ reason, seconds, subtree, branch, witness }) {
       return "Its own key is revoked or cut off, so no device will meet it. Have a trusted admin rescue it.";
     case "witness_untrusted":
       return ["It agreed on this with ", keyLink(witness), `, which is no longer trusted. Bring it near ${WITNESS}.`];
+    case "revocation_declined":
+      return [
+        "Its disk was too full to store a revocation, which may be that of ",
+        keyLink(key),
+        ". Free some space, and bring it near a device that has the revocation.",
+      ];
     case "unconfirmed":
       return ["It has caught up only from the branch of ", keyLink(branch), `. ${HOW_TO_CONFIRM}`];
     default:
