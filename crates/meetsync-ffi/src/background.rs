@@ -1,4 +1,4 @@
-//! The threads of one device. They sleep on a bell that the store rings, so an idle device uses no CPU.
+//! The threads of one device. They sleep on a bell that the store rings, so an idle device wakes only hourly.
 
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
@@ -12,6 +12,8 @@ use crate::error::{MeetsyncError, Result};
 const MAINTAINERS: usize = 2;
 /// Nothing announces that a full disk has room again, so failed work is tried again on a timer.
 const RETRY_AFTER: Duration = Duration::from_secs(10);
+/// Nor does anything announce that the second copy of the revocations is due to be checked.
+const LOOK_EVERY: Duration = Duration::from_secs(60 * 60);
 
 pub struct Background {
     bell: Arc<Bell>,
@@ -101,7 +103,8 @@ fn maintain(device: &meetsync::Device, bell: &Bell) {
     while let Some(rings) = bell.rings() {
         let is_retry = retry_at.take_if(|at| *at <= Instant::now()).is_some();
         if !is_retry && !device.needs_maintenance() {
-            bell.wait(rings, retry_at.map(|at| at.saturating_duration_since(Instant::now())));
+            let limit = retry_at.map_or(LOOK_EVERY, |at| at.saturating_duration_since(Instant::now()));
+            bell.wait(rings, Some(limit));
         } else if let Err(error) = device.maintain() {
             tracing::warn!(%error, "maintenance failed, and will be tried again");
             retry_at = Some(Instant::now() + RETRY_AFTER);

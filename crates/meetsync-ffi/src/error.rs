@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::io;
 
 use meetsync::Error;
-use meetsync::device::Staleness;
+use meetsync::device::{ConsentRefusal, Staleness};
 use meetsync::fact::SignError;
 use meetsync::ticket::TicketError;
 
@@ -27,12 +27,18 @@ pub enum MeetsyncError {
     /// The operating system failed to give a file, a thread or randomness.
     #[error("{reason}")]
     Platform { reason: String },
+    /// The folder holds a store in a format that this release does not read. Nothing in it was changed.
+    #[error("{reason}")]
+    StoreFormat { format: u32, reason: String },
     /// No enrollment of the key is held.
     #[error("{reason}")]
     UnknownKey { reason: String },
     /// This device's key has no right to sign that.
     #[error("{reason}")]
     NotEntitled { reason: String },
+    /// This device's key gave no consent to a second sponsor.
+    #[error("{reason}")]
+    NoConsent { why: ConsentRefusal, reason: String },
     /// The fact would not be valid. `code` is as in `Intake`.
     #[error("{reason}")]
     Refused { code: String, reason: String },
@@ -75,9 +81,11 @@ impl From<Error> for MeetsyncError {
             Error::Stale(why) => Self::Stale { why, reason },
             Error::Damaged(_) => Self::Damaged { reason },
             Error::DiskFull => Self::DiskFull { reason },
-            Error::Disk(_) | Error::Entropy(_) | Error::StoreTooNew(_) => Self::Platform { reason },
+            Error::Disk(_) | Error::Entropy(_) => Self::Platform { reason },
+            Error::StoreTooNew(format) | Error::StoreTooOld(format) => Self::StoreFormat { format, reason },
             Error::UnknownKey(_) => Self::UnknownKey { reason },
-            Error::NotEntitled | Error::NoConsent(_) => Self::NotEntitled { reason },
+            Error::NotEntitled => Self::NotEntitled { reason },
+            Error::NoConsent(why) => Self::NoConsent { why, reason },
             Error::Refused(refusal) => Self::Refused { code: refusal.code().into(), reason },
             Error::Sign(SignError::KeyStore(_)) => Self::Signing { reason },
             _ => Self::InvalidArgument { reason },

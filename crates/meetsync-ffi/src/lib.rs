@@ -12,7 +12,7 @@ mod subscription;
 mod tickets;
 mod types;
 
-pub use device::{Device, EncodedFacts, Progress, provision, read_credentials};
+pub use device::{Device, EncodedFacts, Owner, Progress, provision, read_credentials};
 pub use error::{AppError, MeetsyncError};
 pub use meeting::Meeting;
 pub use signer::{KeyStore, Signer, random_seed};

@@ -55,6 +55,9 @@ impl Signer {
 
     /// Agrees to be enrolled by `sponsor`, who passes the result to `Device.enroll`. A quorum of the
     /// guardians, if any are named, can revoke this key without the sponsor.
+    ///
+    /// Only for a fresh key: a consent gives away the right to revoke for good, even if it is never used. A key
+    /// that is enrolled already uses `Device.consent`.
     #[uniffi::method(default(guardians = None))]
     pub fn consent(&self, network: FactId, sponsor: Key, guardians: Option<Guardians>) -> Result<Consent> {
         let Guardians { keys, quorum } = guardians.unwrap_or_default();

@@ -3,6 +3,7 @@
 mod asking;
 mod credentials;
 mod provision;
+mod second_sponsor;
 mod signing;
 
 use std::path::Path;
@@ -19,6 +20,7 @@ use crate::{EventListener, Invitation, Meeting, Settings, Signer, Subscription};
 pub use asking::EncodedFacts;
 pub use credentials::read_credentials;
 pub use provision::{Progress, provision};
+pub use second_sponsor::Owner;
 
 /// One key and its store. Any thread may call it, but calls wait for the disk, so keep them off a UI thread.
 #[derive(uniffi::Object)]
@@ -45,8 +47,35 @@ impl Device {
         Self::start(meetsync::Device::open(platform(&folder)?, identity, Settings::resolve(settings))?)
     }
 
-    /// As `open`, for a key that has answered `invitation` and has no credentials yet. It gets them when
-    /// it meets its sponsor: keep `credentials(key())` then. After a rescue, give the old folder.
+    /// As `open`, for the first start of a fresh key, in an empty folder. Such a device cannot have forgotten a
+    /// revocation, so it needs no confirming. Call this once for a key, and never because its folder is missing:
+    /// a wiped device calls `open`.
+    #[uniffi::constructor(default(settings = None))]
+    pub fn join(
+        folder: String,
+        signer: Arc<Signer>,
+        credentials: Vec<u8>,
+        settings: Option<Settings>,
+    ) -> Result<Self> {
+        let identity = credentials::identity(&signer, &credentials)?;
+        Self::start(meetsync::Device::join(platform(&folder)?, identity, Settings::resolve(settings))?)
+    }
+
+    /// As `join`, for a fresh key that has answered `invitation` and has no credentials yet. It gets them when
+    /// it meets its sponsor: keep `credentials(key())` then.
+    #[uniffi::constructor(default(settings = None))]
+    pub fn join_invited(
+        folder: String,
+        signer: Arc<Signer>,
+        invitation: Arc<Invitation>,
+        settings: Option<Settings>,
+    ) -> Result<Self> {
+        let identity = invitation.identity(&signer);
+        Self::start(meetsync::Device::join(platform(&folder)?, identity, Settings::resolve(settings))?)
+    }
+
+    /// As `open`, for the later starts of a key that still has no credentials, and for a rescued device, which
+    /// keeps its old folder.
     #[uniffi::constructor(default(settings = None))]
     pub fn open_invited(
         folder: String,
@@ -54,12 +83,7 @@ impl Device {
         invitation: Arc<Invitation>,
         settings: Option<Settings>,
     ) -> Result<Self> {
-        let identity = Identity {
-            signer: signer.0.clone(),
-            charter: invitation.charter.clone(),
-            chain: Vec::new(),
-            members_secret: None,
-        };
+        let identity = invitation.identity(&signer);
         Self::start(meetsync::Device::open(platform(&folder)?, identity, Settings::resolve(settings))?)
     }
 

@@ -54,13 +54,14 @@ impl Device {
         Ok(self.inner()?.cosign(&plan)?)
     }
 
-    /// Revokes a key, for good. It works when stale.
+    /// Revokes a key, for good, and returns the revocation. It works when stale. That of an admin or a device is
+    /// stored with a notice, unless it cuts this device off.
     #[uniffi::method(default(cosignatures = []))]
     pub fn revoke(&self, plan: RevocationPlan, cosignatures: Vec<Cosignature>) -> Result<Fact> {
         Ok(self.inner()?.revoke(&plan, cosignatures)?.into())
     }
 }
 
-fn when_stale(even_if_stale: bool) -> WhenStale {
+pub(super) fn when_stale(even_if_stale: bool) -> WhenStale {
     if even_if_stale { WhenStale::SignAnyway } else { WhenStale::Refuse }
 }

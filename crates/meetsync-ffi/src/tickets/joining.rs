@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use meetsync::Identity;
 use meetsync::fact::{Consent, Fact, FactId, Guardians, Handover, Key};
 use meetsync::ticket::{self, Ticket, Welcome};
 use meetsync::trust::Standing;
@@ -12,9 +13,8 @@ use crate::{Device, Signer};
 /// A sponsor's offer to enroll. The sponsor has signed it, but may be anyone, so show the user what it says.
 #[derive(uniffi::Object)]
 pub struct Invitation {
-    pub(crate) charter: Fact,
-    sponsor: Key,
-    guardians: Guardians,
+    charter: Fact,
+    pub(crate) ticket: ticket::Invitation,
 }
 
 /// What a device asks of its sponsor. Compare `consent.key` with its screen, then call `Device.enroll`.
@@ -31,8 +31,8 @@ pub struct Request {
 impl Invitation {
     #[uniffi::constructor]
     pub fn read(text: String) -> Result<Self> {
-        let read = ticket::Invitation::parse(&text)?;
-        Ok(Self { charter: read.charter()?, sponsor: read.sponsor, guardians: read.guardians })
+        let ticket = ticket::Invitation::parse(&text)?;
+        Ok(Self { charter: ticket.charter()?, ticket })
     }
 
     pub fn network(&self) -> FactId {
@@ -40,19 +40,31 @@ impl Invitation {
     }
 
     pub fn sponsor(&self) -> Key {
-        self.sponsor
+        self.ticket.sponsor
     }
 
     /// Only a proposal. If the user agrees to it, pass it to `Signer.request`.
     pub fn guardians(&self) -> Guardians {
-        self.guardians.clone()
+        self.ticket.guardians.clone()
+    }
+}
+
+impl Invitation {
+    /// All that a key knows of itself until it has met its sponsor.
+    pub(crate) fn identity(&self, signer: &Signer) -> Identity {
+        Identity {
+            signer: signer.0.clone(),
+            charter: self.charter.clone(),
+            chain: Vec::new(),
+            members_secret: None,
+        }
     }
 }
 
 #[uniffi::export]
 impl Signer {
-    /// Answers an invitation, agreeing for good to `guardians`. For a rescue, call it on a new key, with the
-    /// device's `old` one.
+    /// Answers an invitation, agreeing for good to `guardians`. Like `consent`, it is only for a fresh key. For a
+    /// rescue, give the device's `old` one too.
     #[uniffi::method(default(guardians = None, name = None, old = None))]
     pub fn request(
         &self,
@@ -61,14 +73,14 @@ impl Signer {
         name: Option<String>,
         old: Option<Arc<Signer>>,
     ) -> Result<String> {
-        let (network, sponsor) = (invitation.network(), invitation.sponsor);
+        let (network, sponsor) = (invitation.network(), invitation.sponsor());
         let name = name.map(TryInto::try_into).transpose().map_err(MeetsyncError::invalid)?;
         let consent = self.consent(network, sponsor, guardians)?;
         let handover = old.map(|old| Handover::sign(&*old.0, network, self.key())).transpose()?;
         Ok(ticket::Request { network, sponsor, consent, name, handover }.to_text())
     }
 
-    /// Checks that a welcome enrolls this key, and gives the credentials in it, for `Device.open`. A key
+    /// Checks that a welcome enrolls this key, and gives the credentials in it, for `Device.join`. A key
     /// store cannot open the members' secret in it, so such a device must first meet one that knows its key.
     pub fn accept(&self, welcome: String) -> Result<Vec<u8>> {
         Ok(Welcome::parse(&welcome)?.credentials_for(self.0.clone())?.encode().to_vec())

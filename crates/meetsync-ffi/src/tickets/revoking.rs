@@ -24,7 +24,7 @@ impl Device {
         Ok(Cosigned { cosignature: self.cosign(plan.clone())?, plan }.to_text())
     }
 
-    /// The revocations of `keys`, with all that a device needs to put them in force.
+    /// The revocations of `keys`. Each is in force on any device that is handed it.
     pub fn bundle(&self, keys: Vec<Key>) -> Result<String> {
         let export =
             self.inner()?.export_urgent(&UrgentChoice { keys: keys.clone(), ..Default::default() })?;

@@ -138,6 +138,12 @@ pub enum Content {
         key: Key,
         cosigners: Vec<Key>,
     },
+    /// Carries the revocation of `key` to devices that hold no live enrollment of it.
+    Notice {
+        key: Key,
+        /// The encoded revocation, which is a fact by itself too.
+        revocation: Vec<u8>,
+    },
     Roster {
         team: Scope,
         version: u64,
@@ -157,9 +163,14 @@ impl From<fact::Fact> for Fact {
             Body::Enrollment(fact::Enrollment {
                 key, role, scope, guardians, label, allowance_mb, ..
             }) => Content::Enrollment { key, role, scope, guardians, label, allowance_mb },
-            Body::Revocation(fact::Revocation { key, cosignatures, .. }) => {
-                Content::Revocation { key, cosigners: cosignatures.iter().map(|each| each.signer).collect() }
-            }
+            Body::Revocation(revocation) => Content::Revocation {
+                key: revocation.key,
+                cosigners: revocation.cosignatures().iter().map(|each| each.signer).collect(),
+            },
+            Body::Notice(fact::Notice { revocation }) => Content::Notice {
+                key: revocation.revoked_key().expect("a notice decodes only if it holds a revocation"),
+                revocation: revocation.bytes().into(),
+            },
             Body::Roster(fact::Roster { team, version, members }) => {
                 Content::Roster { team, version, members }
             }
@@ -188,7 +199,7 @@ pub enum Intake {
     /// It is valid, durable and in force.
     Stored,
     AlreadyHeld,
-    /// It is durable, but has no effect until the facts that it names have come.
+    /// It is durable, but has no effect until its author's enrollment has come. A revocation is never pending.
     Pending,
     /// It changed nothing. `code` is a name to match on, such as `badly_signed` or `unauthorised`.
     Refused {

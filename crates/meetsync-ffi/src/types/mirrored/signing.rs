@@ -1,6 +1,6 @@
 //! Joining and revoking.
 
-use meetsync::device::RevocationPlan;
+use meetsync::device::{ConsentRefusal, RevocationPlan};
 use meetsync::fact::{Consent, Cosignature, FactId, Guardians, Key, Role, Signature};
 use meetsync::ticket::Cosigned;
 
@@ -31,6 +31,21 @@ struct Consent {
     key: Key,
     guardians: Guardians,
     signature: Signature,
+}
+
+/// Why a device's key does not consent to a second sponsor.
+#[uniffi::remote(Enum)]
+enum ConsentRefusal {
+    /// The invitation is forged, or from another network.
+    BadInvitation,
+    /// This device's key is a root, or is not trusted.
+    NotEnrolled,
+    /// The sponsor is not known here as a trusted admin.
+    UntrustedSponsor,
+    /// The sponsor is this key, or is below it.
+    SponsorBelow,
+    /// The owner said no, or could not be asked.
+    NotAgreed,
 }
 
 /// A revocation that is yet to be signed: what its cosigners agree to.

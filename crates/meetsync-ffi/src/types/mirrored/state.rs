@@ -29,6 +29,10 @@ enum Staleness {
     Unconfirmed {
         branch: Key,
     },
+    /// The disk was too full for a revocation, which may be that of `key`, and the answer rests on that key.
+    RevocationDeclined {
+        key: Key,
+    },
 }
 
 /// A look at a device. It works when the device is stale.
