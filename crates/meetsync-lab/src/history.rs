@@ -97,7 +97,7 @@ pub struct MeetingRecord {
     pub bytes: u64,
     pub facts: u64,
     pub fact_bytes: u64,
-    /// The accepted facts and evidence, other than a flood's, that only one side held at link-up.
+    /// The accepted facts, other than a flood's, that only one side held at link-up.
     pub differing: u64,
     pub carried: u64,
     pub revoked_ms: Option<f64>,

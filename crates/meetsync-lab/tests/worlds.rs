@@ -14,7 +14,7 @@ fn the_full_world_has_the_stated_mix() {
     let kinds = filler.clone().counts_by(|fact| match ledger[fact].says {
         Says::Enrollment(grant) if grant.role == Role::Subkey => 60,
         Says::Roster { .. } => 30,
-        Says::Revocation { .. } => 10,
+        Says::Revocation(_) => 10,
         _ => 0,
     });
     for (percent, count) in kinds {

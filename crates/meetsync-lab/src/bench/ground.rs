@@ -93,12 +93,12 @@ impl Ground {
         self.sign()
     }
 
-    /// Deals each fact to one of two sides by chance, unless it names one that was dealt already.
+    /// Deals each fact to one of two sides by chance, unless its parent was dealt already.
     pub fn deal(&mut self, batch: Batch) -> [Batch; 2] {
         let mut hands = [Batch::default(), Batch::default()];
         for (fact, bytes) in batch.facts.iter().zip(batch.bytes) {
-            let names_in = |hand: &Batch| self.ledger[fact].names().any(|name| hand.facts.contains(name));
-            let side = hands.iter().position(names_in).unwrap_or_else(|| self.random.random_range(0..2));
+            let has_parent = |hand: &Batch| hand.facts.contains(self.ledger[fact].parent());
+            let side = hands.iter().position(has_parent).unwrap_or_else(|| self.random.random_range(0..2));
             hands[side].facts.insert(fact);
             hands[side].bytes.push(bytes);
         }

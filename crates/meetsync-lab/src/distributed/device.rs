@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use super::Clock;
 use super::journal::{Entry, Journal};
-use crate::ledger::{FactRef, FactSet, Says};
+use crate::ledger::{FactRef, FactSet, Grant, Revoking, Says};
 use crate::run::node::{Node, Watch};
 use crate::run::questions::{read_roster, true_roster};
 use crate::script::NodeRef;
@@ -176,7 +176,9 @@ impl<'a> Device<'a> {
     fn answers_truly(&self, client: &mut Client, fact: FactRef, held: &FactSet) -> Result<bool, ClientError> {
         let (ledger, verdicts) = (&self.node.script.ledger, self.node.verdicts(held));
         Ok(match ledger[fact].says {
-            Says::Revocation { key, .. } | Says::Enrollment(crate::ledger::Grant { key, .. }) => {
+            Says::Revocation(Revoking { key, .. })
+            | Says::Notice { key, .. }
+            | Says::Enrollment(Grant { key, .. }) => {
                 client.check(ledger.keys.public(key), None)?.is_yes() == verdicts.is_trusted(key)
             }
             Says::Roster { team, .. } => {
@@ -210,8 +212,7 @@ impl<'a> Device<'a> {
             return;
         }
         let not_in_force = self.node.confirm_revocations(watch, &new);
-        let is_learnt = |fact: &&FactRef| new.contains(**fact) && !not_in_force.contains(**fact);
-        for &revocation in self.node.script.revocations.keys().filter(is_learnt) {
+        for revocation in self.node.script.revocations_known_from(&(&new - &not_in_force)) {
             self.journal.add(Entry::Learnt { device: self.number, revocation, at: self.clock.at(at) });
         }
         self.journal.add(Entry::Holds { device: self.number, facts: new.iter().collect() });

@@ -148,9 +148,10 @@ impl Machine<'_> {
             to.iter().copied().filter(is_here).map(|device| (device, facts.clone())).collect()
         };
         match action {
-            Action::Give { facts, to } => {
-                to_each(to.as_slice(), facts.iter().map(|&(_, fact)| fact).collect())
-            }
+            Action::Give { facts, to } => to_each(
+                to.as_slice(),
+                facts.iter().flat_map(|&(_, fact)| self.script.ledger.with_notice(fact)).collect(),
+            ),
             Action::Flood { facts, to } => to_each(to, set_of(facts.clone())),
             Action::Churn(shares) => shares.iter().filter(|(device, _)| is_here(device)).cloned().collect(),
             _ => Vec::new(),

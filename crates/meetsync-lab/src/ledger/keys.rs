@@ -20,6 +20,11 @@ impl KeyRef {
         Self(Self::UNNAMED | enrollment)
     }
 
+    /// That of a key without a name.
+    pub(super) fn only_enrollment(self) -> Option<FactRef> {
+        self.0.checked_sub(Self::UNNAMED)
+    }
+
     pub fn is_named(self) -> bool {
         self.0 < Self::UNNAMED
     }

@@ -4,6 +4,7 @@
 //! difference between two nodes with millions of facts each takes microseconds to find.
 
 mod keys;
+mod proof;
 mod rules;
 mod sign;
 
@@ -17,7 +18,7 @@ use roaring::RoaringBitmap;
 pub use keys::{KeyRef, Keys};
 pub use rules::{RosterVerdict, Standing, Verdicts};
 
-/// A fact's place in the ledger. A fact comes after those it names.
+/// A fact's place in the ledger. A fact comes after those that it is made from.
 pub type FactRef = u32;
 pub type FactSet = RoaringBitmap;
 
@@ -44,6 +45,7 @@ impl ListRef {
 #[derive(Clone, Copy, Debug)]
 pub struct Entry {
     pub author: KeyRef,
+    /// The charter for a revocation, which is bound to the network and to no other fact.
     pub via: FactRef,
     pub date: Date,
     pub says: Says,
@@ -53,8 +55,18 @@ pub struct Entry {
 pub enum Says {
     Charter,
     Enrollment(Grant),
-    Revocation { key: KeyRef, enrollment: FactRef, cosigners: ListRef },
+    Revocation(Revoking),
+    Notice { key: KeyRef, revocation: FactRef },
     Roster { team: ScopeRef, version: u64, members: ListRef },
+}
+
+/// What a revocation is made from.
+#[derive(Clone, Copy, Debug)]
+pub struct Revoking {
+    pub key: KeyRef,
+    /// It carries the consent in this one, and perhaps those above.
+    pub enrollment: FactRef,
+    pub cosigners: ListRef,
 }
 
 /// What an enrollment gives, and what the charter gives each root.
@@ -75,18 +87,26 @@ impl Grant {
 }
 
 impl Entry {
-    pub fn revoked_key(&self) -> Option<KeyRef> {
-        if let Says::Revocation { key, .. } = self.says { Some(key) } else { None }
+    pub fn revocation(author: KeyRef, date: Date, revoking: Revoking) -> Self {
+        Self { author, via: CHARTER, date, says: Says::Revocation(revoking) }
     }
 
-    /// The facts on which this one's validity depends.
-    pub fn names(&self) -> impl Iterator<Item = FactRef> + use<> {
-        let (via, enrollment) = match self.says {
-            Says::Charter => (None, None),
-            Says::Revocation { enrollment, .. } => (Some(self.via), Some(enrollment)),
-            _ => (Some(self.via), None),
-        };
-        via.into_iter().chain(enrollment)
+    /// Not so for a notice, which is a fact of the tree.
+    pub fn is_revocation(&self) -> bool {
+        matches!(self.says, Says::Revocation(_))
+    }
+
+    /// The key that holding it revokes.
+    pub fn revoked_key(&self) -> Option<KeyRef> {
+        match self.says {
+            Says::Revocation(Revoking { key, .. }) | Says::Notice { key, .. } => Some(key),
+            _ => None,
+        }
+    }
+
+    /// The enrollment that its author held when signing it: its `via`, or that of the key which it revokes.
+    pub fn parent(&self) -> FactRef {
+        if let Says::Revocation(revoking) = self.says { revoking.enrollment } else { self.via }
     }
 }
 
@@ -102,11 +122,13 @@ pub struct Ledger {
     entries: Vec<Entry>,
     scopes: indexmap::IndexSet<String>,
     lists: indexmap::IndexSet<Vec<KeyRef>>,
-    /// The enrollments and revocations of each named key.
+    /// The enrollments, revocations and notices of each named key.
     about_key: HashMap<KeyRef, Vec<FactRef>>,
     /// A key without a name has one enrollment, and at most this one revocation.
     unnamed_revocations: hashbrown::HashMap<KeyRef, FactRef>,
     rosters: HashMap<ScopeRef, Vec<FactRef>>,
+    all_revocations: FactSet,
+    all_notices: FactSet,
     tampered: FactSet,
     /// For the entries signed so far.
     stamps: Vec<Stamp>,
@@ -130,6 +152,8 @@ impl Ledger {
             about_key: HashMap::new(),
             unnamed_revocations: hashbrown::HashMap::new(),
             rosters: HashMap::new(),
+            all_revocations: FactSet::new(),
+            all_notices: FactSet::new(),
             tampered: FactSet::new(),
             stamps: Vec::new(),
             by_id: HashTable::new(),
@@ -145,11 +169,20 @@ impl Ledger {
     pub fn push(&mut self, entry: Entry) -> FactRef {
         let fact = self.end();
         match entry.says {
-            Says::Enrollment(Grant { key, .. }) | Says::Revocation { key, .. } if key.is_named() => {
+            Says::Enrollment(Grant { key, .. })
+            | Says::Revocation(Revoking { key, .. })
+            | Says::Notice { key, .. }
+                if key.is_named() =>
+            {
                 self.about_key.entry(key).or_default().push(fact);
             }
-            Says::Revocation { key, .. } => _ = self.unnamed_revocations.insert(key, fact),
+            Says::Revocation(Revoking { key, .. }) => _ = self.unnamed_revocations.insert(key, fact),
             Says::Roster { team, .. } => self.rosters.entry(team).or_default().push(fact),
+            _ => {}
+        }
+        match entry.says {
+            Says::Revocation(_) => _ = self.all_revocations.insert(fact),
+            Says::Notice { .. } => _ = self.all_notices.insert(fact),
             _ => {}
         }
         self.entries.push(entry);
@@ -188,29 +221,58 @@ impl Ledger {
         self.about_key.get(&key).into_iter().flatten().copied()
     }
 
-    /// A named key's enrollments, valid or not, oldest first. A root's first is the charter.
+    /// A key's enrollments, valid or not, oldest first. A root's first is the charter.
     pub fn enrollments(&self, key: KeyRef) -> impl Iterator<Item = FactRef> {
         let enrollments = self.about(key).filter(|&fact| matches!(self[fact].says, Says::Enrollment(_)));
-        key.is_root().then_some(CHARTER).into_iter().chain(enrollments)
+        key.is_root().then_some(CHARTER).into_iter().chain(key.only_enrollment()).chain(enrollments)
     }
 
-    /// A key's revocations, valid or not.
+    /// A key's revocations and their notices, valid or not. Each stands for the others.
     pub fn revocations(&self, key: KeyRef) -> impl Iterator<Item = FactRef> {
         let named = self.about(key).filter(|&fact| self[fact].revoked_key().is_some());
         named.chain(self.unnamed_revocations.get(&key).copied())
     }
 
-    /// `fact` and the enrollments above it, short of the charter. Their authors are its chain.
-    pub fn path(&self, fact: FactRef) -> impl Iterator<Item = FactRef> {
-        std::iter::successors(Some(fact), |&fact| Some(self[fact].via)).take_while(|&fact| fact != CHARTER)
+    /// Those of `facts` that are revocations, and the revocations in those that are notices.
+    pub fn revocations_in(&self, facts: &FactSet) -> FactSet {
+        let mut revocations = facts & &self.all_revocations;
+        revocations.extend((facts & &self.all_notices).iter().filter_map(|fact| self.carried_by(fact)));
+        revocations
     }
 
-    /// `facts` and whatever they name, transitively, short of what is `held`.
-    pub fn with_names(&self, facts: &FactSet, held: &FactSet) -> FactSet {
+    /// Those of `facts` that are not revocations.
+    pub fn tree_facts_in(&self, facts: FactSet) -> FactSet {
+        facts - &self.all_revocations
+    }
+
+    fn carried_by(&self, notice: FactRef) -> Option<FactRef> {
+        if let Says::Notice { revocation, .. } = self.entries.get(notice as usize)?.says {
+            Some(revocation)
+        } else {
+            None
+        }
+    }
+
+    /// `fact`, and its notice if it is a revocation that has one. That is always the next entry.
+    pub fn with_notice(&self, fact: FactRef) -> impl Iterator<Item = FactRef> + use<> {
+        fact..=fact + FactRef::from(self.carried_by(fact + 1) == Some(fact))
+    }
+
+    /// `fact` and the enrollments above it, short of the charter. Their authors are its chain. A revocation has none.
+    pub fn path(&self, fact: FactRef) -> impl Iterator<Item = FactRef> {
+        std::iter::successors(Some(fact), |&fact| Some(self[fact].via))
+            .take_while(|&fact| fact != CHARTER && !self[fact].is_revocation())
+    }
+
+    /// `facts` and their [parents](Entry::parent), transitively, short of what is `held`.
+    pub fn with_ancestors(&self, facts: &FactSet, held: &FactSet) -> FactSet {
         let mut all = facts.clone();
         let mut open: Vec<_> = facts.iter().collect();
         while let Some(fact) = open.pop() {
-            open.extend(self[fact].names().filter(|&name| !held.contains(name) && all.insert(name)));
+            let parent = self[fact].parent();
+            if !held.contains(parent) && all.insert(parent) {
+                open.push(parent);
+            }
         }
         all
     }
@@ -223,7 +285,8 @@ impl Ledger {
         let what = match self[fact].says {
             Says::Charter => "the charter".into(),
             Says::Enrollment(grant) => format!("the enrollment of {}", self.keys.name(grant.key)),
-            Says::Revocation { key, .. } => format!("the revocation of {}", self.keys.name(key)),
+            Says::Revocation(revoking) => format!("the revocation of {}", self.keys.name(revoking.key)),
+            Says::Notice { key, .. } => format!("the notice about {}", self.keys.name(key)),
             Says::Roster { team, .. } => format!("a roster of {}", &self[team]),
         };
         format!("{what} by {}", self.keys.name(self[fact].author))
@@ -238,7 +301,7 @@ impl Ledger {
         self.by_id.find(id.short(), |&fact| self.stamp(fact).id == *id).copied()
     }
 
-    /// The facts that no device may ever use, because they or those they name are not valid.
+    /// The facts that no device may ever use, because they or their `via` are not valid.
     pub fn invalid(&self) -> &FactSet {
         &self.invalid
     }

@@ -6,7 +6,7 @@ use itertools::Itertools;
 use meetsync::fact::Role;
 use meetsync::fact::limits::MAX_CHAIN;
 
-use super::{CHARTER, FactRef, FactSet, Grant, KeyRef, Ledger, ListRef, ROOT_QUORUM, Says, ScopeRef};
+use super::{FactRef, FactSet, Grant, KeyRef, Ledger, ListRef, Says, ScopeRef};
 
 impl Ledger {
     /// What `enrollment` gives `key`, if it enrolls that key.
@@ -23,41 +23,40 @@ impl Ledger {
         self.path(fact).map(|fact| self[fact].author)
     }
 
+    /// The keys in whose subtrees a meeting looks for `fact`. A revocation is looked for beside its key's enrollments.
+    pub fn filed_under(&self, fact: FactRef) -> impl Iterator<Item = KeyRef> {
+        let revoked = self[fact].revoked_key().filter(|_| self[fact].is_revocation());
+        let slots = revoked.into_iter().flat_map(|key| self.enrollments(key));
+        [fact].into_iter().chain(slots).flat_map(|fact| self.chain(fact))
+    }
+
     /// Whether `fact` is valid, given that this is settled for those before it.
     pub(super) fn is_permitted(&self, fact: FactRef) -> bool {
         let entry = &self[fact];
-        if self.tampered.contains(fact) || entry.names().any(|name| self.invalid.contains(name)) {
+        if self.tampered.contains(fact) || self.invalid.contains(entry.via) {
             return false;
         }
-        let Some(author) = self.grant(entry.via, entry.author) else { return false };
-        match entry.says {
-            Says::Charter => true,
-            Says::Roster { team, .. } => author.role == Role::Admin && self.holds(author.scope, team),
-            Says::Enrollment(grant) => {
+        match (entry.says, self.grant(entry.via, entry.author)) {
+            (Says::Charter, _) => true,
+            (Says::Revocation(revoking), _) => self.proof(entry.author, revoking).holds(revoking.key),
+            (_, None) => false,
+            (Says::Notice { revocation, .. }, Some(_)) => !self.invalid.contains(revocation),
+            (Says::Roster { team, .. }, Some(author)) => {
+                author.role == Role::Admin && self.holds(author.scope, team)
+            }
+            (Says::Enrollment(grant), Some(author)) => {
                 matches!((author.role, grant.role), (Role::Admin, _) | (Role::Device, Role::Subkey))
                     && grant.consent
                     && self.holds(author.scope, grant.scope)
                     && self.chain(fact).count() <= MAX_CHAIN
+                    && !grant.key.is_root()
                     && !self.chain(fact).contains(&grant.key)
-            }
-            Says::Revocation { key, enrollment, cosigners } => {
-                let Some(target) = self.grant(enrollment, key) else { return false };
-                let (guardians, quorum) = match enrollment {
-                    CHARTER => (&KeyRef::ROOTS[..], ROOT_QUORUM),
-                    _ => (&self[target.guardians], target.quorum),
-                };
-                let votes = (guardians.iter())
-                    .filter(|&&guardian| enrollment != CHARTER || guardian != key)
-                    .filter(|&guardian| *guardian == entry.author || self[cosigners].contains(guardian));
-                entry.author == key
-                    || self.chain(enrollment).contains(&entry.author)
-                    || (1..=votes.count()).contains(&quorum.into())
             }
         }
     }
 }
 
-/// What follows from holding a set of valid facts. It knows the enrollments of named keys only.
+/// What follows from holding a set of valid facts.
 #[derive(Clone, Copy)]
 pub struct Verdicts<'a> {
     pub ledger: &'a Ledger,

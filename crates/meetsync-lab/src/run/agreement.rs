@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use itertools::Itertools;
 use meetsync::fact::Role;
 
-use crate::ledger::{FactRef, FactSet, KeyRef, Ledger, Says, ScopeRef, Standing, Verdicts};
+use crate::ledger::{FactRef, FactSet, KeyRef, Ledger, Revoking, Says, ScopeRef, Standing, Verdicts};
 use crate::script::Script;
 
 /// A meeting with a witness.
@@ -84,7 +84,7 @@ impl<'a> Holder<'a> {
             .filter(|key| !key.is_root())
             .unique()
             .collect_vec();
-        testimony.lacking.iter().all(|fact| ledger.chain(fact).any(|key| flooded.contains(&key)))
+        testimony.lacking.iter().all(|fact| ledger.filed_under(fact).any(|key| flooded.contains(&key)))
     }
 }
 
@@ -154,7 +154,8 @@ impl Backing<'_> {
             let sponsor = keys.get(place + 1).copied();
             let live = ledger.enrollments(key).filter(|&fact| self.device.verdicts().is_live(fact));
             let by_sponsor = live.filter(|&fact| Some(ledger[fact].author) == sponsor);
-            let slot: FactSet = by_sponsor.chain(ledger.revocations(key)).collect();
+            let revocations = ledger.revocations(key).filter(|&fact| ledger[fact].is_revocation());
+            let slot: FactSet = by_sponsor.chain(revocations).collect();
             require(self.may_have_agreed(|lacking| lacking.is_disjoint(&slot)), Unbacked::Chain)?;
         }
         Ok(())
@@ -175,11 +176,12 @@ impl Backing<'_> {
             }
             Says::Enrollment(grant) => makes_admin(fact, grant.key),
             // A slot says only whether its key is revoked, so a second revocation is no difference.
-            Says::Revocation { key, enrollment, .. } => {
+            Says::Revocation(Revoking { key, enrollment, .. }) => {
                 let mut enrollments = verdicts.roles(key).map(|(fact, _)| fact).chain([enrollment]);
                 enrollments.any(|enrollment| makes_admin(enrollment, key)) && !verdicts.is_revoked(key)
             }
-            Says::Charter => false,
+            // The revocation in a notice is lacking by itself, if it matters.
+            Says::Charter | Says::Notice { .. } => false,
         };
         require(self.may_have_agreed(|lacking| !lacking.iter().any(bears_on_team)), Unbacked::Team)
     }

@@ -15,13 +15,14 @@ use crate::script::NodeRef;
 const BATCH_FACTS: usize = 2048;
 
 impl Stage<'_> {
-    /// One request for each fact, so that one which comes before what it names really has to wait.
+    /// One request for each name, so that a fact which comes before its `via` really has to wait.
     pub(super) fn give(&self, facts: &[(String, FactRef)], to: Option<NodeRef>) -> Result<Seen> {
         let mut acknowledged = Vec::new();
         if let Some(node) = to.map(|node| &self.nodes[node]) {
             let watch = &mut *node.watch();
             for (name, fact) in facts {
-                if node.hand(watch, &[*fact])? == Some(1) {
+                let facts = self.script.ledger.with_notice(*fact).collect_vec();
+                if node.hand(watch, &facts)?.is_some_and(|taken| taken.contains(*fact)) {
                     acknowledged.push(name.clone());
                 }
                 node.catch_up(watch);
@@ -39,26 +40,26 @@ impl Stage<'_> {
 }
 
 impl Node<'_> {
-    /// Hands over `share` with whatever it names. Returns how many facts that is, and how many were acknowledged.
+    /// Hands over `share` with its ancestors. Returns how many facts that is, and how many were acknowledged.
     pub fn hand_in_bulk(&self, share: &FactSet) -> Result<(u64, u64)> {
         let watch = &mut *self.watch();
-        let facts = self.script.ledger.with_names(share, &watch.disk.held);
+        let facts = self.script.ledger.with_ancestors(share, &watch.disk.held);
         let mut taken = 0;
         for batch in &facts.iter().chunks(BATCH_FACTS) {
-            let Some(count) = self.hand(watch, &batch.collect_vec())? else { break };
-            taken += count;
+            let Some(acknowledged) = self.hand(watch, &batch.collect_vec())? else { break };
+            taken += acknowledged.len();
         }
         self.catch_up(watch);
         Ok((facts.len(), taken))
     }
 
-    /// How many of `facts` the node acknowledged, if it answered.
-    pub fn hand(&self, watch: &mut Watch, facts: &[FactRef]) -> Result<Option<u64>> {
+    /// Those of `facts` that the node acknowledged, if it answered.
+    pub fn hand(&self, watch: &mut Watch, facts: &[FactRef]) -> Result<Option<FactSet>> {
         let ledger = &self.script.ledger;
         let bytes = facts.iter().map(|&fact| self.script.bytes(fact)).collect::<Result<Vec<_>>>()?;
         watch.disk.handed.extend(facts.iter().filter(|&&fact| !watch.disk.held.contains(fact)));
         let Some(results) = self.request(watch, |client| client.add_facts(&bytes)) else { return Ok(None) };
-        let (mut acknowledged, mut complaint) = (0, None);
+        let (mut acknowledged, mut complaint) = (FactSet::new(), None);
         for (&fact, result) in facts.iter().zip(results) {
             let is_valid = !ledger.invalid().contains(fact);
             match &result.fate {
@@ -66,9 +67,7 @@ impl Node<'_> {
                     complaint = Some("stored an invalid fact".into())
                 }
                 // One that would have to wait may be over the cap on those.
-                Fate::Refused { message, .. }
-                    if is_valid && ledger[fact].names().all(|name| watch.disk.held.contains(name)) =>
-                {
+                Fate::Refused { message, .. } if is_valid && watch.disk.held.contains(ledger[fact].via) => {
                     complaint = Some(format!("refused a valid fact: {message}"));
                 }
                 Fate::Stored | Fate::AlreadyHeld | Fate::Pending if is_valid => {
@@ -76,7 +75,9 @@ impl Node<'_> {
                 }
                 _ => {}
             }
-            acknowledged += u64::from(result.fate.is_acknowledged());
+            if result.fate.is_acknowledged() {
+                acknowledged.insert(fact);
+            }
         }
         complaint.inspect(|complaint| self.blame(complaint));
         Ok(Some(acknowledged))

@@ -17,7 +17,7 @@ use super::call::{Call, dial};
 use super::node::{Node, Watch};
 use super::outcome::{Observation, Side};
 use crate::history::MeetingRecord;
-use crate::ledger::{FactRef, FactSet};
+use crate::ledger::FactSet;
 use crate::script::Meeting;
 
 /// How long a follower may outlive its meeting.
@@ -96,9 +96,8 @@ impl Node<'_> {
     pub fn confirm_revocations(&self, watch: &mut Watch, new: &FactSet) -> FactSet {
         let mut not_in_force = FactSet::new();
         let ledger = &self.script.ledger;
-        let is_scripted = |fact: &FactRef| self.script.revocations.contains_key(fact);
-        for (fact, key) in new.iter().filter(is_scripted).filter_map(|f| Some((f, ledger[f].revoked_key()?)))
-        {
+        let scripted = new & &self.script.revoke_events;
+        for (fact, key) in scripted.iter().filter_map(|f| Some((f, ledger[f].revoked_key()?))) {
             let (name, id) = (ledger.keys.name(key), ledger.stamp(fact).id);
             let explanation = self.request(watch, |client| client.explain(ledger.keys.public(key), None));
             if explanation

@@ -43,7 +43,7 @@ pub struct Disk {
     /// The valid facts that its feed has shown.
     pub held: FactSet,
     pub cursor: Position,
-    /// Acknowledged, but not yet shown: they wait for facts that they name.
+    /// Acknowledged, but not yet shown: they wait for their `via`.
     pub owed: FactSet,
     /// Where the world ends in its feed. `None` once it has been wiped.
     pub world_ends: Option<Position>,
@@ -69,7 +69,7 @@ impl Disk {
 #[derive(Default)]
 pub struct Notes {
     pub violations: Vec<String>,
-    /// The facts of `revoke` events that it came to hold.
+    /// The revocations of `revoke` events whose keys it came to hold revoked.
     pub learnt: Vec<(FactRef, Instant)>,
     pub flood_bytes: Vec<FloodBytes>,
 }
@@ -154,7 +154,7 @@ impl<'a> Node<'a> {
             self.blame(format_args!("has put {count} facts in force that are not valid"));
             new -= ledger.invalid();
         }
-        let revocations = new.iter().filter(|fact| self.script.revocations.contains_key(fact));
+        let revocations = self.script.revocations_known_from(&new).into_iter();
         self.notes.lock().learnt.extend(revocations.map(|fact| (fact, at)));
         disk.held |= &new;
         disk.cursor = page.next;
@@ -175,7 +175,7 @@ impl<'a> Node<'a> {
         }
         let Disk { held, owed, .. } = &mut watch.disk;
         *owed -= &*held;
-        let is_due = |&fact: &FactRef| self.script.ledger[fact].names().all(|name| held.contains(name));
+        let is_due = |&fact: &FactRef| held.contains(self.script.ledger[fact].via);
         let lost: FactSet = owed.iter().filter(is_due).collect();
         if !lost.is_empty() {
             self.blame(format_args!("lacks {} valid facts that it acknowledged or held before", lost.len()));
@@ -201,14 +201,15 @@ impl<'a> Node<'a> {
         watch.disk.cursor = before.world_ends.unwrap_or(0);
         watch.disk.owed |= &before.held;
         let is_relearnt = self.catch_up(watch);
-        self.notes.lock().learnt.retain(|(fact, _)| !before.held.contains(*fact));
+        let known = self.script.revocations_known_from(&before.held);
+        self.notes.lock().learnt.retain(|(fact, _)| !known.contains(fact));
         if !is_relearnt {
             watch.disk = before;
             return Ok(());
         }
         // Killed in its last meeting, it may have got further than its feed could show.
         if let Some(mut last) = last_testimony {
-            last.lacking -= &watch.disk.held;
+            last.lacking = self.script.lacking(&watch.disk.held, &last.lacking);
             watch.disk.footing = watch.disk.footing.after(&last, self.holder(&watch.disk.held));
         }
         if let Some(status) = self.request(watch, Client::status)

@@ -12,7 +12,8 @@ pub struct Flooder {
     pub key: KeyRef,
     /// What `flood` events signed in its subtree.
     pub junk: FactSet,
-    /// What counts as part of its flood: its whole subtree, but for the facts of `revoke` events.
+    /// What counts as part of its flood: all that is filed under it, but for the revocations of `revoke` events.
+    /// Their notices are ordinary facts, which a full subtree declines.
     pub subtree: FactSet,
 }
 
@@ -24,7 +25,7 @@ impl Flooder {
         revoke_events: &FactSet,
     ) -> Vec<Self> {
         let flooder = |(key, subtree)| Self { key, junk: junk & &subtree, subtree: subtree - revoke_events };
-        subtrees(ledger, keys).into_iter().map(flooder).collect()
+        subtrees(ledger, keys, |fact| ledger.filed_under(fact)).into_iter().map(flooder).collect()
     }
 
     pub fn has_reached(&self, held: &FactSet) -> bool {

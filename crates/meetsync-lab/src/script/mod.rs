@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use indexmap::IndexMap;
+use itertools::Itertools;
 
 use crate::ledger::{FactRef, FactSet, KeyRef, Ledger, ScopeRef, set_of};
 use crate::link::Shape;
@@ -37,8 +38,10 @@ pub struct Script {
     /// All that `flood` events sign.
     pub junk: FactSet,
     pub flooders: Vec<Flooder>,
-    /// The facts that `revoke` events sign, with their lines.
+    /// The revocations that `revoke` events sign, with their lines.
     pub revocations: IndexMap<FactRef, usize>,
+    /// The same, and their notices.
+    pub revoke_events: FactSet,
     /// The subtree of each key that they name.
     revocable: IndexMap<KeyRef, FactSet>,
     spool: Spool,
@@ -61,12 +64,12 @@ pub struct Strike {
 }
 
 pub enum Action {
-    /// Hands over facts that have names, just as they are and in this order.
+    /// Hands over facts that have names, just as they are and in this order. A notice goes with its revocation.
     Give {
         facts: Vec<(String, FactRef)>,
         to: Option<NodeRef>,
     },
-    /// Hands each node its share of some filler, with whatever that names.
+    /// Hands each node its share of some filler, with the enrollments that it was made from.
     Churn(Vec<(NodeRef, FactSet)>),
     Flood {
         facts: Range<FactRef>,
@@ -153,12 +156,30 @@ impl Script {
         let authors = floods.iter().map(|facts| ledger[facts.start].author);
         let flooders = Flooder::all(&ledger, authors, &junk, &revocations.keys().collect());
         let revoked_keys = revocations.keys().filter_map(|&fact| ledger[fact].revoked_key());
-        let revocable = subtrees::subtrees(&ledger, revoked_keys);
-        Ok(Self { world, snapshot, ledger, nodes, steps, junk, flooders, revocations, revocable, spool })
+        let revocable = subtrees::subtrees(&ledger, revoked_keys, |fact| ledger.chain(fact));
+        let revoke_events = revocations.keys().flat_map(|&fact| ledger.with_notice(fact)).collect();
+        Ok(Self {
+            world,
+            snapshot,
+            ledger,
+            nodes,
+            steps,
+            junk,
+            flooders,
+            revocations,
+            revoke_events,
+            revocable,
+            spool,
+        })
     }
 
-    pub fn revoke_events(&self) -> FactSet {
-        self.revocations.keys().collect()
+    /// The valid revocations of `revoke` events for which some of `facts` stand.
+    pub fn revocations_known_from(&self, facts: &FactSet) -> Vec<FactRef> {
+        let ledger = &self.ledger;
+        let keys = (facts & &self.revoke_events).into_iter().filter_map(|fact| ledger[fact].revoked_key());
+        let counts =
+            |fact: &FactRef| self.revocations.contains_key(fact) && !ledger.invalid().contains(*fact);
+        keys.unique().flat_map(|key| ledger.revocations(key)).filter(counts).collect()
     }
 
     pub fn name(&self, node: NodeRef) -> &str {

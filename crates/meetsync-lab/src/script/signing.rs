@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use meetsync::fact::Date;
+use meetsync::fact::{Date, Role};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::compile::{Compiler, Problem};
 use super::{Action, NodeRef};
-use crate::ledger::{CHARTER, FactRef, FactSet, Grant, Says, ScopeRef};
+use crate::ledger::{CHARTER, Entry, FactRef, FactSet, Grant, KeyRef, Revoking, Says, ScopeRef};
 use crate::scenario::{Churn, Enroll, Revoke, Roster, Signing};
 use crate::world::{self, DAY_S, Member, SECONDS_PER_FACT};
 
@@ -30,35 +30,55 @@ impl Compiler<'_> {
             quorum: event.quorum.unwrap_or((count / 2 + 1).min(count) as u8),
             consent: event.consent.unwrap_or(true),
         };
-        self.sign(&event.signing, author, Says::Enrollment(grant))
+        self.sign(&event.signing, |date| author.signs(date, Says::Enrollment(grant)))
     }
 
     pub(super) fn revoke(&mut self, event: &Revoke) -> Result<Action, Problem> {
         let author = self.author(&event.signing)?;
         let Member { key, enrollment } = self.enrolled(&event.key, event.enrollment.as_deref())?;
-        let cosigners = self.list(&event.cosigners);
-        self.out.revocations.insert(self.ledger.end(), self.line);
-        self.sign(&event.signing, author, Says::Revocation { key, enrollment, cosigners })
+        let revoking = Revoking { key, enrollment, cosigners: self.list(&event.cosigners) };
+        let revocation = self.ledger.end();
+        self.out.revocations.insert(revocation, self.line);
+        let action = self.sign(&event.signing, |date| Entry::revocation(author.key, date, revoking))?;
+        if self.is_due_a_notice(author, key) {
+            self.push(&event.signing, author.signs(self.now, Says::Notice { key, revocation }));
+        }
+        Ok(action)
+    }
+
+    /// The tools sign one for an admin or a device, unless the revocation cuts off its own author.
+    fn is_due_a_notice(&self, author: Member, key: KeyRef) -> bool {
+        let ledger = &*self.ledger;
+        let mut grants = ledger.enrollments(key).filter_map(|fact| ledger.grant(fact, key));
+        !key.is_root()
+            && grants.any(|grant| grant.role != Role::Subkey)
+            && author.key != key
+            && ledger.chain(author.enrollment).all(|above| above != key)
     }
 
     pub(super) fn roster(&mut self, event: &Roster) -> Result<Action, Problem> {
         let author = self.author(&event.signing)?;
         let version = self.world.base_version(event.team).saturating_add_signed(event.version);
         let says = Says::Roster { team: self.team(event.team), version, members: self.list(&event.members) };
-        self.sign(&event.signing, author, says)
+        self.sign(&event.signing, |date| author.signs(date, says))
     }
 
-    fn sign(&mut self, signing: &Signing, author: Member, says: Says) -> Result<Action, Problem> {
+    fn sign(&mut self, signing: &Signing, entry: impl FnOnce(Date) -> Entry) -> Result<Action, Problem> {
         // Two events that say the same still make two facts.
         self.now += 1;
-        let fact = self.ledger.push(author.signs(self.now, says));
-        if signing.tamper {
-            self.ledger.tamper(fact);
-        }
+        let fact = self.push(signing, entry(self.now));
         let name = signing.name.clone().unwrap_or_else(|| format!("line-{}", self.line));
         self.fact_names.insert(name.clone(), fact);
         let to = signing.to.as_deref().map(|node| self.node(node)).transpose()?;
         Ok(Action::Give { facts: vec![(name, fact)], to })
+    }
+
+    fn push(&mut self, signing: &Signing, entry: Entry) -> FactRef {
+        let fact = self.ledger.push(entry);
+        if signing.tamper {
+            self.ledger.tamper(fact);
+        }
+        fact
     }
 
     fn author(&mut self, signing: &Signing) -> Result<Member, Problem> {

@@ -3,13 +3,17 @@
 use indexmap::IndexMap;
 
 use super::Script;
-use crate::ledger::{FactSet, KeyRef, Ledger, Verdicts};
+use crate::ledger::{FactRef, FactSet, KeyRef, Ledger, Verdicts};
 
-/// For each of `keys`, all that is signed by it or by the keys enrolled below it.
-pub(super) fn subtrees(ledger: &Ledger, keys: impl Iterator<Item = KeyRef>) -> IndexMap<KeyRef, FactSet> {
+/// For each of `keys`, the facts that have it among those `above` them.
+pub(super) fn subtrees<Above: Iterator<Item = KeyRef>>(
+    ledger: &Ledger,
+    keys: impl Iterator<Item = KeyRef>,
+    above: impl Fn(FactRef) -> Above,
+) -> IndexMap<KeyRef, FactSet> {
     let mut subtrees: hashbrown::HashMap<_, _> = keys.map(|key| (key, FactSet::new())).collect();
     for fact in 0..ledger.end() {
-        for author in ledger.chain(fact) {
+        for author in above(fact) {
             if let Some(subtree) = subtrees.get_mut(&author) {
                 subtree.insert(fact);
             }
@@ -38,21 +42,19 @@ impl Script {
         facts
     }
 
-    /// What a complete meeting must bring from `giver` to `taker`: the facts that are accepted by what the two
-    /// know together, and one revocation of each enrolled key that only `giver` knows to be revoked.
+    /// What a complete meeting must bring from `giver` to `taker`: the facts that are live by what the two know
+    /// together, and the revocations of the enrolled keys that only `giver` knows to be revoked. Any revocation of a
+    /// key settles all of its own.
     pub fn lacking(&self, taker: &FactSet, giver: &FactSet) -> FactSet {
-        let both = taker | giver;
-        let mut lacking = self.live_among(giver - taker, &both);
-        for key in self.revoked_keys(giver) {
-            let revocations = || self.ledger.revocations(key).filter(|&fact| giver.contains(fact));
-            if !self.verdicts(taker).is_revoked(key)
-                && self.verdicts(&both).is_enrolled(key)
-                && !revocations().any(|fact| lacking.contains(fact))
-            {
-                lacking.extend(revocations().next());
-            }
-        }
-        lacking
+        let (ledger, both) = (&self.ledger, taker | giver);
+        let (live, news) = (self.live_among(both.clone(), &both), giver - taker);
+        let is_owed = |key| {
+            ledger.enrollments(key).any(|fact| live.contains(fact)) && !self.verdicts(taker).is_revoked(key)
+        };
+        let revocations = ledger.revocations_in(&news).into_iter();
+        let owed: FactSet =
+            revocations.filter(|&fact| ledger[fact].revoked_key().is_some_and(is_owed)).collect();
+        ledger.tree_facts_in(news & &live) | owed
     }
 
     /// Empty just if the two hold the same accepted facts, and the same keys revoked among those enrolled.

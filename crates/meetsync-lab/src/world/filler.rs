@@ -8,7 +8,7 @@ use rand::distr::weighted::WeightedIndex;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::{Random, Team};
-use crate::ledger::{Entry, FactRef, Grant, Ledger, ListRef, Says};
+use crate::ledger::{Entry, FactRef, Grant, Ledger, ListRef, Revoking, Says};
 
 const ZIPF_EXPONENT: f64 = 0.6;
 
@@ -159,17 +159,17 @@ fn enroll_subkey(ledger: &mut Ledger, team: &Team, random: &mut Random, date: Da
     sponsor.enrolls(ledger, date, grant).enrollment
 }
 
-/// Has a sponsor revoke the key that it enrolled.
+/// Has a sponsor revoke the key that it enrolled, with no notice.
 pub fn revoke(ledger: &mut Ledger, enrollment: FactRef, date: Date) -> FactRef {
     let entry = ledger[enrollment];
     let Says::Enrollment(Grant { key, .. }) = entry.says else {
         unreachable!("only enrollments are revoked")
     };
-    ledger.push(Entry {
+    ledger.push(Entry::revocation(
+        entry.author,
         date,
-        says: Says::Revocation { key, enrollment, cosigners: ListRef::EMPTY },
-        ..entry
-    })
+        Revoking { key, enrollment, cosigners: ListRef::EMPTY },
+    ))
 }
 
 /// Newcomers are drawn from the whole fleet, so that nobody could guess them.

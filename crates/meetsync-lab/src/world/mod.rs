@@ -20,7 +20,7 @@ pub use flood::{FloodShape, Junk, flood};
 pub type Random = rand_chacha::ChaCha8Rng;
 
 /// Raise it with any change that makes the same [`WorldSpec`] give other facts.
-const GENERATOR_VERSION: u32 = 1;
+const GENERATOR_VERSION: u32 = 2;
 
 /// When every world ends and its scenario begins: 2026-01-01.
 pub const START: Date = 1_767_225_600;

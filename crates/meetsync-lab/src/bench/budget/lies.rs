@@ -44,7 +44,8 @@ impl Lie {
 
     /// `roster` is the liar's own, and `held` are facts that the victim has.
     pub fn flight(self, roster: &Fact, held: impl Iterator<Item = FactId>) -> Result<Vec<Message>> {
-        let (via, body) = (prefix(&roster.via().0), roster.as_roster().context("not a roster")?);
+        let (via, body) =
+            (prefix(&roster.via().context("not a roster")?.0), roster.as_roster().context("not a roster")?);
         let signature = [prefix(&roster.signature().0), prefix(&roster.signature().0[32..])];
         Ok(match self {
             Self::Rosters => {

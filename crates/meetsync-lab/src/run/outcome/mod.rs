@@ -10,7 +10,7 @@ use super::agreement::{Footing, Testimony};
 use super::call::Call;
 use super::node::Disk;
 use crate::history::{MeetingRecord, ms};
-use crate::ledger::{FactSet, KeyRef, Standing};
+use crate::ledger::{FactSet, KeyRef, Ledger, Standing};
 use crate::link::{Shape, Traffic};
 use crate::scenario::Outcome;
 use crate::script::Script;
@@ -20,7 +20,7 @@ pub struct Side {
     key: KeyRef,
     footing: Footing,
     before: FactSet,
-    /// Handed to it earlier, and waiting for facts that they name.
+    /// Handed to it earlier, and waiting for their `via`.
     pending: FactSet,
     pub after: FactSet,
     /// What was new to it, and when the lab heard so.
@@ -48,9 +48,14 @@ impl Side {
         }
     }
 
+    /// What it could pass on at link-up. A notice's revocation can go without it.
+    fn offered(&self, ledger: &Ledger) -> FactSet {
+        &self.before | ledger.revocations_in(&self.before)
+    }
+
     /// The facts of this side that `taker` can have got from nowhere else, if it was alone.
-    fn brought_to(&self, taker: &Self) -> FactSet {
-        (&taker.after - &taker.before - &taker.pending) & &self.before
+    fn brought_to(&self, taker: &Self, ledger: &Ledger) -> FactSet {
+        (&taker.after - &taker.before - &taker.pending) & self.offered(ledger)
     }
 }
 
@@ -60,7 +65,7 @@ pub struct Observation<'a> {
     call: Call,
     /// All that counts as part of a flood which has reached either side.
     flooded: FactSet,
-    /// The accepted facts and the evidence that a side still lacks at the end.
+    /// The accepted facts that a side still lacks at the end.
     missing: FactSet,
 }
 
@@ -76,9 +81,9 @@ impl<'a> Observation<'a> {
     /// For sides that are in other meetings too, or are handed facts meanwhile: this meeting answers only for
     /// what they held when it began.
     pub fn among_others(script: &'a Script, mut sides: [Side; 2], call: Call) -> Self {
-        let owed = &sides[0].before | &sides[1].before;
+        let owed = sides[0].offered(&script.ledger) | sides[1].offered(&script.ledger);
         // Wherever it came from, a revocation that arrives midway cuts off what lies below its key.
-        let heeded = &owed | script.revoke_events();
+        let heeded = &owed | &script.revoke_events;
         for side in &mut sides {
             side.after &= &heeded;
             side.arrivals.iter_mut().for_each(|(_, new)| *new &= &heeded);
@@ -141,12 +146,13 @@ impl<'a> Observation<'a> {
 
     /// What each side still lacks, in words. A flood's facts are given as an example only if nothing else is missing.
     pub fn describe_missing(&self) -> String {
-        let describe = |side: &Side| {
-            let lacks = &self.missing - &side.after;
+        let describe = |(side, peer): (&Side, &Side)| {
+            let lacks = self.script.lacking(&side.after, &peer.after) & &self.missing;
             let example = self.script.ledger.describe((&lacks - &self.flooded).min().or(lacks.min())?);
             Some(format!("{} lacks {} facts, such as {example}", self.name(side), lacks.len()))
         };
-        let lacks = self.sides.iter().filter_map(describe).reduce(|a, b| format!("{a}, and {b}"));
+        let [a, b] = &self.sides;
+        let lacks = [(a, b), (b, a)].into_iter().filter_map(describe).reduce(|a, b| format!("{a}, and {b}"));
         lacks.unwrap_or("neither lacks a fact".into())
     }
 
@@ -167,7 +173,7 @@ impl<'a> Observation<'a> {
             };
             taker.arrivals.iter().find(|(_, new)| is_in(new)).map(|(at, _)| *at)
         };
-        // A revocation that is cut off stays behind if the key is cut off too. Then that is what must be in force.
+        // A revocation may stay behind if its key is cut off. Then that is what must be in force.
         let cutting_off = move |key| {
             let chains = ledger.enrollments(key).filter(|&fact| taker.after.contains(fact));
             let live = chains.filter(|&fact| script.verdicts(&taker.before).is_live(fact));
@@ -182,7 +188,7 @@ impl<'a> Observation<'a> {
     /// Until the last of `differing` arrived, or 0 if there is none.
     fn synced_ms(&self, differing: &FactSet) -> Option<f64> {
         let (up, _) = self.call.link.filter(|_| self.is_synced())?;
-        // The evidence that crossed may be another revocation of the same key.
+        // What crossed may be another revocation of the same key.
         let revoked = differing.iter().filter_map(|fact| self.script.ledger[fact].revoked_key());
         let awaited =
             differing | revoked.flat_map(|key| self.script.ledger.revocations(key)).collect::<FactSet>();

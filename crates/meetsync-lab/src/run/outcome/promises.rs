@@ -2,11 +2,12 @@
 
 use std::collections::HashMap;
 
+use itertools::Itertools;
 use meetsync::fact::Role;
 use meetsync::meeting::Outcome as Claim;
 
 use super::{Observation, Side};
-use crate::ledger::{FactRef, FactSet, KeyRef, Says, Standing};
+use crate::ledger::{FactRef, FactSet, Revoking, Says, Standing};
 
 impl Observation<'_> {
     pub fn broken_promises(&self) -> Vec<String> {
@@ -44,7 +45,8 @@ impl Observation<'_> {
         self.missing.iter().find(|&fact| {
             let key = match ledger[fact].says {
                 Says::Enrollment(grant) => Some(grant.key),
-                _ => ledger[fact].revoked_key(),
+                Says::Revocation(revoking) => Some(revoking.key),
+                _ => None,
             };
             let slots = key.into_iter().flat_map(|key| ledger.enrollments(key));
             let above = [fact].into_iter().chain(slots).flat_map(|fact| ledger.chain(fact));
@@ -65,10 +67,10 @@ impl Observation<'_> {
             return;
         }
         let (ledger, known) = (&self.script.ledger, self.script.verdicts(&side.after));
-        // A key is an admin or a device by any of its enrollments, not just by the one that its revocation names.
+        // A key is an admin or a device by any of its enrollments, not just by the one that its revocation is made from.
         let is_public = |key| key == peer.key || known.roles(key).any(|(_, role)| role != Role::Subkey);
         let may_be_told = |fact: FactRef| {
-            matches!(ledger[fact].says, Says::Revocation { key, enrollment, .. }
+            matches!(ledger[fact].says, Says::Revocation(Revoking { key, enrollment, .. })
                 if is_public(key) || ledger.grant(enrollment, key).is_some_and(|g| g.role != Role::Subkey))
         };
         if peer.was_alone
@@ -77,7 +79,7 @@ impl Observation<'_> {
             broken.push(format!("{name} was not trusted, but got {count} facts besides revocations"));
         }
         if side.was_alone
-            && let count @ 1.. = self.count_besides(peer, side, |fact| ledger[fact].revoked_key().is_some())
+            && let count @ 1.. = self.count_besides(peer, side, |fact| ledger[fact].is_revocation())
         {
             broken.push(format!(
                 "{name} was not trusted, but {count} facts besides revocations were taken from it"
@@ -85,27 +87,27 @@ impl Observation<'_> {
         }
     }
 
-    /// How many facts crossed, other than the giver's own chain, the `allowed` ones and what those name.
-    fn count_besides(&self, giver: &Side, taker: &Side, allowed: impl Fn(FactRef) -> bool) -> u64 {
-        let (ledger, crossed) = (&self.script.ledger, giver.brought_to(taker));
-        let allowed = crossed.iter().filter(|&fact| allowed(fact)).chain(ledger.enrollments(giver.key));
-        crossed.difference_len(&ledger.with_names(&allowed.collect(), &taker.before))
+    /// How many facts crossed, other than the giver's own chains and the `allowed` ones.
+    fn count_besides(&self, giver: &Side, taker: &Side, allowed: impl Fn(FactRef) -> bool) -> usize {
+        let ledger = &self.script.ledger;
+        let chains: FactSet = ledger.enrollments(giver.key).flat_map(|fact| ledger.path(fact)).collect();
+        (giver.brought_to(taker, ledger) - chains).iter().filter(|&fact| !allowed(fact)).count()
     }
 
-    /// Only accepted facts and evidence are sent or taken, and no enrollment without its key's revocation.
+    /// Only accepted facts are sent or taken, and no enrollment without its key's revocation.
     fn check_what_travelled(&self, giver: &Side, taker: &Side, broken: &mut Vec<String>) {
-        let (script, crossed) = (self.script, giver.brought_to(taker));
+        let (script, crossed) = (self.script, giver.brought_to(taker, &self.script.ledger));
         let (from, to) = (self.name(giver), self.name(taker));
-        // A refused peer is told of its own revocation, even of one that is no evidence.
-        let may_send = |key| key == taker.key || self.may_need_evidence(giver, key);
-        if let count @ 1.. = self.count_cut_off(&crossed, giver, giver, may_send) {
-            broken
-                .push(format!("{from} passed on {count} facts that it knew to be cut off, and no evidence"));
+        let count_cut_off =
+            |judge: &Side| crossed.len() - script.live_among(crossed.clone(), &judge.before).len();
+        if let count @ 1.. = count_cut_off(giver) {
+            broken.push(format!("{from} passed on {count} facts that it knew to be cut off"));
         }
-        let may_take =
-            |key| !script.verdicts(&taker.before).is_revoked(key) && self.may_need_evidence(taker, key);
-        if let count @ 1.. = self.count_cut_off(&crossed, giver, taker, may_take) {
-            broken.push(format!("{to} took {count} facts that it knew to be cut off, and no evidence"));
+        if let count @ 1.. = count_cut_off(taker) {
+            broken.push(format!("{to} took {count} facts that it knew to be cut off"));
+        }
+        if let count @ 1.. = self.count_needless_revocations(&crossed, taker) {
+            broken.push(format!("{to} took {count} revocations of keys that it did not trust"));
         }
 
         let (knew, knows) = (script.verdicts(&giver.before), script.verdicts(&taker.after));
@@ -120,42 +122,16 @@ impl Observation<'_> {
         }
     }
 
-    /// How many of the facts that `crossed` were cut off for `judge` at link-up, and had no reason to travel: being
-    /// named by a live revocation, or being the one piece of evidence for a key that `wants_evidence`.
-    fn count_cut_off(
-        &self,
-        crossed: &FactSet,
-        giver: &Side,
-        judge: &Side,
-        wants_evidence: impl Fn(KeyRef) -> bool,
-    ) -> u64 {
-        let script = self.script;
-        let cut_off = crossed - script.live_among(crossed.clone(), &judge.before);
-        if cut_off.is_empty() {
-            return 0;
-        }
-        let mut travelling = FactSet::new();
-        for key in script.revoked_keys(&giver.after) {
-            let held = script.ledger.revocations(key).filter(|&fact| giver.after.contains(fact));
-            let (live, evidence): (Vec<_>, Vec<_>) =
-                held.partition(|&fact| script.verdicts(&judge.before).is_live(fact));
-            travelling.extend(live);
-            if wants_evidence(key) {
-                match evidence.iter().find(|&&fact| crossed.contains(fact)) {
-                    Some(&chosen) => _ = travelling.insert(chosen),
-                    // The link may have gone between what the evidence names and the evidence itself.
-                    None => travelling.extend(evidence),
-                }
-            }
-        }
-        cut_off.difference_len(&script.ledger.with_names(&travelling, &FactSet::new()))
-    }
-
-    /// Whether, at some time in the meeting, `key` had a live enrollment and no live revocation at `side`.
-    fn may_need_evidence(&self, side: &Side, key: KeyRef) -> bool {
-        let (ledger, at_last) = (&self.script.ledger, self.script.verdicts(&side.after));
-        self.roles_at_some_time(side, key).next().is_some()
-            && !ledger.revocations(key).any(|fact| side.before.contains(fact) && at_last.is_live(fact))
+    /// A device takes one revocation of a key that it trusted at some time in the meeting, and no other.
+    fn count_needless_revocations(&self, crossed: &FactSet, taker: &Side) -> usize {
+        let ledger = &self.script.ledger;
+        let revocations = crossed.iter().filter(|&fact| ledger[fact].is_revocation());
+        let keys = revocations.filter_map(|fact| ledger[fact].revoked_key()).collect_vec();
+        let was_trusted = |&&key: &&_| {
+            !self.script.verdicts(&taker.before).is_revoked(key)
+                && self.roles_at_some_time(taker, key).next().is_some()
+        };
+        keys.len() - keys.iter().unique().filter(was_trusted).count()
     }
 
     fn claim(&self) -> Option<Claim> {

@@ -78,7 +78,11 @@ fn a_partial_meeting_names_every_subtree_that_it_left() {
 
 #[test]
 fn a_revoke_event_is_never_part_of_a_flood() {
-    assert_eq!(Judge::new().judge(&[], &["flood", "no evidence"], NOTHING), (Outcome::Cut, false));
+    let judge = Judge::new();
+    assert_eq!(judge.judge(&[], &["flood", "d5 revoked"], NOTHING), (Outcome::Cut, false));
+    // A full subtree may decline its notice, but not the revocation in that.
+    assert_eq!(judge.judge(&[], &["flood", "notice: d5 revoked"], NOTHING).0, Outcome::Cut);
+    assert_eq!(judge.judge(&["d5 revoked"], &["flood", "notice: d5 revoked"], NOTHING).0, Outcome::Partial);
 }
 
 #[test]
@@ -89,11 +93,23 @@ fn a_revocation_that_comes_midway_excuses_only_what_it_cuts_off() {
 }
 
 #[test]
-fn of_the_cut_off_revocations_one_piece_of_evidence_is_owed() {
+fn one_revocation_is_owed_for_each_key_with_a_live_enrollment() {
     let (judge, common) = (Judge::new(), ["flooder revoked", "under the flooder", "second sponsor"]);
-    assert!(judge.judge(&common, &["flood", "no evidence"], NOTHING).1);
-    assert!(!judge.judge(&common, &["flood", "evidence"], NOTHING).1);
-    assert!(judge.judge(&[&common[..], &["evidence"]].concat(), &["more evidence"], NOTHING).1);
+    assert!(judge.judge(&common, &["flood", "d5 revoked"], NOTHING).1);
+    assert!(!judge.judge(&common, &["flood", "shared revoked"], NOTHING).1);
+    assert!(judge.judge(&[&common[..], &["shared revoked"]].concat(), &["shared revoked again"], NOTHING).1);
+    assert!(!judge.judge(&common, &["notice: shared revoked"], NOTHING).1, "a cut-off notice still revokes");
+    assert!(
+        judge.judge(&[&common[..], &["notice: shared revoked"]].concat(), &["shared revoked"], NOTHING).1
+    );
+}
+
+#[test]
+fn only_a_live_notice_must_carry_the_revocation_of_a_cut_off_key() {
+    let (judge, common) = (Judge::new(), ["by the thief", "thief revoked"]);
+    assert!(judge.judge(&common, &["spare revoked from above"], NOTHING).1);
+    assert!(!judge.judge(&common, &["notice: spare revoked from above"], NOTHING).1);
+    assert!(judge.judge(&["flooder revoked"], &["notice: d5 revoked"], NOTHING).1);
 }
 
 #[test]
@@ -102,18 +118,26 @@ fn not_one_cut_off_fact_may_be_passed_on_or_taken() {
     assert_eq!(judge.broken([&[], &[junk]], &[junk]), "");
     assert!(judge.broken([&[], &[junk, revoked]], &[junk]).contains("d1 passed on 1 facts"));
     assert!(judge.broken([&[revoked], &[junk]], &[junk]).contains("d0 took 1 facts"));
-    let named = [junk, "spare revoked from above"];
-    assert_eq!(judge.broken([&[revoked], &[&named[..], &[revoked]].concat()], &named), "");
+    let notice = "notice: d5 revoked";
+    assert!(judge.broken([&[], &["flooder revoked", notice]], &[notice]).contains("d1 passed on 1 facts"));
+    // A revocation needs no other fact, so it is no excuse for one.
+    let both = [junk, "spare revoked from above"];
+    assert!(
+        judge.broken([&[revoked], &[&both[..], &[revoked]].concat()], &both).contains("d1 passed on 1 facts")
+    );
 }
 
 #[test]
-fn evidence_travels_with_what_it_names_but_only_once() {
+fn a_device_takes_one_revocation_of_a_key_that_it_trusts_and_no_other() {
     let (judge, common) = (Judge::new(), ["flooder revoked", "second sponsor"]);
-    let all = [&common[..], &["under the flooder", "evidence", "more evidence", "no evidence"]].concat();
-    assert_eq!(judge.broken([&common, &all], &["under the flooder", "evidence"]), "");
-    assert_ne!(judge.broken([&common, &all], &["under the flooder", "evidence", "more evidence"]), "");
-    assert_ne!(judge.broken([&common, &all], &["no evidence"]), "");
-    assert!(judge.broken([&all[..4], &all], &["more evidence"]).contains("d0 took"));
+    let (first, second) = ("shared revoked", "shared revoked again");
+    let all = [&common[..], &[first, second, "d5 revoked"]].concat();
+    let is_needless = |broken: String| broken.contains("d0 took 1 revocations");
+    assert_eq!(judge.broken([&common, &all], &[first]), "");
+    assert!(is_needless(judge.broken([&common, &all], &[first, second])));
+    assert!(is_needless(judge.broken([&common, &all], &["d5 revoked"])));
+    assert!(is_needless(judge.broken([&all[..3], &all], &[second])));
+    assert!(is_needless(judge.broken([&common, &["notice: d5 revoked"]], &["d5 revoked"])));
 }
 
 #[test]
@@ -142,7 +166,9 @@ fn only_revocations_pass_between_a_device_and_a_cut_off_peer() {
         observation.broken_promises().len()
     };
     assert_eq!(meet(&[fallen], &["d13 revoked"]), 0);
-    assert_eq!(meet(&[fallen, "admin as subkey", "admin revoked as subkey"], &[]), 0);
+    assert_eq!(meet(&[fallen, "admin revoked as subkey"], &[]), 0);
+    assert_eq!(meet(&[fallen, "admin as subkey", "admin revoked as subkey"], &[]), 1);
+    assert_eq!(meet(&[fallen], &["notice: d13 revoked"]), 1);
     assert_eq!(meet(&[fallen, "subkey", "subkey revoked"], &[]), 1);
     assert_eq!(meet(&[fallen, "version 1"], &[]), 1);
     assert_eq!(meet(&[fallen], &["version 1"]), 1);
@@ -155,8 +181,10 @@ fn carried_counts_keys_and_waits_for_the_last_to_lose_its_trust() {
         let record = judge.watch([&[], held], crossed, Claim::Cut).record(Shape::default());
         (record.carried, record.revoked_ms, record.synced_ms)
     };
-    let held = ["flooder revoked", "no evidence", "d13 revoked", "version 1"];
+    let held = ["flooder revoked", "d5 revoked", "d13 revoked", "version 1"];
     assert_eq!(times(&held, &["flooder revoked"]), (3, None, None));
     assert_eq!(times(&held, &["d13 revoked", "flooder revoked", "version 1"]), (3, Some(2e3), Some(3e3)));
+    assert_eq!(times(&["notice: d13 revoked"], &["d13 revoked"]), (1, Some(1e3), None));
+    assert_eq!(times(&["d13 revoked"], &["notice: d13 revoked"]).1, Some(1e3));
     assert_eq!(times(&["by the thief", "spare revoked from above"], &[]).0, 0);
 }

@@ -16,9 +16,9 @@ const SCENARIO: &str = r#"{"scenario": "judge", "world": {"regions": 1, "teams":
 {"do": "revoke", "by": "c0", "key": "d4", "name": "flooder revoked"}
 {"do": "enroll", "by": "d4", "key": "shared", "role": "device", "name": "under the flooder"}
 {"do": "enroll", "by": "d12", "key": "shared", "role": "device", "name": "second sponsor"}
-{"do": "revoke", "by": "d4", "key": "shared", "name": "evidence"}
-{"do": "revoke", "by": "d4", "key": "shared", "name": "more evidence"}
-{"do": "revoke", "by": "d4", "key": "d5", "name": "no evidence"}
+{"do": "revoke", "by": "d4", "key": "shared", "name": "shared revoked"}
+{"do": "revoke", "by": "d4", "key": "shared", "name": "shared revoked again"}
+{"do": "revoke", "by": "d4", "key": "d5", "name": "d5 revoked"}
 {"do": "enroll", "by": "d8", "key": "spare", "role": "device", "name": "by the thief"}
 {"do": "revoke", "by": "c0", "key": "spare", "name": "spare revoked from above"}
 {"do": "revoke", "by": "c0", "key": "d8", "name": "thief revoked"}
@@ -54,6 +54,9 @@ impl Judge {
             self.script.steps.iter().find_map(|step| match &step.action {
                 Action::Flood { facts, .. } if *name == "flood" => Some(set_of(facts.clone())),
                 Action::Give { facts, .. } if facts[0].0 == *name => Some([facts[0].1].into()),
+                Action::Give { facts, .. } if name.strip_prefix("notice: ") == Some(&facts[0].0) => {
+                    Some([self.script.ledger.with_notice(facts[0].1).nth(1)?].into())
+                }
                 _ => None,
             })
         };
