@@ -177,6 +177,7 @@ test("a partial meeting names its subtree, and a team says when it is not settle
   root.run("found");
   const [phone, admin] = [root.sponsor("device", "camp"), root.sponsor("admin", "camp/store")];
   phone.configure("team_allowance_bytes", 2000);
+  phone.wipe();
   await Promise.all([root, phone, admin].map((device) => device.serve()));
   admin.run("meet", root.address);
   phone.run("meet", admin.address);
@@ -191,6 +192,7 @@ test("a partial meeting names its subtree, and a team says when it is not settle
     await sees(page, `No recent meeting has settled the subtree of ${admin.short}`);
     await inspect(page, "unsettled-team");
     await page.evaluate(() => (location.hash = "#/"));
+    await sees(page, "Partly stale");
     await sees(section(page, "Recent meetings"), `Subtrees not reconciled: ${admin.short}`);
     assert.equal(await page.getByText("not confirmed yet").count(), 0);
     await inspect(page, "partial");

@@ -42,6 +42,10 @@ export class Device {
     return device;
   }
 
+  wipe() {
+    rmSync(join(this.dir, "store"), { recursive: true });
+  }
+
   configure(setting, value) {
     const file = join(this.dir, "config.toml");
     writeFileSync(file, readFileSync(file, "utf8").replace(new RegExp(`^${setting} = .*`, "m"), `${setting} = ${value}`));

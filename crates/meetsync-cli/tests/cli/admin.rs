@@ -115,11 +115,14 @@ fn a_bundle_is_verified_and_is_no_meeting() {
     assert_eq!(root.error(&["export", "--urgent"]), "usage");
     root.ok(&["revoke", &tablet.key(), "--yes"]);
     root.ok(&["export", &root.path("all")]);
-    assert_eq!(root.error(&["export", "--urgent", "--max-bytes", "237"]), "usage");
+    assert_eq!(root.error(&["export", "--urgent", "--max-bytes", "225"]), "usage");
+    assert_eq!(root.ok(&["export", "--urgent", "--max-bytes", "233"])["bytes"], 226);
 
     let whole = std::fs::read(root.path("all")).unwrap();
-    assert_eq!(far.error(&["import", &far.file("cut", &whole[..300])]), "usage");
-    assert_eq!(standing(&far, &tablet.key()), "unknown");
+    for (length, so_far) in [(200, "unknown"), (300, "revoked")] {
+        assert_eq!(far.error(&["import", &far.file("cut", &whole[..length])]), "usage");
+        assert_eq!(standing(&far, &tablet.key()), so_far);
+    }
     let mut forged = root.forge_roster(1).bytes().to_vec();
     forged[76] ^= 1;
     let forged = far.file("forged", meetsync::fact::bundle::encode(&[forged]).unwrap());

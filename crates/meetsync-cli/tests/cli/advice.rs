@@ -89,8 +89,8 @@ fn enrolling_an_admin_says_what_its_allowance_lasts_for() {
         root.plain(&["enroll", &request, "--role", role, "--scope", scope, "--even-if-stale", "--yes"]).stderr
     };
     assert!(
-        said("admin", "north").contains("256 MB. In usual use that lasts 3,650 devices below it for a year")
+        said("admin", "north").contains("256 MB. In usual use that lasts 2,900 devices below it for a year")
     );
-    assert!(said("admin", "north/team-17").contains("64 MB. In usual use that lasts 910 devices"));
+    assert!(said("admin", "north/team-17").contains("64 MB. In usual use that lasts 720 devices"));
     assert!(!said("device", "north").contains("allowance"));
 }

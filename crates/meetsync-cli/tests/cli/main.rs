@@ -22,4 +22,5 @@ mod revoking;
 mod slips;
 mod stores;
 mod strangers;
+mod strays;
 mod watching;

@@ -185,7 +185,8 @@ fn compacting_asks_first_and_drops_what_a_revoked_admin_signed() {
 
     assert_eq!(root.ok(&["compact", "--yes"])["dropped_facts"], 50);
     let after = root.ok(&["audit"]);
-    assert_eq!((&after["facts"], &after["verdicts_digest"]), (&3.into(), &before["verdicts_digest"]));
+    // The charter, and the admin's enrollment, revocation and notice.
+    assert_eq!((&after["facts"], &after["verdicts_digest"]), (&4.into(), &before["verdicts_digest"]));
     assert_eq!(root.ok(&["status"])["caught_up"], true);
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::Ledger;
 use crate::fact::{Fact, Key};
 use crate::store::{Result, Subtree, Subtrees, View, crowded};
-use crate::trust::validity;
+use crate::trust::{Trust, validity};
 
 /// A key is filed under its [home](View::home), which a thief cannot move into or out of its own subtree.
 #[derive(Clone, Default)]
@@ -31,6 +31,21 @@ impl Declined {
             };
             if self.homes.contains_key(key) || (!self.crowds.is_empty() && is_in_crowd()?) {
                 return Ok(Some(*key));
+            }
+        }
+        Ok(None)
+    }
+
+    /// One key on which no yes may rest, or else the top of a subtree in which none may.
+    pub fn any(&self, trust: &Trust) -> Result<Option<Key>> {
+        for key in self.homes.keys() {
+            if trust.looks_trusted(key)? {
+                return Ok(Some(*key));
+            }
+        }
+        for crowd in self.crowds.iter() {
+            if trust.is_live(crowd)? {
+                return Ok(crowd.last().or(trust.view().roots().first()).copied());
             }
         }
         Ok(None)

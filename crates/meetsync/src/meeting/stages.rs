@@ -8,6 +8,9 @@ use super::{Failure, Host, Meeting, Outcome, Result};
 use crate::fact::Key;
 use crate::store::Subtree;
 
+const NOT_TRUSTED: &str = "the peer does not trust this device; if its status says that its key is revoked or cut off, \
+    have it rescued, and if it is not enrolled, meet the admin who enrolls it";
+
 pub enum Stage {
     Handshake,
     AwaitingChain(Key),
@@ -75,7 +78,7 @@ impl Meeting {
         self.outgoing.push_back(Message::Bye);
         self.end(host);
         self.report.outcome = Outcome::Refused;
-        self.report.reason.get_or_insert_with(|| "the peer does not trust this device".into());
+        self.report.reason.get_or_insert_with(|| NOT_TRUSTED.into());
         Ok(())
     }
 

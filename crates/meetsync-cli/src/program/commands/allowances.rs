@@ -12,8 +12,8 @@ use super::describe::{self, FEW};
 use crate::failure::Result;
 
 const MB: u64 = 1_000_000;
-/// A fact every second day, at the 384 bytes that one costs in the usual mix of subkeys, rosters and revocations.
-const BYTES_PER_DEVICE_AND_YEAR: u64 = 70_000;
+/// A fact every second day, at the 481 bytes that one costs in teams of 16: see `journal/honest-teams.md`.
+const BYTES_PER_DEVICE_AND_YEAR: u64 = 88_000;
 
 /// What a new admin's allowance lasts for, on devices with the default settings. `key` is as it would be typed.
 pub fn forecast(admin: &Enrollment, key: &str) -> String {

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Node;
 
@@ -14,6 +14,8 @@ use super::Node;
 const MAX_THREADS: usize = 3;
 /// Nothing announces that a full disk has room again, so failed work is tried again on a timer.
 const RETRY_AFTER: Duration = Duration::from_secs(10);
+/// Nor does anything announce that the second copy of the revocations is due to be checked.
+const LOOK_EVERY: Duration = Duration::from_secs(60 * 60);
 
 pub async fn run(node: Arc<Node>) {
     let mut changes = node.changes();
@@ -28,6 +30,7 @@ pub async fn run(node: Arc<Node>) {
         }
         tokio::select! {
             _ = changes.changed() => {}
+            () = sleep(LOOK_EVERY) => {}
             () = sleep_until(retry_at.unwrap_or_else(Instant::now)), if retry_at.is_some() => {}
             Some(ended) = workers.join_next() => {
                 node.maintainers.fetch_sub(1, SeqCst);

@@ -2,7 +2,7 @@
 //!
 //! One thread runs the local API and accepts peers. Calls into the library block, so they go to a pool that
 //! is empty when idle, and each meeting has a thread of its own. Nothing ticks unless the device is
-//! set to meet [`peers`] by itself: otherwise it sleeps in a single system call.
+//! set to meet [`peers`] by itself: otherwise it sleeps in a single system call, for an hour at a time.
 
 mod console;
 mod embedded;
