@@ -277,7 +277,7 @@ mod tests {
         let mut queue = FairQueue::new(&[7; 32]);
         queue.push(Step::Rest, &[key(1)], (true, 'h', 0));
         (0..50).for_each(|number| queue.push(Step::Rest, &[key(0), key(10 + number)], (true, 't', number)));
-        (0..49).for_each(|_| queue.evict());
+        (0..49).for_each(|_| _ = queue.evict());
         assert_eq!(serve(&mut queue, 2, 100).matches('h').count(), 1);
     }
 

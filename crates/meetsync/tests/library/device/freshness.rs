@@ -118,7 +118,8 @@ fn a_stale_device_revokes_and_takes_facts_but_signs_nothing_else_unasked() {
     enroll(WhenStale::SignAnyway).unwrap();
     sign_roster(WhenStale::SignAnyway).unwrap();
     phone.revoke(&phone.plan_revocation(tablet.key()).unwrap(), Vec::new()).unwrap();
-    assert_eq!((phone.status().unwrap().facts, staleness(&phone)), (5, Some(Staleness::JustStarted)));
+    // The revocation comes with a notice.
+    assert_eq!((phone.status().unwrap().facts, staleness(&phone)), (6, Some(Staleness::JustStarted)));
 }
 
 #[test]
@@ -132,6 +133,9 @@ fn a_device_that_lost_a_revocation_answers_nothing_until_a_peer_has_brought_it_b
     let (segment, offset) = tamper::locate(&*phone.disk, &revocation);
     tamper::flip_bit(&*phone.disk, &segment, offset + 50);
 
+    // The index still knows of it, so the damage is found only when the fact is read.
+    assert!(!phone.is_trusted(&tablet.key()).unwrap());
+    assert!(matches!(phone.fact(&revocation.id()), Err(Error::Damaged(_))));
     assert!(matches!(phone.is_trusted(&tablet.key()), Err(Error::Damaged(_))));
     phone.tidy();
     assert_eq!(staleness(&phone), Some(Staleness::NotCaughtUp));

@@ -47,7 +47,7 @@ fn a_device_signs_under_an_enrollment_that_is_live_and_wide_enough() {
     let sign = |team| phone.sign_roster(scope(team), None, Vec::new(), SignAnyway);
 
     let [one, two] = [sign("n/a").unwrap(), sign("n/a").unwrap()];
-    assert_eq!((one.via(), two.as_roster().unwrap().version), (ways[1].enrollment().id(), 2));
+    assert_eq!((one.via(), two.as_roster().unwrap().version), (Some(ways[1].enrollment().id()), 2));
     assert!(matches!(sign("s"), Err(Error::NotEntitled)));
     assert!(matches!(phone.plan_revocation(key("stranger")), Err(Error::UnknownKey(_))));
 }
@@ -66,7 +66,7 @@ fn no_roster_follows_the_last_version_unasked() {
 }
 
 #[test]
-fn a_revocation_that_could_only_wait_is_an_error() {
+fn a_revocation_without_the_consent_that_it_needs_is_an_error() {
     let [root, ..] = roots();
     let tablet = root.enroll("tablet", Role::Device, "n");
     let plan = Phone::of(&root).holding(&[tablet.enrollment()]).plan_revocation(tablet.key()).unwrap();

@@ -10,8 +10,8 @@ use proptest::sample::Index;
 
 use crate::support::{Phone, roots, scope};
 
-/// One valid fact of each kind, with every optional part.
-static SAMPLES: LazyLock<[Fact; 6]> = LazyLock::new(|| {
+/// One valid fact of each kind and form, with every optional part.
+static SAMPLES: LazyLock<[Fact; 12]> = LazyLock::new(|| {
     let [root, second, third] = roots();
     let admin =
         root.enroll_guarded("admin", Role::Admin, "north", Guardians::new([second.key(), third.key()], 2));
@@ -20,10 +20,17 @@ static SAMPLES: LazyLock<[Fact; 6]> = LazyLock::new(|| {
     let labelled =
         root.sign(Body::Enrollment(Enrollment { label: "Zoë".parse().ok(), allowance_mb: 9, ..enrollment }));
     let unknown = admin.sign(Body::Unknown { kind: 5, bytes: vec![1, 2, 3] });
+    let tablet = admin.enroll("tablet", Role::Device, "north");
     [
         root.charter.clone(),
         admin.enrollment(),
         second.revoke_with(&admin, &[&third]),
+        tablet.revoke(&tablet),
+        admin.revoke(&tablet),
+        root.revoke(&tablet),
+        root.revoke_with(&third, &[&second]),
+        root.notice(&root.revoke(&tablet)),
+        second.notice(&second.revoke_with(&admin, &[&third])),
         roster,
         labelled,
         unknown,
@@ -38,12 +45,12 @@ fn check_round_trip(bytes: &[u8]) {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(20_000))]
+    #![proptest_config(ProptestConfig::with_cases(40_000))]
 
     /// Random bytes almost never decode, so these are edits of real facts.
     #[test]
     fn whatever_decodes_encodes_to_the_same_bytes(
-        sample in 0..6usize,
+        sample in 0..SAMPLES.len(),
         edits in prop::collection::vec((any::<Index>(), prop_oneof![0..4u8, any::<u8>()], 0..6u8), 0..4),
     ) {
         let mut bytes = SAMPLES[sample].bytes().to_vec();
@@ -59,9 +66,9 @@ proptest! {
     }
 
     #[test]
-    fn no_bytes_cause_a_panic(kind in 0..5u8, bytes in prop::collection::vec(prop_oneof![0..3u8, any::<u8>()], 0..400)) {
+    fn no_bytes_cause_a_panic(kind in 0..6u8, bytes in prop::collection::vec(prop_oneof![0..3u8, any::<u8>()], 0..400)) {
         check_round_trip(&bytes);
-        check_round_trip(&[&[2, kind], &bytes[..]].concat());
+        check_round_trip(&[&[3, kind, 0, 0, 0, 0, 1], &bytes[..]].concat());
         file::entries(&bytes).flatten().for_each(check_round_trip);
     }
 }
@@ -104,8 +111,9 @@ fn the_largest_roster_fits_and_is_stored() {
 fn a_fact_file_that_is_cut_short_keeps_its_whole_entries() {
     let bytes = file::encode(&*SAMPLES);
     let entries: Vec<_> = file::entries(&bytes[..bytes.len() - 1]).collect();
-    assert_eq!(entries[..5], [0, 1, 2, 3, 4].map(|n| Ok(SAMPLES[n].bytes())));
-    assert!(matches!(entries[5..], [Err(_)]));
+    let (last, whole) = entries.split_last().unwrap();
+    assert!(whole.iter().cloned().eq(SAMPLES[..SAMPLES.len() - 1].iter().map(|fact| Ok(fact.bytes()))));
+    assert!(last.is_err());
 }
 
 #[test]

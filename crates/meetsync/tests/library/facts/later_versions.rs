@@ -22,11 +22,12 @@ fn an_unknown_kind_is_stored_and_forwarded_and_changes_no_verdict() {
     let first = Phone::caught_up(&root).holding(&subkey.chain).holding(&[root.roster("n", 1, &[&device])]);
     let before = first.sound_audit();
 
-    // One has the body of a revocation that would be valid.
+    // Two have the bodies of a revocation and of a notice that would be valid.
     let revocation = root.revoke(&device);
-    let bytes = revocation.bytes()[75..revocation.bytes().len() - 64].to_vec();
+    let bytes = revocation.bytes()[43..revocation.bytes().len() - 64].to_vec();
     let facts = [
-        root.sign(Body::Unknown { kind: 4, bytes }),
+        root.sign(Body::Unknown { kind: 5, bytes }),
+        root.sign(Body::Unknown { kind: 6, bytes: revocation.bytes().to_vec() }),
         device.sign(unknown(MAX_FACT_BYTES - ENVELOPE_BYTES)),
         subkey.sign(unknown(0)),
     ];
@@ -53,7 +54,7 @@ fn an_unknown_kind_needs_a_via_that_enrolls_its_author() {
 #[test]
 fn the_envelope_takes_no_known_kind_and_no_oversized_body() {
     let [root, ..] = roots();
-    for body in [Body::Unknown { kind: 3, bytes: Vec::new() }, unknown(MAX_FACT_BYTES - ENVELOPE_BYTES + 1)] {
+    for body in [Body::Unknown { kind: 4, bytes: Vec::new() }, unknown(MAX_FACT_BYTES - ENVELOPE_BYTES + 1)] {
         assert!(root.author().sign(0, body).is_err());
     }
 }

@@ -1,103 +1,137 @@
-//! The stores that earlier releases wrote, one folder for each format. None is ever to be edited or made again.
+//! The stores that releases wrote, one folder for each format. None is to be edited or made again once it is released.
 //!
-//! After raising `STORE_FORMAT`, add the new one with `cargo test -p meetsync --test library -- --ignored freeze`.
+//! `cargo test -p meetsync --test library -- --ignored freeze_a_store` writes that of the present `STORE_FORMAT`.
 
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use meetsync::device::{Provenance, provision};
-use meetsync::fact::{Body, Fact, Role};
+use meetsync::fact::{Body, Fact, Guardians, Role};
+use meetsync::ingest::Allowances;
 use meetsync::platform::{Disk, Folder, MemoryDisk};
+use meetsync::store::Subtree;
 use meetsync::trust::Standing;
-use meetsync::{Device, Error, Platform, STORE_FORMAT};
+use meetsync::{Device, Error, Platform, STORE_FORMAT, Settings};
 
+use super::path_of;
 use crate::support::tamper::{self, Image};
-use crate::support::{CrashingDisk, Member, Phone, key, roots, settings};
+use crate::support::{Member, Phone, key, roots, settings};
 
-const FIRST_FORMAT: u32 = 9;
+const FIRST_FORMAT: u32 = 12;
+/// So many of the story's facts lie in a closed segment.
+const CLOSED_FACTS: usize = 12;
+/// In the order of the forms of their revocations: by a sponsor, from further up, by the key, by guardians, by
+/// roots, and in a notice.
+const REVOKED: [&str; 6] = ["stolen", "tablet", "retired", "guarded", "root2", "junk"];
 
 /// The valid facts of every frozen store, and then the one that is pending there with what it waits for.
 fn story() -> (Vec<Fact>, [Fact; 2]) {
-    let [root, other, _] = roots();
+    let [root, other, third] = roots();
     let [admin, stolen] = ["admin", "stolen"].map(|name| root.enroll(name, Role::Admin, "n"));
-    let [phone, tablet, late] = ["phone", "tablet", "late"].map(|name| admin.enroll(name, Role::Device, "n"));
+    let [phone, tablet, retired, courier, late] =
+        ["phone", "tablet", "retired", "courier", "late"].map(|name| admin.enroll(name, Role::Device, "n"));
+    let guarded =
+        root.enroll_guarded("guarded", Role::Admin, "s", Guardians::new([admin.key(), phone.key()], 2));
     let [junk, twice] = ["junk", "twice"].map(|name| stolen.enroll(name, Role::Device, "n"));
-    let mut facts = [&admin, &stolen, &phone, &tablet, &junk, &twice].map(Member::enrollment).to_vec();
+    let mut facts = [&admin, &stolen, &phone, &tablet, &retired, &guarded, &junk, &twice]
+        .map(Member::enrollment)
+        .to_vec();
     facts.extend([&phone, &tablet, &junk].iter().flat_map(|device| device.subkeys(2)));
     facts.extend([
         other.enroll("twice", Role::Device, "n").enrollment(),
         admin.roster("n", 1, &[&phone, &tablet]),
         stolen.roster("n", 2, &[&junk]),
-        phone.sign(Body::Unknown { kind: 200, bytes: vec![7; 20] }),
-        stolen.revoke(&junk),
         root.revoke(&stolen),
-        admin.revoke(&tablet),
+        root.revoke(&tablet),
+        retired.revoke(&retired),
+        admin.revoke_with(&guarded, &[&phone]),
+        root.revoke_with(&third, &[&other]),
+        root.notice(&root.revoke(&junk)),
+        phone.sign(Body::Unknown { kind: 200, bytes: vec![7; 20] }),
+        tablet.sign(Body::Unknown { kind: 200, bytes: vec![7; 20] }),
     ]);
-    (facts, [admin.revoke(&late), late.enrollment()])
+    (facts, [courier.notice(&admin.revoke(&late)), courier.enrollment()])
 }
 
-/// Has several runs, a closed segment, and facts that no run covers.
+/// A device has room for one subkey. Its second is excess.
+fn tight() -> Settings {
+    Settings { allowances: Allowances { device_bytes: 700, ..Allowances::default() }, ..settings() }
+}
+
+/// Has several runs, a closed segment, facts that no run covers, a pending one, excess, and a second copy.
 #[test]
 #[ignore = "writes the fixture of a new format, once"]
 fn freeze_a_store_of_this_format() {
-    let (facts, [pending, _]) = story();
-    let mut phone = Phone::caught_up(&roots()[0]);
-    phone.add(&[pending]);
+    let ((facts, [pending, _]), copy) = (story(), Arc::new(MemoryDisk::default()));
+    let root = &roots()[0];
+    let mut phone =
+        Phone::with_copy(Phone::caught_up(root).disk, copy.clone(), root, tight()).pending(&pending);
     for (n, batch) in facts.chunks(6).enumerate() {
         phone.tidy();
-        if n == 2 {
+        if n * 6 == CLOSED_FACTS {
             phone.snapshot(&MemoryDisk::default()).unwrap();
         }
         phone = phone.holding(batch);
     }
-    let folder = folder_of(STORE_FORMAT);
-    std::fs::create_dir(&folder).unwrap();
-    for (name, bytes) in tamper::contents(&*phone.disk).into_iter().filter(|(name, _)| name != "reserve") {
-        std::fs::write(folder.join(name), bytes).unwrap();
+    for (name, disk) in [("store", &*phone.disk), ("second-copy", &*copy)] {
+        let folder = path_of(&format!("{name}-{STORE_FORMAT}"));
+        _ = std::fs::remove_dir_all(&folder);
+        std::fs::create_dir(&folder).unwrap();
+        for (name, bytes) in tamper::contents(disk).into_iter().filter(|(name, _)| name != "reserve") {
+            std::fs::write(folder.join(name), bytes).unwrap();
+        }
     }
 }
 
-fn folder_of(format: u32) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/library/frozen/store-{format}"))
+pub fn image_in(folder: &str) -> Image {
+    tamper::contents(&Folder::read_only(&path_of(folder)).expect("every format has a fixture"))
 }
 
 fn frozen(format: u32) -> Image {
-    tamper::contents(&Folder::read_only(&folder_of(format)).expect("every format has a fixture"))
+    image_in(&format!("store-{format}"))
 }
 
-/// Without maintenance, so that a repair cannot stand in for the conversion.
-fn assert_opens_whole(disk: Arc<dyn Disk>) {
-    let (facts, [pending, awaited]) = story();
-    let phone = Phone::on(disk, &roots()[0], settings());
-    let (status, audit) = (phone.status().unwrap(), phone.sound_audit());
-    assert!(status.caught_up && status.confirmed);
-    assert_eq!(audit, Phone::of(&roots()[0]).holding(&facts).pending(&pending).sound_audit());
-    assert_eq!(phone.arrivals(0, usize::MAX).unwrap().facts, facts);
-    let standings = ["phone", "twice", "tablet", "stolen"].map(|name| phone.standing(key(name)));
-    assert_eq!(standings, [Standing::Trusted, Standing::Trusted, Standing::Revoked, Standing::Revoked]);
-    let phone = phone.holding(&[awaited]).restart();
-    assert_eq!(phone.standing(key("late")), Standing::Revoked);
-    assert!(phone.status().unwrap().caught_up);
+fn frozen_copy(format: u32) -> Arc<dyn Disk> {
+    tamper::disk_with(image_in(&format!("second-copy-{format}")))
 }
 
+fn cost_of_all(phone: &Phone) -> u64 {
+    phone.trust().unwrap().view().cost_of_subtree(&Subtree::default()).unwrap()
+}
+
+/// Without maintenance, so that a repair cannot stand in for reading it.
 #[test]
 fn the_store_of_every_format_opens() {
-    (FIRST_FORMAT..=STORE_FORMAT).for_each(|format| assert_opens_whole(tamper::disk_with(frozen(format))));
+    let ((facts, [pending, awaited]), root) = (story(), &roots()[0]);
+    let today = Phone::with(root, tight()).holding(&facts).pending(&pending);
+    assert!(cost_of_all(&today) < cost_of_all(&Phone::of(root).holding(&facts)), "the story has no excess");
+    for format in FIRST_FORMAT..=STORE_FORMAT {
+        let phone =
+            Phone::with_copy(tamper::disk_with(frozen(format)), frozen_copy(format), root, settings());
+        let status = phone.status().unwrap();
+        assert!(status.caught_up && status.confirmed);
+        assert_eq!((phone.sound_audit(), cost_of_all(&phone)), (today.sound_audit(), cost_of_all(&today)));
+        assert_eq!(phone.arrivals(0, usize::MAX).unwrap().facts, facts);
+        assert_eq!(["phone", "twice"].map(|name| phone.standing(key(name))), [Standing::Trusted; 2]);
+        assert_eq!(REVOKED.map(|name| phone.standing(key(name))), [Standing::Revoked; 6]);
+        let phone = phone.holding(std::slice::from_ref(&awaited)).restart();
+        assert_eq!(phone.standing(key("late")), Standing::Revoked);
+        assert!(phone.status().unwrap().caught_up);
+    }
 }
 
 #[test]
-fn a_crash_at_any_point_of_a_conversion_loses_nothing() {
-    for format in FIRST_FORMAT..STORE_FORMAT {
-        let (before, disk) = (frozen(format), CrashingDisk::holding(frozen(format)));
-        Phone::on(Arc::new(disk.clone()), &roots()[0], settings());
-        let after = tamper::contents(&disk);
-        assert_eq!(u32::from(after["manifest"][0]), STORE_FORMAT);
-        for (name, bytes) in &before {
-            assert!(!name.starts_with("index-") || !after.contains_key(name), "{name} was kept");
-            assert!(!name.starts_with("facts-") || after[name] == *bytes, "{name} was changed");
-        }
-        disk.crashes().into_iter().for_each(assert_opens_whole);
+fn the_second_copy_of_every_format_restores_a_wiped_store() {
+    for format in FIRST_FORMAT..=STORE_FORMAT {
+        let open = |store, copy| Phone::with_copy(store, copy, &roots()[0], settings());
+        let wiped = open(Arc::new(MemoryDisk::default()), frozen_copy(format));
+        assert_eq!(REVOKED.map(|name| wiped.standing(key(name))), [Standing::Revoked; 6]);
     }
+    let copy = frozen_copy(STORE_FORMAT);
+    Phone::with_copy(tamper::disk_with(frozen(STORE_FORMAT)), copy.clone(), &roots()[0], settings()).tidy();
+    assert!(
+        tamper::contents(&*copy) == tamper::contents(&*frozen_copy(STORE_FORMAT)),
+        "it was taken for damaged"
+    );
 }
 
 /// The newest fixture, with another format in its manifest, and other bytes after the header.
@@ -122,15 +156,16 @@ fn the_store_of_a_later_release_is_refused_and_left_alone() {
 #[test]
 fn an_old_store_with_a_damaged_fact_is_repaired_and_has_not_caught_up() {
     let (facts, disk) = (story().0, tamper::disk_with(frozen(FIRST_FORMAT)));
-    let (segment, offset) = tamper::locate(&*disk, &facts[6]);
+    let (segment, offset) = tamper::locate(&*disk, &facts[8]);
     tamper::flip_bit(&*disk, &segment, offset);
     let phone = Phone::on(disk, &roots()[0], settings());
+    assert!(matches!(phone.audit(&mut |_, _| {}), Err(Error::Damaged(_))));
     phone.tidy();
     let status = phone.status().unwrap();
     assert_eq!((status.caught_up, status.facts), (false, facts.len() as u64));
 }
 
-/// A snapshot is a store's closed files and a charter, and the first 12 facts of each fixture are closed.
+/// A snapshot is a store's closed files and a charter.
 #[test]
 fn the_facts_of_an_old_snapshot_can_be_taken() {
     let (mut image, charter) = (frozen(FIRST_FORMAT), roots()[0].charter.clone());
@@ -138,5 +173,8 @@ fn the_facts_of_an_old_snapshot_can_be_taken() {
     image.insert("charter".into(), [charter.bytes(), &checksum.to_le_bytes()].concat());
     let platform = Platform::on(Arc::new(MemoryDisk::default()));
     provision(&platform, tamper::disk_with(image), Provenance::Outside, &settings(), &mut |_, _| {}).unwrap();
-    assert_eq!(Phone::on(platform.disk, &roots()[0], settings()).sound_audit().facts, 1 + 12);
+    assert_eq!(
+        Phone::on(platform.disk, &roots()[0], settings()).sound_audit().facts,
+        1 + CLOSED_FACTS as u64
+    );
 }

@@ -95,13 +95,13 @@ fn a_cursor_goes_on_where_it_stopped_across_a_restart() {
 }
 
 #[test]
-fn facts_given_backwards_arrive_once_each_after_what_they_name() {
+fn facts_given_backwards_arrive_once_each_after_their_via() {
     let (root, facts) = history(10);
     let phone = Phone::of(&root);
     facts.chunks(1).rev().for_each(|fact| drop(phone.add(fact)));
     let mut seen = vec![root.charter.id()];
     for fact in arrivals(&phone, &mut 0, 4) {
-        assert!(fact.names().all(|id| seen.contains(&id)) && !seen.contains(&fact.id()));
+        assert!(fact.via().is_none_or(|via| seen.contains(&via)) && !seen.contains(&fact.id()));
         seen.push(fact.id());
     }
     assert_eq!(seen.len(), facts.len() + 1);

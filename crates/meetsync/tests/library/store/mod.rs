@@ -11,7 +11,7 @@ use meetsync::fact::{Fact, Role};
 
 use crate::support::{Member, Phone, roots};
 
-/// A root, and a history of every kind of fact below it, each after those that it names.
+/// A root, and a history of every kind of fact below it, each after its `via`.
 fn history(devices: usize) -> (Member, Vec<Fact>) {
     let [root, ..] = roots();
     let admin = root.enroll("admin", Role::Admin, "n");
@@ -20,7 +20,11 @@ fn history(devices: usize) -> (Member, Vec<Fact>) {
         let device = admin.enroll(&format!("device{n}"), Role::Device, "n");
         facts.extend([device.enrollment(), admin.roster("n", n as u64 / 2 * 2, &[&device])]);
         facts.extend(device.subkeys(2));
-        facts.extend((n % 3 == 0).then(|| admin.revoke(&device)));
+        match n % 6 {
+            0 => facts.push(admin.revoke(&device)),
+            3 => facts.push(admin.notice(&admin.revoke(&device))),
+            _ => {}
+        }
     }
     (root, facts)
 }

@@ -181,8 +181,8 @@ fn a_device_that_cannot_read_the_copy_neither_answers_nor_meets() {
     let copy = FailingDisk::over(tamper::disk_with(scene.copy.clone()));
     copy.time_out(0, usize::MAX);
     let phone = scene.open(tamper::disk_with(scene.store_before.clone()), Arc::new(copy.clone()));
-    assert!(matches!(phone.meet(meetsync::meeting::Side::Listener), Err(Error::Damaged(_))));
-    assert!(matches!(phone.is_trusted(&scene.stolen.key()), Err(Error::Damaged(_))));
+    assert!(matches!(phone.meet(meetsync::meeting::Side::Listener), Err(Error::Disk(_))));
+    assert!(matches!(phone.is_trusted(&scene.stolen.key()), Err(Error::Disk(_))));
     while phone.maintain().is_ok_and(|worked| worked) {}
     assert!(phone.trust().is_err() && !phone.needs_maintenance());
     copy.recover();
@@ -257,7 +257,9 @@ fn ten_thousand_revocations_fit_and_a_start_reads_none_of_them() {
     copy.recover();
     let phone = open(store);
     assert!(copy.bytes_read() < size(&copy) / 15, "a start read more than the last batch");
-    assert!(!phone.needs_maintenance());
+    let before = tamper::contents(&copy);
+    assert!(phone.maintain().unwrap() && !phone.needs_maintenance(), "only the check of the copy is due");
+    assert!(tamper::contents(&copy) == before);
     assert_eq!(open(empty()).sound_audit().revoked_keys, 10_000);
 }
 

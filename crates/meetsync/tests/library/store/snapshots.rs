@@ -119,8 +119,7 @@ fn a_waiting_fact_that_turned_out_unauthorised_does_not_spoil_a_snapshot() {
     let (root, _) = history(0);
     let device = root.enroll("device", Role::Device, "n");
     let source = Phone::caught_up(&root);
-    source.add(&[device.revoke(&root)]);
-    let source = source.holding(&device.chain);
+    let source = source.pending(&device.roster("n", 1, &[])).holding(&device.chain);
     let copy = provisioned(&snapshot_of(&source), Provenance::Outside, &root).unwrap();
     assert_eq!(copy.sound_audit(), source.sound_audit());
 }

@@ -9,6 +9,7 @@ mod properties;
 mod reference;
 mod script;
 mod signers;
+mod who_may_revoke;
 mod worlds;
 
 use meetsync::Settings;

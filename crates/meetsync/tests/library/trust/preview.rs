@@ -28,8 +28,8 @@ fn a_preview_tells_what_the_revocation_then_does() {
     let preview = phone.preview(&admin.key()).unwrap();
     let falling = &preview.falling;
     assert_eq!((falling.admins, falling.devices, falling.subkeys, preview.surviving), (1, 1, 3, 1));
-    // The two subkeys of `gone` are cut off already.
-    assert_eq!((preview.facts, preview.teams, preview.exact), (11, 2, true));
+    // The two subkeys of `gone` are cut off already, and its revocation lies in no subtree.
+    assert_eq!((preview.facts, preview.teams, preview.exact), (10, 2, true));
     let [back, lost] = &preview.rosters[..] else { panic!("{preview:?}") };
     assert_eq!((&back.let_in, &back.shut_out), (&vec![dropped.key()], &vec![added.key()]));
     assert_eq!((&lost.team, &lost.after), (&scope("n/b"), &None));

@@ -29,7 +29,7 @@ fn in_force(phone: &Phone) -> Option<u64> {
 }
 
 #[test]
-fn a_signer_falls_whichever_enrollment_its_revocation_names_and_whichever_came_first() {
+fn a_signer_falls_whichever_consent_its_revocation_carries_and_whichever_came_first() {
     let (root, other) = (&roots()[last_root()], &roots()[(last_root() + 1) % 3]);
     let mut facts = crowd();
     let mut phone = Phone::of(root).holding(&facts);
