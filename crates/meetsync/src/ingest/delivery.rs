@@ -52,6 +52,9 @@ impl Ledger {
     /// Takes groups of facts from a peer. In a group each fact comes after its `via`, and an enrollment is committed
     /// together with its key's revocation.
     pub fn deliver(&self, groups: &[Vec<Fact>]) -> Result<Vec<Delivery>> {
+        if groups.is_empty() {
+            return Ok(Vec::new());
+        }
         let mut verified = self.verify(&groups.concat()).into_iter();
         let view = self.store().view()?;
         let check = |group: &Vec<Fact>| self.check_group(&view, verified.by_ref().take(group.len()));

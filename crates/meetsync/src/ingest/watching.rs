@@ -9,6 +9,9 @@ use crate::store::{Generation, Result, Subtree, View, Watched, crowded};
 /// A thief can fill any number of subtrees of its own. The widest are the ones to tell of.
 const MAX_WATCHED: usize = 32;
 
+/// In a large store an allowance grows with every fact elsewhere. A full subtree has room again once this part of it is free.
+const SLACK_PART: u64 = 1024;
+
 /// The subtrees in which a peer's fact has not fitted.
 #[derive(Default)]
 pub(super) struct KnownFull {
@@ -18,22 +21,31 @@ pub(super) struct KnownFull {
 }
 
 impl Ledger {
-    /// The live subtrees that have declined a fact, and would do so again.
-    pub(crate) fn full_subtrees(&self, view: &View) -> Result<Vec<Subtree>> {
+    /// The subtrees that have declined a fact, and are still full.
+    pub(crate) fn known_full(&self, view: &View) -> Result<Vec<Overflow>> {
         let known = self.known_full.lock();
         let overflows =
             if known.generation == view.generation() { known.overflows.clone() } else { Vec::new() };
         drop(known);
         let mut full = Vec::new();
-        for Overflow { subtree, used, cost } in overflows {
-            let level = self.options.allowances.level_of(view, used, view.entitlement(&subtree)?);
-            if used + cost > level.allowance && view.first_revoked(&subtree)?.is_none() {
-                full.push(subtree);
+        for overflow in overflows {
+            if self.is_still_full(view, &overflow)? {
+                full.push(overflow);
             } else {
-                self.known_full.lock().overflows.retain(|known| known.subtree != subtree);
+                self.known_full.lock().overflows.retain(|known| known.subtree != overflow.subtree);
             }
         }
         Ok(full)
+    }
+
+    /// Whether it is live, and its allowance has not grown by enough to be worth another try.
+    pub(crate) fn is_still_full(
+        &self,
+        view: &View,
+        Overflow { subtree, used, cost }: &Overflow,
+    ) -> Result<bool> {
+        let allowance = self.options.allowances.level_of(view, *used, view.entitlement(subtree)?).allowance;
+        Ok(used + cost > allowance - allowance / SLACK_PART && view.first_revoked(subtree)?.is_none())
     }
 
     pub(super) fn note_overflow(&self, view: &View, overflow: Overflow) {

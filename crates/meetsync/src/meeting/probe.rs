@@ -64,11 +64,11 @@ impl Probes {
         while keys.len() < PROBES_PER_SPONSOR / 2
             && let Some(mut walk) = self.walks.pop_front()
         {
+            if walk.keys_seen > 0 && self.keys_seen >= PROBES_PER_MEETING {
+                continue;
+            }
             self.keys_seen += walk.step(view, &mut keys)?;
-            if !walk.sponsors.is_empty()
-                && walk.keys_seen < PROBES_PER_SUBTREE
-                && self.keys_seen < PROBES_PER_MEETING
-            {
+            if !walk.sponsors.is_empty() && walk.keys_seen < PROBES_PER_SUBTREE {
                 self.walks.push_back(walk);
             }
         }

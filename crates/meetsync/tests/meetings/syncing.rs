@@ -159,8 +159,7 @@ fn one_keys_facts_cross_in_the_order_of_their_importance() {
             subkeys.iter().map(|subkey| vec![net.revoke(admin, subkey)]).collect(),
             (0..20).rev().map(|version| vec![net.roster(admin, version, &devices)]).collect(),
             vec![members(Role::Subkey).iter().map(Member::enrollment).collect()],
-            // A second revocation of a key.
-            vec![vec![net.revoke(admin, &devices[0])]],
+            vec![vec![admin.notice(&net.revoke(admin, &devices[0]))]],
         ]
         .into_iter()
         .flat_map(|class: Vec<Vec<Fact>>| class)

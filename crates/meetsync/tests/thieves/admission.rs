@@ -7,7 +7,7 @@ use meetsync::meeting::wire::{Message, WireSpan};
 use meetsync::meeting::{Outcome, Side};
 use meetsync::store::address;
 
-use crate::by_hand::{Call, assert_ended_because, raw, tell};
+use crate::by_hand::{Call, assert_ended_because, last_words, raw, tell};
 use crate::network::{Network, count_held, give, is_revoked};
 
 fn forged(fact: &Fact) -> Fact {
@@ -84,7 +84,7 @@ fn what_a_refused_peer_says_besides_does_not_cost_it_its_last_words() {
     let net = Network::new();
     let (victim, news) = (net.device(&net.teams[20][4], &[net.depose(3)]), [net.depose(4)]);
     let mut flight = vec![raw(&net.filler(1)); 10];
-    flight.push(Message::Revocation(file::encode(&news).into()));
+    flight.push(last_words(&news[0]));
     tell(&net, &net.teams[3][0], &victim, vec![flight]);
     assert_eq!(count_held(&victim, &news), 1);
 }
@@ -157,7 +157,7 @@ fn the_first_last_words_of_a_peer_revoked_midway_count_however_large_the_later_o
     let mut call = Call::new(&net, &net.teams[3][0], Side::Listener, &victim);
     give(&victim, &[net.depose(3)]);
     let large = vec![Message::Revocation(vec![0; 150_000].into()); 8];
-    call.listen().say([Message::Revocation(file::encode(&news).into())].into_iter().chain(large)).listen();
+    call.listen().say([last_words(&news[0])].into_iter().chain(large)).listen();
     assert_eq!(count_held(&victim, &news), 1);
 }
 

@@ -69,6 +69,10 @@ pub fn raw(facts: &[Fact]) -> Message {
     packed(facts.iter().map(|fact| Packed::Raw(fact.bytes().to_vec().into())))
 }
 
+pub fn last_words(revocation: &Fact) -> Message {
+    Message::Revocation(revocation.bytes().to_vec().into())
+}
+
 pub fn packed(items: impl IntoIterator<Item = Packed>) -> Message {
     let bytes = items.into_iter().flat_map(|item| postcard::to_stdvec(&item).unwrap());
     Message::Facts(bytes.collect::<Vec<u8>>().into())

@@ -126,8 +126,9 @@ fn the_room_for_facts_that_are_asked_for_is_claimed_before_they_are_looked_up() 
 }
 
 #[test]
-fn the_pending_facts_that_a_peer_sets_free_are_bounded_in_a_flight_and_while_it_does_not_listen() {
-    let reason = |released: &[usize]| {
+fn the_pending_facts_that_a_peer_sets_free_are_sent_out_of_turn_only_up_to_a_bound() {
+    // How many subtrees are left out, and how many facts are sent besides their chains.
+    let outcome = |released: &[usize]| {
         let net = Network::new();
         let victim = net.device(&net.teams[20][4], &[]);
         let mut call = Call::new(&net, &net.teams[3][3], Side::Listener, &victim);
@@ -136,12 +137,16 @@ fn the_pending_facts_that_a_peer_sets_free_are_bounded_in_a_flight_and_while_it_
             victim.add_facts(&author.subkeys(*count)).unwrap();
             call.say([raw(&[author.enrollment()])]);
         }
-        call.session.finish().reason
+        let left_out = call.listen().heard.iter().map(|message| match message {
+            Message::LeftOut(_, subtrees) => subtrees.0.len(),
+            _ => 0,
+        });
+        (left_out.max().unwrap_or(0), call.session.report().facts_sent as usize - 2 - released.len())
     };
-    assert_eq!(reason(&[128, 128]), None);
-    assert!(reason(&[129]).unwrap().contains("very many others free"));
-    assert!(reason(&[128, 128, 1]).unwrap().contains("faster than it listens"));
-    assert!(reason(&[100, 100, 100]).unwrap().contains("faster than it listens"));
+    assert_eq!(outcome(&[64, 64]), (0, 128));
+    assert_eq!(outcome(&[129]), (1, 128));
+    let (left_out, sent) = outcome(&[1000, 1000, 1000]);
+    assert!(left_out == 3 && sent <= 3 * 128, "{left_out}, {sent}");
 }
 
 #[test]

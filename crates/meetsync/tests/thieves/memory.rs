@@ -34,7 +34,7 @@ pub fn largest_roster(net: &Network, by: &Member) -> Fact {
 
 /// 80 bytes that are rebuilt into a copy of `roster`, with a bad signature.
 pub fn copy_of(roster: &Fact) -> Packed {
-    let (via, body) = (*roster.via().0.first_chunk().unwrap(), roster.as_roster().unwrap());
+    let (via, body) = (*roster.via().unwrap().0.first_chunk().unwrap(), roster.as_roster().unwrap());
     let hash = blake3::hash(&body.members.iter().flat_map(|key| key.0).collect::<Vec<u8>>());
     let members = Members::Like(*hash.as_bytes().first_chunk().unwrap());
     Packed::Roster { via, date: 1, team: None, version: body.version, members, signature: [[0; 32]; 2] }
@@ -89,8 +89,11 @@ fn an_admitted_peer_cannot_leave_megabytes_waiting() {
     let net = Network::new();
     let victim = net.device(&net.teams[20][4], &[]);
     for message in [Message::Cells(0, vec![0; 100_000].into())].into_iter().chain(large_once_decoded()) {
-        let report = tell(&net, &net.teams[3][3], &victim, vec![vec![], vec![message; 30]]);
-        assert_ended_because(report, "faster than it listens");
+        let flood = |count| tell(&net, &net.teams[3][3], &victim, vec![vec![], vec![message.clone(); count]]);
+        assert_ended_because(flood(30), "faster than it listens");
+        // Ten megabytes at once pass the device's budget before they are read.
+        let is_huge = 100 * message.size() > 8 << 20;
+        assert_ended_because(flood(100), if is_huge { "too much memory" } else { "faster than it listens" });
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use meetsync::fact::{Role, file};
 use meetsync::meeting::wire::Message;
 
-use crate::by_hand::tell;
+use crate::by_hand::{last_words, tell};
 use crate::network::{Network, count_held, is_revoked};
 use crate::spy::SpyDisk;
 
@@ -19,15 +19,16 @@ fn a_revoked_admin_cannot_slip_a_new_key_in_beside_a_members_revocation() {
     let rescued = net.enroll_key(&net.coordinators[0], secret, Role::Device, scope, Default::default());
     let victim = net.device(member, &[net.depose(3), rescued.enrollment()]);
     let (new_key, revocation) = (net.enroll(thief, Role::Device), net.revoke(thief, member));
-    let refuse = |facts: &[_]| {
-        let refusal = Message::Refuse { revocation: file::encode(facts).into(), listening: false };
+    let refuse = |bytes: Vec<u8>| {
+        let refusal = Message::Refuse { revocation: bytes.into(), listening: false };
         tell(&net, thief, &victim, vec![vec![refusal]])
     };
 
-    refuse(&[new_key.enrollment(), revocation.clone()]);
+    refuse(file::encode([&new_key.enrollment(), &revocation]));
+    refuse(new_key.enrollment().bytes().to_vec());
     assert_eq!(count_held(&victim, &[new_key.enrollment()]), 0);
 
-    refuse(&[revocation]);
+    refuse(revocation.bytes().to_vec());
     assert!(is_revoked(&victim, member), "its revocations still count");
 }
 
@@ -52,7 +53,7 @@ fn last_words_about_a_key_with_very_many_sponsors_hold_up_no_commit() {
         // Only so that a commit which waits for this very read fails the test instead of hanging it.
         outcome.send(is_done.recv_timeout(Duration::from_secs(60))).unwrap();
     });
-    let words = Message::Revocation(file::encode([&net.revoke(thief, &decoy)]).into());
+    let words = last_words(&net.revoke(thief, &decoy));
     tell(&net, thief, &victim, vec![vec![words]]);
     assert_eq!(committed.try_recv(), Ok(Ok(true)));
 }

@@ -168,12 +168,17 @@ fn every_kind_of_fact_crosses_packed_and_at_the_first_attempt() {
         (labelled(&team[3], Role::Subkey, 0), 200),
         (net.revoke(&team[0], &team[4]), 80),
         (net.revoke(coordinator, &team[4]), 80),
+        (net.revoke(&team[4], &team[4]), 80),
+        (net.revoke(&net.root, &team[4]), 80),
+        (net.depose(4), 150),
         (roster(6, &team[..5]), 80),
         (roster(6, &team[1..]), 90),
     ] {
         let (facts, taker) = ([fact], net.device(&net.teams[21][4], &history));
         let mut call = leading(&net, &[&history[..], &facts].concat());
-        let bytes = bytes_of_facts(call.say([want(&facts)]).listen());
+        let probe =
+            facts[0].revoked_key().map(|key| Message::Probe(List(vec![*key.0.first_chunk().unwrap()])));
+        let bytes = bytes_of_facts(call.say([probe.unwrap_or_else(|| want(&facts))]).listen());
         call.heard.retain(is_facts);
         tell(&net, &net.teams[3][3], &taker, vec![call.heard]);
         assert!(count_held(&taker, &facts) == 1 && bytes <= most_bytes, "{bytes} bytes for {facts:?}");

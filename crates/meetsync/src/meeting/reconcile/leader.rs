@@ -12,13 +12,12 @@ use crate::meeting::estimator::Estimator;
 use crate::meeting::exchange::Shared;
 use crate::meeting::limits::{
     BYTES_PER_ITEM, EAGER_CELLS, MAX_OPEN_SPANS, MAX_PARTS, MAX_QUEUED_SPANS, MIN_LOOKAHEAD_BYTES,
-    NEGLIGIBLE_DIFFERENCE, OWN_TEAMS_FIRST_FROM, RETRY_FULL_AFTER_FACTS, SLICE_DIFFERENCE, URGENT_ASKS,
-    WHOLE_TIER_DIFFERENCE,
+    NEGLIGIBLE_DIFFERENCE, OWN_TEAMS_FIRST_FROM, SLICE_DIFFERENCE, URGENT_ASKS, WHOLE_TIER_DIFFERENCE,
 };
 use crate::meeting::message::{Ask, Message, SpanId, Step};
 use crate::meeting::schedule::{FairQueue, Work};
 use crate::meeting::{Failure, Host, Result};
-use crate::store::Subtree;
+
 use crate::store::address::{self, Span, Tier};
 use crate::store::sums::{Sketch, Sum, Tally};
 
@@ -262,9 +261,8 @@ impl Leader {
             let difference = theirs.difference(&mine);
             // Where neither side takes any more, there is no use in finding out what differs.
             let around = address::subtree_around(&span);
-            let is_full = |full: &&Subtree| full.holds(&around) && shared.outbox.full_at_peer.contains(full);
-            if let Some(full) = shared.full_here.iter().find(is_full).filter(|_| difference > 0) {
-                shared.leave_out_full(full.clone());
+            if let Some(full) = shared.full.on_both_sides(&around).filter(|_| difference > 0) {
+                shared.leave_out_full(full);
             }
             let size =
                 Size { mine: mine.count, theirs: theirs.count(), difference, is_large: difference > slice };
@@ -361,11 +359,7 @@ impl Leader {
     /// Queues again whatever was dropped or given up, if anything has changed since the last time.
     fn sweep(&mut self, shared: &mut Shared) {
         let (changes, facts) = (shared.progress.changes, shared.inbox.facts + shared.outbox.facts_taken());
-        let (changes_before, facts_before) = std::mem::replace(&mut self.swept_at, (changes, facts));
-        if facts.saturating_sub(facts_before) > RETRY_FULL_AFTER_FACTS {
-            shared.progress.forget_full();
-        }
-        if (changes, facts) != (changes_before, facts_before) {
+        if std::mem::replace(&mut self.swept_at, (changes, facts)) != (changes, facts) {
             for span in shared.progress.open_spans() {
                 self.push(Task { level: 1, ..Task::new(span, Step::Rest) });
             }

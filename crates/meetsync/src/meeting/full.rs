@@ -1,0 +1,62 @@
+//! The subtrees that each side knows to be full. Each tells the other, so that what was declined once is not sent
+//! again. That alone leaves nothing out: two devices that hold the same facts in a full subtree still agree on it.
+
+use super::limits::MAX_NAMED_SUBTREES;
+use super::message::Message;
+use super::{Host, Result};
+use crate::ingest::Overflow;
+use crate::store::{Subtree, Subtrees};
+
+#[derive(Default)]
+pub struct Full {
+    /// As the peer has been told. One leaves the list only when it has room again.
+    here: Vec<Overflow>,
+    at_peer: Vec<Subtree>,
+    /// Where the peer has declined facts in this meeting, or would have.
+    pub declined: Subtrees,
+}
+
+impl Full {
+    pub fn here(&self) -> impl Iterator<Item = &Subtree> {
+        self.here.iter().map(|overflow| &overflow.subtree)
+    }
+
+    /// A subtree that holds `chain`, and that the peer knows to be full.
+    pub fn at_peer(&self, chain: &Subtree) -> Option<&Subtree> {
+        self.at_peer.iter().find(|full| full.holds(chain))
+    }
+
+    pub fn is_any_at_peer(&self) -> bool {
+        !(self.at_peer.is_empty() && self.declined.is_empty())
+    }
+
+    pub fn on_both_sides(&self, chain: &Subtree) -> Option<Subtree> {
+        self.here().find(|full| full.holds(chain) && self.at_peer.contains(full)).cloned()
+    }
+
+    /// Takes the peer's list, and says whether a subtree has room again.
+    pub fn hear(&mut self, subtrees: Vec<Subtree>) -> bool {
+        let before = std::mem::replace(&mut self.at_peer, subtrees);
+        before.iter().any(|subtree| !self.at_peer.contains(subtree))
+    }
+
+    /// Brings this side's list up to date, and tells the peer of any change. Says whether a subtree has room again.
+    pub fn update(&mut self, host: &Host, outgoing: &mut Vec<Message>) -> Result<bool> {
+        let (view, before) = (host.view()?, self.here.len());
+        for overflow in std::mem::take(&mut self.here) {
+            if host.ledger.is_still_full(&view, &overflow)? {
+                self.here.push(overflow);
+            }
+        }
+        let kept = self.here.len();
+        for overflow in host.ledger.known_full(&view)? {
+            if self.here.len() < MAX_NAMED_SUBTREES && self.here().all(|full| *full != overflow.subtree) {
+                self.here.push(overflow);
+            }
+        }
+        if (kept, self.here.len()) != (before, before) {
+            outgoing.push(Message::KnownFull(self.here().cloned().collect()));
+        }
+        Ok(kept < before)
+    }
+}

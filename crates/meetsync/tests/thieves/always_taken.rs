@@ -1,0 +1,166 @@
+//! The revocation of a trusted key crosses whatever else does not. An independent check got a wrong yes in each of
+//! these ways from an earlier design (`journal/revocations.md`). All have the default settings.
+
+use itertools::iproduct;
+use meetsync::Device;
+use meetsync::fact::{Fact, Role};
+use meetsync::meeting::Outcome;
+
+use crate::bulk::{MB, ballast, device, dock, dock_with};
+use crate::link::both_ways;
+use crate::network::{Member, Network, give, is_revoked};
+
+fn says_yes(device: &Device, member: &Member) -> bool {
+    matches!(device.is_trusted(&member.key()), Ok(true))
+}
+
+/// A device that a thief has filled with `tablet`'s junk, and that has since agreed with a bystander.
+fn filled_by(net: &Network, tablet: &Member, history: &[Fact]) -> Device {
+    let victim = device(net, &net.teams[21][4], history);
+    dock(&device(net, &net.teams[22][4], history), &victim);
+    dock(&device(net, tablet, &[history, &ballast(net, tablet, 9 * MB)].concat()), &victim);
+    victim
+}
+
+/// Enough later revocations to keep an earlier one out of the eager push.
+fn later_news(net: &Network) -> Vec<Fact> {
+    net.teams[10..18].iter().map(|team| net.revoke(&team[0], &team[5])).collect()
+}
+
+/// W1. The carrier's first revocation of the admin is the accomplice's, and rests on a consent in a full subtree.
+#[test]
+fn two_stolen_keys_cannot_keep_a_revocation_out() {
+    both_ways(|order| {
+        let net = Network::new();
+        let (admin, accomplice) = (&net.teams[0][0], &net.teams[3][4]);
+        let puppets: Vec<Member> = (0..600).map(|_| net.enroll(admin, Role::Device)).collect();
+        let history: Vec<Fact> = puppets.iter().map(Member::enrollment).collect();
+        let (victim, carrier) =
+            (filled_by(&net, accomplice, &history), device(&net, &net.teams[20][4], &history));
+        let through_decoy = |key: &Member| {
+            let decoy = net.enroll_again(accomplice, key, Role::Subkey);
+            [decoy.enrollment(), net.revoke(accomplice, &decoy)]
+        };
+        give(&carrier, &puppets.iter().flat_map(through_decoy).collect::<Vec<_>>());
+        (0..3).for_each(|_| drop(dock(&carrier, &victim)));
+
+        give(&carrier, &[&through_decoy(admin)[..], &[net.depose(0)], &later_news(&net)].concat());
+        let [dialer, listener] = order([&carrier, &victim]);
+        net.meet_until(dialer, listener, 3.0, || is_revoked(&victim, admin)).assert_reached_within(8.0);
+    });
+}
+
+/// W2. The key's second enrollment lies in a full subtree, and its revocation does not need it.
+#[test]
+fn a_revocation_is_not_declined_along_with_an_enrollment() {
+    let net = Network::new();
+    for (carrier_dials, team) in iproduct!([true, false], 0..6) {
+        let (admin, stolen, filler) = (&net.teams[7][0], &net.teams[7][3], &net.teams[team][4]);
+        let (victim, carrier) = (filled_by(&net, filler, &[]), device(&net, &net.teams[20][4], &[]));
+        give(
+            &carrier,
+            &[net.enroll_again(filler, stolen, Role::Subkey).enrollment(), net.revoke(admin, stolen)],
+        );
+        give(&carrier, &later_news(&net));
+        let [dialer, listener] = if carrier_dials { [&carrier, &victim] } else { [&victim, &carrier] };
+        net.meet(dialer, listener, 3.0);
+        assert!(is_revoked(&victim, stolen), "beside team {team}");
+    }
+}
+
+/// The same, where the filler is an admin. Its slot then has a mark of the same tier as the honest one.
+#[test]
+fn nor_along_with_one_whose_mark_is_as_urgent() {
+    let net = Network::new();
+    let filler = &net.teams[1][0];
+    let victim = device(&net, &net.teams[21][4], &[]);
+    dock(&device(&net, filler, &ballast(&net, filler, 65 * MB)), &victim);
+    for (number, team) in net.teams[2..10].iter().enumerate() {
+        let (carrier, stolen) = (device(&net, &net.teams[20][4], &[]), &team[3]);
+        give(
+            &carrier,
+            &[net.enroll_again(filler, stolen, Role::Admin).enrollment(), net.revoke(&team[0], stolen)],
+        );
+        give(&carrier, &later_news(&net));
+        let [dialer, listener] = if number % 2 == 0 { [&carrier, &victim] } else { [&victim, &carrier] };
+        net.meet(dialer, listener, 3.0);
+        assert!(is_revoked(&victim, stolen), "of team {}", number + 2);
+    }
+}
+
+/// W3. The holder has no live enrollment of the key, and no room for the one that its peer has.
+#[test]
+fn a_holder_tells_of_a_revocation_although_it_declines_the_enrollment() {
+    both_ways(|order| {
+        let net = Network::new();
+        let (first, second) = (&net.teams[0][4], &net.teams[1][4]);
+        let (lost, retired) = (net.enroll(first, Role::Subkey), net.revoke(&net.teams[0][0], first));
+        let holder = filled_by(&net, second, &[lost.enrollment(), net.revoke(first, &lost), retired.clone()]);
+        let trusts = [net.enroll_again(second, &lost, Role::Subkey).enrollment(), retired];
+        let peer = device(&net, &net.teams[20][4], &trusts);
+        dock(&device(&net, &net.teams[19][4], &trusts), &peer);
+        assert!(says_yes(&peer, &lost));
+        let [dialer, listener] = order([&holder, &peer]);
+        net.meet(dialer, listener, 3.0);
+        assert!(is_revoked(&peer, &lost));
+    });
+}
+
+/// W5. The witness knows tablets to be revoked, and gets their second enrollments from a third device midway.
+#[test]
+fn no_yes_is_left_for_any_number_of_keys_whose_enrollments_reach_the_witness_midway() {
+    for count in [40, 300] {
+        let net = Network::new();
+        let (first, second) = (&net.teams[0][0], &net.teams[1][0]);
+        let tablets: Vec<Member> = (0..count).map(|_| net.enroll(first, Role::Device)).collect();
+        let retired = [net.revoke(&net.coordinators[0], first)];
+        let revoked: Vec<Fact> =
+            tablets.iter().flat_map(|one| [one.enrollment(), net.revoke(first, one)]).collect();
+        let again: Vec<Fact> =
+            tablets.iter().map(|one| net.enroll_again(second, one, Role::Device).enrollment()).collect();
+        for (witness_dials, peer_has_them, when) in iproduct!([true, false], [true, false], 0..6) {
+            let witness = device(&net, &net.teams[20][4], &[&revoked[..], &retired].concat());
+            let peer = device(
+                &net,
+                &net.teams[21][4],
+                &[&retired[..], if peer_has_them { &again } else { &[] }].concat(),
+            );
+            let [dialer, listener] = if witness_dials { [&witness, &peer] } else { [&peer, &witness] };
+            let reports = dock_with(dialer, listener, |flight| {
+                if flight == when {
+                    [&witness, &peer].into_iter().for_each(|device| give(device, &again));
+                }
+            });
+            let rests_on_witness = tablets.iter().filter(|tablet| says_yes(&peer, tablet)).count();
+            // Once the last digest has been taken, the witness has vouched for a peer that had no such key.
+            let is_too_late = !peer_has_them && when > 1;
+            assert!(
+                rests_on_witness == 0 || is_too_late,
+                "{rests_on_witness} of {count}, at {when}: {reports:?}"
+            );
+            assert!(says_yes(&peer, &net.teams[5][3]), "at {when}: {reports:?}");
+        }
+    }
+}
+
+#[test]
+fn a_tablet_that_was_revoked_with_its_admin_stays_untrusted_two_hops_away() {
+    let net = Network::new();
+    let (admin, tablet) = (&net.teams[0][0], &net.teams[0][4]);
+    let coordinator = device(&net, &net.coordinators[0], &[]);
+    for stolen in [admin, tablet] {
+        coordinator.revoke(&coordinator.plan_revocation(stolen.key()).unwrap(), Vec::new()).unwrap();
+    }
+    let [near, far] = [20, 21].map(|team| device(&net, &net.teams[team][4], &[]));
+    // They hear of the admin first, so the tablet's revocation is not accepted by itself.
+    let of_admin = coordinator.trust().unwrap().revocation(&admin.key()).unwrap().unwrap();
+    [&near, &far].into_iter().for_each(|device| give(device, std::slice::from_ref(&of_admin)));
+    net.meet(&coordinator, &near, 3.0).assert_both(Outcome::Complete);
+    net.meet(&near, &far, 3.0).assert_both(Outcome::Complete);
+
+    let accomplice = &net.teams[3][0];
+    let again = net.enroll_again(accomplice, tablet, Role::Device);
+    dock(&device(&net, accomplice, &[again.enrollment()]), &far);
+    assert!(far.fact(&again.enrollment().id()).unwrap().is_some());
+    assert!(!far.is_trusted(&tablet.key()).unwrap());
+}

@@ -1,0 +1,61 @@
+//! What it takes to fill subtrees at the default settings, quickly.
+
+use std::time::Duration;
+
+use meetsync::fact::{Body, Fact};
+use meetsync::meeting::{Report, Side};
+use meetsync::platform::Clock;
+use meetsync::{Device, Settings};
+
+use crate::network::{Member, Network};
+
+pub const MB: usize = 1_000_000;
+
+pub fn device(net: &Network, member: &Member, history: &[Fact]) -> Device {
+    net.device_with(member, history, Settings::default())
+}
+
+/// About so many bytes in facts of an unknown kind, and then enough small ones to leave no room for an enrollment.
+pub fn ballast(net: &Network, by: &Member, bytes: usize) -> Vec<Fact> {
+    let fact = |len| net.sign(by, Body::Unknown { kind: 200, bytes: vec![0; len] });
+    let large = std::iter::repeat_with(|| fact(32_000)).take(bytes / 32_000);
+    large.chain(std::iter::repeat_with(|| fact(100)).take(140)).collect()
+}
+
+pub fn bytes_held(device: &Device, facts: &[Fact]) -> usize {
+    facts
+        .iter()
+        .filter(|fact| device.fact(&fact.id()).unwrap().is_some())
+        .map(|fact| fact.bytes().len())
+        .sum()
+}
+
+/// Lets every agreement expire.
+pub fn wait_a_day(net: &Network) {
+    net.clock.set(net.clock.uptime() + Duration::from_secs(25 * 60 * 60));
+}
+
+/// A meeting over a link that takes no time.
+pub fn dock(dialer: &Device, listener: &Device) -> [Report; 2] {
+    dock_with(dialer, listener, |_| {})
+}
+
+/// `meanwhile` is called with the number of each flight, before that arrives.
+pub fn dock_with(dialer: &Device, listener: &Device, mut meanwhile: impl FnMut(usize)) -> [Report; 2] {
+    let mut sessions = [dialer.meet(Side::Dialer).unwrap(), listener.meet(Side::Listener).unwrap()];
+    let (mut flights, mut silent_turns) = (0, 0);
+    for from in [0, 1].into_iter().cycle() {
+        silent_turns += 1;
+        while let Some(bytes) = sessions[from].transmit() {
+            meanwhile(flights);
+            sessions[1 - from].receive(&bytes);
+            (flights, silent_turns) = (flights + 1, 0);
+        }
+        if silent_turns == 2 {
+            break;
+        }
+    }
+    let reports = sessions.map(|session| session.finish());
+    while dialer.maintain().unwrap() || listener.maintain().unwrap() {}
+    reports
+}

@@ -1,0 +1,147 @@
+//! A thief fills its subtree, at the default settings. It gets no further, and silences nobody else.
+
+use meetsync::Device;
+use meetsync::fact::{Body, Enrollment, Fact, Key, Role, Signer};
+use meetsync::meeting::Outcome;
+
+use crate::bulk::{MB, ballast, bytes_held, device, dock, wait_a_day};
+use crate::link::both_ways;
+use crate::network::{Member, Network, TEAMS, count_held, give};
+
+/// Whether a device answers for every team but the first, which is the thief's.
+fn answers_for_the_others(net: &Network, device: &Device) -> bool {
+    let answers = |team: &Vec<Member>| {
+        device.roster(&team[0].scope).is_ok() && device.is_trusted(&team[3].key()).is_ok()
+    };
+    net.teams[1..].iter().all(answers)
+}
+
+/// T3. A puppet's first enrollments allow little, and a later one states a huge figure.
+#[test]
+fn no_figure_that_a_thief_states_takes_it_past_its_own_allowance() {
+    let net = Network::new();
+    let thief = &net.teams[0][0];
+    let modest = net.enroll(thief, Role::Device);
+    let repeats = (0..70).map(|_| net.enroll_again(thief, &modest, Role::Device).enrollment());
+    let terms = net.enroll_again(thief, &modest, Role::Subkey).enrollment().as_enrollment().unwrap().clone();
+    let greedy = net.sign(thief, Body::Enrollment(Enrollment { allowance_mb: u32::MAX, ..terms }));
+    let puppet =
+        Member { chain: [&thief.chain[..], std::slice::from_ref(&greedy)].concat(), ..modest.clone() };
+    let mut junk: Vec<Fact> =
+        repeats.chain([modest.enrollment(), greedy]).chain(ballast(&net, &modest, 7 * MB)).collect();
+
+    let (holder, victim) = (device(&net, thief, &junk), device(&net, &net.teams[21][4], &[]));
+    dock(&holder, &victim);
+    junk.extend(ballast(&net, &puppet, 80 * MB));
+    give(&holder, &junk);
+    dock(&holder, &victim);
+    let held = bytes_held(&victim, &junk);
+    assert!((63 * MB..=64 * MB).contains(&held), "{held} bytes");
+    let work = [net.enroll(&net.teams[3][0], Role::Device).enrollment()];
+    dock(&device(&net, &net.teams[20][4], &work), &victim);
+    assert_eq!(count_held(&victim, &work), 1);
+}
+
+/// T4. The puppets share the root's counter in the estimate of sizes, and another sponsor enrolls each many times.
+#[test]
+fn no_estimate_makes_an_empty_subtree_full() {
+    let net = Network::new();
+    let (thief, mut setup) = (&net.teams[0][0], Vec::new());
+    let history = ballast(&net, &net.teams[1][0], 9 * MB);
+    let counter = |key: Key| u16::from_le_bytes([key.0[0], key.0[1]]) % 2048;
+    let (sponsor, mut work) = (net.enroll(thief, Role::Admin), Vec::new());
+    for _ in 0..4 {
+        let secret = std::iter::repeat_with(|| net.new_key())
+            .find(|key| counter(key.key()) == counter(net.root.key()));
+        let puppet = net.enroll_key(
+            &sponsor,
+            secret.unwrap(),
+            Role::Subkey,
+            sponsor.scope.clone(),
+            Default::default(),
+        );
+        setup.extend((0..64).map(|_| net.enroll_again(thief, &puppet, Role::Device).enrollment()));
+        setup.extend([sponsor.enrollment(), puppet.enrollment()]);
+        work.push(net.sign(&puppet, Body::Unknown { kind: 200, bytes: vec![0] }));
+    }
+    let history = [history, setup].concat();
+    let (holder, victim) =
+        (device(&net, &net.teams[20][4], &history), device(&net, &net.teams[21][4], &history));
+    give(&holder, &work);
+    net.meet(&holder, &victim, 3.0).assert_both(Outcome::Complete);
+}
+
+/// T4, with puppets that really are full. Their subtrees leave far more gaps than an agreement has room for.
+#[test]
+fn any_number_of_full_puppets_silences_only_their_thief() {
+    both_ways(|order| {
+        let net = Network::new();
+        let allowances = meetsync::ingest::Allowances { device_bytes: 1000, ..Default::default() };
+        let settings = meetsync::Settings { allowances, ..Default::default() };
+        let mut sponsor = net.teams[0][0].clone();
+        while sponsor.chain.len() < 7 {
+            sponsor = net.enroll(&sponsor, Role::Admin);
+        }
+        let puppets: Vec<Member> = (0..100).map(|_| net.enroll(&sponsor, Role::Device)).collect();
+        let history = [sponsor.chain.clone(), puppets.iter().map(Member::enrollment).collect()].concat();
+        let junk: Vec<Fact> = puppets.iter().flat_map(|puppet| puppet.subkeys(4)).collect();
+        let holder = device(&net, &net.teams[20][4], &[&history[..], &junk].concat());
+        let victim = net.device_with(&net.teams[21][4], &history, settings);
+        for _ in 0..3 {
+            wait_a_day(&net);
+            let [dialer, listener] = order([&holder, &victim]);
+            net.meet(dialer, listener, 3.0).assert_both(Outcome::Partial);
+            assert!(answers_for_the_others(&net, &victim) && answers_for_the_others(&net, &holder));
+        }
+    });
+}
+
+/// T5.
+#[test]
+fn junk_that_was_declined_is_not_sent_again() {
+    for revokes in [false, true] {
+        let net = Network::new();
+        let thief = &net.teams[0][4];
+        let victims = [21, 22].map(|team| {
+            let subkeys: Vec<Member> = (0..300).map(|_| net.enroll(thief, Role::Subkey)).collect();
+            let revocations = subkeys.iter().filter(|_| revokes).map(|subkey| net.revoke(thief, subkey));
+            let small: Vec<Fact> = subkeys.iter().map(Member::enrollment).chain(revocations).collect();
+            let (holder, victim) = (device(&net, thief, &small), device(&net, &net.teams[team][4], &[]));
+            dock(&holder, &victim);
+            give(&holder, &ballast(&net, thief, 9 * MB));
+            dock(&holder, &victim);
+            victim
+        });
+        for round in 0..4 {
+            wait_a_day(&net);
+            let work = net.filler_in(1..TEAMS, 30);
+            give(&victims[0], &work);
+            let meeting = net.meet(&victims[round % 2], &victims[1 - round % 2], 3.0);
+            meeting.assert_both(Outcome::Partial);
+            assert!(
+                meeting.bytes < 20_000 && meeting.round_trips < 9.0,
+                "{} bytes, {} round trips",
+                meeting.bytes,
+                meeting.round_trips
+            );
+            assert!(
+                count_held(&victims[1], &work) == work.len() && answers_for_the_others(&net, &victims[1])
+            );
+            println!("{} bytes, {} round trips", meeting.bytes, meeting.round_trips);
+        }
+    }
+}
+
+#[test]
+fn two_devices_that_hold_the_same_of_a_full_subtree_agree_on_it() {
+    let net = Network::new();
+    let thief = &net.teams[0][4];
+    let [first, second] = [21, 22].map(|team| device(&net, &net.teams[team][4], &[]));
+    let holder = device(&net, thief, &ballast(&net, thief, 9 * MB));
+    for (from, to) in [(&holder, &first), (&first, &second)] {
+        dock(from, to);
+    }
+    give(&first, &net.filler_in(1..TEAMS, 100));
+    net.meet(&second, &first, 3.0).assert_both(Outcome::Complete);
+    net.meet(&first, &second, 3.0).assert_both(Outcome::Complete);
+}
