@@ -14,11 +14,11 @@ fn says_yes(device: &Device, member: &Member) -> bool {
     matches!(device.is_trusted(&member.key()), Ok(true))
 }
 
-/// A device that a thief has filled with `tablet`'s junk, and that has since agreed with a bystander.
+/// A device that has agreed with a bystander, and has since been filled with `tablet`'s junk.
 fn filled_by(net: &Network, tablet: &Member, history: &[Fact]) -> Device {
     let victim = device(net, &net.teams[21][4], history);
     dock(&device(net, &net.teams[22][4], history), &victim);
-    dock(&device(net, tablet, &[history, &ballast(net, tablet, 9 * MB)].concat()), &victim);
+    give(&victim, &ballast(net, tablet, 9 * MB));
     victim
 }
 
@@ -33,7 +33,12 @@ fn two_stolen_keys_cannot_keep_a_revocation_out() {
     both_ways(|order| {
         let net = Network::new();
         let (admin, accomplice) = (&net.teams[0][0], &net.teams[3][4]);
-        let puppets: Vec<Member> = (0..600).map(|_| net.enroll(admin, Role::Device)).collect();
+        let puppets: Vec<Member> = [admin, &net.teams[3][0]]
+            .into_iter()
+            .cycle()
+            .take(600)
+            .map(|by| net.enroll(by, Role::Device))
+            .collect();
         let history: Vec<Fact> = puppets.iter().map(Member::enrollment).collect();
         let (victim, carrier) =
             (filled_by(&net, accomplice, &history), device(&net, &net.teams[20][4], &history));
@@ -74,7 +79,7 @@ fn nor_along_with_one_whose_mark_is_as_urgent() {
     let net = Network::new();
     let filler = &net.teams[1][0];
     let victim = device(&net, &net.teams[21][4], &[]);
-    dock(&device(&net, filler, &ballast(&net, filler, 65 * MB)), &victim);
+    give(&victim, &ballast(&net, filler, 66 * MB));
     for (number, team) in net.teams[2..10].iter().enumerate() {
         let (carrier, stolen) = (device(&net, &net.teams[20][4], &[]), &team[3]);
         give(

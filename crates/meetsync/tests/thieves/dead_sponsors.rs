@@ -11,8 +11,8 @@ use crate::network::{Member, Network, give};
 use crate::spy::SpyDisk;
 
 const SPONSORS: usize = 1000;
-/// Going through them takes two reads for each.
-const ONCE: usize = 4 * SPONSORS;
+/// Going through them takes a read for each.
+const ONCE: usize = 2 * SPONSORS;
 
 struct Planted {
     disk: Arc<SpyDisk>,

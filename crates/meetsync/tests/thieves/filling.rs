@@ -79,7 +79,7 @@ fn any_number_of_full_puppets_silences_only_their_thief() {
         let allowances = meetsync::ingest::Allowances { device_bytes: 1000, ..Default::default() };
         let settings = meetsync::Settings { allowances, ..Default::default() };
         let mut sponsor = net.teams[0][0].clone();
-        while sponsor.chain.len() < 7 {
+        while sponsor.chain.len() < 6 {
             sponsor = net.enroll(&sponsor, Role::Admin);
         }
         let puppets: Vec<Member> = (0..100).map(|_| net.enroll(&sponsor, Role::Device)).collect();
@@ -127,7 +127,6 @@ fn junk_that_was_declined_is_not_sent_again() {
             assert!(
                 count_held(&victims[1], &work) == work.len() && answers_for_the_others(&net, &victims[1])
             );
-            println!("{} bytes, {} round trips", meeting.bytes, meeting.round_trips);
         }
     }
 }

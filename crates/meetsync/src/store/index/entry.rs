@@ -19,7 +19,7 @@ pub enum Table {
     Items,
     /// Every valid fact: id (6). Every mark: id (6), and a zero.
     Ids,
-    /// Enrollments: key (8), role.
+    /// Enrollments: key (8), role, where it is, and where its `via` is. If a root signed it, that is itself again.
     Keys,
     /// The first revocation or notice of each revoked key: the whole key.
     Revocations,
