@@ -8,7 +8,7 @@ use meetsync::meeting::Outcome;
 
 use crate::bulk::{MB, ballast, device, dock, dock_with};
 use crate::link::both_ways;
-use crate::network::{Member, Network, give, is_revoked};
+use crate::network::{Member, Network, REGIONS, give, is_revoked};
 
 fn says_yes(device: &Device, member: &Member) -> bool {
     matches!(device.is_trusted(&member.key()), Ok(true))
@@ -59,37 +59,23 @@ fn two_stolen_keys_cannot_keep_a_revocation_out() {
 #[test]
 fn a_revocation_is_not_declined_along_with_an_enrollment() {
     let net = Network::new();
-    for (carrier_dials, team) in iproduct!([true, false], 0..6) {
-        let (admin, stolen, filler) = (&net.teams[7][0], &net.teams[7][3], &net.teams[team][4]);
-        let (victim, carrier) = (filled_by(&net, filler, &[]), device(&net, &net.teams[20][4], &[]));
-        give(
-            &carrier,
-            &[net.enroll_again(filler, stolen, Role::Subkey).enrollment(), net.revoke(admin, stolen)],
-        );
-        give(&carrier, &later_news(&net));
-        let [dialer, listener] = if carrier_dials { [&carrier, &victim] } else { [&victim, &carrier] };
-        net.meet(dialer, listener, 3.0);
-        assert!(is_revoked(&victim, stolen), "beside team {team}");
-    }
-}
-
-/// The same, where the filler is an admin. Its slot then has a mark of the same tier as the honest one.
-#[test]
-fn nor_along_with_one_whose_mark_is_as_urgent() {
-    let net = Network::new();
     let filler = &net.teams[1][0];
-    let victim = device(&net, &net.teams[21][4], &[]);
-    give(&victim, &ballast(&net, filler, 66 * MB));
-    for (number, team) in net.teams[2..10].iter().enumerate() {
-        let (carrier, stolen) = (device(&net, &net.teams[20][4], &[]), &team[3]);
-        give(
-            &carrier,
-            &[net.enroll_again(filler, stolen, Role::Admin).enrollment(), net.revoke(&team[0], stolen)],
-        );
-        give(&carrier, &later_news(&net));
-        let [dialer, listener] = if number % 2 == 0 { [&carrier, &victim] } else { [&victim, &carrier] };
-        net.meet(dialer, listener, 3.0);
-        assert!(is_revoked(&victim, stolen), "of team {}", number + 2);
+    let junk = ballast(&net, filler, 66 * MB);
+    for (carrier_dials, revoker) in iproduct!([true, false], ["sponsor", "guardians", "itself"]) {
+        let victim = device(&net, &net.teams[21][4], &junk);
+        for (number, team) in net.teams.iter().enumerate().take(10).skip(2) {
+            let (carrier, stolen) = (device(&net, &net.teams[20][4], &[]), &team[0]);
+            let revocation = match revoker {
+                "sponsor" => net.revoke(&net.coordinators[number % REGIONS], stolen),
+                "guardians" => net.depose(number),
+                _ => net.revoke(stolen, stolen),
+            };
+            give(&carrier, &[net.enroll_again(filler, stolen, Role::Admin).enrollment(), revocation]);
+            give(&carrier, &later_news(&net));
+            let [dialer, listener] = if carrier_dials { [&carrier, &victim] } else { [&victim, &carrier] };
+            net.meet(dialer, listener, 3.0);
+            assert!(is_revoked(&victim, stolen), "of team {number}, by {revoker}");
+        }
     }
 }
 
