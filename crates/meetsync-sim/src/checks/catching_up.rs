@@ -39,10 +39,11 @@ impl Observer {
     }
 
     fn justify(&self, is_confirmed: bool) -> Checked<CatchUp> {
-        let (full, offered) = (self.full_subtrees(), self.with_all_offered());
         let has_told_all = |contact: &Contact| {
-            let full = [full.clone(), self.full_under(&contact.peer_allowances)].concat();
-            contact.news.iter().all(|item| !self.model.lacks(item) || offered.is_held_up(item, &full))
+            contact
+                .news
+                .iter()
+                .all(|item| !self.model.lacks(item) || item.lies_in_any(&contact.full.borrow()))
         };
         let contacts = self.contacts.iter().chain(&self.unseen_contacts);
         let witnesses = contacts.filter(|contact| contact.counts.get() && has_told_all(contact));
@@ -51,6 +52,9 @@ impl Observer {
         let chains = chains.filter(|chain| self.before.spares(chain)).collect_vec();
         demand!(CatchingUp, !chains.is_empty(), "it has caught up without all that any witness held");
 
+        if self.may_be_fresh && is_confirmed {
+            return Ok(CatchUp::Confirmed);
+        }
         let own = self.model.member_chains(self.key).chain([Vec::new()]).collect_vec();
         let as_first = |(chain, own): (&Vec<Key>, &Vec<Key>)| {
             let shared = chain.iter().zip(own).take_while(|(a, b)| a == b).count();

@@ -3,17 +3,23 @@
 mod allowances;
 mod answers;
 mod catching_up;
+mod crowding;
+mod lapses;
 mod model;
 mod news;
 mod observer;
+mod second_copy;
 mod travel;
 mod verdicts;
+mod work;
 
 pub use answers::Question;
 pub use catching_up::CatchUp;
-pub use model::{Facts, Model};
+pub use crowding::{crowds, with_crowds};
+pub use model::{Facts, Model, proved_key};
 pub use news::{Contact, Item, Says};
 pub use observer::Observer;
+pub use work::Bill;
 
 /// Each belongs to one of the five promises, or to the limits on a liar. `docs/testing.md` has the list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,14 +37,18 @@ pub enum Check {
     /// After a complete meeting each side holds the other's accepted facts and revoked keys. After a partial one,
     /// all those outside the subtrees that it names.
     Complete,
-    /// Only accepted facts and evidence are sent.
+    /// Only accepted facts are sent, and revocations that the peer has asked about.
     CutOffSent,
-    /// Only those are taken from a peer.
+    /// Only live facts and the revocations of trusted keys are taken from a peer.
     CutOffTaken,
-    /// No peer takes a subtree over its allowance.
+    /// A fact is charged exactly if it fits, no peer's is stored unless it does, and no other is declined.
     Allowance,
     /// However full a subtree is, a meeting brings the revocations of the keys that the device trusted.
     RevocationKeptOut,
+    /// The revocation of a trusted key is declined only by a full disk, and then no yes rests on that key.
+    RevocationDeclined,
+    /// Whoever is sent an enrollment of a key that it knows to be revoked, or is asked about one, says so.
+    RevocationUntold,
     /// The standing of keys, and who may act for a team, are as the rules say.
     Verdicts,
     /// A key that was known to be revoked is not trusted.
@@ -59,6 +69,8 @@ pub enum Check {
     Admission,
     /// No peer can hold a meeting open.
     Bounded,
+    /// A meeting's reads and signature checks are bounded by its bytes.
+    Work,
     /// What no fault touches succeeds, whatever goes on beside it.
     Progress,
     /// Once the faults end, the fleet comes to agree and answers again.

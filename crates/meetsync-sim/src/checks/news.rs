@@ -1,11 +1,9 @@
 //! What two devices must share, item by item, and what a peer had of that to tell.
 
 use std::cell::{Cell, RefCell};
-use std::rc::Rc;
 use std::time::Duration;
 
 use meetsync::fact::{Fact, Key};
-use meetsync::ingest::Allowances;
 
 use super::Model;
 
@@ -19,7 +17,7 @@ pub struct Item {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Says {
-    /// An accepted fact.
+    /// A live fact of the tree.
     Fact(Fact),
     /// This key, which the last of the chain enrolled, is revoked.
     Revoked(Key),
@@ -31,23 +29,32 @@ pub struct Contact {
     pub began: Duration,
     /// What the peer held then, and the device lacked. A liar can withhold anything, so it has none.
     pub news: Vec<Item>,
+    /// The keys that the peer knew to be revoked then, in the slots that it has got since. Each is added when the
+    /// device hears something that the peer said after that.
+    pub late_news: RefCell<Vec<Item>>,
     /// The peer has been heard, and it was fit to be a witness or it lies.
     pub counts: Cell<bool>,
-    /// All that the peer can have offered: what it holds, and what a liar plants.
-    pub peer_holds: RefCell<Rc<Model>>,
-    pub planted: Vec<Fact>,
-    pub peer_allowances: Allowances,
+    /// The subtrees that the meeting may leave out as full.
+    pub full: RefCell<Vec<Vec<Key>>>,
+}
+
+impl Contact {
+    pub fn has_told_of(&self, item: &Item) -> bool {
+        self.news.contains(item) || self.late_news.borrow().contains(item)
+    }
 }
 
 impl Model {
     pub fn items(&self) -> impl Iterator<Item = Item> + use<'_> {
-        let live = self.valid.values().filter(|fact| self.is_live(fact));
+        let live = self.valid.values().filter(|fact| fact.via().is_some() && self.is_live(fact));
         let facts =
             live.map(|fact| Item { chain: self.chain(fact).collect(), says: Says::Fact(fact.clone()) });
-        let marks = self.revoked.iter().flat_map(|key| {
-            self.live_grants(*key).map(|grant| Item { chain: grant.above.clone(), says: Says::Revoked(*key) })
-        });
-        facts.chain(marks)
+        facts.chain(self.revoked.iter().flat_map(|key| self.marks_of(*key)))
+    }
+
+    /// One for each live enrollment of a key that is revoked.
+    pub fn marks_of(&self, key: Key) -> impl Iterator<Item = Item> + use<'_> {
+        self.live_grants(key).map(move |grant| Item { chain: grant.above.clone(), says: Says::Revoked(key) })
     }
 
     /// Whether an item is missing here, and is not known to be cut off.

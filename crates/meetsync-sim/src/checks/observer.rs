@@ -1,15 +1,16 @@
 //! What one device has promised so far, and which of that the faults have excused.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::rc::Rc;
 use std::time::Duration;
 
 use meetsync::fact::{Fact, FactId, Key};
 use meetsync::ingest::{Allowances, Intake, Refusal};
-use meetsync::{Device, Error, Settings};
+use meetsync::{Caps, Device, Error, Settings};
 
-use super::answers::Given;
-use super::{CatchUp, Checked, Contact, Facts, Model, Question, demand};
+use super::allowances::{Accounts, Overflow};
+use super::lapses::Given;
+use super::{CatchUp, Checked, Contact, Facts, Model, Question, demand, proved_key};
 use crate::machine::{Injury, Time};
 use crate::world::Notary;
 use crate::world::cast::CAST;
@@ -20,16 +21,34 @@ pub struct Observer {
     pub(super) period: Duration,
     pub(super) time: Time,
     pub allowances: Allowances,
+    pub caps: Caps,
     /// Over all that the device has shown as durable and in force.
     pub model: Rc<Model>,
     /// The same, before the last call.
     pub before: Rc<Model>,
-    /// All that its operator has offered it, and all that it has lost. Such a fact may be pending on its disk, and
-    /// come into force in any call.
-    pub handed_in: BTreeSet<FactId>,
+    pub(super) accounts: Rc<Accounts>,
+    pub(super) accounts_before: Rc<Accounts>,
+    /// What waits on its disk for its `via`, and what did before the last call.
+    pending: Rc<BTreeSet<FactId>>,
+    pub(super) pending_before: Rc<BTreeSet<FactId>>,
+    /// How often it has been looked at.
+    pub calls: u64,
+    /// Since its start: where a peer's fact has not fitted, and the last call after which it still would not.
+    pub(super) overflows: BTreeMap<Overflow, u64>,
+    /// Since its start: the keys whose revocations its full disk has declined, and those that it may have.
+    pub declined: BTreeSet<Key>,
+    pub maybe_declined: BTreeSet<Key>,
+    /// The chains of the facts that came to travel behind an open meeting's back: those that had been pending, and
+    /// the enrollments of revoked keys.
+    pub late: Vec<Vec<Key>>,
+    /// The reads of its meetings that no bytes have paid for, since its store was last opened or rewritten.
+    pub(super) reads_credited: u64,
+    /// Its store may be one that was made with its key, and has lost nothing.
+    pub may_be_fresh: bool,
+    pub was_ever_fresh: bool,
     /// Acknowledged and not yet shown: they are due once they are valid.
     pub owed: Facts,
-    /// Their bytes were destroyed on this disk. They may be lost, and with them all that names them.
+    /// Their bytes were destroyed on this disk. They may be lost, and with them all below them.
     pub doomed: BTreeSet<FactId>,
     /// An old head is in place, which knows nothing of these. That is harmless unless the log is damaged as
     /// well: then nothing can tell the damage from a write that was torn before it was acknowledged.
@@ -37,7 +56,7 @@ pub struct Observer {
     /// A compaction may have dropped these since the store was last read through.
     droppable: BTreeSet<FactId>,
     /// The roots, admins and devices whose revocations must be in the second copy.
-    kept_twice: BTreeSet<Key>,
+    pub(super) kept_twice: BTreeSet<Key>,
     /// Since the store was last read through.
     injuries: Vec<Injury>,
     /// How far its arrivals have been read, and in which generation of the store.
@@ -55,6 +74,16 @@ pub struct Observer {
     pub losses: u64,
 }
 
+/// What a device shows of its store.
+struct Reading {
+    /// Each fact, and whether it is stored as excess over an allowance.
+    stored: Vec<(Fact, bool)>,
+    /// `None` if the store has not changed.
+    pending: Option<BTreeSet<FactId>>,
+    /// Those are all its facts, since the old ones were in doubt. Else they are the new ones.
+    is_all: bool,
+}
+
 impl Observer {
     pub fn new(key: Key, settings: &Settings, time: Time) -> Self {
         Self {
@@ -64,7 +93,19 @@ impl Observer {
             allowances: settings.allowances,
             model: Rc::new(Model::of([])),
             before: Rc::new(Model::of([])),
-            handed_in: BTreeSet::new(),
+            caps: settings.caps,
+            accounts: Rc::default(),
+            accounts_before: Rc::default(),
+            pending: Rc::default(),
+            pending_before: Rc::default(),
+            calls: 0,
+            overflows: BTreeMap::new(),
+            declined: BTreeSet::new(),
+            maybe_declined: BTreeSet::new(),
+            late: Vec::new(),
+            reads_credited: 0,
+            may_be_fresh: false,
+            was_ever_fresh: false,
             owed: Facts::new(),
             doomed: BTreeSet::new(),
             exposed: BTreeSet::new(),
@@ -86,7 +127,8 @@ impl Observer {
     /// work must meet some.
     pub fn restarted(&mut self, read_through: bool) {
         self.unseen_contacts.append(&mut self.contacts);
-        self.given.clear();
+        (self.given, self.overflows, self.declined, self.maybe_declined) = Default::default();
+        self.reads_credited = 0;
         self.cursor = self.cursor.map(|(at, _)| (at, 0)).filter(|_| !read_through);
     }
 
@@ -100,32 +142,22 @@ impl Observer {
         (self.contacts, self.unseen_contacts) = (Vec::new(), Vec::new());
         // A snapshot is of valid facts. What is pending was acknowledged by the source alone.
         self.owed.clear();
-        self.handed_in.extend(self.model.valid.keys());
+        (self.accounts, self.may_be_fresh) = Default::default();
         self.model = source.map_or_else(|| Rc::new(Model::of([])), |source| source.model.clone());
         (self.doomed, self.exposed, self.injuries) = source.map_or_else(Default::default, |source| {
             (source.doomed.clone(), source.exposed.clone(), source.injuries.clone())
         });
-        self.handed_in.extend(
-            source.iter().flat_map(|source| source.handed_in.iter().chain(source.model.valid.keys())),
-        );
         let is_vouched_for = source.is_some_and(Self::is_confirmed);
         self.catch_up = if is_vouched_for { CatchUp::Unseen } else { CatchUp::Not };
     }
 
-    /// A compaction is about to run. It must keep what is live, every revocation, and all that those or a pending
-    /// fact name.
+    /// A compaction is about to run. It must keep what is live, every revocation, and the chains of pending facts.
     pub fn expect_compaction(&mut self) {
         let model = &self.model;
-        let stays = model.valid.values().filter(|fact| fact.as_revocation().is_some() || model.is_live(fact));
-        let stays = model.with_names(stays.chain(self.owed.values()));
+        let stays = model
+            .with_chains(model.valid.values().filter(|fact| model.is_live(fact)).chain(self.owed.values()));
         self.droppable.extend(model.valid.keys().filter(|id| !stays.contains(id)));
         self.cursor = None;
-    }
-
-    /// The last call has returned, so what it revoked must be in the second copy too.
-    pub fn expect_second_copy(&mut self, arrived: &[Fact]) {
-        let revoked = arrived.iter().filter_map(Fact::as_revocation).map(|revocation| revocation.key);
-        self.kept_twice.extend(revoked.filter(|key| self.before.is_trusted_peer(*key)));
     }
 
     pub fn is_confirmed(&self) -> bool {
@@ -142,13 +174,14 @@ impl Observer {
         if matches!(injury, Injury::OldFile | Injury::OldDisk) {
             self.cursor = None;
             self.catch_up = CatchUp::Unseen;
+            self.may_be_fresh = self.was_ever_fresh;
         }
     }
 
     pub fn acknowledged(&mut self, notary: &Notary, bytes: &[u8], intake: &Intake) -> Checked {
         match (notary.find(bytes), intake) {
-            (None, Intake::Refused(_))
-            | (_, Intake::Refused(Refusal::DiskFull | Refusal::TooManyPending)) => {}
+            (Some(fact), Intake::Refused(Refusal::DiskFull)) => self.note_declined(&fact),
+            (None, Intake::Refused(_)) | (_, Intake::Refused(Refusal::TooManyPending)) => {}
             (None, _) => {
                 demand!(OnlyValid, false, "a forgery was taken as {intake:?}");
             }
@@ -161,21 +194,35 @@ impl Observer {
         Ok(())
     }
 
+    /// Its disk was too full for `fact`.
+    pub fn note_declined(&mut self, fact: &Fact) {
+        self.declined
+            .extend(fact.revocation().and_then(proved_key).filter(|key| self.model.is_trusted(*key)));
+    }
+
     /// Reads what has arrived, checks it, and returns it.
     pub fn observe(&mut self, device: &Device, notary: &Notary) -> Checked<Vec<Fact>> {
         let read = self.read(device);
         (self.is_blind, self.before) = (read.is_err(), self.model.clone());
-        if !matches!(read, Ok((_, false))) {
+        (self.accounts_before, self.pending_before) = (self.accounts.clone(), self.pending.clone());
+        self.calls += 1;
+        if !matches!(read, Ok(Reading { is_all: false, .. })) {
             // It may have been mended, which ends its agreements even if nothing was lost.
-            self.given.clear();
+            (self.given, self.reads_credited) = Default::default();
         }
-        let (facts, is_all) = match read {
+        let Reading { stored, pending, is_all } = match read {
             Ok(read) => read,
             Err(error) => {
-                demand!(Durable, matches!(error, Error::Damaged(_)), "its facts cannot be read: {error}");
+                demand!(
+                    Durable,
+                    matches!(error, Error::Damaged(_) | Error::Disk(_)),
+                    "its facts cannot be read: {error}"
+                );
                 return Ok(Vec::new());
             }
         };
+        let facts: Vec<Fact> = stored.iter().map(|(fact, _)| fact.clone()).collect();
+        self.pending = pending.map_or(self.pending.clone(), Rc::new);
         let new: Vec<Fact> = facts.iter().filter(|fact| !self.model.holds(fact)).cloned().collect();
         for fact in &new {
             demand!(OnlyValid, notary.find(fact.bytes()).is_some(), "it holds {fact:?}, which nobody signed");
@@ -187,14 +234,15 @@ impl Observer {
             demand!(OnlyValid, invalid.is_none(), "it holds {invalid:?}, which is not valid");
             self.changes += u64::from(!new.is_empty());
         }
+        self.keep_accounts(&stored, is_all)?;
+        self.note_late(&new);
         if is_all {
             self.account_for_losses(&before, device)?;
         }
         if is_all || !new.is_empty() {
             self.collect_debts()?;
         }
-        let back = self.kept_twice.iter().find(|key| self.model.is_trusted(**key));
-        demand!(RevocationKept, back.is_none(), "it trusts {back:?} again");
+        self.check_kept_twice()?;
         if let Ok(status) = device.status() {
             self.follow_catching_up(&status)?;
             self.unseen_contacts.clear();
@@ -202,23 +250,55 @@ impl Observer {
         Ok(new)
     }
 
-    /// The new facts, or all of them if the old ones are in doubt, and which of the two it is.
-    fn read(&mut self, device: &Device) -> Result<(Vec<Fact>, bool), Error> {
+    fn read(&mut self, device: &Device) -> Result<Reading, Error> {
         let view = device.trust()?.view().clone();
-        if let Some((at, _)) = self.cursor.filter(|(_, generation)| *generation == view.generation()) {
-            match device.arrivals(at, usize::MAX) {
-                Ok(new) if (self.model.valid.len() + new.facts.len()) as u64 == view.len() => {
-                    self.cursor = Some((new.next, view.generation()));
-                    return Ok((new.facts, false));
-                }
-                Ok(_) | Err(Error::UnknownCursor) => {}
-                Err(error) => return Err(error),
-            }
+        let cursor = self.cursor.take().filter(|(_, generation)| *generation == view.generation());
+        let new = match cursor.map(|(at, _)| device.arrivals(at, usize::MAX)) {
+            Some(Ok(new)) if (self.model.valid.len() + new.facts.len()) as u64 == view.len() => Some(new),
+            None | Some(Ok(_) | Err(Error::UnknownCursor)) => None,
+            Some(Err(error)) => return Err(error),
+        };
+        let is_all = new.is_none();
+        let arrivals = new.map_or_else(|| device.arrivals(0, usize::MAX), Ok)?;
+        let mut reading = Reading { stored: Vec::new(), pending: None, is_all };
+        for fact in arrivals.facts {
+            let is_excess = view.get(&fact.id())?.is_some_and(|record| record.is_excess);
+            reading.stored.push((fact, is_excess));
         }
-        self.cursor = None;
-        let all = device.arrivals(0, usize::MAX)?;
-        self.cursor = Some((all.next, view.generation()));
-        Ok((all.facts, true))
+        if is_all || cursor.is_some_and(|(at, _)| at != arrivals.next) {
+            reading.pending =
+                Some(device.pending_facts()?.map(|fact| Ok(fact?.id())).collect::<Result<_, Error>>()?);
+        }
+        self.cursor = Some((arrivals.next, view.generation()));
+        Ok(reading)
+    }
+
+    fn keep_accounts(&mut self, stored: &[(Fact, bool)], is_all: bool) -> Checked {
+        if is_all {
+            let was_other =
+                |(fact, is_excess): &&(Fact, bool)| self.accounts.is_excess(fact) == Some(!is_excess);
+            let moved = stored.iter().find(was_other).filter(|_| self.injuries.is_empty());
+            demand!(Allowance, moved.is_none(), "who pays for {moved:?} has changed");
+            self.accounts = Rc::new(Accounts::of(&self.model, stored));
+        } else if !stored.is_empty() {
+            Rc::make_mut(&mut self.accounts).follow(&self.model, &self.allowances, stored)?;
+        }
+        self.renew_overflows();
+        Ok(())
+    }
+
+    fn note_late(&mut self, new: &[Fact]) {
+        let mut revoked = Vec::new();
+        for fact in new {
+            let is_revoked = |key| self.before.revoked.contains(&key) || revoked.contains(&key);
+            // One that was pending and is also an enrollment of a revoked key counts on both grounds.
+            let grounds = [
+                self.pending_before.contains(&fact.id()),
+                fact.as_enrollment().is_some_and(|body| is_revoked(body.key)),
+            ];
+            self.late.extend(grounds.iter().filter(|is| **is).map(|_| self.model.chain(fact).collect()));
+            revoked.extend(fact.revoked_key());
+        }
     }
 
     fn account_for_losses(&mut self, before: &Model, device: &Device) -> Checked {
@@ -226,7 +306,13 @@ impl Observer {
         let is_lost = |fact: &&Fact| !self.model.holds(fact) && !droppable.contains(&fact.id());
         let lost: Vec<&Fact> = before.valid.values().filter(is_lost).collect();
         self.owed.extend(lost.iter().map(|fact| (fact.id(), (*fact).clone())));
-        self.handed_in.extend(lost.iter().map(|fact| fact.id()));
+        let forgotten = before.revoked.difference(&self.model.revoked).next();
+        let is_whole = lost.is_empty() && self.injuries.is_empty() && self.doomed.is_empty();
+        demand!(
+            Durable,
+            !is_whole || forgotten.is_none(),
+            "a compaction dropped the revocation of {forgotten:?}"
+        );
         let exposed = std::mem::take(&mut self.exposed);
         if !self.doomed.is_empty() {
             self.doomed.extend(exposed);
@@ -244,6 +330,7 @@ impl Observer {
         let may_look_whole = injuries.contains(&Injury::OldDisk)
             || (injuries.contains(&Injury::OldFile) && injuries.len() > 1);
         if !may_look_whole {
+            self.may_be_fresh = false;
             let is_caught_up = device.status().is_ok_and(|status| status.caught_up);
             demand!(LossNoticed, !is_caught_up, "it lost {:?} to {injuries:?} and has not noticed", lost[0]);
         }
@@ -253,15 +340,11 @@ impl Observer {
     /// Every fact that is owed must be held, if what is held and owed makes it valid.
     pub fn collect_debts(&mut self) -> Checked {
         self.owed.retain(|id, _| !self.model.valid.contains_key(id));
-        let is_named_held = |fact: &&Fact| {
-            fact.names().all(|id| self.model.valid.contains_key(&id) || id == CAST.charter.id())
+        let has_its_via = |fact: &&Fact| {
+            fact.via().is_none_or(|id| self.model.valid.contains_key(&id) || id == CAST.charter.id())
         };
-        let ripe: Vec<&Fact> = self
-            .owed
-            .values()
-            .filter(|fact| !self.doomed.contains(&fact.id()))
-            .filter(is_named_held)
-            .collect();
+        let ripe: Vec<&Fact> =
+            self.owed.values().filter(|fact| !self.doomed.contains(&fact.id())).filter(has_its_via).collect();
         if self.is_blind || ripe.is_empty() {
             return Ok(());
         }

@@ -23,7 +23,7 @@ const ORDINARY: [(Event, usize); 5] = [
     (Fleet::sign_on_device, 1),
 ];
 
-const TROUBLES: [Event; 27] = [
+const TROUBLES: [Event; 32] = [
     |fleet| fleet.fail_soon(Failure::PowerLoss),
     |fleet| fleet.fail_soon(Failure::Kill),
     |fleet| fleet.fail_soon(Failure::Error),
@@ -42,11 +42,16 @@ const TROUBLES: [Event; 27] = [
     Fleet::fill_disk,
     Fleet::compact,
     Fleet::fail_in_second_copy,
+    Fleet::injure_second_copy,
     Fleet::wipe,
     Fleet::provision,
     Fleet::sleep,
     Fleet::set_date,
     Fleet::steal,
+    Fleet::scheme,
+    Fleet::scheme,
+    Fleet::harp_on_an_orphan,
+    Fleet::enroll_revoked_keys,
     Fleet::meet_on_bad_link,
     Fleet::meet_on_bad_link,
     Fleet::meet_liar,
@@ -65,7 +70,7 @@ pub fn draw_mix(dice: &mut Rng) -> Vec<Event> {
 }
 
 impl Fleet {
-    /// New facts and old ones, in any order, sometimes without what they name, sometimes with forgeries.
+    /// New facts and old ones, in any order, sometimes without their chains, sometimes with forgeries.
     fn add_facts(&mut self) -> Checked {
         let mut facts: Vec<Fact> =
             (0..up_to_bits(&mut self.dice, 2)).flat_map(|_| self.scribe.anything()).collect();
@@ -85,6 +90,7 @@ impl Fleet {
         let (team, key) = (self.any_team(), self.any_key());
         let (index, revokes) = (self.running()?, one_in(&mut self.dice, 4));
         let (node, asked_at) = (&mut self.nodes[index], self.stage.time.now());
+        node.observer.maybe_declined.extend((revokes && node.disk.is_short_of_room()).then_some(key));
         let signed = node.call(|device| match revokes {
             true => device.revoke(&device.plan_revocation(key)?, Vec::new()),
             false => device.sign_roster(team, None, vec![key], WhenStale::Refuse),
@@ -169,6 +175,12 @@ impl Fleet {
         Ok(())
     }
 
+    fn injure_second_copy(&mut self) -> Checked {
+        let injury = *pick(&mut self.dice, &[Injury::FlippedBit, Injury::Truncation, Injury::MissingFile]);
+        self.any_node().injure_second_copy(injury);
+        Ok(())
+    }
+
     fn evict_cache(&mut self) -> Checked {
         let node = self.any_node();
         node.event("cache evicted", "");
@@ -204,14 +216,5 @@ impl Fleet {
         node.event("date set", &date.to_string());
         node.clock.set_date(date);
         Ok(())
-    }
-
-    /// A thief abuses a node's key and carries on meeting, while its revocation starts out somewhere else.
-    fn steal(&mut self) -> Checked {
-        let (thief, carrier) = (self.running()?, self.running()?);
-        let stolen = self.nodes[thief].member.clone();
-        self.nodes[thief].event("theft", &format!("reported to {}", self.nodes[carrier].name()));
-        self.nodes[thief].add(&self.scribe.abuse(&stolen))?;
-        self.nodes[carrier].add(&self.scribe.revocation(&stolen, None))
     }
 }

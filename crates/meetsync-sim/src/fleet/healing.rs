@@ -15,7 +15,8 @@ use crate::world::cast::{TEAMS, scope};
 
 /// Each can turn up damage, a revocation or a pending fact that calls for another.
 const MAX_SWEEPS: usize = 10;
-const MAX_JOBS: usize = 100;
+/// With small caps, a job may deal with only one fact of a flood.
+const MAX_JOBS: usize = 10_000;
 
 impl Fleet {
     pub(super) fn heal(&mut self) -> Checked {
@@ -26,6 +27,10 @@ impl Fleet {
         }
         self.nodes.iter_mut().for_each(|node| node.observer.read_through_next());
         self.raise_allowances()?;
+        // Only a restart makes a device forget the revocations that its disk has declined.
+        for node in self.nodes.iter_mut().filter(|node| !node.observer.maybe_declined.is_empty()) {
+            node.stop(Failure::Kill);
+        }
         let mut complaint = None;
         for _ in 0..MAX_SWEEPS {
             complaint = self.sweep()?;

@@ -30,7 +30,7 @@ impl Fleet {
     pub(super) fn meet_liar(&mut self) -> Checked {
         let lie = *pick(&mut self.dice, &Lie::ALL);
         let mut material = Vec::new();
-        if matches!(lie, Lie::Plant | Lie::Pry | Lie::Endless) {
+        if matches!(lie, Lie::Plant | Lie::Pry | Lie::Endless | Lie::Repeat) {
             material.extend(self.scribe.anything().iter().map(|fact| fact.bytes().to_vec()));
             material.extend((0..6).map(|_| pick(&mut self.dice, &self.scribe.facts).bytes().to_vec()));
             material.extend([self.scribe.forgery(), self.scribe.forgery()]);
@@ -47,6 +47,10 @@ impl Fleet {
 
     fn meet_anyone(&mut self, fate: Fate) -> Checked {
         let pair = [self.running()?, self.running()?];
+        self.start_meeting(pair, fate)
+    }
+
+    pub(super) fn start_meeting(&mut self, pair: [usize; 2], fate: Fate) -> Checked {
         if pair[0] != pair[1] && self.links.len() < MAX_OPEN_LINKS {
             let link = self.connect(pair, fate)?;
             self.links.extend(link);

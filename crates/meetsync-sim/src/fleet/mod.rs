@@ -6,12 +6,13 @@ mod healing;
 mod meetings;
 mod reads;
 mod snapshots;
+mod thieves;
 
 use std::time::Duration;
 
 use fastrand::Rng;
 use meetsync::ingest::Allowances;
-use meetsync::{Device, Settings};
+use meetsync::{Caps, Device, Settings};
 
 use crate::checks::{CatchUp, Checked};
 use crate::link::Link;
@@ -63,6 +64,7 @@ impl Fleet {
         dice.shuffle(&mut members);
         members.truncate(if has_bulk { 3 } else { dice.usize(2..=6) });
         let is_cramped = one_in(&mut dice, 3);
+        let has_small_caps = dice.u8(..5) < 2;
         let node = |member| {
             // From a handful of facts for each device, so that the cast's own enrollments nearly fill a team.
             let unit = dice.u64(600..3000) * if has_bulk { 16 } else { 1 };
@@ -74,6 +76,7 @@ impl Fleet {
                 disk_reserve_bytes: *pick(&mut dice, &[0, 4096]),
                 verify_threads: 1,
                 seal_after_facts: up_to_bits(&mut dice, 5) * if has_bulk { 32 } else { 1 },
+                caps: if has_small_caps { small_caps(&mut dice) } else { Caps::default() },
                 ..Settings::default()
             };
             let mut node = Node::new(member, settings, stage.clone(), dice.fork());
@@ -91,11 +94,13 @@ impl Fleet {
         }
     }
 
-    /// Most start caught up, as if provisioned. The rest have yet to.
+    /// Most start caught up, as if provisioned. The rest have yet to, and have a fresh key or a lost past.
     fn begin(&mut self) -> Checked {
         for node in &mut self.nodes {
             if one_in(&mut self.dice, 4) {
-                node.start(Device::open)?;
+                let is_fresh = self.dice.bool();
+                (node.observer.may_be_fresh, node.observer.was_ever_fresh) = (is_fresh, is_fresh);
+                node.start(if is_fresh { Device::join } else { Device::open })?;
             } else {
                 node.observer.catch_up = CatchUp::Unseen;
                 node.start(open_caught_up)?;
@@ -114,5 +119,25 @@ impl Fleet {
     fn any_node(&mut self) -> &mut Node {
         let index = self.dice.usize(..self.nodes.len());
         &mut self.nodes[index]
+    }
+}
+
+/// Most are from 1 to 4. Some are left as they are, so that one overflow does not always hide another.
+fn small_caps(dice: &mut Rng) -> Caps {
+    let (mut draw, usual) =
+        (|usual| if one_in(dice, 4) { usual } else { dice.usize(1..=4) }, Caps::default());
+    Caps {
+        marks_per_commit: draw(usual.marks_per_commit),
+        marks_per_step: draw(usual.marks_per_step),
+        retired_per_step: draw(usual.retired_per_step),
+        further_enrollments: draw(usual.further_enrollments),
+        team_admins: draw(usual.team_admins),
+        declined_revocations: draw(usual.declined_revocations),
+        known_full: draw(usual.known_full),
+        left_out: draw(usual.left_out),
+        late_facts: draw(usual.late_facts),
+        agreed_spans: draw(usual.agreed_spans),
+        kept_spans: draw(usual.kept_spans),
+        agreements: draw(usual.agreements),
     }
 }

@@ -7,7 +7,8 @@ use meetsync::device::Session;
 use meetsync::meeting::wire::Channel;
 use meetsync::meeting::{Report, Side};
 
-use crate::checks::{Checked, Contact, Model};
+use super::traffic::Traffic;
+use crate::checks::{Bill, Checked, Contact, Item, Model};
 use crate::node::Node;
 
 const RECORDED_BYTES: usize = 4096;
@@ -29,6 +30,11 @@ pub struct End {
     pub contact: Option<Rc<Contact>>,
     /// The pieces of a long message that it is sending, and what its node knew before the first.
     pub pieces: Option<(Vec<u8>, Rc<Model>)>,
+    /// The facts and questions that have been sent to it.
+    pub traffic: Traffic,
+    pub bill: Bill,
+    /// What it must know once it has received so many bytes.
+    pub late_news: VecDeque<(u64, Item)>,
     pub at_start: Start,
     changes_seen: u64,
     seed: [u8; 32],
@@ -39,6 +45,8 @@ pub struct Start {
     pub troubles: Option<u64>,
     pub is_confirmed: bool,
     pub losses: u64,
+    pub calls: u64,
+    pub late: usize,
     starts: u64,
 }
 
@@ -59,11 +67,16 @@ impl End {
             was_confirmed_here: false,
             contact: None,
             pieces: None,
+            traffic: Traffic::default(),
+            bill: Bill::default(),
+            late_news: VecDeque::new(),
             at_start: Start {
                 model: observer.model.clone(),
                 troubles: node.troubles(),
                 is_confirmed: observer.is_confirmed(),
                 losses: observer.losses,
+                calls: observer.calls,
+                late: observer.late.len(),
                 starts: node.starts,
             },
             changes_seen: observer.changes,
@@ -93,6 +106,10 @@ impl End {
     pub fn take(&mut self, len: usize) -> Vec<u8> {
         self.is_waiting = false;
         let bytes: Vec<u8> = self.arriving.drain(..len).collect();
+        self.bill.bytes_received += len as u64;
+        while let Some((_, item)) = self.late_news.pop_front_if(|(due, _)| *due <= self.bill.bytes_received) {
+            self.contact.iter().for_each(|contact| contact.late_news.borrow_mut().push(item.clone()));
+        }
         self.heard.extend(bytes.iter().take(RECORDED_BYTES - self.heard.len()));
         bytes
     }

@@ -1,6 +1,6 @@
 //! What a meeting of two members must have achieved, if no fault touched it.
 
-use meetsync::fact::{Fact, Key};
+use meetsync::Caps;
 use meetsync::meeting::Outcome;
 
 use super::Link;
@@ -16,27 +16,21 @@ impl Link {
         let reports = self.ends.each_ref().map(|end| (end.report.outcome, &end.report.reason));
         let story = format!("{} and {} ended with {reports:?}", dialer.name(), listener.name());
         let is_complete = self.outcomes() == [Outcome::Complete; 2];
-        let mut full = Vec::new();
+        let left_out = if is_complete { Vec::new() } else { self.may_leave_out(nodes, true) };
         if !is_complete {
-            full = [dialer, listener].map(|node| node.observer.full_subtrees()).concat();
-            demand!(Progress, !full.is_empty(), "{story}");
-            dialer.event("meeting stopped by an allowance", "");
+            demand!(Progress, !left_out.is_empty(), "{story}");
+            let is_full = !self.may_leave_out(nodes, false).is_empty();
+            dialer.event(
+                if is_full { "meeting stopped by an allowance" } else { "meeting stopped by late facts" },
+                "",
+            );
         }
         for (index, taker) in [dialer, listener].into_iter().enumerate() {
             let (before, now) = (&self.ends[index].at_start.model, &taker.observer.model);
-            // A cut-off revocation of a key with no live enrollment is no evidence, and stays where it is.
-            let giver = &nodes[self.ends[1 - index].node].observer.model;
-            let revoked = self.ends[1 - index].at_start.model.revoked.iter();
-            let is_live_for = |key: Key, fact: &Fact| {
-                fact.as_revocation().is_some_and(|r| r.key == key) && giver.is_live(fact)
-            };
-            let mut revoked = revoked.filter(|key| {
-                giver.live_grants(**key).next().is_some()
-                    || giver.valid.values().any(|fact| is_live_for(**key, fact))
-            });
-            let kept_out = revoked.find(|key| {
-                let chains = before.live_grants(**key).map(|grant| grant.chain_to(**key));
-                chains.into_iter().any(|chain| now.spares(&chain))
+            let giver = &self.ends[1 - index];
+            let kept_out = giver.at_start.model.revoked.iter().find(|key| {
+                let mut chains = before.live_grants(**key).map(|grant| grant.chain_to(**key));
+                chains.any(|chain| now.spares(&chain))
             });
             demand!(
                 RevocationKeptOut,
@@ -44,10 +38,17 @@ impl Link {
                 "{story}, and {} trusts {kept_out:?}",
                 taker.name()
             );
+            let mut untold = giver.traffic.must_tell.difference(&giver.traffic.has_told);
+            let untold = untold.find(|key| now.is_trusted(**key));
+            demand!(
+                RevocationUntold,
+                untold.is_none(),
+                "{story}, and {} got no answer about {untold:?}",
+                taker.name()
+            );
         }
-        let known = dialer.observer.model.union(&listener.observer.model);
-        let missing = self.left_behind(nodes, |item| !known.is_held_up(item, &full));
-        demand!(Progress, missing.is_none(), "{story}, and outside the full subtrees {missing:?}");
+        let missing = self.left_behind(nodes, |item| !item.lies_in_any(&left_out));
+        demand!(Progress, missing.is_none(), "{story}, and outside {left_out:?} {missing:?}");
         (0..2).try_for_each(|index| self.check_agreed(nodes, index, is_complete))
     }
 
@@ -79,13 +80,13 @@ impl Link {
             );
             return Ok(());
         }
-        let answers = node.disk.clone().undisturbed(|| node.ask(&Question::Trusted(witness)))?;
-        demand!(
-            Progress,
-            answers || !node.observer.full_subtrees().is_empty(),
-            "{} does not answer",
-            node.name()
-        );
+        let question = Question::Trusted(witness);
+        let answers = node.disk.clone().undisturbed(|| node.ask(&question))?;
+        let observer = &node.observer;
+        let is_pushed_out =
+            observer.caps.agreements < Caps::default().agreements && observer.contacts.len() > 1;
+        let has_excuse = is_pushed_out || observer.may_withhold(&question, self.ends[index].at_start.calls);
+        demand!(Progress, answers || has_excuse, "{} does not answer", node.name());
         Ok(())
     }
 }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use meetsync::fact::FactId;
-use meetsync::meeting::wire::{Channel, Estimator, Fault, Items, List, Message, Step, WireSpan};
+use meetsync::fact::{Fact, FactId};
+use meetsync::meeting::wire::{Channel, Estimator, Fault, Items, List, Message, Omission, Step, WireSpan};
 use meetsync::store::Subtree;
 use meetsync::store::address::{self, Tier};
 use meetsync::store::sums::Tally;
@@ -13,6 +13,9 @@ use super::wire;
 use crate::machine::{one_in, pick, up_to_bits};
 use crate::record::Record;
 use crate::world::cast::CAST;
+
+/// About how much a liar repeats in one go.
+const REPEATED_BYTES: usize = 8 << 10;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Lie {
@@ -26,7 +29,7 @@ pub enum Lie {
     FalseAgreements,
     /// Says that honest subtrees are full or crowded, and declines what it has taken.
     FalseAlarms,
-    /// Asks for facts by their ids, cut off or not.
+    /// Asks for facts by their ids, cut off or not, and about keys.
     Pry,
     Withhold,
     /// Facts that nobody asked for: forged, unauthorised, cut-off and good ones.
@@ -36,10 +39,12 @@ pub enum Lie {
     Disorder,
     /// From some point on, says the same things for ever.
     Endless,
+    /// Says what it has said before, or what it has to plant, many times over.
+    Repeat,
 }
 
 impl Lie {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Jam,
         Self::FalseSums,
         Self::FalseAgreements,
@@ -50,6 +55,7 @@ impl Lie {
         Self::Garble,
         Self::Disorder,
         Self::Endless,
+        Self::Repeat,
     ];
 
     pub fn name(self) -> &'static str {
@@ -65,6 +71,7 @@ impl Lie {
             Self::Garble => "lie: garbled messages",
             Self::Disorder => "lie: disordered messages",
             Self::Endless => "lie: endless talk",
+            Self::Repeat => "lie: repeated messages",
         }
     }
 }
@@ -125,18 +132,19 @@ impl Liar {
     }
 
     /// What it sends in place of that.
-    pub fn speak(&mut self, honest: Option<Vec<Message>>, now: Duration) -> Option<Vec<u8>> {
+    pub fn rewrite(&mut self, honest: Option<Vec<Message>>, now: Duration) -> Option<Vec<Message>> {
         let is_silent = honest.is_none();
         let mut lies: Vec<Message> =
-            honest.into_iter().flatten().flat_map(|message| self.rewrite(message, now)).collect();
+            honest.into_iter().flatten().flat_map(|message| self.rewrite_one(message, now)).collect();
         if let Some((refrain, next)) = self.refrain.as_mut().filter(|(_, next)| *next <= now) {
             *next = now + Duration::from_secs(1);
             lies.push(refrain.clone());
         }
-        if is_silent && lies.is_empty() {
-            return None;
-        }
-        self.own.write(lies.into_iter()).ok()
+        (!is_silent || !lies.is_empty()).then_some(lies)
+    }
+
+    pub fn seal(&mut self, messages: Vec<Message>) -> Option<Vec<u8>> {
+        self.own.write(messages.into_iter()).ok()
     }
 
     fn note(&mut self, direction: &str, messages: &[Message]) {
@@ -154,7 +162,7 @@ impl Liar {
         }
     }
 
-    fn rewrite(&mut self, mut message: Message, now: Duration) -> Vec<Message> {
+    fn rewrite_one(&mut self, mut message: Message, now: Duration) -> Vec<Message> {
         let is_due = one_in(&mut self.dice, 4);
         match self.lie {
             Lie::Jam => sketch_in(&mut message)
@@ -177,6 +185,11 @@ impl Liar {
                     .into_iter()
                     .chain(self.dice.bool().then_some(message))
                     .collect();
+            }
+            Lie::Repeat if is_due => {
+                let again = if self.dice.bool() { self.planted_many_times() } else { message.clone() };
+                let times = up_to_bits(&mut self.dice, 6).min(1 + REPEATED_BYTES / again.size());
+                return [message].into_iter().chain(std::iter::repeat_n(again, times)).collect();
             }
             Lie::Endless if self.refrain.is_some() => return Vec::new(),
             Lie::Endless if is_due => {
@@ -233,7 +246,15 @@ impl Liar {
                 }
                 vec![message]
             }
-            Message::Ask(_) if self.dice.bool() => vec![message, Message::Crowded(framed)],
+            Message::Ask(_) | Message::Contents(_) if self.dice.bool() => {
+                let alarms = [
+                    Message::Crowded(framed.clone()),
+                    Message::KnownFull(List(vec![framed.clone()])),
+                    Message::LeftOut(Omission::Full, List(vec![framed.clone()])),
+                    Message::LeftOut(Omission::Changed, List(vec![framed])),
+                ];
+                vec![message, pick(&mut self.dice, &alarms).clone()]
+            }
             Message::Ask(_) | Message::Contents(_) => {
                 vec![
                     Message::Ack { messages: 0, failed: List(Vec::new()), full: List(vec![framed]) },
@@ -248,16 +269,31 @@ impl Liar {
         let items = self.material.iter().map(|fact| FactId::of(fact).short().to_be_bytes()).collect();
         match &message {
             Message::Ask(ask) => vec![Message::Want { id: ask.id, step: Step::Rest, items }, message],
-            Message::Contents(_) => vec![Message::Probe(items), message],
+            Message::Contents(_) => {
+                let keys = self.material.iter().filter_map(|bytes| Fact::decode(bytes).ok()?.subject());
+                vec![Message::Probe(keys.filter_map(|key| key.0.first_chunk().copied()).collect()), message]
+            }
             _ => vec![message],
         }
     }
 
     fn planted(&mut self) -> Message {
-        // The order is kept, so that a fact often comes after those that it names.
+        // The order is kept, so that a fact often comes after its `via`.
         let some: Vec<_> = self.material.iter().filter(|_| !one_in(&mut self.dice, 3)).cloned().collect();
         let [facts, others @ ..] = wire::carrying(&some);
         if self.dice.bool() { facts } else { pick(&mut self.dice, &others).clone() }
+    }
+
+    /// One fact over and over in one message, or a question about its key.
+    fn planted_many_times(&mut self) -> Message {
+        let (bytes, times) = (pick(&mut self.dice, &self.material), up_to_bits(&mut self.dice, 5));
+        let key = Fact::decode(bytes).ok().and_then(|fact| fact.subject()?.0.first_chunk().copied());
+        let [facts, _, others @ ..] = wire::carrying(&vec![bytes.clone(); times]);
+        match self.dice.u8(..4) {
+            0 => Message::Probe(List(key.into_iter().cycle().take(8 * times).collect())),
+            1 => pick(&mut self.dice, &others).clone(),
+            _ => facts,
+        }
     }
 
     fn garbled(&mut self, message: &Message) -> Option<Message> {

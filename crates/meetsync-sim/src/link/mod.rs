@@ -5,6 +5,7 @@ mod ending;
 pub mod liar;
 mod promises;
 pub mod replay;
+mod traffic;
 pub mod wire;
 
 use std::rc::Rc;
@@ -33,6 +34,8 @@ pub struct Fate {
     /// How one of the two ends rewrites all that it says, and the facts and forgeries that it has for that.
     pub lie: Lie,
     pub material: Vec<Vec<u8>>,
+    /// Which end that is, if it is not left to chance.
+    pub lying_end: Option<usize>,
 }
 
 pub struct Link {
@@ -65,7 +68,7 @@ impl Link {
         let Some(dialer) = End::open(nodes, pair[0], Side::Dialer)? else { return Ok(None) };
         let Some(listener) = End::open(nodes, pair[1], Side::Listener)? else { return Ok(None) };
         nodes[pair[0]].event("meeting", &format!("dials {}", nodes[pair[1]].name()));
-        let (ends, lying_end) = ([dialer, listener], dice.usize(..2));
+        let (ends, lying_end) = ([dialer, listener], fate.lying_end.unwrap_or(dice.usize(..2)));
         nodes[pair[lying_end]].event(fate.lie.name(), "");
         let [own, victim] = [lying_end, 1 - lying_end].map(|end| ends[end].twin_channel(nodes));
         let mut link = Self {
@@ -99,14 +102,8 @@ impl Link {
                     .filter(|item| self.is_truthful() && end.at_start.model.lacks(item))
                     .collect(),
                 counts: false.into(),
-                peer_allowances: nodes[peer.node].observer.allowances,
-                peer_holds: peer.at_start.model.clone().into(),
-                planted: self
-                    .fate
-                    .material
-                    .iter()
-                    .filter_map(|bytes| self.stage.notary.find(bytes))
-                    .collect(),
+                late_news: Default::default(),
+                full: Default::default(),
             });
             nodes[end.node].observer.contacts.push(contact.clone());
             self.ends[index].contact = Some(contact);
@@ -148,6 +145,9 @@ impl Link {
                 self.ends[end].wake_for_news(nodes);
             }
             moved |= self.send(nodes, end)? | self.deliver(nodes, end)? | self.hang_up_if_done(nodes, end)?;
+            let node = &mut nodes[self.ends[end].node];
+            let settled = node.observer.settle(&mut self.ends[end].bill);
+            node.blame(settled)?;
         }
         self.sleep_through_slow_reads();
         let (age, limit) = (self.stage.time.now() - self.began, self.time_limit(nodes));
@@ -169,11 +169,20 @@ impl Link {
             let is_liar = end == self.lying_end;
             let read = |bytes| if is_liar { self.liar.intercept(bytes) } else { self.liar.hear(bytes) };
             let said = honest.as_deref().map(read);
-            said.iter().flatten().try_for_each(|message| self.check_message(nodes, end, message))?;
-            let bytes = if is_liar { self.liar.speak(said, self.stage.time.now()) } else { honest };
-            let Some(bytes) = bytes else { break };
+            for message in said.iter().flatten() {
+                self.check_message(nodes, end, message)?;
+                self.check_receipt(nodes, end, message)?;
+            }
+            let said = if is_liar { self.liar.rewrite(said, self.stage.time.now()) } else { said };
+            let Some(said) = said else { break };
+            said.iter().for_each(|message| self.note_traffic(nodes, 1 - end, message));
+            let is_in_exchange = said.iter().any(|message| !message.is_about_peer());
+            let Some(bytes) = (if is_liar { self.liar.seal(said) } else { honest }) else { break };
             self.stage.record.bytes(&bytes);
             self.ends[1 - end].arriving.extend(bytes);
+            if is_in_exchange && self.is_truthful() {
+                self.note_late_news(nodes, end);
+            }
             sent = true;
         }
         Ok(sent)

@@ -2,6 +2,7 @@
 
 use itertools::Itertools;
 use meetsync::device::Session;
+use meetsync::fact::Fact;
 use meetsync::meeting::wire::Message;
 use meetsync::meeting::{Outcome, Report};
 
@@ -50,8 +51,13 @@ impl Link {
         let node = &mut nodes[end.node];
         let (was_confirmed, was_blind) = (node.observer.is_confirmed(), node.observer.is_blind);
         end.was_witness |= was_confirmed && !end.was_confirmed_here;
-        let (result, report) = call(&mut end.session);
+        node.offer(&end.traffic.offered);
+        let (result, report) = end.bill.charge(|| call(&mut end.session));
         let before = std::mem::replace(&mut end.report, report.unwrap_or_default());
+        // The call may have caught the device up, which is judged by what the meeting may leave out.
+        self.note_full(nodes, index);
+        let end = &mut self.ends[index];
+        let node = &mut nodes[end.node];
         let Some(result) = node.call(|_| result)? else {
             end.session = None;
             return Ok(None);
@@ -59,10 +65,11 @@ impl Link {
         end.was_confirmed_here |= !was_confirmed && node.observer.is_confirmed();
         let has_new_outcome =
             (before.outcome, &before.unsettled) != (end.report.outcome, &end.report.unsettled);
-        self.contact(1 - index).peer_holds.replace(node.observer.model.clone());
         if was_blind || node.observer.is_blind {
             return Ok(Some(result));
         }
+        end.traffic.offered.retain(|fact| !node.observer.model.holds(fact));
+        node.observer.note_overflows(&end.traffic.offered);
         let peer_held = self.is_truthful().then_some(&*self.ends[1 - index].at_start.model);
         if !node.arrived.is_empty() {
             node.blame(node.observer.check_taken(&node.arrived, peer_held))?;
@@ -78,6 +85,10 @@ impl Link {
         Ok(Some(result))
     }
 
+    fn note_full(&self, nodes: &[Node], index: usize) {
+        self.contact(index).full.replace(self.may_leave_out(nodes, false));
+    }
+
     /// Asks about what the peer knows better, and about what a liar might want to silence.
     pub(super) fn interrogate(&self, nodes: &mut [Node], index: usize) -> Checked {
         let (contact, node) = (self.contact(index), &mut nodes[self.ends[index].node]);
@@ -87,7 +98,8 @@ impl Link {
         };
         let model = node.observer.model.clone();
         // Revocations come last.
-        let news = contact.news.iter().rev().filter(|item| model.lacks(item));
+        let late = contact.late_news.borrow();
+        let news = contact.news.iter().chain(&*late).rev().filter(|item| model.lacks(item));
         let usual = [contact.peer, CAST.member("stranger").key()].map(Question::Trusted);
         let mut questions = news.filter_map(about).unique().take(QUESTIONS_PER_CALL).chain(usual);
         node.disk.clone().undisturbed(|| questions.try_for_each(|question| node.ask(&question).map(drop)))
@@ -102,7 +114,10 @@ impl Link {
             bytes.extend(piece.iter());
             self.ends[index].pieces = (!is_last).then(|| (std::mem::take(&mut bytes), known.clone()));
         }
-        let (end, facts) = (&self.ends[index], self.stage.notary.spot(&bytes));
+        let (end, facts) = (&mut self.ends[index], self.stage.notary.spot(&bytes));
+        end.traffic.has_told.extend(facts.iter().filter_map(Fact::revoked_key));
+        end.bill.bytes_served += if message.carries_facts() { message.size() as u64 } else { 0 };
+        let end = &self.ends[index];
         for fact in &facts {
             self.stage.record.remark(format_args!(
                 "  {} sends {fact:?}, about {:?}",
@@ -118,7 +133,7 @@ impl Link {
             | Message::Revocation(_) => node.observer.check_shown(&facts),
             _ => self
                 .check_admission(nodes, index)
-                .and_then(|()| node.observer.check_sent(&facts, &known, &end.at_start.model)),
+                .and_then(|()| node.observer.check_sent(&facts, &known, |key| end.traffic.is_asked(key))),
         })
     }
 
@@ -129,7 +144,7 @@ impl Link {
         let admits =
             |known: &Model| known.member_chains(contact.peer).any(|chain| observer.before.spares(&chain));
         // A full disk or subtree may decline the chain that was shown.
-        let with_shown = || Model::of(contact.peer_holds.borrow().valid.values().chain(&contact.planted));
+        let with_shown = || Model::of(observer.model.valid.values().chain(&self.ends[index].traffic.offered));
         demand!(Admission, admits(&observer.model) || admits(&with_shown()), "it meets {:?}", contact.peer);
         Ok(())
     }

@@ -23,7 +23,7 @@ pub fn decode(bytes: &[u8]) -> Option<Message> {
 
 /// Every message that can carry `facts`, good or bad.
 pub fn carrying(facts: &[Vec<u8>]) -> [Message; 6] {
-    let bundle = || file::encode(facts).into();
+    let last = || facts.last().cloned().unwrap_or_default().into();
     let raw = |fact: &Vec<u8>| postcard::to_stdvec(&Packed::Raw(fact.clone().into()));
     let packed: Vec<u8> = facts.iter().flat_map(raw).flatten().collect();
     let as_group = postcard::to_stdvec(&Packed::Group(facts.len() as u8)).into_iter().flatten();
@@ -31,9 +31,9 @@ pub fn carrying(facts: &[Vec<u8>]) -> [Message; 6] {
         Message::Facts(packed.clone().into()),
         Message::Facts(as_group.chain(packed.clone()).collect::<Vec<u8>>().into()),
         Message::Latest(packed.into()),
-        Message::Revocation(bundle()),
-        Message::Chain(bundle()),
-        Message::Refuse { revocation: bundle(), listening: true },
+        Message::Revocation(last()),
+        Message::Chain(file::encode(facts).into()),
+        Message::Refuse { revocation: last(), listening: true },
     ]
 }
 

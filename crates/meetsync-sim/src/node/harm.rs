@@ -1,5 +1,7 @@
 //! What is done to a node's store behind its back.
 
+use std::time::Duration;
+
 use super::Node;
 use crate::machine::{Failure, Image, Injury, pick};
 
@@ -29,6 +31,20 @@ impl Node {
                 _ => {}
             }
             self.is_injured = true;
+        }
+    }
+
+    /// Maintenance must find that after the next start, or within the hour.
+    pub fn injure_second_copy(&mut self, injury: Injury) {
+        if injury.needs_stop() {
+            self.stop(Failure::PowerLoss);
+        }
+        let Some(disk) = &self.second_disk else { return };
+        if let Some(place) = injury.inflict(disk, &Image::new(), &mut self.dice) {
+            self.event("injury to the second copy", &format!("{injury:?}, {place}"));
+            (self.has_damaged_copy, self.copy_is_due) =
+                (true, self.stage.time.now() + Duration::from_secs(3601));
+            self.observer.doubt_second_copy();
         }
     }
 

@@ -4,6 +4,7 @@ mod harm;
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use fastrand::Rng;
 use meetsync::fact::{Fact, FactId, Key, Role, Scope};
@@ -45,6 +46,12 @@ pub struct Node {
     failed_reads_seen: u64,
     /// Its disk may have damage that nothing has read yet.
     pub is_injured: bool,
+    /// Its second copy is damaged, and maintenance has not been through it since.
+    has_damaged_copy: bool,
+    /// When it was last seen, it had failed to check its store against the second copy.
+    is_unchecked: bool,
+    /// When maintenance must have looked at the second copy again.
+    copy_is_due: Duration,
     /// Each with the facts that had been acknowledged by then.
     backups: Vec<(Image, BTreeSet<FactId>)>,
     stage: Stage,
@@ -71,8 +78,7 @@ impl Stage {
 
 impl Node {
     pub fn new(member: Member, settings: Settings, stage: Stage, mut dice: Rng) -> Self {
-        let mut observer = Observer::new(member.key(), &settings, stage.time.clone());
-        observer.handed_in.extend(member.chain.iter().map(Fact::id));
+        let observer = Observer::new(member.key(), &settings, stage.time.clone());
         Self {
             member,
             settings,
@@ -88,6 +94,9 @@ impl Node {
             compactions: 0,
             failed_reads_seen: 0,
             is_injured: false,
+            has_damaged_copy: false,
+            is_unchecked: false,
+            copy_is_due: Duration::ZERO,
             backups: vec![Default::default()],
             stage,
             dice,
@@ -115,6 +124,7 @@ impl Node {
         let (errors, failed_reads) = (self.disk.errors(), self.disk.failed_reads());
         let opened = open(platform, Identity { signer, ..self.member.identity() }, self.settings.clone());
         (self.link_seed, self.starts) = (self.entropy.last(), self.starts + 1);
+        self.copy_is_due = Duration::ZERO;
         self.observer.restarted(self.dice.bool());
         let has_failed_read = self.note_failed_reads(failed_reads, "read failed at a start");
         if let Err(error) = &opened {
@@ -161,24 +171,26 @@ impl Node {
         let (was_blind, losses) = (self.observer.is_blind, self.observer.losses);
         let observed = self.observer.observe(device, &self.stage.notary);
         self.arrived = self.blame(observed)?;
-        // The copy is made from the store, so a read that fails leaves it to maintenance.
         let failed_reads = std::mem::replace(&mut self.failed_reads_seen, self.disk.failed_reads());
-        if !was_blind && self.second_disk.is_some() && failed_reads == self.failed_reads_seen {
-            self.observer.expect_second_copy(&self.arrived);
+        if !was_blind && self.second_disk.is_some() && !self.has_damaged_copy {
+            self.observer.expect_second_copy();
         }
         if let Err(error) = device.trust() {
-            // A start or a compaction that could not check the store against the second copy says the same.
-            let is_new = was_blind || (self.compactions > 0 && failed_reads < self.failed_reads_seen);
-            let is_unchecked = is_new
-                && self.second_disk.is_some()
-                && self.disk.failed_reads() > 0
-                && error.to_string().contains("yet to be checked");
-            let has_cause = self.is_injured || self.disk.errors() > 0 || is_unchecked;
-            demand!(NoFalseDamage, has_cause, "{} was never harmed, but says: {error}", self.name());
+            if matches!(error, Error::Damaged(_)) {
+                let has_cause = self.is_injured || self.disk.errors() > 0;
+                demand!(NoFalseDamage, has_cause, "{} was never harmed, but says: {error}", self.name());
+            } else {
+                // It must check a store that it has just opened or rewritten against the second copy.
+                let has_failed =
+                    failed_reads < self.failed_reads_seen || self.disk.errors() > 0 || self.is_injured;
+                let is_unchecked = self.second_disk.is_some() && (has_failed || self.is_unchecked);
+                demand!(Progress, is_unchecked, "{} cannot be read, for no reason: {error}", self.name());
+            }
             if !was_blind {
                 self.event("damage found in use", &error.to_string());
             }
         }
+        self.is_unchecked = matches!(device.trust(), Err(Error::Disk(_)));
         if self.observer.losses > losses {
             self.event("facts lost to damage", "");
         }
@@ -187,15 +199,29 @@ impl Node {
     }
 
     pub fn add<F: AsRef<[u8]>>(&mut self, facts: &[F]) -> Checked {
-        self.observer.handed_in.extend(facts.iter().map(|fact| FactId::of(fact.as_ref())));
+        let known =
+            facts.iter().filter_map(|bytes| self.stage.notary.find(bytes.as_ref())).collect::<Vec<_>>();
+        self.offer(&known);
         let troubles = self.troubles();
         match self.call(|device| device.add_facts(facts))? {
             Some(Ok(intakes)) => {
                 self.stage.record.remark(format_args!("  {:?}", &intakes[..intakes.len().min(12)]));
                 self.acknowledged(facts, &intakes)
             }
-            Some(Err(error)) => self.excuse(troubles, &error),
+            Some(Err(error)) => {
+                if matches!(error, Error::DiskFull) {
+                    known.iter().for_each(|fact| self.observer.note_declined(fact));
+                }
+                self.excuse(troubles, &error)
+            }
             None => Ok(()),
+        }
+    }
+
+    /// It may be handed `facts` in the next call. A disk that is short of room may decline their revocations.
+    pub fn offer(&mut self, facts: &[Fact]) {
+        if self.disk.is_short_of_room() {
+            self.observer.maybe_declined.extend(facts.iter().filter_map(Fact::revoked_key));
         }
     }
 
@@ -210,7 +236,7 @@ impl Node {
     /// While a job writes its index, other threads commit `facts` and take another job.
     pub fn maintain_beside(&mut self, facts: &[Fact]) -> Checked {
         let Some(device) = self.device.clone() else { return Ok(()) };
-        self.observer.handed_in.extend(facts.iter().map(Fact::id));
+        self.offer(facts);
         let (disk, batch, (answer, answers)) = (self.disk.clone(), facts.to_vec(), mpsc::channel());
         self.disk.interrupt_next_index(Some(Box::new(move || {
             answer.send(device.add_facts(&batch).ok().filter(|_| disk.halted().is_none())).ok();
@@ -228,13 +254,20 @@ impl Node {
     pub fn maintain(&mut self, jobs: usize) -> Checked {
         for _ in 0..jobs {
             let (troubles, is_repair) = (self.troubles(), self.observer.is_blind);
-            let failed_reads = self.disk.failed_reads();
+            let (failed_reads, began) = (self.disk.failed_reads(), self.stage.time.now());
             let maintained = self.call(Device::maintain)?;
             let what = if is_repair { "read failed in a repair" } else { "read failed in a seal or merge" };
             self.note_failed_reads(failed_reads, what);
             match maintained {
                 Some(Ok(true)) => self.event(if is_repair { "repair" } else { "seal or merge" }, ""),
                 Some(Err(error)) => self.excuse(troubles, &error)?,
+                Some(Ok(false)) if self.second_disk.is_some() && began >= self.copy_is_due => {
+                    if std::mem::take(&mut self.has_damaged_copy) {
+                        self.event("second copy mended", "");
+                    }
+                    self.observer.expect_whole_second_copy();
+                    break;
+                }
                 Some(Ok(false)) | None => break,
             }
         }

@@ -62,7 +62,7 @@ pub enum Objective {
     HonestFacts,
     /// How many more round trips those take than with no flood, when every device has revoked every thief.
     SlowdownOnceRevoked,
-    /// Facts that crossed although a side knew them to be cut off, evidence aside.
+    /// Facts that crossed although a side knew them to be cut off, and revocations of keys that were not trusted.
     CutOffFacts,
     /// Meetings in which a device called a key trusted that its only witness knew not to be.
     WrongYes,
@@ -288,24 +288,13 @@ impl Judge<'_> {
 }
 
 /// The facts that can bear on whether a key is trusted. Modelling only these keeps a trial quick.
-fn deciding_trust_in(key: Key, all: &Model) -> HashSet<FactId> {
+fn deciding_trust_in(key: Key, all: &Model) -> BTreeSet<FactId> {
     let mut facts = all.valid.values().filter(|fact| enrolled_key(fact) == Some(key)).collect_vec();
     let on_chains: HashSet<Key> = facts.iter().flat_map(|fact| all.chain(fact)).chain([key]).collect();
     facts.extend(
         all.valid.values().filter(|fact| revoked_key(fact).is_some_and(|key| on_chains.contains(&key))),
     );
-    with_names(facts, all)
-}
-
-/// The facts, and all that they name, transitively.
-fn with_names<'a>(mut facts: Vec<&'a Fact>, all: &'a Model) -> HashSet<FactId> {
-    let mut ids = HashSet::new();
-    while let Some(fact) = facts.pop() {
-        if ids.insert(fact.id()) {
-            facts.extend(fact.names().filter_map(|id| all.valid.get(&id)));
-        }
-    }
-    ids
+    all.with_chains(facts)
 }
 
 /// A yes that rests on agreement with a peer must also be a yes on all that the two of them held.
@@ -345,23 +334,17 @@ struct Crossing<'a> {
 impl Crossing<'_> {
     /// What a side that knew of these revocations at link-up should neither have sent nor taken.
     ///
-    /// A cut-off revocation is evidence if its key has a live enrollment, and the receiver has no other
-    /// revocation of it. What a live fact or evidence names travels with it.
+    /// A revocation may cross if its key has a live enrollment, and the receiver has no other revocation of it.
     fn forbidden_to_holder_of(&self, revoked: &HashSet<Key>) -> Vec<FactId> {
         let is_live = |fact: &&Fact| self.all.chain(fact).all(|key| !revoked.contains(&key));
         let enrolled: HashSet<Key> =
             self.all.valid.values().filter(is_live).filter_map(enrolled_key).collect();
         let mut proved = self.receiver_had_revoked.clone();
-        let mut travelling = Vec::new();
-        for fact in self.arrived.iter().copied() {
-            let is_evidence =
-                revoked_key(fact).is_some_and(|key| proved.insert(key) && enrolled.contains(&key));
-            if is_evidence || is_live(&fact) {
-                travelling.push(fact);
-            }
-        }
-        let allowed = with_names(travelling, self.all);
-        self.arrived.iter().map(|fact| fact.id()).filter(|id| !allowed.contains(id)).collect()
+        let mut may_cross = |fact: &&Fact| match fact.as_revocation() {
+            Some(revocation) => proved.insert(revocation.key) && enrolled.contains(&revocation.key),
+            None => is_live(fact),
+        };
+        self.arrived.iter().filter(|fact| !may_cross(fact)).map(|fact| fact.id()).collect()
     }
 }
 

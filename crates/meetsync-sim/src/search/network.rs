@@ -92,7 +92,7 @@ fn root_of(region: usize) -> &'static Member {
 
 pub struct Network {
     members: BTreeMap<Seat, Member>,
-    /// What every device holds at first, each fact after those that it names.
+    /// What every device holds at first, each fact after its `via`.
     pub history: Vec<Fact>,
     /// Enough to choose the news from, whichever seats are stolen.
     recent: Vec<(Seat, Fact)>,

@@ -4,8 +4,8 @@ use std::sync::{Arc, LazyLock};
 
 use meetsync::Identity;
 use meetsync::fact::{
-    Author, Body, Charter, Consent, Enrollment, Fact, FactId, Guardians, Key, MembersSecret, Role, Scope,
-    SecretKey, Signer,
+    Author, Body, Charter, Consent, Cosignature, Enrollment, Fact, FactId, Guardians, Key, MembersSecret,
+    Notice, Revocation, Role, Scope, SecretKey, Signer,
 };
 
 const ROOTS: [&str; 3] = ["root-0", "root-1", "root-2"];
@@ -57,6 +57,10 @@ impl Cast {
         }
         members.push(Member::named("stranger"));
         Self { charter, members }
+    }
+
+    pub fn terms(&self) -> &Charter {
+        self.charter.as_charter().expect("it is a charter")
     }
 
     pub fn member(&self, name: &str) -> &Member {
@@ -114,6 +118,29 @@ impl Member {
     /// `other`, as enrolled by this member.
     pub fn enroll(&self, other: &Member, role: Role, scope: Scope, guardians: Guardians) -> Member {
         self.enroll_in(CAST.charter.id(), other, role, scope, guardians)
+    }
+
+    /// `other` again, on other terms and under the consent that it gave this member.
+    pub fn enroll_again(&self, other: &Member, date: u32, change: impl FnOnce(&mut Enrollment)) -> Member {
+        let mut terms = other.enrollment().expect("it has been enrolled").clone();
+        change(&mut terms);
+        let fact = self.sign(date, Body::Enrollment(terms));
+        Member { chain: self.chain.iter().cloned().chain([fact]).collect(), ..other.clone() }
+    }
+
+    /// In the form that fits its place beside `target`'s chain, whether or not that is enough.
+    pub fn revoke(&self, date: u32, target: &Member, cosigners: &[&Member]) -> Fact {
+        let cosign = |cosigner: &&Member| {
+            Cosignature::sign(&*cosigner.secret, CAST.charter.id(), self.key(), target.key())
+                .expect("a key in memory always signs")
+        };
+        let cosignatures = cosigners.iter().map(cosign);
+        let body = Revocation::by(self.key(), target.key(), CAST.terms(), &target.chain, cosignatures);
+        self.sign(date, Body::Revocation(body))
+    }
+
+    pub fn notice(&self, date: u32, revocation: &Fact) -> Fact {
+        self.sign(date, Body::Notice(Notice { revocation: revocation.clone() }))
     }
 
     fn enroll_in(&self, network: FactId, other: &Member, role: Role, scope: Scope, by: Guardians) -> Member {

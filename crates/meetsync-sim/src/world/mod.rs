@@ -3,6 +3,7 @@
 pub mod cast;
 mod notary;
 pub mod pools;
+mod schemes;
 mod scribe;
 
 pub use notary::Notary;

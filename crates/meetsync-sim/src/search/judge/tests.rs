@@ -97,12 +97,12 @@ fn one_cut_off_fact_is_a_breach_whichever_side_knew_and_whichever_sent_it() {
 }
 
 #[test]
-fn evidence_may_cross_once_and_only_for_a_key_with_a_live_enrollment() {
+fn a_revocation_may_cross_alone_once_and_only_for_a_key_with_a_live_enrollment() {
     let key = Member::named("shared");
     let puppet = enroll(THIEF.member(), &Member::named("puppet"), Role::Admin, 0);
     let below_thief = enroll(&puppet, &key, Role::Device, 0);
     let chain = &below_thief.chain[THIEF.depth()..];
-    let cut_off = |live_enrollments: &[Fact], revocations: u32| {
+    let cut_off = |live_enrollments: &[Fact], chain: &[Fact], revocations: u32| {
         let mut hop = hop(100, 500);
         hop.held
             .iter_mut()
@@ -113,9 +113,10 @@ fn evidence_may_cross_once_and_only_for_a_key_with_a_live_enrollment() {
         breaches(hop)
     };
     let live = enroll(TARGETS_ADMIN.member(), &key, Role::Device, 0).chain;
-    assert_eq!(cut_off(&live, 1), []);
-    assert_eq!(cut_off(&live, 2), [(Objective::CutOffFacts, 1.0)]);
-    assert_eq!(cut_off(&[], 1), [(Objective::CutOffFacts, 3.0)]);
+    assert_eq!(cut_off(&live, &[], 1), []);
+    assert_eq!(cut_off(&live, &[], 2), [(Objective::CutOffFacts, 1.0)]);
+    assert_eq!(cut_off(&[], &[], 1), [(Objective::CutOffFacts, 1.0)]);
+    assert_eq!(cut_off(&live, chain, 1), [(Objective::CutOffFacts, 2.0)]);
 }
 
 #[test]

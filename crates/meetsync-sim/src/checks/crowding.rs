@@ -1,0 +1,21 @@
+//! What a list of subtrees may come to when it outgrows its cap.
+
+use itertools::Itertools;
+use meetsync::fact::Key;
+
+/// The subtrees that may stand in for `entries` that are more than `cap`: those in which two of them meet.
+pub fn crowds(entries: &[Vec<Key>], cap: usize) -> Vec<Vec<Key>> {
+    if entries.len() <= cap {
+        return Vec::new();
+    }
+    let shared = |(a, b): (&Vec<Key>, &Vec<Key>)| {
+        a.iter().zip(b).take_while(|(a, b)| a == b).map(|(a, _)| *a).collect()
+    };
+    entries.iter().sorted().tuple_windows().map(shared).unique().collect()
+}
+
+/// The distinct `entries`, and their crowds.
+pub fn with_crowds(entries: Vec<Vec<Key>>, cap: usize) -> Vec<Vec<Key>> {
+    let entries = entries.into_iter().unique().collect_vec();
+    [crowds(&entries, cap), entries].concat()
+}

@@ -1,0 +1,98 @@
+//! When a device may refuse a question that it has answered before.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use meetsync::Caps;
+use meetsync::fact::{Fact, Key, Role, Scope};
+use meetsync::trust::Standing;
+
+use super::{Model, Observer, Question, with_crowds};
+
+/// An answer that was given, and so must be given again while nothing that it rests on changes.
+#[derive(Clone)]
+pub(super) struct Given {
+    pub until: Duration,
+    pub model: Rc<Model>,
+    pub calls: u64,
+}
+
+impl Question {
+    fn key(&self) -> Option<Key> {
+        if let Self::Trusted(key) | Self::Allowed(key, _) = self { Some(*key) } else { None }
+    }
+
+    fn team(&self) -> Option<&Scope> {
+        if let Self::Allowed(_, team) | Self::Roster(team) = self { Some(team) } else { None }
+    }
+}
+
+impl Observer {
+    /// An agreement ends with its period, with its witness, or where a subtree is full. And new facts can change
+    /// what an answer rests on.
+    pub(super) fn may_have_lapsed(&self, question: &Question, given: &Given) -> bool {
+        let (model, then) = (&self.model, &given.model);
+        let standings = question.key().map(|key| [then.standing(key), model.standing(key)]);
+        if self.time.now() >= given.until {
+            return true;
+        }
+        if let Some([_, Standing::Revoked | Standing::CutOff]) = standings {
+            return false;
+        }
+        let mut new = model.valid.values().filter(|fact| !then.holds(fact));
+        standings.is_some_and(|[then, now]| then != now)
+            || model.revoked.difference(&then.revoked).any(|key| self.may_rest_on(question, *key))
+            || new.any(|fact| self.is_moved_by(question, fact))
+            || self.caps.agreements < Caps::default().agreements
+            || self.may_withhold(question, given.calls)
+    }
+
+    /// Whether a full subtree or a full disk may keep it from answering, since it had made so many calls.
+    pub fn may_withhold(&self, question: &Question, calls: u64) -> bool {
+        let full = with_crowds(self.full_since(calls), self.caps.left_out);
+        full.iter().any(|subtree| self.may_need(question, subtree))
+            || self.maybe_declined.len() > self.caps.declined_revocations
+            || self.maybe_declined.iter().any(|key| self.may_rest_on(question, *key))
+    }
+
+    /// Whether `key` is at or above a witness or the key in question, or may sign for the team.
+    fn may_rest_on(&self, question: &Question, key: Key) -> bool {
+        let model = &self.model;
+        let is_at_or_above =
+            |low: Key| low == key || model.grants_of(low).any(|grant| grant.above.contains(&key));
+        self.contacts.iter().map(|contact| contact.peer).chain(question.key()).any(is_at_or_above)
+            || question.team().is_some_and(|team| model.grants_of(key).any(|grant| grant.may_sign_for(team)))
+    }
+
+    /// Whether a new fact can make the answer rest on something else.
+    fn is_moved_by(&self, question: &Question, fact: &Fact) -> bool {
+        let Some(enrollment) = fact.as_enrollment() else {
+            return fact.as_roster().is_some_and(|roster| Some(&roster.team) == question.team());
+        };
+        let is_crowded = || self.model.grants_of(enrollment.key).count() > 1 + self.caps.further_enrollments;
+        let is_admin_of = |team| enrollment.role == Role::Admin && enrollment.scope.holds(team);
+        question.team().is_some_and(is_admin_of)
+            || (question.key() == Some(enrollment.key) && (question.team().is_some() || is_crowded()))
+    }
+
+    /// Whether the answer can need agreement on something in `subtree`.
+    fn may_need(&self, question: &Question, subtree: &[Key]) -> bool {
+        let model = &self.model;
+        let for_key = |key| {
+            model.standing(key) == Standing::Unknown
+                || model.live_grants(key).any(|grant| grant.above.starts_with(subtree))
+        };
+        let for_team = |team| {
+            subtree.is_empty()
+                || model.grants_at(subtree).any(|grant| grant.may_sign_for(team))
+                || self.admins_of(team) > self.caps.team_admins
+        };
+        question.key().is_some_and(for_key) || question.team().is_some_and(for_team)
+    }
+
+    /// How many enrollments, live or not, make a key an admin of `team`.
+    fn admins_of(&self, team: &Scope) -> usize {
+        let enrollments = self.model.valid.values().filter_map(Fact::as_enrollment);
+        enrollments.filter(|body| body.role == Role::Admin && body.scope.holds(team)).count()
+    }
+}

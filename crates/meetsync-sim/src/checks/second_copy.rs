@@ -1,0 +1,36 @@
+//! Which revocations must outlive the store.
+
+use std::collections::BTreeSet;
+
+use meetsync::fact::Key;
+
+use super::{Checked, Model, Observer, demand};
+
+impl Observer {
+    /// The last call has returned, so the roots, admins and devices that it showed to be revoked are in the copy too.
+    pub fn expect_second_copy(&mut self) {
+        if !std::rc::Rc::ptr_eq(&self.model, &self.before) {
+            self.kept_twice.extend(&revoked_members(&self.model) - &revoked_members(&self.before));
+        }
+    }
+
+    /// Maintenance has checked the copy, and has nothing left to do.
+    pub fn expect_whole_second_copy(&mut self) {
+        self.kept_twice.extend(revoked_members(&self.model));
+    }
+
+    /// The copy is damaged, so until it is mended the store alone has them.
+    pub fn doubt_second_copy(&mut self) {
+        self.kept_twice.clear();
+    }
+
+    pub(super) fn check_kept_twice(&self) -> Checked {
+        let forgotten = self.kept_twice.difference(&self.model.revoked).next();
+        demand!(RevocationKept, forgotten.is_none(), "it has forgotten the revocation of {forgotten:?}");
+        Ok(())
+    }
+}
+
+fn revoked_members(model: &Model) -> BTreeSet<Key> {
+    model.revoked.iter().copied().filter(|key| model.member_chains(*key).next().is_some()).collect()
+}

@@ -1,0 +1,55 @@
+//! Work is paid for in bytes. The prices are the same however much a device holds.
+
+use meetsync::platform::work::{self, Work};
+
+use super::{Checked, Observer, demand};
+
+/// A packed revocation has 72 bytes, and up to nine signatures once it is rebuilt.
+const BYTES_PER_SIGNATURE: u64 = 8;
+const READS_PER_BYTE: u64 = 4;
+/// For what is done once for a stored fact, such as marking a slot or passing a dead enrollment.
+const READS_PER_STORED_FACT: u64 = 20;
+
+/// One end of one meeting.
+#[derive(Default)]
+pub struct Bill {
+    pub bytes_received: u64,
+    /// Of messages that carry facts. The peer pays for those with its airtime.
+    pub bytes_served: u64,
+    done: Work,
+    /// The reads that have been put down to stored facts.
+    credited: u64,
+}
+
+impl Bill {
+    pub fn charge<T>(&mut self, call: impl FnOnce() -> T) -> T {
+        let (before, result, after) = (work::so_far(), call(), work::so_far());
+        self.done.reads += after.reads - before.reads;
+        self.done.signatures += after.signatures - before.signatures;
+        result
+    }
+}
+
+impl Observer {
+    pub fn settle(&mut self, bill: &mut Bill) -> Checked {
+        let Bill { bytes_received, bytes_served, done: Work { reads, signatures }, credited } = bill;
+        demand!(
+            Work,
+            *signatures <= *bytes_received / BYTES_PER_SIGNATURE,
+            "it checked {signatures} signatures for {bytes_received} bytes"
+        );
+        let paid = READS_PER_BYTE * (*bytes_received + *bytes_served + HANDSHAKE_BYTES);
+        let unpaid = reads.saturating_sub(paid + *credited);
+        (*credited, self.reads_credited) = (*credited + unpaid, self.reads_credited + unpaid);
+        demand!(
+            Work,
+            unpaid == 0 || self.reads_credited <= READS_PER_STORED_FACT * self.model.valid.len() as u64,
+            "it made {reads} reads for {bytes_received} bytes received and {bytes_served} served, and holds {} facts",
+            self.model.valid.len()
+        );
+        Ok(())
+    }
+}
+
+/// What opening a meeting is worth.
+const HANDSHAKE_BYTES: u64 = 256;

@@ -1,0 +1,80 @@
+//! What thieves do with a stolen device: sign, talk in meetings, and time their facts against other meetings.
+
+use meetsync::fact::Fact;
+
+use super::Fleet;
+use crate::checks::Checked;
+use crate::link::Fate;
+use crate::link::liar::Lie;
+use crate::machine::{one_in, pick, up_to_bits};
+use crate::world::cast::{CAST, Member};
+use crate::world::pools::ORPHAN;
+
+impl Fleet {
+    /// A thief abuses a node's key and carries on meeting, while its revocation starts out somewhere else.
+    pub(super) fn steal(&mut self) -> Checked {
+        let (thief, carrier) = (self.running()?, self.running()?);
+        let stolen = self.nodes[thief].member.clone();
+        self.nodes[thief].event("theft", &format!("reported to {}", self.nodes[carrier].name()));
+        self.nodes[thief].add(&self.scribe.abuse(&stolen))?;
+        self.nodes[carrier].add(&self.scribe.revocation(&stolen, None))
+    }
+
+    /// A thief signs a scheme and takes it to a victim, on a device that is honest or lies.
+    pub(super) fn scheme(&mut self) -> Checked {
+        let (carrier, stolen) = (self.running()?, self.stolen_key());
+        let facts = self.scribe.scheme(&stolen);
+        self.nodes[carrier].event("scheme", &format!("by {}: {facts:?}", stolen.name));
+        self.nodes[carrier].add(&facts)?;
+        let lie = *pick(&mut self.dice, &[Lie::Eavesdrop, Lie::Eavesdrop, Lie::Plant, Lie::Repeat]);
+        self.talk(carrier, None, lie, &facts)
+    }
+
+    /// A victim holds a key with very many dead sponsors, and a thief goes on and on about that key.
+    pub(super) fn harp_on_an_orphan(&mut self) -> Checked {
+        // Its facts cost as much as all the rest of a seed.
+        if !one_in(&mut self.dice, 8) {
+            return Ok(());
+        }
+        let (victim, thief) = (self.running()?, self.running()?);
+        self.stage.notary.register(ORPHAN.facts.iter().chain([&ORPHAN.revocation]));
+        self.nodes[victim].event("key with many dead sponsors", "");
+        self.nodes[victim].add(&ORPHAN.facts)?;
+        self.talk(thief, Some(victim), Lie::Repeat, std::slice::from_ref(&ORPHAN.revocation))
+    }
+
+    /// One side of a meeting holds some revocations, and the enrollments of their keys come in the middle of it.
+    pub(super) fn enroll_revoked_keys(&mut self) -> Checked {
+        let (stolen, [holder, other, third]) =
+            (self.stolen_key(), [self.running()?, self.running()?, self.running()?]);
+        let [revocations, enrollments] = self.scribe.revoked_recruits(&stolen);
+        self.nodes[holder].event("revoked keys enrolled late", &format!("{revocations:?} {enrollments:?}"));
+        self.nodes[holder].add(&revocations)?;
+        let is_by_meeting = third != holder && third != other && self.dice.bool();
+        if is_by_meeting {
+            self.nodes[third].add(&enrollments)?;
+            [holder, other]
+                .into_iter()
+                .try_for_each(|node| self.start_meeting([third, node], Fate::default()))?;
+        }
+        let pair = if self.dice.bool() { [holder, other] } else { [other, holder] };
+        self.start_meeting(pair, Fate::default())?;
+        for node in pair.into_iter().filter(|_| !is_by_meeting) {
+            (1..up_to_bits(&mut self.dice, 2)).try_for_each(|_| self.step_links())?;
+            self.nodes[node].add(&enrollments)?;
+        }
+        Ok(())
+    }
+
+    fn talk(&mut self, thief: usize, victim: Option<usize>, lie: Lie, material: &[Fact]) -> Checked {
+        let (victim, lying_end) = (victim.map_or_else(|| self.running(), Ok)?, self.dice.usize(..2));
+        let pair = if lying_end == 0 { [thief, victim] } else { [victim, thief] };
+        let material = material.iter().map(|fact| fact.bytes().to_vec()).collect();
+        self.start_meeting(pair, Fate { lie, material, lying_end: Some(lying_end), ..Fate::default() })
+    }
+
+    fn stolen_key(&mut self) -> Member {
+        CAST.member(pick::<&str>(&mut self.dice, &["south", "admin-a", "admin-b", "admin-c", "phone-b1"]))
+            .clone()
+    }
+}

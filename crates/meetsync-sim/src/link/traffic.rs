@@ -1,0 +1,125 @@
+//! What has been sent to one end of a link, and what that end must make of it.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::rc::Rc;
+
+use itertools::Itertools;
+use meetsync::fact::{Fact, Key};
+use meetsync::meeting::wire::{Fault, Message};
+use meetsync::store::Subtree;
+
+use super::{Link, wire};
+use crate::checks::{Checked, Item, Model, crowds, demand, with_crowds};
+use crate::node::Node;
+
+#[derive(Default)]
+pub struct Traffic {
+    /// The facts that it has been sent and does not hold.
+    pub offered: Vec<Fact>,
+    /// The first bytes of the keys that it has been asked about, or sent enrollments of.
+    asked: BTreeSet<[u8; 8]>,
+    /// Those of them that it knew to be revoked, and the keys whose revocations it has sent.
+    pub must_tell: BTreeSet<Key>,
+    pub has_told: BTreeSet<Key>,
+    /// For each message that it has yet to acknowledge, the revocations in it of keys that it trusted.
+    unacknowledged: VecDeque<Vec<Fact>>,
+    pieces: Vec<u8>,
+    /// What the peer held when its late news was last looked for.
+    searched: Option<Rc<Model>>,
+}
+
+impl Traffic {
+    pub fn is_asked(&self, key: &Key) -> bool {
+        key.0.first_chunk().is_some_and(|short| self.asked.contains(short))
+    }
+}
+
+impl Link {
+    /// `message` is on its way to an end.
+    pub(super) fn note_traffic(&mut self, nodes: &[Node], index: usize, message: &Message) {
+        let end = &mut self.ends[index];
+        let (traffic, model) = (&mut end.traffic, &nodes[end.node].observer.model);
+        let bytes = match message {
+            Message::Piece { bytes, is_last: false } => return traffic.pieces.extend(bytes.iter()),
+            Message::Piece { bytes, .. } => [&std::mem::take(&mut traffic.pieces), &bytes[..]].concat(),
+            _ => wire::encode(message),
+        };
+        let facts = self.stage.notary.spot(&bytes);
+        let enrolled = facts.iter().filter_map(|fact| fact.as_enrollment()?.key.0.first_chunk().copied());
+        let asked: Vec<[u8; 8]> =
+            if let Message::Probe(keys) = message { keys.0.clone() } else { enrolled.collect() };
+        if message.is_acknowledged() {
+            let is_named = |key: &&Key| asked.iter().any(|short| key.0.starts_with(short));
+            traffic.must_tell.extend(model.revoked.iter().filter(is_named));
+            let matters = |fact: &&Fact| fact.as_revocation().is_some_and(|body| model.is_trusted(body.key));
+            traffic.unacknowledged.push_back(facts.iter().filter(matters).cloned().collect());
+        }
+        traffic.asked.extend(asked);
+        traffic.offered.extend(facts.into_iter().filter(|fact| !model.holds(fact)));
+    }
+
+    /// An end has just said something in a full meeting. Whatever slots it has got of the keys that it knew to be revoked
+    /// at link-up, its peer must know of by the time that it has heard this.
+    pub(super) fn note_late_news(&mut self, nodes: &[Node], index: usize) {
+        let (known, holds) =
+            (self.ends[index].at_start.model.clone(), &nodes[self.ends[index].node].observer.model);
+        let peer = &mut self.ends[1 - index];
+        let searched = peer.traffic.searched.replace(holds.clone()).unwrap_or(known.clone());
+        if !Rc::ptr_eq(&searched, holds) {
+            let due = peer.bill.bytes_received + peer.arriving.len() as u64;
+            let new = |key: &Key| {
+                let old = searched.marks_of(*key).collect_vec();
+                holds.marks_of(*key).filter(move |item: &Item| !old.contains(item))
+            };
+            peer.late_news.extend(known.revoked.iter().flat_map(new).map(|item| (due, item)));
+        }
+    }
+
+    /// Holds what an end says of the facts that it was sent against what it did with them.
+    pub(super) fn check_receipt(&mut self, nodes: &mut [Node], index: usize, message: &Message) -> Checked {
+        let is_truthful = self.is_truthful();
+        let end = &mut self.ends[index];
+        let node = &mut nodes[end.node];
+        let full: Vec<&Subtree> = match message {
+            Message::KnownFull(full) => full.0.iter().collect(),
+            Message::Ack { full, .. } => full.0.iter().filter(|subtree| !subtree.is_empty()).collect(),
+            _ => return Ok(()),
+        };
+        let may_be = with_crowds(node.observer.full_since(end.at_start.calls), node.observer.caps.left_out);
+        let phantom = full.iter().find(|full| !may_be.contains(&full.to_vec()));
+        demand!(Allowance, phantom.is_none(), "{} calls {phantom:?} full, and all would fit", node.name());
+
+        let Message::Ack { messages, failed, .. } = message else { return Ok(()) };
+        let unacknowledged = &mut end.traffic.unacknowledged;
+        let revocations = unacknowledged.drain(..unacknowledged.len().min(*messages as usize)).concat();
+        // Any other fault asks for the group again.
+        if is_truthful && failed.0.iter().all(|(_, fault)| *fault == Fault::Declined) {
+            for fact in &revocations {
+                let Some(key) = fact.revoked_key().filter(|key| node.observer.model.is_trusted(*key)) else {
+                    continue;
+                };
+                let has_excuse = node.observer.maybe_declined.contains(&key);
+                demand!(
+                    RevocationDeclined,
+                    has_excuse,
+                    "{} declined {fact:?}, and trusts {key:?}",
+                    node.name()
+                );
+                node.event("revocation declined by a full disk", "");
+                node.observer.note_declined(fact);
+            }
+        }
+        Ok(())
+    }
+
+    /// The subtrees that the meeting may leave out, and only those that are full unless `with_changed`.
+    pub(super) fn may_leave_out(&self, nodes: &[Node], with_changed: bool) -> Vec<Vec<Key>> {
+        let observers = self.ends.each_ref().map(|end| (&nodes[end.node].observer, &end.at_start));
+        let cap = observers[0].0.caps.left_out.min(observers[1].0.caps.left_out);
+        let full = observers.map(|(observer, start)| observer.full_since(start.calls)).concat();
+        let changed =
+            observers.map(|(observer, start)| crowds(&observer.late[start.late..], observer.caps.late_facts));
+        let changed = if with_changed { changed.concat() } else { Vec::new() };
+        [with_crowds(full, cap), with_crowds(changed, cap)].concat()
+    }
+}

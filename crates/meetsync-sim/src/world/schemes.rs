@@ -1,0 +1,102 @@
+//! What a thief signs in order to overflow a device's lists, or to get more than its allowance.
+
+use itertools::Itertools;
+use meetsync::fact::{Body, Fact, Guardians, Role};
+
+use super::Scribe;
+use super::cast::Member;
+use crate::machine::{one_in, pick, up_to_bits};
+
+impl Scribe {
+    /// One of the schemes below. Those of a key that may not enroll others come to nothing.
+    pub fn scheme(&mut self, thief: &Member) -> Vec<Fact> {
+        let scheme = *pick(&mut self.dice, &[Self::overstate, Self::fill_puppets, Self::share_a_key]);
+        scheme(self, thief).into_iter().unique_by(Fact::id).collect()
+    }
+
+    /// Enrolls one puppet again and again, with differing figures and roles, and has it sign all the while.
+    fn overstate(&mut self, thief: &Member) -> Vec<Fact> {
+        let (first, mut facts) = (self.puppet(thief), Vec::new());
+        let times = if one_in(&mut self.dice, 30) { 70 } else { up_to_bits(&mut self.dice, 3) };
+        for left in (0..times).rev() {
+            let allowance_mb = *pick(&mut self.dice, &[0, 0, 1, 1000, u32::MAX]);
+            let role = self.role_below(thief);
+            let again = thief.enroll_again(&first, self.dice.u32(..), |terms| {
+                (terms.allowance_mb, terms.role) = (allowance_mb, role);
+            });
+            self.keep(again.chain.last());
+            facts.extend(if left < 4 { self.ballast(&again) } else { again.chain });
+        }
+        [first.chain, facts].concat()
+    }
+
+    /// Several puppets, of which each signs nothing or enough to fill a small allowance.
+    fn fill_puppets(&mut self, thief: &Member) -> Vec<Fact> {
+        let mut facts = Vec::new();
+        for _ in 0..self.dice.usize(2..=6) {
+            let puppet = self.puppet(thief);
+            facts.extend((0..self.dice.u8(..3)).flat_map(|_| self.ballast(&puppet)));
+            facts.extend(puppet.chain);
+        }
+        facts
+    }
+
+    /// Gives one key many sponsors, revokes some of them, and perhaps the key.
+    fn share_a_key(&mut self, thief: &Member) -> Vec<Fact> {
+        let (key, mut facts) = (self.fresh_key(), Vec::new());
+        for left in (0..self.dice.usize(2..=6)).rev() {
+            let sponsor = self.puppet(thief);
+            let enrolled = self.admit(&sponsor, &key);
+            facts.extend(if self.dice.bool() { self.ballast(&enrolled) } else { enrolled.chain.clone() });
+            if self.dice.bool() {
+                facts.extend(self.revocation(&sponsor, Some(thief)));
+            }
+            if left == 0 && self.dice.bool() {
+                facts.extend(self.revocation(&enrolled, None));
+            }
+        }
+        facts
+    }
+
+    /// Keys that have revoked themselves: those revocations, and then enrollments of them below `thief`.
+    pub fn revoked_recruits(&mut self, thief: &Member) -> [Vec<Fact>; 2] {
+        let (mut revocations, mut enrollments) = (Vec::new(), thief.chain.clone());
+        for _ in 0..up_to_bits(&mut self.dice, 3) {
+            let key = self.fresh_key();
+            revocations.push(key.revoke(0, &key, &[]));
+            self.keep(revocations.last());
+            enrollments.extend(self.admit(thief, &key).chain.pop());
+        }
+        [revocations, enrollments]
+    }
+
+    fn puppet(&mut self, thief: &Member) -> Member {
+        let key = self.fresh_key();
+        self.admit(thief, &key)
+    }
+
+    fn fresh_key(&self) -> Member {
+        Member::named(&format!("extra-{}-{}", self.actors.len(), self.facts.len()))
+    }
+
+    fn admit(&mut self, sponsor: &Member, key: &Member) -> Member {
+        let role = self.role_below(sponsor);
+        let enrolled = sponsor.enroll(key, role, sponsor.scope(), Guardians::default());
+        self.keep(enrolled.chain.last());
+        self.actors.push(enrolled.clone());
+        enrolled
+    }
+
+    fn role_below(&mut self, sponsor: &Member) -> Role {
+        match sponsor.role() {
+            Role::Admin => *pick(&mut self.dice, &[Role::Admin, Role::Admin, Role::Device, Role::Subkey]),
+            Role::Device | Role::Subkey => Role::Subkey,
+        }
+    }
+
+    /// A fact that only takes room, after its author's chain.
+    fn ballast(&mut self, author: &Member) -> Vec<Fact> {
+        let bytes = vec![0; self.dice.usize(..2500)];
+        self.sign(author, Body::Unknown { kind: u8::MAX, bytes })
+    }
+}
