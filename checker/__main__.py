@@ -13,6 +13,7 @@ LOAD_OPTIONS = (
     ("--flood", int, 1000, "facts in a flood"),
     ("--flood-gap", float, 10, "mean seconds between one machine's floods"),
     ("--fault-gap", float, 8, "mean seconds between one device's faults"),
+    ("--fill-gap", float, 0, "mean seconds between fillings of the whole file system that holds the data; 0 for none"),
 )
 
 
@@ -26,7 +27,7 @@ def parser():
     for command in prepare, record, whole:
         command.add_argument("--program", default="target/release/meetsync")
     for command in prepare, whole:
-        command.add_argument("--machines", type=int, default=3, help="at least 2")
+        command.add_argument("--machines", type=int, default=3, help="from 2 to 16")
     for command in prepare, record:
         command.add_argument("--kit", type=Path, required=True)
     for command in record, whole:
@@ -43,6 +44,7 @@ def parser():
     judge.add_argument("--skew", type=float, default=0.25, help="the most seconds by which the machines' clocks differ")
     whole.add_argument("folder", type=Path, help="a new folder, with a short path")
     whole.add_argument("--seconds", type=float, default=60)
+    whole.add_argument("--disk-mb", type=int, help="mount a disk of this size in memory for each machine; run under `unshare -Urm`")
     return top
 
 
@@ -53,8 +55,10 @@ def main():
     if options.command == "record":
         return Machine(options).run()
     if options.command == "local":
+        if options.fill_gap and not options.disk_mb:
+            sys.exit("--fill-gap needs --disk-mb, or it would fill this machine's own disk")
         load = [f"{name}={getattr(options, name[2:].replace('-', '_'))}" for name, *_ in LOAD_OPTIONS]
-        options.history = local.run(options.program, options.folder, options.machines, options.seconds, load)
+        options.history = local.run(options.program, options.folder, options.machines, options.seconds, load, options.disk_mb)
         options.skew = 0.01
     findings = judge_folder(options.history, options.skew)
     print(findings)

@@ -28,7 +28,9 @@ def check_named_witness(history, findings, call, visits):
     """An answer may not seem fresher than it is. Ages are in whole seconds."""
     if call.body.get("witness", "") is None:
         # Only a no for a revoked or cut-off key rests on no witness.
-        findings.require(call.body.get("answer") in ("untrusted", "denied"), WITNESS, call, f"answered {call.body}")
+        trusts = call.run.trusts_around(call)
+        may_be_finished = call.op != "roster" and not (trusts and {trust.standing(call.args["key"]) for trust in trusts} in ({"unknown"}, {"trusted"}))
+        findings.require(may_be_finished and call.body["answer"] in ("untrusted", "denied"), WITNESS, call, f"answered {call.body}")
     elif "witness" in call.body:
         findings.count("answers that named a witness")
         ends = [visit.end for visit in visits if history.keys[visit.peer.device] == call.body["witness"]]

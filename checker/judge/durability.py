@@ -2,13 +2,10 @@
 import math
 from dataclasses import dataclass, field
 
-from .history import DAMAGE, Run
+from .history import DAMAGE, FULL_DISK_BYTES, TIGHT_DISK_BYTES, Run
 
 DURABLE, PENDING, REPAIR, RUNNING = "acknowledged is durable", "pending facts", "self-repair", "keeps running"
-RESERVE, TWICE = "room is kept for revocations", "revocations are kept twice"
-FULL_DISK_BYTES = 1 << 20
-# The default reserve, and as much again for a store that is being written.
-TIGHT_DISK_BYTES = 32 << 20
+TWICE = "revocations are kept twice"
 
 
 @dataclass
@@ -48,6 +45,7 @@ def check(history, findings):
                 elif item["kind"] in DAMAGE:
                     debt.damage.append(item["kind"])
         check_second_copy(history, findings, timeline)
+    findings.count("faults: disk filled", history.disks_filled)
     findings.count("machines started again", len(history.boots) - len({boot["machine"] for boot in history.boots}))
 
 
@@ -88,7 +86,7 @@ def check_run(history, findings, run, debt, following):
     if run.on_damage:
         mended = any(call.body["mended"] for call in run.statuses())
         findings.count("repairs", mended)
-        debt.visits += [visit for visit in run.visits if visit.may_be_complete() and visit.end > run.sound_until]
+        debt.visits += [visit for visit in run.visits if visit.may_catch_up() and visit.end > run.sound_until]
         repaired = min((call.end for call in run.statuses() if call.body["mended"]), default=math.inf)
         debt.since_repair |= history.numbering.mask(id for call in run.all_calls if call.start > repaired for id in call.acknowledged())
         examined = isinstance(following, dict) and following["event"] == "examined"
@@ -98,11 +96,11 @@ def check_run(history, findings, run, debt, following):
 
 def claims_no_loss(history, run, debt):
     """Whether it says, after a repair, that it has caught up, though no meeting can have made up for a loss."""
-    met_at = min((visit.complete_from for visit in run.visits), default=math.inf)
+    met_at = min((visit.caught_up_from for visit in run.visits), default=math.inf)
     alone = [call.body for call in run.statuses() if call.end < met_at]
     if run.on_damage:
         return any(status["mended"] and status["caught_up"] for status in alone)
-    made_up = any(not run.listings or not visit.owed.lacking(history.items.of(run, run.listings[0])) for visit in debt.visits)
+    made_up = any(not run.listings or not visit.owed.outside(history.items.fillable).lacking(history.items.of(run, run.listings[0])) for visit in debt.visits)
     return debt.may_have_mended and not made_up and any(status["caught_up"] for status in alone)
 
 
@@ -127,26 +125,33 @@ def check_start(history, findings, run, debt):
 
 
 def droppable(history, run, ids):
-    """Those that are cut off, and are no revocation. That nothing held lacks what it names is checked for all arrivals."""
+    """Those that are cut off, which a revocation never is. A notice may go only if its key stays revoked."""
     catalog, trust = history.catalog, run.trust(run.listings[0].length)
-    return {id for id in ids if id in history.views and catalog.body(id)["kind"] != "revocation" and any(map(trust.revoked, catalog.chain(id)))}
+    cut_off = (id for id in ids if id in history.views and any(map(trust.revoked, catalog.chain(id))))
+    return {id for id in cut_off if id not in catalog.revoked_by or trust.revoked(catalog.revoked_by[id])}
 
 
 def check_second_copy(history, findings, timeline):
-    """An admin or device that was revoked while it was trusted stays so, whatever happens inside the store's folder."""
-    catalog, owed, is_at_risk = history.catalog, set(), False
+    """An admin or device that was revoked while it was trusted stays so, whatever happens inside the store's folder.
+
+    What is in the second copy stays there. If that is damaged, it is made again from the keys that the store has enrolled.
+    """
+    catalog, owed, copied, is_at_risk = history.catalog, set(), set(), False
     for item in timeline:
         if not isinstance(item, Run):
             is_at_risk |= item.get("kind") in ("wipe", "restore", *DAMAGE)
             if item.get("kind") in ("new disk", "restore") and not item.get("store_only"):
-                owed = set()
+                owed, copied = set(), set()
+            elif item.get("kind") == "second copy":
+                owed = copied
         elif item.listings and not item.on_damage:
             first, last = item.trust(item.listings[0].length), item.trust(len(item.arrivals))
             findings.count("revoked keys owed after a wipe or damage", len(owed) * is_at_risk)
             back = [key for key in owed if not first.revoked(key)]
             findings.require(not back, TWICE, item, f"no longer knows {len(back)} keys to be revoked, such as {back[:3]}")
             live = last.live(id for key in catalog.revocations if last.revoked(key) for id in catalog.enrollments.get(key, ()))
-            owed, is_at_risk = {body["key"] for body in map(catalog.body, live) if body["role"] != "subkey"}, False
+            copied = {body["key"] for body in map(catalog.body, live) if body["role"] != "subkey"}
+            owed, is_at_risk = owed.difference(back) | copied, False
 
 
 def check_pending(history, findings, run, debt):
@@ -180,7 +185,6 @@ def check_health(findings, run):
             findings.require(call.free < TIGHT_DISK_BYTES, RUNNING, call, f"says that the disk is full, with {call.free} bytes free")
         if call.error == "disk_full":
             findings.count("requests refused for a full disk")
-            check_reserve(findings, call)
         elif call.error == "failed":
             findings.count("requests that failed")
             findings.require(call.free < FULL_DISK_BYTES, RUNNING, call, "failed")
@@ -192,12 +196,3 @@ def check_health(findings, run):
             findings.require(run.on_damage, REPAIR, call, f"reports damage where none was done: {call.error or call.body['mended']}")
         elif call.op == "status" and call.body:
             findings.count("looks that caught sealing or merging", call.body["maintaining"])
-
-
-def check_reserve(findings, call):
-    """A disk that has room, though less than the reserve, still takes the revocation of a trusted key."""
-    run = call.run
-    if call.op == "revocations" and call.free >= FULL_DISK_BYTES and (listing := run.listed_after(call.end)):
-        lengths = run.acknowledged_before(call.start).length, listing.length
-        is_trusted = all(run.trust(length).trusted(call.args["key"]) for length in lengths)
-        findings.require(not is_trusted, RESERVE, call, f"refused with {call.free} bytes free")

@@ -1,7 +1,8 @@
 """Facts come back byte for byte, and only valid ones are ever used."""
 from .history import SIGNING
+from .revocations import needs_notice
 
-EXACT, VALID = "byte-exact", "only valid facts"
+EXACT, VALID, CONSENT = "byte-exact", "only valid facts", "a second consent needs the owner and a trusted admin"
 
 
 def check(history, findings):
@@ -12,15 +13,18 @@ def check(history, findings):
                 check_view(history, findings, call)
             elif call.body and call.op == "facts":
                 check_results(findings, call, history.id_of)
+            elif call.op == "consents":
+                check_consent(history, findings, call)
     check_arrivals(history, findings)
     check_origins(history, findings)
+    check_proofs(history, findings)
     findings.count("facts", len(history.views))
 
 
 def check_view(history, findings, call):
     view, first = call.body, history.views[call.body["id"]]
     findings.require(all(view[field] == first[field] for field in ("bytes", "author", "via", "body")), EXACT, call, "differs from another copy")
-    findings.require(history.catalog.chain(view["id"]), VALID, call, f"{view['id']} is not valid")
+    findings.require(history.catalog.is_valid(view["id"]), VALID, call, f"{view['id']} is not valid")
     if call.op == "fact":
         findings.count("facts read back and compared")
         findings.require(view["id"] == call.args["id"], EXACT, call, f"gave {view['id']}")
@@ -33,7 +37,35 @@ def check_origins(history, findings):
     for id in history.views.keys() - history.signed_at.keys():
         view = history.views[id]
         findings.count("facts whose signing lost its reply")
+        if view["body"]["kind"] == "notice" and history.views.get(history.catalog.revocation_in(id), {}).get("author") == view["author"]:
+            continue  # its revocation answers for it
         findings.require(history.lost_requests_for(view), VALID, id, f"nobody asked {view['author']} to store {view['body']}")
+
+
+def check_proofs(history, findings):
+    """Each consent in a revocation is one that the key really gave, to that sponsor and those guardians."""
+    catalog = history.catalog
+    given = {(catalog.body(id)["key"], history.views[id]["author"], catalog.body(id)["consent"]): catalog.body(id)["guardians"]
+             for ids in catalog.enrollments.values() for id in ids}
+    for id in (id for id in history.views if catalog.kind(id) == "revocation"):
+        key, proof = catalog.body(id)["key"], catalog.body(id)["proof"]
+        findings.count(f"revocations by: {proof['by']}")
+        if proof["by"] == "guardians":
+            findings.require(given.get((key, proof["sponsor"], proof["consent"])) == proof["guardians"], VALID, id, "names other guardians than its key did")
+        for consent in proof.get("path", ()):
+            findings.require((key, consent["sponsor"], consent["signature"]) in given, VALID, id, f"has a consent that {key} never gave")
+            key = consent["sponsor"]
+
+
+def check_consent(history, findings, call):
+    findings.count(f"requests for a second consent: {call.error or ('given' if call.body else 'no reply')}")
+    if call.body:
+        catalog, sponsor = history.catalog, call.args["sponsor"]
+        is_admin = any(catalog.body(id)["role"] == "admin" for id in catalog.enrollments[sponsor])
+        is_below = any(history.keys[call.run.device] in lineage for lineage in catalog.lineages(sponsor))
+        trusts = call.run.trusts_around(call)
+        is_trusted = not trusts or not trusts[0].finished(sponsor) and trusts[1].standing(sponsor) != "unknown"
+        findings.require(call.args["owner_agrees"] and is_admin and is_trusted and not is_below, CONSENT, call, "was given")
 
 
 def check_results(findings, call, genuine):
@@ -50,7 +82,7 @@ def check_results(findings, call, genuine):
 
 
 def check_arrivals(history, findings):
-    """An id whose content nobody saw can only come from a signing request that lost its reply."""
+    """An id whose content nobody saw can only come from a signing request that lost its reply, or be a notice that nobody read."""
     catalog, unseen = history.catalog, set()
     names = {id: catalog.names(id) for id in history.views if id != catalog.charter}
     for run in history.runs:
@@ -62,7 +94,10 @@ def check_arrivals(history, findings):
                     findings.require(False, VALID, run, f"{id} is in force before {name}, which it names")
     calls = [call for run in history.runs for call in run.all_calls]
     unanswered = sum(call.op in SIGNING and not call.body and call.error in (None, "failed") for call in calls)
+    announced = {catalog.revocation_in(id) for id in catalog.revoked_by if catalog.kind(id) == "notice"}
+    unread = [call for call in calls if call.op == "revocations" and needs_notice(catalog, call.args["key"])
+              and (call.body["id"] not in announced if call.body else call.error in (None, "failed"))]
     refused = {each["id"] for call in calls if call.op == "facts" and call.body for each in call.body["results"]}
     findings.require(not unseen & refused, VALID, "arrivals", f"refused facts are in force: {unseen & refused}")
-    findings.require(len(unseen) <= unanswered, VALID, "arrivals", f"nobody signed some of {unseen}")
+    findings.require(len(unseen) <= unanswered + len(unread), VALID, "arrivals", f"nobody signed some of {unseen}")
     findings.count("facts whose content nobody saw", len(unseen))

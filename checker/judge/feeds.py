@@ -31,7 +31,7 @@ def since_cursor(giver, run, call):
 def check_events(history, findings, call, arrivals):
     """Up to its last cursor or the last fact that it told of, the stream owes every revoked key and live roster, but for bursts."""
     run, events = call.run, call.body["events"]
-    told = {event["id"] for event in events if event["event"] in ("key_revoked", "roster_changed")}
+    told = {first_holder(history, run, event) for event in events if event["event"] in ("key_revoked", "roster_changed")}
     if not (listing := run.listed_after(call.end)):
         return
     findings.count("events judged", len(told))
@@ -50,12 +50,20 @@ def check_events(history, findings, call, arrivals):
         body = history.catalog.body(id)
         if body["kind"] == "roster":
             return trust.live([id]) and (body["team"], body["version"]) not in in_conflict
-        return body["kind"] == "revocation" and body["key"] not in revoked
+        key = history.catalog.revoked_by.get(id)
+        return key and key not in revoked and not run.trust(run.place[id]).revoked(key)
 
     skipped = Counter(history.views[id]["author"] for id in untold if is_owed(id)) - bursts
     findings.require(not skipped, EVENTS, call, f"skipped facts of these authors, beyond their bursts: {dict(skipped)}")
     signed = Counter(history.views.get(id, {}).get("author") for id in arrivals if trust.holds(id))
     findings.require((bursts - signed).total() <= signed[None], EVENTS, call, f"bursts count more facts than came: {dict(bursts)}")
+
+
+def first_holder(history, run, event):
+    """The fact that the event tells of. A revocation may have come inside a notice."""
+    catalog = history.catalog
+    holders = [id for id in catalog.revocations.get(event.get("key"), ()) if catalog.revocation_in(id) == event["id"]]
+    return min([event["id"], *holders], key=lambda id: run.place.get(id, math.inf))
 
 
 def may_be_true(history, trust, event):
@@ -70,7 +78,7 @@ def may_be_true(history, trust, event):
 
 
 def check_export(history, findings, call):
-    """Every accepted fact byte for byte, evidence, nothing else, and no part that would make a finished key trusted."""
+    """Every accepted fact byte for byte, nothing else, and no part that would make a finished key trusted."""
     run, catalog = call.run, history.catalog
     if not (listing := run.listed_after(call.end)):
         return
@@ -82,15 +90,18 @@ def check_export(history, findings, call):
     ended = mask(id for each in revocations for id in catalog.enrollments.get(items.revoked_by[each], ()))
     lacking = items.owed_by(run, call.start, call.end).lacking(State(mask(ids - {None}), 0, ended))
     findings.require(not lacking, EXPORT, call, f"lacks {items.describe(lacking)}")
-    junk = mask(ids - {None} - catalog.with_names(revocations)) & items.before(run, call.start).cut_off
-    findings.require(not junk, EXPORT, call, f"has cut-off facts that no revocation names: {history.numbering.members(junk)[:3]}")
+    cut_off = items.before(run, call.start).cut_off
+    junk = mask(ids - {None}) & cut_off
+    findings.require(not junk, EXPORT, call, f"has cut-off facts: {history.numbering.members(junk)[:3]}")
+    idle = [id for id in revocations if catalog.kind(id) == "revocation" and not items.enrollments[items.revoked_by[id]] & listing.mask & ~cut_off]
+    findings.require(not idle, EXPORT, call, f"has revocations of keys with no live enrollment: {idle[:3]}")
     held = set(run.arrivals[:listing.length])
+    held |= {catalog.revocation_in(id) for id in held & items.revoked_by.keys()}
     strange = ids - held - ({None} if held - history.views.keys() else set())
     findings.require(not strange, EXPORT, call, f"has facts that are not in force, or have other bytes: {strange}")
     trust, imported = run.trust(owed), {None}
     for part in parts:
         imported.update(part)
-        # A revocation that stays pending at the importer revokes nothing there.
         unnamed = {name for id in part if id for name in catalog.names(id)} - imported
         findings.require(not unnamed, EXPORT, call, f"a part names facts that it and those before it lack: {sorted(unnamed)[:3]}")
         revoked = {items.revoked_by[id] for id in part if id in items.revoked_by}

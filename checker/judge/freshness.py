@@ -4,9 +4,10 @@ from bisect import bisect_left
 
 from .history import DAMAGE, Run
 from .readiness import branch
+from .rules import within
 
 STALE, CATCH_UP, AVAILABLE = "stale devices refuse", "an empty disk catches up first", "only stale devices refuse"
-CONFIRM = "one witness does not vouch for its own branch"
+CONFIRM, FRESH_KEY = "one witness does not vouch for its own branch", "a fresh key needs no confirming"
 
 
 def privileged(call):
@@ -24,6 +25,8 @@ def recent_visits(history, call):
 
 def check(history, findings):
     findings.count("calls by newcomers, which are no witnesses", sum(call.op == "newcomer calls" for run in history.couriers for call in run.all_calls))
+    for run in history.couriers:
+        check_recruit(history, findings, run)
     for timeline in history.timelines.values():
         check_catching_up(findings, timeline)
         is_as_provisioned = True
@@ -33,6 +36,23 @@ def check(history, findings):
                 check_refusals(history, findings, item, is_as_provisioned)
             elif item["event"] == "emptied" or item.get("kind") in ("wipe", "restore", *DAMAGE):
                 is_as_provisioned = False
+
+
+def check_recruit(history, findings, run):
+    """A device with a fresh key is confirmed exactly when it has caught up, which one complete meeting with a witness does."""
+    for meeting in (call for call in run.all_calls if call.op == "recruit calls" and call.body):
+        may_catch_up = meeting.body["outcome"] in ("complete", "partial")
+        may_catch_up &= any(peer.readiness.confirmed <= meeting.end + history.skew for peer in history.far_ends(meeting))
+        must_catch_up = meeting.body["outcome"] == "complete" and certain_witness(history, meeting)
+        findings.count("fresh keys that one meeting had to confirm", bool(must_catch_up))
+        for call in run.all_calls:
+            is_after = call.start > meeting.end
+            if acts_fresh(call) or call.op == "status" and call.body and call.body["caught_up"]:
+                findings.require(is_after and may_catch_up, CATCH_UP, call, "a new device has caught up with no meeting that could have done that")
+            if call.op == "status" and call.body and (call.body["caught_up"] or is_after and must_catch_up):
+                findings.require(call.body["confirmed"], FRESH_KEY, call, f"is not confirmed after {meeting}")
+            elif call.staleness:
+                findings.require(not must_catch_up and call.staleness["reason"] != "unconfirmed", FRESH_KEY, call, f"refused as {call.staleness}")
 
 
 def check_answers(history, findings, run):
@@ -47,51 +67,73 @@ def check_answers(history, findings, run):
 
 
 def check_refusals(history, findings, run, is_as_provisioned):
-    """A device that always refused would keep every other promise. After a complete meeting with a witness it has no reason to."""
+    """A device that always refused would keep every other promise. After a meeting with a witness it must answer all that this settled."""
     refusals = sorted((call for call in run.all_calls if call.error == "stale"), key=lambda call: call.start)
     for call in refusals:
-        findings.count(f"refusals: {call.stale_because}")
+        findings.count(f"refusals: {call.staleness['reason']}")
         findings.require(privileged(call), AVAILABLE, call, "is not privileged, but was refused as stale")
     binding = list(meetings_with_witnesses(history, run))
     confirmed_at = 0 if is_as_provisioned else must_be_confirmed_at(history, run, binding)
     for meeting, witness in binding:
-        findings.count("meetings that had to make the caller answer")
+        if meeting.body["outcome"] == "partial" and meeting.start < confirmed_at:
+            continue
+        findings.count(f"{meeting.body['outcome']} meetings that had to make the caller answer")
         expiry = meeting.start + history.boots[0]["stale_after"]
         for call in refusals[bisect_left(refusals, meeting.end, key=lambda call: call.start):]:
             if call.start > expiry:
                 break
-            if call.end < expiry and (listing := run.listed_after(call.end)):
-                before = run.trust(run.acknowledged_before(call.start).length)
+            if call.end < expiry and (trusts := run.trusts_around(call)):
+                (before, after), reason = trusts, call.staleness["reason"]
                 is_plain_no = call.op in ("trusted", "allowed") and before.finished(call.args["key"])
-                has_lost_witness = not run.trust(listing.length).trusted(history.keys[witness.device])
-                may_be_unconfirmed = call.stale_because == "unconfirmed" and call.start < confirmed_at and may_concern_first_branch(history, call)
-                is_due = not is_plain_no and (has_lost_witness or may_be_unconfirmed)
-                findings.require(is_due, AVAILABLE, call, f"refused as {call.stale_because} after {meeting}")
+                has_lost_witness = not after.trusted(history.keys[witness.device])
+                may_be_unconfirmed = reason == "unconfirmed" and call.start < confirmed_at and may_concern_first_branch(history, call)
+                may_be_unsettled = reason == "not_agreed" and may_rest_on_unsettled(history, meeting, call, before, after)
+                # `reasons.py` judges whether a revocation can have been declined.
+                is_due = not is_plain_no and (has_lost_witness or may_be_unconfirmed or may_be_unsettled or reason == "revocation_declined")
+                findings.require(is_due, AVAILABLE, call, f"refused as {call.staleness} after {meeting}")
+
+
+def may_rest_on_unsettled(history, meeting, call, before, after):
+    """On a subtree that the meeting left, or one that the device may have found full since."""
+    catalog, key, team = history.catalog, call.args.get("key"), call.args.get("team")
+    subtrees = {each for each in history.items.fillable_keys if after.standing(each) != "unknown" and not before.finished(each)}
+    subtrees.update(meeting.body.get("unsettled", ()))
+    if key and not before.trusted(key):
+        return bool(subtrees)  # it may be enrolled anywhere
+    above = {each for lineage in catalog.lineages(key or history.keys[call.run.device]) for each in lineage[1:]}
+    bodies = (catalog.body(id) for each in subtrees for id in catalog.enrollments.get(each, ()))
+    return bool(subtrees & above) or team is not None and any(body["role"] == "admin" and within(team, body["scope"]) for body in bodies)
 
 
 def may_concern_first_branch(history, call):
     """Any admin may sign a team's roster, so only a question about a key alone can be told apart."""
     if call.op != "trusted":
         return True
-    catalog, key = history.catalog, call.args["key"]
-    above = {key, *(each for id in catalog.enrollments.get(key, ()) for each in catalog.chain(id))}
+    above = {call.args["key"]}.union(*history.catalog.lineages(call.args["key"]))
     return any(first in above for _, first in call.run.readiness.first_branches)
 
 
 def meetings_with_witnesses(history, run):
-    """The caller's complete meetings with a peer that had said it was confirmed, in the order of their ends."""
+    """The caller's complete and partial meetings with a witness, in the order of their ends."""
     for meeting in run.answers("meetings"):
-        far = history.far_ends(meeting)
-        if meeting.body["outcome"] == "complete" and len(far) == 1 and not run.on_damage and not far[0].on_damage:
-            if any(call.body["confirmed"] for call in far[0].statuses() if call.end < meeting.start - history.skew):
-                yield meeting, far[0]
+        if meeting.body["outcome"] in ("complete", "partial") and not run.on_damage and (witness := certain_witness(history, meeting)):
+            yield meeting, witness
+
+
+def certain_witness(history, meeting):
+    """The run that was called, if it had said that it was confirmed."""
+    far = history.far_ends(meeting)
+    if len(far) == 1 and not far[0].on_damage:
+        if any(call.body["confirmed"] for call in far[0].statuses() if call.end < meeting.start - history.skew):
+            return far[0]
+    return None
 
 
 def must_be_confirmed_at(history, run, binding):
     """Once it has said so, or has met a key on its own chain, or witnesses of two branches."""
     times, branches, trust = [call.end for call in run.statuses() if call.body["confirmed"]], set(), run.trust(len(run.arrivals))
     for meeting, witness in binding:
-        if trust.trusted(history.keys[witness.device]):
+        if meeting.body["outcome"] == "complete" and trust.trusted(history.keys[witness.device]):
             branches.add(branch(history, run, witness))
             if None in branches or len(branches) > 1:
                 times.append(meeting.end)
@@ -103,13 +145,13 @@ def check_catching_up(findings, timeline):
     behind_at = None
     for item in timeline:
         if isinstance(item, Run):
-            catch_ups = [visit for visit in item.visits if visit.may_be_complete()]
+            catch_ups = [visit for visit in item.visits if visit.may_catch_up()]
             for call in sorted(item.statuses(), key=lambda call: call.end):
                 if not call.body["caught_up"]:
                     behind_at, known_at = max(call.start, behind_at or 0), call.end
                 elif behind_at is not None and known_at < call.start:
                     findings.count("catch-ups judged")
-                    met = any(visit.complete_from < call.end and visit.end > behind_at for visit in catch_ups)
+                    met = any(visit.caught_up_from < call.end and visit.end > behind_at for visit in catch_ups)
                     findings.require(met, CATCH_UP, call, "claims to have caught up, with no meeting that could have done that")
                     behind_at = None
             if behind_at is not None and any(visit.end > behind_at for visit in catch_ups):

@@ -11,6 +11,9 @@ from .rules import Catalog, Trust
 SIGNING = ("enrollments", "rosters", "revocations")
 MAY_HAVE_SIGNED = (None, "failed", "disk_full", "damaged")
 DAMAGE = ("flip", "truncate", "delete")
+FULL_DISK_BYTES = 1 << 20
+# The default reserve, and as much again for a store that is being written.
+TIGHT_DISK_BYTES = 32 << 20
 
 
 def read_folder(folder):
@@ -30,8 +33,8 @@ class Call:
     end: float = math.inf
     body: dict = None  # of a success
     error: str = None
-    free: int = None
-    stale_because: str = None
+    free: float = math.inf  # bytes of the disk, which are on record only if they were few
+    staleness: dict = None  # of a refusal
 
     def __str__(self):
         return f"{self.run.device} {self.op} {str(self.args)[:120]} at {self.start:.6f}"
@@ -106,6 +109,7 @@ class Run:
     def work_out(self, numbering, catalog):
         """On a damaged disk the device owes everything until it says that it has mended, so that much is judged."""
         self.catalog, self.sound_until = catalog, math.inf
+        self.tight_since = min((call.start for call in self.all_calls if call.free < TIGHT_DISK_BYTES), default=math.inf)
         if self.on_damage:
             self.sound_until = max((call.start for call in self.statuses() if not call.body["mended"]), default=0)
         # A compaction ends the cursors, so what follows is judged by the next run's first listing.
@@ -136,6 +140,12 @@ class Run:
         index = bisect_right(self.listings, time, key=lambda each: each.time)
         return self.listings[index] if index < len(self.listings) else None
 
+    def trusts_around(self, call):
+        """The verdicts of the least that it held when the call began, and of the most when it ended. None if it died first."""
+        if listing := self.listed_after(call.end):
+            return self.trust(self.acknowledged_before(call.start).length), self.trust(listing.length)
+        return None
+
     def trust(self, length):
         return Trust(self.catalog, lambda id: self.place.get(id, math.inf) < length)
 
@@ -147,6 +157,7 @@ class History:
         self.timelines = defaultdict(list)  # device: its runs and events, in order
         self.lost_requests = defaultdict(list)  # key: its signing requests that may have taken effect unanswered
         self.runs, self.couriers, self.boots, self.floods, self.settled = [], [], [], [], set()
+        self.disks_filled = 0
         for events in files:
             self.read(events)
         for run in self.runs + self.couriers:
@@ -161,6 +172,10 @@ class History:
             view = self.views[id]
             self.signed_at[id] = min([time, *(max(call.start, view["date"]) for call in self.lost_requests_for(view))])
         self.catalog, self.numbering = Catalog(self.views), Numbering()
+        self.id_of = self.catalog.id_of
+        for id in self.catalog.revoked_by.keys() - self.signed_at.keys():  # a notice is signed with its revocation
+            if (inner := self.catalog.revocation_in(id)) in self.signed_at and self.views[inner]["author"] == self.views[id]["author"]:
+                self.signed_at[id] = self.signed_at[inner]
         self.runs_of = {}
         for device, timeline in self.timelines.items():
             timeline.sort(key=lambda item: item.start if isinstance(item, Run) else item["t"])
@@ -168,7 +183,6 @@ class History:
             mark_damage(timeline)
         for run in self.runs:
             run.work_out(self.numbering, self.catalog)
-        self.id_of = {view["bytes"]: id for id, view in self.views.items()}
 
     def read(self, events):
         runs, latest, calls, last = {}, {}, {}, 0
@@ -180,12 +194,12 @@ class History:
                 run.all_calls.append(calls[event["n"]])
             elif kind == "reply":
                 call, body = calls.pop(event["n"]), event["body"]
-                call.end, call.free = event["t"], event.get("free")
+                call.end, call.free = event["t"], event.get("free", math.inf)
                 if body and "ids" in body:  # every start lists all its ids again
                     body["ids"] = list(map(sys.intern, body["ids"]))
                 call.body, call.error = (None, body["error"]["code"]) if body and "error" in body else (body, None)
                 if call.error == "stale":
-                    call.stale_because = body["error"]["stale"]["reason"]
+                    call.staleness = body["error"]["stale"]
             elif kind == "start":
                 run = runs[event["run"]] = latest[event["device"]] = Run(event["device"], event["t"])
                 (self.runs if run.device else self.couriers).append(run)
@@ -215,6 +229,8 @@ class History:
             self.device_at.update((address, name) for name, address in event["addresses"].items())
         elif event["event"] == "flood":
             self.floods.append(event)
+        elif event["event"] == "disk filled":
+            self.disks_filled += 1
         elif event["event"] == "settled":
             self.settled.add(event["machine"])
         else:

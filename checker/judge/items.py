@@ -6,6 +6,8 @@ The roots stay offline in a recorded run, so none is ever revoked.
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from dataclasses import dataclass
+from functools import reduce
+from operator import or_
 
 
 @dataclass(slots=True)
@@ -25,6 +27,9 @@ class Owed:
 
     def __and__(self, other):
         return Owed(self.facts & other.facts, self.marks & other.marks)
+
+    def outside(self, subtree):
+        return Owed(self.facts & ~subtree, self.marks & ~subtree)
 
     def lacking(self, state):
         """Nothing is owed below a key that the receiver knows to be revoked."""
@@ -54,14 +59,18 @@ class Items:
     def __init__(self, history):
         self.history, self.of_runs = history, {}
         catalog, mask, below = history.catalog, history.numbering.mask, defaultdict(list)
-        valid = [id for id in history.views if id != catalog.charter and catalog.chain(id)]
-        for id in valid:
+        for id in catalog.tree:
             for key in catalog.chain(id):
                 below[key].append(id)
-        self.known = mask(valid)
+        self.tree = mask(catalog.tree)
+        self.known = self.tree | mask(catalog.revoked_by)
         self.below = {key: mask(ids) for key, ids in below.items()}
         self.enrollments = {key: mask(catalog.enrollments.get(key, ())) for key in catalog.revocations}
-        self.revoked_by = {id: key for key, ids in catalog.revocations.items() for id in ids}
+        # Only the allowances of teams' admins are set so low that a run can fill them.
+        bodies = (catalog.body(id) for ids in catalog.enrollments.values() for id in ids)
+        self.fillable_keys = {body["key"] for body in bodies if body["role"] == "admin" and "/" in body["scope"] and body["key"] in below}
+        self.fillable = reduce(or_, (self.below[key] for key in self.fillable_keys), 0)
+        self.revoked_by = catalog.revoked_by
         signed = sorted((history.signed_at.get(id, history.views[id]["date"]), key) for id, key in self.revoked_by.items())
         self.signing_times, self.anywhere = [time for time, _ in signed], Revoked(self, [key for _, key in signed])
 
@@ -86,7 +95,7 @@ class Items:
         if giver.sound_until < end:
             return Owed()
         state = self.before(giver, start)
-        live = state.held & self.known & ~self.most_cut_off(giver, end)
+        live = state.held & self.tree & ~self.most_cut_off(giver, end)
         return Owed(live, live & state.ended)
 
     def describe(self, owed):

@@ -38,7 +38,7 @@ def check_side(history, findings, meeting, giver, taker):
     findings.count("sides that rightly left cut-off facts behind", bool(given.held & given.cut_off & ~taken.held))
     if outcome == "partial":
         for key in meeting.body["unsettled"]:
-            lacking &= Owed(*[~items.below.get(key, 0)] * 2)
+            lacking = lacking.outside(items.below.get(key, 0))
     findings.require(not lacking, SAME if outcome == "complete" else PARTIAL, meeting, f"{taker.device} lacks {items.describe(lacking)}")
 
 
@@ -61,8 +61,8 @@ def check_outsider(history, findings, run):
         findings.count("calls by a revoked admin's spare keys", is_member and key not in catalog.revocations)
         findings.require(meeting.body["outcome"] in ("cut", "refused"), OUTSIDERS, meeting, f"ended {meeting.body['outcome']}")
         called = history.keys[history.device_at[meeting.args["address"]]]
-        above = {key, *(each for id in enrollments for each in catalog.chain(id))}
-        deciding = {id for each in above for id in catalog.revocations.get(each, ())}
+        above = {key}.union(*catalog.lineages(key))
+        deciding = {catalog.revocation_in(id) for each in above for id in catalog.revocations.get(each, ())}
         listings = [call for call in run.all_calls if call.op == "arrivals" and call.body]
         got = {id for call in listings for id in call.acknowledged()}
         extra = got - catalog.with_names([*enrollments, *deciding, *catalog.enrollments[called]])

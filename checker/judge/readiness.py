@@ -62,8 +62,8 @@ def advance(history, run, start, statuses):
     for since, first in start.first_branches:
         firsts[first] = min(since, firsts.get(first, math.inf))
     for visit, since, first in visits:
-        if visit.may_be_complete() and visit.end > behind_at:
-            firsts[first] = min(max(since, visit.complete_from, behind_at), firsts.get(first, math.inf))
+        if visit.may_catch_up() and visit.end > behind_at:
+            firsts[first] = min(max(since, visit.caught_up_from, behind_at), firsts.get(first, math.inf))
     caught_up = min([start.caught_up, *firsts.values()])
     confirmed = math.inf if unconfirmed_at else start.confirmed
     for visit, since, second in visits:

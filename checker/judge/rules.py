@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from functools import cache
 
 MAX_CHAIN = 8
+MAX_QUORUM = 8
 MAY_ENROLL = {"admin": {"admin", "device", "subkey"}, "device": {"subkey"}, "subkey": set()}
 
 
@@ -16,8 +17,6 @@ class Grant:
 
     role: str
     scope: str
-    guardians: frozenset
-    quorum: int
     above: tuple
 
 
@@ -31,21 +30,36 @@ class Catalog:
     def __init__(self, views):
         self.views = views
         self.chain = cache(self.chain)
+        self.id_of = {view["bytes"]: id for id, view in views.items()}
         self.charter = next(id for id, view in views.items() if view["body"]["kind"] == "charter")
         self.roots = set(views[self.charter]["body"]["roots"])
-        self.enrollments, self.revocations, self.rosters = defaultdict(list), defaultdict(list), defaultdict(list)
-        for id, view in views.items():
-            body = view["body"]
-            if body["kind"] == "roster" and self.chain(id):
+        self.tree = [id for id in views if self.chain(id)]
+        self.enrollments, self.rosters = defaultdict(list), defaultdict(list)
+        self.revocations, self.revoked_by = defaultdict(list), {}  # both count a notice as its revocation
+        for id in filter(self.is_valid, views):
+            body = self.body(id)
+            if body["kind"] == "roster":
                 self.rosters[body["team"]].append(id)
-            elif body["kind"] in ("enrollment", "revocation") and self.chain(id):
-                (self.enrollments if body["kind"] == "enrollment" else self.revocations)[body["key"]].append(id)
+            elif body["kind"] == "enrollment":
+                self.enrollments[body["key"]].append(id)
+            else:
+                self.revoked_by[id] = self.body(self.revocation_in(id))["key"]
+                self.revocations[self.revoked_by[id]].append(id)
 
     def body(self, id):
         return self.views[id]["body"]
 
+    def kind(self, id):
+        return self.body(id)["kind"]
+
+    def size(self, id):
+        return int(self.views[id]["bytes"].partition(":")[2] or 0)
+
+    def revocation_in(self, id):
+        return self.id_of.get(self.body(id)["revocation"]) if self.kind(id) == "notice" else id
+
     def names(self, id):
-        return {self.views[id]["via"], self.body(id).get("enrollment", self.charter)} - {self.charter}
+        return {self.views[id]["via"]} - {self.charter, None}
 
     def with_names(self, ids):
         ids = added = set(ids)
@@ -53,16 +67,25 @@ class Catalog:
             ids = ids | added
         return ids
 
+    def lineages(self, key):
+        """For each enrollment of the key, the keys that it rests on."""
+        return [(key, *self.chain(id)) for id in self.enrollments.get(key, ())]
+
     def grant(self, id, key):
         if id == self.charter:
-            return Grant("admin", "", frozenset(self.roots - {key}), self.body(id)["quorum"], ()) if key in self.roots else None
+            return Grant("admin", "", ()) if key in self.roots else None
         if id in self.views and (body := self.body(id))["kind"] == "enrollment" and body["key"] == key and self.chain(id):
-            return Grant(body["role"], body["scope"], frozenset(body["guardians"]["keys"]), body["guardians"]["quorum"], self.chain(id))
+            return Grant(body["role"], body["scope"], self.chain(id))
         return None
 
+    def is_valid(self, id):
+        return self.chain(id) is not None
+
     def chain(self, id):
-        """The authors from the fact up to a root, or None if the fact is not valid."""
+        """The authors from the fact up to a root, or None if the fact is not valid. A revocation has an empty chain."""
         view, body = self.views[id], self.body(id)
+        if body["kind"] == "revocation":
+            return () if view["via"] is None and self.is_proved(view["author"], body["key"], body["proof"]) else None
         author = self.grant(view["via"], view["author"])
         if author is None:
             return None
@@ -70,14 +93,29 @@ class Catalog:
         if body["kind"] == "roster":
             valid = author.role == "admin" and within(body["team"], author.scope)
         elif body["kind"] == "enrollment":
+            guardians = body["guardians"]
             valid = body["role"] in MAY_ENROLL[author.role] and within(body["scope"], author.scope)
-            valid = valid and len(chain) <= MAX_CHAIN and body["key"] not in chain
-        elif target := self.grant(body["enrollment"], body["key"]):
-            signers = {view["author"], *(each["signer"] for each in body["cosignatures"])}
-            valid = view["author"] in (body["key"], *target.above) or 0 < target.quorum <= len(signers & target.guardians)
+            valid = valid and len(chain) <= MAX_CHAIN and body["key"] not in (*chain, *self.roots)
+            valid = valid and bool(guardians["keys"]) <= guardians["quorum"] <= min(len(guardians["keys"]), MAX_QUORUM)
         else:
-            valid = False
+            inner = self.revocation_in(id)
+            valid = inner and self.kind(inner) == "revocation" and self.is_valid(inner)
         return chain if valid else None
+
+    def is_proved(self, author, key, proof):
+        """By the form of its proof alone. Whether the consents in it were really given is for `facts.py`."""
+        def is_quorum(guardians, quorum):
+            cosigners = {each["signer"] for each in proof["cosignatures"]}
+            return cosigners <= guardians - {author} and 0 < quorum == len({author, *cosigners} & guardians) <= MAX_QUORUM
+
+        if proof["by"] == "itself":
+            return author == key
+        if proof["by"] == "roots":
+            return key in self.roots and is_quorum(self.roots - {key}, self.body(self.charter)["quorum"])
+        if proof["by"] == "guardians":
+            return key not in (*self.roots, proof["sponsor"]) and is_quorum(set(proof["guardians"]["keys"]), proof["guardians"]["quorum"])
+        path = [key, *(consent["sponsor"] for consent in proof["path"])]
+        return 1 < len(path) == len(set(path)) <= MAX_CHAIN + 1 and path[-1] == author and not self.roots & set(path[:-1])
 
 
 class Trust:
@@ -134,8 +172,7 @@ class Trust:
         return bool(let_in_by & self.roster(team)[1])
 
     def all_live(self):
-        catalog = self.catalog
-        return self.live(id for table in (catalog.enrollments, catalog.revocations, catalog.rosters) for ids in table.values() for id in ids)
+        return self.live(self.catalog.tree)
 
     def accepted(self):
         """What a complete meeting makes equal: the live facts, and which of the enrolled keys are revoked."""

@@ -1,32 +1,34 @@
-"""Only accepted facts and evidence travel: a peer sends nothing else, and a device takes nothing else."""
-import math
-from collections import defaultdict
+"""Only accepted facts travel: a peer sends nothing else, and a device takes nothing else, nor more than an allowance."""
 from itertools import pairwise
 
 from .history import DAMAGE, Run
 
-TAKEN, SENT = "only accepted facts and evidence are taken", "only accepted facts and evidence are sent"
+TAKEN, SENT = "only accepted facts are taken", "only accepted facts are sent"
+ALLOWANCE = "a subtree adds no more than its allowance"
+TEAMS_SHARE = 0.04
+# An enrollment pays in advance for its key's usual revocation, which fits in this.
+PREPAID_BYTES = 233
 
 
 def check(history, findings):
     catalog, mask = history.catalog, history.numbering.mask
-    needed_by = defaultdict(list)  # id: the revocations that are it or name it, transitively
-    for revocation in history.items.revoked_by:
-        for id in catalog.with_names([revocation]):
-            needed_by[id].append(revocation)
-    # Any device shows its chain to whoever asks.
+    # Any device shows its chain to whoever asks, and swaps revocations with a peer that it refuses.
     callers = [run.statuses()[0].body["key"] for run in history.couriers if run.statuses()]
     chains = catalog.with_names(id for key in [*history.keys.values(), *callers] for id in catalog.enrollments.get(key, ()))
-    may_always_be_sent = mask(needed_by.keys() | chains)
+    may_always_be_sent = mask(chains) | history.items.known & ~history.items.tree
     for timeline in history.timelines.values():
+        taken = {}
         for run, own, waiting in runs_with_own_facts(history, timeline):
+            taken[run] = 0
             for earlier, later in pairwise(run.listings):
                 new = later.mask & ~earlier.mask & history.items.known
                 released = mask(id for id in history.numbering.members(new & waiting) if mask(catalog.names(id)) & new)
                 if from_peers := new & ~own & ~released:
                     findings.count("facts taken from peers", from_peers.bit_count())
-                    check_taken(history, findings, run, later, from_peers, needed_by)
+                    check_taken(history, findings, run, earlier, later, from_peers)
                     check_sent(history, findings, run, earlier, later, from_peers & ~may_always_be_sent)
+                    taken[run] |= from_peers & ~waiting
+        check_allowances(history, findings, timeline, taken)
     for flood in history.floods:
         findings.count(f"floods whose key is revoked: {flood['revoked']}")
 
@@ -70,24 +72,40 @@ def signed_in(history, run):
     return history.numbering.mask(id for id in signed if history.views[id]["date"] >= int(run.start))
 
 
-def check_taken(history, findings, run, listing, from_peers, needed_by):
+def check_taken(history, findings, run, earlier, later, from_peers):
     """Arrivals give the order, so a fact that comes after a revocation on its chain was cut off when it was taken."""
-    catalog = history.catalog
+    catalog, items, members = history.catalog, history.items, history.numbering.members
+    for id in members(from_peers & items.of(run, later).cut_off):
+        findings.require(not any(map(run.trust(run.place[id]).revoked, catalog.chain(id))), TAKEN, run, f"took {id} from a peer, though it was cut off")
+    if revocations := members(from_peers & ~items.tree):
+        # One may come in answer to an enrollment that was live when the meeting began, or together with it.
+        began = min([earlier.time, *(visit.start for visit in run.contacts if earlier.time <= visit.end)])
+        enrolled = later.mask & ~items.before(run, began).cut_off
+        for id in revocations:
+            key, before = catalog.revoked_by[id], run.trust(run.place[id])
+            findings.count("revocations taken from peers")
+            others = [each for each in catalog.revocations[key] if before.holds(each) and catalog.revocation_in(each) != id]
+            findings.require(not others, TAKEN, run, f"took {id} from a peer, though it had another revocation of that key: {others}")
+            findings.require(items.enrollments[key] & enrolled, TAKEN, run, f"took {id} from a peer, though its key had no live enrollment")
 
-    def is_wanted(revocation):
-        """It is live, or is the first news that an enrolled key is revoked. That key's enrollment may come with it."""
-        key, before = catalog.body(revocation)["key"], run.trust(run.place[revocation])
-        enrollments = [id for id in catalog.enrollments.get(key, ()) if run.place.get(id, math.inf) < listing.length]
-        return is_live(before, revocation) or not before.revoked(key) and any(is_live(before, id) for id in enrollments)
 
-    def is_live(trust, id):
-        return not any(map(trust.revoked, catalog.chain(id)))
-
-    for id in history.numbering.members(from_peers & history.items.of(run, listing).cut_off):
-        if not is_live(run.trust(run.place[id]), id):
-            findings.count("cut-off facts taken as evidence")
-            along = (each for each in needed_by.get(id, ()) if run.place[id] <= run.place.get(each, math.inf) < listing.length)
-            findings.require(any(map(is_wanted, along)), TAKEN, run, f"took {id} from a peer, though it was cut off and no evidence")
+def check_allowances(history, findings, timeline, taken):
+    """What peers added to one subtree, over all the runs since the disk last lost anything."""
+    catalog, items = history.catalog, history.items
+    from_peers = 0
+    for item in timeline:
+        if not isinstance(item, Run):
+            if item["event"] == "emptied" or item.get("kind") in ("new disk", "restore", *DAMAGE):
+                from_peers = 0
+        elif taken[item] & items.fillable:
+            from_peers = (from_peers | taken[item]) & item.listings[-1].mask
+            known = [id for id in item.arrivals if id in history.views]
+            store = sum(catalog.size(id) + PREPAID_BYTES * (catalog.kind(id) == "enrollment") for id in known)
+            allowance = max(history.boots[0]["team_allowance"], TEAMS_SHARE * store)
+            for key in (key for key in items.fillable_keys if taken[item] & items.below[key]):
+                added = sum(map(catalog.size, history.numbering.members(from_peers & items.below[key])))
+                findings.count("subtrees that peers filled to over half of the allowance", added > allowance / 2)
+                findings.require(added <= allowance, ALLOWANCE, item, f"took {added} bytes below {key}, of {allowance:.0f} allowed")
 
 
 def check_sent(history, findings, run, earlier, later, facts):

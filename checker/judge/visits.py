@@ -17,9 +17,10 @@ class Visit:
     end: float  # the latest
     owed: Owed  # what the peer held throughout
     complete_from: float = math.inf
+    caught_up_from: float = math.inf  # the same, but for subtrees that may be full
 
-    def may_be_complete(self):
-        return self.complete_from <= self.end
+    def may_catch_up(self):
+        return self.caught_up_from <= self.end
 
 
 def work_out(history):
@@ -29,11 +30,11 @@ def work_out(history):
                 if is_shut_out(history, run, peer, meeting) or is_shut_out(history, peer, run, meeting):
                     continue
                 # A report can only count against the device that gives it.
-                add(history, run, meeting, peer, meeting.start, meeting.end, not meeting.body or meeting.body["outcome"] == "complete")
+                add(history, run, meeting, peer, meeting.start, meeting.end, meeting.body and meeting.body["outcome"])
                 # The called side's outcome is not on record, and it may end later than the caller's, the more so if paused.
                 awake = awake_by(peer, peer.listed_after(meeting.end + history.skew))
                 end = max(meeting.end + history.skew + history.boots[0]["patience"], awake)
-                add(history, peer, meeting, run, max(meeting.start - history.skew, peer.linked_at), end, True)
+                add(history, peer, meeting, run, max(meeting.start - history.skew, peer.linked_at), end, None)
 
 
 def knows_finished(history, run, peer, time):
@@ -45,13 +46,18 @@ def is_shut_out(history, run, peer, meeting):
     return run.sound_until > meeting.end + history.skew and knows_finished(history, run, peer, meeting.start - history.skew)
 
 
-def add(history, run, meeting, peer, start, end, may_be_complete):
+def add(history, run, meeting, peer, start, end, outcome):
     """It cannot have been complete while the run is seen to lack what that peer held."""
-    visit = Visit(meeting, peer, start, end, history.items.owed_by(peer, meeting.start - history.skew, meeting.end + history.skew))
-    if may_be_complete:
-        lacking = bisect_left(run.listings, True, key=lambda listing: not visit.owed.lacking(history.items.of(run, listing)))
+    def held_from(owed):
+        lacking = bisect_left(run.listings, True, key=lambda listing: not owed.lacking(history.items.of(run, listing)))
         since = max(start, run.listings[lacking - 1].time) if lacking else start
-        visit.complete_from = since if since <= end else math.inf
+        return since if since <= end else math.inf
+
+    visit = Visit(meeting, peer, start, end, history.items.owed_by(peer, meeting.start - history.skew, meeting.end + history.skew))
+    if outcome in (None, "complete"):
+        visit.complete_from = held_from(visit.owed)
+    if outcome in (None, "complete", "partial"):
+        visit.caught_up_from = held_from(visit.owed.outside(history.items.fillable))
     run.contacts.append(visit)
 
 

@@ -29,7 +29,7 @@ class Clients:
 
     def act(self, device):
         actions = {self.ask: 8, self.read: 3, self.sign_roster: 4, self.enroll: 3, self.revoke: 1.5, self.spoil: 1, self.audit: 0.03,
-                   self.look: 1.5, self.watch: 0.5, self.sign_for_later: 0.2, self.export: 0.015, self.replay: 0.3}
+                   self.look: 1.5, self.watch: 0.5, self.sign_for_later: 0.2, self.export: 0.015, self.replay: 0.3, self.consent: 0.2}
         random.choices(list(actions), actions.values())[0](device)
         device.api().follow()
 
@@ -80,6 +80,10 @@ class Clients:
         """It must not be stored."""
         device.api().post("revocations-for-later", key=device.key)
 
+    def consent(self, device):
+        sponsor, invitation = random.choice(list(self.machine.kit["invitations"].items()))
+        device.api().consent(self.machine.kit["keys"][sponsor], invitation, owner_agrees=random.random() < 0.5)
+
     def sign_roster(self, device):
         """Admins on all machines sign the same teams, so versions collide. Devices try too, and must be refused."""
         team = self.team()
@@ -97,14 +101,15 @@ class Clients:
 
     def enroll(self, device):
         role = random.choice(["admin", "device", "subkey", "subkey"])
-        with tempfile.TemporaryDirectory(dir=self.machine.scratch) as folder:
+        with tempfile.TemporaryDirectory(dir=self.machine.scratch) as scratch:
+            folder = Path(scratch, "first")
             consent, guardians = self.newcomer(folder, device)
             device.api().post("enrollments", consent=consent, role=role, even_if_stale=random.random() < 0.5)
             self.remember(consent["key"], device, guardians)
             self.ask(device, key=consent["key"])
             if random.random() < 0.3:  # a key with two sponsors outlives one of them
                 second = random.choice(self.machine.devices)
-                second.api().post("enrollments", consent=self.newcomer(Path(folder), second)[0], role=role)
+                second.api().post("enrollments", consent=self.newcomer(kit.copy_key(folder, Path(scratch, "second")), second)[0], role=role)
 
     def remember(self, key, sponsor, guardians):
         self.keys.append(key)
@@ -120,14 +125,15 @@ class Clients:
         """Too few guardians are sometimes asked, and must then be refused."""
         author, *cosigners = signers
         plan = author.api().get("revocation-plan", key=key)
+        proof = {}
         if plan["cosignatures_needed"]:
-            cosignatures = [each.api().post("cosignatures", plan=plan) for each in cosigners]
-            author.api().post("revocations", key=key, plan=plan, cosignatures=cosignatures)
-        else:
-            author.api().post("revocations", key=key)
+            proof = {"plan": plan, "cosignatures": [each.api().post("cosignatures", plan=plan) for each in cosigners]}
         self.revoked.append(key)
-        with contextlib.suppress(NoAnswer):
-            self.ask(author, key=key)
+        try:
+            author.api().revoke(key=key, **proof)
+        finally:  # a revocation that a full disk declines must end the yes too
+            with contextlib.suppress(NoAnswer):
+                self.ask(author, key=key)
 
     def spoil(self, device):
         """Bad facts beside a good one, which they must not affect."""
@@ -151,6 +157,12 @@ class Clients:
         with contextlib.suppress(NoAnswer):
             self.ask(device, key=random.choice([None, *self.machine.kit["keys"].values(), *self.revoked.copy()]))
         device.api().follow()
+
+    def heed_warnings(self):
+        """Only thieves come near their allowances, and every coordinator is a guardian of those."""
+        hub = self.machine.parts["coordinator"]
+        for warning in hub.api().get("status")["allowances"]:
+            self.revoke_with(warning["key"], [hub])
 
     def report_theft(self):
         """Half way through, the guardians revoke a running admin. It goes on signing and calling."""

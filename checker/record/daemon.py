@@ -58,6 +58,21 @@ class Daemon(Api):
                 self.ids += page["ids"]
                 self.cursors.append(page["next"])
 
+    def revoke(self, **args):
+        """The revocation and its notice, if it has one. No reply names that, so it is looked for among the arrivals."""
+        known = len(self.ids)
+        facts = [self.post("revocations", **args)]
+        with contextlib.suppress(NoAnswer, ValueError):  # the same revocation may have been signed before
+            self.follow()
+            place = self.ids.index(facts[0]["id"], known)
+            neighbours = [self.get("fact", id=id) for id in self.ids[max(0, place - 1):place + 2] if id != facts[0]["id"]]
+            facts += [fact for fact in neighbours if fact["body"].get("revocation") == facts[0]["bytes"]]
+        return facts
+
+    def consent(self, sponsor, invitation, owner_agrees):
+        body = json.dumps({"invitation": invitation, "owner_agrees": owner_agrees, "even_if_stale": True}).encode()
+        return self.call("consents", {"sponsor": sponsor, "owner_agrees": owner_agrees}, lambda: self.exchange("POST", "consents", body))
+
     def pages(self, op, after, field):
         """Each page's `field`, to the end of a listing."""
         pages = []

@@ -10,15 +10,19 @@ import time
 from pathlib import Path
 
 from . import disk, kit
-from .courier import send_newcomer
+from .callers import send_newcomer
 from .daemon import Daemon
-from .kit import SCOPE
+from .kit import SCOPE, TEAM_ALLOWANCE_BYTES
 from .recorder import NoAnswer
 from .relay import Relay
 
 STALE_AFTER_SECONDS = 3
 PATIENCE_SECONDS = 3
-CONFIG = f'stale_after = "{STALE_AFTER_SECONDS}s"\nmeeting_patience = "{PATIENCE_SECONDS}s"\nverify_threads = 1\n'
+CONFIG = f"""stale_after = "{STALE_AFTER_SECONDS}s"
+meeting_patience = "{PATIENCE_SECONDS}s"
+team_allowance_bytes = {TEAM_ALLOWANCE_BYTES}
+verify_threads = 1
+"""
 FAULTS = ("kill", "kill", "kill", "stop", "pause", "cut", "wipe", "backup", "restore", "flip", "flip", "truncate", "delete",
           "compact", "compact", "second copy")
 SECOND_COPY = "store.revocations"
@@ -172,11 +176,19 @@ class Device:
             self.unexamined.touch()
             self.damage(kind, path, kind)
         elif kind == "second copy" and (path := disk.pick_file(self.folder / SECOND_COPY)):
-            self.unexamined.touch()  # or the next fault would be a second injury, and one is all that is promised for
             self.damage(kind, path, random.choice(["flip", "truncate", "delete"]))
+            if random.random() < 0.5:
+                self.wipe_after_maintenance()
         else:
             self.note("fault", kind="stop" if kind == "stop" else "kill")
             self.old_cursor = cursor
+
+    def wipe_after_maintenance(self):
+        """With no audit and no meeting, the start alone must have mended the second copy, which is then all that is left."""
+        self.start()
+        while self.daemon.get("status")["maintaining"]:
+            time.sleep(0.1)
+        self.inject("wipe")
 
     def damage(self, kind, path, how):
         size = path.stat().st_size

@@ -2,9 +2,11 @@
 
 The power may go at any point here too, so a folder is built aside, synced, and only then renamed into place.
 """
+import contextlib
 import os
 import random
 import shutil
+import time
 
 
 def sync(path):
@@ -36,6 +38,22 @@ def copy(source, folder, config=None):
     remove(folder)
     aside.rename(folder)
     sync(folder.parent)
+
+
+def fill(path, left_bytes, seconds):
+    """Holds all but `left_bytes` of the file system for a while, and goes on taking whatever is freed meanwhile."""
+    end = time.monotonic() + seconds
+    try:
+        with open(path, "wb", buffering=0) as file:
+            while time.monotonic() < end:
+                step = shutil.disk_usage(path.parent).free - left_bytes
+                while step >= 4096:
+                    with contextlib.suppress(OSError):
+                        os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, step)
+                    step = min(step // 2, shutil.disk_usage(path.parent).free - left_bytes)
+                time.sleep(0.005)
+    finally:
+        path.unlink(missing_ok=True)
 
 
 def pick_file(store):

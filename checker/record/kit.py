@@ -8,6 +8,9 @@ from pathlib import Path
 from .recorder import Recorder
 
 SCOPE = "north"
+# An admin of this scope counts as a team's, and is the only kind whose allowance a run fills.
+SMALL_SCOPE = "north/small"
+TEAM_ALLOWANCE_BYTES = 100_000
 
 # Each machine's devices: (part, role, sponsor, guardians). A sponsor of None is a root.
 CAST = (
@@ -32,6 +35,14 @@ def command(program, folder, *args):
 def join(program, folder, invitation, guardians=(), quorum=0):
     options = [word for key in guardians for word in ("--guardian", key)]
     return command(program, folder, "join", invitation, *options, *(["--quorum", str(quorum)] if guardians else []))
+
+
+def copy_key(folder, other):
+    """`join` makes a fresh key for each request. A thief gets a second consent out of one by passing it off as unused."""
+    other.mkdir(mode=0o700)
+    shutil.copy(folder / "secret.key", other)
+    (other / "fresh").touch(0o600)
+    return other
 
 
 def prepare(program, machines, kit):

@@ -31,12 +31,17 @@ def kill(group):
     group.wait()
 
 
-def run(program, folder, machines, seconds, load_options=()):
+def run(program, folder, machines, seconds, load_options=(), disk_mb=None):
     """Returns the history's folder. Now and then a whole group is killed, recorder and all, and started again."""
     folder = folder.resolve()
     kit.prepare(program, machines, folder / "kit")
     history, since, port = folder / "history", time.time(), free_ports(machines * len(kit.PARTS))
     hosts = ",".join(f"127.0.0.1:{port + index * len(kit.PARTS)}" for index in range(machines))
+
+    if disk_mb:  # the mounts end with the caller's mount namespace
+        for index in range(machines):
+            (folder / f"data{index}").mkdir()
+            subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={disk_mb}m", "tmpfs", folder / f"data{index}"], check=True)
 
     def start(index):
         options = {"program": Path(program).resolve(), "kit": folder / "kit", "hosts": hosts, "index": index, "since": since,

@@ -8,12 +8,14 @@ import threading
 import time
 import traceback
 
-from . import kit
+from . import disk, kit
+from .callers import send_outsider, send_recruit
 from .clients import Clients
-from .courier import send_courier, send_flood, send_outsider
+from .courier import send_courier
 from .device import PATIENCE_SECONDS, STALE_AFTER_SECONDS, Device
-from .kit import PARTS, SCOPE, device_name
+from .kit import PARTS, SCOPE, TEAM_ALLOWANCE_BYTES, device_name
 from .recorder import NoAnswer, Recorder
+from .thieves import bring_key_back, overfill, send_flood
 
 
 class Machine:
@@ -31,7 +33,8 @@ class Machine:
         self.parts = {part: Device(self, device_name(self.index, part)) for part in PARTS}
         self.devices = list(self.parts.values())
         addresses = {name: self.address(name) for name in self.kit["keys"]}
-        self.recorder.write("boot", machine=self.index, addresses=addresses, stale_after=STALE_AFTER_SECONDS, patience=PATIENCE_SECONDS)
+        self.recorder.write("boot", machine=self.index, addresses=addresses, stale_after=STALE_AFTER_SECONDS, patience=PATIENCE_SECONDS,
+                            team_allowance=TEAM_ALLOWANCE_BYTES)
 
     def address(self, name):
         machine, part = name.split("-")
@@ -61,7 +64,11 @@ class Machine:
     def load(self):
         clients, pause = Clients(self), self.options.pause
         work = [(clients.repeat, send_courier, 10 * pause, clients, self.options.bulk), (clients.repeat, clients.report_theft, 1)]
-        work.append((clients.repeat, send_outsider, 10 * pause, clients))
+        work += [(clients.repeat, send_outsider, 10 * pause, clients), (clients.repeat, send_recruit, 50 * pause, clients)]
+        work += [(clients.repeat, overfill, 3 * self.options.flood_gap, clients), (clients.repeat, clients.heed_warnings, 2 * self.kit["machines"])]
+        work.append((clients.repeat, bring_key_back, 25 * pause, clients))
+        if self.options.fill_gap:
+            work.append((clients.repeat, self.fill_disk, self.options.fill_gap))
         work.append((clients.repeat, send_flood, self.options.flood_gap, clients, self.options.flood))
         for device in self.devices:
             work += [(device.supervise, self.options.fault_gap), (clients.repeat, clients.meet, 2 * pause, device)]
@@ -73,6 +80,11 @@ class Machine:
         self.load_over.set()
         for thread in threads:
             thread.join()
+
+    def fill_disk(self):
+        """To the last block, or so far that only revocations are taken. The next boot clears the scratch folder."""
+        self.recorder.write("disk filled")
+        disk.fill(self.scratch / "filler", random.choice([0, 0, 4 << 20]), random.uniform(2, 10))
 
     def settle(self):
         """The first barrier shows that all load has ended; the second, that each coordinator has its machine's facts."""
@@ -108,6 +120,7 @@ class Machine:
             with contextlib.suppress(NoAnswer):
                 if self.meet(device, peer)["outcome"] in ("complete", "refused"):
                     return
+                Clients(self).heed_warnings()  # no meeting is complete while a thief's subtree is full
                 if device.api().get("status")["standing"] in ("revoked", "cut_off"):
                     return
             time.sleep(0.1)

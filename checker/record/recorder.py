@@ -13,12 +13,14 @@ import time
 from urllib.parse import urlencode
 
 LONG_HEX = re.compile(r"[0-9a-f]{64,}")
+# A reply says how much room the disk had, if that was less than this.
+AMPLE_BYTES = 64 << 20
 
 
 def abridge(match):
-    """Keys, ids and digests keep their first 16 digits, and so their order. Longer bytes become a fingerprint."""
+    """Keys, ids and digests keep their first 16 digits, and so their order. Longer bytes become a fingerprint and a length."""
     text = match.group()
-    return text[:16] if len(text) == 64 else "#" + hashlib.sha256(text.encode()).hexdigest()[:16]
+    return text[:16] if len(text) == 64 else f"#{hashlib.sha256(text.encode()).hexdigest()[:16]}:{len(text) // 2}"
 
 
 class Recorder:
@@ -100,9 +102,8 @@ class Api:
                 self.in_flight -= 1
                 self.changed.notify_all()
         code = body.get("error", {}).get("code")
-        codes = {code, *(result.get("code") for result in body.get("results", ()))}
-        circumstances = {"free": min(free, self.free_bytes())} if codes & {"failed", "disk_full"} else {}
-        self.recorder.write("reply", n=number, body=body, **circumstances)
+        free = min(free, self.free_bytes())
+        self.recorder.write("reply", n=number, body=body, **({"free": free} if free < AMPLE_BYTES else {}))
         if code:
             raise NoAnswer(code)
         return body

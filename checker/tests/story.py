@@ -5,21 +5,36 @@ def view(id, author, via, **body):
     return {"id": id, "author": author, "via": via, "body": body, "bytes": f"#{id}", "date": 1000}
 
 
-def enrollment(id, author, via, key, role):
-    return view(id, author, via, kind="enrollment", key=key, role=role, scope="", guardians={"keys": [], "quorum": 0})
+def enrollment(id, author, via, key, role, scope=""):
+    return view(id, author, via, kind="enrollment", key=key, role=role, scope=scope, guardians={"keys": [], "quorum": 0}, consent=key + author)
+
+
+def revocation(id, author, key, *between):
+    """`between` are the sponsors between the key and the author."""
+    keys = key, *between, author
+    path = [{"sponsor": sponsor, "signature": below + sponsor} for below, sponsor in zip(keys, keys[1:])]
+    return view(id, author, None, kind="revocation", key=key, proof={"by": "itself"} if author == key else {"by": "sponsor", "path": path})
+
+
+def notice(id, author, revocation):
+    return view(id, author, "e" + author.lower(), kind="notice", revocation=f"#{revocation}")
 
 
 def roster(id, version, *members):
     return view(id, "A", "ea", kind="roster", team="t", version=version, members=list(members))
 
 
-def error(code, reason="expired"):
-    return {"error": {"code": code, "stale": {"reason": reason}}}
+def error(code):
+    return {"error": {"code": code}}
+
+
+def stale(reason, **details):
+    return {"error": {"code": "stale", "stale": {"reason": reason, **details}}}
 
 
 def status(**fields):
     confirmed = fields.get("caught_up", True)
-    return {"caught_up": True, "confirmed": confirmed, "mended": None, "maintaining": False, "stale": {"reason": "just_started"}, **fields}
+    return {"caught_up": True, "confirmed": confirmed, "mended": None, "maintaining": False, "stale": {"reason": "just_started"}, "partly_stale": None, **fields}
 
 
 def page(*ids):
@@ -48,21 +63,23 @@ def in_force(version, *members, conflicts=()):
 
 
 def audit(**fields):
-    counts = {"facts": 10, "live_facts": 9, "trusted_keys": 3, "revoked_keys": 1, "conflicts": 1}
+    counts = {"facts": 11, "live_facts": 9, "trusted_keys": 3, "revoked_keys": 1, "conflicts": 1}
     return {**counts, "accepted_digest": "same", "verdicts_digest": "same", "disagreements": [], **fields}
 
 
 KIT = [view("charter", "R", None, kind="charter", roots=["R"], quorum=1), enrollment("ea", "R", "charter", "A", "admin"),
        enrollment("eb", "R", "charter", "B", "admin"), enrollment("ec", "A", "ea", "C", "device")]
 SUBKEY = enrollment("es", "C", "ec", "S", "subkey")
-REVOCATION = view("rc", "A", "ea", kind="revocation", key="C", enrollment="ec", cosignatures=[])
+REVOCATION, NOTICE = revocation("rc", "A", "C"), notice("nc", "A", "rc")
 ROSTERS = roster("r1", 1, "A"), roster("r2", 2, "B", "C"), roster("r3", 3, "A"), roster("r3b", 3, "B")
 FIRST = "ea", "eb", "ec"
-ALL = *FIRST, "r1", "r2", "r3", "r3b", "es", "rc"
-ACCEPTED = *ALL[:-2], "rc"
-MENDED = *ALL[:-3], "rc"
+SIGNED = "r1", "r2", "r3", "r3b"
+ALL = *FIRST, *SIGNED, "es", "rc", "nc"
+ACCEPTED = *FIRST, *SIGNED, "rc", "nc"
+MENDED = *FIRST, *SIGNED[:3], "rc", "nc"
 THIEFS_COUNTS = {"facts": 5, "live_facts": 5, "trusted_keys": 5, "revoked_keys": 0, "conflicts": 0}
 COMPLETE, CUT = {"outcome": "complete"}, {"outcome": "cut"}
+JUST_STARTED, NOT_CAUGHT_UP, NOT_AGREED = stale("just_started"), stale("not_caught_up"), stale("not_agreed")
 
 
 class Script:
@@ -70,9 +87,9 @@ class Script:
 
     def __init__(self, lies):
         self.lies, self.told = lies, set()
-        self.events, self.time, self.runs = [], 1000, {}
+        self.events, self.time, self.runs, self.free = [], 1000, {}, 1 << 30
         self.note("kit", keys={name: name.upper() for name in self.DEVICES}, facts=self.KIT)
-        self.note("boot", machine=0, addresses={name: name for name in self.DEVICES}, stale_after=10, patience=1)
+        self.note("boot", machine=0, addresses={name: name for name in self.DEVICES}, stale_after=10, patience=1, team_allowance=1000)
         for chapter in self.chapters():
             chapter()
         assert self.told == lies.keys(), "a lie has no such label"
@@ -89,7 +106,7 @@ class Script:
         """What is `given` is in the reply, unless a lie says otherwise."""
         number, given = len(self.events), {"peer": args["address"].upper()} if op == "meetings" else dict(given)
         self.note("request", n=number, run=self.runs[device], op=op, args=args)
-        self.note("reply", n=number, body={**given, **self.said(label, reply)}, free=1 << 30)
+        self.note("reply", n=number, body={**given, **self.said(label, reply)}, free=self.free)
 
     def status(self, device, facts, label=None, **state):
         given = {"key": device.upper(), "standing": "trusted", "facts": facts + 1}
@@ -103,7 +120,8 @@ class Script:
         self.runs[device] = len(self.events)
         self.note("start", run=self.runs[device], device=device)
         self.status(device, len(ids), f"status {label}", **state)
-        self.call(device, "trusted", error("stale"), f"answer {label}", key="A")
+        refusal = JUST_STARTED if state.get("caught_up", True) else NOT_CAUGHT_UP
+        self.call(device, "trusted", refusal, f"answer {label}", key="A")
         self.follow(device, *ids, label=f"facts {label}")
 
     def link(self, device):
@@ -149,7 +167,8 @@ class Story(Script):
         self.call("a", "trusted", {"answer": "untrusted"}, "revoked key", key="C")
         self.call("a", "allowed", {"answer": "denied"}, "its subkey", key="S", team="t")
         self.call("a", "explain", {"standing": "cut_off", "team": {"allowed": False}}, "explanation", key="S", team="t")
-        self.follow("a", "es", "rc")
+        self.follow("a", "es", "rc", "nc", label="the revocation arrives")
+        self.call("a", "fact", NOTICE, "the notice", id="nc")
         self.call("a", "events", events("r1", "r2", "r3", "r3b", "rc"), "events", after="ec")
         self.call("a", "export", export(ACCEPTED[:2], ACCEPTED[2:]), "export")
         self.call("a", "audit", audit(), "audit under load")
@@ -177,10 +196,10 @@ class Story(Script):
         self.start("b", *FIRST)
         self.link("b")
         self.call("a", "meetings", CUT, address="b")
-        self.call("b", "trusted", error("stale"), "on an old disk", key="C")
+        self.call("b", "trusted", NOT_AGREED, "on an old disk", key="C")
         self.follow("b")
         self.call("a", "meetings", COMPLETE, address="b")
-        self.follow("b", "rc", *ALL[3:7])
+        self.follow("b", "rc", *SIGNED, "nc")
         self.call("b", "events", events("rc", "r1", "r2", "r3", "r3b"), "events after catching up", after="ec")
         self.follow("b")
 
@@ -193,7 +212,7 @@ class Story(Script):
         self.call("b", "trusted", {"answer": "untrusted"}, "revoked key after a crash", key="C")
         self.follow("b")
         self.time += 20
-        self.call("b", "trusted", error("stale"), "long after", key="A")
+        self.call("b", "trusted", stale("expired", seconds=20), "long after", key="A")
 
     def wipe(self):
         self.note("fault", device="b", kind="flip")  # which must excuse nothing on the next disk
@@ -208,11 +227,11 @@ class Story(Script):
         self.follow("b", "ea", "r1", label="pending comes due")
         self.link("b")
         self.call("b", "meetings", CUT, "short meeting", address="a")
-        self.call("b", "trusted", error("stale"), "half caught up", key="A")
+        self.call("b", "trusted", NOT_CAUGHT_UP, "half caught up", key="A")
         self.status("b", 3, "status half caught up", caught_up=False)
         self.call("a", "meetings", CUT, address="b")
         self.follow("b")
-        self.call("b", "trusted", error("stale"), "after a call that was cut", key="A")
+        self.call("b", "trusted", NOT_CAUGHT_UP, "after a call that was cut", key="A")
         self.follow("b")
         self.call("b", "meetings", COMPLETE, address="a")
         self.follow("b", "ec", *ACCEPTED[4:])
@@ -244,12 +263,12 @@ class Story(Script):
         self.link("a")
 
     def ending(self):
-        counts = {"a": {}, "b": {"facts": 9}, "c": THIEFS_COUNTS, "r": {"facts": 9}}
+        counts = {"a": {}, "b": {"facts": 10}, "c": THIEFS_COUNTS, "r": {"facts": 10}}
         for device in self.DEVICES:
             self.call(device, "meetings", {"outcome": "refused"} if device == "c" else COMPLETE, address="b" if device == "a" else "a")
-            self.call(device, "trusted", error("stale") if device == "c" else {"answer": "trusted"}, f"last answer of {device}", key="A")
+            self.call(device, "trusted", JUST_STARTED if device == "c" else {"answer": "trusted"}, f"last answer of {device}", key="A")
             if device == "b" and self.said("b keeps its own revocation to itself", False):
-                self.call("b", "revocations", view("rb", "B", "eb", kind="revocation", key="B", enrollment="eb", cosignatures=[]), key="B")
+                self.call("b", "revocations", revocation("rb", "B", "B"), key="B")
                 self.follow("b", "rb")
             self.call(device, "audit", audit(**counts[device]), f"audit of {device}")
             self.follow(device)

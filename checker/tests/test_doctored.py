@@ -3,16 +3,20 @@ import unittest
 
 from ..judge import judge
 from ..judge.agreement import AGREED, UNHEARD
-from ..judge.durability import DURABLE, PENDING, REPAIR, RESERVE, RUNNING
+from ..judge.durability import DURABLE, PENDING, REPAIR, RUNNING
 from ..judge.ending import CONVERGENCE
 from ..judge.facts import EXACT, VALID
 from ..judge.feeds import CURSORS, EVENTS, EXPORT
 from ..judge.freshness import AVAILABLE, CATCH_UP, STALE
 from ..judge.meetings import OUTSIDERS, SAME, SHUT_OUT
+from ..judge.reasons import REASON
+from ..judge.revocations import NOTICE, RESERVE
 from ..judge.verdicts import AUDIT, FINAL, ROSTER, VERDICT
-from .story import ACCEPTED, ALL, COMPLETE, REVOCATION, ROSTERS, Story, audit, error, events, export, in_force, page, pages, status
+from .story import (ACCEPTED, ALL, COMPLETE, FIRST, JUST_STARTED, NOT_AGREED, NOT_CAUGHT_UP, REVOCATION, ROSTERS, SIGNED, Story, audit, error, events,
+                    export, in_force, notice, page, pages, revocation, stale, status)
 
 TRUSTED = {"answer": "trusted"}
+SELF_APPOINTED = {"by": "guardians", "sponsor": "A", "guardians": {"keys": ["A"], "quorum": 1}, "consent": "CA", "cosignatures": []}
 
 
 def told(ids, *more):
@@ -26,6 +30,7 @@ def burst(unreported):
 # (the promise, the label of a reply in the story, what is said instead)
 LIES = (
     (DURABLE, "facts after a crash", page(*ACCEPTED[:-1])),
+    (DURABLE, "facts after a crash", page(*FIRST, *SIGNED, "nc")),
     (DURABLE, "rosters arrive", page("r1", "r2", "r3")),
     (DURABLE, "read back", error("not_found")),
     (DURABLE, "status on a damaged disk", status()),
@@ -45,17 +50,25 @@ LIES = (
     (VALID, "facts after a crash", page(*reversed(ALL))),
     (VALID, "r1", {**ROSTERS[0], "author": "C", "via": "ec"}),
     (VALID, "read back", {**REVOCATION, "id": "unasked", "bytes": "#unasked"}),
+    (VALID, "the revocation", {**REVOCATION, "via": "ea"}),
+    (VALID, "the revocation", {**REVOCATION, "author": "B"}),
+    (VALID, "the revocation", revocation("rc", "A", "C", "B")),
+    (VALID, "the revocation", {**REVOCATION, "body": {**REVOCATION["body"], "proof": SELF_APPOINTED}}),
+    (VALID, "the notice", notice("nc", "B", "rc")),
+    (VALID, "the notice", notice("nc", "A", "r1")),
+    (NOTICE, "the revocation arrives", page("es", "rc")),
     (SAME, "first meeting", {**COMPLETE, "peer": "C"}),
     (SAME, "short meeting", COMPLETE),
-    (SAME, "meeting brings", page(*ACCEPTED[3:-1])),
-    (SAME, "meeting brings", page(*ACCEPTED[3:-2], "rc")),
+    (SAME, "meeting brings", page(*SIGNED)),
+    (SAME, "meeting brings", page(*SIGNED, "rc")),
+    (SAME, "meeting brings", page(*SIGNED[:3], "rc", "nc")),
     (SHUT_OUT, "thief calls", COMPLETE),
     (OUTSIDERS, "subkey calls", COMPLETE),
     (OUTSIDERS, "subkey gets", page("ea", "ec", "es", "r1")),
     (VERDICT, "explanation", {"standing": "trusted", "team": {"allowed": False}}),
     (VERDICT, "explanation", {"standing": "cut_off", "team": {"allowed": True}}),
     (VERDICT, "status after a crash", status(standing="revoked")),
-    (VERDICT, "status after a crash", status(facts=11)),
+    (VERDICT, "status after a crash", status(facts=12)),
     (VERDICT, "stranger", TRUSTED),
     (VERDICT, "dropped member", {"answer": "allowed"}),
     (VERDICT, "last answer of a", {"answer": "untrusted"}),
@@ -77,8 +90,16 @@ LIES = (
     (CATCH_UP, "status after a wipe", status(caught_up=True)),
     (CATCH_UP, "status after a wipe and a crash", status(caught_up=True)),
     (CATCH_UP, "status half caught up", status(caught_up=True)),
-    (AVAILABLE, "revoked key after a crash", error("stale")),
-    (AVAILABLE, "explanation", error("stale")),
+    (AVAILABLE, "revoked key after a crash", NOT_AGREED),
+    (AVAILABLE, "explanation", NOT_AGREED),
+    (REASON, "answer after a crash", NOT_CAUGHT_UP),
+    (REASON, "answer after a crash", stale("expired", seconds=10)),
+    (REASON, "answer after a crash", stale("excluded")),
+    (REASON, "answer after a crash", stale("unconfirmed", branch="A")),
+    (REASON, "answer after a crash", stale("witness_untrusted", witness="C")),
+    (REASON, "answer after a crash", stale("revocation_declined", key="A")),
+    (REASON, "answer after a crash", stale("undocumented")),
+    (REASON, "on an old disk", stale("witness_untrusted", witness="A")),
     (CURSORS, "old cursor", pages(ALL[4:])),
     (EVENTS, "events", events("r1", "r3", "r3b", "rc")),
     (EVENTS, "events", events("r1", "r2", "r3", "rc")),
@@ -88,25 +109,26 @@ LIES = (
     (EVENTS, "events after catching up", told(["r1", "r2", "r3", "r3b"], {"event": "key_revoked", "key": "C", "id": "r1"})),
     (EVENTS, "events", told(["r3", "r3b", "rc"], burst(1))),
     (EVENTS, "events", told(["r3", "r3b", "rc"], burst(99))),
-    (EVENTS, "events", {**events("r1", "r2", "r3", "r3b"), "next": "rc"}),
-    (EVENTS, "events", {**events(), "next": "rc"}),
-    (EXPORT, "export", export(ACCEPTED[:2], ACCEPTED[3:-2], ["ec", "rc"])),
+    (EVENTS, "events", {**events("r1", "r2", "r3", "r3b"), "next": "nc"}),
+    (EVENTS, "events", {**events(), "next": "nc"}),
+    (EXPORT, "export", export(FIRST[:2], SIGNED[:3], ["ec", "rc", "nc"])),
     (EXPORT, "export", export(ACCEPTED[:-1])),
+    (EXPORT, "export", export(ACCEPTED[:-2])),
     (EXPORT, "export", export(ALL)),
     (EXPORT, "export", export(ACCEPTED, ["altered"])),
     (EXPORT, "export", export(ACCEPTED[:3], ACCEPTED[3:])),
-    (EXPORT, "export", export(["ec", "rc"], ["ea", "eb", *ACCEPTED[3:-1]])),
+    (EXPORT, "export", export(["ec", "rc"], ["ea", "eb", *SIGNED, "nc"])),
     (CATCH_UP, "half caught up", TRUSTED),
     (REPAIR, "status after a crash", status(mended="a torn write")),
-    (REPAIR, "facts after the repair", page(*ALL[:4], "rc")),
+    (REPAIR, "facts after the repair", page(*ALL[:4], "rc", "nc")),
     (RUNNING, "read back", error("failed")),
     (AUDIT, "audit of a", audit(disagreements=["something"])),
     (RUNNING, "exit code", -9),
-    (AUDIT, "audit under load", audit(facts=9)),
+    (AUDIT, "audit under load", audit(facts=10)),
     (AUDIT, "audit under load", audit(revoked_keys=0)),
     (AUDIT, "audit of a", audit(trusted_keys=4)),
-    (CONVERGENCE, "audit of b", audit(facts=9, verdicts_digest="other")),
-    (CONVERGENCE, "last answer of b", error("stale")),
+    (CONVERGENCE, "audit of b", audit(facts=10, verdicts_digest="other")),
+    (CONVERGENCE, "last answer of b", JUST_STARTED),
     (CONVERGENCE, "b settles", False),
     (CONVERGENCE, "b keeps its own revocation to itself", True),
 )

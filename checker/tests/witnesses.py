@@ -4,19 +4,15 @@
        │     └─ T ── U
        └─ B ─── D
 """
-from .story import COMPLETE, CUT, KIT, Script, enrollment, error, results, view
+from .story import COMPLETE, CUT, JUST_STARTED, KIT, NOT_AGREED, NOT_CAUGHT_UP, Script, enrollment, notice, results, revocation, stale, view
 
-NOT_AGREED, UNCONFIRMED = error("stale", "not_agreed"), error("stale", "unconfirmed")
+UNCONFIRMED = stale("unconfirmed", branch="A")
 TRUSTED, UNTRUSTED, REFUSED = {"answer": "trusted"}, {"answer": "untrusted"}, {"outcome": "refused"}
 FIRST = "ea", "eb", "ec", "ed", "et", "eu"
 
 
 def roster(id, author, team, version, *members):
     return view(id, author, "e" + author.lower(), kind="roster", team=team, version=version, members=list(members))
-
-
-def revocation(id, author, key):
-    return view(id, author, "e" + author.lower(), kind="revocation", key=key, enrollment="e" + key.lower(), cosignatures=[])
 
 
 def partial(*keys):
@@ -30,10 +26,11 @@ class Witnesses(Script):
         enrollment("ex", "R", "charter", "X", "admin"), enrollment("es", "T", "et", "S", "device"),
         roster("r1", "A", "t", 1, "D"), roster("r2", "A", "t", 2), roster("junk", "T", "j", 1), roster("more junk", "T", "j", 2),
         revocation("rc", "A", "C"), revocation("rt", "T", "T"), revocation("rt3", "T", "T"),
+        revocation("ru", "T", "U"), notice("nu", "T", "ru"), revocation("rs", "T", "S"),
     ]
 
     def chapters(self):
-        return self.cut_short, self.partial, self.fallen_witness, self.evidence, self.cut_off_peers, self.replays, self.wipe
+        return self.cut_short, self.partial, self.fallen_witness, self.dead_subtree, self.cut_off_peers, self.replays, self.wipe
 
     def hand_in(self, device, *ids):
         for id in ids:
@@ -76,16 +73,16 @@ class Witnesses(Script):
         self.call("d", "meetings", COMPLETE, address="t")
         self.ask("d", "trusted", TRUSTED, None, key="B")
         self.hand_in("d", "rt")
-        self.ask("d", "trusted", NOT_AGREED, "after its witness fell", key="B")
-        self.ask("d", "trusted", UNTRUSTED, "no for a revoked key", key="T")
+        self.ask("d", "trusted", stale("witness_untrusted", witness="T"), "after its witness fell", key="B")
+        self.ask("d", "trusted", {**UNTRUSTED, "witness": None}, "no for a revoked key", key="T")
         self.ask("d", "trusted", UNTRUSTED, "no for a cut-off key", key="U")
 
-    def evidence(self):
-        """T revoked itself, so the revocation is cut off. One such is taken, and nothing else from below T."""
+    def dead_subtree(self):
+        """T revoked itself twice. One of those is taken, and nothing from below T."""
         self.time += 20
-        self.hand_in("a", "rt", "rt3", "more junk")
+        self.hand_in("a", "rt", "rt3", "more junk", "rs")
         self.call("b", "meetings", COMPLETE, address="a")
-        self.follow("b", "rt", label="evidence")
+        self.follow("b", "rt", label="what a dead subtree leaves")
         self.follow("a")
         self.time += 20
         self.hand_in("r", "junk")
@@ -110,7 +107,7 @@ class Witnesses(Script):
         for number, device in enumerate("aad"):
             self.call(device, "replay", {"bytes": 1000}, f"replay {number}")
             self.call(device, "reported", {"hosts": ["peer"]}, f"report {number}", {"eavesdropper": "eve"})
-        self.ask("d", "trusted", error("stale"), "after a replay", key="B")
+        self.ask("d", "trusted", JUST_STARTED, "after a replay", key="B")
         self.follow("d", label="a replay brings")
 
     def wipe(self):
@@ -132,7 +129,7 @@ class Witnesses(Script):
             self.call("b", "meetings", COMPLETE, address="d")
             self.follow("b", "ed", "ex", "r1", "r2")
             self.status("b", 10, "status after meeting no witness", caught_up=False)
-            self.ask("b", "trusted", error("stale"), "after meeting no witness", key="B")
+            self.ask("b", "trusted", NOT_CAUGHT_UP, "after meeting no witness", key="B")
             return
         self.link("b")
         self.call("d", "meetings", COMPLETE, address="b")
@@ -165,20 +162,33 @@ class Keeping(Witnesses):
     """What a compaction, an old copy of the store and a snapshot may leave."""
 
     def chapters(self):
-        return self.compaction, self.old_store, self.snapshot
+        return self.compaction, self.old_store, self.second_copy, self.snapshot
 
     def compaction(self):
         self.start("r", *FIRST, "junk")
         self.note("fault", device="r", kind="backup", copy="old")
-        self.start("r", *FIRST, "junk", "r1", "rt", "rt3")
+        self.start("r", *FIRST, "junk", "r1", "nu", "rt", "rt3")
         if self.said("it compacts", True):
             self.call("r", "compaction", {})
         self.call("r", "facts", results("r2", "stored"), "during a compaction", facts=["#r2"])
-        self.start("r", *FIRST[:-1], "r1", "rt", "rt3", "r2", label="after a compaction")
+        self.start("r", *FIRST[:-1], "r1", "ru", "rt", "rt3", "r2", label="after a compaction")
 
     def old_store(self):
         self.note("fault", device="r", kind="restore", copy="old", store_only=True)
         self.start("r", *FIRST, "junk", "rt", label="on an old store")
+
+    def second_copy(self):
+        """What is in the second copy stays there. No audit follows its damage, and a start is all that it gets before the wipe."""
+        for label in "after one wipe", "after two wipes":
+            self.note("fault", device="r", kind="wipe")
+            self.note("emptied", device="r")
+            self.start("r", "rt", label=label, caught_up=False)
+        self.start("r", *FIRST, "rt", caught_up=False)
+        self.note("fault", device="r", kind="second copy")
+        self.start("r", *FIRST, "rt", caught_up=False)
+        self.note("fault", device="r", kind="wipe")
+        self.note("emptied", device="r")
+        self.start("r", "rt", label="from a mended second copy", caught_up=False)
 
     def snapshot(self):
         self.note("emptied", device="b")

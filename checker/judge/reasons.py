@@ -1,0 +1,69 @@
+"""A refusal gives its true reason, and the status agrees with what the questions then do."""
+import math
+from bisect import bisect_left
+
+from .freshness import acts_fresh
+
+REASON, STATUS = "a refusal gives its true reason", "the status agrees with the questions"
+QUESTIONS = "trusted", "allowed", "roster"
+# How long after a status the questions are held against it.
+STATUS_SECONDS = 0.5
+
+
+def check(history, findings):
+    for run in history.runs:
+        refusals = sorted((call for call in run.calls if call.staleness), key=lambda call: call.start)
+        said = {field: min((call.end for call in run.answers("status") if call.body[field]), default=math.inf) for field in ("caught_up", "confirmed")}
+        said["fresh"] = min((call.end for call in run.calls if acts_fresh(call)), default=math.inf)
+        for call in refusals:
+            if trusts := run.trusts_around(call):
+                findings.count("reasons judged")
+                findings.require(may_be_true(history, call, said, *trusts), REASON, call, f"refused as {call.staleness}")
+        for status in run.answers("status"):
+            if not status.body["stale"] and not status.body["partly_stale"]:
+                check_all_clear(history, findings, status, following(refusals, status))
+
+
+def following(calls, status):
+    return calls[slice(*(bisect_left(calls, time, key=lambda call: call.start) for time in (status.end, status.end + STATUS_SECONDS)))]
+
+
+def may_be_true(history, call, said, before, after):
+    """`said` has the first time in this run at which the device showed that it had caught up, was confirmed, or was fresh."""
+    run, staleness = call.run, call.staleness
+    own_key, period = history.keys[run.device], history.boots[0]["stale_after"]
+    match staleness["reason"]:
+        case "not_caught_up":
+            return call.start < said["caught_up"] and not before.finished(own_key)
+        case "just_started":
+            return call.start < said["fresh"] and not before.finished(own_key)
+        case "expired":
+            return any(visit.start + max(period, staleness["seconds"]) <= call.end for visit in run.visits) and not before.finished(own_key)
+        case "excluded":
+            return not after.trusted(own_key)
+        case "witness_untrusted":
+            has_met = any(history.keys[visit.peer.device] == staleness["witness"] and visit.start <= call.end for visit in run.visits)
+            return has_met and not after.trusted(staleness["witness"])
+        case "unconfirmed":
+            return call.start < said["confirmed"]
+        case "revocation_declined":
+            concerns_it = call.op != "trusted" or any(staleness["key"] in lineage for lineage in history.catalog.lineages(call.args["key"]))
+            return run.tight_since <= call.end and concerns_it
+        case reason:
+            return reason == "not_agreed"
+
+
+def check_all_clear(history, findings, status, refusals):
+    """Every question is answered, until an agreement expires, a revocation comes or is declined, or a subtree fills."""
+    run, items, period = status.run, history.items, history.boots[0]["stale_after"]
+    findings.count("statuses that said that every question is answered")
+    for call in refusals:
+        if call.op in QUESTIONS and (listing := run.listed_after(call.end)):
+            before = items.before(run, status.start)
+            after = items.of(run, listing)
+            meetings = (visit.meeting for visit in run.visits)
+            may_have_expired = any(status.start - history.skew <= each.end + period and each.start + period <= call.end + history.skew for each in meetings)
+            may_have_fallen = call.staleness["reason"] == "witness_untrusted" and after.cut_off | after.ended != before.cut_off | before.ended
+            may_have_filled = call.staleness["reason"] == "not_agreed" and after.held & items.fillable & ~before.cut_off
+            is_due = may_have_expired or may_have_fallen or may_have_filled or call.staleness["reason"] == "revocation_declined"
+            findings.require(is_due, STATUS, call, f"refused as {call.staleness} just after {status}")

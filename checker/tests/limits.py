@@ -1,0 +1,109 @@
+"""A third history by hand: a key that comes back, a full disk, a full subtree, and a device with a fresh key.
+
+    R ─┬─ A ─┬─ C           a, b and d are running
+       │     ├─ T ── K      K is enrolled by B as well
+       │     └─ F ── G      F is the admin of a team, and fills its allowance
+       └─ B ─── D
+"""
+from .story import COMPLETE, CUT, KIT, NOT_AGREED, enrollment, error, export, notice, revocation, stale, status
+from .witnesses import TRUSTED, UNTRUSTED, Witnesses, partial, roster
+
+FIRST = "ea", "eb", "ec", "ed", "et", "ef", "eg"
+ALL_CLEAR = status(stale=None)
+
+
+def declined(key):
+    return stale("revocation_declined", key=key)
+
+
+def refusal(id, code):
+    return {"results": [{"id": id, "result": "refused", "code": code}]}
+
+
+class Limits(Witnesses):
+    DEVICES = "abd"
+    KIT = [
+        *KIT, enrollment("ed", "B", "eb", "D", "device"), enrollment("et", "A", "ea", "T", "admin"), enrollment("ek", "T", "et", "K", "device"),
+        enrollment("ek2", "B", "eb", "K", "device"), enrollment("ef", "A", "ea", "F", "admin", "n/f"), enrollment("eg", "F", "ef", "G", "device", "n/f"),
+        enrollment("en", "B", "eb", "N", "device"), revocation("rk", "A", "K", "T"), notice("nk", "A", "rk"), revocation("rt", "A", "T"),
+        revocation("rb", "B", "B"), revocation("rc", "A", "C"), revocation("rg", "F", "G"),
+        *({**roster(f"j{version}", "F", "n/f", version), "bytes": f"#j{version}:600"} for version in (1, 2)),
+    ]
+
+    def chapters(self):
+        return self.notice, self.consents, self.all_clear, self.recruit, self.full_disk, self.full_subtree
+
+    def notice(self):
+        """K is revoked together with its admin, so only the notice can carry that to b, which then gets K's second enrollment."""
+        for device in self.DEVICES:
+            self.start(device, *FIRST)
+            self.link(device)
+        self.call("a", "facts", {"results": [{"id": "rk", "result": "stored"}]}, "a revocation ahead of its enrollment", facts=["#rk"])
+        self.follow("a", "rk")
+        self.hand_in("a", "ek", "nk", "rt")
+        self.call("a", "export", export([*FIRST, "nk", "rt"]), "export")
+        self.follow("a")
+        self.call("b", "meetings", COMPLETE, address="a")
+        self.follow("b", "rt", "nk", label="the notice travels")
+        self.follow("a")
+        told = [{"event": "key_revoked", "key": key, "id": id} for key, id in (("T", "rt"), ("K", "rk"))]
+        self.call("b", "events", {"events": told[:self.said("events told", 2)], "next": "nk"}, after="eg")
+        self.hand_in("b", "ek2")
+        self.ask("b", "trusted", UNTRUSTED, "the key that came back", key="K")
+        self.hand_in("d", "ek2", "nk", "rt")
+        self.hand_in("a", "ek2")
+
+    def consents(self):
+        for label, device, sponsor, owner_agrees in (
+            ("with the owner's word", "d", "A", True), ("unasked", "d", "A", False), ("to a device", "d", "C", True),
+            ("to a revoked admin", "d", "T", True), ("to an admin below it", "a", "F", True),
+        ):
+            reply = {"key": "D"} if label == "with the owner's word" else error("not_entitled")
+            self.ask(device, "consents", reply, f"a consent {label}", sponsor=sponsor, owner_agrees=owner_agrees)
+
+    def all_clear(self):
+        """b was called, so no report of a meeting binds it. Its own status does."""
+        self.time += 20
+        self.call("d", "meetings", COMPLETE, address="b")
+        self.follow("d")
+        self.call("b", "status", ALL_CLEAR, given={"key": "B", "standing": "trusted", "facts": 11})
+        self.ask("b", "trusted", TRUSTED, "after the status", key="A")
+        self.time += 20
+        self.ask("b", "trusted", stale("expired", seconds=20), "long after the status", key="A")
+
+    def recruit(self):
+        self.runs["n"] = len(self.events)
+        self.note("start", run=self.runs["n"], device=None)
+        self.status("n", 2, "a recruit before its meeting", caught_up=False)
+        self.call("n", "recruit calls", COMPLETE, "a recruit calls", address="a")
+        self.status("n", 11, "a recruit after its meeting")
+        self.call("n", "trusted", TRUSTED, "a recruit asks about its witness", key="A")
+
+    def full_disk(self):
+        self.call("d", "meetings", COMPLETE, address="a")
+        self.free = self.said("room on the disk", 0)
+        self.ask("d", "facts", refusal("rb", "disk_full"), "a revocation on a full disk", facts=["#rb"])
+        self.ask("d", "trusted", declined("C"), None, key="C")
+        self.free = 1 << 30
+        self.ask("d", "trusted", declined("B"), "the declined key", key="B")
+        self.ask("d", "trusted", declined("B"), "a key below it", key="D")
+        self.ask("d", "trusted", declined("C"), "a key that a peer's revocation named", key="C")
+        self.ask("d", "trusted", TRUSTED, "a key beside it", key="A")
+        self.start("d", *FIRST, "ek2", "nk", "rt")
+        self.call("d", "meetings", COMPLETE, address="a")
+        self.ask("d", "trusted", TRUSTED, None, key="B")
+
+    def full_subtree(self):
+        self.time += 20
+        self.call("a", "facts", {"results": [{"id": id, "result": "stored"} for id in ("j1", "j2", "rg")]}, facts=["#j1:600", "#j2:600", "#rg"])
+        self.follow("a", "j1", "j2", "rg")
+        self.call("b", "meetings", partial("F"), address="a")
+        self.follow("b", "j1", label="a full subtree brings")
+        self.ask("b", "trusted", NOT_AGREED, "a key in a full subtree", key="G")
+        self.ask("b", "roster", NOT_AGREED, None, team="n/f")
+        self.ask("b", "trusted", TRUSTED, "the key of a full subtree", key="F")
+        self.ask("b", "roster", {"roster": None, "conflicts": []}, "another team", team="n/other")
+        self.start("b", *FIRST, "rt", "nk", "ek2", "j1")
+        self.call("b", "meetings", CUT, address="a")
+        self.follow("b", label="after a restart it brings")
+        self.ask("b", "trusted", NOT_AGREED, "a stranger beside a full subtree", key="Z")

@@ -1,0 +1,65 @@
+"""As test_doctored.py, for the promises on notices, full disks, full subtrees and fresh keys."""
+import unittest
+
+from ..judge.agreement import AGREED, UNHEARD
+from ..judge.durability import PENDING
+from ..judge.facts import CONSENT
+from ..judge.feeds import EVENTS, EXPORT
+from ..judge.freshness import AVAILABLE, CATCH_UP, FRESH_KEY
+from ..judge.meetings import SAME
+from ..judge.reasons import REASON, STATUS
+from ..judge.revocations import ALWAYS, DECLINED, RESERVE
+from ..judge.travel import ALLOWANCE, TAKEN
+from ..judge.verdicts import FINAL
+from .limits import FIRST, Limits, declined, refusal
+from .story import CUT, JUST_STARTED, NOT_AGREED, NOT_CAUGHT_UP, export, page, results, status
+from .test_witnesses import violations
+from .witnesses import TRUSTED, UNCONFIRMED, UNTRUSTED
+
+GIVEN = {"key": "D"}
+
+# (the promise, the label of a reply in the story, what is said instead)
+LIES = (
+    (ALWAYS, "a revocation ahead of its enrollment", results("rk", "pending")),
+    (PENDING, "a revocation ahead of its enrollment", results("rk", "pending")),
+    (ALWAYS, "a revocation ahead of its enrollment", refusal("rk", "too_many_pending")),
+    (EXPORT, "export", export([*FIRST, "rt"])),
+    (EXPORT, "export", export([*FIRST, "nk", "rt", "rk"])),
+    (SAME, "the notice travels", page("rt")),
+    (TAKEN, "the notice travels", page("rt", "nk", "rk")),
+    (EVENTS, "events told", 1),
+    (FINAL, "the key that came back", TRUSTED),
+    (CONSENT, "a consent unasked", GIVEN),
+    (CONSENT, "a consent to a device", GIVEN),
+    (CONSENT, "a consent to a revoked admin", GIVEN),
+    (CONSENT, "a consent to an admin below it", GIVEN),
+    (STATUS, "after the status", JUST_STARTED),
+    (REASON, "long after the status", JUST_STARTED),
+    (CATCH_UP, "a recruit before its meeting", status()),
+    (CATCH_UP, "a recruit calls", CUT),
+    (FRESH_KEY, "a recruit after its meeting", status(confirmed=False)),
+    (FRESH_KEY, "a recruit after its meeting", status(caught_up=False)),
+    (FRESH_KEY, "a recruit asks about its witness", UNCONFIRMED),
+    (FRESH_KEY, "a recruit asks about its witness", NOT_CAUGHT_UP),
+    (RESERVE, "room on the disk", 2 << 20),
+    (DECLINED, "the declined key", TRUSTED),
+    (DECLINED, "a key below it", TRUSTED),
+    (DECLINED, "a key that a peer's revocation named", TRUSTED),
+    (REASON, "a key beside it", declined("B")),
+    (ALLOWANCE, "a full subtree brings", page("j1", "j2")),
+    (ALLOWANCE, "after a restart it brings", page("j2")),
+    (AGREED, "a key in a full subtree", TRUSTED),
+    (AVAILABLE, "the key of a full subtree", NOT_AGREED),
+    (AVAILABLE, "another team", NOT_AGREED),
+    (UNHEARD, "a stranger beside a full subtree", UNTRUSTED),
+)
+
+
+class Doctored(unittest.TestCase):
+    def test_the_honest_story_passes(self):
+        self.assertEqual(violations({}, Limits), {})
+
+    def test_each_lie_is_caught(self):
+        for promise, label, lie in LIES:
+            with self.subTest(label=label, lie=lie):
+                self.assertIn(promise, violations({label: lie}, Limits))
