@@ -4,18 +4,18 @@ import re
 from dataclasses import dataclass, replace
 from enum import IntEnum
 from functools import cached_property
-from itertools import pairwise
 
 from blake3 import blake3
 
+from .fields import ED25519, Quorum, read_count, read_keys
+from .proofs import FORMS, Proof
 from .reader import Reader, Refused
 from .signatures import Purpose, is_good, message
 
 ZERO = bytes(32)
 MAX_FACT_BYTES = 33 * 1024
 MAX_SIGNED_BYTES = 16 * 1024
-VERSION = 2
-ED25519 = b"\1"
+VERSION = 3
 SCOPE = re.compile(rb"([a-z0-9-]+(/[a-z0-9-]+)*)?")
 
 
@@ -23,24 +23,6 @@ class Role(IntEnum):
     ADMIN = 0
     DEVICE = 1
     SUBKEY = 2
-
-
-@dataclass(frozen=True)
-class Quorum:
-    needed: int = 0
-    keys: tuple = ()
-
-    def encode(self):
-        return bytes([self.needed, len(self.keys)]) + b"".join(self.keys)
-
-    @classmethod
-    def read(cls, reader, cap, spare):
-        """`spare` keys cannot count: a root does not guard itself."""
-        needed, keys = reader.number(1), _read_keys(reader, 1, cap)
-        voters = len(keys) - spare
-        if not min(1, voters) <= needed <= voters:
-            raise Refused("malformed", "the quorum is out of range")
-        return cls(needed, keys)
 
 
 @dataclass(frozen=True)
@@ -76,7 +58,7 @@ class Enrollment:
         key, role = _read_key_with_algorithm(reader), reader.number(1)
         if role > Role.SUBKEY:
             raise Refused("malformed", "unknown role")
-        scope, guardians = _read_scope(reader), Quorum.read(reader, cap=16, spare=0)
+        scope, guardians = _read_scope(reader), Quorum.read(reader)
         label, allowance_mb = _read_label(reader), reader.number(4)
         return cls(key, Role(role), scope, guardians, reader.take(64), label, allowance_mb)
 
@@ -84,19 +66,32 @@ class Enrollment:
 @dataclass(frozen=True)
 class Revocation:
     key: bytes
-    enrollment: bytes
-    cosignatures: tuple = ()
+    proof: Proof
 
     def encode(self):
-        cosignatures = b"".join(key + signature for key, signature in self.cosignatures)
-        return self.key + self.enrollment + bytes([len(self.cosignatures)]) + cosignatures
+        return self.key + bytes([FORMS.index(type(self.proof))]) + self.proof.encode()
 
     @classmethod
     def read(cls, reader):
-        key, enrollment = reader.take(32), reader.take(32)
-        cosignatures = tuple((reader.take(32), reader.take(64)) for _ in range(_read_count(reader, 1, 16)))
-        _require_ascending([cosigner for cosigner, _ in cosignatures])
-        return cls(key, enrollment, cosignatures)
+        key, form = reader.take(32), reader.number(1)
+        if form >= len(FORMS):
+            raise Refused("malformed", "unknown form of revocation")
+        return cls(key, FORMS[form].read(reader))
+
+
+@dataclass(frozen=True)
+class Notice:
+    revocation: "Fact"
+
+    def encode(self):
+        return _sized(self.revocation.encode())
+
+    @classmethod
+    def read(cls, reader):
+        data = reader.take(reader.number(2))
+        if data[1:2] != bytes([KINDS.index(Revocation)]):
+            raise Refused("malformed", "a notice holds something else than a revocation")
+        return cls(decode(data))
 
 
 @dataclass(frozen=True)
@@ -111,7 +106,7 @@ class Roster:
 
     @classmethod
     def read(cls, reader):
-        return cls(_read_scope(reader), reader.number(8), _read_keys(reader, 2, 1024))
+        return cls(_read_scope(reader), reader.number(8), read_keys(reader, 2, 1024))
 
 
 @dataclass(frozen=True)
@@ -120,19 +115,19 @@ class Unknown:
     data: bytes
 
     def encode(self):
-        return len(self.data).to_bytes(2, "big") + self.data
+        return _sized(self.data)
 
 
-KINDS = [Charter, Enrollment, Revocation, Roster]
+KINDS = [Charter, Enrollment, Revocation, Roster, Notice]
 
 
 @dataclass(frozen=True)
 class Fact:
     network_tag: bytes
     author: bytes
-    via: bytes
+    via: bytes  # empty in a charter and a revocation
     date: int
-    body: Charter | Enrollment | Revocation | Roster | Unknown
+    body: Charter | Enrollment | Revocation | Roster | Notice | Unknown
     signature: bytes = b""
 
     def unsigned(self):
@@ -147,23 +142,33 @@ class Fact:
     def id(self):
         return blake3(self.encode()).digest()
 
-    def names(self):
-        return [self.via, self.body.enrollment] if isinstance(self.body, Revocation) else [self.via]
+    @property
+    def revocation(self):
+        """The revocation that it is or carries, if any."""
+        if isinstance(self.body, Notice):
+            return self.body.revocation
+        return self if isinstance(self.body, Revocation) else None
 
     def signatures(self, network):
         """Each (key, message, signature) that must be good."""
         body = self.body
         if isinstance(body, Enrollment):
-            yield body.key, consent_message(network, body.key, self.author, body.guardians), body.consent
+            yield body.key, consent_message(network, body.key, self.author, body.guardians.hash()), body.consent
         if isinstance(body, Revocation):
-            for key, signature in body.cosignatures:
-                yield key, cosignature_message(network, self.author, body.key, body.enrollment), signature
+            giver = body.key
+            for sponsor, guardians, signature in body.proof.consents(self.author):
+                yield giver, consent_message(network, giver, sponsor, guardians), signature
+                giver = sponsor
+            for key, signature in body.proof.cosignatures():
+                yield key, cosignature_message(network, self.author, body.key), signature
+        if isinstance(body, Notice):
+            yield from body.revocation.signatures(network)
         signed = fact_message(ZERO if isinstance(body, Charter) else network, self.unsigned())
         yield self.author, signed, self.signature
 
     def verify(self, network):
-        ours = self.id == network if isinstance(self.body, Charter) else self.network_tag == network[:4]
-        if not ours:
+        tags = {self.network_tag, (self.revocation or self).network_tag}
+        if not (self.id == network if isinstance(self.body, Charter) else tags == {network[:4]}):
             raise Refused("foreign", "the fact is of another network")
         if not all(is_good(*signature) for signature in self.signatures(network)):
             raise Refused("badly_signed", "a signature is wrong")
@@ -171,23 +176,26 @@ class Fact:
 
 def fact_message(network, unsigned):
     signed = message(Purpose.FACT, network, unsigned)
-    return signed if len(signed) <= MAX_SIGNED_BYTES else message(Purpose.LARGE_FACT, network, blake3(unsigned).digest())
+    return (
+        signed if len(signed) <= MAX_SIGNED_BYTES else message(Purpose.LARGE_FACT, network, blake3(unsigned).digest())
+    )
 
 
 def secret_commitment(members_secret):
     return blake3(members_secret, derive_key_context="meetsync 2 members' secret commitment").digest()
 
 
-def consent_message(network, key, sponsor, guardians):
-    return message(Purpose.CONSENT, network, ED25519 + key + sponsor + guardians.encode())
+def consent_message(network, key, sponsor, guardians_hash):
+    return message(Purpose.CONSENT, network, ED25519 + key + sponsor + guardians_hash)
 
 
-def cosignature_message(network, author, key, enrollment):
-    return message(Purpose.COSIGNATURE, network, author + key + enrollment)
+def cosignature_message(network, author, key):
+    return message(Purpose.COSIGNATURE, network, author + key)
 
 
 def sign(signer, network, via, date, body):
-    """For a charter, `network` and `via` are ZERO."""
+    """For a charter, `network` is ZERO. It and a revocation leave `via` out."""
+    via = via if _has_via(type(body)) else b""
     fact = Fact(network[:4], signer.key, via, date, body)
     return replace(fact, signature=signer.sign(fact_message(network, fact.unsigned())))
 
@@ -199,14 +207,15 @@ def decode(data):
     version, kind = reader.take(2)
     if version != VERSION:
         raise Refused("malformed", "unknown version")
-    head = reader.take(4), _read_key_with_algorithm(reader), reader.take(32), reader.number(4)
-    body = KINDS[kind].read(reader) if kind < len(KINDS) else Unknown(kind, reader.take(reader.number(2)))
+    of = KINDS[kind] if kind < len(KINDS) else Unknown
+    head = reader.take(4), _read_key_with_algorithm(reader), reader.take(32 * _has_via(of)), reader.number(4)
+    body = Unknown(kind, reader.take(reader.number(2))) if of is Unknown else of.read(reader)
     fact = Fact(*head, body, reader.take(64))
     if reader.left():
         raise Refused("non_canonical", "bytes follow the signature")
     if isinstance(fact.body, Charter):
-        if any(fact.network_tag + fact.via):
-            raise Refused("non_canonical", "a charter names no network and no enrollment")
+        if any(fact.network_tag):
+            raise Refused("non_canonical", "a charter names no network")
         if fact.author not in fact.body.roots.keys:
             raise Refused("malformed", "a charter's author must be a root")
     return fact
@@ -234,6 +243,10 @@ def write_credentials(members_secret, facts):
     return b"MSC2" + bytes([len(members_secret)]) + members_secret + write_file(facts)
 
 
+def _has_via(kind):
+    return kind not in (Charter, Revocation)
+
+
 def _read_algorithm(reader):
     if reader.take(1) != ED25519:
         raise Refused("malformed", "unknown algorithm")
@@ -245,7 +258,7 @@ def _read_key_with_algorithm(reader):
 
 
 def _read_label(reader):
-    label = reader.take(_read_count(reader, 1, 64))
+    label = reader.take(read_count(reader, 1, 64))
     try:
         label.decode()
     except UnicodeDecodeError:
@@ -258,25 +271,11 @@ def _scope(scope):
 
 
 def _read_scope(reader):
-    scope = reader.take(_read_count(reader, 1, 128))
+    scope = reader.take(read_count(reader, 1, 128))
     if not SCOPE.fullmatch(scope):
         raise Refused("malformed", "not a scope")
     return scope.decode()
 
 
-def _read_count(reader, width, cap):
-    count = reader.number(width)
-    if count > cap:
-        raise Refused("oversized", f"{count} is over the cap of {cap}")
-    return count
-
-
-def _read_keys(reader, width, cap):
-    keys = tuple(reader.take(32) for _ in range(_read_count(reader, width, cap)))
-    _require_ascending(keys)
-    return keys
-
-
-def _require_ascending(keys):
-    if any(a >= b for a, b in pairwise(keys)):
-        raise Refused("non_canonical", "keys are not strictly ascending")
+def _sized(data):
+    return len(data).to_bytes(2, "big") + data

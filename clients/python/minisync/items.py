@@ -81,7 +81,7 @@ def read_span(written):
 def _all(store):
     found = [mark([], Role.ADMIN, root) for root in store.charter.body.roots.keys if root in store.revocations]
     for fact in store.facts.values():
-        if fact.id != store.network and store.is_live(fact):
+        if fact.via and store.is_live(fact):
             chain, body = store.chain(fact), fact.body
             found.append(Item(_address_of_fact(chain, fact), fact.id, fact, None))
             if isinstance(body, Enrollment) and body.key in store.revocations:

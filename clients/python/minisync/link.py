@@ -8,7 +8,7 @@ from .postcard import BYTES
 from .reader import Reader, Refused
 from .signatures import Purpose, is_good, message
 
-VERSIONS = 2, 2
+VERSIONS = 3, 3
 FIRST_FLIGHT_BYTES = 1040
 FIRST_OPTIONAL_MESSAGE = 64
 MAX_PLAINTEXT = 65535 - 16

@@ -5,16 +5,16 @@ import socket
 from collections import deque
 
 from . import follower, groups, leader
-from .facts import Enrollment, Role, read_file, write_file
+from .facts import Role, decode, read_file, write_file
 from .items import EVERYTHING, Items
 from .link import Link, MeetingFailed
-from .messages import MESSAGE
+from .messages import CHANGED, MESSAGE
 from .reader import Reader
 from .transfer import Transfer
 
 MAX_LAST_WORDS = 32
 MAX_CHAINS = 8
-MAX_EARLY_MESSAGES = 4
+MAX_EARLY_MESSAGES = 5
 ABOUT_THE_PEER = {"Revocation", "Bye", "ShowChain", "Chain", "Refuse"}
 log = logging.getLogger(__name__)
 
@@ -51,6 +51,7 @@ class Meeting:
         self.items, self.transfer = Items(store), Transfer(store, self.send)
         self.outcome = "cut"  # or "complete" or "refused"; this client names no subtrees, so never "partial"
         self.agreed = []
+        self.has_changed = False  # the peer has taken back its answers about some subtree
         self.pieces = b""
         self.heard = []  # every message of the peer's
         self.early = deque()  # those that came before its chain
@@ -79,8 +80,12 @@ class Meeting:
         if name in ABOUT_THE_PEER:
             self._about_the_peer(*message)
         elif name == "Probe":
-            self.transfer.push(self.items.named(*fields))
-            self.send("Ack", 1, [], [])
+            self.transfer.on_probe(*fields)
+        elif name == "KnownFull":
+            (self.transfer.full_at_peer,) = fields
+        elif name == "LeftOut":
+            if fields[0] == CHANGED:
+                self.has_changed, self.outcome = True, "cut"
         elif name == "Ack":
             self.transfer.on_ack(*fields)
         elif name in ("Facts", "Latest"):
@@ -97,7 +102,7 @@ class Meeting:
         reached = EVERYTHING[0]
         for start, end in sorted(self.agreed):
             reached = max(reached, end) if start <= reached else reached
-        if reached == EVERYTHING[1]:
+        if reached == EVERYTHING[1] and not self.has_changed:
             self.outcome = "complete"
 
     def _receive(self):
@@ -138,13 +143,15 @@ class Meeting:
         live = [fact for fact in chains if trial.is_live(fact) and self.link.peer not in trial.revocations]
         if not live:
             self._refuse(chains, trial)
-        groups.take(self.store, trial, live[:1])
+        groups.take(self.store, trial.lineage(live[0]))
         self.early.extend([refusal] if refusal else [])
 
     def _is_member(self, key):
+        return key not in self.store.revocations and self._is_enrolled_as_member(key)
+
+    def _is_enrolled_as_member(self, key):
         live = [fact.body.role for fact in self.store.enrollments(key) if self.store.is_live(fact)]
-        is_root = key in self.store.charter.body.roots.keys
-        return key not in self.store.revocations and (is_root or any(role != Role.SUBKEY for role in live))
+        return key in self.store.charter.body.roots.keys or any(role != Role.SUBKEY for role in live)
 
     def _about_the_peer(self, name, *fields):
         if name == "Bye":
@@ -154,9 +161,9 @@ class Meeting:
             shown = {fact.id: fact for enrollment in own for fact in groups.whole(self.store, enrollment)}
             self.send("Chain", write_file(shown.values()))
         elif name == "Refuse":
-            bundle, listening = fields
-            own = {self.key, *(key for fact in self.store.enrollments(self.key) for key in self.store.chain(fact))}
-            groups.take_revocation(self.store, list(read_file(bundle)), own.__contains__)
+            revocation, listening = fields
+            if revocation:
+                groups.take_revocation(self.store, decode(revocation))
             if listening and self.is_admitted:
                 self._say_last_words()
             self.send("Bye")
@@ -169,8 +176,7 @@ class Meeting:
         """`known` is the store with the chains that the peer has shown."""
         above = (key for fact in enrollments for key in (known or self.store).chain(fact))
         fallen = self.store.first_revoked([self.link.peer, *above])
-        reason = groups.whole(self.store, groups.revocation_of(self.store, fallen)) if fallen else []
-        self.send("Refuse", write_file(reason), bool(fallen))
+        self.send("Refuse", self.store.revocations[fallen].encode() if fallen else b"", bool(fallen))
         self._part(listening=bool(fallen))
 
     def _part(self, listening):
@@ -179,17 +185,12 @@ class Meeting:
             name, *fields = self._receive()
             if name == "Revocation" and left:
                 left -= 1
-                groups.take_revocation(self.store, list(read_file(*fields)), lambda _: True)
+                groups.take_revocation(self.store, decode(*fields))
             elif name in ABOUT_THE_PEER:
                 self._about_the_peer(name, *fields)
 
     def _say_last_words(self):
         """The latest revocations of admins and devices."""
-
-        def is_of_member(revocation):
-            named = self.store.facts[revocation.body.enrollment].body
-            return not isinstance(named, Enrollment) or named.role != Role.SUBKEY
-
-        revocations = (groups.revocation_of(self.store, key) for key in reversed(self.store.revocations))
-        for revocation in list(filter(is_of_member, revocations))[:MAX_LAST_WORDS]:
-            self.send("Revocation", write_file(groups.whole(self.store, revocation)))
+        keys = filter(self._is_enrolled_as_member, reversed(self.store.revocations))
+        for key in list(keys)[:MAX_LAST_WORDS]:
+            self.send("Revocation", self.store.revocations[key].encode())

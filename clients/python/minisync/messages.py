@@ -8,6 +8,7 @@ ESTIMATOR = fields(VARINT, BYTES)
 SUBTREE = list_of(BYTES)
 SHORT_IDS = list_of(fixed(8))
 MISSING, GARBLED, DECLINED = range(3)
+FULL, CHANGED = range(2)
 
 MESSAGE = one_of(
     Revocation=[BYTES],
@@ -30,6 +31,8 @@ MESSAGE = one_of(
     Facts=[BYTES],
     Ack=[VARINT, list_of(fields(VARINT, BYTE)), list_of(SUBTREE)],
     Piece=[BYTES, BOOL],
+    KnownFull=[list_of(SUBTREE)],
+    LeftOut=[BYTE, list_of(SUBTREE)],
 )
 
 PREFIX, KEY, SIGNATURE = fixed(4), fixed(32), fixed(64)
@@ -38,12 +41,15 @@ MEMBERS = one_of(
     same=[fixed(3)],
     changed=[optional(fixed(3)), list_of(VARINT), list_of(one_of(enrolled=[PREFIX], whole=[KEY]))],
 )
+REVOKER = one_of(above=[BYTE], guardians=[BYTE, list_of(fields(BYTE, SIGNATURE))])
 PACKED = one_of(
     group=[BYTE],
     raw=[BYTES],
     subkey=[PREFIX, SIGNED, KEY, SIGNATURE, SIGNATURE],
     enrollment=[PREFIX, SIGNED, KEY, BYTE, optional(STRING), GUARDIANS, optional(BYTES), VARINT, SIGNATURE, SIGNATURE],
-    plain_revocation=[PREFIX, SIGNED, SIGNATURE],
-    revocation=[PREFIX, PREFIX, SIGNED, list_of(fields(BYTES, BYTES)), SIGNATURE],
+    sponsors_revocation=[PREFIX, SIGNED, SIGNATURE],
+    revocation=[PREFIX, SIGNED, REVOKER, SIGNATURE],
     roster=[PREFIX, SIGNED, optional(STRING), VARINT, MEMBERS, SIGNATURE],
+    notice=[PREFIX, SIGNED, SIGNATURE],
+    raw_revocation=[PREFIX, BYTES],
 )

@@ -1,4 +1,4 @@
-"""Bytes in, with the error codes of docs/trust.md."""
+"""Bytes in, with the error codes of docs/protocol.md."""
 
 
 class Refused(Exception):

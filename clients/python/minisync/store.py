@@ -2,7 +2,8 @@
 
 import copy
 
-from .facts import Charter, Enrollment, Quorum, Revocation, Role, Roster, Unknown
+from .facts import Charter, Enrollment, Notice, Role, Roster, Unknown
+from .fields import Quorum
 from .reader import Refused
 
 MAX_CHAIN = 8
@@ -16,31 +17,35 @@ class Store:
     def __init__(self, charter):
         self.charter, self.network = charter, charter.id
         charter.verify(self.network)
-        self.facts = {charter.id: charter}  # each after those that it names
-        self.revocations = {}  # by the key that they revoke
+        self.facts = {charter.id: charter}  # each after its `via`
+        self.revocations = {}  # the first of each revoked key, which may be one that a notice holds
 
     def copy(self):
         other = copy.copy(self)
         other.facts, other.revocations = dict(self.facts), dict(self.revocations)
         return other
 
-    def add(self, fact):
-        """Returns whether the fact is new. Nothing waits here: give each fact after those that it names."""
+    def add(self, fact, is_checked=False):
+        """Returns whether the fact is new. Nothing waits here: give each fact after its `via`."""
         if fact.id in self.facts:
             return False
-        fact.verify(self.network)
-        if any(named not in self.facts for named in fact.names()):
-            raise Refused("pending", "it names a fact that is not held; add that one first")
-        if not self._is_authorised(fact):
-            raise Refused("unauthorised", "its signers have no right to say it")
-        self.insert(fact)
+        if not is_checked:
+            self.check_alone(fact)
+        if fact.via and fact.via not in self.facts:
+            raise Refused("pending", "its author's enrollment is not held; add that first")
+        if fact.via and not self._is_authorised(fact):
+            raise Refused("unauthorised", "its author has no right to say it")
+        self.facts[fact.id] = fact
+        if fact.revocation:
+            self.revocations.setdefault(fact.revocation.body.key, fact.revocation)
         return True
 
-    def insert(self, fact):
-        """For a new fact that is known to be valid."""
-        self.facts[fact.id] = fact
-        if isinstance(fact.body, Revocation):
-            self.revocations[fact.body.key] = (*self.revocations.get(fact.body.key, ()), fact)
+    def check_alone(self, fact):
+        """All that can be judged from the charter: the signatures, and a revocation's proof."""
+        fact.verify(self.network)
+        revocation, roots = fact.revocation, self.charter.body.roots
+        if revocation and not revocation.body.proof.proves(roots, revocation.author, revocation.body.key):
+            raise Refused("unauthorised", "the revocation does not prove its signers' right")
 
     def is_live(self, fact):
         return self.first_revoked(self.chain(fact)) is None
@@ -62,45 +67,29 @@ class Store:
         return [fact for fact in self.facts.values() if isinstance(fact.body, kind)]
 
     def chain(self, fact):
-        """The authors, root first. The charter's own author is on no chain."""
-        return [] if fact.id == self.network else [*self.chain(self.facts[fact.via]), fact.author]
+        """The authors, root first. A charter and a revocation have no chain."""
+        return [each.author for each in self.lineage(fact)]
 
-    def ancestry(self, facts):
-        """Those facts and all that they name, transitively, each after those that it names."""
-        found = {}
-        for fact in facts:
-            if fact.id != self.network:
-                found |= self.ancestry(self.facts[named] for named in fact.names())
-            found[fact.id] = fact
-        return found
+    def lineage(self, fact):
+        """A fact that has a `via`, behind the enrollments above it."""
+        return [*self.lineage(self.facts[fact.via]), fact] if fact.via else []
 
-    def grant(self, enrollment_id, key):
+    def _grant(self, enrollment_id, key):
         """What that fact makes of the key, or None if it does not enroll it."""
         body = self.facts[enrollment_id].body
         if isinstance(body, Charter) and key in body.roots.keys:
-            others = tuple(root for root in body.roots.keys if root != key)
-            return Enrollment(key, Role.ADMIN, "", Quorum(body.roots.needed, others), b"")
+            return Enrollment(key, Role.ADMIN, "", Quorum(), b"")
         return body if isinstance(body, Enrollment) and body.key == key else None
 
     def _is_authorised(self, fact):
-        author, body = self.grant(fact.via, fact.author), fact.body
+        author, body = self._grant(fact.via, fact.author), fact.body
         if author is None:
             return False
-        if isinstance(body, Unknown):
+        if isinstance(body, Notice | Unknown):
             return True
         if isinstance(body, Roster):
             return author.role == Role.ADMIN and holds(author.scope, body.team)
-        if isinstance(body, Revocation):
-            return self._may_revoke(fact.author, body)
         chain = self.chain(fact)
         may_enroll = author.role == Role.ADMIN or (author.role, body.role) == (Role.DEVICE, Role.SUBKEY)
-        return may_enroll and holds(author.scope, body.scope) and len(chain) <= MAX_CHAIN and body.key not in chain
-
-    def _may_revoke(self, author, revocation):
-        target = self.grant(revocation.enrollment, revocation.key)
-        if target is None:
-            return False
-        if author == revocation.key or author in self.chain(self.facts[revocation.enrollment]):
-            return True
-        signers = {author, *(key for key, _ in revocation.cosignatures)}
-        return 0 < target.guardians.needed <= len(signers.intersection(target.guardians.keys))
+        is_newcomer = body.key not in (*chain, *self.charter.body.roots.keys)
+        return may_enroll and holds(author.scope, body.scope) and len(chain) <= MAX_CHAIN and is_newcomer

@@ -3,9 +3,9 @@
 from collections import deque
 
 from . import groups
-from .facts import Enrollment, Revocation
+from .facts import Enrollment
 from .link import MeetingFailed
-from .messages import DECLINED, GARBLED, MISSING
+from .messages import DECLINED, FULL, GARBLED, MISSING
 from .packing import Unpacker, groups_of, pack
 from .reader import Refused
 
@@ -18,6 +18,7 @@ class Transfer:
         self.store, self.send = store, send
         self.queue, self.unacknowledged = deque(), 0
         self.declined = 0
+        self.full_at_peer, self.left_out = [], []
         self.forms = []  # how each new fact was packed
 
     def is_idle(self):
@@ -28,7 +29,8 @@ class Transfer:
         while self.queue and self.unacknowledged < MESSAGES_IN_FLIGHT:
             packed = b""
             while self.queue and len(packed) < MESSAGE_BYTES:
-                if group := groups.for_item(self.store, self.queue.popleft()):
+                item = self.queue.popleft()
+                if not self._is_held_back(item) and (group := groups.for_item(self.store, item)):
                     packed += pack([group])
             self.send_acknowledged("Facts", packed)
 
@@ -38,7 +40,7 @@ class Transfer:
 
     def on_ack(self, messages, failed, _full):
         if messages > self.unacknowledged or any(fault != DECLINED for _, fault in failed):
-            raise MeetingFailed("the peer acknowledged too much, or faulted raw facts with all their ancestry")
+            raise MeetingFailed("the peer acknowledged too much, or faulted raw facts with their whole chain")
         self.unacknowledged -= messages
         self.declined += len(failed)
         self.push([])
@@ -46,38 +48,52 @@ class Transfer:
     def on_facts(self, packed):
         failed = []
         for index, values in enumerate(groups_of(packed)):
-            try:
-                self._take(values)
-            except Refused as refusal:
-                failed.append((index, MISSING if refusal.code == "pending" else GARBLED))
+            group = Unpacker(self.store, values)
+            if refusals := self._take(group):
+                failed.append((index, MISSING if any(each.code == "pending" for each in refusals) else GARBLED))
+            self._answer(group.facts)
         self.send("Ack", 1, failed, [])
 
     def on_latest(self, packed):
         for values in groups_of(packed):
+            self._take(Unpacker(self.store, values), only_revocations=True)
+
+    def on_probe(self, prefixes):
+        wanted = set(prefixes)
+        self._send_now(revocation for key, revocation in self.store.revocations.items() if key[:8] in wanted)
+        self.send("Ack", 1, [], [])
+
+    def _take(self, group, only_revocations=False):
+        """Returns why not all of it was taken."""
+        refusals, new = group.refusals, [id for id in group.forms if id not in self.store.facts]
+        if refusals or only_revocations:
+            for fact in group.facts:
+                groups.take_revocation(self.store, fact)
+        else:
             try:
-                trial, group = self._unpack(values)
-            except Refused:
-                continue
-            if all(isinstance(fact.body, Revocation) and self.store.is_trusted(fact.body.key) for fact in group):
-                self._keep(values, trial, group)
+                groups.take(self.store, group.facts)
+            except Refused as refusal:
+                refusals = [refusal]
+        self.forms += [group.forms[id] for id in new if id in self.store.facts]
+        return refusals
 
-    def _take(self, values):
-        trial, group = self._unpack(values)
-        told = {fact.body.key for fact in group if isinstance(fact.body, Revocation)}
-        for fact in self._keep(values, trial, group):
-            key = fact.body.key if isinstance(fact.body, Enrollment) and self.store.is_live(fact) else None
-            if key in self.store.revocations and key not in told:
-                news = groups.whole(self.store, groups.revocation_of(self.store, key))
-                self.send_acknowledged("Facts", pack([news]))
+    def _answer(self, facts):
+        """The peer has sent these. It must hear of each key that they enroll and that is revoked here."""
+        told = {fact.revocation.body.key for fact in facts if fact.revocation}
+        enrolled = (fact.body.key for fact in facts if isinstance(fact.body, Enrollment))
+        revoked = self.store.revocations
+        self._send_now(revoked[key] for key in enrolled if key in revoked and key not in told)
 
-    def _unpack(self, values):
-        trial, group = self.store.copy(), []
-        for value in values:
-            group.append(Unpacker(trial).rebuild(value))
-            trial.add(group[-1])
-        return trial, group
+    def _send_now(self, revocations):
+        for revocation in revocations:
+            self.send_acknowledged("Facts", pack([[revocation]]))
 
-    def _keep(self, values, trial, group):
-        new = groups.take(self.store, trial, group)
-        self.forms += [value[0] for value, fact in zip(values, group) if fact in new]
-        return new
+    def _is_held_back(self, item):
+        """The peer takes nothing but revocations in a subtree that it knows to be full."""
+        chain = [] if item.revoked or not self.full_at_peer else self.store.chain(item.fact)
+        full = next((full for full in self.full_at_peer if chain and chain[: len(full)] == full), None)
+        if full and full not in self.left_out:
+            self.left_out.append(full)
+            self.send("LeftOut", FULL, [full])
+        self.declined += full is not None
+        return full is not None

@@ -15,9 +15,10 @@ class Verdicts:
     def __init__(self, store):
         self.store = store
         self.roots = set(store.charter.body.roots.keys)
-        self.revoked = {fact.body.key for fact in store.of_kind(Revocation)}
+        self.revoked = {fact.revocation.body.key for fact in store.facts.values() if fact.revocation}
         self.known = self.roots | {fact.body.key for fact in store.of_kind(Enrollment)}
-        self.live = {id for id, fact in store.facts.items() if self.revoked.isdisjoint(store.chain(fact))}
+        tree = [fact for fact in store.facts.values() if not isinstance(fact.body, Revocation)]
+        self.live = {fact.id for fact in tree if self.revoked.isdisjoint(store.chain(fact))}
         self.live_enrollments = defaultdict(list)
         for fact in self._live(Enrollment):
             self.live_enrollments[fact.body.key].append(fact)

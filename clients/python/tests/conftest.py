@@ -2,8 +2,11 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from device import Device
-from world import World
+from checks import give_both
+from device import Device, call, listen_to
+from world import World, bad_week
+
+from minisync.store import Store
 
 
 @pytest.fixture
@@ -22,3 +25,21 @@ def world():
 def device(folder, world):
     with Device.of(folder / "device", world.roots[0].signer, [world.charter]).serving() as device:
         yield device
+
+
+@pytest.fixture(params=[call, listen_to], ids=["dialer", "listener"])
+def meet(request, device, me, store):
+    return lambda who=me, store=store, **options: request.param(device, who.signer, store, **options)
+
+
+@pytest.fixture
+def me(world):
+    return bad_week(world)
+
+
+@pytest.fixture
+def store(world, device, me):
+    """The same facts as the device holds."""
+    store = Store(world.charter)
+    give_both(device, store, world.facts)
+    return store

@@ -35,13 +35,14 @@ class Device:
         self.program = [os.environ["MEETSYNC"], "--dir", str(folder), "--json"]
 
     @classmethod
-    def of(cls, folder, signer, credentials):
+    def of(cls, folder, signer, credentials, **settings):
         """A device as it is after a wipe."""
         folder.mkdir(mode=0o700)
         credentials = write_credentials(MEMBERS_SECRET, credentials)
         for name, data in (("secret.key", signer.seed.hex().encode()), ("credentials", credentials)):
             (folder / name).touch(mode=0o600)
             (folder / name).write_bytes(data)
+        (folder / "config.toml").write_text("".join(f"{name} = {value}\n" for name, value in settings.items()))
         return cls(folder)
 
     def run(self, *arguments):

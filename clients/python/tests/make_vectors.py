@@ -9,10 +9,12 @@ from nacl import bindings as sodium
 from world import DATE, MEMBERS_SECRET, World, keys, signer
 
 from minisync import facts, link, sets
-from minisync.facts import ZERO, Enrollment, Quorum, Role, Unknown
+from minisync.facts import ZERO, Enrollment, Revocation, Role, Unknown
+from minisync.fields import Quorum
 from minisync.items import EVERYTHING, Items, write_bound, write_span
-from minisync.messages import DECLINED, MESSAGE, MISSING
+from minisync.messages import CHANGED, DECLINED, MESSAGE, MISSING, PACKED
 from minisync.packing import pack
+from minisync.proofs import ByItself, ByRoots, BySponsor
 from minisync.signatures import IDENTITY, ORDER, Purpose, message
 from minisync.store import Store
 
@@ -34,88 +36,147 @@ def enrollment_of_odd_key(world, key_torsion=IDENTITY, r_torsion=IDENTITY, nonce
         return sodium.crypto_core_ed25519_add(product, torsion)
 
     key, r = point(secret, key_torsion), point(nonce, r_torsion)
-    k = scalar(r + key + facts.consent_message(world.network, key, root.key, Quorum()))
+    k = scalar(r + key + facts.consent_message(world.network, key, root.key, Quorum().hash()))
     s = sodium.crypto_core_ed25519_scalar_add(nonce, sodium.crypto_core_ed25519_scalar_mul(k, secret))
     return facts.sign(root.signer, world.network, root.via, DATE, Enrollment(key, Role.DEVICE, "", Quorum(), r + s))
 
 
-def bad_encodings(world, enrollment, revocation, roster):
-    def changed(fact, **body):
-        return replace(fact, body=replace(fact.body, **body)).encode()
+def with_body(fact, **body):
+    return replace(fact, body=replace(fact.body, **body))
 
+
+def with_proof(revocation, **proof):
+    return with_body(revocation, proof=replace(revocation.body.proof, **proof))
+
+
+def with_byte(fact, at, byte):
+    return fact.encode()[:at] + bytes([byte]) + fact.encode()[at + 1 :]
+
+
+def bad_encodings(world, good):
+    enrollment, roster, notice = good["an admin with guardians"], good["roster"], good["a notice"]
+    usual, by_guardians = good["the usual revocation"], good["revocation by guardians"]
+    by_roots, further_up = good["revocation by roots"], good["revocation from further up"]
     data, members = roster.encode(), roster.body.members
     many = tuple(n.to_bytes(32, "big") for n in range(18))
-    cosignatures = tuple((key, bytes(64)) for key in many)
+    votes = tuple((key, bytes(64)) for key in many)
+    path = further_up.body.proof.path
     return {
         "malformed": {
             "empty": b"",
             "cut short": data[:-1],
-            "version 1": b"\1" + data[1:],
-            "version 3": b"\3" + data[1:],
-            "an author of algorithm 2": data[:6] + b"\2" + data[7:],
-            "an enrolled key of algorithm 2": enrollment.encode()[:75] + b"\2" + enrollment.encode()[76:],
-            "an unknown kind with too short a body": replace(roster, body=Unknown(4, b"ab")).encode()[:-1],
-            "a label that is not UTF-8": changed(enrollment, label=b"\xff"),
-            "a label with a surrogate": changed(enrollment, label=b"\xed\xa0\x80"),
-            "a label with an overlong form": changed(enrollment, label=b"\xc0\xaf"),
-            "role 3": changed(enrollment, role=3),
-            "a capital in a scope": changed(roster, team="North"),
-            "an empty segment": changed(roster, team="north/"),
-            "a quorum above the guardians": changed(enrollment, guardians=Quorum(2, many[:1])),
-            "guardians with a quorum of 0": changed(enrollment, guardians=Quorum(0, many[:1])),
-            "a quorum of all roots": changed(world.charter, roots=Quorum(3, keys(world.roots))),
-            "no roots": changed(world.charter, roots=Quorum()),
-            "a charter by no root": replace(world.charter, author=many[1]).encode(),
+            "version 2": with_byte(roster, 0, 2),
+            "version 4": with_byte(roster, 0, 4),
+            "an author of algorithm 2": with_byte(roster, 6, 2),
+            "an enrolled key of algorithm 2": with_byte(enrollment, 75, 2),
+            "an unknown kind with too short a body": replace(roster, body=Unknown(5, b"ab")).encode()[:-1],
+            "a label that is not UTF-8": with_body(enrollment, label=b"\xff"),
+            "a label with a surrogate": with_body(enrollment, label=b"\xed\xa0\x80"),
+            "a label with an overlong form": with_body(enrollment, label=b"\xc0\xaf"),
+            "role 3": with_body(enrollment, role=3),
+            "a capital in a scope": with_body(roster, team="North"),
+            "an empty segment": with_body(roster, team="north/"),
+            "a quorum above the guardians": with_body(enrollment, guardians=Quorum(2, many[:1])),
+            "guardians with a quorum of 0": with_body(enrollment, guardians=Quorum(0, many[:1])),
+            "a quorum of 9": with_body(enrollment, guardians=Quorum(9, many[:9])),
+            "a quorum of all roots": with_body(world.charter, roots=Quorum(3, keys(world.roots))),
+            "no roots": with_body(world.charter, roots=Quorum()),
+            "a charter by no root": replace(world.charter, author=many[1]),
+            "a revocation of form 4": with_byte(usual, 75, 4),
+            "a path of no consents": with_proof(usual, path=()),
+            "a cosigner's place beyond the guardians": with_proof(by_guardians, votes=((2, bytes(64)),)),
+            "a notice of a roster": with_body(notice, revocation=roster),
+            "a notice of a notice": with_body(notice, revocation=notice),
+            "an empty notice": replace(notice, body=Unknown(4, b"")),
         },
         "non_canonical": {
-            "a charter with a via": replace(world.charter, via=many[1]).encode(),
-            "a charter with a network": replace(world.charter, network_tag=b"abcd").encode(),
+            "a charter with a network": replace(world.charter, network_tag=b"abcd"),
             "a byte after the signature": data + b"\0",
-            "members descending": changed(roster, members=members[::-1]),
-            "a member twice": changed(roster, members=members[:1] * 2),
-            "a cosigner twice": changed(revocation, cosignatures=cosignatures[:1] * 2),
+            "a byte after a notice's revocation": replace(notice, body=Unknown(4, usual.encode() + b"\0")),
+            "members descending": with_body(roster, members=members[::-1]),
+            "a member twice": with_body(roster, members=members[:1] * 2),
+            "a flag of 2 before a guardians' hash": with_byte(usual, 77, 2),
+            "a guardian cosigning twice": with_proof(by_guardians, votes=by_guardians.body.proof.votes * 2),
+            "cosigning roots descending": with_proof(by_roots, votes=votes[1::-1]),
         },
         "oversized": {
-            "a scope of 129 bytes": changed(roster, team="a" * 129),
-            "a label of 65 bytes": changed(enrollment, label=b"a" * 65),
-            "17 guardians": changed(enrollment, guardians=Quorum(1, many[:17])),
-            "17 cosigners": changed(revocation, cosignatures=cosignatures[:17]),
+            "a scope of 129 bytes": with_body(roster, team="a" * 129),
+            "a label of 65 bytes": with_body(enrollment, label=b"a" * 65),
+            "17 guardians": with_body(enrollment, guardians=Quorum(1, many[:17])),
+            "9 cosigners": with_proof(by_roots, votes=votes[:9]),
+            "a path of 9 consents": with_proof(further_up, path=path[:1] * 8 + path[-1:]),
         },
     }
 
 
-def bad_facts(world, enrollment, revocation, roster):
-    def signed(fact, **body):
+def bad_signatures(world, good):
+    def signed(fact):
         author = next(signer(name) for name in NAMES if signer(name).key == fact.author)
-        return facts.sign(author, world.network, fact.via, DATE, replace(fact.body, **body)).encode()
+        return facts.sign(author, world.network, fact.via, DATE, fact.body)
 
+    enrollment, roster, notice = good["an admin with guardians"], good["roster"], good["a notice"]
+    usual, by_guardians = good["the usual revocation"], good["revocation by guardians"]
     s_plus_order = (int.from_bytes(roster.signature[32:], "little") + ORDER).to_bytes(32, "little")
     by_hash = message(Purpose.LARGE_FACT, world.network, blake3(roster.unsigned()).digest())
-    cosigner = revocation.body.cosignatures[0][0]
+    small_order = {"key": ORDER_EIGHT, "consent": sodium.crypto_scalarmult_ed25519_base_noclamp(ONE) + ONE}
+    (place, _), guardians = *by_guardians.body.proof.votes, by_guardians.body.proof.guardians
     return {
         "foreign": {
-            "another network": replace(roster, network_tag=b"abcd").encode(),
-            "another charter": World(quorum=1).charter.encode(),
+            "another network": replace(roster, network_tag=b"abcd"),
+            "another charter": World(quorum=1).charter,
+            "a notice of a foreign revocation": signed(
+                with_body(notice, revocation=replace(usual, network_tag=b"abcd"))
+            ),
         },
         "badly_signed": {
-            "another date": replace(roster, date=0).encode(),
-            "a small fact signed by its hash": replace(roster, signature=signer("admin").sign(by_hash)).encode(),
-            "S not below the order": replace(roster, signature=roster.signature[:32] + s_plus_order).encode(),
-            "R of order 8": enrollment_of_odd_key(world, r_torsion=ORDER_EIGHT, nonce=ZERO).encode(),
-            "a key of order 8": signed(
-                enrollment, key=ORDER_EIGHT, consent=sodium.crypto_scalarmult_ed25519_base_noclamp(ONE) + ONE
+            "another date": replace(roster, date=0),
+            "a small fact signed by its hash": replace(roster, signature=signer("admin").sign(by_hash)),
+            "S not below the order": replace(roster, signature=roster.signature[:32] + s_plus_order),
+            "R of order 8": enrollment_of_odd_key(world, r_torsion=ORDER_EIGHT, nonce=ZERO),
+            "a key of order 8": signed(with_body(enrollment, **small_order)),
+            "consent to other guardians": signed(with_body(enrollment, guardians=Quorum())),
+            "a wrong cosignature": signed(with_proof(by_guardians, votes=((place, roster.signature),))),
+            "a cosignature for another author": signed(replace(by_guardians, author=signer("tablet").key)),
+            "a lower quorum than the consent's": signed(
+                with_proof(by_guardians, guardians=replace(guardians, needed=1), votes=())
             ),
-            "consent to other guardians": signed(enrollment, guardians=Quorum()),
-            "a wrong cosignature": signed(revocation, cosignatures=((cosigner, roster.signature),)),
-        },
-        "unauthorised": {
-            "a team outside the scope": signed(roster, team="northern"),
-            "an unknown kind under another key's enrollment": facts.sign(
-                signer("tablet"), world.network, roster.via, DATE, Unknown(4, b"")
-            ).encode(),
-            "one guardian of two": signed(revocation, cosignatures=()),
+            "a path that ends at another key": signed(replace(usual, author=signer("root-b").key)),
+            "another key's consent": signed(with_body(usual, key=signer("root-b").key)),
+            "a notice of a badly signed revocation": signed(with_body(notice, revocation=replace(usual, date=0))),
         },
     }
+
+
+def without_the_right(world, admin, tablet):
+    """These are all well signed."""
+    a, b, c = world.roots
+    guarded = world.enroll(admin, "guarded", guardians=[a, b, tablet], quorum=2)
+    rooted, looped = world.enroll(admin, "root-b"), world.enroll(tablet, "admin", Role.SUBKEY, "north/team-17")
+    loop = world.enrollments_above(looped)
+
+    def votes(author, key, *cosigners):
+        signed = facts.cosignature_message(world.network, author.key, key)
+        return tuple(sorted((actor.key, actor.signer.sign(signed)) for actor in cosigners))
+
+    cases = {
+        "a team outside the scope": world.roster(admin, "northern", 1, []),
+        "an unknown kind under another key's enrollment": world.sign(tablet._replace(via=admin.via), Unknown(5, b"")),
+        "an enrollment of a root": world.signed[rooted.via],
+        "form 0 by another key": world.sign(admin, Revocation(tablet.key, ByItself())),
+        "a path from a root's consent": world.revoke(admin, rooted),
+        "a path with a key on it twice": world.sign(a, Revocation(admin.key, BySponsor.through(loop))),
+        "one guardian of two": world.revoke(b, admin),
+        "a spare cosignature": world.revoke(b, guarded, [a, tablet]),
+        "the author as its own cosigner": world.revoke(b, admin, [b]),
+        "guardians of a key that has none": world.revoke(b, tablet),
+        "one root of two": world.revoke(a, c),
+        "a root cosigning against itself": world.revoke(a, c, [c]),
+        "a cosigner that is no root": world.revoke(a, c, [admin]),
+        "roots, of a key that is no root": world.sign(a, Revocation(admin.key, ByRoots(votes(a, admin.key, b)))),
+        "a notice of a revocation without the right": world.notice(admin, world.revoke(b, admin)),
+        "a notice under another key's enrollment": world.notice(admin._replace(via=tablet.via), world.revoke(c, c)),
+    }
+    return {"unauthorised": cases}
 
 
 def vectors():
@@ -124,29 +185,37 @@ def vectors():
     admin = world.enroll(a, "admin", Role.ADMIN, "north", [b, c], 2)
     tablet = world.enroll(admin, "tablet", scope="north/team-17")
     subkey = world.enroll(tablet, "subkey", Role.SUBKEY, "north/team-17")
-    roster = world.roster(admin, "north/team-17", 1, [admin, tablet])
-    world.revoke(tablet, subkey)
-    revocation = world.revoke(b, admin, [c])
-    world.enroll(admin, "tablet", scope="north/team-17", label="Zoë's 平板".encode(), allowance_mb=300)
-    world.sign(subkey, Unknown(255, b"from a later version"))
-    world.sign(admin, Unknown(4, bytes(16_267)))
-    world.facts += [enrollment_of_odd_key(world, ORDER_EIGHT), enrollment_of_odd_key(world, r_torsion=ORDER_EIGHT)]
-    notes = ["charter", "an admin with guardians", "a device", "a subkey", "roster", "revocation from above"]
-    notes += ["revocation by guardians", "a label and an allowance", "an unknown kind"]
-    notes += ["the shortest fact that is signed by its hash", "a key of mixed order", "an R of mixed order"]
-    examples = world, world.facts[0], revocation, roster
-    store = Store(world.charter)
-    for fact in world.facts:
-        store.add(fact)
+    good = dict(zip(["charter", "an admin with guardians", "a device", "a subkey"], [world.charter, *world.facts]))
+    labelled = world.enroll(admin, "tablet", scope="north/team-17", label="Zoë's 平板".encode(), allowance_mb=300)
+    crowd = [world.enroll(admin, f"guardian-{n}") for n in range(16)]
+    good |= {
+        "a label and an allowance": world.signed[labelled.via],
+        "roster": world.roster(admin, "north/team-17", 1, [admin, tablet]),
+        "revocation by the key itself": world.revoke(subkey, subkey),
+        "the usual revocation": world.revoke(tablet, subkey),
+        "revocation from further up": world.revoke(a, subkey),
+        "revocation by guardians": world.revoke(b, admin, [c]),
+        "revocation by guardians, none of them the author": world.revoke(tablet, admin, [b, c]),
+        "revocation by roots": world.revoke(a, c, [b]),
+        "the largest revocation, of a key with no enrollment here": world.revoke(
+            tablet, world.enroll(admin, "crowded", guardians=crowd, quorum=8), crowd[:8]
+        ),
+        "a notice": world.notice(admin, world.revoke(admin, tablet)),
+        "an unknown kind": world.sign(subkey, Unknown(255, b"from a later version")),
+        "the shortest fact that is signed by its hash": world.sign(admin, Unknown(5, bytes(16_267))),
+        "a key of mixed order": enrollment_of_odd_key(world, ORDER_EIGHT),
+        "an R of mixed order": enrollment_of_odd_key(world, r_torsion=ORDER_EIGHT),
+    }
+    bad = bad_encodings(world, good) | bad_signatures(world, good) | without_the_right(world, admin, tablet)
     handshake_hash = bytes(range(32))
     return {
         "keys": {name: {"seed": signer(name).seed, "key": signer(name).key} for name in NAMES},
         "network": world.network,
-        "valid": [describe(note, fact, store) for note, fact in zip(notes, store.facts.values(), strict=True)],
+        "valid": [describe(note, fact, world.network) for note, fact in good.items()],
         "invalid": [
-            {"note": note, "code": code, "bytes": data}
-            for code, cases in (bad_encodings(*examples) | bad_facts(*examples)).items()
-            for note, data in cases.items()
+            {"note": note, "code": code, "bytes": case if isinstance(case, bytes) else case.encode()}
+            for code, cases in bad.items()
+            for note, case in cases.items()
         ],
         "meeting": {
             "members_secret": MEMBERS_SECRET,
@@ -155,20 +224,56 @@ def vectors():
             "salt": link.meeting_salt(handshake_hash),
         },
         **set_and_messages(link.meeting_salt(handshake_hash)),
+        "packed": packed_revocations(),
+    }
+
+
+def packed_revocations():
+    """Each case is one message of facts, for a device that holds the enrollments in `held`."""
+    world = World()
+    a, b, c = world.roots
+    admin = world.enroll(a, "admin", Role.ADMIN)
+    first, second, third, fourth, fifth, sixth = (
+        world.enroll(admin, f"tablet-{n}", guardians=[b, c], quorum=2) for n in range(6)
+    )
+    held, elsewhere = list(world.facts), world.enroll(b, "tablet-5")
+
+    def against(target, name, fact, *revoker, since=0):
+        return name, target.via[:4], fact.date - since, *revoker, fact.signature
+
+    by_sponsor, by_itself, by_root = world.revoke(admin, first), world.revoke(second, second), world.revoke(a, third)
+    by_guardians, by_another = world.revoke(b, fourth, [c]), world.revoke(b, elsewhere)
+    guardians = "guardians", keys([b, c]).index(b.key), by_guardians.body.proof.votes
+    notice = world.notice(admin, world.revoke(admin, fifth))
+    in_notice = against(fifth, "sponsors_revocation", notice.revocation, since=notice.date)
+    cases = {
+        "by the sponsor": (by_sponsor, against(first, "sponsors_revocation", by_sponsor)),
+        "by the key itself": (by_itself, against(second, "revocation", by_itself, ("above", 0))),
+        "from further up": (by_root, against(third, "revocation", by_root, ("above", 2))),
+        "by guardians": (by_guardians, against(fourth, "revocation", by_guardians, guardians)),
+        "in a notice": (notice, against(admin, "notice", notice), in_notice),
+        "by another sponsor": (by_another, ("raw_revocation", sixth.via[:4], by_another.encode())),
+    }
+    return {
+        "held": [fact.encode() for fact in held],
+        "cases": [
+            {"note": note, "packed": b"".join(map(PACKED.write, values)), "fact": fact.encode()}
+            for note, (fact, *values) in cases.items()
+        ],
     }
 
 
 def set_and_messages(salt):
-    """A set with items of every tier and class, the mark of a root, evidence, and facts that are cut off."""
+    """A set with items of every tier and class, the mark of a root, a notice, and facts that are cut off."""
     world = World()
     a, b, c = world.roots
     admin = world.enroll(a, "admin", Role.ADMIN)
     tablet, stolen = world.enroll(admin, "tablet"), world.enroll(admin, "stolen")
     world.revoke(tablet, world.enroll(tablet, "subkey", Role.SUBKEY))
-    world.enroll(stolen, "cut-off", Role.SUBKEY)
-    world.revoke(stolen, stolen)
+    world.notice(admin, world.revoke(admin, world.enroll(stolen, "cut-off", Role.SUBKEY)))
+    revocation = world.revoke(stolen, stolen)
     world.revoke(a, c, [b])
-    world.sign(tablet, Unknown(4, b""))
+    world.sign(tablet, Unknown(5, b""))
     world.roster(admin, "north", 1, [tablet])
     roster = world.roster(admin, "north", 2, [admin, tablet])
     store = Store(world.charter)
@@ -176,15 +281,15 @@ def set_and_messages(salt):
         store.add(fact)
     items = Items(store).within(EVERYTHING)
     ids = [item.id for item in items]
-    bundle, shorts, subtree = facts.write_file(world.facts[7:8]), [ids[0][:8], ids[1][:8]], [a.key, admin.key]
+    shorts, subtree = [ids[0][:8], ids[1][:8]], [a.key, admin.key]
     span, cut = (items[2].address[:34], b"\4"), items[3].address[:36]
     messages = [
-        ("Revocation", bundle),
+        ("Revocation", revocation.encode()),
         ("Bye",),
         ("ShowChain",),
         ("Chain", facts.write_file(world.facts[:2])),
-        ("Refuse", bundle, True),
-        ("Latest", pack([world.facts[7:8]])),
+        ("Refuse", revocation.encode(), True),
+        ("Latest", pack([[revocation]])),
         ("Ask", 1, write_span(span), sets.estimator(ids, 8), 640, False, sets.sketch(ids, 2)),
         ("Contents", 1, len(ids), sets.fingerprint(ids, salt), True, ("sketched", sets.sketch(ids, 2))),
         ("Contents", 1, 2, sets.fingerprint(ids[:2], salt), False, ("listed", shorts)),
@@ -195,11 +300,13 @@ def set_and_messages(salt):
         ("Served", 1),
         ("Agreed", write_span(EVERYTHING), True),
         ("Crowded", subtree),
-        ("Probe", shorts),
+        ("Probe", [admin.key[:8], tablet.key[:8]]),
         ("Finished",),
         ("Facts", pack([[world.facts[0], roster]])),
         ("Ack", 2, [(0, MISSING), (300, DECLINED)], [subtree]),
         ("Piece", pack([[roster]])[:40], False),
+        ("KnownFull", [subtree]),
+        ("LeftOut", CHANGED, [subtree]),
     ]
     return {
         "set": {
@@ -214,8 +321,8 @@ def set_and_messages(salt):
     }
 
 
-def describe(note, fact, store):
-    signatures = [dict(zip(("key", "message", "signature"), each)) for each in fact.signatures(store.network)]
+def describe(note, fact, network):
+    signatures = [dict(zip(("key", "message", "signature"), each)) for each in fact.signatures(network)]
     return {"note": note, "id": fact.id, "bytes": fact.encode(), "signatures": signatures}
 
 

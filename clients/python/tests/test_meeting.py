@@ -1,57 +1,15 @@
 """Python meets a real device, as the dialer and as the listener."""
 
 import pytest
+from checks import complete, give, give_both, names, standing
 from device import Device, call, listen_to
-from world import Role, bad_week, signer
+from world import Role, signer
 
-from minisync import follower, leader, link, sets
+from minisync import link, sets
 from minisync.facts import Unknown
-from minisync.items import TIERS, Items, mark, read_span
+from minisync.items import TIERS, Items, read_span
 from minisync.store import Store
 from minisync.verdicts import Verdicts
-
-
-@pytest.fixture(params=[call, listen_to], ids=["dialer", "listener"])
-def meet(request, device, me, store):
-    return lambda who=me, store=store, **options: request.param(device, who.signer, store, **options)
-
-
-@pytest.fixture
-def me(world):
-    return bad_week(world)
-
-
-@pytest.fixture
-def store(world, device, me):
-    """The same facts as the device holds."""
-    store = Store(world.charter)
-    give_both(device, store, world.facts)
-    return store
-
-
-def give(device, facts):
-    assert set(device.add(fact.encode() for fact in facts)) == {"stored"}
-
-
-def give_both(device, store, facts):
-    give(device, facts)
-    for fact in facts:
-        store.add(fact)
-
-
-def names(meeting):
-    return {message[0] for message in meeting.heard}
-
-
-def standing(device, actor):
-    return device.get("explain", key=actor.key.hex())["standing"]
-
-
-def complete(device, meeting):
-    """Checks the outcome against the device's own audit, which shares nothing with its meetings."""
-    assert meeting.outcome == "complete"
-    assert Verdicts(meeting.store).accepted_digest().hex() == device.post("audit")["accepted_digest"]
-    return meeting
 
 
 def test_equal_stores_agree_at_once(device, meet):
@@ -109,17 +67,7 @@ def test_a_sketch_that_is_too_short_is_continued(world, device, me, store, meet,
     assert names(complete(device, meet())) & {"More", "Cells"}
 
 
-@pytest.mark.parametrize("form", ["plain_revocation", "revocation"])
-def test_a_packed_revocation_arrives(world, device, me, store, meet, form):
-    admin = world.enroll(world.roots[0], "admin", Role.ADMIN)
-    tablet = world.enroll(admin, "tablet", guardians=[me, admin], quorum=2)
-    give_both(device, store, world.facts[-2:])
-    give(device, [world.revoke(admin, tablet) if form == "plain_revocation" else world.revoke(me, tablet, [admin])])
-    assert complete(device, meet()).transfer.forms == [form]
-    assert Verdicts(store).standing(tablet.key) == "revoked"
-
-
-def test_revocations_bring_the_enrollments_that_they_name(world, device, store, meet):
+def test_marks_bring_their_enrollments(world, device, store, meet):
     start = len(world.facts)
     admin = world.enroll(world.roots[0], "admin", Role.ADMIN)
     for tablet in [world.enroll(admin, f"tablet-{n}") for n in range(10)]:
@@ -139,16 +87,16 @@ def test_facts_cross_both_ways(world, device, me, store, meet):
     assert standing(device, tablet) == "revoked"
 
 
-def test_a_new_device_catches_up_on_accepted_facts_and_evidence_alone(world, device, me, meet):
+def test_a_new_device_catches_up_on_accepted_facts_alone(world, device, me, meet):
     store = Store(world.charter)
     for fact in world.facts:
         if fact.id in (world.facts[0].id, me.via):
             store.add(fact)
     forms = complete(device, meet(store=store)).transfer.forms
-    assert set(forms) == {"raw", "subkey", "enrollment", "plain_revocation", "revocation", "roster"}
-    # The thief's revocation of a key with a second sponsor is evidence, and brings the enrollment that it names.
-    cut_off = [fact.body for fact in store.facts.values() if not store.is_live(fact)]
-    assert [body.key for body in cut_off] == [signer("victim").key] * 2
+    assert set(forms) >= {"raw", "subkey", "enrollment", "sponsors_revocation", "notice", "roster"}
+    assert all(map(store.is_live, store.facts.values()))
+    # The thief's revocation of a key with a second sponsor comes without the enrollment that the thief signed.
+    assert store.revocations[signer("victim").key].author == signer("stolen").key
 
 
 @pytest.mark.parametrize("flooded", ["device", "python"])
@@ -163,38 +111,6 @@ def test_a_flood_below_a_revoked_key_stays_where_it_is(world, device, store, mee
     before = len(store.facts) + device.post("audit")["facts"]
     complete(device, meet())
     assert len(store.facts) + device.post("audit")["facts"] == before + 1
-
-
-@pytest.mark.parametrize("holder", ["device", "python"])
-def test_an_enrollment_of_a_key_that_the_receiver_knows_as_revoked(world, device, store, meet, holder):
-    """The revocation is cut off and its key has no live enrollment, so it is no item until the other's arrives."""
-    start, (a, b, _) = len(world.facts), world.roots
-    fallen = world.enroll(a, "fallen", Role.ADMIN)
-    world.revoke(fallen, world.enroll(fallen, "twice"))
-    world.revoke(a, fallen)
-    known, twice = world.facts[start:], world.enroll(b, "twice")
-    give(device, known if holder == "device" else world.facts[-1:])
-    for fact in world.facts[-1:] if holder == "device" else known:
-        store.add(fact)
-    complete(device, meet())
-    assert Verdicts(store).standing(twice.key) == standing(device, twice) == "revoked"
-
-
-def test_a_probe_brings_the_revocation_and_optional_messages_are_skipped(world, device, store, meet, monkeypatch):
-    subkey = world.enroll(world.roots[0], "subkey", Role.SUBKEY)
-    give_both(device, store, world.facts[-1:])
-    give(device, [world.revoke(world.roots[0], subkey)])
-
-    def probe(meeting):
-        meeting.link.send(b"\x40 from a later version")
-        meeting.transfer.send_acknowledged("Probe", [mark([world.roots[0].key], Role.SUBKEY, subkey.key).id[:8]])
-        while subkey.key not in store.revocations:
-            meeting.step()
-        meeting.send("Bye")
-
-    monkeypatch.setattr(leader, "lead", probe)
-    monkeypatch.setattr(follower, "follow", probe)
-    meet()
 
 
 def test_a_stranger_shows_its_chain(world, device, store, meet):
@@ -243,7 +159,7 @@ def test_with_no_version_in_common_only_revocations_are_swapped(world, device, m
     give_both(device, store, world.facts[-2:])
     give(device, [world.revoke(root, first), roster := world.roster(root, "east", 1, [me])])
     store.add(world.revoke(root, second))
-    monkeypatch.setattr(link, "VERSIONS", (3, 4))
+    monkeypatch.setattr(link, "VERSIONS", (4, 5))
     meeting = meet()
     assert (meeting.outcome, names(meeting)) == ("refused", {"Revocation", "Bye"})
     assert Verdicts(store).standing(first.key) == standing(device, second) == "revoked"

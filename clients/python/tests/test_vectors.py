@@ -12,6 +12,7 @@ from world import signer
 
 from minisync import facts, leader, sets
 from minisync.items import EVERYTHING, write_span
+from minisync.packing import Unpacker, groups_of
 from minisync.reader import Refused
 from minisync.store import Store
 
@@ -51,6 +52,32 @@ def test_the_equation_without_the_eight_fails_on_mixed_order(case):
     key, message, signature = map(bytes.fromhex, case["signatures"][0].values())
     with pytest.raises(BadSignatureError):
         VerifyKey(key).verify(message, signature)
+
+
+def test_the_sizes_of_revocations_are_as_specified():
+    sizes = [len(data) for data in VALID if isinstance(facts.decode(data).body, facts.Revocation)]
+    assert 206 in sizes and max(sizes) == 1271
+
+
+@pytest.mark.parametrize("case", VECTORS["packed"]["cases"], ids=lambda case: case["note"])
+def test_both_rebuild_a_packed_revocation(world, device, case, monkeypatch):
+    held, store = [bytes.fromhex(data) for data in VECTORS["packed"]["held"]], Store(world.charter)
+    packed, fact = bytes.fromhex(case["packed"]), facts.decode(bytes.fromhex(case["fact"]))
+    device.add(held)
+    for data in held:
+        store.add(facts.decode(data))
+    assert [Unpacker(store, values).facts for values in groups_of(packed)] == [[fact]]
+
+    def lead(meeting):
+        meeting.transfer.send_acknowledged("Facts", packed)
+        meeting.step()
+        assert meeting.heard[-1] == ("Ack", 1, [], [])
+        meeting.send("Bye")
+
+    monkeypatch.setattr(leader, "lead", lead)
+    listen_to(device, signer("root-b"), store)
+    assert device.get(f"facts/{fact.id.hex()}")["bytes"] == case["fact"]
+    assert device.get("explain", key=fact.revocation.body.key.hex())["standing"] == "revoked"
 
 
 def test_a_device_has_the_items_and_the_sums_of_the_set(world, device, monkeypatch):

@@ -22,7 +22,7 @@ def compare(device, folder):
     for id in device.get("arrivals")["ids"]:
         store.add(facts.decode(bytes.fromhex(device.get(f"facts/{id}")["bytes"])))
     report = report_on(store)
-    # An export has only the accepted facts and evidence, and those are enough.
+    # An export has only the accepted facts, and those are enough.
     device.run("export", folder / "bundle")
     command = [sys.executable, "-m", "minisync", device.folder / "credentials", folder / "bundle"]
     exported = json.loads(subprocess.check_output(command, cwd=Path(__file__).parents[1]))
@@ -46,8 +46,8 @@ def test_a_store_that_uses_every_rule(world, device, folder):
     bad_week(world)
     assert set(device.add(fact.encode() for fact in world.facts)) == {"stored"}
     report = compare(device, folder)
-    names = {"stolen": "revoked", "victim": "revoked", "root-c": "revoked", "cut-off": "cut_off"}
-    for name, standing in (names | {"two-sponsors": "trusted"}).items():
+    names = {"stolen": "revoked", "victim": "revoked", "stolen-too": "revoked", "root-c": "revoked"}
+    for name, standing in (names | {"cut-off": "cut_off", "two-sponsors": "trusted"}).items():
         assert report["keys"][signer(name).key.hex()] == standing
     assert (report["teams"]["north"]["version"], report["teams"]["north"]["conflicts"]) == (2, [3])
     assert report["teams"]["north/team-1"]["version"] == 1
@@ -78,8 +78,16 @@ def test_random_facts_with_or_without_the_right(world, device, folder, seed):
             guardians, name = others[: dice.randrange(3)], dice.choice(["root-c", *map(str, range(30))])
             role = dice.choice([Role.ADMIN, *Role])
             new = world.enroll(author, name, role, dice.choice(scopes), guardians, len(guardians))
-        elif throw < 0.6:
-            world.revoke(author, dice.choice(actors), others[: dice.randrange(3)])
+        elif throw < 0.65:
+            target = dice.choice(actors)
+            # Few would be valid if the signers were drawn blindly.
+            own = world.enrollments_above(target)[:1]
+            guardians = own[0].body.guardians.keys if own else [root.key for root in world.roots]
+            near = list({actor.key: actor for actor in actors if actor.key in guardians}.values()) or others
+            revoker = dice.choice([author, *near])
+            revocation = world.revoke(revoker, target, dice.sample(near, dice.randrange(len(near) + 1)))
+            if dice.random() < 0.3:
+                world.notice(author, revocation)
         else:
             world.roster(author, dice.choice(scopes), dice.randrange(8), others)
         data = world.facts[-1].encode()
