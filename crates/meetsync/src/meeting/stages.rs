@@ -47,10 +47,14 @@ impl Meeting {
             }
             Admission::Full(chain) => {
                 self.strangers_bytes = None;
-                self.stage = Stage::Exchanging(match self.suspended.take() {
-                    Some(exchange) => self.resume(host, exchange, chain)?,
+                let mut exchange = match self.suspended.take() {
+                    Some(exchange) => self.resume(exchange, chain),
                     None => Box::new(Exchange::new(host, self.side, chain, self.channel.salt())?),
-                });
+                };
+                // What waited for the peer's chain goes the same way as what comes from now on.
+                self.waiting =
+                    exchange.take_transfers(host, std::mem::take(&mut self.waiting).into())?.into();
+                self.stage = Stage::Exchanging(exchange);
             }
             Admission::Refused { revocation, listening, reason } => {
                 self.take_stock(host);
@@ -114,10 +118,9 @@ impl Meeting {
         self.consider(host, peer, Admission::Unknown)
     }
 
-    fn resume(&mut self, host: &Host, mut exchange: Box<Exchange>, chain: Subtree) -> Result<Box<Exchange>> {
+    fn resume(&mut self, mut exchange: Box<Exchange>, chain: Subtree) -> Box<Exchange> {
         (self.report.outcome, self.report.reason, self.seen) = (Outcome::Cut, None, (0, false));
         exchange.shared.peer = chain;
-        self.waiting = exchange.take_transfers(host, std::mem::take(&mut self.waiting).into())?.into();
-        Ok(exchange)
+        exchange
     }
 }

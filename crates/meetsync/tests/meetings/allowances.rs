@@ -69,6 +69,22 @@ fn a_thief_stays_within_its_allowance_over_any_meetings_restarts_and_keys() {
     }
 }
 
+/// It says at once which subtrees are full, and a peer that waits for its chain must keep that for later.
+#[test]
+fn a_device_with_a_full_subtree_meets_a_peer_that_does_not_know_it() {
+    both_ways(|order| {
+        let net = Network::new();
+        let (thief, newcomer) = (&net.teams[0][0], net.enroll(&net.teams[21][0], Role::Device));
+        let victim = net.device_with(&newcomer, &[net.revoke(&net.teams[5][0], &net.teams[5][4])], small());
+        net.meet(&net.device(thief, &rosters(&net, thief, 4000)), &victim, 30.0)
+            .assert_both(Outcome::Partial);
+
+        let peer = net.device(&net.teams[22][4], &[]);
+        let [dialer, listener] = order([&peer, &victim]);
+        net.meet(dialer, listener, 30.0).assert_both(Outcome::Complete);
+    });
+}
+
 #[test]
 fn what_a_thief_revokes_of_its_own_still_counts() {
     let net = Network::new();
