@@ -4,7 +4,7 @@ import pytest
 from checks import complete, give, give_both, play, standing
 from world import Role
 
-from minisync.messages import FULL
+from minisync.messages import CHANGED
 from minisync.packing import groups_of, pack
 from minisync.verdicts import Verdicts
 
@@ -124,7 +124,7 @@ def test_a_device_probes_a_subtree_that_is_left_out(world, device, store, meet, 
     store.add(world.revoke(tablet, subkey))
 
     def leave_out(meeting):
-        meeting.send("LeftOut", FULL, [[root.key, tablet.key]])
+        meeting.send("LeftOut", CHANGED, [[root.key, tablet.key]])
         while ("Probe", [subkey.key[:8]]) not in meeting.heard or not meeting.transfer.is_idle():
             meeting.step()
 
