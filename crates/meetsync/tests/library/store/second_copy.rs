@@ -176,6 +176,26 @@ fn a_key_that_was_revoked_as_a_subkey_is_copied_once_it_turns_out_to_be_a_device
 }
 
 #[test]
+fn a_sound_disk_is_at_no_moment_of_a_repair_said_to_have_failed() {
+    let scene = Scene::new();
+    let hit = tamper::disk_with(scene.store.clone());
+    let (segment, offset) = tamper::locate(&*hit, &scene.revocation);
+    tamper::flip_bit(&*hit, &segment, offset + 150);
+    let phone = scene.open(hit, tamper::disk_with(scene.copy.clone()));
+    _ = phone.audit(&mut |_, _| {});
+    let (device, errors) = (Device::clone(&phone), Arc::new(Mutex::new(Vec::new())));
+    let seen = errors.clone();
+    // This also runs between the repair and the look at the second copy.
+    phone.on_change(move || seen.lock().extend(device.trust().err()));
+    phone.tidy();
+    let errors = errors.lock();
+    assert!(
+        !errors.is_empty() && errors.iter().all(|error| matches!(error, Error::Damaged(_))),
+        "{errors:?}"
+    );
+}
+
+#[test]
 fn a_device_that_cannot_read_the_copy_neither_answers_nor_meets() {
     let scene = Scene::new();
     let copy = FailingDisk::over(tamper::disk_with(scene.copy.clone()));
