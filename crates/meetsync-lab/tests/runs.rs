@@ -71,7 +71,11 @@ fn a_stolen_tablet_is_refused_by_all_that_hear_of_it() {
     let lab = Lab::new();
     assert_eq!(lab.run(&shipped("stolen-tablet")), [0; 0]);
     let meeting = lab.line(6);
-    assert_eq!((&meeting["carried"], &meeting["facts"]), (&json!(1), &json!(1)));
+    assert_eq!(
+        (&meeting["carried"], &meeting["facts"]),
+        (&json!(1), &json!(2)),
+        "a revocation and its notice"
+    );
     assert!(meeting["revoked_ms"].is_number() && meeting["synced_ms"].is_number());
     assert!(fs::read_to_string(lab.path("out/report.html")).unwrap().contains("<svg"));
 }
@@ -85,6 +89,19 @@ fn every_event_plays() {
     assert_eq!(lab.line(11)["acknowledged"], json!(["app-key", "spare-device"]));
     for invalid in 19..=23 {
         assert_eq!(lab.line(invalid)["acknowledged"], json!([]));
+    }
+}
+
+#[test]
+fn a_revocation_is_taken_just_if_its_own_bytes_prove_it() {
+    let (lab, scenario) = (Lab::new(), shipped("revocation-forms"));
+    assert_eq!(lab.run(&scenario), [0; 0]);
+    for (line, event) in (1..).zip(fs::read_to_string(scenario).unwrap().lines()) {
+        let event: Value = serde_json::from_str(event).unwrap();
+        if let Some(name) = event["name"].as_str().filter(|_| event["to"].is_string()) {
+            let expected = if name.starts_with("invalid") { json!([]) } else { json!([name]) };
+            assert_eq!(lab.line(line)["acknowledged"], expected);
+        }
     }
 }
 
