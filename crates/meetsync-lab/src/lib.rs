@@ -16,7 +16,7 @@
 //! | [`distributed`] | plays such a scenario on many machines with no master |
 //! | [`review`] | merges the machines' histories, and holds them against the promises and the ideal |
 //! | [`forecast`] | forecasts weeks and larger fleets, with the costs that a real run measured |
-//! | [`bench`](mod@bench) | benchmarks: the phone's budget, catching up, verdicts, revoked keys, and the alternatives |
+//! | [`bench`](mod@bench) | benchmarks: the phone's budget, catching up, verdicts, revoked keys, the worst thief, and the alternatives |
 //! | [`demo`] | a small run, told as it goes |
 
 #[cfg(target_os = "linux")]

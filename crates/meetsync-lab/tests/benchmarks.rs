@@ -42,3 +42,9 @@ fn verdicts_are_right_under_every_flood() {
     assert!(table.contains("+ conflicting-rosters, revoked"), "{table}");
     assert!(table.contains("| revoked-signers"), "{table}");
 }
+
+#[test]
+fn honest_work_goes_on_beside_every_thief() {
+    let table = bench("thief --facts 2000 --allowance 200000 --millis 100");
+    assert!(table.contains("| dead-sponsors") && table.contains("| conflicts"), "{table}");
+}

@@ -11,6 +11,7 @@ use tempfile::TempDir;
 use super::Bench;
 use super::ground::{Batch, Ground};
 use crate::ledger::{FactSet, Verdicts, set_of};
+use crate::world::Member;
 
 const COMMIT_FACTS: usize = 16 * 1024;
 
@@ -24,7 +25,10 @@ pub struct Embedded {
 impl Embedded {
     /// A device that holds the world, on the same disk as a real process would be.
     pub fn new(bench: &Bench, ground: &Ground) -> Result<Self> {
-        let who = ground.world.teams[1].devices[1];
+        Self::of(bench, ground, ground.world.teams[1].devices[1])
+    }
+
+    pub fn of(bench: &Bench, ground: &Ground, who: Member) -> Result<Self> {
         let (secret, credentials) =
             (ground.ledger.keys.secret(who.key), ground.ledger.credentials(who.enrollment)?);
         let temporary = tempfile::tempdir_in(bench.site.folder())?;

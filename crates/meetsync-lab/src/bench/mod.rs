@@ -11,6 +11,7 @@ mod revoked;
 #[cfg(feature = "rivals")]
 mod rivals;
 mod table;
+mod thief;
 mod trust;
 mod usage;
 
@@ -36,6 +37,8 @@ pub enum Benchmark {
     Trust(trust::Args),
     /// Everyday work beside 10,000 revoked keys, and revoking a key that has 100,000 enrollments
     Revoked(revoked::Args),
+    /// How long the worst stolen admin keeps an honest revocation or a question waiting
+    Thief(thief::Args),
     /// Meetings against the `negentropy` crate on the same stores and link, with a plot
     #[cfg(feature = "rivals")]
     Alternatives(rivals::alternatives::Args),
@@ -69,6 +72,7 @@ impl Bench {
             Benchmark::CatchUp(args) => catch_up::run(self, args)?,
             Benchmark::Trust(args) => trust::run(self, args)?,
             Benchmark::Revoked(args) => revoked::run(self, args)?,
+            Benchmark::Thief(args) => thief::run(self, args)?,
             #[cfg(feature = "rivals")]
             Benchmark::Alternatives(args) => rivals::alternatives::run(self, args)?,
             #[cfg(feature = "rivals")]
