@@ -15,7 +15,8 @@ const val GIVE_UP_SECONDS = 120L
 
 fun main() {
     val tests = listOf(
-        Network::revocationCrosses, Network::subtreeFills, Network::guardiansRevoke, Network::keyStoreSigns, Network::errorsAreTyped,
+        Network::revocationCrosses, Network::subtreeFills, Network::guardiansRevoke, Network::ownerIsAsked,
+        Network::keyStoreSigns, Network::errorsAreTyped,
     )
     for (test in tests) {
         Network().use(test)
@@ -41,7 +42,8 @@ fun Network.revocationCrosses() {
     val revocation = root.revoke(root.planRevocation(tablet.key()))
     meet(root, carrier)
     val reports = meet(carrier, phone)
-    check(reports.all { it.outcome == Outcome.COMPLETE } && reports[1].factsReceived == 1uL) { reports }
+    check(reports.all { it.outcome == Outcome.COMPLETE } && reports[1].factsReceived == 2uL) { reports }
+    check(phone.arrivals().facts.any { (it.content as? Content.Notice)?.key == tablet.key() })
     check(events.poll(GIVE_UP_SECONDS, TimeUnit.SECONDS) == Event.KeyRevoked(tablet.key(), root.key(), revocation.id))
     check(!phone.isTrusted(tablet.key()) && !phone.isAllowed(tablet.key(), "north/t1"))
     check(phone.fact(revocation.id)!!.encoded.contentEquals(revocation.encoded))
@@ -70,6 +72,17 @@ fun Network.guardiansRevoke() {
     val revocation = first.revoke(plan, listOf(second.cosign(plan)))
     check(root.addFacts(listOf(revocation.encoded)) == listOf(Intake.Stored))
     check(root.explain(admin.key()).revocation?.authority == Authority.GUARDIANS)
+}
+
+fun Network.ownerIsAsked() {
+    val (phone, standby) = join() to join(role = Role.ADMIN)
+    meet(phone, root)
+    val invitation = Invitation.read(standby.invite())
+    fun owner(answer: Boolean) = object : Owner {
+        override fun agrees(sponsor: Key, guardians: Guardians) = answer && sponsor == standby.key()
+    }
+    check(thrown<MeetsyncException.NoConsent> { phone.consent(invitation, owner(false)) }.why == ConsentRefusal.NOT_AGREED)
+    standby.enroll(phone.consent(invitation, owner(true)), Role.DEVICE, evenIfStale = true)
 }
 
 fun Network.keyStoreSigns() {
@@ -122,7 +135,7 @@ class Network : AutoCloseable {
         settings: Settings? = null,
     ): Device {
         root.enroll(signer.consent(root.network(), root.key(), guardians), role, "north", evenIfStale = true)
-        return Device.open(File(home, signer.key()).path, signer, root.credentials(signer.key()), settings).also(devices::add)
+        return Device.join(File(home, signer.key()).path, signer, root.credentials(signer.key()), settings).also(devices::add)
     }
 
     fun meet(dialer: Device, listener: Device): List<Report> {

@@ -8,7 +8,7 @@ import time
 import unittest
 from pathlib import Path
 
-from meetsync import Device, EventListener, KeyStore, Role, Side, Signer, random_seed
+from meetsync import Device, EventListener, KeyStore, Owner, Role, Side, Signer, random_seed
 
 PACKET_BYTES = 185
 # Only so that a broken build fails instead of hanging.
@@ -35,11 +35,12 @@ class NetworkTest(unittest.TestCase):
         consent = signer.consent(self.root.network(), self.root.key(), guardians)
         return self.root.enroll(consent, role, "north", even_if_stale=True)
 
-    def join(self, signer=None, role=Role.DEVICE, guardians=None, settings=None):
+    def join(self, signer=None, role=Role.DEVICE, guardians=None, settings=None, start=Device.join):
+        """With `start=Device.open`, the device is as after a wipe."""
         signer = signer or new_signer()
         self.enroll(signer, role, guardians)
         credentials = self.root.credentials(signer.key())
-        return self.keep(Device.open(self.folder(signer.key()), signer, credentials, settings))
+        return self.keep(start(self.folder(signer.key()), signer, credentials, settings))
 
     def meet(self, dialer, listener, packet_bytes=PACKET_BYTES, cut_after=float("inf")):
         """Returns both reports. The link goes once either side has sent `cut_after` packets."""
@@ -84,6 +85,17 @@ class Events(EventListener):
         while not isinstance(event := self.queue.get(timeout=GIVE_UP_SECONDS), kind):
             pass
         return event
+
+
+class Person(Owner):
+    """Gives one answer, and remembers what it was asked."""
+
+    def __init__(self, answer):
+        self.answer, self.asked = answer, []
+
+    def agrees(self, sponsor, guardians):
+        self.asked.append((sponsor, guardians.keys))
+        return self.answer()
 
 
 class OpenSslKey(KeyStore):

@@ -8,10 +8,10 @@ from datetime import timedelta
 from pathlib import Path
 
 from meetsync import (
-    Authority, Device, Event, EventListener, Guardians, Intake, MeetsyncError, Outcome, Progress, Role,
-    Settings, Side, Signer, Staleness, Standing, printable_label, provision,
+    Authority, ConsentRefusal, Content, Device, Event, EventListener, Guardians, Intake, Invitation, MeetsyncError,
+    Outcome, Progress, Role, Settings, Side, Signer, Staleness, Standing, printable_label, provision, read_credentials,
 )
-from support import GIVE_UP_SECONDS, Events, NetworkTest, OpenSslKey, new_signer
+from support import GIVE_UP_SECONDS, Events, NetworkTest, OpenSslKey, Person, new_signer
 
 
 class Meetings(NetworkTest):
@@ -34,7 +34,7 @@ class Meetings(NetworkTest):
         self.meet(self.root, carrier)
         reports = self.meet(carrier, phone)
         self.assertEqual([report.outcome for report in reports], [Outcome.COMPLETE] * 2)
-        self.assertEqual((reports[1].peer, reports[1].facts_received), (carrier.key(), 1))
+        self.assertEqual((reports[1].peer, reports[1].facts_received), (carrier.key(), 2), "it and its notice")
         self.assertEqual(events.next(Event.KEY_REVOKED).key, tablet.key())
         self.assertFalse(phone.is_trusted(tablet.key()) or phone.is_allowed(tablet.key(), "north/t1"))
         self.assertEqual(phone.fact(revocation.id), revocation)
@@ -69,9 +69,11 @@ class Meetings(NetworkTest):
         self.meet(phone, self.root)
         self.assertEqual((phone.roster("north/t1").version, phone.status().allowances), (30, []))
 
-    def test_a_new_device_doubts_the_branch_that_it_caught_up_from(self):
-        phone, neighbour = self.join(), self.join()
+    def test_a_wiped_device_doubts_the_branch_that_it_caught_up_from_and_a_fresh_one_does_not(self):
+        phone, fresh, neighbour = self.join(start=Device.open), self.join(), self.join()
         self.meet(neighbour, self.root)
+        self.meet(fresh, neighbour)
+        self.assertTrue(fresh.status().confirmed and fresh.is_trusted(neighbour.key()))
         self.meet(phone, neighbour)
         self.assertFalse(phone.status().confirmed)
         with self.assertRaises(MeetsyncError.Stale) as stale:
@@ -104,6 +106,34 @@ class Signing(NetworkTest):
         with self.assertRaises(MeetsyncError.NotEntitled):
             first.plan_revocation(second.key())
 
+    def test_a_notice_carries_a_revocation_that_no_enrollment_would(self):
+        phone, admin, tablet = self.join(), self.join(role=Role.ADMIN), new_signer()
+        enrollment = admin.enroll(tablet.consent(admin.network(), admin.key()), Role.DEVICE, even_if_stale=True)
+        self.root.add_facts([enrollment.encoded])
+        revocation = self.root.revoke(self.root.plan_revocation(tablet.key()))
+        self.root.revoke(self.root.plan_revocation(admin.key()))
+        self.meet(phone, self.root)
+        self.assertIsNone(phone.fact(enrollment.id))
+        contents = [fact.content for fact in phone.arrivals().facts]
+        self.assertIn(Content.NOTICE(tablet.key(), revocation.encoded), contents)
+        self.assertEqual(phone.explain(tablet.key()).standing, Standing.REVOKED)
+
+    def test_a_second_sponsor_needs_the_owners_word(self):
+        phone, standby, other = self.join(), self.join(role=Role.ADMIN), self.join()
+        self.meet(phone, self.root)
+        invitation, willing = Invitation.read(standby.invite()), Person(lambda: True)
+        for offer, owner, why in (
+            (Invitation.read(other.invite()), willing, ConsentRefusal.UNTRUSTED_SPONSOR),
+            (invitation, Person(lambda: False), ConsentRefusal.NOT_AGREED),
+            (invitation, Person(lambda: 1 / 0), ConsentRefusal.NOT_AGREED),
+        ):
+            with self.assertRaises(MeetsyncError.NoConsent) as refused:
+                phone.consent(offer, owner)
+            self.assertEqual(refused.exception.why, why)
+        request = standby.read_request(phone.request(invitation, willing, Guardians(keys=[other.key()], quorum=1)))
+        self.assertEqual(willing.asked, [(standby.key(), [other.key()])])
+        self.assertEqual(standby.enroll(request.consent, Role.DEVICE, even_if_stale=True).content.key, phone.key())
+
     def test_a_key_store_signs_facts_but_not_meetings(self):
         store = OpenSslKey(self.folder("key.pem"))
         admin = self.join(Signer.from_key_store(store), Role.ADMIN)
@@ -122,14 +152,16 @@ class Signing(NetworkTest):
 class Stores(NetworkTest):
     def test_facts_are_taken_in_any_order(self):
         phone, signer = self.join(), new_signer()
-        enrollment = self.enroll(signer)
+        admin = self.join(signer, Role.ADMIN)
+        enrollment = read_credentials(admin.credentials(admin.key()))[-1]
+        roster = admin.sign_roster("north", [], even_if_stale=True)
         revocation = self.root.revoke(self.root.plan_revocation(signer.key()))
         cursor = phone.status().cursor
-        self.assertEqual(phone.add_facts([revocation.encoded]), [Intake.PENDING()])
+        self.assertEqual(phone.add_facts([roster.encoded, revocation.encoded]), [Intake.PENDING(), Intake.STORED()])
         stored, junk = phone.add_facts([enrollment.encoded, b"junk"])
         self.assertEqual((stored, junk.code), (Intake.STORED(), "malformed"))
         self.assertEqual(phone.explain(signer.key()).standing, Standing.REVOKED)
-        self.assertEqual(phone.arrivals(cursor).facts, [enrollment, revocation])
+        self.assertEqual(phone.arrivals(cursor).facts, [revocation, enrollment, roster])
         self.assertEqual(Events(phone, after=cursor).next(Event.KEY_REVOKED).id, revocation.id)
 
     def test_a_label_and_an_allowance_are_signed(self):
@@ -176,7 +208,8 @@ class Stores(NetworkTest):
         self.assertEqual((status.facts, status.stale), (3, Staleness.JUST_STARTED()))
 
     def test_bad_arguments_are_typed_errors(self):
-        root = self.root
+        root, signer = self.root, new_signer()
+        self.enroll(signer)
         for call in (
             lambda: root.is_trusted("not hex"),
             lambda: root.roster("North Team"),
@@ -185,6 +218,7 @@ class Stores(NetworkTest):
             lambda: root.arrivals(after=1 << 40),
             lambda: Signer.from_seed(b"short"),
             lambda: Device.found(str(self.home), new_signer()),
+            lambda: Device.join(str(self.home), signer, root.credentials(signer.key())),
             lambda: Device.open(self.folder("x"), new_signer(), b"junk"),
             lambda: Device.open(self.folder("x"), new_signer(), root.credentials(root.key())),
         ):
