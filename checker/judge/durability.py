@@ -5,7 +5,6 @@ from dataclasses import dataclass, field
 from .history import DAMAGE, FULL_DISK_BYTES, TIGHT_DISK_BYTES, Run
 
 DURABLE, PENDING, REPAIR, RUNNING = "acknowledged is durable", "pending facts", "self-repair", "keeps running"
-TWICE = "revocations are kept twice"
 
 
 @dataclass
@@ -44,7 +43,6 @@ def check(history, findings):
                     debt = Debt(debt.facts & copies[item["copy"]].facts, debt.pending & copies[item["copy"]].pending)
                 elif item["kind"] in DAMAGE:
                     debt.damage.append(item["kind"])
-        check_second_copy(history, findings, timeline)
     findings.count("faults: disk filled", history.disks_filled)
     findings.count("machines started again", len(history.boots) - len({boot["machine"] for boot in history.boots}))
 
@@ -129,29 +127,6 @@ def droppable(history, run, ids):
     catalog, trust = history.catalog, run.trust(run.listings[0].length)
     cut_off = (id for id in ids if id in history.views and any(map(trust.revoked, catalog.chain(id))))
     return {id for id in cut_off if id not in catalog.revoked_by or trust.revoked(catalog.revoked_by[id])}
-
-
-def check_second_copy(history, findings, timeline):
-    """An admin or device that was revoked while it was trusted stays so, whatever happens inside the store's folder.
-
-    What is in the second copy stays there. If that is damaged, it is made again from the keys that the store has enrolled.
-    """
-    catalog, owed, copied, is_at_risk = history.catalog, set(), set(), False
-    for item in timeline:
-        if not isinstance(item, Run):
-            is_at_risk |= item.get("kind") in ("wipe", "restore", *DAMAGE)
-            if item.get("kind") in ("new disk", "restore") and not item.get("store_only"):
-                owed, copied = set(), set()
-            elif item.get("kind") == "second copy":
-                owed = copied
-        elif item.listings and not item.on_damage:
-            first, last = item.trust(item.listings[0].length), item.trust(len(item.arrivals))
-            findings.count("revoked keys owed after a wipe or damage", len(owed) * is_at_risk)
-            back = [key for key in owed if not first.revoked(key)]
-            findings.require(not back, TWICE, item, f"no longer knows {len(back)} keys to be revoked, such as {back[:3]}")
-            live = last.live(id for key in catalog.revocations if last.revoked(key) for id in catalog.enrollments.get(key, ()))
-            copied = {body["key"] for body in map(catalog.body, live) if body["role"] != "subkey"}
-            owed, is_at_risk = owed.difference(back) | copied, False
 
 
 def check_pending(history, findings, run, debt):

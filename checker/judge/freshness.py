@@ -84,7 +84,7 @@ def check_refusals(history, findings, run, is_as_provisioned):
                 break
             if call.end < expiry and (trusts := run.trusts_around(call)):
                 (before, after), reason = trusts, call.staleness["reason"]
-                is_plain_no = call.op in ("trusted", "allowed") and before.finished(call.args["key"])
+                is_plain_no = call.op in ("trusted", "allowed") and before.finished(call.args["key"]) and before.standing(call.args["key"]) != "unknown"
                 has_lost_witness = not after.trusted(history.keys[witness.device])
                 may_be_unconfirmed = reason == "unconfirmed" and call.start < confirmed_at and may_concern_first_branch(history, call)
                 may_be_unsettled = reason == "not_agreed" and may_rest_on_unsettled(history, meeting, call, before, after)
@@ -96,7 +96,8 @@ def check_refusals(history, findings, run, is_as_provisioned):
 def may_rest_on_unsettled(history, meeting, call, before, after):
     """On a subtree that the meeting left, or one that the device may have found full since."""
     catalog, key, team = history.catalog, call.args.get("key"), call.args.get("team")
-    subtrees = {each for each in history.items.fillable_keys if after.standing(each) != "unknown" and not before.finished(each)}
+    then = call.run.trust(call.run.acknowledged_before(meeting.start).length)
+    subtrees = {each for each in history.items.fillable_keys if after.standing(each) != "unknown" and not then.finished(each)}
     subtrees.update(meeting.body.get("unsettled", ()))
     if key and not before.trusted(key):
         return bool(subtrees)  # it may be enrolled anywhere

@@ -25,7 +25,8 @@ class Limits(Witnesses):
     KIT = [
         *KIT, enrollment("ed", "B", "eb", "D", "device"), enrollment("et", "A", "ea", "T", "admin"), enrollment("ek", "T", "et", "K", "device"),
         enrollment("ek2", "B", "eb", "K", "device"), enrollment("ef", "A", "ea", "F", "admin", "n/f"), enrollment("eg", "F", "ef", "G", "device", "n/f"),
-        enrollment("en", "B", "eb", "N", "device"), revocation("rk", "A", "K", "T"), notice("nk", "A", "rk"), revocation("rt", "A", "T"),
+        enrollment("en", "B", "eb", "N", "device"), enrollment("es", "T", "et", "S", "device"),
+        revocation("rk", "A", "K", "T"), notice("nk", "A", "rk"), revocation("rt", "A", "T"),
         revocation("rb", "B", "B"), revocation("rc", "A", "C"), revocation("rg", "F", "G"),
         *({**roster(f"j{version}", "F", "n/f", version), "bytes": f"#j{version}:600"} for version in (1, 2)),
     ]
@@ -101,6 +102,8 @@ class Limits(Witnesses):
         self.follow("b", "j1", label="a full subtree brings")
         self.ask("b", "trusted", NOT_AGREED, "a key in a full subtree", key="G")
         self.ask("b", "roster", NOT_AGREED, None, team="n/f")
+        self.ask("b", "trusted", NOT_AGREED, None, key="S")  # cut off, but b has never heard of it
+        self.ask("b", "trusted", UNTRUSTED, "a revoked key beside a full subtree", key="K")
         self.ask("b", "trusted", TRUSTED, "the key of a full subtree", key="F")
         self.ask("b", "roster", {"roster": None, "conflicts": []}, "another team", team="n/other")
         self.start("b", *FIRST, "rt", "nk", "ek2", "j1")

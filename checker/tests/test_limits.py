@@ -50,6 +50,7 @@ LIES = (
     (ALLOWANCE, "after a restart it brings", page("j2")),
     (AGREED, "a key in a full subtree", TRUSTED),
     (AVAILABLE, "the key of a full subtree", NOT_AGREED),
+    (AVAILABLE, "a revoked key beside a full subtree", NOT_AGREED),
     (AVAILABLE, "another team", NOT_AGREED),
     (UNHEARD, "a stranger beside a full subtree", UNTRUSTED),
 )

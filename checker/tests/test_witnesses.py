@@ -3,11 +3,12 @@ import unittest
 
 from ..judge import judge
 from ..judge.agreement import AGREED, UNHEARD, WITNESS
-from ..judge.durability import DURABLE, REPAIR, TWICE
+from ..judge.durability import DURABLE, REPAIR
 from ..judge.ending import CONVERGENCE
 from ..judge.freshness import AVAILABLE, CATCH_UP, CONFIRM, STALE
 from ..judge.meetings import OUTSIDERS, PARTIAL, SAME, SHUT_OUT, TOLD
 from ..judge.replays import HIDDEN, REPLAY
+from ..judge.second_copy import TWICE
 from ..judge.travel import SENT, TAKEN
 from .story import COMPLETE, error, in_force, page, status
 from .witnesses import FIRST, NOT_AGREED, TRUSTED, UNCONFIRMED, UNTRUSTED, Keeping, Repair, Witnesses, partial
@@ -84,6 +85,13 @@ class Doctored(unittest.TestCase):
         self.assertIn(TAKEN, violations({"after a repair": page("et", "rt", "more junk")}, Repair))
         self.assertIn(TAKEN, violations({"a wipe comes first": True}, Repair))
         self.assertIn(TAKEN, violations({"after a repair": page("et", "rt"), "later": page("junk")}, Repair))
+
+    def test_only_a_disk_that_stays_full_excuses_a_second_copy_that_was_not_mended(self):
+        loss = {"facts from a mended second copy": page()}
+        self.assertNotIn(TWICE, violations({**loss, "room at each start": [0, 0]}, Keeping))
+        for room in [2 << 20], [0, 1 << 30], [1 << 30, 0]:
+            self.assertIn(TWICE, violations({**loss, "room at each start": room}, Keeping))
+        self.assertIn(TWICE, violations({**loss, "room at each start": [0], "room comes back": True}, Keeping))
 
     def test_only_what_is_cut_off_may_go_in_a_compaction_and_no_revocation_with_an_old_store(self):
         self.assertEqual(violations({}, Keeping), {})

@@ -185,7 +185,13 @@ class Keeping(Witnesses):
             self.start("r", "rt", label=label, caught_up=False)
         self.start("r", *FIRST, "rt", caught_up=False)
         self.note("fault", device="r", kind="second copy")
-        self.start("r", *FIRST, "rt", caught_up=False)
+        for self.free in self.said("room at each start", [1 << 30]):
+            self.start("r", *FIRST, "rt", caught_up=False)
+        self.free = 1 << 30
+        if self.said("room comes back", False):
+            self.call("r", "revocations", revocation("rr", "R", "A"), key="A")
+            self.follow("r", "rr")
+            self.status("r", 8, caught_up=False)
         self.note("fault", device="r", kind="wipe")
         self.note("emptied", device="r")
         self.start("r", "rt", label="from a mended second copy", caught_up=False)

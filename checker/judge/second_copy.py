@@ -1,0 +1,53 @@
+"""An admin or device that was revoked while it was enrolled stays so, whatever happens inside the store's folder.
+
+What is in the second copy stays there. If the copy is damaged, the next start makes it again from the store, with no audit.
+The one stated limit is a disk so full that the copy cannot be written.
+"""
+import math
+
+from .history import DAMAGE, FULL_DISK_BYTES, SIGNING, Run
+
+TWICE = "revocations are kept twice"
+
+
+def check(history, findings):
+    for timeline in history.timelines.values():
+        copied, stored, is_at_risk = set(), set(), False
+        for item in timeline:
+            if not isinstance(item, Run):
+                if item.get("kind") in ("wipe", "restore", "new disk", *DAMAGE):
+                    findings.count("revoked keys that a full disk kept out of the second copy", len(stored - copied))
+                    stored, is_at_risk = set(), True
+                if item.get("kind") in ("new disk", "restore", "second copy") and not item.get("store_only"):
+                    copied = set()
+                continue
+            until = writable_until(item)
+            if item.listings and not item.on_damage:
+                first = item.trust(item.listings[0].length)
+                findings.count("revoked keys owed after a wipe or damage", len(copied) * is_at_risk)
+                back = {key for key in copied if not first.revoked(key)}
+                findings.require(not back, TWICE, item, f"no longer knows {len(back)} keys to be revoked, such as {sorted(back)[:3]}")
+                copied, is_at_risk = copied - back, False
+                copied |= revoked_members(item, item.acknowledged_before(until).length) | stored if until else set()
+                stored = revoked_members(item, len(item.arrivals))
+            elif until:
+                copied |= stored
+
+
+def revoked_members(run, length):
+    catalog, trust = run.catalog, run.trust(length)
+    live = trust.live(id for key in catalog.revocations if trust.revoked(key) for id in catalog.enrollments.get(key, ()))
+    return {body["key"] for body in map(catalog.body, live) if body["role"] != "subkey"}
+
+
+def writable_until(run):
+    """Until when the run must have kept the copy whole, or None if it never could. After a failure, the next fact has it try again."""
+    full = [call for call in run.all_calls if call.free < FULL_DISK_BYTES]
+    if not full:
+        return math.inf if any(call.body for call in run.all_calls) else None
+    idle = [call for call in run.statuses() if not call.body["maintaining"]]
+    first, last = min(call.start for call in full), max(call.end for call in full)
+    retried = min((call.end for call in run.answers(*SIGNING) if call.start > last), default=math.inf)
+    if any(call.start > retried for call in idle):
+        return math.inf
+    return first if any(call.end < first for call in idle) else None
