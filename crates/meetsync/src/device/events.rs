@@ -181,11 +181,17 @@ fn events_of(trust: &Trust, facts: &[Fact]) -> Result<Vec<Event>, Error> {
         *count <= EVENTS_PER_AUTHOR
     };
     let mut events = Vec::new();
-    let revocations = facts
-        .iter()
-        .filter_map(|fact| fact.revocation().zip(fact.revoked_key()))
-        .unique_by(|(fact, _)| fact.id());
-    for (fact, key) in revocations.filter(|(fact, _)| fits(fact)).unique_by(|(_, key)| *key) {
+    let mut revocations = Vec::new();
+    for fact in facts {
+        // Anyone can repeat another's revocations in notices, so a notice counts only if it is what revoked the key.
+        if let Some((revocation, key)) = fact.revocation().zip(fact.revoked_key())
+            && (revocation == fact || trust.view().revoking(&key)?.is_some_and(|first| first.fact == *fact))
+        {
+            revocations.push((revocation, key));
+        }
+    }
+    let distinct = revocations.into_iter().unique_by(|(fact, _)| fact.id());
+    for (fact, key) in distinct.filter(|(fact, _)| fits(fact)).unique_by(|(_, key)| *key) {
         events.push(Event::KeyRevoked { key, by: fact.author(), id: fact.id() });
     }
     let rosters = facts.iter().filter_map(|fact| Some((fact, fact.as_roster()?)));

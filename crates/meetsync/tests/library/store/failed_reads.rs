@@ -27,12 +27,6 @@ fn tidy(device: &Device) -> Result<(), Error> {
     Ok(())
 }
 
-fn remove_index(disk: &dyn Disk) {
-    for name in disk.list().unwrap().iter().filter(|name| name.starts_with("index-")) {
-        disk.remove(name).unwrap();
-    }
-}
-
 /// Opens a copy of the store and does `work`, with an outage that begins at each read in turn. One outage is
 /// short, so that the work goes on after it if the error is swallowed, and one lasts.
 fn check_every_read(
@@ -105,7 +99,7 @@ fn an_outage_while_sealing_and_merging() {
 #[test]
 fn an_outage_during_a_repair() {
     let store = sound_store(2);
-    remove_index(&*store.2);
+    tamper::remove_index(&*store.2);
     check_every_read(&store, tidy);
 }
 
@@ -206,7 +200,7 @@ fn a_repair_waits_for_a_bad_sector_until_it_is_replaced_by_zeros() {
     let (root, facts, store) = sound_store(3);
     let (last, rest) = facts.split_last().unwrap();
     let (segment, offset) = tamper::locate(&*store, last);
-    remove_index(&*store);
+    tamper::remove_index(&*store);
     let disk = FailingDisk::over(store);
     disk.spoil(&segment, offset);
     let phone = Phone::on(Arc::new(disk.clone()), &root, settings());

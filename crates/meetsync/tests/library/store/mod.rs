@@ -1,7 +1,10 @@
 mod compaction;
 mod damage;
+mod excess;
 mod failed_reads;
 mod keeping;
+mod live;
+mod notices;
 mod pending;
 mod second_copy;
 mod snapshots;

@@ -37,6 +37,12 @@ pub fn flip_bit(disk: &dyn Disk, name: &str, offset: usize) {
     file.write_at(&[byte[0] ^ (1 << (offset % 8))], offset as u64).unwrap();
 }
 
+pub fn remove_index(disk: &dyn Disk) {
+    for name in disk.list().unwrap().iter().filter(|name| name.starts_with("index-")) {
+        disk.remove(name).unwrap();
+    }
+}
+
 /// The log segment that holds `fact`, and where its bytes start.
 pub fn locate(disk: &dyn Disk, fact: &Fact) -> (String, usize) {
     let find = |(name, bytes): (String, Vec<u8>)| {

@@ -1,0 +1,139 @@
+//! What the operator hands in over an allowance counts against none, and that is settled when it is stored.
+
+use std::sync::Arc;
+
+use meetsync::Settings;
+use meetsync::device::{Provenance, provision};
+use meetsync::fact::{Fact, Role};
+use meetsync::ingest::Allowances;
+use meetsync::meeting::Outcome;
+use meetsync::platform::{MemoryDisk, Platform};
+use meetsync::store::{Subtree, cost_of};
+
+use super::{assert_holds, fill};
+use crate::support::{Member, Phone, meet, roots, settings, tamper};
+
+const DEVICE_BYTES: u64 = 5_000;
+
+/// All that the tablet has signed would overfill its team too.
+fn tight() -> Settings {
+    let allowances = Allowances { device_bytes: DEVICE_BYTES, team_bytes: 15_000, ..Allowances::default() };
+    Settings { allowances, ..settings() }
+}
+
+struct Scene {
+    root: Member,
+    admin: Member,
+    tablet: Member,
+    /// Only the first few fit.
+    subkeys: Vec<Fact>,
+}
+
+impl Scene {
+    fn new() -> Self {
+        let [root, ..] = roots();
+        let admin = root.enroll("admin", Role::Admin, "n/a");
+        let tablet = admin.enroll("tablet", Role::Device, "n/a");
+        Self { subkeys: tablet.subkeys(60), root, admin, tablet }
+    }
+
+    fn empty_phone(&self) -> Phone {
+        Phone::on(Phone::caught_up(&self.root).disk, &self.root, tight())
+    }
+
+    fn phone(&self) -> Phone {
+        fill(self.empty_phone().holding(&self.tablet.chain), &self.subkeys)
+    }
+
+    /// The tablet's subtree and its team's are charged for what fitted, and for no more.
+    fn assert_charged_for_what_fitted(&self, phone: &Phone) {
+        let each = u64::from(cost_of(&self.subkeys[0]));
+        let fitted = DEVICE_BYTES / each * each;
+        let team: Subtree = [self.root.key(), self.admin.key()].into_iter().collect();
+        let cost = |subtree: &Subtree| phone.trust().unwrap().view().cost_of_subtree(subtree).unwrap();
+        assert_eq!(cost(&team.child(self.tablet.key())), fitted);
+        assert_eq!(cost(&team), fitted + u64::from(cost_of(&self.tablet.enrollment())));
+        assert!(self.subkeys.iter().all(|fact| phone.fact(&fact.id()).unwrap().is_some()));
+        phone.sound_audit();
+    }
+
+    /// So a peer's facts still fit elsewhere in the team.
+    fn assert_team_has_room(&self, phone: &Phone) {
+        let teammate = self.admin.enroll("teammate", Role::Device, "n/a");
+        let news = [teammate.chain.clone(), teammate.subkeys(5)].concat();
+        assert_eq!(meet(phone, &Phone::caught_up(&roots()[1]).holding(&news))[0].outcome, Outcome::Complete);
+        assert!(news.iter().all(|fact| phone.fact(&fact.id()).unwrap().is_some()));
+    }
+}
+
+#[test]
+fn excess_is_charged_to_nobody_before_or_after_a_restart() {
+    let scene = Scene::new();
+    let phone = scene.phone();
+    scene.assert_charged_for_what_fitted(&phone);
+    let warnings = phone.status().unwrap().allowances;
+    assert!(
+        matches!(&warnings[..], [only] if only.key == scene.tablet.key() && only.used_bytes <= DEVICE_BYTES)
+    );
+
+    // Larger allowances do not make it a debt after all.
+    scene.assert_charged_for_what_fitted(&Phone::on(tamper::copy_of(&*phone.disk), &scene.root, settings()));
+    let phone = phone.restart();
+    scene.assert_charged_for_what_fitted(&phone);
+    scene.assert_team_has_room(&phone);
+}
+
+#[test]
+fn excess_stays_so_through_a_repair() {
+    let scene = Scene::new();
+    let disk = scene.phone().disk;
+    tamper::remove_index(&*disk);
+    let phone = Phone::on(disk, &scene.root, tight());
+    phone.tidy();
+    assert!(phone.status().unwrap().mended.is_some());
+    scene.assert_charged_for_what_fitted(&phone);
+    scene.assert_team_has_room(&phone);
+}
+
+#[test]
+fn excess_stays_so_through_a_compaction_and_frees_nothing_when_it_is_dropped() {
+    let scene = Scene::new();
+    let thief = scene.root.enroll("thief", Role::Device, "s");
+    let junk = thief.subkeys(30);
+    let phone = scene.phone().holding(&[&thief.chain[..], &junk, &[scene.root.revoke(&thief)]].concat());
+    let (done, each) = (phone.compact(&mut |_, _| {}).unwrap(), u64::from(cost_of(&junk[0])));
+    assert_eq!((done.dropped_facts, done.freed_bytes), (30, DEVICE_BYTES / each * each));
+    let phone = phone.restart();
+    scene.assert_charged_for_what_fitted(&phone);
+    scene.assert_team_has_room(&phone);
+}
+
+#[test]
+fn pending_facts_become_excess_also_when_a_peer_brings_their_via() {
+    let scene = Scene::new();
+    let phone = scene.subkeys.iter().fold(scene.empty_phone(), Phone::pending);
+    meet(&phone, &Phone::caught_up(&roots()[1]).holding(&scene.tablet.chain));
+    assert_holds(&phone, &[&scene.tablet.chain[..], &scene.subkeys].concat());
+    scene.assert_charged_for_what_fitted(&phone.restart());
+}
+
+#[test]
+fn a_snapshot_passes_no_excess_for_a_debt() {
+    let (scene, snapshot) = (Scene::new(), Arc::new(MemoryDisk::default()));
+    scene.phone().snapshot(&*snapshot).unwrap();
+    for provenance in [Provenance::ThisMachine, Provenance::Outside] {
+        let platform = Platform::on(Arc::new(MemoryDisk::default()));
+        provision(&platform, snapshot.clone(), provenance, &tight(), &mut |_, _| {}).unwrap();
+        scene.assert_charged_for_what_fitted(&Phone::on(platform.disk, &scene.root, tight()));
+    }
+}
+
+/// It is excess on one device only.
+#[test]
+fn a_peer_takes_no_more_of_it_than_fits() {
+    let scene = Scene::new();
+    let peer = Phone::on(Phone::caught_up(&roots()[1]).disk, &roots()[1], tight());
+    meet(&peer, &scene.phone());
+    let taken = scene.subkeys.iter().filter(|fact| peer.fact(&fact.id()).unwrap().is_some());
+    assert_eq!(taken.count() as u64, DEVICE_BYTES / u64::from(cost_of(&scene.subkeys[0])));
+}

@@ -1,0 +1,228 @@
+//! Holding a notice is holding its revocation, whatever happens to the store.
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+use meetsync::device::UrgentChoice;
+use meetsync::device::events::Event;
+use meetsync::fact::{Fact, Kind, Role};
+use meetsync::platform::{Disk, MemoryDisk};
+use meetsync::trust::Standing;
+
+use crate::support::{Member, Phone, meet, roots, settings, tamper};
+
+/// A tablet was stolen together with its admin. A coordinator has revoked both, and the tablet by a notice alone.
+struct Scene {
+    root: Member,
+    coordinator: Member,
+    admin: Member,
+    tablet: Member,
+    revocation: Fact,
+    notice: Fact,
+    /// Another admin's enrollment of the tablet's key.
+    again: Vec<Fact>,
+}
+
+impl Scene {
+    fn new() -> Self {
+        let [root, other, _] = roots();
+        let coordinator = root.enroll("coordinator", Role::Admin, "n");
+        let admin = coordinator.enroll("admin", Role::Admin, "n/a");
+        let tablet = admin.enroll("tablet", Role::Device, "n/a");
+        let revocation = coordinator.revoke(&tablet);
+        let again = other.enroll("accomplice", Role::Admin, "s").enroll("tablet", Role::Device, "s").chain;
+        Self { notice: coordinator.notice(&revocation), root, coordinator, admin, tablet, revocation, again }
+    }
+
+    fn facts(&self) -> Vec<Fact> {
+        [&self.tablet.chain[..], &[self.notice.clone(), self.coordinator.revoke(&self.admin)]].concat()
+    }
+
+    fn phone(&self) -> Phone {
+        Phone::caught_up(&self.root).holding(&self.facts())
+    }
+
+    fn assert_stays_revoked(&self, phone: Phone) {
+        let phone = phone.holding(&self.again).restart();
+        assert_eq!(phone.standing(self.tablet.key()), Standing::Revoked);
+        assert_eq!(
+            phone.trust().unwrap().revocation(&self.tablet.key()).unwrap().as_ref(),
+            Some(&self.revocation)
+        );
+        phone.sound_audit();
+    }
+}
+
+fn empty() -> Arc<dyn Disk> {
+    Arc::new(MemoryDisk::default())
+}
+
+fn kinds(facts: &[Fact]) -> Vec<Kind> {
+    facts.iter().map(Fact::kind).collect()
+}
+
+#[test]
+fn a_device_signs_a_notice_for_an_admin_or_a_device_unless_that_cuts_it_off() {
+    let Scene { root, coordinator, admin, tablet, .. } = Scene::new();
+    let subkey = tablet.enroll("subkey", Role::Subkey, "n/a");
+    let signed = |by: &Member, target: &Member, held: &[Fact]| {
+        let phone = Phone::of(by).holding(&subkey.chain).holding(held);
+        let (plan, cursor) = (phone.plan_revocation(target.key()).unwrap(), phone.status().unwrap().cursor);
+        let paper = phone.revoke_later(&plan, Vec::new()).unwrap();
+        let revocation = phone.revoke(&plan, Vec::new()).unwrap();
+        let stored = phone.arrivals(cursor, usize::MAX).unwrap().facts;
+        assert!(stored.iter().all(|fact| fact.revocation() == Some(&revocation) && paper.contains(fact)));
+        assert_eq!(stored.len(), paper.len());
+        kinds(&paper)
+    };
+    for target in [&admin, &tablet] {
+        assert_eq!(signed(&coordinator, target, &[]), [Kind::Notice, Kind::Revocation]);
+    }
+    assert_eq!(signed(&coordinator, &tablet, &[root.revoke(&admin)]), [Kind::Notice, Kind::Revocation]);
+    assert_eq!(signed(&coordinator, &subkey, &[]), [Kind::Revocation]);
+    assert_eq!(signed(&admin, &admin, &[]), [Kind::Revocation]);
+    assert_eq!(signed(&admin, &tablet, &[root.revoke(&coordinator)]), [Kind::Revocation]);
+}
+
+#[test]
+fn a_live_notice_travels_by_a_meeting_and_by_a_bundle_without_any_enrollment_of_its_key() {
+    let scene = Scene::new();
+    let (source, peer) = (scene.phone(), Phone::caught_up(&roots()[1]));
+    meet(&peer, &source);
+    for phone in [peer, Phone::of(&roots()[1]).holding(&source.export(0).unwrap().facts)] {
+        assert_eq!(phone.fact(&scene.tablet.enrollment().id()).unwrap(), None);
+        assert_eq!(phone.sound_audit().accepted_digest, source.sound_audit().accepted_digest);
+        scene.assert_stays_revoked(phone);
+    }
+}
+
+#[test]
+fn a_notice_that_is_cut_off_is_not_exported_but_its_revocation_is_once_the_key_is_enrolled() {
+    let scene = Scene::new();
+    let source = scene.phone().holding(&[scene.root.revoke(&scene.coordinator)]);
+    let urgent = |keys| source.export_urgent(&UrgentChoice { keys, ..Default::default() }).unwrap().facts;
+    assert_eq!(kinds(&source.export(0).unwrap().facts), [Kind::Enrollment, Kind::Revocation]);
+    assert!(!urgent(Vec::new()).contains(&scene.revocation));
+    assert_eq!(urgent(vec![scene.tablet.key()]), std::slice::from_ref(&scene.revocation));
+
+    source.add(&scene.again);
+    let exported = source.export(0).unwrap().facts;
+    assert!(!exported.contains(&scene.notice) && urgent(Vec::new()).contains(&scene.revocation));
+    scene.assert_stays_revoked(Phone::of(&roots()[1]).holding(&exported));
+}
+
+#[test]
+fn a_compaction_keeps_a_live_notice_and_leaves_the_revocation_of_one_that_is_cut_off() {
+    let scene = Scene::new();
+    let phone = scene.phone();
+    let compact = || phone.compact(&mut |_, _| {}).map(|done| (done.kept_facts, done.dropped_facts)).unwrap();
+    let held = || [&scene.notice, &scene.revocation].map(|fact| phone.fact(&fact.id()).unwrap().is_some());
+    assert_eq!((compact(), held()), ((4, 1), [true, false]));
+    scene.assert_stays_revoked(Phone::on(tamper::copy_of(&*phone.disk), &scene.root, settings()));
+
+    phone.add(&[scene.root.revoke(&scene.coordinator)]);
+    assert_eq!((compact(), held()), ((4, 2), [false, true]));
+    assert_eq!(compact(), (4, 0));
+    scene.assert_stays_revoked(phone);
+}
+
+#[test]
+fn a_compaction_runs_when_all_that_it_drops_is_a_notice() {
+    let Scene { root, coordinator, notice, .. } = Scene::new();
+    let phone =
+        Phone::of(&root).holding(&[coordinator.enrollment(), notice.clone(), root.revoke(&coordinator)]);
+    let done = phone.compact(&mut |_, _| {}).unwrap();
+    assert_eq!((done.dropped_facts, done.freed_bytes), (1, notice.bytes().len() as u64));
+}
+
+#[test]
+fn a_repair_finds_the_revocation_in_a_notice_live_or_not() {
+    let scene = Scene::new();
+    for later in [vec![], vec![scene.root.revoke(&scene.coordinator)]] {
+        let phone = scene.phone().holding(&later);
+        phone.tidy();
+        let before = phone.sound_audit();
+        tamper::remove_index(&*phone.disk);
+        let phone = phone.restart();
+        phone.tidy();
+        let status = phone.status().unwrap();
+        assert!(status.mended.is_some() && status.caught_up && phone.sound_audit() == before);
+        scene.assert_stays_revoked(phone);
+    }
+}
+
+/// The notice then waits for its `via`, and has no effect.
+#[test]
+fn the_second_copy_restores_the_revocation_of_a_notice_whose_via_is_lost_or_whose_store_is() {
+    let (scene, copy) = (Scene::new(), empty());
+    let phone = Phone::with_copy(empty(), copy.clone(), &scene.root, settings()).holding(&scene.facts());
+    let (segment, offset) = tamper::locate(&*phone.disk, &scene.coordinator.enrollment());
+    tamper::flip_bit(&*phone.disk, &segment, offset);
+    for store in [&*phone.disk, &*empty()] {
+        let unguarded = Phone::on(tamper::copy_of(store), &scene.root, settings());
+        unguarded.tidy();
+        assert_eq!(unguarded.standing(scene.tablet.key()), Standing::Unknown);
+        let phone =
+            Phone::with_copy(tamper::copy_of(store), tamper::copy_of(&*copy), &scene.root, settings());
+        phone.tidy();
+        scene.assert_stays_revoked(phone);
+    }
+}
+
+#[test]
+fn a_revocation_from_a_notice_is_copied_as_soon_as_its_key_turns_out_to_be_a_device() {
+    let (scene, copy) = (Scene::new(), empty());
+    let phone = Phone::with_copy(empty(), copy.clone(), &scene.root, settings());
+    phone.holding(&[scene.coordinator.enrollment(), scene.notice.clone()]).holding(&scene.again);
+    scene.assert_stays_revoked(Phone::with_copy(empty(), copy, &scene.root, settings()));
+}
+
+#[test]
+fn the_audit_reports_an_index_that_hides_the_revocation_in_a_notice() {
+    let Scene { root, coordinator, admin, tablet, notice, .. } = Scene::new();
+    let spare = admin.enroll("spare", Role::Device, "n/a");
+    let decoy = coordinator.notice(&coordinator.revoke(&spare));
+    // The last record is left alone, since opening the store would notice that.
+    let rest = [spare.enrollment(), decoy.clone(), root.roster("n", 1, &[])];
+    let phone = Phone::of(&root).holding(&[&tablet.chain[..], &rest].concat());
+    phone.tidy();
+    let audit = phone.sound_audit();
+    assert_eq!((audit.facts, audit.live_facts, audit.revocations, audit.revoked_keys), (7, 7, 0, 1));
+
+    tamper::substitute(&*phone.disk, &decoy, notice.bytes());
+    let found = phone.restart().audit(&mut |_, _| {}).unwrap().disagreements.join("\n");
+    assert!(found.contains(&format!("the standing of {}", tablet.key())), "{found}");
+}
+
+/// The events of one batch of facts.
+fn events(phone: &Phone, facts: &[Fact]) -> Vec<Event> {
+    let mut watcher = phone.watch();
+    watcher.poll().unwrap();
+    phone.add(facts);
+    watcher.poll().unwrap().events
+}
+
+fn revoked(revocation: &Fact) -> Event {
+    Event::KeyRevoked { key: revocation.revoked_key().unwrap(), by: revocation.author(), id: revocation.id() }
+}
+
+#[test]
+fn a_revocation_is_one_event_whether_it_comes_bare_in_a_notice_or_both() {
+    let Scene { root, tablet, revocation, notice, .. } = Scene::new();
+    let carried = root.notice(&revocation);
+    for facts in [vec![carried], vec![notice.clone(), revocation.clone()], vec![revocation.clone(), notice]] {
+        assert_eq!(events(&Phone::of(&root).holding(&tablet.chain), &facts), [revoked(&revocation)]);
+    }
+}
+
+/// Anyone may sign a notice of anyone's revocation.
+#[test]
+fn notices_of_an_admins_old_revocations_are_no_news_and_do_not_crowd_out_its_next() {
+    let Scene { root, coordinator, tablet, revocation, .. } = Scene::new();
+    let thief = root.enroll("thief", Role::Device, "s");
+    let old = (0..40).map(|n| coordinator.revoke(&coordinator.enroll(&n.to_string(), Role::Device, "n")));
+    let old = old.collect_vec();
+    let phone = Phone::of(&root).holding(&[&tablet.chain[..], &thief.chain, &old].concat());
+    let facts = old.iter().map(|old| thief.notice(old)).chain([revocation.clone()]).collect_vec();
+    assert_eq!(events(&phone, &facts), [revoked(&revocation)]);
+}
