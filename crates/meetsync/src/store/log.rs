@@ -26,6 +26,7 @@ const MAX_RECORD_BYTES: usize = HEADER_BYTES + MAX_FACT_BYTES + CHECKSUM_BYTES;
 const PENDING: u8 = 1;
 const ENDS_COMMIT: u8 = 2;
 const EXCESS: u8 = 4;
+const OF_MEMBER: u8 = 8;
 
 pub(super) type History = [u8; CHECKSUM_BYTES];
 
@@ -37,13 +38,15 @@ pub struct Record {
     pub pending: bool,
     /// The operator handed it in over an allowance, so it counts against none.
     pub is_excess: bool,
+    /// It revokes an admin or a device, although the enrollment that showed this may be gone.
+    pub(super) is_of_member: bool,
     pub(super) ends_commit: bool,
 }
 
 impl Record {
     /// A valid fact that lies at `at`, or is supposed to.
     pub(crate) fn valid(fact: Fact, at: Position) -> Self {
-        Self { fact, at, pending: false, is_excess: false, ends_commit: false }
+        Self { fact, at, pending: false, is_excess: false, is_of_member: false, ends_commit: false }
     }
 
     pub(super) fn end(&self) -> Position {
@@ -54,7 +57,12 @@ impl Record {
     pub(super) fn write(&self, history: &mut History, out: &mut Vec<u8>) {
         let start = out.len();
         out.extend((self.fact.bytes().len() as u16).to_le_bytes());
-        let flags = [(self.pending, PENDING), (self.ends_commit, ENDS_COMMIT), (self.is_excess, EXCESS)];
+        let flags = [
+            (self.pending, PENDING),
+            (self.ends_commit, ENDS_COMMIT),
+            (self.is_excess, EXCESS),
+            (self.is_of_member, OF_MEMBER),
+        ];
         out.push(flags.iter().map(|(is_set, flag)| u8::from(*is_set) * flag).sum());
         out.extend(*history);
         out.extend(self.fact.bytes());
@@ -65,16 +73,16 @@ impl Record {
     fn size(bytes: &[u8]) -> Option<usize> {
         let [low, high, flags] = *bytes.first_chunk()?;
         let size = HEADER_BYTES + usize::from(u16::from_le_bytes([low, high])) + CHECKSUM_BYTES;
-        (flags <= PENDING | ENDS_COMMIT | EXCESS).then_some(size)
+        (flags <= PENDING | ENDS_COMMIT | EXCESS | OF_MEMBER).then_some(size)
     }
 
     /// The record at the start of `bytes`, if it is intact.
     fn parse(at: Position, bytes: &[u8]) -> Option<Self> {
         let (header, fact) = files::unstamp(at, bytes.get(..Self::size(bytes)?)?)?.split_at(HEADER_BYTES);
         let fact = Fact::decode(fact).ok().filter(|fact| fact.as_charter().is_none())?;
-        let [pending, ends_commit, is_excess] =
-            [PENDING, ENDS_COMMIT, EXCESS].map(|flag| header[2] & flag != 0);
-        Some(Self { fact, at, pending, is_excess, ends_commit })
+        let [pending, ends_commit, is_excess, is_of_member] =
+            [PENDING, ENDS_COMMIT, EXCESS, OF_MEMBER].map(|flag| header[2] & flag != 0);
+        Some(Self { fact, at, pending, is_excess, is_of_member, ends_commit })
     }
 }
 

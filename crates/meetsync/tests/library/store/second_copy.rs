@@ -1,6 +1,7 @@
 //! No single damaged, lost or outdated file brings a stolen key back.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use itertools::Itertools;
 use meetsync::device::{Provenance, provision};
@@ -293,4 +294,121 @@ fn the_revocation_of_a_key_that_is_cut_off_already_is_copied_too() {
     Phone::with_copy(empty(), copy.clone(), &root, settings()).holding(&facts);
     let wiped = Phone::with_copy(empty(), copy, &root, settings()).holding(&elsewhere.chain);
     assert_eq!(wiped.standing(stolen.key()), Standing::Revoked);
+}
+
+const HOUR: Duration = Duration::from_secs(60 * 60);
+
+/// As an app does it: only when the device asks for it.
+fn maintain_if_asked(phone: &Phone) {
+    while phone.needs_maintenance() {
+        phone.maintain().unwrap();
+    }
+}
+
+fn survive_a_wipe(copy: &dyn Disk, devices: &[Member]) -> bool {
+    let wiped = Phone::with_copy(empty(), tamper::copy_of(copy), &roots()[0], settings());
+    devices.iter().all(|device| wiped.standing(device.key()) == Standing::Revoked)
+}
+
+/// A start reads only the last batch, and nothing else reads the copy until it is needed.
+#[test]
+fn a_flipped_bit_anywhere_in_the_copy_is_mended_after_a_restart_or_within_an_hour() {
+    let ([root, ..], copy) = (roots(), empty());
+    let (devices, facts) = revoked_devices(&root, 3);
+    let phone = Phone::with_copy(Phone::caught_up(&root).disk, copy.clone(), &root, settings());
+    let phone = facts.chunks(2).fold(phone, Phone::holding);
+    phone.tidy();
+    let (name, sound) = tamper::contents(&*copy).into_iter().exactly_one().unwrap();
+    let mut harmful = 0;
+    for (offset, restarts) in (0..sound.len()).cartesian_product([true, false]) {
+        let copy = tamper::copy_of(&*copy);
+        let phone = Phone::with_copy(tamper::copy_of(&*phone.disk), copy.clone(), &root, settings());
+        maintain_if_asked(&phone);
+        tamper::flip_bit(&*copy, &name, offset);
+        harmful += usize::from(!survive_a_wipe(&*copy, &devices));
+        let damaged = tamper::contents(&*copy);
+
+        phone.wait(if restarts { Duration::ZERO } else { HOUR });
+        let phone = if restarts { phone.restart() } else { phone };
+        maintain_if_asked(&phone);
+        assert!(tamper::contents(&*copy) != damaged, "the bit at {offset} went unseen");
+        assert!(survive_a_wipe(&*copy, &devices), "the bit at {offset} was not mended");
+        assert!(phone.status().unwrap().caught_up);
+    }
+    assert!(harmful > sound.len(), "the fault is too mild to test anything");
+}
+
+#[test]
+fn the_copy_is_checked_every_hour_and_a_sound_one_is_left_alone() {
+    let ([root, ..], copy) = (roots(), FailingDisk::over(empty()));
+    // More than is copied in one go.
+    let (devices, facts) = revoked_devices(&root, 600);
+    let phone = Phone::with_copy(empty(), Arc::new(copy.clone()), &root, Settings::default()).holding(&facts);
+    maintain_if_asked(&phone);
+    let name = copy.list().unwrap().remove(0);
+    for offset in [100, 50_000, 100_000] {
+        let sound = tamper::contents(&copy);
+        phone.wait(HOUR);
+        maintain_if_asked(&phone);
+        assert!(tamper::contents(&copy) == sound);
+
+        tamper::flip_bit(&copy, &name, offset);
+        copy.recover();
+        phone.wait(HOUR - Duration::from_secs(1));
+        maintain_if_asked(&phone);
+        assert_eq!(copy.bytes_read(), 0);
+        phone.wait(Duration::from_secs(1));
+        maintain_if_asked(&phone);
+        assert!(survive_a_wipe(&copy, &devices));
+    }
+}
+
+#[test]
+fn a_crash_while_the_copy_is_mended_is_made_up_for_after_the_next_start() {
+    let ([root, ..], copy) = (roots(), empty());
+    let (devices, facts) = revoked_devices(&root, 600);
+    let open = |store, copy| Phone::with_copy(store, copy, &root, Settings::default());
+    let phone = open(empty(), copy.clone()).holding(&facts);
+    phone.tidy();
+    let (name, bytes) = tamper::contents(&*copy).into_iter().exactly_one().unwrap();
+    // The oldest is in the batch that is copied last.
+    let oldest = bytes.windows(facts[1].bytes().len()).position(|window| window == facts[1].bytes()).unwrap();
+    tamper::flip_bit(&*copy, &name, oldest);
+    let copy = CrashingDisk::holding(tamper::contents(&*copy));
+    maintain_if_asked(&open(tamper::copy_of(&*phone.disk), Arc::new(copy.clone())));
+    for crashed in copy.crashes() {
+        assert!(survive_a_wipe(&*crashed, &devices[1..]));
+        maintain_if_asked(&open(tamper::copy_of(&*phone.disk), crashed.clone()));
+        assert!(survive_a_wipe(&*crashed, &devices));
+    }
+}
+
+/// After a compaction or a wipe, no enrollment is left to show that the key was a device's.
+#[test]
+fn the_revocation_of_a_cut_off_key_is_copied_again_although_its_enrollment_is_gone() {
+    let [root, ..] = roots();
+    let admin = root.enroll("admin", Role::Admin, "n");
+    let stolen = [admin.enroll("tablet", Role::Device, "n"), admin];
+    let facts = [&stolen[0].chain[..], &stolen.each_ref().map(|member| root.revoke(member))].concat();
+    for is_wiped in [false, true] {
+        let copy = empty();
+        let phone = Phone::with_copy(empty(), copy.clone(), &root, settings()).holding(&facts);
+        phone.compact(&mut |_, _| {}).unwrap();
+        let phone =
+            Phone::with_copy(if is_wiped { empty() } else { phone.disk }, copy.clone(), &root, settings());
+        let junk = stolen[1].roster("n", 1, &[]);
+        // A later compaction must not forget it either.
+        let phone = phone.holding(&[stolen[1].enrollment(), junk]);
+        assert_eq!(phone.compact(&mut |_, _| {}).unwrap().dropped_facts, 1);
+        maintain_if_asked(&phone);
+        for copy in spoilt(&tamper::contents(&*copy)) {
+            maintain_if_asked(&Phone::with_copy(
+                tamper::copy_of(&*phone.disk),
+                copy.clone(),
+                &root,
+                settings(),
+            ));
+            assert!(survive_a_wipe(&*copy, &stolen), "wiped: {is_wiped}");
+        }
+    }
 }
