@@ -60,7 +60,7 @@ fn each_form_has_the_bytes_that_the_protocol_gives_it() {
     let tablet = admin.enroll("tablet", Role::Device, "n");
     let listed = guardians.iter().flat_map(|guardian| guardian.key().0).collect_vec();
     let hash = blake3::derive_key("meetsync 3 guardians", &[&[2], &listed[..]].concat());
-    let forms: [(&Member, &Member, &[&Member], &[&[u8]]); 5] = [
+    let forms: [(_, _, &[&Member], &[&[u8]]); 5] = [
         (&tablet, &tablet, &[], &[&[0]]),
         (&admin, &tablet, &[], &[&[1, 1, 0], &consent_of(&tablet)]),
         (

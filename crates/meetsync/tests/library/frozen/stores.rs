@@ -20,8 +20,16 @@ const FIRST_FORMAT: u32 = 12;
 /// So many of the story's facts lie in a closed segment.
 const CLOSED_FACTS: usize = 12;
 /// In the order of the forms of their revocations: by a sponsor, from further up, by the key, by guardians, by
-/// roots, and in a notice.
-const REVOKED: [&str; 6] = ["stolen", "tablet", "retired", "guarded", "root2", "junk"];
+/// roots, and in a notice. The last has lost its enrollment to a compaction.
+const REVOKED: [&str; 7] = ["stolen", "tablet", "retired", "guarded", "root2", "junk", "gone"];
+
+/// The first three facts of the story, and an enrollment that a compaction has dropped from among them.
+fn prologue() -> ([Fact; 3], Fact) {
+    let [root, ..] = roots();
+    let former = root.enroll("former", Role::Admin, "s");
+    let gone = former.enroll("gone", Role::Device, "s");
+    ([former.enrollment(), root.revoke(&gone), root.revoke(&former)], gone.enrollment())
+}
 
 /// The valid facts of every frozen store, and then the one that is pending there with what it waits for.
 fn story() -> (Vec<Fact>, [Fact; 2]) {
@@ -35,6 +43,7 @@ fn story() -> (Vec<Fact>, [Fact; 2]) {
     let mut facts = [&admin, &stolen, &phone, &tablet, &retired, &guarded, &junk, &twice]
         .map(Member::enrollment)
         .to_vec();
+    facts.splice(..0, prologue().0);
     facts.extend([&phone, &tablet, &junk].iter().flat_map(|device| device.subkeys(2)));
     facts.extend([
         other.enroll("twice", Role::Device, "n").enrollment(),
@@ -57,7 +66,7 @@ fn tight() -> Settings {
     Settings { allowances: Allowances { device_bytes: 700, ..Allowances::default() }, ..settings() }
 }
 
-/// Has several runs, a closed segment, facts that no run covers, a pending one, excess, and a second copy.
+/// Has several runs, a closed segment, facts that no run covers, a pending one, excess, a compaction, and a second copy.
 #[test]
 #[ignore = "writes the fixture of a new format, once"]
 fn freeze_a_store_of_this_format() {
@@ -65,6 +74,9 @@ fn freeze_a_store_of_this_format() {
     let root = &roots()[0];
     let mut phone =
         Phone::with_copy(Phone::caught_up(root).disk, copy.clone(), root, tight()).pending(&pending);
+    let (kept, dropped) = prologue();
+    phone = phone.holding(&kept).holding(&[dropped]);
+    phone.compact(&mut |_, _| {}).unwrap();
     for (n, batch) in facts.chunks(6).enumerate() {
         phone.tidy();
         if n * 6 == CLOSED_FACTS {
@@ -112,7 +124,7 @@ fn the_store_of_every_format_opens() {
         assert_eq!((phone.sound_audit(), cost_of_all(&phone)), (today.sound_audit(), cost_of_all(&today)));
         assert_eq!(phone.arrivals(0, usize::MAX).unwrap().facts, facts);
         assert_eq!(["phone", "twice"].map(|name| phone.standing(key(name))), [Standing::Trusted; 2]);
-        assert_eq!(REVOKED.map(|name| phone.standing(key(name))), [Standing::Revoked; 6]);
+        assert_eq!(REVOKED.map(|name| phone.standing(key(name))), [Standing::Revoked; 7]);
         let phone = phone.holding(std::slice::from_ref(&awaited)).restart();
         assert_eq!(phone.standing(key("late")), Standing::Revoked);
         assert!(phone.status().unwrap().caught_up);
@@ -123,8 +135,12 @@ fn the_store_of_every_format_opens() {
 fn the_second_copy_of_every_format_restores_a_wiped_store() {
     for format in FIRST_FORMAT..=STORE_FORMAT {
         let open = |store, copy| Phone::with_copy(store, copy, &roots()[0], settings());
-        let wiped = open(Arc::new(MemoryDisk::default()), frozen_copy(format));
-        assert_eq!(REVOKED.map(|name| wiped.standing(key(name))), [Standing::Revoked; 6]);
+        let made_anew: Arc<dyn Disk> = Arc::new(MemoryDisk::default());
+        open(tamper::disk_with(frozen(format)), made_anew.clone()).tidy();
+        for copy in [frozen_copy(format), made_anew] {
+            let wiped = open(Arc::new(MemoryDisk::default()), copy);
+            assert_eq!(REVOKED.map(|name| wiped.standing(key(name))), [Standing::Revoked; 7]);
+        }
     }
     let copy = frozen_copy(STORE_FORMAT);
     Phone::with_copy(tamper::disk_with(frozen(STORE_FORMAT)), copy.clone(), &roots()[0], settings()).tidy();
@@ -156,7 +172,7 @@ fn the_store_of_a_later_release_is_refused_and_left_alone() {
 #[test]
 fn an_old_store_with_a_damaged_fact_is_repaired_and_has_not_caught_up() {
     let (facts, disk) = (story().0, tamper::disk_with(frozen(FIRST_FORMAT)));
-    let (segment, offset) = tamper::locate(&*disk, &facts[8]);
+    let (segment, offset) = tamper::locate(&*disk, &facts[11]);
     tamper::flip_bit(&*disk, &segment, offset);
     let phone = Phone::on(disk, &roots()[0], settings());
     assert!(matches!(phone.audit(&mut |_, _| {}), Err(Error::Damaged(_))));
