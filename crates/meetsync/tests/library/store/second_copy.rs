@@ -368,12 +368,14 @@ fn a_crash_while_the_copy_is_mended_is_made_up_for_after_the_next_start() {
     let ([root, ..], copy) = (roots(), empty());
     let (devices, facts) = revoked_devices(&root, 600);
     let open = |store, copy| Phone::with_copy(store, copy, &root, Settings::default());
-    let phone = open(empty(), copy.clone()).holding(&facts);
+    let (most, last) = facts.split_at(facts.len() - 2);
+    let phone = open(empty(), copy.clone()).holding(most).holding(last);
     phone.tidy();
     let (name, bytes) = tamper::contents(&*copy).into_iter().exactly_one().unwrap();
-    // The oldest is in the batch that is copied last.
+    // A start does not read the oldest, and the mending comes to it last.
     let oldest = bytes.windows(facts[1].bytes().len()).position(|window| window == facts[1].bytes()).unwrap();
     tamper::flip_bit(&*copy, &name, oldest);
+    assert!(!survive_a_wipe(&*copy, &devices));
     let copy = CrashingDisk::holding(tamper::contents(&*copy));
     maintain_if_asked(&open(tamper::copy_of(&*phone.disk), Arc::new(copy.clone())));
     for crashed in copy.crashes() {
