@@ -1,11 +1,14 @@
 """Each way in which a revocation travels between Python and a real device."""
 
+import random
+
 import pytest
 from checks import complete, give, give_both, play, standing
-from world import Role
+from world import Role, signer
 
 from minisync.messages import CHANGED
 from minisync.packing import groups_of, pack
+from minisync.store import MAX_CHAIN, Store
 from minisync.verdicts import Verdicts
 
 HOLDERS = pytest.mark.parametrize("holder", ["device", "python"])
@@ -131,3 +134,34 @@ def test_a_device_probes_a_subtree_that_is_left_out(world, device, store, meet, 
     play(monkeypatch, leave_out)
     meet()
     assert standing(device, subkey) == "revoked"
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_random_stores_end_with_the_verdicts_of_their_union(world, device, store, meet, hand, seed):
+    """Few names, so that keys have several sponsors, and a revocation often lies apart from the live enrollment."""
+    dice, start, actors = random.Random(seed), len(world.facts), world.roots[:2]
+    for _ in range(80):
+        author, target = dice.choice(actors), dice.choice(actors)
+        name, above = f"key-{dice.randrange(25)}", world.enrollments_above(target)
+        if dice.random() < 0.85 or not above:
+            chain = [author.key, *(fact.author for fact in world.enrollments_above(author))]
+            if signer(name).key not in chain and len(chain) <= MAX_CHAIN:
+                actors.append(world.enroll(author, name, Role.ADMIN))
+        else:
+            sponsor = dice.choice(above).author
+            revocation = world.revoke(next(actor for actor in actors if actor.key == sponsor), target)
+            if dice.random() < 0.3:
+                world.notice(author, revocation)
+    whole, union = Store(world.charter), Store(world.charter)
+    for fact in world.facts:
+        whole.add(fact)
+
+    def some():
+        drawn = [fact for fact in world.facts[start:] if dice.random() < 0.4]
+        return list(dict.fromkeys(each for fact in drawn for each in whole.lineage(fact) or [fact]))
+
+    hand("python", ours := some(), theirs := some())
+    for fact in [*world.facts[:start], *ours, *theirs]:
+        union.add(fact)
+    complete(device, meet())
+    assert Verdicts(store).trusted == Verdicts(union).trusted
