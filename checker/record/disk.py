@@ -42,15 +42,20 @@ def copy(source, folder, config=None):
 
 def fill(path, left_bytes, seconds):
     """Holds all but `left_bytes` of the file system for a while, and goes on taking whatever is freed meanwhile."""
+    def room():
+        """When nothing is to be left, the blocks that a file system keeps for root are taken too."""
+        space = os.statvfs(path.parent)
+        return (space.f_bavail if left_bytes else space.f_bfree) * space.f_frsize - left_bytes
+
     end = time.monotonic() + seconds
     try:
         with open(path, "wb", buffering=0) as file:
             while time.monotonic() < end:
-                step = shutil.disk_usage(path.parent).free - left_bytes
+                step = room()
                 while step >= 4096:
                     with contextlib.suppress(OSError):
                         os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, step)
-                    step = min(step // 2, shutil.disk_usage(path.parent).free - left_bytes)
+                    step = min(step // 2, room())
                 time.sleep(0.005)
     finally:
         path.unlink(missing_ok=True)
