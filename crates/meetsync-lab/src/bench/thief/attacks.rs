@@ -30,8 +30,12 @@ pub enum Attack {
     LastWords,
     /// That key is the latest witness when all its sponsors but the last are cut off
     Witness,
+    /// All its sponsors stay live, and no roster lists it
+    Unlisted,
     /// That key is revoked while all its sponsors are live
     LiveSponsors,
+    /// Likewise, with a fact below the key under each sponsor
+    LiveSubtrees,
     /// That key is revoked already when the sponsors enroll it
     LateSponsors,
     /// Keys with as many sponsors as a commit marks are revoked in the largest commits
@@ -84,7 +88,9 @@ impl Attack {
         let suspect = match self {
             Self::DeadSponsors | Self::RevokedSponsors | Self::LastWords => plot.repeat_a_revocation(self),
             Self::Witness => plot.witness(),
+            Self::Unlisted => Ok(plot.sponsored()?.slots[0].key),
             Self::LiveSponsors => plot.live_sponsors(),
+            Self::LiveSubtrees => plot.live_subtrees(),
             Self::LateSponsors => plot.late_sponsors(),
             Self::EightSponsors => plot.eight_sponsors(1),
             Self::Crowd => plot.eight_sponsors(CROWD),
@@ -132,6 +138,18 @@ impl Plot<'_> {
         let key = self.sponsored()?.slots[0];
         let revocation = self.forger.revoke(key);
         self.bring(&[revocation], 1).map(|()| key.key)
+    }
+
+    fn live_subtrees(&mut self) -> Result<KeyRef> {
+        let (top, key) = (self.forger.deep_admin(), self.forger.key());
+        let slots = self.forger.spend(|forger, _| {
+            let sponsor = forger.enroll(top, Role::Admin);
+            let slot = forger.enroll_key(sponsor, key, Role::Device);
+            forger.enroll(slot, Role::Subkey);
+            slot
+        })?;
+        let revocation = self.forger.revoke(slots[0]);
+        self.bring(&[revocation], 1).map(|()| key)
     }
 
     fn late_sponsors(&mut self) -> Result<KeyRef> {

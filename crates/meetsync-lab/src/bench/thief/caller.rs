@@ -39,6 +39,8 @@ pub struct Caller {
 #[derive(Clone, Copy, Default)]
 pub struct Effect {
     pub meetings: u64,
+    /// Those in which the victim took the caller for a witness.
+    pub witnessed: u64,
     pub bytes: u64,
     /// Those that were new to the victim.
     pub facts: u64,
@@ -48,6 +50,7 @@ impl Effect {
     pub fn plus(self, other: Self) -> Self {
         Self {
             meetings: self.meetings + other.meetings,
+            witnessed: self.witnessed + other.witnessed,
             bytes: self.bytes + other.bytes,
             facts: self.facts + other.facts,
         }
@@ -90,7 +93,12 @@ fn say(link_key: &LinkKey, speech: &Speech, victim: &Device) -> Result<Effect> {
     session.receive(&channel.write(speech.iter().cloned())?);
     hear(&mut session, &mut channel)?;
     let report = session.finish();
-    Ok(Effect { meetings: 1, bytes: report.bytes_received, facts: report.facts_received })
+    Ok(Effect {
+        meetings: 1,
+        witnessed: report.witnessed.into(),
+        bytes: report.bytes_received,
+        facts: report.facts_received,
+    })
 }
 
 fn hear(session: &mut Session, channel: &mut Channel) -> Result<()> {

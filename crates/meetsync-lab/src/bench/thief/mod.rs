@@ -35,7 +35,7 @@ pub struct Args {
     #[arg(long, num_args = 0.., value_delimiter = ',', default_values_t = Attack::value_variants().to_vec())]
     attacks: Vec<Attack>,
     /// The least that each attack lasts. It goes on for up to three times as long while it has work left
-    #[arg(long, default_value_t = 4000)]
+    #[arg(long, default_value_t = 3000)]
     millis: u64,
 }
 
@@ -55,7 +55,7 @@ fn attacks(rows: &[(String, Samples)], args: &Args) -> Table {
     let (bytes, facts) = (number(args.allowance as f64), number(args.facts.into()));
     let mut table = Table::new(
         format!("A stolen team admin spends {bytes} bytes of its allowance, in a store of {facts} facts."),
-        ["attack", "facts planted", "MB sent", "facts taken", "meetings", "seconds"],
+        ["attack", "facts planted", "MB sent", "facts taken", "meetings", "as witness", "seconds"],
     );
     for (name, Samples { planted, effect, seconds, .. }) in rows {
         let figures = [
@@ -63,6 +63,7 @@ fn attacks(rows: &[(String, Samples)], args: &Args) -> Table {
             effect.bytes as f64 / 1e6,
             effect.facts as f64,
             effect.meetings as f64,
+            effect.witnessed as f64,
             *seconds,
         ];
         table.row(name, &figures, Target::None);
@@ -73,13 +74,25 @@ fn attacks(rows: &[(String, Samples)], args: &Args) -> Table {
 fn revocations(rows: &[(String, Samples)]) -> Table {
     let mut table = Table::new(
         "Honest revocations meanwhile, in ms until they are in force: handed in, which is the wait for the commit\n\
-         lock and one commit, or brought by a meeting. The acknowledgement also waits for the second copy.",
-        ["attack", "handed in", "median", "slowest", "acknowledged", "by meeting", "median", "slowest"],
+         lock and one commit, or brought by a meeting. The acknowledgement also waits for the second copy.\n\
+         A meeting is cut 100 ms later, and the stall is the longest that one overran that.",
+        [
+            "attack",
+            "handed in",
+            "median",
+            "slowest",
+            "acknowledged",
+            "by meeting",
+            "median",
+            "slowest",
+            "stall",
+        ],
     );
-    for (name, Samples { handed_in, acknowledged, by_meeting, .. }) in rows {
+    for (name, Samples { handed_in, acknowledged, by_meeting, overruns, .. }) in rows {
         let [handed_in, by_meeting] = [handed_in, by_meeting]
             .map(|all| [all.len() as f64, median(all.iter().copied()), largest(all.iter().copied())]);
-        let figures = [&handed_in[..], &[largest(acknowledged.iter().copied())], &by_meeting].concat();
+        let [acknowledged, stall] = [acknowledged, overruns].map(|all| largest(all.iter().copied()));
+        let figures = [&handed_in[..], &[acknowledged], &by_meeting, &[stall]].concat();
         table.row(name, &figures, Target::at_most(LIMIT_MS, &[handed_in[2], by_meeting[2]]));
     }
     table

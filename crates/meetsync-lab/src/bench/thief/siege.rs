@@ -42,6 +42,8 @@ pub struct Samples {
     pub handed_in: Vec<f64>,
     pub acknowledged: Vec<f64>,
     pub by_meeting: Vec<f64>,
+    /// How much later than it should each of those meetings was cut, because a step was under way.
+    pub overruns: Vec<f64>,
     pub about_others: Vec<f64>,
     pub about_flooded: Vec<f64>,
     /// About the thief's team, whether its key is trusted, and whether that is allowed.
@@ -145,6 +147,7 @@ impl Siege<'_> {
             let effect = effects.process_results(|effects| effects.fold(Effect::default(), Effect::plus))?;
             maintainers.into_iter().try_for_each(crate::join)?;
             let (handed_in, acknowledged) = crate::join(handing)?.into_iter().unzip();
+            let (by_meeting, overruns) = crate::join(carrying)?.into_iter().unzip();
             let [about_flooded, about_others] = crate::join(questions)?;
             Ok(Samples {
                 planted: plan.planted.facts.len(),
@@ -152,7 +155,8 @@ impl Siege<'_> {
                 seconds,
                 handed_in,
                 acknowledged,
-                by_meeting: crate::join(carrying)?,
+                by_meeting,
+                overruns,
                 about_others,
                 about_flooded,
                 first_questions: [f64::NAN; 3],
@@ -209,7 +213,8 @@ impl Siege<'_> {
         Ok((in_force, acknowledged))
     }
 
-    fn carry(&self, revocation: &Fact) -> Result<f64> {
+    /// The time until it is in force, and the meeting's overrun.
+    fn carry(&self, revocation: &Fact) -> Result<(f64, f64)> {
         self.carrier.add_facts(&[revocation])?;
         let mut sides = [self.carrier, self.victim];
         sides.rotate_left(revocation.id().short() as usize % 2);
@@ -217,8 +222,8 @@ impl Siege<'_> {
         let has_had_time = || {
             self.is_in_force(revocation) && since.get_or_insert_with(Instant::now).elapsed() > REST_OF_MEETING
         };
-        let (in_force, outcome) = self.watch(revocation, || meet(sides, has_had_time))?;
-        outcome.map(|_| in_force)
+        let (in_force, (outcome, lasted)) = self.watch(revocation, || time(|| meet(sides, has_had_time)))?;
+        outcome.map(|_| (in_force, (lasted - in_force - ms(REST_OF_MEETING)).max(0.0)))
     }
 
     /// Does `work`, which must put `revocation` in force, and says how soon it did.
