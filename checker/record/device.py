@@ -176,7 +176,7 @@ class Device:
             self.unexamined.touch()
             self.damage(kind, path, kind)
         elif kind == "second copy" and (path := disk.pick_file(self.folder / SECOND_COPY)):
-            self.damage(kind, path, random.choice(["flip", "truncate", "delete"]))
+            self.damage(kind, path, random.choice(["flip"] * 4 + ["truncate", "delete"]))  # a flip is the hardest to notice
             if random.random() < 0.5:
                 self.wipe_after_maintenance()
         else:
