@@ -19,6 +19,10 @@ pub enum FolderError {
     BadKey(PathBuf),
     #[error("{0} is damaged; put a copy back, or delete it and `meetsync accept` a new welcome")]
     BadCredentials(PathBuf),
+    #[error(
+        "the device in {0} is from before the first release, and its facts are no longer read; found the network anew in another folder. Nothing was changed"
+    )]
+    Obsolete(PathBuf),
     #[error("{0} has a mistake; correct the line, or delete it to get the default\n{1}")]
     BadConfig(PathBuf, #[source] Box<toml::de::Error>),
     #[error("the snapshot in {0} is of another network; get one from a device of this network")]

@@ -33,7 +33,7 @@ use zeroize::Zeroizing;
 
 use crate::Config;
 pub use error::{AtPath, FolderError};
-pub use meetsync::device::Credentials;
+pub use meetsync::device::{Credentials, CredentialsError};
 pub use names::Names;
 
 pub const SECRET_KEY: &str = "secret.key";
@@ -212,10 +212,13 @@ impl DeviceFolder {
 
     /// `None` until the device has founded or joined a network.
     pub fn credentials(&self) -> Result<Option<Credentials>> {
-        let bad = || FolderError::BadCredentials(self.path.join(CREDENTIALS));
+        let bad = |error| match error {
+            CredentialsError::Damaged => FolderError::BadCredentials(self.path.join(CREDENTIALS)),
+            CredentialsError::Obsolete => FolderError::Obsolete(self.path.clone()),
+        };
         self.read(CREDENTIALS)?
             .map(Zeroizing::new)
-            .map(|file| Credentials::decode(&file).ok_or_else(bad))
+            .map(|file| Credentials::decode(&file).map_err(bad))
             .transpose()
     }
 

@@ -1,7 +1,7 @@
 //! Credentials are the members' secret, the charter, and the enrollments from a root down to one key.
 
 use meetsync::Identity;
-use meetsync::device::Credentials;
+use meetsync::device::{Credentials, CredentialsError};
 use meetsync::fact::{Fact, Key};
 
 use super::Device;
@@ -20,19 +20,20 @@ impl Device {
 /// The facts in credentials, not yet verified. Give them to `Device.add_facts` to tell a device of that key.
 #[uniffi::export]
 pub fn read_credentials(credentials: Vec<u8>) -> Result<Vec<crate::Fact>> {
-    let Credentials { charter, chain, .. } = Credentials::decode(&credentials)
-        .ok_or_else(|| MeetsyncError::invalid("the credentials are damaged"))?;
+    let Credentials { charter, chain, .. } =
+        Credentials::decode(&credentials).map_err(|error| MeetsyncError::invalid(error.to_string()))?;
     Ok([charter].into_iter().chain(chain).map(Into::into).collect())
 }
 
 pub(super) fn identity(signer: &Signer, credentials: &[u8]) -> Result<Identity> {
     let advice = "ask the sponsor for this key's credentials";
     match Credentials::decode(credentials) {
-        Some(held) if enrolls(held.chain.last().unwrap_or(&held.charter), signer.key()) => {
+        Ok(held) if enrolls(held.chain.last().unwrap_or(&held.charter), signer.key()) => {
             Ok(held.identity(signer.0.clone()))
         }
-        Some(_) => Err(MeetsyncError::invalid(format!("the credentials do not enroll this key; {advice}"))),
-        None => Err(MeetsyncError::invalid(format!("the credentials are damaged; {advice}"))),
+        Ok(_) => Err(MeetsyncError::invalid(format!("the credentials do not enroll this key; {advice}"))),
+        Err(error @ CredentialsError::Damaged) => Err(MeetsyncError::invalid(format!("{error}; {advice}"))),
+        Err(error) => Err(MeetsyncError::invalid(error.to_string())),
     }
 }
 

@@ -20,7 +20,7 @@ pub fn fact(input: &[u8]) {
         let is_genuine = fact == CAST.charter || FIXTURE.notary.find(bytes).is_some();
         assert_eq!(fact::verify(CAST.charter.id(), &[fact])[0].is_ok(), is_genuine);
     }
-    assert!(Credentials::decode(input).is_none_or(|credentials| *credentials.encode() == input));
+    assert!(Credentials::decode(input).ok().is_none_or(|credentials| *credentials.encode() == input));
     if let Ok(text) = str::from_utf8(input) {
         assert!(text.parse::<Label>().ok().is_none_or(|label| !label.to_string().contains(char::is_control)));
         assert!(text.parse::<Scope>().ok().is_none_or(|scope| scope.as_str() == text));

@@ -3,7 +3,7 @@ use std::sync::Arc;
 use zeroize::Zeroizing;
 
 use super::{Device, Error, Identity, Settings};
-use crate::fact::{Fact, Key, MembersSecret, Signer, file};
+use crate::fact::{Fact, FormatError, Key, MembersSecret, Signer, file};
 use crate::ingest::Intake;
 use crate::platform::{MemoryDisk, Platform};
 use crate::trust::Standing;
@@ -18,6 +18,18 @@ pub struct Credentials {
     pub chain: Vec<Fact>,
     /// Missing before joining, and for a subkey, which meets nobody.
     pub members_secret: Option<MembersSecret>,
+}
+
+/// Why some bytes are not credentials.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CredentialsError {
+    /// That includes a secret that is not the charter's.
+    #[error("the credentials are damaged")]
+    Damaged,
+    #[error(
+        "the credentials are from before the first release, and are no longer read; found the network anew. Nothing was changed"
+    )]
+    Obsolete,
 }
 
 impl Device {
@@ -70,15 +82,20 @@ impl Credentials {
         [MAGIC, &[secret.len() as u8][..], secret, &self.fact_file()].concat().into()
     }
 
-    /// `None` if they are damaged, which includes a secret that is not the charter's.
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let (len, rest) = bytes.strip_prefix(MAGIC)?.split_first()?;
-        let (secret, facts) = rest.split_at_checked(usize::from(*len))?;
-        let mut credentials = Self::from_fact_file(facts)?;
-        if !secret.is_empty() {
-            credentials.members_secret = Some(MembersSecret::checked(secret, &credentials.charter)?);
+    pub fn decode(bytes: &[u8]) -> Result<Self, CredentialsError> {
+        use CredentialsError::{Damaged, Obsolete};
+        let (len, rest) = bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first).ok_or(Damaged)?;
+        let (secret, facts) = rest.split_at_checked(usize::from(*len)).ok_or(Damaged)?;
+        let charter = file::entries(facts).next().ok_or(Damaged)?;
+        if let Err(FormatError::ObsoleteVersion(_)) = charter.and_then(Fact::decode) {
+            return Err(Obsolete);
         }
-        Some(credentials)
+        let mut credentials = Self::from_fact_file(facts).ok_or(Damaged)?;
+        if !secret.is_empty() {
+            credentials.members_secret =
+                Some(MembersSecret::checked(secret, &credentials.charter).ok_or(Damaged)?);
+        }
+        Ok(credentials)
     }
 
     pub fn identity(self, signer: Arc<dyn Signer>) -> Identity {

@@ -41,7 +41,7 @@ pub use answers::Answer;
 pub use audit::Audit;
 use budget::Budget;
 pub use consenting::ConsentRefusal;
-pub use credentials::Credentials;
+pub use credentials::{Credentials, CredentialsError};
 pub use error::Error;
 pub use explain::{Authority, Chain, ChainLink, Explanation, RevocationDetails, TeamExplanation};
 pub use export::{ExportPart, UrgentChoice, UrgentExport};

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use meetsync::device::Credentials;
+use meetsync::device::{Credentials, CredentialsError};
 use meetsync::fact::{Key, MembersSecret, Role, SecretKey, SignError, Signature, Signer};
 use meetsync::meeting::{Outcome, Side};
 use meetsync::platform::MemoryDisk;
@@ -137,7 +137,7 @@ fn a_wrong_secret_is_refused() {
         Err(Error::BadCharter)
     ));
     let forged = Credentials { charter: root.charter.clone(), chain: Vec::new(), members_secret };
-    assert_eq!(Credentials::decode(&forged.encode()), None);
+    assert_eq!(Credentials::decode(&forged.encode()), Err(CredentialsError::Damaged));
     assert!(invited(&second).adopt(&forged).is_err());
     let welcome = Welcome::new(&forged, &[second.key()]);
     assert_eq!(welcome.credentials_for(second.identity().signer).unwrap().members_secret, None);

@@ -188,7 +188,7 @@ fn the_tickets_of_joining_are_still_read() {
     let expected = credentials(|name| fact(name).clone());
     assert_eq!(ticket::<Welcome>().credentials_for(Arc::new(secret("tablet"))).as_ref(), Ok(&expected));
     assert_eq!(*expected.encode(), FROZEN.credentials);
-    assert_eq!(Credentials::decode(&FROZEN.credentials), Some(expected));
+    assert_eq!(Credentials::decode(&FROZEN.credentials), Ok(expected));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use meetsync::device::{Provenance, provision};
+use meetsync::device::{Credentials, CredentialsError, Provenance, provision};
 use meetsync::fact::{Fact, FormatError};
 use meetsync::ingest::Intake;
 use meetsync::platform::MemoryDisk;
@@ -40,6 +40,12 @@ fn an_obsolete_ticket_is_refused_by_its_version() {
     check::<Paper>();
     check::<Petition>();
     check::<Cosigned>();
+}
+
+/// A program reads them before it comes to the store.
+#[test]
+fn obsolete_credentials_are_not_taken_for_damaged_ones() {
+    assert_eq!(Credentials::decode(&OBSOLETE.credentials), Err(CredentialsError::Obsolete));
 }
 
 #[test]
