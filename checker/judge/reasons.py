@@ -19,6 +19,9 @@ def check(history, findings):
             if trusts := run.trusts_around(call):
                 findings.count("reasons judged")
                 findings.require(may_be_true(history, call, said, *trusts), REASON, call, f"refused as {call.staleness}")
+        with_witnesses = {id(visit.meeting) for visit in run.visits}
+        for meeting in run.answers("meetings"):
+            findings.require(not meeting.body.get("witnessed") or id(meeting) in with_witnesses, REASON, meeting, "says that it counts, but had no witness")
         for status in run.answers("status"):
             if not status.body["stale"] and not status.body["partly_stale"]:
                 check_all_clear(history, findings, status, following(refusals, status))

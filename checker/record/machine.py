@@ -95,6 +95,9 @@ class Machine:
             for device in locals_:
                 self.meet_to_the_end(device, hub.name)
             self.barrier(hub, hubs, stage)
+            if stage == "quiet":
+                self.get_confirmed(hub)
+                self.get_confirmed(self.parts["standby"])
         for peer in hubs:
             self.meet_to_the_end(hub, peer)
         for device in locals_:
@@ -114,6 +117,12 @@ class Machine:
                 self.meet(hub, random.choice(hubs))
                 awaited = [team for team in awaited if not hub.api().get("explain", key=hub.key, team=team)["team"]["roster"]]
             time.sleep(0.1)
+
+    def get_confirmed(self, device):
+        """It is to be the witness of the last questions. If it has been wiped, it needs peers of two branches for that."""
+        for peer in self.kit["keys"]:
+            if peer.endswith(("coordinator", "standby")) and peer != device.name and not device.api().get("status")["confirmed"]:
+                self.meet_to_the_end(device, peer)
 
     def meet_to_the_end(self, device, peer):
         while True:

@@ -99,6 +99,7 @@ LIES = (
     (REASON, "answer after a crash", stale("witness_untrusted", witness="C")),
     (REASON, "answer after a crash", stale("revocation_declined", key="A")),
     (REASON, "answer after a crash", stale("undocumented")),
+    (REASON, "thief calls", {"outcome": "refused", "witnessed": True}),
     (REASON, "on an old disk", stale("witness_untrusted", witness="A")),
     (CURSORS, "old cursor", pages(ALL[4:])),
     (EVENTS, "events", events("r1", "r3", "r3b", "rc")),

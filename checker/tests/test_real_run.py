@@ -9,7 +9,8 @@ from ..judge import judge_folder
 from ..record import local
 
 EVIDENCE = ("answers judged", "sides of complete meetings judged", "restarts that owed facts", "bad facts offered", "events judged",
-            "facts taken from peers", "answers held against their witnesses", "replays that were answered")
+            "facts taken from peers", "answers held against their witnesses", "replays that were answered",
+            "revocations that owed a notice", "revocations taken from peers", "reasons judged")
 
 
 class RealRun(unittest.TestCase):
