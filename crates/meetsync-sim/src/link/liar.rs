@@ -309,7 +309,7 @@ impl Liar {
 
 fn sketch_in(message: &mut Message) -> Option<&mut [u8]> {
     match message {
-        Message::Ask(ask) => Some(&mut ask.cells),
+        Message::Announcement(announcement) => Some(&mut announcement.cells),
         Message::Cells(_, cells) => Some(cells),
         Message::Contents(contents) => match &mut contents.items {
             Items::Sketched(cells) => Some(cells),

@@ -12,6 +12,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use fastrand::Rng;
+use meetsync::meeting::wire::Message;
 use meetsync::meeting::{Outcome, Side};
 
 use crate::checks::{Checked, Contact, demand};
@@ -174,10 +175,15 @@ impl Link {
                 self.check_receipt(nodes, end, message)?;
             }
             let said = if is_liar { self.liar.rewrite(said, self.stage.time.now()) } else { said };
-            let Some(said) = said else { break };
+            // The liar's channel hears bytes before its device does, and may have held messages back until then.
+            let is_silent = said.is_none();
+            let said = said.unwrap_or_default();
             said.iter().for_each(|message| self.note_traffic(nodes, 1 - end, message));
-            let is_in_exchange = said.iter().any(|message| !message.is_about_peer());
-            let Some(bytes) = (if is_liar { self.liar.seal(said) } else { honest }) else { break };
+            let is_in_exchange = said
+                .iter()
+                .any(|message| !message.is_about_peer() && !matches!(message, Message::Announcement(_)));
+            let bytes = if is_liar { self.liar.seal(said) } else { honest };
+            let Some(bytes) = bytes.filter(|bytes| !(is_silent && bytes.is_empty())) else { break };
             self.stage.record.bytes(&bytes);
             self.ends[1 - end].arriving.extend(bytes);
             if is_in_exchange && self.is_truthful() {

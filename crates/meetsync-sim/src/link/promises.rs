@@ -126,6 +126,15 @@ impl Link {
             ));
         }
         node.blame(match message {
+            // It goes to anyone who has the members' secret.
+            Message::Announcement(_) => {
+                demand!(
+                    Admission,
+                    facts.iter().all(|fact| fact.as_revocation().is_some()),
+                    "it announces {facts:?}"
+                );
+                node.observer.check_sent(&facts, &known, |_| false)
+            }
             Message::Bye
             | Message::ShowChain
             | Message::Chain(_)

@@ -30,12 +30,9 @@ impl Recording {
             let is_fooled = was_admitted
                 || report.peer.is_some()
                 || matches!(report.outcome, Outcome::Complete | Outcome::Partial);
-            demand!(
-                Admission,
-                !is_fooled && node.arrived.is_empty(),
-                "{} met a recording: {report:?}",
-                node.name()
-            );
+            // An announcement is read before anyone can tell that it is old, and its revocations are as good as any.
+            let is_harmless = node.arrived.iter().all(|fact| fact.as_revocation().is_some());
+            demand!(Admission, !is_fooled && is_harmless, "{} met a recording: {report:?}", node.name());
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use meetsync::device::Session;
 use meetsync::fact::file;
-use meetsync::meeting::wire::{Channel, Message, Packed};
+use meetsync::meeting::wire::{Announcement, Channel, Message, Packed};
 use meetsync::meeting::{LinkKey, Side};
 
 use crate::world::cast::{CAST, Member, members_secret};
@@ -22,7 +22,7 @@ pub fn decode(bytes: &[u8]) -> Option<Message> {
 }
 
 /// Every message that can carry `facts`, good or bad.
-pub fn carrying(facts: &[Vec<u8>]) -> [Message; 6] {
+pub fn carrying(facts: &[Vec<u8>]) -> [Message; 7] {
     let last = || facts.last().cloned().unwrap_or_default().into();
     let raw = |fact: &Vec<u8>| postcard::to_stdvec(&Packed::Raw(fact.clone().into()));
     let packed: Vec<u8> = facts.iter().flat_map(raw).flatten().collect();
@@ -30,6 +30,11 @@ pub fn carrying(facts: &[Vec<u8>]) -> [Message; 6] {
     [
         Message::Facts(packed.clone().into()),
         Message::Facts(as_group.chain(packed.clone()).collect::<Vec<u8>>().into()),
+        Message::Announcement(Announcement {
+            latest: packed.clone().into(),
+            count: 0,
+            cells: Default::default(),
+        }),
         Message::Latest(packed.into()),
         Message::Revocation(last()),
         Message::Chain(file::encode(facts).into()),

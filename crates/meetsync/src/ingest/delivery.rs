@@ -13,6 +13,8 @@ use crate::trust::{Unauthorised, validity};
 /// A commit that another waits for ends after so many facts, which are some milliseconds of work however they
 /// were chosen. So no peer keeps a revocation waiting for long.
 const FACTS_PER_TURN: usize = 64;
+/// A revocation marks several slots, and so counts as several.
+const REVOCATION_WEIGHT: usize = 8;
 
 /// What became of a group of facts from a peer. Whatever it is, the group's revocations of trusted keys are held,
 /// unless the disk is full.
@@ -51,7 +53,9 @@ type Searched = HashMap<Key, Option<Position>>;
 impl Ledger {
     /// Takes groups of facts from a peer. In a group each fact comes after its `via`, and an enrollment is committed
     /// together with its key's revocation.
-    pub fn deliver(&self, groups: &[Vec<Fact>]) -> Result<Vec<Delivery>> {
+    ///
+    /// If other commits are waiting it takes several, and calls `pause` between them.
+    pub fn deliver(&self, groups: &[Vec<Fact>], pause: impl Fn()) -> Result<Vec<Delivery>> {
         if groups.is_empty() {
             return Ok(Vec::new());
         }
@@ -71,6 +75,9 @@ impl Ledger {
 
         let mut deliveries = Vec::with_capacity(groups.len());
         while let rest @ [_, ..] = &mut checked[deliveries.len()..] {
+            if !deliveries.is_empty() {
+                pause();
+            }
             match self.commit_some(rest, searched.clone()) {
                 // The room that is left may still hold the revocations.
                 Err(StoreError::Full) if rest.iter().any(|group| !group.tree.is_empty()) => {
@@ -125,7 +132,7 @@ impl Ledger {
             if facts >= FACTS_PER_TURN && admission.draft.is_holding_up() {
                 break;
             }
-            facts += group.tree.len() + group.revocations.len();
+            facts += group.tree.len() + REVOCATION_WEIGHT * group.revocations.len();
             deliveries.push(admission.admit_group(group, &mut searched)?);
         }
         admission.commit().map(|()| deliveries)

@@ -4,8 +4,8 @@
 //! first flight can already carry a sketch. The members' secret is mixed in from the start, which hides the
 //! dialer's key from outsiders. Noise proves an X25519 **link key**, which the device's key has signed.
 //!
-//! Anyone can replay the dialer's first message. So until the dialer has answered, the listener sends one frame
-//! of a fixed size, whatever it has to say, and does not count the call as a meeting.
+//! Anyone can replay the dialer's first message. So until the dialer's echo has come (`opening.rs`), the listener
+//! sends one frame of a fixed size, whatever it has to say. Until the dialer has answered that, the call is no meeting.
 
 use std::ops::RangeInclusive;
 
@@ -18,9 +18,11 @@ use snow::{Builder, HandshakeState, TransportState};
 use zeroize::Zeroizing;
 
 use super::limits::{
-    FIRST_FLIGHT_BYTES, FIRST_OPTIONAL_MESSAGE, MAX_LIST, MAX_MESSAGE_BYTES, MAX_WAITING_BYTES, VERSIONS,
+    ANNOUNCEMENT_BYTES, FIRST_FLIGHT_BYTES, FIRST_OPTIONAL_MESSAGE, MAX_LIST, MAX_MESSAGE_BYTES,
+    MAX_WAITING_BYTES, VERSIONS,
 };
 use super::message::Message;
+use super::opening::{ECHO_BYTES, Opening, SEALED_BYTES};
 use super::{Failure, Result, Side};
 use crate::fact::signature::Claim;
 use crate::fact::{Key, MembersSecret, NetworkId, Purpose, SignError, Signature, Signer};
@@ -95,6 +97,10 @@ pub struct Channel {
     offer: Offer,
     peer: Option<(Key, Offer)>,
     salt: [u8; 32],
+    opening: Opening,
+    has_announced: bool,
+    /// The echo has been sent, or has come.
+    has_echoed: bool,
     is_confirmed: bool,
     has_spoken: bool,
     /// Bytes of frames, and of messages, that have not fully arrived.
@@ -109,6 +115,26 @@ enum State {
     Handshake(Box<HandshakeState>),
     Transport(Box<TransportState>),
     Broken,
+}
+
+/// The kind of frame that comes next.
+#[derive(Clone, Copy)]
+enum Expected {
+    Handshake,
+    Announcement,
+    Echo,
+    Messages,
+}
+
+impl Expected {
+    fn bytes(self) -> Option<usize> {
+        match self {
+            Self::Handshake => Some(HANDSHAKE_BYTES),
+            Self::Announcement => Some(SEALED_BYTES),
+            Self::Echo => Some(ECHO_BYTES),
+            Self::Messages => None,
+        }
+    }
 }
 
 impl Channel {
@@ -134,6 +160,9 @@ impl Channel {
             offer: Offer::default(),
             peer: None,
             salt: [0; 32],
+            opening: Opening::new(secret, side, &seed),
+            has_announced: false,
+            has_echoed: false,
             is_confirmed: false,
             has_spoken: false,
             ciphertext: Vec::new(),
@@ -168,6 +197,11 @@ impl Channel {
         self.is_confirmed
     }
 
+    /// Whether what is sent from now on may show its size.
+    pub fn is_live(&self) -> bool {
+        self.peer.is_some() && (self.side == Side::Dialer || self.has_echoed)
+    }
+
     pub fn room(&self) -> usize {
         [&self.ciphertext, &self.plaintext, &self.held_back].iter().map(|bytes| bytes.capacity()).sum()
     }
@@ -186,13 +220,17 @@ impl Channel {
         while let Some((len, after)) =
             rest.split_first_chunk().map(|(len, after)| (u16::from_be_bytes(*len), after))
         {
-            if self.peer.is_none() && usize::from(len) != HANDSHAKE_BYTES {
+            if self.expected().bytes().is_some_and(|expected| usize::from(len) != expected) {
                 return Err(Failure::Protocol("it does not speak meetsync"));
             }
-            let Some((frame, after)) = after.split_at_checked(len.into()) else { break };
-            self.read_frame(frame)?;
+            let Some((frame, after)) = after.split_at_checked(len.into()) else {
+                if let Expected::Announcement = self.expected() {
+                    self.opening.glimpse(after);
+                }
+                break;
+            };
             let before = messages.len();
-            self.parse_messages(messages)?;
+            self.read_frame(frame, messages)?;
             swelling += messages[before..].iter().map(Message::swelling).sum::<usize>();
             if swelling > 2 * MAX_WAITING_BYTES {
                 return Err(Failure::TOO_FAST);
@@ -203,15 +241,35 @@ impl Channel {
         Ok(())
     }
 
-    /// The bytes to send: whatever the handshake needs, and then `messages`.
+    /// The bytes to send: whatever the handshake needs, and then `messages`. If the first of the first call's is an
+    /// announcement, it is sent as this side's. Otherwise that is empty.
     pub fn write(&mut self, messages: impl Iterator<Item = Message>) -> Result<Vec<u8>> {
         let encode = |message| postcard::to_stdvec(&message).map_err(|_| UNENCODABLE);
         self.write_encoded(messages.map(encode).collect::<Result<_>>()?)
     }
 
-    pub fn write_encoded(&mut self, messages: Vec<Vec<u8>>) -> Result<Vec<u8>> {
-        self.advance_handshake()?;
-        let mut bytes = std::mem::take(&mut self.unsent);
+    pub fn write_encoded(&mut self, mut messages: Vec<Vec<u8>>) -> Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        if self.side == Side::Dialer {
+            self.advance_handshake()?;
+            bytes.append(&mut self.unsent);
+        }
+        if !std::mem::replace(&mut self.has_announced, true) {
+            let is_announcement = |body: &Vec<u8>| {
+                body.len() <= ANNOUNCEMENT_BYTES
+                    && matches!(postcard::from_bytes(body), Ok(Message::Announcement(_)))
+            };
+            let first =
+                if messages.first().is_some_and(is_announcement) { messages.remove(0) } else { Vec::new() };
+            put_frame(&mut bytes, &self.opening.announce(first)?);
+        }
+        if self.side == Side::Dialer
+            && self.opening.has_nonce()
+            && !std::mem::replace(&mut self.has_echoed, true)
+        {
+            put_frame(&mut bytes, &self.opening.echo()?);
+        }
+        bytes.append(&mut self.unsent);
         let State::Transport(transport) = &mut self.state else { return Ok(bytes) };
         let mut frames = vec![std::mem::take(&mut self.held_back)];
         for body in messages {
@@ -223,7 +281,7 @@ impl Channel {
         }
         // Padding is zeros, each an empty message. The dialer's one byte shows that it is there.
         let is_first = !std::mem::replace(&mut self.has_spoken, true);
-        if self.side == Side::Listener && !self.is_confirmed {
+        if self.side == Side::Listener && !self.has_echoed {
             let (mut first, room) = (frames.concat(), if is_first { FIRST_FLIGHT_BYTES } else { 0 });
             self.held_back = first.split_off(room.min(first.len()));
             first.resize(room, 0);
@@ -237,7 +295,31 @@ impl Channel {
         Ok(bytes)
     }
 
-    fn read_frame(&mut self, frame: &[u8]) -> Result<()> {
+    fn expected(&self) -> Expected {
+        match (self.side, self.peer.is_some(), self.opening.has_heard) {
+            (Side::Listener, false, _) | (Side::Dialer, false, true) => Expected::Handshake,
+            (_, _, false) => Expected::Announcement,
+            (Side::Listener, ..) if !self.has_echoed => Expected::Echo,
+            _ => Expected::Messages,
+        }
+    }
+
+    fn read_frame(&mut self, frame: &[u8], messages: &mut Vec<Message>) -> Result<()> {
+        match self.expected() {
+            Expected::Announcement => {
+                // Padding alone reads as an empty message of another kind.
+                let said = postcard::from_bytes(&self.opening.hear(frame)?).ok();
+                messages.extend(said.filter(|message| matches!(message, Message::Announcement(_))));
+                Ok(())
+            }
+            Expected::Echo => self.opening.check_echo(frame).map(|()| self.has_echoed = true),
+            Expected::Handshake | Expected::Messages => {
+                self.decrypt(frame).and_then(|()| self.parse_messages(messages))
+            }
+        }
+    }
+
+    fn decrypt(&mut self, frame: &[u8]) -> Result<()> {
         let mut payload = vec![0; frame.len()];
         match &mut self.state {
             State::Transport(transport) => {
@@ -260,6 +342,9 @@ impl Channel {
                 }
                 let offer = Offer::from_bytes(std::array::from_fn(|i| payload[CERTIFICATE_BYTES + i]));
                 self.peer = Some((claim.key, offer));
+                if self.side == Side::Listener {
+                    self.opening.handshake = frame.to_vec();
+                }
                 // The listener has answered this side's fresh key.
                 self.is_confirmed = self.side == Side::Dialer;
                 self.advance_handshake()
@@ -272,7 +357,11 @@ impl Channel {
         let State::Handshake(handshake) = &mut self.state else { return Ok(()) };
         if handshake.is_my_turn() && !handshake.is_handshake_finished() {
             let payload = [self.certificate.clone(), self.offer.to_bytes()].concat();
-            handshake.write_message(&payload, frame_in(&mut self.unsent, HANDSHAKE_BYTES))?;
+            let frame = frame_in(&mut self.unsent, HANDSHAKE_BYTES);
+            handshake.write_message(&payload, frame)?;
+            if self.side == Side::Dialer {
+                self.opening.handshake = frame.to_vec();
+            }
         }
         if handshake.is_handshake_finished() {
             self.salt = blake3::derive_key("meetsync 2 meeting salt", handshake.get_handshake_hash());
@@ -304,6 +393,10 @@ impl Channel {
         }
         Ok(())
     }
+}
+
+fn put_frame(bytes: &mut Vec<u8>, frame: &[u8]) {
+    frame_in(bytes, frame.len()).copy_from_slice(frame);
 }
 
 /// Appends a frame's length, and returns the room for the frame.

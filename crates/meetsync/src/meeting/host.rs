@@ -2,7 +2,8 @@ use std::time::Duration;
 
 use super::channel::LinkKey;
 use super::{Failure, Result};
-use crate::ingest::Ledger;
+use crate::fact::Fact;
+use crate::ingest::{Delivery, Ledger};
 use crate::store::{self, Subtree, View};
 
 /// What the device lends to a meeting for the length of one call.
@@ -35,6 +36,11 @@ impl Host<'_> {
     /// To be called between two pieces of work.
     pub(super) fn give_way(&self) -> Result<()> {
         if self.share.give_way() { Ok(()) } else { Err(Failure::NO_MEMORY) }
+    }
+
+    pub(super) fn deliver(&self, groups: &[Vec<Fact>]) -> store::Result<Vec<Delivery>> {
+        // If the meeting has been cut meanwhile, its next step finds that out.
+        self.ledger.deliver(groups, || _ = self.share.give_way())
     }
 
     pub(super) fn view(&self) -> store::Result<View> {

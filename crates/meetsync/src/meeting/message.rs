@@ -27,7 +27,7 @@ pub enum Message {
         revocation: ByteBuf,
         listening: bool,
     },
-    /// The sender's latest revocations of admins and devices, packed. They are not acknowledged.
+    /// Revocations of admins and devices that the receiver seems to lack, packed. They are not acknowledged.
     Latest(ByteBuf),
 
     /// From the leader, who is the listener. It is answered by `Contents` or by `Parts`.
@@ -82,6 +82,24 @@ pub enum Message {
     KnownFull(List<Subtree>),
     /// The sender reconciles no more in these subtrees.
     LeftOut(Omission, List<Subtree>),
+    /// What each side says at link-up, before any key is proved. Only the first counts.
+    Announcement(Announcement),
+    /// From the leader, before its first questions: a fingerprint of all its items. A follower that has the same answers
+    /// with its own instead, and the meeting is complete.
+    Everything {
+        fingerprint: [u8; 16],
+        vouches: bool,
+    },
+}
+
+/// What the sender knows of revoked roots, admins and devices.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Announcement {
+    /// A few of the latest revocations, packed.
+    pub latest: ByteBuf,
+    /// How many marks it has of those, and the first cells of their sketch.
+    pub count: u32,
+    pub cells: ByteBuf,
 }
 
 /// Why a subtree is left out of a meeting.
@@ -102,8 +120,6 @@ pub struct Ask {
     pub most: u16,
     /// A sketch has failed here, so the span is to be divided unless it is short enough to list.
     pub divide: bool,
-    /// The leader's first cells, if any. A follower that can decode them sends its part of the difference at once.
-    pub cells: ByteBuf,
 }
 
 /// The follower's items in a span, at one moment.

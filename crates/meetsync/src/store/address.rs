@@ -21,7 +21,7 @@ pub type Span = Range<Address>;
 pub type Spans = rangemap::RangeSet<Address>;
 
 /// Enough of a key to keep its slot apart from nearly all others. A span that holds too much does no harm.
-const SLOT_BYTES: usize = 4;
+pub(super) const SLOT_BYTES: usize = 4;
 
 /// The first byte of an address, most important first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -139,6 +139,15 @@ fn address_len(bytes: &[u8]) -> Option<usize> {
         _ => SLOT_BYTES,
     };
     Some(bytes.len() - fields.len() + sorted_by + size_of::<FactId>())
+}
+
+/// For the address of an enrollment, its role and the first bytes of its key.
+pub(super) fn enrolled_at(address: &[u8]) -> Option<(Role, &[u8])> {
+    let [0, class, key @ ..] = split_chain(address.get(1..)?).1 else { return None };
+    let role = [Role::Admin, Role::Device, Role::Subkey]
+        .into_iter()
+        .find(|role| Class::from(*role) as u8 == *class)?;
+    Some((role, key.get(..SLOT_BYTES)?)).filter(|_| !Tier::of(address).holds_marks())
 }
 
 /// The chain with which an address begins.

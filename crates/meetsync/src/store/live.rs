@@ -1,5 +1,6 @@
 //! Finding a key's live enrollments, of which a thief can put any number of dead ones in front.
 //!
+//! Maintenance lists the dead ones in the index, so that passing one takes no read.
 //! What is cut off stays so, and a new enrollment goes behind the others of its role. So a search that has passed
 //! some never needs to pass them again. Remembering that is the only state here, and no answer depends on it.
 
@@ -8,11 +9,12 @@ use std::sync::Arc;
 use quick_cache::UnitWeighter;
 use quick_cache::sync::Cache;
 
+use super::address::SLOT_BYTES;
 use super::cache;
 use super::error::Result;
-use super::index::entry::{self, Entry, Table};
+use super::index::Scan;
+use super::index::entry::{Entry, Table};
 use super::log::Position;
-use super::subtree::Subtree;
 use super::view::{Link, View};
 use crate::fact::Key;
 
@@ -84,20 +86,23 @@ impl View {
     ) -> Result<(Vec<Arc<Link>>, usize)> {
         let entries = Entry::of(Table::Keys).key(key);
         let (mut scan, mut links, mut passed) = (self.index.scan(&entries)?, Vec::new(), 0);
-        let mut sponsors = Sponsors::default();
-        while let Some((&[role, ref places @ ..], at)) = scan.rest()
+        let mut dead: Option<Scan> = None;
+        while let Some((&[role], at)) = scan.rest()
             && let Some(from) = from.get_mut(usize::from(role))
         {
             if at < *from {
                 scan.skip_to(&entries.clone().byte(role).position(*from))?;
                 continue;
             }
-            let via = entry::split(places).1;
-            // The first is nearly always live, and is then quicker to judge by itself.
-            let is_dead = passed > 0 && via != at && sponsors.is_cut_off(self, via)?;
+            // The first is nearly always live, so it is quicker to read it.
+            if passed == 1 && dead.is_none() {
+                dead = Some(self.index.scan(&Entry::dead(&key.0, 0)[..1 + SLOT_BYTES])?);
+            }
+            let entry = Entry::dead(&key.0, role).position(at);
+            let is_dead = dead.as_mut().map_or(Ok(false), |dead| dead.reaches(&entry))?;
             let link = if is_dead { None } else { self.link_from(self.read(at)?)? };
             match link.filter(|link| link.enrollment().key == *key && (wanted.test)(link)) {
-                Some(link) if sponsors.is_live(self, &link.chain)? => links.push(link),
+                Some(link) if self.first_revoked(&link.chain)?.is_none() => links.push(link),
                 _ if links.is_empty() => (*from, passed) = (at + 1, passed + 1),
                 _ => {}
             }
@@ -108,40 +113,5 @@ impl View {
             scan.advance()?;
         }
         Ok((links, passed))
-    }
-}
-
-/// Judges one sponsor after another. A thief's chains differ only in their last keys, so few need looking up.
-#[derive(Default)]
-pub(super) struct Sponsors {
-    /// The last chain, and how many of its keys are not revoked.
-    last: (Subtree, usize),
-    /// Where the last enrollment lies that was found to be cut off.
-    dead_at: Option<Position>,
-}
-
-impl Sponsors {
-    /// Whether all is cut off that was signed under the enrollment at `via`.
-    pub fn is_cut_off(&mut self, view: &View, via: Position) -> Result<bool> {
-        if self.dead_at != Some(via) {
-            let fact = view.read(via)?.fact;
-            let Some(sponsor) = fact.subject() else { return Ok(false) };
-            if !self.is_live(view, &view.chain_of(&fact)?.child(sponsor))? {
-                self.dead_at = Some(via);
-            }
-        }
-        Ok(self.dead_at == Some(via))
-    }
-
-    pub fn is_live(&mut self, view: &View, chain: &Subtree) -> Result<bool> {
-        let (last, live) = &self.last;
-        let shared = chain.iter().zip(last.iter()).take_while(|(a, b)| a == b).count();
-        let cut = if shared > *live {
-            Some(*live)
-        } else {
-            view.first_revoked(&chain[shared..])?.map(|cut| shared + cut)
-        };
-        self.last = (chain.clone(), cut.unwrap_or(chain.len()));
-        Ok(cut.is_none())
     }
 }

@@ -130,7 +130,8 @@ impl Store {
             indexing.runs.push(run.number);
             indexing.fingerprint =
                 indexing.fingerprint.wrapping_add(Run::fingerprint(std::slice::from_ref(&run)));
-            indexing.backlog = view.backlog.clone();
+            (indexing.backlog, indexing.recently_revoked) =
+                (view.backlog.clone(), view.recently_revoked.clone());
         })?;
         self.swap(|current| current.seal(run, view));
         drop(manifest);

@@ -12,6 +12,7 @@ use super::error::{Result, StoreError, damaged};
 use super::index::{RUNS, Run};
 use super::log::{Extent, Position, SEGMENTS, history_at};
 use super::maintenance::numbers;
+use super::recent::RecentlyRevoked;
 use super::subtree::Subtree;
 use super::view::View;
 use super::{STORE_FORMAT, StoreId, files};
@@ -63,6 +64,7 @@ pub struct Indexing {
     pub fingerprint: u64,
     /// What was left to do to the index when the last run was written.
     pub backlog: Arc<Backlog>,
+    pub(super) recently_revoked: Arc<RecentlyRevoked>,
     /// The subtrees that have neared their allowances. Only a hint, which saves searching the tree for them.
     pub watched: Vec<Watched>,
 }
@@ -152,7 +154,7 @@ impl Manifest {
     pub fn take_index_of(&mut self, view: &View) {
         let (runs, indexing) = (&view.index.runs, &mut self.indexing);
         (indexing.runs, indexing.fingerprint) = (numbers(runs), Run::fingerprint(runs));
-        indexing.backlog = view.backlog.clone();
+        (indexing.backlog, indexing.recently_revoked) = (view.backlog.clone(), view.recently_revoked.clone());
     }
 
     /// After a repair or a compaction: the runs cover every closed extent, and the segment is new.

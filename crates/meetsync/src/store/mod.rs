@@ -28,6 +28,7 @@ mod manifest;
 
 mod opening;
 mod pending;
+mod recent;
 mod repair;
 mod reserve;
 mod second_copy;

@@ -146,5 +146,5 @@ fn thousands_of_revoked_subtrees_cost_a_meeting_nothing() {
         give(&b, &both);
     }
     let meeting = net.meet(&a, &b, 1.0);
-    assert!(meeting.assert_both(Outcome::Complete).bytes < 2000);
+    assert!(meeting.assert_both(Outcome::Complete).bytes < 2500);
 }

@@ -12,21 +12,22 @@ fn is_stale(device: &Device) -> bool {
 }
 
 #[test]
-fn a_revoked_peer_gets_its_revocation_and_nothing_more() {
+fn a_revoked_peer_gets_its_revocation_and_those_that_are_announced_and_nothing_more() {
     both_ways(|order| {
         let net = Network::new();
         let (honest, thief) = net.pair(&[]);
         let (news, junk) = (net.filler(50), net.filler(50));
         give(&honest, &news);
         give(&honest, &[net.revoke(&net.teams[21][0], &net.teams[21][4]), net.depose(2)]);
+        give(&honest, &[3, 4, 5, 6].map(|team| net.revoke(&net.teams[team][0], &net.teams[team][4])));
         give(&thief, &junk);
         let before = held(&thief).len();
         let [dialer, listener] = order([&honest, &thief]);
         let meeting = net.meet(dialer, listener, 3.0);
         meeting.assert_both(Outcome::Refused);
-        assert_eq!(meeting.reports.iter().map(|report| report.facts_received).sum::<u64>(), 1);
-        assert!(is_revoked(&thief, &net.teams[21][4]));
-        assert_eq!((held(&thief).len(), count_held(&honest, &junk)), (before + 1, 0));
+        assert_eq!(meeting.reports.iter().map(|report| report.facts_received).sum::<u64>(), 1 + 4);
+        assert!(is_revoked(&thief, &net.teams[21][4]) && !is_revoked(&thief, &net.teams[2][0]));
+        assert_eq!((held(&thief).len(), count_held(&honest, &junk)), (before + 1 + 4, 0));
         assert!(is_stale(&honest) && is_stale(&thief));
     });
 }

@@ -1,21 +1,24 @@
 //! Honest devices, with differences of every size.
 
+use std::sync::Arc;
+
 use meetsync::Error;
 use meetsync::fact::{Fact, Role};
 use meetsync::meeting::Outcome;
+use meetsync::platform::MemoryDisk;
 
 use crate::link::both_ways;
-use crate::network::{Member, Network, count_held, give, held, is_revoked};
+use crate::network::{Member, Network, count_held, give, held, is_revoked, settings};
 
 #[test]
-fn devices_with_nothing_to_exchange_are_done_in_little_over_two_round_trips_and_two_kilobytes() {
+fn devices_with_nothing_to_exchange_are_done_in_two_round_trips_and_2_500_bytes() {
     let net = Network::new();
     let revocations = net.teams[..12].iter().map(|team| net.revoke(&team[0], &team[5]));
     let (a, b) = net.pair(&revocations.chain(net.filler(2000)).collect::<Vec<_>>());
     let meeting = net.meet(&a, &b, 3.0);
     meeting.assert_both(Outcome::Complete);
     assert!(
-        meeting.round_trips <= 2.3 && meeting.bytes <= 2000,
+        meeting.round_trips <= 2.0 && meeting.bytes <= 2500,
         "{} and {}",
         meeting.round_trips,
         meeting.bytes
@@ -51,7 +54,47 @@ fn a_revocation_goes_ahead_of_any_backlog() {
         let [dialer, listener] = order([&carrier, &other]);
         net.meet_until(dialer, listener, 0.5, || is_revoked(&other, stolen))
             .assert_both(Outcome::Cut)
-            .assert_reached_within(1.76);
+            .assert_reached_within(0.85);
+    });
+}
+
+#[test]
+fn two_dozen_revocations_that_are_not_the_latest_take_two_round_trips() {
+    both_ways(|order| {
+        let net = Network::new();
+        let (carrier, other) = net.pair(&[]);
+        let revoke = |place: usize| {
+            net.teams.iter().map(|team| net.revoke(&team[0], &team[place])).collect::<Vec<_>>()
+        };
+        give(&carrier, &[revoke(3), net.filler(300)].concat());
+        let later = &revoke(5)[..10];
+        [&carrier, &other].into_iter().for_each(|device| give(device, later));
+        let [dialer, listener] = order([&carrier, &other]);
+        let has_all = || net.teams.iter().all(|team| is_revoked(&other, &team[3]));
+        net.meet_until(dialer, listener, 1.0, has_all).assert_reached_within(2.0);
+    });
+}
+
+/// Also after a restart, whether or not the index has been sealed since.
+#[test]
+fn a_thief_cannot_crowd_an_honest_revocation_out_of_the_announcement() {
+    both_ways(|order| {
+        let net = Network::new();
+        for thief in [&net.teams[0][0], &net.coordinators[1]] {
+            let (stolen, disk) = (&net.teams[3][3], Arc::new(MemoryDisk::default()));
+            let sponsors: Vec<Member> = (0..30).map(|_| net.enroll(thief, Role::Admin)).collect();
+            let puppets = sponsors.iter().cycle().take(500).map(|by| (by, net.enroll(by, Role::Device)));
+            let junk = puppets.flat_map(|(by, puppet)| [puppet.enrollment(), net.revoke(by, &puppet)]);
+            let history = [net.revoke(&net.teams[3][0], stolen)]
+                .into_iter()
+                .chain(sponsors.iter().map(Member::enrollment))
+                .chain(junk);
+            drop(net.device_on(disk.clone(), &net.teams[20][4], &history.collect::<Vec<_>>()));
+            let (carrier, other) =
+                (net.restart(disk, &net.teams[20][4], settings()), net.device(&net.teams[21][4], &[]));
+            let [dialer, listener] = order([&carrier, &other]);
+            net.meet_until(dialer, listener, 0.2, || is_revoked(&other, stolen)).assert_reached_within(0.85);
+        }
     });
 }
 

@@ -23,7 +23,7 @@ pub fn accuse(net: &Network, liar: &Member, victim: &Device, accused: &[Member])
     let mut call = Call::new(net, liar, Side::Listener, victim);
     for subtree in accused.iter().map(subtree_of) {
         let (span, estimator) = (WireSpan::of(&Tier::Rest.subtree(&subtree)), huge.clone());
-        let ask = Ask { id: 0, span, estimator, most: 0, divide: true, cells: Default::default() };
+        let ask = Ask { id: 0, span, estimator, most: 0, divide: true };
         call.say([Message::Ask(ask), Message::Crowded(subtree)]).listen();
     }
     // A real agreement, however small, is what the device records.

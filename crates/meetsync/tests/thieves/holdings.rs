@@ -60,8 +60,8 @@ fn cells_kept_for_a_second_try() {
     tally.count = 1300;
     assert_counted(&net, &net.filler(1000), 32, |call, number| {
         let (span, estimator) = (WireSpan::of(&Tier::Rest.span()), Estimator::of(&tally, 0));
-        let (id, cells) = (number as u8, Default::default());
-        call.say([Message::Ask(Ask { id, span, estimator, most: 1280, divide: false, cells })]).listen();
+        let id = number as u8;
+        call.say([Message::Ask(Ask { id, span, estimator, most: 1280, divide: false })]).listen();
     });
 }
 

@@ -49,7 +49,7 @@ fn a_group_is_counted_while_it_is_rebuilt_and_before_it_is_verified() {
     let group = |len: u8| packed([Packed::Group(len)].into_iter().chain((0..len).map(|_| copy_of(&roster))));
 
     assert_eq!(verified_during(|| drop(tell(&net, thief, &victim, vec![vec![group(5)]]))), 5);
-    let too_large = || tell(&net, thief, &victim, vec![vec![group(64)]]);
+    let too_large = || tell(&net, thief, &victim, vec![vec![group(10)]]);
     assert_eq!(verified_during(|| assert_ended_because(too_large(), "not packed as they should be")), 0);
 }
 

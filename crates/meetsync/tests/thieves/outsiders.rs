@@ -91,13 +91,14 @@ fn a_knock_gets_the_same_answer_from_any_device_whoever_made_it() {
 }
 
 #[test]
-fn a_handshake_made_from_an_invitation_gets_no_answer() {
+fn a_handshake_made_from_an_invitation_gets_no_more_than_silence_does() {
     let net = Network::new();
     let (network, devices) = (net.root.charter.id(), all_sorts(&net, &net.teams[3][3]));
     let link_key = LinkKey::new(&net.new_key(), network, [7; 32]).unwrap();
     let guess = MembersSecret::from_bytes(network.0);
     let mut channel = Channel::new(&link_key, network, &guess, Side::Dialer, [8; 32]);
-    assert_eq!(assert_all_answer_alike(&devices, &[channel.write([].into_iter()).unwrap()]), 0);
+    let announcement = devices[0].meet(Side::Listener).unwrap().transmit().unwrap().len();
+    assert_eq!(assert_all_answer_alike(&devices, &[channel.write([].into_iter()).unwrap()]), announcement);
 }
 
 #[test]

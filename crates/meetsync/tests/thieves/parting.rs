@@ -43,8 +43,10 @@ fn last_words_about_a_key_with_very_many_sponsors_hold_up_no_commit() {
         let again = net.enroll_key(&sybil, secret, Role::Device, scope, Default::default());
         [sybil.enrollment(), again.enrollment()]
     };
-    let junk: Vec<_> = (0..1000).flat_map(sponsored).chain([decoy.enrollment(), net.depose(3)]).collect();
+    let junk: Vec<_> = (0..1000).flat_map(sponsored).chain([decoy.enrollment()]).collect();
     let victim = net.device_on(disk.clone(), &net.teams[20][4], &junk);
+    // With no maintenance after it, so that each sponsor takes a read.
+    victim.add_facts(&[net.depose(3)]).unwrap();
 
     let (device, news, (outcome, committed)) = (victim.clone(), net.depose(4), mpsc::channel());
     disk.after_reads(500, move || {

@@ -84,7 +84,7 @@ fn large_revocations_do_not_swell_the_unasked_push() {
     let net = Network::new();
     let device = net.device(&net.teams[20][4], &(4..12).map(|team| net.depose(team)).collect::<Vec<_>>());
     let call = Call::new(&net, &net.teams[3][3], Side::Dialer, &device);
-    let is_modest = |message: &Message| matches!(message, Message::Latest(packed) if packed.len() <= 8 * 72);
+    let is_modest = |message: &Message| matches!(message, Message::Announcement(said) if (1..=4 * 74).contains(&said.latest.len()));
     assert_eq!(call.count_heard(is_modest), 1);
 }
 
@@ -129,14 +129,7 @@ fn a_window_of_facts_goes_unacknowledged_and_a_new_question_drops_the_rest() {
     assert!((11 << 10..15 << 10).contains(&window), "{window} bytes");
 
     let (span, estimator) = (WireSpan::of(&Tier::Members.span()), Estimator::default());
-    call.say([Message::Ask(Ask {
-        id: 0,
-        span,
-        estimator,
-        most: 0,
-        divide: false,
-        cells: Default::default(),
-    })]);
+    call.say([Message::Ask(Ask { id: 0, span, estimator, most: 0, divide: false })]);
     take_all(&mut call, 0);
     assert_eq!(bytes_of_facts(&call), window);
 }
@@ -205,7 +198,7 @@ fn a_span_that_has_failed_is_listed_if_it_holds_few_items_of_one_key() {
         let span = Tier::Rest.slots(&subtree_of(author), Role::Subkey);
         let tally = device.trust().unwrap().view().sum(&span, &Tally::default()).unwrap();
         let (span, estimator) = (WireSpan::of(&span), Estimator::of(&tally, Estimator::FINE));
-        let ask = Ask { id: 0, span, estimator, most: 256, divide: true, cells: Default::default() };
+        let ask = Ask { id: 0, span, estimator, most: 256, divide: true };
         let mut call = Call::new(&net, &net.teams[3][3], Side::Listener, &device);
         match call.say([Message::Ask(ask)]).listen().heard.last().unwrap() {
             Message::Contents(Contents { items: Items::Listed(_), .. }) => assert!(is_listed),
@@ -263,7 +256,7 @@ fn a_span_that_seems_equal_gets_no_sketch_and_one_that_differs_gets_more_cells_i
     };
     let ask = |tally: &Tally| {
         let (span, estimator) = (WireSpan::of(&Tier::Rest.span()), Estimator::of(tally, 0));
-        Message::Ask(Ask { id: 0, span, estimator, most: 1280, divide: false, cells: Default::default() })
+        Message::Ask(Ask { id: 0, span, estimator, most: 1280, divide: false })
     };
     assert_eq!(cells_for(ask(&tally)), 0);
     tally.count += 300;

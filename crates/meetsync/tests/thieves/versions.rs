@@ -25,6 +25,10 @@ fn with_no_version_in_common_revocations_are_swapped_and_both_say_why() {
         call
     };
     let mut calls = [call(members[1], Side::Listener, &dialer), call(members[0], Side::Dialer, &listener)];
+    // Announcements cross too, but a later release may not read them.
+    calls
+        .iter_mut()
+        .for_each(|call| call.heard.retain(|message| !matches!(message, Message::Announcement(_))));
     let said = [calls[1].heard.clone(), calls[0].heard.clone()];
     for (call, said) in calls.iter_mut().zip(said) {
         assert!(said.iter().all(|message| matches!(message, Message::Revocation(_) | Message::Bye)));

@@ -11,20 +11,22 @@ use crate::meeting::codec::{Bound, WireSpan};
 use crate::meeting::estimator::Estimator;
 use crate::meeting::exchange::Shared;
 use crate::meeting::limits::{
-    BYTES_PER_ITEM, EAGER_CELLS, MAX_OPEN_SPANS, MAX_PARTS, MAX_QUEUED_SPANS, MIN_LOOKAHEAD_BYTES,
-    NEGLIGIBLE_DIFFERENCE, OWN_TEAMS_FIRST_FROM, SLICE_DIFFERENCE, URGENT_ASKS, WHOLE_TIER_DIFFERENCE,
+    BYTES_PER_ITEM, MAX_OPEN_SPANS, MAX_PARTS, MAX_QUEUED_SPANS, MIN_LOOKAHEAD_BYTES, NEGLIGIBLE_DIFFERENCE,
+    OWN_TEAMS_FIRST_FROM, SLICE_DIFFERENCE, URGENT_ASKS, WHOLE_TIER_DIFFERENCE,
 };
 use crate::meeting::message::{Ask, Message, SpanId, Step};
 use crate::meeting::schedule::{FairQueue, Work};
-use crate::meeting::{Failure, Host, Result};
+use crate::meeting::{Failure, Host, Result, Side};
 
 use crate::store::address::{self, Span, Tier};
-use crate::store::sums::{Sketch, Sum, Tally};
+use crate::store::sums::{Digest, Tally};
 
 pub struct Leader {
     queue: FairQueue<Task>,
     open: BTreeMap<SpanId, Open>,
     own_teams: OwnTeams,
+    /// What the follower answers if it has the same items as this side had to begin with, and their number.
+    if_same: ([u8; 16], u64),
     urgent_asks: usize,
     /// What had crossed when `expected_bytes` was last brought up to date.
     bytes_accounted: u64,
@@ -36,7 +38,13 @@ pub struct Leader {
 impl Leader {
     /// Asks about the revoked members, the members, and all the rest.
     pub fn begin(host: &Host, shared: &mut Shared) -> Result<Self> {
+        let (view, everything) = (host.view()?, address::everything());
+        let digest = view.sum(&everything, &Digest::default())?;
+        let [fingerprint, answer] =
+            [Side::Listener, Side::Dialer].map(|side| super::fingerprint_of_all(&digest, &shared.salt, side));
+        shared.outgoing.push(Message::Everything { fingerprint, vouches: host.vouches_for(&view) });
         let mut leader = Self {
+            if_same: (answer, view.sum(&everything, &Tally::default())?.count),
             queue: FairQueue::new(&shared.salt),
             open: BTreeMap::new(),
             own_teams: OwnTeams::default(),
@@ -69,6 +77,12 @@ impl Leader {
             }
             Message::Served(id) => {
                 self.open.get_mut(&id).map(Open::on_served);
+                return Ok(());
+            }
+            Message::Everything { fingerprint, vouches } if fingerprint == self.if_same.0 => {
+                self.open.clear();
+                shared.peer_facts = self.if_same.1;
+                shared.progress.agree(address::everything(), vouches);
                 return Ok(());
             }
             Message::Finished if self.has_finished => {
@@ -205,7 +219,6 @@ impl Leader {
         let is_first = task.level == 0;
         let is_fine = task.size.difference > 0 || (is_first && task.tier() > Tier::Members);
         let counters = if is_fine { Estimator::FINE } else { 2 * Estimator::ROUGH };
-        let cells = if is_first && task.is_urgent() { EAGER_CELLS } else { 0 };
         let most = match (is_first, task.size.is_large) {
             (true, _) if task.tier() > Tier::Members => WHOLE_TIER_DIFFERENCE,
             (true, _) => slice(shared),
@@ -219,12 +232,6 @@ impl Leader {
             estimator: Estimator::of(&view.sum(&task.span, &Tally::default())?, counters),
             most: most as u16,
             divide: task.must_divide(),
-            cells: if cells == 0 {
-                Vec::new()
-            } else {
-                view.sum(&task.span, &Sketch::empty(cells))?.to_bytes()
-            }
-            .into(),
         }));
         self.urgent_asks += usize::from(task.is_urgent() && task.size.difference > 0);
         self.open.insert(id, Open::new(task));

@@ -12,14 +12,22 @@ mod open;
 mod own_teams;
 mod task;
 
+pub use difference::Difference;
 pub use follower::Follower;
 pub use leader::Leader;
 
 use itertools::Itertools;
 
+use super::Side;
 use super::limits::{MAX_PARTS, USUAL_PARTS};
 use crate::store::address::{Address, Span, Tier};
+use crate::store::sums::Digest;
 use crate::store::{Result, View};
+
+/// The fingerprint of all items that `side` sends. The two differ, so neither can be answered by repeating it.
+fn fingerprint_of_all(digest: &Digest, salt: &[u8; 32], side: Side) -> [u8; 16] {
+    digest.fingerprint(blake3::keyed_hash(salt, &[side as u8]).as_bytes())
+}
 
 /// Where this side's items divide a span.
 fn cuts(view: &View, span: &Span) -> Result<Vec<Address>> {

@@ -4,6 +4,7 @@
 //! A field of 6 or 8 bytes is a prefix, which can be ground to collide: a hit is confirmed against the fact.
 
 use crate::fact::{FactId, Key, Scope};
+use crate::store::address::SLOT_BYTES;
 use crate::store::log::Position;
 use crate::store::subtree::Subtree;
 
@@ -19,7 +20,7 @@ pub enum Table {
     Items,
     /// Every valid fact: id (6). Every mark: id (6), and a zero.
     Ids,
-    /// Enrollments: key (8), role, where it is, and where its `via` is. If a root signed it, that is itself again.
+    /// Enrollments: key (8), role.
     Keys,
     /// The first revocation or notice of each revoked key: the whole key.
     Revocations,
@@ -45,6 +46,8 @@ pub enum Table {
     LateEnrollments,
     /// Enrollments that allow more than a device gets: a hash of the subtree, a kind of figure, and that figure.
     Entitlements,
+    /// Enrollments that are cut off: key (4), role. Maintenance adds them, and until then it only takes longer to tell.
+    DeadEnrollments,
 }
 
 /// An entry, or the prefix of some, as it is put together.
@@ -64,6 +67,11 @@ impl Entry {
 
     pub fn revoked(key: &Key) -> Self {
         Self::of(Table::Revocations).bytes(&key.0)
+    }
+
+    /// `key` is the first bytes of a key, as many as an address has or more.
+    pub fn dead(key: &[u8], role: u8) -> Self {
+        Self::of(Table::DeadEnrollments).bytes(&key[..SLOT_BYTES]).byte(role)
     }
 
     pub fn waiting(missing: &FactId) -> Self {

@@ -87,6 +87,15 @@ impl<'a> Scan<'a> {
         Ok(())
     }
 
+    /// Passes all entries below `entry`, and says whether that one is next. It is quickest if it is close.
+    pub fn reaches(&mut self, entry: &[u8]) -> Result<bool> {
+        if self.entry().is_some_and(|current| current < entry) {
+            self.advance()?;
+            self.skip_to(entry)?;
+        }
+        Ok(self.entry() == Some(entry))
+    }
+
     /// The position of the current entry's fact. Moves on.
     pub fn next_position(&mut self) -> Result<Option<Position>> {
         let at = self.rest().map(|(_, at)| at);

@@ -136,8 +136,8 @@ fn dead_enrollments_are_walked_once_and_hide_no_later_one() {
 fn a_search_that_a_failed_read_cuts_short_leaves_no_wrong_memory() {
     let [root, ..] = roots();
     let facts = [dead_enrollments(12), root.enroll("victim", Role::Admin, "n").chain].concat();
+    // With no maintenance, so that each dead enrollment takes a read.
     let phone = Phone::of(&root).holding(&facts);
-    phone.tidy();
     for first in 0.. {
         let disk = FailingDisk::over(tamper::copy_of(&*phone.disk));
         let phone = Phone::on(Arc::new(disk.clone()), &root, settings());
