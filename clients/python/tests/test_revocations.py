@@ -136,14 +136,15 @@ def test_a_device_probes_a_subtree_that_is_left_out(world, device, store, meet, 
     assert standing(device, subkey) == "revoked"
 
 
-@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("seed", range(16))
 def test_random_stores_end_with_the_verdicts_of_their_union(world, device, store, meet, hand, seed):
     """Few names, so that keys have several sponsors, and a revocation often lies apart from the live enrollment."""
     dice, start, actors = random.Random(seed), len(world.facts), world.roots[:2]
     for _ in range(80):
-        author, target = dice.choice(actors), dice.choice(actors)
-        name, above = f"key-{dice.randrange(25)}", world.enrollments_above(target)
-        if dice.random() < 0.85 or not above:
+        # Most hang near the roots, or a few revocations would cut off nearly all.
+        author, target = dice.choice(actors[: dice.choice([2, 6, len(actors)])]), dice.choice(actors)
+        name, above = f"key-{dice.randrange(40)}", world.enrollments_above(target)
+        if dice.random() < 0.7 or not above:
             chain = [author.key, *(fact.author for fact in world.enrollments_above(author))]
             if signer(name).key not in chain and len(chain) <= MAX_CHAIN:
                 actors.append(world.enroll(author, name, Role.ADMIN))
