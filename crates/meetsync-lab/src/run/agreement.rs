@@ -131,7 +131,7 @@ impl Backing<'_> {
             Subject::Roster(team) => return self.check_team(team),
             Subject::Key { key, team } => (key, team),
         };
-        if verdicts.roles(key).next().is_none() {
+        if verdicts.roles(key).next().is_none() && !verdicts.is_revoked(key) {
             return require(self.standing().any(|met| met.lacking.is_empty()), Unbacked::NoCompleteMeeting);
         }
         if !verdicts.is_trusted(key) {

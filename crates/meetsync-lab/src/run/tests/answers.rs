@@ -96,6 +96,8 @@ fn a_no_for_an_unknown_key_needs_a_complete_meeting() {
     let subject = Subject::Key { key: judge.script.ledger.keys.named("spare"), team: None };
     assert_eq!(judge.case(&[], &[(2, &[])]).check(subject), Ok(()));
     assert_eq!(judge.case(&[], &[(2, &["flood"])]).check(subject), Err(Unbacked::NoCompleteMeeting));
+    let revoked = ["spare revoked from above"];
+    assert_eq!(judge.case(&revoked, &[(2, &["flood"])]).check(subject), Ok(()), "it is no longer unknown");
 }
 
 #[test]
