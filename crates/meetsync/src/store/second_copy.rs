@@ -124,6 +124,13 @@ impl CopyFile {
         Ok(())
     }
 
+    /// Needs nothing of the store. It ends in a checkpoint that no store has passed, so the next start reads it all.
+    pub fn add_without_checkpoint(&mut self, facts: Vec<Fact>) -> Result<()> {
+        let lineage = Lineage { store: 0, rebuilt_at: 0 };
+        let never = Checkpoint { lineage, history: 0, end: Position::MAX, unread_before: Position::MAX };
+        self.replace(&[self.salvage()?, facts].concat(), &never)
+    }
+
     /// A crash leaves the old file or the new.
     pub fn replace(&mut self, facts: &[Fact], checkpoint: &Checkpoint) -> Result<()> {
         let mut bytes = batch(0, facts, checkpoint);
