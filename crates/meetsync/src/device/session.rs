@@ -111,6 +111,9 @@ impl Session {
 
     pub fn finish(self) -> Report {
         self.work(0, Meeting::wind_up);
+        let meeting = self.seat.meeting.lock();
+        self.device.0.agreements.lock().conclude(|agreement| meeting.has_made(agreement));
+        drop(meeting);
         // A watcher may be waiting for the meeting to end.
         self.device.store().notify();
         self.report()
@@ -143,13 +146,16 @@ impl Session {
     fn work<T>(&self, input_bytes: usize, step: impl FnOnce(&mut Meeting, &Host) -> T) -> Option<T> {
         self.seat.work(input_bytes, |meeting| {
             let result = step(meeting, &self.host());
-            self.act_on(meeting.take_findings());
+            self.act_on(meeting);
             result
         })
     }
 
-    fn act_on(&self, Findings { full, agreement }: Findings) {
-        full.iter().for_each(|subtree| self.device.0.agreements.lock().withdraw(subtree));
+    fn act_on(&self, meeting: &mut Meeting) {
+        let (Findings { full, retracted, agreement }, agreements) =
+            (meeting.take_findings(), &self.device.0.agreements);
+        full.iter().for_each(|subtree| agreements.lock().withdraw(subtree, |_| true));
+        retracted.iter().for_each(|subtree| agreements.lock().withdraw(subtree, |one| meeting.has_made(one)));
         match agreement.map(|agreement| self.device.record(agreement)) {
             Some(Ok(true)) => self.witnessed.store(true, Ordering::Relaxed),
             Some(Err(error)) => tracing::warn!(%error, "the meeting could not be counted"),

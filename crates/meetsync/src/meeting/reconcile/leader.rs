@@ -366,7 +366,10 @@ impl Leader {
     /// Queues again whatever was dropped or given up, if anything has changed since the last time.
     fn sweep(&mut self, shared: &mut Shared) {
         let (changes, facts) = (shared.progress.changes, shared.inbox.facts + shared.outbox.facts_taken());
-        if std::mem::replace(&mut self.swept_at, (changes, facts)) != (changes, facts) {
+        let (changes_before, facts_before) = std::mem::replace(&mut self.swept_at, (changes, facts));
+        // Agreeing again on what was thinned out is a change too, and could go on for ever.
+        let is_circling = std::mem::take(&mut shared.progress.has_thinned) && changes_before > 0;
+        if facts != facts_before || (changes != changes_before && !is_circling) {
             for span in shared.progress.open_spans() {
                 self.push(Task { level: 1, ..Task::new(span, Step::Rest) });
             }
