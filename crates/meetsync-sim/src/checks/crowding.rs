@@ -3,6 +3,8 @@
 use itertools::Itertools;
 use meetsync::fact::Key;
 
+use super::Observer;
+
 /// The subtrees that may stand in for `entries` that are more than `cap`: those in which two of them meet.
 pub fn crowds(entries: &[Vec<Key>], cap: usize) -> Vec<Vec<Key>> {
     if entries.len() <= cap {
@@ -18,4 +20,11 @@ pub fn crowds(entries: &[Vec<Key>], cap: usize) -> Vec<Vec<Key>> {
 pub fn with_crowds(entries: Vec<Vec<Key>>, cap: usize) -> Vec<Vec<Key>> {
     let entries = entries.into_iter().unique().collect_vec();
     [crowds(&entries, cap), entries].concat()
+}
+
+impl Observer {
+    /// Whether it holds a revoked key with more enrollments than one commit marks. It is no witness until all are.
+    pub fn may_lack_marks(&self) -> bool {
+        self.model.revoked.iter().any(|key| self.model.grants_of(*key).count() > self.caps.marks_per_commit)
+    }
 }

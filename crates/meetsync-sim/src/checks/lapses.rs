@@ -7,14 +7,14 @@ use meetsync::Caps;
 use meetsync::fact::{Fact, Key, Role, Scope};
 use meetsync::trust::Standing;
 
-use super::{Model, Observer, Question, with_crowds};
+use super::{Item, Model, Observer, Question, Says, with_crowds};
 
 /// An answer that was given, and so must be given again while nothing that it rests on changes.
 #[derive(Clone)]
 pub(super) struct Given {
-    pub until: Duration,
-    pub model: Rc<Model>,
-    pub calls: u64,
+    until: Duration,
+    model: Rc<Model>,
+    calls: u64,
 }
 
 impl Question {
@@ -28,6 +28,16 @@ impl Question {
 }
 
 impl Observer {
+    /// The earlier answer is kept while it binds, since more agreements may have gone into the later one.
+    pub(super) fn note_given(&mut self, question: &Question, until: Duration) {
+        let binds =
+            |given: &Given| Rc::ptr_eq(&given.model, &self.model) && !self.may_have_lapsed(question, given);
+        if !self.given.get(question).is_some_and(binds) {
+            self.given
+                .insert(question.clone(), Given { until, model: self.model.clone(), calls: self.calls });
+        }
+    }
+
     /// An agreement ends with its period, with its witness, or where a subtree is full. And new facts can change
     /// what an answer rests on.
     pub(super) fn may_have_lapsed(&self, question: &Question, given: &Given) -> bool {
@@ -39,7 +49,8 @@ impl Observer {
         if let Some([_, Standing::Revoked | Standing::CutOff]) = standings {
             return false;
         }
-        let mut new = model.valid.values().filter(|fact| !then.holds(fact));
+        let has_changed = !Rc::ptr_eq(model, then);
+        let mut new = model.valid.values().take_while(|_| has_changed).filter(|fact| !then.holds(fact));
         standings.is_some_and(|[then, now]| then != now)
             || model.revoked.difference(&then.revoked).any(|key| self.may_rest_on(question, *key))
             || new.any(|fact| self.is_moved_by(question, fact))
@@ -49,10 +60,20 @@ impl Observer {
 
     /// Whether a full subtree or a full disk may keep it from answering, since it had made so many calls.
     pub fn may_withhold(&self, question: &Question, calls: u64) -> bool {
-        let full = with_crowds(self.full_since(calls), self.caps.left_out);
-        full.iter().any(|subtree| self.may_need(question, subtree))
+        let mut full = with_crowds(self.full_since(calls), self.caps.left_out);
+        // A witness may take back what it has agreed in a meeting that is still open, and nothing older.
+        full.extend(
+            self.retracted.iter().filter(|(began, _)| *began <= calls).map(|(_, subtree)| subtree.clone()),
+        );
+        // Cutting a subtree out of an agreement can leave more spans than are kept.
+        let is_ragged = self.caps.kept_spans < Caps::default().kept_spans;
+        full.iter().any(|subtree| is_ragged || self.may_need(question, subtree))
             || self.maybe_declined.len() > self.caps.declined_revocations
             || self.maybe_declined.iter().any(|key| self.may_rest_on(question, *key))
+    }
+
+    pub fn may_have_declined(&self, item: &Item) -> bool {
+        matches!(&item.says, Says::Revoked(key) if self.maybe_declined.contains(key))
     }
 
     /// Whether `key` is at or above a witness or the key in question, or may sign for the team.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::rc::Rc;
 use std::time::Duration;
 
+use itertools::Itertools;
 use meetsync::fact::{Fact, FactId, Key};
 use meetsync::ingest::{Allowances, Intake, Refusal};
 use meetsync::{Caps, Device, Error, Settings};
@@ -31,6 +32,10 @@ pub struct Observer {
     /// What waits on its disk for its `via`, and what did before the last call.
     pending: Rc<BTreeSet<FactId>>,
     pub(super) pending_before: Rc<BTreeSet<FactId>>,
+    /// Since its start: the subtrees in which a peer has taken back its answers, each with when that meeting began.
+    pub retracted: Vec<(u64, Vec<Key>)>,
+    /// What a peer may have brought in the call that is under way.
+    pub offered: Vec<Fact>,
     /// How often it has been looked at.
     pub calls: u64,
     /// Since its start: where a peer's fact has not fitted, and the last call after which it still would not.
@@ -98,6 +103,8 @@ impl Observer {
             accounts_before: Rc::default(),
             pending: Rc::default(),
             pending_before: Rc::default(),
+            retracted: Vec::new(),
+            offered: Vec::new(),
             calls: 0,
             overflows: BTreeMap::new(),
             declined: BTreeSet::new(),
@@ -128,7 +135,7 @@ impl Observer {
     pub fn restarted(&mut self, read_through: bool) {
         self.unseen_contacts.append(&mut self.contacts);
         (self.given, self.overflows, self.declined, self.maybe_declined) = Default::default();
-        self.reads_credited = 0;
+        (self.reads_credited, self.retracted) = Default::default();
         self.cursor = self.cursor.map(|(at, _)| (at, 0)).filter(|_| !read_through);
     }
 
@@ -243,7 +250,10 @@ impl Observer {
             self.collect_debts()?;
         }
         self.check_kept_twice()?;
-        if let Ok(status) = device.status() {
+        // The status is costly, and once the device is confirmed only its store can change what is checked of it.
+        let is_settled = self.is_confirmed() && !is_all && new.is_empty() && self.unseen_contacts.is_empty();
+        if !is_settled && let Ok(status) = device.status() {
+            self.check_warnings(&status)?;
             self.follow_catching_up(&status)?;
             self.unseen_contacts.clear();
         }
@@ -261,7 +271,8 @@ impl Observer {
         let is_all = new.is_none();
         let arrivals = new.map_or_else(|| device.arrivals(0, usize::MAX), Ok)?;
         let mut reading = Reading { stored: Vec::new(), pending: None, is_all };
-        for fact in arrivals.facts {
+        // A repair keeps both logs of a compaction that was cut short, so a fact can be listed twice.
+        for fact in arrivals.facts.into_iter().unique_by(Fact::id) {
             let is_excess = view.get(&fact.id())?.is_some_and(|record| record.is_excess);
             reading.stored.push((fact, is_excess));
         }
@@ -284,6 +295,7 @@ impl Observer {
             Rc::make_mut(&mut self.accounts).follow(&self.model, &self.allowances, stored)?;
         }
         self.renew_overflows();
+        self.note_overflows();
         Ok(())
     }
 

@@ -7,8 +7,8 @@ use super::{Checked, Observer, demand};
 /// A packed revocation has 72 bytes, and up to nine signatures once it is rebuilt.
 const BYTES_PER_SIGNATURE: u64 = 8;
 const READS_PER_BYTE: u64 = 4;
-/// For what is done once for a stored fact, such as marking a slot or passing a dead enrollment.
-const READS_PER_STORED_FACT: u64 = 20;
+/// For what is done once for a stored fact, such as admitting one that was pending, marking a slot or passing a dead enrollment.
+const READS_PER_STORED_FACT: u64 = 80;
 
 /// One end of one meeting.
 #[derive(Default)]

@@ -64,7 +64,8 @@ impl Fleet {
         dice.shuffle(&mut members);
         members.truncate(if has_bulk { 3 } else { dice.usize(2..=6) });
         let is_cramped = one_in(&mut dice, 3);
-        let has_small_caps = dice.u8(..5) < 2;
+        // A follower that kept fewer stretches of agreement than its leader would not know the meeting to be complete.
+        let agreed_spans = (dice.u8(..5) < 2).then(|| small_caps(&mut dice).agreed_spans);
         let node = |member| {
             // From a handful of facts for each device, so that the cast's own enrollments nearly fill a team.
             let unit = dice.u64(600..3000) * if has_bulk { 16 } else { 1 };
@@ -76,7 +77,10 @@ impl Fleet {
                 disk_reserve_bytes: *pick(&mut dice, &[0, 4096]),
                 verify_threads: 1,
                 seal_after_facts: up_to_bits(&mut dice, 5) * if has_bulk { 32 } else { 1 },
-                caps: if has_small_caps { small_caps(&mut dice) } else { Caps::default() },
+                caps: agreed_spans.map_or_else(Caps::default, |agreed_spans| Caps {
+                    agreed_spans,
+                    ..small_caps(&mut dice)
+                }),
                 ..Settings::default()
             };
             let mut node = Node::new(member, settings, stage.clone(), dice.fork());

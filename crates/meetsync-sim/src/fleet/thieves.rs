@@ -59,9 +59,12 @@ impl Fleet {
         }
         let pair = if self.dice.bool() { [holder, other] } else { [other, holder] };
         self.start_meeting(pair, Fate::default())?;
-        for node in pair.into_iter().filter(|_| !is_by_meeting) {
-            (1..up_to_bits(&mut self.dice, 2)).try_for_each(|_| self.step_links())?;
-            self.nodes[node].add(&enrollments)?;
+        if !is_by_meeting {
+            (0..self.dice.u8(1..4)).try_for_each(|_| self.step_links())?;
+            for node in [holder, other] {
+                (1..up_to_bits(&mut self.dice, 2)).try_for_each(|_| self.step_links())?;
+                self.nodes[node].add(&enrollments)?;
+            }
         }
         Ok(())
     }

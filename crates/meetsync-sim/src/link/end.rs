@@ -33,6 +33,8 @@ pub struct End {
     /// The facts and questions that have been sent to it.
     pub traffic: Traffic,
     pub bill: Bill,
+    /// How often it has sent something.
+    pub flights: usize,
     /// What it must know once it has received so many bytes.
     pub late_news: VecDeque<(u64, Item)>,
     pub at_start: Start,
@@ -69,6 +71,7 @@ impl End {
             pieces: None,
             traffic: Traffic::default(),
             bill: Bill::default(),
+            flights: 0,
             late_news: VecDeque::new(),
             at_start: Start {
                 model: observer.model.clone(),

@@ -18,7 +18,9 @@ impl Link {
         let is_complete = self.outcomes() == [Outcome::Complete; 2];
         let left_out = if is_complete { Vec::new() } else { self.may_leave_out(nodes, true) };
         if !is_complete {
-            demand!(Progress, !left_out.is_empty(), "{story}");
+            let is_failure = |why: &String| why.contains("protocol") || why.contains("too long");
+            let has_failed = reports.iter().any(|(_, why)| why.as_ref().is_some_and(is_failure));
+            demand!(Progress, !left_out.is_empty() && !has_failed, "{story}");
             let is_full = !self.may_leave_out(nodes, false).is_empty();
             dialer.event(
                 if is_full { "meeting stopped by an allowance" } else { "meeting stopped by late facts" },
@@ -65,8 +67,9 @@ impl Link {
 
     /// A complete meeting with a witness catches a device up, and then it answers.
     fn check_agreed(&self, nodes: &mut [Node], index: usize, is_complete: bool) -> Checked {
+        let may_vouch = !nodes[self.ends[1 - index].node].observer.may_lack_marks();
         let (node, witness) = (&mut nodes[self.ends[index].node], self.contact(index).peer);
-        if !is_complete || !self.ends[1 - index].at_start.is_confirmed {
+        if !is_complete || !self.ends[1 - index].at_start.is_confirmed || !may_vouch {
             return Ok(());
         }
         demand!(Progress, node.observer.catch_up != CatchUp::Not, "{} has not caught up", node.name());

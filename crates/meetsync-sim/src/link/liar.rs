@@ -11,7 +11,6 @@ use meetsync::store::sums::Tally;
 
 use super::wire;
 use crate::machine::{one_in, pick, up_to_bits};
-use crate::record::Record;
 use crate::world::cast::CAST;
 
 /// About how much a liar repeats in one go.
@@ -87,22 +86,14 @@ pub struct Liar {
     overheard: Vec<Message>,
     /// For endless talk: what it repeats, and when next.
     refrain: Option<(Message, Duration)>,
-    record: Record,
     dice: Rng,
 }
 
 impl Liar {
-    pub fn new(
-        lie: Lie,
-        own: Channel,
-        mut victim: Channel,
-        material: Vec<Vec<u8>>,
-        record: Record,
-        dice: Rng,
-    ) -> Self {
+    pub fn new(lie: Lie, own: Channel, mut victim: Channel, material: Vec<Vec<u8>>, dice: Rng) -> Self {
         // A dialer's channel cannot read until it has spoken.
         victim.write(std::iter::empty()).ok();
-        Self { lie, own, victim, material, overheard: Vec::new(), refrain: None, record, dice }
+        Self { lie, own, victim, material, overheard: Vec::new(), refrain: None, dice }
     }
 
     /// Whether the meeting must keep every promise of an honest one.
@@ -119,7 +110,7 @@ impl Liar {
     pub fn hear(&mut self, bytes: &[u8]) -> Vec<Message> {
         let mut messages = Vec::new();
         self.own.read(bytes, &mut messages).ok();
-        self.note("<", &messages);
+        self.note(&messages);
         messages
     }
 
@@ -127,7 +118,7 @@ impl Liar {
     pub fn intercept(&mut self, bytes: &[u8]) -> Vec<Message> {
         let mut messages = Vec::new();
         self.victim.read(bytes, &mut messages).expect("its own device speaks the protocol");
-        self.note(">", &messages);
+        self.note(&messages);
         messages
     }
 
@@ -147,16 +138,7 @@ impl Liar {
         self.own.write(messages.into_iter()).ok()
     }
 
-    fn note(&mut self, direction: &str, messages: &[Message]) {
-        for message in messages {
-            let what = match message {
-                Message::Ask(ask) if ask.divide => "span divided after a failed sketch",
-                Message::Parts { .. } => "span divided",
-                Message::Probe(_) => "probe",
-                _ => "message overheard",
-            };
-            self.record.event(what, format_args!("{direction} {}", Brief(message)));
-        }
+    fn note(&mut self, messages: &[Message]) {
         if self.lie == Lie::Disorder {
             self.overheard.extend_from_slice(messages);
         }
@@ -335,12 +317,4 @@ fn false_estimator(dice: &mut Rng) -> Estimator {
 
 fn false_count(dice: &mut Rng) -> u64 {
     u64::MAX.checked_shr(dice.u32(..=64)).unwrap_or(0)
-}
-
-struct Brief<'a>(&'a Message);
-
-impl std::fmt::Display for Brief<'_> {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "{:.200}", format!("{:?}", self.0))
-    }
 }

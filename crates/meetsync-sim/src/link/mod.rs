@@ -74,7 +74,7 @@ impl Link {
         let [own, victim] = [lying_end, 1 - lying_end].map(|end| ends[end].twin_channel(nodes));
         let mut link = Self {
             ends,
-            liar: Liar::new(fate.lie, own, victim, fate.material.clone(), stage.record.clone(), dice.fork()),
+            liar: Liar::new(fate.lie, own, victim, fate.material.clone(), dice.fork()),
             lying_end,
             is_calm: true,
             fate,
@@ -170,6 +170,7 @@ impl Link {
             let is_liar = end == self.lying_end;
             let read = |bytes| if is_liar { self.liar.intercept(bytes) } else { self.liar.hear(bytes) };
             let said = honest.as_deref().map(read);
+            said.iter().flatten().for_each(|message| self.trace(nodes, end, message));
             for message in said.iter().flatten() {
                 self.check_message(nodes, end, message)?;
                 self.check_receipt(nodes, end, message)?;
@@ -185,6 +186,7 @@ impl Link {
             let bytes = if is_liar { self.liar.seal(said) } else { honest };
             let Some(bytes) = bytes.filter(|bytes| !(is_silent && bytes.is_empty())) else { break };
             self.stage.record.bytes(&bytes);
+            self.ends[end].flights += 1;
             self.ends[1 - end].arriving.extend(bytes);
             if is_in_exchange && self.is_truthful() {
                 self.note_late_news(nodes, end);

@@ -3,8 +3,8 @@
 use itertools::Itertools;
 use meetsync::device::Session;
 use meetsync::fact::Fact;
-use meetsync::meeting::wire::Message;
-use meetsync::meeting::{Outcome, Report};
+use meetsync::meeting::wire::{Message, Omission};
+use meetsync::meeting::{Outcome, Report, Side};
 
 use super::{Link, wire};
 use crate::checks::{Checked, Item, Model, Question, Says, demand};
@@ -52,6 +52,7 @@ impl Link {
         let (was_confirmed, was_blind) = (node.observer.is_confirmed(), node.observer.is_blind);
         end.was_witness |= was_confirmed && !end.was_confirmed_here;
         node.offer(&end.traffic.offered);
+        node.observer.offered.clone_from(&end.traffic.offered);
         let (result, report) = end.bill.charge(|| call(&mut end.session));
         let before = std::mem::replace(&mut end.report, report.unwrap_or_default());
         // The call may have caught the device up, which is judged by what the meeting may leave out.
@@ -69,7 +70,6 @@ impl Link {
             return Ok(Some(result));
         }
         end.traffic.offered.retain(|fact| !node.observer.model.holds(fact));
-        node.observer.note_overflows(&end.traffic.offered);
         let peer_held = self.is_truthful().then_some(&*self.ends[1 - index].at_start.model);
         if !node.arrived.is_empty() {
             node.blame(node.observer.check_taken(&node.arrived, peer_held))?;
@@ -77,7 +77,7 @@ impl Link {
         self.interrogate(nodes, index)?;
         let node = &nodes[self.ends[index].node];
         if self.ends[index].session.as_ref().is_some_and(Session::is_admitted) {
-            node.blame(self.check_admission(nodes, index))?;
+            node.blame(self.check_admission(nodes, index, &node.observer.before))?;
         }
         if has_new_outcome && self.is_truthful() {
             node.blame(self.check_outcome(nodes, index))?;
@@ -105,10 +105,29 @@ impl Link {
         node.disk.clone().undisturbed(|| questions.try_for_each(|question| node.ask(&question).map(drop)))
     }
 
+    pub(super) fn trace(&self, nodes: &[Node], index: usize, message: &Message) {
+        let what = match message {
+            Message::Ask(ask) if ask.divide => "span divided after a failed sketch",
+            Message::Parts { .. } => "span divided",
+            Message::Probe(_) => "probe",
+            Message::LeftOut(Omission::Changed, _) => "subtree left out for its late facts",
+            _ => "message overheard",
+        };
+        let (from, to) = (nodes[self.ends[index].node].name(), nodes[self.ends[1 - index].node].name());
+        self.stage.record.event(what, format_args!("{from} to {to}: {}", Brief(message)));
+    }
+
     /// One end's device has just given this message to send.
     pub(super) fn check_message(&mut self, nodes: &[Node], index: usize, message: &Message) -> Checked {
         let (end, node) = (&self.ends[index], &nodes[self.ends[index].node]);
         let (mut bytes, mut known) = (wire::encode(message), node.observer.before.clone());
+        // What a listener says first is put together at once, but only a part of it fits in the first flight.
+        let is_opening = matches!(message, Message::Latest(_) | Message::Ask(_) | Message::KnownFull(_))
+            && end.side == Side::Listener
+            && end.flights < 2;
+        if is_opening {
+            known = end.at_start.model.clone();
+        }
         if let Message::Piece { bytes: piece, is_last } = message {
             (bytes, known) = end.pieces.clone().unwrap_or((Vec::new(), known));
             bytes.extend(piece.iter());
@@ -141,17 +160,15 @@ impl Link {
             | Message::Refuse { .. }
             | Message::Revocation(_) => node.observer.check_shown(&facts),
             _ => self
-                .check_admission(nodes, index)
+                .check_admission(nodes, index, &known)
                 .and_then(|()| node.observer.check_sent(&facts, &known, |key| end.traffic.is_asked(key))),
         })
     }
 
-    /// One end is in a full meeting. Its peer must have a member's chain of which it knew no key to be revoked
-    /// before the last call.
-    fn check_admission(&self, nodes: &[Node], index: usize) -> Checked {
+    /// One end is in a full meeting. Its peer must have a member's chain of which no key was `known` to be revoked.
+    fn check_admission(&self, nodes: &[Node], index: usize, known: &Model) -> Checked {
         let (contact, observer) = (self.contact(index), &nodes[self.ends[index].node].observer);
-        let admits =
-            |known: &Model| known.member_chains(contact.peer).any(|chain| observer.before.spares(&chain));
+        let admits = |held: &Model| held.member_chains(contact.peer).any(|chain| known.spares(&chain));
         // A full disk or subtree may decline the chain that was shown.
         let with_shown = || Model::of(observer.model.valid.values().chain(&self.ends[index].traffic.offered));
         demand!(Admission, admits(&observer.model) || admits(&with_shown()), "it meets {:?}", contact.peer);
@@ -195,5 +212,16 @@ impl Link {
             let item = self.contact(taker).news.iter().find(is_missing)?;
             Some(format!("{} lacks {item:?}", nodes[self.ends[taker].node].name()))
         })
+    }
+}
+
+struct Brief<'a>(&'a Message);
+
+impl std::fmt::Display for Brief<'_> {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self.0 {
+            message if message.carries_facts() => write!(f, "{message}"),
+            message => write!(f, "{:.200}", format!("{message:?}")),
+        }
     }
 }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use itertools::Itertools;
 use meetsync::fact::{Fact, Key};
-use meetsync::meeting::wire::{Fault, Message};
+use meetsync::meeting::wire::{Fault, Message, Omission};
 use meetsync::store::Subtree;
 
 use super::{Link, wire};
@@ -18,14 +18,21 @@ pub struct Traffic {
     pub offered: Vec<Fact>,
     /// The first bytes of the keys that it has been asked about, or sent enrollments of.
     asked: BTreeSet<[u8; 8]>,
-    /// Those of them that it knew to be revoked, and the keys whose revocations it has sent.
+    /// Those of them that it knew to be revoked and has acknowledged, and the keys whose revocations it has sent.
     pub must_tell: BTreeSet<Key>,
     pub has_told: BTreeSet<Key>,
-    /// For each message that it has yet to acknowledge, the revocations in it of keys that it trusted.
-    unacknowledged: VecDeque<Vec<Fact>>,
+    unacknowledged: VecDeque<Parcel>,
     pieces: Vec<u8>,
     /// What the peer held when its late news was last looked for.
     searched: Option<Rc<Model>>,
+}
+
+/// A message that calls for an acknowledgement, as its receiver stood when it was sent.
+struct Parcel {
+    /// Those of keys that it trusted.
+    revocations: Vec<Fact>,
+    /// The keys that it knew to be revoked, and that the message enrolls or asks about.
+    revoked: Vec<Key>,
 }
 
 impl Traffic {
@@ -36,8 +43,13 @@ impl Traffic {
 
 impl Link {
     /// `message` is on its way to an end.
-    pub(super) fn note_traffic(&mut self, nodes: &[Node], index: usize, message: &Message) {
+    pub(super) fn note_traffic(&mut self, nodes: &mut [Node], index: usize, message: &Message) {
+        let is_from_liar = !self.is_truthful() && index != self.lying_end;
         let end = &mut self.ends[index];
+        if let Message::LeftOut(Omission::Changed, subtrees) = message {
+            let retracted = subtrees.0.iter().map(|subtree| (end.at_start.calls, subtree.to_vec()));
+            nodes[end.node].observer.retracted.extend(retracted);
+        }
         let (traffic, model) = (&mut end.traffic, &nodes[end.node].observer.model);
         let bytes = match message {
             Message::Piece { bytes, is_last: false } => return traffic.pieces.extend(bytes.iter()),
@@ -50,11 +62,18 @@ impl Link {
             if let Message::Probe(keys) = message { keys.0.clone() } else { enrolled.collect() };
         if message.is_acknowledged() {
             let is_named = |key: &&Key| asked.iter().any(|short| key.0.starts_with(short));
-            traffic.must_tell.extend(model.revoked.iter().filter(is_named));
             let matters = |fact: &&Fact| fact.as_revocation().is_some_and(|body| model.is_trusted(body.key));
-            traffic.unacknowledged.push_back(facts.iter().filter(matters).cloned().collect());
+            traffic.unacknowledged.push_back(Parcel {
+                revocations: facts.iter().filter(matters).cloned().collect(),
+                revoked: model.revoked.iter().filter(is_named).copied().collect(),
+            });
         }
         traffic.asked.extend(asked);
+        if is_from_liar && message.carries_facts() {
+            // A forged enrollment gets an answer too.
+            let keys: BTreeSet<_> = model.revoked.iter().filter_map(|key| key.0.first_chunk()).collect();
+            traffic.asked.extend(bytes.array_windows().filter(|short| keys.contains(short)));
+        }
         traffic.offered.extend(facts.into_iter().filter(|fact| !model.holds(fact)));
     }
 
@@ -91,10 +110,11 @@ impl Link {
 
         let Message::Ack { messages, failed, .. } = message else { return Ok(()) };
         let unacknowledged = &mut end.traffic.unacknowledged;
-        let revocations = unacknowledged.drain(..unacknowledged.len().min(*messages as usize)).concat();
+        let parcels = unacknowledged.drain(..unacknowledged.len().min(*messages as usize)).collect_vec();
         // Any other fault asks for the group again.
         if is_truthful && failed.0.iter().all(|(_, fault)| *fault == Fault::Declined) {
-            for fact in &revocations {
+            end.traffic.must_tell.extend(parcels.iter().flat_map(|parcel| &parcel.revoked));
+            for fact in parcels.iter().flat_map(|parcel| &parcel.revocations) {
                 let Some(key) = fact.revoked_key().filter(|key| node.observer.model.is_trusted(*key)) else {
                     continue;
                 };

@@ -291,11 +291,23 @@ impl Node {
     pub fn question(&mut self, keys: &[Key], team: &Scope) -> Checked<bool> {
         let Some(device) = &self.device else { return Ok(false) };
         self.blame(self.observer.look(device, keys, team))?;
+        let says_all =
+            |device: &Device| device.status().is_ok_and(|it| it.stale.is_none() && it.partly_stale.is_none());
+        let (troubles, promises_all) = (self.troubles(), says_all(device));
         let mut answered = self.ask(&Question::Roster(team.clone()))?;
         for key in keys {
             answered &=
                 self.ask(&Question::Trusted(*key))? & self.ask(&Question::Allowed(*key, team.clone()))?;
         }
+        // A slow read may have let the period run out.
+        let is_promised =
+            promises_all && self.is_untroubled_since(troubles) && self.device.as_ref().is_some_and(says_all);
+        demand!(
+            Lapse,
+            answered || !is_promised,
+            "{} refuses, though its status says that it does not",
+            self.name()
+        );
         self.event(if answered { "questions answered" } else { "questions declined" }, team.as_str());
         Ok(self.watch()? && answered)
     }

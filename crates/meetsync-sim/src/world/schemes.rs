@@ -61,7 +61,7 @@ impl Scribe {
     /// Keys that have revoked themselves: those revocations, and then enrollments of them below `thief`.
     pub fn revoked_recruits(&mut self, thief: &Member) -> [Vec<Fact>; 2] {
         let (mut revocations, mut enrollments) = (Vec::new(), thief.chain.clone());
-        for _ in 0..up_to_bits(&mut self.dice, 3) {
+        for _ in 0..self.dice.u8(1..=6) {
             let key = self.fresh_key();
             revocations.push(key.revoke(0, &key, &[]));
             self.keep(revocations.last());

@@ -6,7 +6,7 @@ use meetsync_sim::world::pools::TWINS;
 use rayon::prelude::*;
 
 /// A simulator that stopped reaching one of these would pass without showing anything.
-const MUST_BE_REACHED: [&str; 21] = [
+const MUST_BE_REACHED: [&str; 25] = [
     "died in a call",
     "call failed",
     "commit during a job",
@@ -24,6 +24,10 @@ const MUST_BE_REACHED: [&str; 21] = [
     "compaction",
     "no end to a compaction",
     "meeting stopped by an allowance",
+    "subtree left out for its late facts",
+    "revocation declined by a full disk",
+    "key with many dead sponsors",
+    "second copy mended",
     "caught up, but unconfirmed",
     "ended partial",
     "ended refused",
