@@ -18,7 +18,7 @@ pub struct Late {
     side: Side,
     /// What came before the log ended here has been dealt with.
     seen_up_to: Position,
-    /// Keys that the peer has sent enrollments of. Its own bytes have paid for an answer about each.
+    /// Revoked keys that the peer has sent enrollments of. Its own bytes have paid for an answer about each.
     asked: BTreeSet<Key>,
     /// Pending facts that the peer's own have made valid.
     released: Vec<Fact>,
@@ -33,9 +33,12 @@ impl Late {
         Self { side, seen_up_to, asked, released, sent, left_out }
     }
 
-    pub fn note(&mut self, enrolled: Vec<Key>, released: Vec<Fact>) {
-        self.asked.extend(enrolled);
+    pub fn note(&mut self, view: &View, enrolled: Vec<Key>, released: Vec<Fact>) -> Result<()> {
+        for key in enrolled {
+            self.asked.extend(view.is_revoked(&key)?.then_some(key));
+        }
         self.released.extend(released);
+        Ok(())
     }
 
     pub fn is_empty(&self) -> bool {
