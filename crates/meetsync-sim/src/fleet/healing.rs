@@ -50,6 +50,8 @@ impl Fleet {
             for node in &mut self.nodes {
                 node.stop(Failure::Kill);
                 (node.settings.allowances, node.observer.allowances) = Default::default();
+                // What it stored in its last call, if that was not seen, was charged under the old figures.
+                node.observer.read_through_next();
             }
         }
         Ok(())

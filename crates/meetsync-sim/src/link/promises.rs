@@ -13,6 +13,8 @@ use crate::world::cast::CAST;
 
 /// How many of the peer's news a device is asked about after each call.
 const QUESTIONS_PER_CALL: usize = 4;
+/// A listener's announcement, its part of the handshake, and the rest of what it had ready by then.
+const OPENING_FLIGHTS: usize = 3;
 
 impl Link {
     /// `None` if the end has no session, or its device went down in the call.
@@ -122,10 +124,10 @@ impl Link {
         let (end, node) = (&self.ends[index], &nodes[self.ends[index].node]);
         let (mut bytes, mut known) = (wire::encode(message), node.observer.before.clone());
         // What a listener says first is put together at once, but only a part of it fits in the first flight.
-        let is_opening = matches!(message, Message::Latest(_) | Message::Ask(_) | Message::KnownFull(_))
-            && end.side == Side::Listener
-            && end.flights < 2;
-        if is_opening {
+        if end.side == Side::Listener
+            && end.flights < OPENING_FLIGHTS
+            && !matches!(message, Message::Facts(_) | Message::Piece { .. })
+        {
             known = end.at_start.model.clone();
         }
         if let Message::Piece { bytes: piece, is_last } = message {
