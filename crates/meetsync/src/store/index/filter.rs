@@ -3,6 +3,7 @@
 //! A large one stays on disk: a lookup reads one line of it. Lines are chosen by the hash's leading bytes, the order
 //! that the entries come in, so it is written in constant memory too.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
@@ -58,13 +59,20 @@ pub struct FilterReader {
     salt: u64,
     /// All of a small filter, once it has been used. Most runs are small.
     loaded: OnceLock<Vec<u8>>,
+    /// Of a large one, the latest answers, each with its whole question. The keys near a root are asked about for
+    /// every fact below them. The file never changes, so no answer can go stale.
+    answers: Box<[AtomicU64]>,
 }
 
 impl FilterReader {
     const MAX_LOADED_BYTES: u64 = 384 << 10;
+    /// About the keys and ids of one meeting.
+    const KEPT_ANSWERS: usize = 4096;
 
     pub fn new(filter: Filter, file: Arc<dyn File>, salt: u64) -> Self {
-        Self { filter, file, salt, loaded: OnceLock::new() }
+        let kept = if filter.bytes() > Self::MAX_LOADED_BYTES { Self::KEPT_ANSWERS } else { 0 };
+        let answers = std::iter::repeat_with(|| u64::MAX.into()).take(kept).collect();
+        Self { filter, file, salt, loaded: OnceLock::new(), answers }
     }
 
     /// False only if no entry begins with `prefix`.
@@ -75,9 +83,16 @@ impl FilterReader {
         }
         let has_bits = |line: &[u8]| bits_of(hash).all(|(byte, bit)| line[byte] & bit != 0);
         let offset = self.filter.line(table, hash) * LINE_BYTES as u64;
-        if self.filter.bytes() > Self::MAX_LOADED_BYTES {
-            let mut line = [0; LINE_BYTES];
-            return self.read_into(offset, &mut line).map(|()| has_bits(&line));
+        // Tables are kept apart, since a key is looked up in two.
+        if let Some(kept) = self.answers.get((hash as usize ^ table) % Self::KEPT_ANSWERS) {
+            let (question, mut answer) = ((table as u64) << 32 | u64::from(hash), kept.load(Relaxed));
+            if answer >> 1 != question {
+                let mut line = [0; LINE_BYTES];
+                self.read_into(offset, &mut line)?;
+                answer = question << 1 | u64::from(has_bits(&line));
+                kept.store(answer, Relaxed);
+            }
+            return Ok(answer & 1 == 1);
         }
         let lines = match self.loaded.get() {
             Some(lines) => lines,
