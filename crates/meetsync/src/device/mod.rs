@@ -275,6 +275,14 @@ impl Device {
         Ok(worked || self.0.ledger.maintain_second_copy()?)
     }
 
+    /// Frees the memory that only saves work, about 6 MB, for when the system is short of it. No answer changes,
+    /// and the next few meetings take somewhat more of the processor.
+    pub fn release_memory(&self) -> Result<(), Error> {
+        let released = self.store().release_memory();
+        self.0.agreements.lock().defragment();
+        Ok(released?)
+    }
+
     /// Drops the facts that are cut off, which frees their disk and their share of the allowances. It keeps every
     /// revocation and every pending fact, so no verdict changes. It needs room for a second
     /// copy of what stays. `progress` gets the bytes of the log done and the bytes in all.

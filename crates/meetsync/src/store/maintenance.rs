@@ -60,6 +60,19 @@ impl Store {
         self.run(job).map(|()| true)
     }
 
+    /// Empties the caches, and writes out the part of the index that is in memory if there is room.
+    pub fn release_memory(&self) -> Result<()> {
+        let view = self.view()?;
+        view.drop_caches();
+        let mut jobs = self.jobs.lock();
+        if jobs.sealing || view.index.entries_in_memory() == 0 || self.is_tight() {
+            return Ok(());
+        }
+        jobs.mark(&Job::Seal, true);
+        drop(jobs);
+        self.run(Job::Seal)
+    }
+
     /// The damage that was last mended.
     pub fn mended(&self) -> Option<String> {
         self.jobs.lock().mended.clone()

@@ -10,6 +10,8 @@ use super::Node;
 
 /// Long enough that a burst of work is trimmed once, and seldom while it lasts.
 const QUIET: Duration = Duration::from_secs(2);
+/// An idle device aims to stay within 16 MiB.
+const MAX_IDLE_BYTES: usize = 14 << 20;
 
 /// To be called before any thread is started.
 pub fn keep_little() {
@@ -21,7 +23,22 @@ pub async fn release_when_quiet(node: Arc<Node>) {
         node.worked.notified().await;
         while tokio::time::timeout(QUIET, node.worked.notified()).await.is_ok() {}
         allocator::release();
+        // What was kept while many meetings came and went lies scattered over pages that are otherwise free.
+        if private_bytes().is_some_and(|bytes| bytes > MAX_IDLE_BYTES) {
+            let device = node.device.clone();
+            if let Ok(Err(error)) = tokio::task::spawn_blocking(move || device.release_memory()).await {
+                tracing::warn!(%error, "could not release memory");
+            }
+            allocator::release();
+        }
     }
+}
+
+/// `None` on systems other than Linux.
+fn private_bytes() -> Option<usize> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:"))?;
+    Some(line.split_whitespace().next()?.parse::<usize>().ok()? << 10)
 }
 
 #[cfg(all(target_os = "linux", target_env = "gnu"))]

@@ -152,6 +152,10 @@ impl Shared {
         const CACHE_BYTES: u64 = 3 << 20;
         Arc::new(Self { health, branches: cache::new(128, CACHE_BYTES, ByLength) })
     }
+
+    pub fn drop_cache(&self) {
+        self.branches.clear();
+    }
 }
 
 /// Reads checksummed blocks from a file.

@@ -62,6 +62,22 @@ fn the_period_is_a_setting() {
 }
 
 #[test]
+fn releasing_memory_writes_out_the_index_and_changes_no_answer() {
+    let [root, ..] = roots();
+    let [kept, lost] = ["kept", "lost"].map(|name| root.enroll(name, Role::Device, "n"));
+    let phone = Phone::on(Phone::caught_up(&root).disk, &root, Settings::default());
+    let phone = phone.holding(&[kept.enrollment(), lost.enrollment(), root.revoke(&lost)]);
+    meet(&phone, &two_roots()[1]);
+    let unsealed_from = || phone.trust().unwrap().view().unsealed_from();
+    assert_eq!(unsealed_from(), 0);
+
+    phone.release_memory().unwrap();
+    assert_eq!(unsealed_from(), phone.status().unwrap().cursor);
+    assert_eq!([&kept, &lost].map(|member| phone.is_trusted(&member.key()).unwrap()), [true, false]);
+    phone.restart().sound_audit();
+}
+
+#[test]
 fn a_device_is_stale_at_every_start() {
     let [a, b] = two_roots();
     meet(&a, &b);
