@@ -86,6 +86,12 @@ class Doctored(unittest.TestCase):
         self.assertIn(TAKEN, violations({"a wipe comes first": True}, Repair))
         self.assertIn(TAKEN, violations({"after a repair": page("et", "rt"), "later": page("junk")}, Repair))
 
+    def test_a_refused_peer_may_go_without_the_revocation_only_if_it_had_no_room(self):
+        tight = {"room on the spare key's disk": 4 << 20}
+        self.assertEqual(violations({**tight, "a spare key gets": page()}), {})
+        self.assertIn(TOLD, violations({"a spare key gets": page()}))
+        self.assertIn(TOLD, violations({**tight, "a spare key gets": page("ea", "et", "es")}))
+
     def test_only_a_disk_that_stays_full_excuses_a_second_copy_that_was_not_mended(self):
         loss = {"facts from a mended second copy": page()}
         self.assertNotIn(TWICE, violations({**loss, "room at each start": [0, 0]}, Keeping))

@@ -99,7 +99,9 @@ class Witnesses(Script):
         self.runs["s"] = len(self.events)
         self.note("start", run=self.runs["s"], device=None)
         self.status("s", 3)
+        self.free = self.said("room on the spare key's disk", 1 << 30)
         self.call("s", "meetings", REFUSED, "a spare key calls", address="a")
+        self.free = 1 << 30
         self.follow("s", "ea", "et", "es", "rt", label="a spare key gets")
 
     def replays(self):
