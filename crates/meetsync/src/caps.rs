@@ -14,7 +14,7 @@ pub struct Caps {
     pub retired_per_step: usize,
     /// A key's enrollments that are looked at after its first live one, in search of a chain that is agreed on.
     pub further_enrollments: usize,
-    /// The admins of one team that an answer lists singly. With more, it needs agreement on everything.
+    /// The admins of one team that an answer lists singly. With more, it lists the subtrees that it can do without.
     pub team_admins: usize,
     /// The revocations that a full disk has declined, and that are remembered singly.
     pub declined_revocations: usize,

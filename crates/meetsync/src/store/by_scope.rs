@@ -15,6 +15,11 @@ pub enum Onward {
 }
 
 impl View {
+    /// Whether the key of `subtree`, or one below it, is enrolled there as an admin of exactly `scope`.
+    pub fn has_admin_in(&self, subtree: &Subtree, scope: &Scope) -> Result<bool> {
+        Ok(self.index.scan(&Entry::of(Table::Admins).team(scope).bytes(&subtree.path().0))?.entry().is_some())
+    }
+
     /// Visits the subtrees of the admins whose scope is exactly `scope`, live or not. No root is among them.
     pub fn visit_admins(
         &self,

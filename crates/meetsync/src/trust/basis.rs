@@ -3,7 +3,7 @@
 use super::{Grant, Trust};
 
 use crate::fact::{Key, Role, Scope};
-use crate::store::address::{self, Span, Tier};
+use crate::store::address::{self, Span, Spans, Tier};
 use crate::store::{Onward, Result, Subtree};
 
 const USUAL_ADMINS: usize = 12;
@@ -27,11 +27,13 @@ impl Trust<'_> {
     ///
     /// Only such an admin can enroll another, so their slots for admins also show that there are no more of them.
     /// Where there are many, a subtree that `is_settled` is listed whole instead of being searched for admins.
+    /// If they are too many even so, it is everything but those `unsettled` subtrees that hold none of them.
     pub(crate) fn basis_of_team(
         &self,
         team: &Scope,
         lowest: u64,
         mut is_settled: impl FnMut(&Subtree) -> Result<bool>,
+        unsettled: impl FnOnce() -> Result<Vec<Subtree>>,
     ) -> Result<Vec<Span>> {
         let of_admin = |admin: &Subtree| {
             let [marks, slots] =
@@ -47,10 +49,8 @@ impl Trust<'_> {
         let mut admins = 0;
         for scope in team.and_above() {
             self.view.visit_admins(&scope, |admin| {
-                // Only a thief gives a team so many, live or not.
                 admins += 1;
                 if admins > self.view.caps().team_admins {
-                    spans.push(address::everything());
                     return Ok(Onward::Stop);
                 }
                 if let Some(cut) = self.first_revoked(admin)? {
@@ -68,7 +68,22 @@ impl Trust<'_> {
                 Ok(Onward::Next)
             })?;
         }
+        if admins > self.view.caps().team_admins {
+            spans.extend(self.all_that_may_sign_for(team, unsettled()?)?);
+        }
         Ok(spans)
+    }
+
+    /// The slot of a subtree's key lies outside it, so what remains also shows that no such admin is missing there.
+    fn all_that_may_sign_for(&self, team: &Scope, subtrees: Vec<Subtree>) -> Result<Vec<Span>> {
+        let mut idle = Spans::default();
+        for subtree in subtrees.iter().filter(|subtree| subtree.len() > 1) {
+            let mut has_admin = team.and_above().map(|scope| self.view.has_admin_in(subtree, &scope));
+            if !has_admin.try_fold(false, |any, has| has.map(|has| any || has))? {
+                address::below(subtree).into_iter().for_each(|span| idle.insert(span));
+            }
+        }
+        Ok(idle.gaps(&address::everything()).collect())
     }
 
     /// The subtrees of the live admins whose scopes hold `team`, roots aside. `None` if it takes more than `most` steps.
@@ -98,7 +113,7 @@ impl Trust<'_> {
             // A team with more admins is a thief's to silence anyway, and a peer could ask for that search at will.
             if self.admins_of(&grant.scope, 2 * USUAL_ADMINS)?.is_some() {
                 let in_force = self.apparent_roster(&grant.scope)?.map_or(0, |roster| roster.version);
-                spans.extend(self.basis_of_team(&grant.scope, in_force, |_| Ok(false))?);
+                spans.extend(self.basis_of_team(&grant.scope, in_force, |_| Ok(false), || Ok(Vec::new()))?);
             }
             let admin = if grant.role == Role::Admin { grant.subtree() } else { grant.chain.clone() };
             spans.extend([Tier::RevokedMembers, Tier::Members].map(|tier| tier.slots(&admin, Role::Device)));

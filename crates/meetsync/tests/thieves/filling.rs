@@ -96,6 +96,23 @@ fn any_number_of_full_puppets_silences_only_their_thief() {
     });
 }
 
+/// They are too many to list, but a team's admin can have enrolled none of them.
+#[test]
+fn a_full_team_silences_no_other_in_a_region_with_hundreds_of_admins() {
+    let net = Network::new();
+    let allowances = meetsync::ingest::Allowances { team_bytes: 100_000, ..Default::default() };
+    let thief = &net.teams[0][0];
+    let coordinator = net.coordinators.iter().find(|each| each.scope.holds(&thief.scope)).unwrap();
+    let admins = (0..300).map(|_| net.enroll(coordinator, Role::Admin).enrollment());
+    let admins: Vec<Fact> = admins.collect();
+    let holder = device(&net, &net.teams[20][4], &[admins.clone(), ballast(&net, thief, MB)].concat());
+    let victim =
+        net.device_with(&net.teams[21][4], &admins, meetsync::Settings { allowances, ..Default::default() });
+    net.meet(&victim, &holder, 3.0).assert_both(Outcome::Partial);
+    assert!(answers_for_the_others(&net, &victim));
+    assert!(victim.roster(&thief.scope).is_err());
+}
+
 /// T5.
 #[test]
 fn junk_that_was_declined_is_not_sent_again() {
