@@ -103,17 +103,8 @@ impl Observer {
             model.standing(key) == Standing::Unknown
                 || model.live_grants(key).any(|grant| grant.above.starts_with(subtree))
         };
-        let for_team = |team| {
-            subtree.is_empty()
-                || model.grants_at(subtree).any(|grant| grant.may_sign_for(team))
-                || self.admins_of(team) > self.caps.team_admins
-        };
+        let for_team =
+            |team| subtree.is_empty() || model.grants_at(subtree).any(|grant| grant.may_sign_for(team));
         question.key().is_some_and(for_key) || question.team().is_some_and(for_team)
-    }
-
-    /// How many enrollments, live or not, make a key an admin of `team`.
-    fn admins_of(&self, team: &Scope) -> usize {
-        let enrollments = self.model.valid.values().filter_map(Fact::as_enrollment);
-        enrollments.filter(|body| body.role == Role::Admin && body.scope.holds(team)).count()
     }
 }
