@@ -20,6 +20,8 @@ use crate::world::{FloodShape, Member};
 #[strum(serialize_all = "kebab-case")]
 pub enum Flood {
     Enrollments,
+    /// By the team's own admin, so that each new fact lies in the full subtree. It is not revoked
+    OwnAdmin,
     Sybils,
     Revocations,
     Rosters,
@@ -59,10 +61,12 @@ pub fn measure(bench: &Bench, small: &mut Ground, large: &mut Ground, args: &Arg
     for &kind in &args.floods {
         eprintln!("measuring: a flood of {kind}");
         let (mut plain, mut flooded) = (Subject::new(bench, large)?, Subject::new(bench, large)?);
-        let (flooder, enrollment) = standby_admin(large, &kind.to_string());
+        let (standby, enrollment) = standby_admin(large, &kind.to_string());
         flooded.store.commit(&enrollment)?;
+        let is_own = matches!(kind, Flood::OwnAdmin);
+        let flooder = if is_own { large.world.teams[0].devices[0] } else { standby };
         flooded.store.load(&flood(large, flooder, kind, args.flood))?;
-        for is_revoked in [false, true] {
+        for is_revoked in [false, true].into_iter().take(if is_own { 1 } else { 2 }) {
             if is_revoked {
                 flooded.store.commit(&large.revocation(flooder))?;
             }
@@ -93,7 +97,7 @@ pub fn standby_admin(ground: &mut Ground, name: &str) -> (Member, Batch) {
 
 fn flood(ground: &mut Ground, by: Member, kind: Flood, count: u32) -> Batch {
     match kind {
-        Flood::Enrollments => ground.flood(by, FloodShape::Enrollments, count, None),
+        Flood::Enrollments | Flood::OwnAdmin => ground.flood(by, FloodShape::Enrollments, count, None),
         Flood::Sybils => ground.flood(by, FloodShape::Sybils, count, None),
         Flood::Revocations => ground.flood(by, FloodShape::Revocations, count, None),
         Flood::Rosters => ground.flood(by, FloodShape::Rosters, count, None),
