@@ -12,6 +12,9 @@ pub struct Caps {
     pub marks_per_step: usize,
     /// The cut-off items that one such step takes out of the sums.
     pub retired_per_step: usize,
+    /// The spans that every sum subtracts until then. More wait their turn, and can meanwhile keep their subtrees from
+    /// being agreed.
+    pub retiring_spans: usize,
     /// A key's enrollments that are looked at after its first live one, in search of a chain that is agreed on.
     pub further_enrollments: usize,
     /// The admins of one team that an answer lists singly. With more, it lists the subtrees that it can do without.
@@ -37,6 +40,7 @@ impl Default for Caps {
             marks_per_commit: 8,
             marks_per_step: 64,
             retired_per_step: 1024,
+            retiring_spans: 256,
             further_enrollments: 16,
             team_admins: 256,
             declined_revocations: 256,

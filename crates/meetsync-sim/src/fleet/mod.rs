@@ -134,6 +134,7 @@ fn small_caps(dice: &mut Rng) -> Caps {
         marks_per_commit: draw(usual.marks_per_commit),
         marks_per_step: draw(usual.marks_per_step),
         retired_per_step: draw(usual.retired_per_step),
+        retiring_spans: draw(usual.retiring_spans),
         further_enrollments: draw(usual.further_enrollments),
         team_admins: draw(usual.team_admins),
         declined_revocations: draw(usual.declined_revocations),

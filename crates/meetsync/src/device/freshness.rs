@@ -2,14 +2,13 @@
 
 use std::time::Duration;
 
-use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::agreements::Agreements;
 use super::{Device, Error};
 use crate::fact::Key;
 use crate::meeting::Agreement;
-use crate::store::{Subtree, View};
+use crate::store::{Link, Subtree, View, Wanted};
 use crate::trust::{Standing, Trust};
 
 /// Why a device refuses a privileged request, and what cures that. With the first four it refuses all of them.
@@ -43,7 +42,7 @@ pub enum Staleness {
     )]
     Unconfirmed { branch: Key },
     #[error(
-        "its disk was too full to store a revocation, which may be that of {key:.8}; free some space, and meet a \
+        "its disk was too full to store a revocation, or failed to, which may be that of {key:.8}; free some space or mend the disk, and meet a \
 device that has the revocation. If the refusal stays, restart this device"
     )]
     RevocationDeclined { key: Key },
@@ -129,6 +128,14 @@ impl Device {
 
 /// Whether any of `keys` is enrolled in `branch`. With a second sponsor, a thief could otherwise confirm itself.
 fn is_of_branch(trust: &Trust, keys: &[Key], branch: &Subtree) -> Result<bool, Error> {
-    let grants = keys.iter().map(|key| trust.all_grants(key)).flatten_ok().map(Result::flatten);
-    Ok(grants.process_results(|mut grants| grants.any(|grant| branch.holds(&grant.subtree())))?)
+    let (view, test) = (trust.view(), |link: &Link| branch.holds(&link.subtree()));
+    let name = blake3::derive_key("a search for a branch", &branch.path().0);
+    for key in keys {
+        if view.home(key)?.is_some_and(|home| branch.holds(&home))
+            || !view.live_enrollments(key, Wanted { name, test: &test, ..Wanted::ANY }, 0)?.is_empty()
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

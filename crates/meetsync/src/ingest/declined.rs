@@ -1,4 +1,4 @@
-//! The revocations that a full disk has declined. Until the device restarts, no yes rests on their keys.
+//! The revocations that a full or failing disk has declined. Until the device restarts, no yes rests on their keys.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -51,6 +51,11 @@ impl Declined {
         Ok(None)
     }
 
+    /// Whether a key on `chain` is among them for certain.
+    pub fn is_surely_on(&self, chain: &[Key]) -> bool {
+        chain.iter().any(|key| self.homes.contains_key(key))
+    }
+
     fn insert(&mut self, key: Key, home: Subtree, cap: usize) {
         if !self.crowds.holds(&home) {
             self.homes.insert(key, home);
@@ -67,7 +72,20 @@ impl Ledger {
         self.declined.lock().clone()
     }
 
-    /// Remembers the valid revocations among `facts` whose keys are known here and not revoked. Their signatures must be good.
+    /// Whether it still trusts a key whose revocation it has declined, and so must be no witness. Of a crowd it cannot
+    /// tell, and takes that to be so for as long as the disk is full.
+    pub(crate) fn lacks_declined(&self, view: &View) -> Result<bool> {
+        let declined = self.declined();
+        for key in declined.homes.keys() {
+            if !view.is_revoked(key)? && view.is_enrolled(key)? {
+                return Ok(true);
+            }
+        }
+        Ok(!declined.crowds.is_empty() && self.store().is_tight())
+    }
+
+    /// Remembers the valid revocations among `facts` whose keys are known here and not revoked.
+    /// Their signatures must be good.
     pub(super) fn note_declined<'f>(&self, facts: impl Iterator<Item = &'f Fact>) -> Result<()> {
         let view = self.store().view()?;
         for revocation in facts.filter_map(Fact::revocation) {

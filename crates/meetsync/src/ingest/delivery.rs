@@ -88,7 +88,16 @@ impl Ledger {
                 Err(StoreError::Full) => {
                     deliveries.extend(rest.iter().map(|_| Delivery::refused(Refusal::DiskFull)))
                 }
-                done => deliveries.extend(done?),
+                Err(error) => {
+                    // The disk that failed may fail at this too, and the first error says more.
+                    drop(
+                        self.note_declined(
+                            rest.iter().flat_map(|group| &group.revocations).map(|fact| &**fact),
+                        ),
+                    );
+                    return Err(error);
+                }
+                Ok(done) => deliveries.extend(done),
             }
         }
         let is_declined =

@@ -25,12 +25,14 @@ pub struct Late {
     /// The chains of the other facts that have been sent out of turn, outside the subtrees that are left out.
     sent: Vec<Subtree>,
     left_out: Subtrees,
+    /// The store at link-up, until the keys that lacked marks then have been told of.
+    at_first: Option<View>,
 }
 
 impl Late {
-    pub fn new(side: Side, seen_up_to: Position) -> Self {
+    pub fn new(side: Side, view: View) -> Self {
         let (asked, released, sent, left_out) = Default::default();
-        Self { side, seen_up_to, asked, released, sent, left_out }
+        Self { side, seen_up_to: view.end(), asked, released, sent, left_out, at_first: Some(view) }
     }
 
     pub fn note(&mut self, view: &View, enrolled: Vec<Key>, released: Vec<Fact>) -> Result<()> {
@@ -62,6 +64,16 @@ impl Late {
         for fact in std::mem::take(&mut self.released) {
             if let Some(record) = view.get(&fact.id())? {
                 items.extend(self.item_for(&view, &record)?);
+            }
+        }
+        // The sums lack these keys' marks, and could agree with those of a peer that trusts them.
+        for key in self.at_first.take().iter().flat_map(View::unmarked_keys) {
+            let key = key?;
+            if let Some(first) = view.first_enrollment(&key)?
+                && view.is_enrolled(&key)?
+                && self.may_send(&view, &first.chain)
+            {
+                items.extend(view.revoking(&key)?.map(|record| Lead::Mark(record.at)));
             }
         }
         // The leader may be gone before anything else reaches it, and has then agreed on nothing that it bears on.
@@ -110,7 +122,7 @@ impl Late {
         Ok(())
     }
 
-    /// What to send for a record, if anything. Where they are too many, the subtree with the most is left out instead.
+    /// What to send for a record, if anything.
     fn item_for(&mut self, view: &View, record: &Record) -> Result<Option<Lead>> {
         let chain = view.chain_of(&record.fact)?;
         let lead = match record.fact.revoked_key() {
@@ -119,13 +131,18 @@ impl Late {
             Some(key) if view.is_enrolled(&key)? => Lead::Mark(record.at),
             _ => return Ok(None),
         };
-        if !self.left_out.holds(&chain) {
+        Ok(self.may_send(view, &chain).then_some(lead))
+    }
+
+    /// Whether one more item of `chain` may be sent. Where they are too many, the subtree with the most is left out.
+    fn may_send(&mut self, view: &View, chain: &Subtree) -> bool {
+        if !self.left_out.holds(chain) {
             self.sent.push(chain.clone());
         }
         if self.sent.len() > view.caps().late_facts {
             self.left_out.insert(&crowded(&self.sent), view.caps().left_out);
             self.sent.retain(|sent| !self.left_out.holds(sent));
         }
-        Ok((!self.left_out.holds(&chain)).then_some(lead))
+        !self.left_out.holds(chain)
     }
 }

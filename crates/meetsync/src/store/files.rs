@@ -104,7 +104,7 @@ pub fn write_whole(disk: &dyn Disk, name: &str, mut bytes: Vec<u8>) -> Result<()
 
 /// As [`write_whole`], with no checksum added.
 pub fn replace(disk: &dyn Disk, name: &str, bytes: &[u8]) -> Result<()> {
-    let draft = format!("{name}.new");
+    let draft = draft_of(name);
     let file = disk.create(&draft)?;
     file.write_at(bytes, 0)?;
     file.sync()?;
@@ -112,6 +112,10 @@ pub fn replace(disk: &dyn Disk, name: &str, bytes: &[u8]) -> Result<()> {
     disk.sync_names()?;
     disk.rename(&draft, name)?;
     Ok(disk.sync_names()?)
+}
+
+pub fn draft_of(name: &str) -> String {
+    format!("{name}.new")
 }
 
 /// Whether a number that was read can be a position or a file's, and so is safe to add to.

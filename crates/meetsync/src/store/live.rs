@@ -16,7 +16,7 @@ use super::index::Scan;
 use super::index::entry::{Entry, Table};
 use super::log::Position;
 use super::view::{Link, View};
-use crate::fact::Key;
+use crate::fact::{Key, Role};
 
 /// To have one long search forgotten, a thief must ask about as many other keys, which pays for it again.
 const REMEMBERED: usize = 4096;
@@ -26,13 +26,15 @@ const WORTH_KEEPING: usize = 4;
 /// Which live enrollments a search is for.
 #[derive(Clone, Copy)]
 pub struct Wanted<'a> {
-    /// Searches with the same name must have the same `test`, and that must depend on nothing but the link.
+    /// Searches with the same name must be the same in all else, and `test` must depend on nothing but the link.
     pub name: [u8; 32],
     pub test: &'a dyn Fn(&Link) -> bool,
+    /// Those in a higher role are passed without a look.
+    pub highest: Role,
 }
 
 impl Wanted<'_> {
-    pub const ANY: Wanted<'static> = Wanted { name: [0; 32], test: &|_| true };
+    pub const ANY: Wanted<'static> = Wanted { name: [0; 32], test: &|_| true, highest: Role::Admin };
 }
 
 /// How far the long searches have come, by key and name.
@@ -84,6 +86,7 @@ impl View {
         mut further: usize,
         from: &mut [Position; 3],
     ) -> Result<(Vec<Arc<Link>>, usize)> {
+        from[..wanted.highest as usize].fill(Position::MAX);
         let entries = Entry::of(Table::Keys).key(key);
         let (mut scan, mut links, mut passed) = (self.index.scan(&entries)?, Vec::new(), 0);
         let mut dead: Option<Scan> = None;

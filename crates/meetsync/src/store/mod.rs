@@ -28,6 +28,7 @@ mod manifest;
 
 mod opening;
 mod pending;
+mod queue;
 mod recent;
 mod repair;
 mod reserve;

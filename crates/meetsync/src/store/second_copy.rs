@@ -4,6 +4,7 @@
 //! [`Checkpoint`] of fixed size. So a start reads only the end of it, and damage costs only the facts that it hits.
 //! Like the manifest's header, this layout is frozen.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 
 use super::error::{Result, unless_damaged};
@@ -129,6 +130,18 @@ impl CopyFile {
         let lineage = Lineage { store: 0, rebuilt_at: 0 };
         let never = Checkpoint { lineage, history: 0, end: Position::MAX, unread_before: Position::MAX };
         self.replace(&[self.salvage()?, facts].concat(), &never)
+    }
+
+    /// Fails if [`Self::replace`] surely would, which takes far longer to find out.
+    pub fn check_room(&self) -> Result<()> {
+        let draft = self.disk.create(&files::draft_of(&self.name))?;
+        Ok(draft.write_at(&[0], 0).and_then(|()| {
+            if self.disk.free_bytes()? < self.size / 4 * 3 {
+                Err(ErrorKind::StorageFull.into())
+            } else {
+                Ok(())
+            }
+        })?)
     }
 
     /// A crash leaves the old file or the new.

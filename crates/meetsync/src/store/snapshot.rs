@@ -24,7 +24,7 @@ impl Store {
         let _no_compaction = self.reshaping.lock();
         loop {
             // Whoever verifies the snapshot marks every slot, and must get the same digest.
-            while !self.view()?.has_all_marks() {
+            while !self.view()?.has_exact_sums() {
                 self.work_off_backlog()?;
             }
             let view = self.view()?;

@@ -38,7 +38,7 @@ pub fn index(view: &View, set: &ValidSet, verdicts: &Verdicts, threads: usize) -
     let mut found = Findings::default();
     found.compare("the number of valid facts", view.len(), ids.len() as u64);
     // While maintenance is still marking a key's slots, the sums are known to be behind.
-    if view.has_all_marks() {
+    if view.has_exact_sums() {
         let is_right = |tally: &Tally| (tally.count, tally.ones) == (totals.tally.count, totals.tally.ones);
         found.compare("whether just the live facts and the marks are listed", is_right(&listed), true);
         let sums_agree = is_right(&view.sum(&address::everything(), &Tally::default())?)

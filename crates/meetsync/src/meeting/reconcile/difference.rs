@@ -38,9 +38,15 @@ impl Difference {
         Ok(Some(difference))
     }
 
-    /// `None` if more than `most` items would be left over on this side.
-    pub fn from_list(view: &View, span: &Span, theirs: &[Short], most: usize) -> Result<Option<Self>> {
-        let mut mine = view.items(span, theirs.len() + most + 1)?;
+    /// `mine` are this side's first items, more than `most` beyond the number of `theirs` if it has that many. `None`
+    /// if more than `most` would be left over.
+    pub fn from_list(
+        view: &View,
+        span: &Span,
+        mut mine: Vec<Item>,
+        theirs: &[Short],
+        most: usize,
+    ) -> Result<Option<Self>> {
         let ours: HashSet<Short> = mine.iter().map(|item| short(&item.id)).collect();
         let listed: HashSet<&Short> = theirs.iter().collect();
         mine.retain(|item| !listed.contains(&short(&item.id)));

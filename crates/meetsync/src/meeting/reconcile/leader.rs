@@ -42,7 +42,7 @@ impl Leader {
         let digest = view.sum(&everything, &Digest::default())?;
         let [fingerprint, answer] =
             [Side::Listener, Side::Dialer].map(|side| super::fingerprint_of_all(&digest, &shared.salt, side));
-        shared.outgoing.push(Message::Everything { fingerprint, vouches: host.vouches_for(&view) });
+        shared.outgoing.push(Message::Everything { fingerprint, vouches: host.vouches_for(&view)? });
         let mut leader = Self {
             if_same: (answer, view.sum(&everything, &Tally::default())?.count),
             queue: FairQueue::new(&shared.salt),
@@ -287,7 +287,7 @@ impl Leader {
         let (empty, tasks): (Vec<Task>, _) =
             task.divide(parts, fits).into_iter().partition(|task| task.size.mine + task.size.theirs == 0);
         for task in empty {
-            agree(host, shared, task.span, peer_vouches)?;
+            agree(host, shared, task.span, [host.vouches_for(&view)?, peer_vouches])?;
         }
         self.push_parts(shared, tasks);
         Ok(())
@@ -341,7 +341,9 @@ impl Leader {
         let Some(Open { task, .. }) = self.open.remove(&id) else { return Ok(()) };
         shared.outbox.cancel(id);
         let failures = match end {
-            End::Agreed { peer_vouches } => return agree(host, shared, task.span, peer_vouches),
+            End::Agreed { vouches, peer_vouches } => {
+                return agree(host, shared, task.span, [vouches, peer_vouches]);
+            }
             // The follower has nothing here, or it would have divided this itself.
             End::GivenUp if !shared.progress.is_disk_full && !address::is_own(&task.span) => {
                 let view = host.view()?;
@@ -399,8 +401,9 @@ impl Leader {
     }
 }
 
-fn agree(host: &Host, shared: &mut Shared, span: Span, peer_vouches: bool) -> Result<()> {
-    let vouches = host.vouches_for(&host.view()?);
+/// This side vouches only if it could when it took its sums, and still can.
+fn agree(host: &Host, shared: &mut Shared, span: Span, [could, peer_vouches]: [bool; 2]) -> Result<()> {
+    let vouches = could && host.vouches_for(&host.view()?)?;
     shared.outgoing.push(Message::Agreed { span: WireSpan::of(&span), vouches });
     shared.progress.agree(span, peer_vouches);
     Ok(())

@@ -35,6 +35,8 @@ pub struct Equation {
     digest: Digest,
     theirs: [u8; 16],
     peer_vouches: bool,
+    /// Whether this side could vouch for the view that its digest is of.
+    vouches: bool,
     /// The follower listed its items, so dividing further cannot help.
     was_listed: bool,
 }
@@ -55,6 +57,7 @@ pub struct Moving {
 /// How a span ended.
 pub enum End {
     Agreed {
+        vouches: bool,
         peer_vouches: bool,
     },
     /// It may succeed if it is asked about again.
@@ -94,7 +97,10 @@ impl Open {
     ) -> Result<Option<End>> {
         let (view, span) = (host.view()?, &self.task.span);
         let difference = match &contents.items {
-            Items::Listed(theirs) => Difference::from_list(&view, span, &theirs.0, MAX_LIST)?,
+            Items::Listed(theirs) => match view.items_cheaply(span, theirs.0.len() + MAX_LIST + 1)? {
+                Some(mine) => Difference::from_list(&view, span, mine, &theirs.0, MAX_LIST)?,
+                None => return Ok(Some(End::GivenUp)),
+            },
             Items::Sketched(cells) => {
                 let theirs = Sketch::from_bytes(cells).ok_or(Failure::Protocol("a sketch is malformed"))?;
                 Difference::from_sketch(&view, span, &theirs)?
@@ -115,7 +121,10 @@ impl Open {
                     (difference.mine, difference.in_doubt) = (view.items(span, MAX_LIST)?, listed.0);
                 }
                 self.expected_bytes = difference.len() as u64 * BYTES_PER_ITEM;
-                self.state = State::Found(difference, Equation { digest, theirs, peer_vouches, was_listed });
+                self.state = State::Found(
+                    difference,
+                    Equation { digest, theirs, peer_vouches, vouches: host.vouches_for(&view)?, was_listed },
+                );
             }
             // If the sketch is jammed, more cells would only cost a revocation more round trips.
             None if was_listed || self.task.is_urgent() => return Ok(Some(End::MustDivide)),
@@ -186,7 +195,7 @@ impl Open {
                 moving.awaited.pop();
             }
         }
-        let Equation { digest, theirs, peer_vouches, was_listed } = &moving.equation;
+        let Equation { digest, theirs, peer_vouches, vouches, was_listed } = &moving.equation;
         let is_last_resort = *was_listed && self.task.must_divide();
         let has_all = moving.awaited.is_empty();
         let has_come = moving.is_served || (has_all && !moving.must_be_served);
@@ -196,7 +205,7 @@ impl Open {
             return Ok(is_overdue.then_some(End::MustDivide));
         };
         Ok(Some(if has_all && sent_all && digest.fingerprint(&shared.salt) == *theirs {
-            End::Agreed { peer_vouches: *peer_vouches }
+            End::Agreed { vouches: *vouches, peer_vouches: *peer_vouches }
         } else if is_last_resort || shared.progress.is_disk_full {
             End::GivenUp
         } else if moving.has_moved_facts {

@@ -48,6 +48,9 @@ pub enum Table {
     Entitlements,
     /// Enrollments that are cut off: key (4), role. Maintenance adds them, and until then it only takes longer to tell.
     DeadEnrollments,
+    /// The backlog's two queues: a number, and what is to be done.
+    ToMark,
+    ToRetire,
 }
 
 /// An entry, or the prefix of some, as it is put together.

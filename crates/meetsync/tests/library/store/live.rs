@@ -16,8 +16,8 @@ use crate::support::{FailingDisk, Member, Phone, key, rng, roots, settings, tamp
 const TARGETS: [&str; 3] = ["ana", "ben", "eve"];
 const SEARCHES: [Wanted; 3] = [
     Wanted::ANY,
-    Wanted { name: [1; 32], test: &|link| link.enrollment().role == Role::Subkey },
-    Wanted { name: [2; 32], test: &|link| link.fact.id().0[0] % 4 == 0 },
+    Wanted { name: [1; 32], test: &|link| link.enrollment().role == Role::Subkey, ..Wanted::ANY },
+    Wanted { name: [2; 32], test: &|link| link.fact.id().0[0] % 4 == 0, ..Wanted::ANY },
 ];
 
 /// A few keys, each with many sponsors, most of which are revoked sooner or later.

@@ -1,0 +1,36 @@
+//! A queue that is kept in the index, so that neither memory nor the manifest grows with it.
+
+use serde::{Deserialize, Serialize};
+
+use super::error::Result;
+use super::index::Index;
+use super::index::entry::{Entry, Table};
+
+/// Its entries are numbered. Those below `head` are done with.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Queue {
+    head: u64,
+    tail: u64,
+}
+
+impl Queue {
+    pub fn is_empty(&self) -> bool {
+        self.head >= self.tail
+    }
+
+    pub fn push(&mut self, index: &mut Index, table: Table, bytes: &[u8]) {
+        index.insert(Entry::of(table).bytes(&self.tail.to_be_bytes()).bytes(bytes), 0);
+        self.tail = self.tail.saturating_add(1);
+    }
+
+    pub fn pop(&mut self, index: &Index, table: Table) -> Result<Option<Vec<u8>>> {
+        if self.is_empty() {
+            return Ok(None);
+        }
+        let scan = index.scan(&Entry::of(table).bytes(&self.head.to_be_bytes()))?;
+        let bytes = scan.rest().map(|(bytes, _)| bytes.to_vec());
+        // Without that entry the index is not this queue's, and waiting for it would never end.
+        self.head = if bytes.is_some() { self.head + 1 } else { self.tail };
+        Ok(bytes)
+    }
+}
