@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::Ledger;
 use crate::fact::{Fact, Key};
-use crate::store::{Result, Subtree, Subtrees, View, crowded};
+use crate::store::{Generation, Result, Subtree, Subtrees, View, crowded};
 use crate::trust::{Trust, validity};
 
 /// A key is filed under its [home](View::home), which a thief cannot move into or out of its own subtree.
@@ -14,6 +14,8 @@ pub(crate) struct Declined {
     homes: BTreeMap<Key, Subtree>,
     /// Where they were too many to remember singly. Any key whose home is in there may be among them.
     crowds: Subtrees,
+    /// The log in which the first crowd was noted. In another, a key's first enrollment may be gone and its home elsewhere.
+    crowded_in: Option<Generation>,
 }
 
 impl Declined {
@@ -24,16 +26,16 @@ impl Declined {
     /// The first key of `chain` that may be revoked.
     pub fn first_on(&self, view: &View, chain: &[Key]) -> Result<Option<Key>> {
         for key in chain {
-            let is_in_crowd = || {
-                Ok::<_, crate::store::StoreError>(
-                    view.home(key)?.is_some_and(|home| self.crowds.holds(&home)),
-                )
-            };
-            if self.homes.contains_key(key) || (!self.crowds.is_empty() && is_in_crowd()?) {
+            if self.homes.contains_key(key) || self.may_be_in_crowd(view, key)? {
                 return Ok(Some(*key));
             }
         }
         Ok(None)
+    }
+
+    fn may_be_in_crowd(&self, view: &View, key: &Key) -> Result<bool> {
+        let Some(generation) = self.crowded_in else { return Ok(false) };
+        Ok(generation != view.generation() || view.home(key)?.is_some_and(|home| self.crowds.holds(&home)))
     }
 
     /// One key on which no yes may rest, or else the top of a subtree in which none may.
@@ -42,6 +44,9 @@ impl Declined {
             if trust.looks_trusted(key)? {
                 return Ok(Some(*key));
             }
+        }
+        if self.crowded_in.is_some_and(|generation| generation != trust.view().generation()) {
+            return Ok(trust.view().roots().first().copied());
         }
         for crowd in self.crowds.iter() {
             if trust.is_live(crowd)? {
@@ -56,11 +61,13 @@ impl Declined {
         chain.iter().any(|key| self.homes.contains_key(key))
     }
 
-    fn insert(&mut self, key: Key, home: Subtree, cap: usize) {
+    fn insert(&mut self, key: Key, home: Subtree, view: &View) {
+        let cap = view.caps().declined_revocations;
         if !self.crowds.holds(&home) {
             self.homes.insert(key, home);
         }
         if self.homes.len() > cap {
+            self.crowded_in.get_or_insert(view.generation());
             self.crowds.insert(&crowded(self.homes.values()), cap);
             self.homes.retain(|_, home| !self.crowds.holds(home));
         }
@@ -94,7 +101,7 @@ impl Ledger {
                 && !view.is_revoked(&key)?
                 && let Some(home) = view.home(&key)?
             {
-                Arc::make_mut(&mut self.declined.lock()).insert(key, home, view.caps().declined_revocations);
+                Arc::make_mut(&mut self.declined.lock()).insert(key, home, &view);
             }
         }
         Ok(())

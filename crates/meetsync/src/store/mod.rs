@@ -67,7 +67,7 @@ pub use reserve::Reserve;
 pub use second_copy::{Checkpoint, CopyFile, Lineage};
 pub use snapshot::Snapshot;
 pub use subtree::Subtree;
-pub use subtrees::{Subtrees, crowded};
+pub use subtrees::{Subtrees, crowded, in_fair_order};
 pub use usage::{Entitlement, Usage, cost_of};
 pub use view::{Link, View};
 

@@ -3,9 +3,12 @@
 //! Cutting one short would let the thief push out an honest entry. Instead the overflow falls on the subtree that
 //! has the most entries, which is the thief's however many keys it has.
 
+use std::collections::HashMap;
+
 use itertools::Itertools;
 
 use super::subtree::Subtree;
+use crate::fact::Key;
 
 /// Steps down from the charter into the child with the most entries, while that has more than one.
 pub fn crowded<'a>(entries: impl IntoIterator<Item = &'a Subtree>) -> Subtree {
@@ -19,6 +22,25 @@ pub fn crowded<'a>(entries: impl IntoIterator<Item = &'a Subtree>) -> Subtree {
         (branch, depth) = (child, depth + 1);
     }
     branch.first().map_or_else(Subtree::default, |entry| entry.up_to(depth))
+}
+
+/// Orders `entries` so that each prefix gives about equal weight to a key's own entries and to each of its children,
+/// and so on down. `share` gives an entry's chain and weight. Within a turn of `quantum` they keep their order.
+pub fn in_fair_order<T>(entries: Vec<T>, quantum: u64, share: impl Fn(&T) -> (&Subtree, u64)) -> Vec<T> {
+    let mut entries = entries.into_iter().enumerate().collect_vec();
+    let deepest = entries.iter().map(|(_, entry)| share(entry).0.len()).max().unwrap_or(0);
+    for depth in (0..=deepest).rev() {
+        let mut weights: HashMap<Vec<Key>, u64> = HashMap::new();
+        let turn_of = |(place, entry): (usize, T)| {
+            let (chain, weight) = share(&entry);
+            let given = weights.entry(chain[..chain.len().min(depth + 1)].to_vec()).or_default();
+            *given += weight;
+            (given.div_ceil(quantum), (place, entry))
+        };
+        let turns = entries.into_iter().map(turn_of).sorted_by_key(|(turn, (place, _))| (*turn, *place));
+        entries = turns.map(|(_, entry)| entry).collect();
+    }
+    entries.into_iter().map(|(_, entry)| entry).collect()
 }
 
 /// A union of subtrees that never loses one. When they are too many, some are replaced by one that holds them.

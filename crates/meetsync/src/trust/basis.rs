@@ -112,7 +112,7 @@ impl Trust<'_> {
         for grant in self.live_grants(key)?.into_iter().take(MAX_TEAMS) {
             // A team with more admins is a thief's to silence anyway, and a peer could ask for that search at will.
             if self.admins_of(&grant.scope, 2 * USUAL_ADMINS)?.is_some() {
-                let in_force = self.apparent_roster(&grant.scope)?.map_or(0, |roster| roster.version);
+                let in_force = self.version_at_a_glance(&grant.scope)?;
                 spans.extend(self.basis_of_team(&grant.scope, in_force, |_| Ok(false), || Ok(Vec::new()))?);
             }
             let admin = if grant.role == Role::Admin { grant.subtree() } else { grant.chain.clone() };

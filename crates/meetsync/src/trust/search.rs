@@ -20,14 +20,21 @@ impl Trust<'_> {
     /// The highest live version that is not in conflict, and a roster of it.
     pub(super) fn find_in_force(&self, team: &Scope) -> Result<Option<(u64, Position)>> {
         let mut search = self.resume(team)?.unwrap_or_else(|| Search::new(Moment::of(&self.view)));
-        let found = self.go_on(team, &mut search)?;
+        let found = self.go_on(team, &mut search, true)?;
         self.keep(team, search);
         Ok(found)
     }
 
+    /// A version that is not above the one in force, found without a long search, which a peer could ask for at will.
+    pub(super) fn version_at_a_glance(&self, team: &Scope) -> Result<u64> {
+        let kept = self.memos.rosters.get(team).filter(|kept| kept.as_of == Moment::of(&self.view));
+        let mut search = kept.map_or_else(|| Search::new(Moment::of(&self.view)), |kept| *kept);
+        Ok(self.go_on(team, &mut search, false)?.map_or(0, |(version, _)| version))
+    }
+
     /// Goes on until the highest candidate is known not to be in conflict. It looks at a few versions at a
     /// time while that is cheap, and then at as many as fit in memory, since each look passes every signer.
-    fn go_on(&self, team: &Scope, search: &mut Search) -> Result<Option<(u64, Position)>> {
+    fn go_on(&self, team: &Scope, search: &mut Search, may_be_long: bool) -> Result<Option<(u64, Position)>> {
         let (long_from, mut few) = (search.steps + WORTH_KEEPING, 1);
         'looks: loop {
             let highest = match (search.candidates.last_key_value(), search.unseen_from) {
@@ -37,6 +44,9 @@ impl Trust<'_> {
                 (None, None) => return Ok(None),
             };
             let is_long = search.steps >= long_from;
+            if is_long && !may_be_long {
+                return Ok(None);
+            }
             let mut sieve = Sieve::new(if is_long { MAX_VERSIONS } else { few });
             let mut signers = LiveSigners::new(self, self.view.rosters(team)?);
             while let Some(is_live) = signers.advance()? {
@@ -86,6 +96,7 @@ impl Trust<'_> {
         for record in self.view.records_from(search.as_of.end) {
             let record = record?;
             if let Some(key) = record.fact.revoked_key()
+                && self.view.revoking(&key)?.is_some_and(|first| first.at == record.at)
                 && self.may_have_rosters_below(&key, team)?
             {
                 return Ok(false);
