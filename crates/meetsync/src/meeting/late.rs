@@ -1,7 +1,8 @@
 //! What comes to travel while a meeting is under way. It was in none of the sums, so it is sent out of turn.
 //!
 //! A device has no mark for a revoked key until it has a live enrollment of it. So the marks can agree, the
-//! enrollment can come afterwards, and the peer would be left with a yes. The rule is that the revocation leaves
+//! enrollment can come afterwards, and the peer would be left with a yes. So it would if a new revocation took marks
+//! out of the sums before they had crossed. The rule is that the revocation leaves
 //! ahead of anything that this device says later, or else the peer is told not to count on that subtree.
 
 use std::collections::BTreeSet;
@@ -13,6 +14,9 @@ use super::transfer::Lead;
 use super::{Host, Result, Side, eager};
 use crate::fact::{Fact, Key};
 use crate::store::{Position, Record, Subtree, Subtrees, View, crowded};
+
+/// The revocation of a key with more sponsors is sent without a look at what they hold.
+const MAX_SLOTS: usize = 64;
 
 pub struct Late {
     side: Side,
@@ -94,10 +98,19 @@ impl Late {
                     items.extend(self.item_for(&view, &enrollment)?);
                 }
             }
+            for record in view.latest_urgent()? {
+                let record = record?;
+                if record.at < since {
+                    break;
+                }
+                if is_news(&record) && self.cuts_off_what_counts(&view, &record)? {
+                    items.push(Lead::Mark(record.at));
+                }
+            }
             // Nothing rests on these, but a peer that is met for long should not have to wait for its next meeting.
             if shared.outbox.has_room_for_news() {
                 latest = eager::latest(&view, since, *EAGER_REVOCATIONS.start())?;
-                latest.retain(is_news);
+                latest.retain(|record| is_news(record) && !items.contains(&Lead::Mark(record.at)));
             }
         }
         let is_owed = is_owed && !items.is_empty();
@@ -132,6 +145,24 @@ impl Late {
             _ => return Ok(None),
         };
         Ok(self.may_send(view, &chain).then_some(lead))
+    }
+
+    /// Whether a revocation has taken items out of the sums, in a subtree that is not left out.
+    fn cuts_off_what_counts(&mut self, view: &View, revoking: &Record) -> Result<bool> {
+        let Some(key) = revoking.fact.subject() else { return Ok(false) };
+        for (seen, slot) in view.enrollments(&key)?.enumerate() {
+            let slot = slot?;
+            if seen == MAX_SLOTS {
+                return Ok(view.is_enrolled(&key)?);
+            }
+            if view.first_revoked(&slot.chain)?.is_none()
+                && view.has_ever_had_items(&slot.subtree())?
+                && self.may_send(view, &slot.chain)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(view.roots().contains(&key))
     }
 
     /// Whether one more item of `chain` may be sent. Where they are too many, the subtree with the most is left out.

@@ -18,6 +18,7 @@ use crate::meeting::message::{Ask, Message, SpanId, Step};
 use crate::meeting::schedule::{FairQueue, Work};
 use crate::meeting::{Failure, Host, Result, Side};
 
+use crate::store::View;
 use crate::store::address::{self, Span, Tier};
 use crate::store::sums::{Digest, Tally};
 
@@ -201,9 +202,7 @@ impl Leader {
     /// What was known of the parts of a subtree no longer holds once it is cut off, and one question settles them
     /// all. `None` if that has been asked already.
     fn widened_if_cut_off(&self, host: &Host, shared: &Shared, task: Task) -> Result<Option<Task>> {
-        let around = address::subtree_around(&task.span);
-        let Some(cut) = host.view()?.first_revoked(&around)? else { return Ok(Some(task)) };
-        let span = task.tier().subtree(&around.up_to(cut + 1));
+        let Some(span) = cut_off_around(&host.view()?, &task)? else { return Ok(Some(task)) };
         // If it has a full subtree, or its items still count, it would be cut up and each piece widened again.
         let still_counts = host.view()?.sum(&span, &Tally::default())?.count > 0;
         if still_counts || shared.progress.outside_full(&span) != [span.clone()] {
@@ -262,6 +261,10 @@ impl Leader {
             self.own_teams.split_from(&task.span);
         }
         let (view, slice) = (host.view()?, slice(shared));
+        // The follower lacks that revocation, and the parts would only be widened to this span again, for ever.
+        if cut_off_around(&view, &task)?.is_some_and(|span| span == task.span) {
+            return Ok(());
+        }
         let mut parts = Vec::new();
         for (span, theirs) in super::parts(&task.span, &cuts).into_iter().zip(theirs) {
             let mine = view.sum(&span, &Tally::default())?;
@@ -348,7 +351,7 @@ impl Leader {
             End::GivenUp if !shared.progress.is_disk_full && !address::is_own(&task.span) => {
                 let view = host.view()?;
                 // The parts of a subtree that is cut off would only be widened to it again, for ever.
-                if view.first_revoked(&address::subtree_around(&task.span))?.is_some() {
+                if cut_off_around(&view, &task)?.is_some() {
                     return Ok(());
                 }
                 let cuts = super::cuts(&view, &task.span)?;
@@ -399,6 +402,12 @@ impl Leader {
             crossed -= part;
         }
     }
+}
+
+/// The widest subtree that is cut off and holds a task's span, within its tier.
+fn cut_off_around(view: &View, task: &Task) -> Result<Option<Span>> {
+    let around = address::subtree_around(&task.span);
+    Ok(view.first_revoked(&around)?.map(|cut| task.tier().subtree(&around.up_to(cut + 1))))
 }
 
 /// This side vouches only if it could when it took its sums, and still can.
