@@ -16,7 +16,7 @@ use crate::ledger::{FactRef, Ledger};
 use crate::world::Member;
 
 /// These three are the protocol's limits.
-const MAX_GROUP_FACTS: usize = 64;
+const MAX_GROUP_FACTS: usize = 10;
 const MAX_MESSAGE_BYTES: usize = 192 << 10;
 pub const MAX_LAST_WORDS: usize = 32;
 /// Enough for a commit of the largest size, however they are packed.
