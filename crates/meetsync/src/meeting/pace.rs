@@ -1,18 +1,33 @@
 //! When to give up on a meeting. Only moving facts buys time, so no stream of talk can hold one open.
+//!
+//! The opening is about 2 KB, so the time that it takes measures the link. On a slow one all waits are that much longer.
 
 use std::time::Duration;
 
-use super::limits::{LEAST_BYTES_PER_SECOND, STRANGER_PATIENCE};
+use super::limits::{
+    LEAST_BYTES_PER_SECOND, LONGEST_OPENING, MAX_SLOWNESS, OPENING_TIME_PER_BYTE, STRANGER_PATIENCE,
+};
 
 pub struct Pace {
     started: Duration,
+    /// How long the peer's bytes took to come before it was admitted, as far as their number can explain that.
+    opening: Duration,
+    opening_bytes: u32,
     last_moved: Duration,
     bytes_moved: u64,
 }
 
 impl Pace {
     pub fn new(now: Duration) -> Self {
-        Self { started: now, last_moved: now, bytes_moved: 0 }
+        Self { started: now, opening: Duration::ZERO, opening_bytes: 0, last_moved: now, bytes_moved: 0 }
+    }
+
+    /// Notes more bytes from a peer that has not been admitted yet.
+    pub fn heard_stranger(&mut self, now: Duration, bytes: usize) {
+        self.opening_bytes = self.opening_bytes.saturating_add(bytes.try_into().unwrap_or(u32::MAX));
+        let most = LONGEST_OPENING.min(OPENING_TIME_PER_BYTE * self.opening_bytes);
+        self.opening = now.saturating_sub(self.started).min(most);
+        self.last_moved = self.last_moved.max(self.started + self.opening);
     }
 
     /// Notes how many bytes of facts have crossed in all.
@@ -23,9 +38,14 @@ impl Pace {
     }
 
     pub fn patience(&self, now: Duration, patience: Duration, is_admitted: bool) -> Duration {
-        let patience = if is_admitted { patience } else { patience.min(STRANGER_PATIENCE) };
-        let earned = self.started + Duration::from_secs(self.bytes_moved / LEAST_BYTES_PER_SECOND);
-        self.last_moved.min(earned).saturating_add(patience).saturating_sub(now)
+        let slowness = self.opening.as_secs().clamp(1, MAX_SLOWNESS);
+        let patience = if is_admitted {
+            patience.saturating_mul(slowness as u32)
+        } else {
+            patience.min(STRANGER_PATIENCE)
+        };
+        let earned = Duration::from_secs(self.bytes_moved * slowness / LEAST_BYTES_PER_SECOND);
+        self.last_moved.min(self.started + self.opening + earned).saturating_add(patience).saturating_sub(now)
     }
 
     pub fn started(&self) -> Duration {
@@ -51,6 +71,21 @@ mod tests {
         assert_eq!(seconds_left(5 * LEAST_BYTES_PER_SECOND, true), 15);
         assert_eq!(seconds_left(1 << 30, true), 30);
         assert_eq!(seconds_left(0, false), 0);
+    }
+
+    /// The second at which a stranger is given up that sends so many bytes in each.
+    fn stranger_lasts(bytes: usize) -> u64 {
+        let mut pace = Pace::new(Duration::ZERO);
+        let mut is_given_up = |second: &u64| {
+            pace.heard_stranger(Duration::from_secs(*second), bytes);
+            pace.patience(Duration::from_secs(*second), PATIENCE, false).is_zero()
+        };
+        (1..).find(&mut is_given_up).unwrap()
+    }
+
+    #[test]
+    fn a_stranger_that_dribbles_gains_nothing_and_one_that_talks_on_only_two_minutes() {
+        assert_eq!([0, 1, 60, 5000].map(stranger_lasts), [10, 11, 130, 130]);
     }
 
     #[test]

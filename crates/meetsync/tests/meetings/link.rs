@@ -11,6 +11,7 @@ use crate::network::Network;
 
 const ROUND_TRIP: Duration = Duration::from_millis(50);
 const BYTE: Duration = Duration::from_micros(8);
+
 const PACKET_BYTES: usize = 244;
 
 pub struct Meeting {
@@ -47,6 +48,17 @@ impl Network {
         dialer: &Device,
         listener: &Device,
         seconds: f64,
+        condition: impl FnMut() -> bool,
+    ) -> Meeting {
+        self.meet_at(BYTE, [dialer, listener], seconds, condition)
+    }
+
+    /// On a link on which each byte takes that long.
+    pub fn meet_at(
+        &self,
+        byte: Duration,
+        [dialer, listener]: [&Device; 2],
+        seconds: f64,
         mut condition: impl FnMut() -> bool,
     ) -> Meeting {
         let start = self.clock.uptime();
@@ -67,7 +79,7 @@ impl Network {
             reached = reached.or_else(|| condition().then(|| now.div_duration_f64(ROUND_TRIP)));
             if let Some(from) = [1 - turn, turn].into_iter().find(|side| !unsent[*side].is_empty()) {
                 let len = unsent[from].len().min(PACKET_BYTES);
-                (now, bytes, turn) = (now + BYTE * len as u32, bytes + len as u64, from);
+                (now, bytes, turn) = (now + byte * len as u32, bytes + len as u64, from);
                 in_flight.push_back((now + ROUND_TRIP / 2, 1 - from, unsent[from].drain(..len).collect()));
             } else if let Some((arrival, ..)) = in_flight.front() {
                 now = *arrival;

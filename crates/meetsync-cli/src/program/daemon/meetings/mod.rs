@@ -22,9 +22,9 @@ use super::Node;
 use link::Link;
 use room::Room;
 
-/// How many callers may be proving their keys at once, and how long each has for it.
+/// How many callers may be proving their keys  at once.
 const MAX_STRANGERS: usize = 128;
-const STRANGER_TIME: Duration = Duration::from_secs(10);
+
 const CONNECT_TIME: Duration = Duration::from_secs(10);
 const MEETINGS_REMEMBERED: usize = 100;
 
@@ -126,7 +126,7 @@ fn answer(node: &Arc<Node>, stream: TcpStream, from: SocketAddr) -> io::Result<(
             node.meetings.admit(link, &sponsors, key);
             None
         };
-        if let Err(error) = hold(node, link, Some(STRANGER_TIME), admit) {
+        if let Err(error) = hold(node, link, None, admit) {
             tracing::warn!(%from, %error, "could not meet a caller");
         }
     })
