@@ -35,7 +35,7 @@ Measured once on real files, in a test build on a crowded machine, so the times 
 | 10,000 revoked devices in 2,500 teams, and 100,000 rosters | 5.3 MB | 1.2 ms |
 | and 100,000 junk revocations by one admin | 14.2 MB | 4.6 ms |
 
-After a wipe the start took 1.5 s, and brought back all 10,000 and the thief's own. The slowest commit of the flood took 1.5 s. Other revocations are in force during a cut, but wait that long to be acknowledged.
+After a wipe the start took 1.5 s, and brought back all 10,000 and the thief's own. The slowest commit of the flood took 1.5 s. Other revocations were in force during a cut, but waited that long to be acknowledged, so [maintenance now makes it](processor.md#cutting-the-second-copy).
 
 The limit: a key competes under the oldest of its first eight live slots. Two thieves together can put eight others in front, and so move the one's revocation into the other's crowded share.
 

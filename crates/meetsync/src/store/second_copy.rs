@@ -61,6 +61,7 @@ impl Store {
     }
 }
 
+#[derive(Clone)]
 pub struct CopyFile {
     disk: Arc<dyn Disk>,
     name: String,

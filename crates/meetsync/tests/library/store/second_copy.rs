@@ -263,6 +263,33 @@ fn junk_revocations_neither_grow_the_copy_nor_push_real_ones_out() {
 }
 
 #[test]
+fn maintenance_cuts_the_copy_and_keeps_what_arrives_meanwhile() {
+    const MAX_BYTES: u64 = 100_000;
+    let [root, ..] = roots();
+    let [admin, thief] = ["admin", "thief"].map(|name| root.enroll(name, Role::Admin, "n"));
+    let (copy, settings) = (empty(), Settings { max_second_copy_bytes: MAX_BYTES, ..Settings::default() });
+    let phone = Phone::with_copy(empty(), copy.clone(), &root, settings.clone());
+    let phone = phone.holding(&[admin.enrollment(), thief.enrollment()]);
+    let ((real, facts), junk) = (revoked_devices(&admin, 60), revoked_devices(&thief, 1500).1);
+    let (mut facts, mut junk) = (facts.chunks(2), junk.chunks(20));
+    for _ in 0..6 {
+        phone.tidy();
+        while size(&*copy) < MAX_BYTES {
+            phone.add(junk.next().unwrap());
+        }
+        phone.add(junk.next().unwrap());
+        assert!(size(&*copy) > MAX_BYTES && phone.needs_maintenance(), "a commit has waited for the cut");
+        std::thread::scope(|scope| {
+            scope.spawn(|| phone.tidy());
+            facts.by_ref().take(10).for_each(|pair| drop(phone.add(pair)));
+        });
+        assert!(size(&*copy) < MAX_BYTES);
+    }
+    let wiped = Phone::with_copy(empty(), copy, &root, settings);
+    assert!(real.iter().all(|member| wiped.standing(member.key()) == Standing::Revoked));
+}
+
+#[test]
 fn ten_thousand_revocations_fit_and_a_start_reads_none_of_them() {
     let [root, ..] = roots();
     let admins = (0..50).map(|n| root.enroll(&format!("admin{n}"), Role::Admin, "n")).collect_vec();
