@@ -4,7 +4,7 @@ use itertools::{Itertools, iproduct};
 use meetsync::device::Status;
 use meetsync::fact::Key;
 
-use super::{Checked, Contact, Observer, demand};
+use super::{Checked, Contact, Observer, demand, with_crowds};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum CatchUp {
@@ -40,10 +40,9 @@ impl Observer {
 
     fn justify(&self, is_confirmed: bool) -> Checked<CatchUp> {
         let has_told_all = |contact: &Contact| {
-            contact
-                .news
-                .iter()
-                .all(|item| !self.model.lacks(item) || item.lies_in_any(&contact.full.borrow()))
+            let full = [self.full_since(contact.calls), contact.full_at_peer.borrow().clone()].concat();
+            let full = with_crowds(full, contact.most_left_out);
+            contact.news.iter().all(|item| !self.model.lacks(item) || item.lies_in_any(&full))
         };
         let contacts = self.contacts.iter().chain(&self.unseen_contacts);
         let witnesses = contacts.filter(|contact| contact.counts.get() && has_told_all(contact));

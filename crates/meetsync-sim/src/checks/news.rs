@@ -34,8 +34,12 @@ pub struct Contact {
     pub late_news: RefCell<Vec<Item>>,
     /// The peer has been heard, and it was fit to be a witness or it lies.
     pub counts: Cell<bool>,
-    /// The subtrees that the meeting may leave out as full.
-    pub full: RefCell<Vec<Vec<Key>>>,
+    /// The subtrees that have been full at the peer since then.
+    pub full_at_peer: RefCell<Vec<Vec<Key>>>,
+    /// The smaller of the two sides' caps on the subtrees that they leave out.
+    pub most_left_out: usize,
+    /// How often the device had been looked at by then.
+    pub calls: u64,
 }
 
 impl Contact {

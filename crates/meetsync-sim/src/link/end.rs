@@ -33,7 +33,7 @@ pub struct End {
     /// The facts and questions that have been sent to it.
     pub traffic: Traffic,
     pub bill: Bill,
-    /// How often it has sent something.
+    /// How often it has sent messages, its announcement aside.
     pub flights: usize,
     /// What it must know once it has received so many bytes.
     pub late_news: VecDeque<(u64, Item)>,
@@ -110,6 +110,10 @@ impl End {
         self.is_waiting = false;
         let bytes: Vec<u8> = self.arriving.drain(..len).collect();
         self.bill.bytes_received += len as u64;
+        // A leader that has hung up hears nothing more.
+        if self.session.as_ref().is_none_or(Session::is_over) {
+            self.late_news.clear();
+        }
         while let Some((_, item)) = self.late_news.pop_front_if(|(due, _)| *due <= self.bill.bytes_received) {
             self.contact.iter().for_each(|contact| contact.late_news.borrow_mut().push(item.clone()));
         }

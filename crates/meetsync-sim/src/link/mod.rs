@@ -104,7 +104,13 @@ impl Link {
                     .collect(),
                 counts: false.into(),
                 late_news: Default::default(),
-                full: Default::default(),
+                full_at_peer: Default::default(),
+                most_left_out: nodes[end.node]
+                    .observer
+                    .caps
+                    .left_out
+                    .min(nodes[peer.node].observer.caps.left_out),
+                calls: end.at_start.calls,
             });
             nodes[end.node].observer.contacts.push(contact.clone());
             self.ends[index].contact = Some(contact);
@@ -175,6 +181,8 @@ impl Link {
                 self.check_message(nodes, end, message)?;
                 self.check_receipt(nodes, end, message)?;
             }
+            let is_news = |message: &Message| !matches!(message, Message::Announcement(_));
+            self.ends[end].flights += usize::from(said.iter().flatten().any(is_news));
             let said = if is_liar { self.liar.rewrite(said, self.stage.time.now()) } else { said };
             // The liar's channel hears bytes before its device does, and may have held messages back until then.
             let is_silent = said.is_none();
@@ -186,7 +194,6 @@ impl Link {
             let bytes = if is_liar { self.liar.seal(said) } else { honest };
             let Some(bytes) = bytes.filter(|bytes| !(is_silent && bytes.is_empty())) else { break };
             self.stage.record.bytes(&bytes);
-            self.ends[end].flights += 1;
             self.ends[1 - end].arriving.extend(bytes);
             if is_in_exchange && self.is_truthful() {
                 self.note_late_news(nodes, end);

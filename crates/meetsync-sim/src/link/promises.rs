@@ -13,8 +13,8 @@ use crate::world::cast::CAST;
 
 /// How many of the peer's news a device is asked about after each call.
 const QUESTIONS_PER_CALL: usize = 4;
-/// A listener's announcement, its part of the handshake, and the rest of what it had ready by then.
-const OPENING_FLIGHTS: usize = 3;
+/// A listener's part of the handshake, and the rest of what it had ready by then.
+const OPENING_FLIGHTS: usize = 2;
 
 impl Link {
     /// `None` if the end has no session, or its device went down in the call.
@@ -57,10 +57,6 @@ impl Link {
         node.observer.offered.clone_from(&end.traffic.offered);
         let (result, report) = end.bill.charge(|| call(&mut end.session));
         let before = std::mem::replace(&mut end.report, report.unwrap_or_default());
-        // The call may have caught the device up, which is judged by what the meeting may leave out.
-        self.note_full(nodes, index);
-        let end = &mut self.ends[index];
-        let node = &mut nodes[end.node];
         let Some(result) = node.call(|_| result)? else {
             end.session = None;
             return Ok(None);
@@ -68,10 +64,12 @@ impl Link {
         end.was_confirmed_here |= !was_confirmed && node.observer.is_confirmed();
         let has_new_outcome =
             (before.outcome, &before.unsettled) != (end.report.outcome, &end.report.unsettled);
+        let full = node.observer.full_since(end.at_start.calls);
+        self.contact(1 - index).full_at_peer.replace(full);
         if was_blind || node.observer.is_blind {
             return Ok(Some(result));
         }
-        end.traffic.offered.retain(|fact| !node.observer.model.holds(fact));
+        self.ends[index].traffic.offered.retain(|fact| !node.observer.model.holds(fact));
         let peer_held = self.is_truthful().then_some(&*self.ends[1 - index].at_start.model);
         if !node.arrived.is_empty() {
             node.blame(node.observer.check_taken(&node.arrived, peer_held))?;
@@ -85,10 +83,6 @@ impl Link {
             node.blame(self.check_outcome(nodes, index))?;
         }
         Ok(Some(result))
-    }
-
-    fn note_full(&self, nodes: &[Node], index: usize) {
-        self.contact(index).full.replace(self.may_leave_out(nodes, false));
     }
 
     /// Asks about what the peer knows better, and about what a liar might want to silence.

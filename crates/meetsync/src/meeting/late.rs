@@ -19,7 +19,6 @@ use crate::store::{Position, Record, Subtree, Subtrees, View, crowded};
 const MAX_SLOTS: usize = 64;
 
 pub struct Late {
-    side: Side,
     /// What came before the log ended here has been dealt with.
     seen_up_to: Position,
     /// Revoked keys that the peer has sent enrollments of. Its own bytes have paid for an answer about each.
@@ -34,9 +33,9 @@ pub struct Late {
 }
 
 impl Late {
-    pub fn new(side: Side, view: View) -> Self {
+    pub fn new(view: View) -> Self {
         let (asked, released, sent, left_out) = Default::default();
-        Self { side, seen_up_to: view.end(), asked, released, sent, left_out, at_first: Some(view) }
+        Self { seen_up_to: view.end(), asked, released, sent, left_out, at_first: Some(view) }
     }
 
     pub fn note(&mut self, view: &View, enrolled: Vec<Key>, released: Vec<Fact>) -> Result<()> {
@@ -81,7 +80,7 @@ impl Late {
             }
         }
         // The leader may be gone before anything else reaches it, and has then agreed on nothing that it bears on.
-        let is_owed = !items.is_empty() || self.side == Side::Listener;
+        let is_owed = !items.is_empty() || shared.side == Side::Listener;
 
         let since = std::mem::replace(&mut self.seen_up_to, view.end());
         let is_news = |record: &Record| {

@@ -30,7 +30,7 @@ impl Probes {
     /// Says whether `subtree` is new.
     pub fn start(&mut self, subtree: &Subtree) -> bool {
         const MAX_WALKS: usize = PROBES_PER_MEETING / PROBES_PER_SPONSOR;
-        if subtree.is_empty() || self.started.contains(subtree) {
+        if self.started.contains(subtree) {
             return false;
         }
         // A narrower walk gets further than a wider one that holds it, so both go on.
@@ -80,7 +80,15 @@ impl Walk {
     /// Goes through the keys of one sponsor, and returns how many they were.
     fn step(&mut self, view: &View, keys: &mut Vec<Short>) -> Result<usize> {
         let Some(sponsor) = self.sponsors.pop_front() else { return Ok(0) };
-        let Some(sponsors_key) = sponsor.last() else { return Ok(0) };
+        let Some(sponsors_key) = sponsor.last() else {
+            for root in view.roots() {
+                if !view.is_revoked(root)? {
+                    keys.push(std::array::from_fn(|i| root.0[i]));
+                    self.sponsors.push_back(sponsor.child(*root));
+                }
+            }
+            return Ok(view.roots().len());
+        };
         let mut seen = 0;
         for record in view.enrollments_by(sponsors_key)?.take(PROBES_PER_SPONSOR) {
             seen += 1;

@@ -326,7 +326,7 @@ impl Leader {
             |task: &Task| task.is_urgent() || (task.tier().holds_marks() && address::is_own(&task.span));
         let heavy = tasks.iter().filter(|task| has_marks(task) && (task.size.is_large || !task.is_small()));
         for sponsor in heavy.map(|task| address::subtree_around(&task.span)).duplicates() {
-            if shared.probes.start(&sponsor) {
+            if !sponsor.is_empty() && shared.probes.start(&sponsor) {
                 shared.outgoing.push(Message::Crowded(sponsor));
             }
         }
