@@ -23,8 +23,30 @@ pub fn with_crowds(entries: Vec<Vec<Key>>, cap: usize) -> Vec<Vec<Key>> {
 }
 
 impl Observer {
-    /// Whether it holds a revoked key with more enrollments than one commit marks. It is no witness until all are.
-    pub fn may_lack_marks(&self) -> bool {
-        self.model.revoked.iter().any(|key| self.model.grants_of(*key).count() > self.caps.marks_per_commit)
+    /// Whether it may rightly be no witness, although it is confirmed.
+    pub fn may_not_vouch(&self) -> bool {
+        self.maybe_unmarked().next().is_some()
+            || self.maybe_declined.len() > self.caps.declined_revocations
+            || self.maybe_declined.iter().any(|key| self.model.is_trusted(*key))
+    }
+
+    /// The revoked keys with more enrollments than one commit marks.
+    pub fn maybe_unmarked(&self) -> impl Iterator<Item = Key> {
+        let is_crowded = |key: &Key| self.model.grants_of(*key).count() > self.caps.marks_per_commit;
+        self.model.revoked.iter().copied().filter(is_crowded)
+    }
+
+    /// The subtrees that are cut off, if they are too many to be taken out of its sums at once.
+    pub fn maybe_unretired(&self) -> Vec<Vec<Key>> {
+        const SPANS_EACH: usize = 4;
+        let of_key = |key: &Key| self.model.grants_of(*key).map(|grant| grant.chain_to(*key)).collect_vec();
+        let cut_off = self.model.revoked.iter().flat_map(of_key).collect_vec();
+        if SPANS_EACH * cut_off.len() > self.caps.retiring_spans { cut_off } else { Vec::new() }
+    }
+
+    /// The keys that it still trusts although it has declined their revocations, unless they are too many to know singly.
+    pub fn surely_declined(&self) -> Vec<Key> {
+        let is_crowded = self.maybe_declined.len() > self.caps.declined_revocations;
+        self.declined.iter().copied().filter(|key| !is_crowded && self.model.is_trusted(*key)).collect()
     }
 }

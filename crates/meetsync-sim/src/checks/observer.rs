@@ -40,11 +40,11 @@ pub struct Observer {
     pub calls: u64,
     /// Since its start: where a peer's fact has not fitted, and the last call after which it still would not.
     pub(super) overflows: BTreeMap<Overflow, u64>,
-    /// Since its start: the keys whose revocations its full disk has declined, and those that it may have.
+    /// Since its start: the keys whose revocations its full or failing disk has declined, and those that it may have.
     pub declined: BTreeSet<Key>,
     pub maybe_declined: BTreeSet<Key>,
-    /// The chains of the facts that came to travel behind an open meeting's back: those that had been pending, and
-    /// the enrollments of revoked keys.
+    /// The chains of the facts that came to travel behind an open meeting's back: those that had been pending,
+    /// the enrollments of revoked keys, and the slots of the members that have been revoked.
     pub late: Vec<Vec<Key>>,
     /// The reads of its meetings that no bytes have paid for, since its store was last opened or rewritten.
     pub(super) reads_credited: u64,
@@ -201,7 +201,7 @@ impl Observer {
         Ok(())
     }
 
-    /// Its disk was too full for `fact`.
+    /// Its disk was too full for `fact`, or failed to write it.
     pub fn note_declined(&mut self, fact: &Fact) {
         self.declined
             .extend(fact.revocation().and_then(proved_key).filter(|key| self.model.is_trusted(*key)));
@@ -310,6 +310,11 @@ impl Observer {
             ];
             self.late.extend(grounds.iter().filter(|is| **is).map(|_| self.model.chain(fact).collect()));
             revoked.extend(fact.revoked_key());
+        }
+        for key in revoked.into_iter().unique().filter(|key| !self.before.revoked.contains(key)) {
+            let is_member = self.model.member_chains(key).next().is_some();
+            self.late
+                .extend(self.model.grants_of(key).filter(|_| is_member).map(|grant| grant.above.clone()));
         }
     }
 

@@ -91,7 +91,7 @@ impl Fleet {
         let (team, key) = (self.any_team(), self.any_key());
         let (index, revokes) = (self.running()?, one_in(&mut self.dice, 4));
         let (node, asked_at) = (&mut self.nodes[index], self.stage.time.now());
-        node.observer.maybe_declined.extend((revokes && node.disk.is_short_of_room()).then_some(key));
+        node.offer(revokes.then_some(key));
         let signed = node.call(|device| match revokes {
             true => device.revoke(&device.plan_revocation(key)?, Vec::new()),
             false => device.sign_roster(team, None, vec![key], WhenStale::Refuse),

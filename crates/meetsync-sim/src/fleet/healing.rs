@@ -27,10 +27,6 @@ impl Fleet {
         }
         self.nodes.iter_mut().for_each(|node| node.observer.read_through_next());
         self.raise_allowances()?;
-        // Only a restart makes a device forget the revocations that its disk has declined.
-        for node in self.nodes.iter_mut().filter(|node| !node.observer.maybe_declined.is_empty()) {
-            node.stop(Failure::Kill);
-        }
         let mut complaint = None;
         for _ in 0..MAX_SWEEPS {
             complaint = self.sweep()?;
@@ -85,6 +81,10 @@ impl Fleet {
 
     fn mend_all(&mut self) -> Checked {
         for node in &mut self.nodes {
+            // Only a restart makes a device forget the revocations that its disk has declined.
+            if !node.observer.maybe_declined.is_empty() {
+                node.stop(Failure::Kill);
+            }
             node.start(Device::open)?;
             node.call(|_| ())?;
             node.maintain(MAX_JOBS)?;

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 
 use meetsync::device::Session;
+use meetsync::fact::Key;
 use meetsync::meeting::wire::Channel;
 use meetsync::meeting::{Report, Side};
 
@@ -49,6 +50,8 @@ pub struct Start {
     pub losses: u64,
     pub calls: u64,
     pub late: usize,
+    /// The admins and devices whose revocations it has declined.
+    pub declined: Vec<Key>,
     starts: u64,
 }
 
@@ -80,6 +83,11 @@ impl End {
                 losses: observer.losses,
                 calls: observer.calls,
                 late: observer.late.len(),
+                declined: observer
+                    .surely_declined()
+                    .into_iter()
+                    .filter(|key| observer.model.is_trusted_peer(*key))
+                    .collect(),
                 starts: node.starts,
             },
             changes_seen: observer.changes,

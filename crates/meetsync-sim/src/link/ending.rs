@@ -16,14 +16,17 @@ impl Link {
         let reports = self.ends.each_ref().map(|end| (end.report.outcome, &end.report.reason));
         let story = format!("{} and {} ended with {reports:?}", dialer.name(), listener.name());
         let is_complete = self.outcomes() == [Outcome::Complete; 2];
-        let left_out = if is_complete { Vec::new() } else { self.may_leave_out(nodes, true) };
+        let left_out = if is_complete { Vec::new() } else { self.may_leave_out(nodes) };
         if !is_complete {
             let is_failure = |why: &String| why.contains("protocol") || why.contains("too long");
             let has_failed = reports.iter().any(|(_, why)| why.as_ref().is_some_and(is_failure));
             demand!(Progress, !left_out.is_empty() && !has_failed, "{story}");
-            let is_full = !self.may_leave_out(nodes, false).is_empty();
+            let is_full = self
+                .ends
+                .iter()
+                .any(|end| !nodes[end.node].observer.full_since(end.at_start.calls).is_empty());
             dialer.event(
-                if is_full { "meeting stopped by an allowance" } else { "meeting stopped by late facts" },
+                if is_full { "meeting stopped by an allowance" } else { "meeting stopped by a cap" },
                 "",
             );
         }
@@ -62,12 +65,17 @@ impl Link {
             let had_chain = node.member.chain.iter().all(|link| end.at_start.model.holds(link));
             node.is_untroubled_since(end.at_start.troubles) && had_chain && node.is_member(&known)
         };
-        self.is_calm && self.is_truthful() && self.ends.iter().all(is_sound)
+        let may_refuse = |index: usize| {
+            let (declined, peer) =
+                (&nodes[self.ends[index].node].observer.maybe_declined, self.contact(index).peer);
+            known.member_chains(peer).flatten().any(|key| declined.contains(&key))
+        };
+        !(0..2).any(may_refuse) && self.is_calm && self.is_truthful() && self.ends.iter().all(is_sound)
     }
 
     /// A complete meeting with a witness catches a device up, and then it answers.
     fn check_agreed(&self, nodes: &mut [Node], index: usize, is_complete: bool) -> Checked {
-        let may_vouch = !nodes[self.ends[1 - index].node].observer.may_lack_marks();
+        let may_vouch = !nodes[self.ends[1 - index].node].observer.may_not_vouch();
         let (node, witness) = (&mut nodes[self.ends[index].node], self.contact(index).peer);
         if !is_complete || !self.ends[1 - index].at_start.is_confirmed || !may_vouch {
             return Ok(());

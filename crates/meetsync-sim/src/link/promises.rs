@@ -52,8 +52,9 @@ impl Link {
         }
         let node = &mut nodes[end.node];
         let (was_confirmed, was_blind) = (node.observer.is_confirmed(), node.observer.is_blind);
-        end.was_witness |= was_confirmed && !end.was_confirmed_here;
-        node.offer(&end.traffic.offered);
+        end.was_witness |=
+            was_confirmed && !end.was_confirmed_here && node.observer.surely_declined().is_empty();
+        node.offer(end.traffic.offered.iter().filter_map(Fact::revoked_key));
         node.observer.offered.clone_from(&end.traffic.offered);
         let (result, report) = end.bill.charge(|| call(&mut end.session));
         let before = std::mem::replace(&mut end.report, report.unwrap_or_default());
@@ -167,6 +168,8 @@ impl Link {
         let admits = |held: &Model| held.member_chains(contact.peer).any(|chain| known.spares(&chain));
         // A full disk or subtree may decline the chain that was shown.
         let with_shown = || Model::of(observer.model.valid.values().chain(&self.ends[index].traffic.offered));
+        let is_declined = self.ends[index].at_start.declined.contains(&contact.peer);
+        demand!(Admission, !is_declined, "it meets {:?}, whose revocation it has declined", contact.peer);
         demand!(Admission, admits(&observer.model) || admits(&with_shown()), "it meets {:?}", contact.peer);
         Ok(())
     }

@@ -8,7 +8,7 @@ use meetsync::fact::{Fact, Key};
 use meetsync::meeting::wire::{Fault, Message, Omission};
 use meetsync::store::Subtree;
 
-use super::{Link, wire};
+use super::{End, Link, wire};
 use crate::checks::{Checked, Item, Model, crowds, demand, with_crowds};
 use crate::node::Node;
 
@@ -132,14 +132,22 @@ impl Link {
         Ok(())
     }
 
-    /// The subtrees that the meeting may leave out, and only those that are full unless `with_changed`.
-    pub(super) fn may_leave_out(&self, nodes: &[Node], with_changed: bool) -> Vec<Vec<Key>> {
-        let observers = self.ends.each_ref().map(|end| (&nodes[end.node].observer, &end.at_start));
-        let cap = observers[0].0.caps.left_out.min(observers[1].0.caps.left_out);
-        let full = observers.map(|(observer, start)| observer.full_since(start.calls)).concat();
-        let changed =
-            observers.map(|(observer, start)| crowds(&observer.late[start.late..], observer.caps.late_facts));
-        let changed = if with_changed { changed.concat() } else { Vec::new() };
-        [with_crowds(full, cap), with_crowds(changed, cap)].concat()
+    /// The subtrees that the meeting may leave out: those that are full, have too many late facts, or are cut off.
+    pub(super) fn may_leave_out(&self, nodes: &[Node]) -> Vec<Vec<Key>> {
+        let (mut full, mut changed, mut cut_off) = (Vec::new(), Vec::new(), Vec::new());
+        for End { node, at_start, .. } in &self.ends {
+            let observer = &nodes[*node].observer;
+            let unmarked = observer.maybe_unmarked().flat_map(|key| observer.model.grants_of(key));
+            let late = unmarked
+                .map(|grant| &grant.above)
+                .chain(&observer.late[at_start.late..])
+                .cloned()
+                .collect_vec();
+            full.extend(observer.full_since(at_start.calls));
+            changed.extend(crowds(&late, observer.caps.late_facts));
+            cut_off.extend(observer.maybe_unretired());
+        }
+        let cap = self.contact(0).most_left_out;
+        [with_crowds(full, cap), with_crowds(changed, cap), cut_off].concat()
     }
 }

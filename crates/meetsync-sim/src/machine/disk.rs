@@ -117,10 +117,6 @@ impl LyingDisk {
         state.capacity.is_none().then(|| state.errors + state.fillings + state.reads.failed)
     }
 
-    pub fn is_short_of_room(&self) -> bool {
-        self.0.lock().capacity.is_some()
-    }
-
     /// How many changes have failed while the device went on running.
     pub fn errors(&self) -> u64 {
         self.0.lock().errors

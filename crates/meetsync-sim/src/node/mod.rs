@@ -46,6 +46,8 @@ pub struct Node {
     failed_reads_seen: u64,
     /// Its disk may have damage that nothing has read yet.
     pub is_injured: bool,
+    /// The keys whose revocations the call that is under way may bring, and the troubles when it began.
+    on_offer: (Vec<Key>, Option<u64>),
     /// Its second copy is damaged, and maintenance has not been through it since.
     has_damaged_copy: bool,
     /// When it was last seen, it had failed to check its store against the second copy.
@@ -94,6 +96,7 @@ impl Node {
             compactions: 0,
             failed_reads_seen: 0,
             is_injured: false,
+            on_offer: Default::default(),
             has_damaged_copy: false,
             is_unchecked: false,
             copy_is_due: Duration::ZERO,
@@ -167,6 +170,10 @@ impl Node {
             self.event("died in a call", "");
             self.stop(how);
         }
+        let (offered, troubles) = std::mem::take(&mut self.on_offer);
+        if !self.is_untroubled_since(troubles) {
+            self.observer.maybe_declined.extend(offered);
+        }
         let Some(device) = &self.device else { return Ok(false) };
         let (was_blind, losses) = (self.observer.is_blind, self.observer.losses);
         let observed = self.observer.observe(device, &self.stage.notary);
@@ -201,7 +208,8 @@ impl Node {
     pub fn add<F: AsRef<[u8]>>(&mut self, facts: &[F]) -> Checked {
         let known =
             facts.iter().filter_map(|bytes| self.stage.notary.find(bytes.as_ref())).collect::<Vec<_>>();
-        self.offer(&known);
+        self.offer(known.iter().filter_map(Fact::revoked_key));
+        let (errors, failed_reads) = (self.disk.errors(), self.disk.failed_reads());
         let troubles = self.troubles();
         match self.call(|device| device.add_facts(facts))? {
             Some(Ok(intakes)) => {
@@ -209,7 +217,9 @@ impl Node {
                 self.acknowledged(facts, &intakes)
             }
             Some(Err(error)) => {
-                if matches!(error, Error::DiskFull) {
+                let is_readable =
+                    self.disk.failed_reads() == failed_reads && !self.observer.is_blind && !self.is_injured;
+                if is_readable && (matches!(error, Error::DiskFull) || self.disk.errors() > errors) {
                     known.iter().for_each(|fact| self.observer.note_declined(fact));
                 }
                 self.excuse(troubles, &error)
@@ -218,11 +228,9 @@ impl Node {
         }
     }
 
-    /// It may be handed `facts` in the next call. A disk that is short of room may decline their revocations.
-    pub fn offer(&mut self, facts: &[Fact]) {
-        if self.disk.is_short_of_room() {
-            self.observer.maybe_declined.extend(facts.iter().filter_map(Fact::revoked_key));
-        }
+    /// It may be handed revocations of `keys` in the next call. A disk that is full or fails in it may decline them.
+    pub fn offer(&mut self, keys: impl IntoIterator<Item = Key>) {
+        self.on_offer = (keys.into_iter().collect(), self.troubles());
     }
 
     pub fn acknowledged<F: AsRef<[u8]>>(&mut self, facts: &[F], intakes: &[Intake]) -> Checked {
@@ -236,7 +244,7 @@ impl Node {
     /// While a job writes its index, other threads commit `facts` and take another job.
     pub fn maintain_beside(&mut self, facts: &[Fact]) -> Checked {
         let Some(device) = self.device.clone() else { return Ok(()) };
-        self.offer(facts);
+        self.offer(facts.iter().filter_map(Fact::revoked_key));
         let (disk, batch, (answer, answers)) = (self.disk.clone(), facts.to_vec(), mpsc::channel());
         self.disk.interrupt_next_index(Some(Box::new(move || {
             answer.send(device.add_facts(&batch).ok().filter(|_| disk.halted().is_none())).ok();
