@@ -45,7 +45,7 @@ impl Default for Caps {
             team_admins: 256,
             declined_revocations: 256,
             known_full: 16,
-            left_out: 16,
+            left_out: 60,
             late_facts: 128,
             agreed_spans: 2048,
             kept_spans: 128,

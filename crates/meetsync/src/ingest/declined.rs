@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::Ledger;
 use crate::fact::{Fact, Key};
-use crate::store::{Generation, Result, Subtree, Subtrees, View, crowded};
+use crate::store::{Generation, Result, Subtree, Subtrees, View, Wanted, crowded};
 use crate::trust::{Trust, validity};
 
 /// A key is filed under its [home](View::home), which a thief cannot move into or out of its own subtree.
@@ -79,16 +79,20 @@ impl Ledger {
         self.declined.lock().clone()
     }
 
-    /// Whether it still trusts a key whose revocation it has declined, and so must be no witness. Of a crowd it cannot
-    /// tell, and takes that to be so for as long as the disk is full.
-    pub(crate) fn lacks_declined(&self, view: &View) -> Result<bool> {
+    /// The subtrees for which it is no witness, since it may still trust a key there whose revocation it has declined.
+    pub(crate) fn in_doubt(&self, view: &View) -> Result<Subtrees> {
         let declined = self.declined();
-        for key in declined.homes.keys() {
-            if !view.is_revoked(key)? && view.is_enrolled(key)? {
-                return Ok(true);
+        let mut subtrees = declined.crowds.clone();
+        for (key, home) in &declined.homes {
+            if !view.is_revoked(key)? {
+                let live = view.live_enrollments(key, Wanted::ANY, view.caps().further_enrollments)?;
+                let of_root = view.roots().contains(key).then(|| home.clone());
+                for subtree in live.iter().map(|link| link.subtree()).chain(of_root) {
+                    subtrees.insert(&subtree, view.caps().left_out);
+                }
             }
         }
-        Ok(!declined.crowds.is_empty() && self.store().is_tight())
+        Ok(subtrees)
     }
 
     /// Remembers the valid revocations among `facts` whose keys are known here and not revoked.

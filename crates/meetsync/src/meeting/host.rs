@@ -48,7 +48,7 @@ impl Host<'_> {
     }
 
     /// Whether a peer may count on agreeing with `view`.
-    pub(super) fn vouches_for(&self, view: &View) -> store::Result<bool> {
-        Ok(self.ledger.store().is_confirmed() && view.has_all_marks() && !self.ledger.lacks_declined(view)?)
+    pub(super) fn vouches_for(&self, view: &View) -> bool {
+        self.ledger.store().is_confirmed() && view.has_all_marks()
     }
 }

@@ -109,6 +109,9 @@ pub enum Omission {
     Full,
     /// So much has changed there during the meeting that the sender's earlier answers no longer hold.
     Changed,
+    /// The sender's disk has declined a revocation of that key, or of one below it. The subtree is reconciled, but the
+    /// sender is no witness for it.
+    Unvouched,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -6,13 +6,16 @@
 
 use std::collections::VecDeque;
 
+use itertools::Itertools;
+
 use super::codec::Short;
 use super::limits::{PROBES_PER_MEETING, PROBES_PER_SPONSOR, PROBES_PER_SUBTREE};
 use crate::fact::Role;
-use crate::store::{Item, Result, Subtree, View, Wanted, crowded};
+use crate::store::{Item, Record, Result, Subtree, View, Wanted, crowded};
 
-#[derive(Default)]
 pub struct Probes {
+    /// Differs from one meeting to the next.
+    luck: u64,
     started: Vec<Subtree>,
     /// They take turns.
     walks: VecDeque<Walk>,
@@ -27,6 +30,11 @@ struct Walk {
 }
 
 impl Probes {
+    pub fn new(salt: &[u8; 32]) -> Self {
+        let luck = u64::from_le_bytes(std::array::from_fn(|i| salt[i]));
+        Self { luck, started: Vec::new(), walks: VecDeque::new(), keys_seen: 0 }
+    }
+
     /// Says whether `subtree` is new.
     pub fn start(&mut self, subtree: &Subtree) -> bool {
         const MAX_WALKS: usize = PROBES_PER_MEETING / PROBES_PER_SPONSOR;
@@ -67,7 +75,7 @@ impl Probes {
             if walk.keys_seen > 0 && self.keys_seen >= PROBES_PER_MEETING {
                 continue;
             }
-            self.keys_seen += walk.step(view, &mut keys)?;
+            self.keys_seen += walk.step(view, self.luck, &mut keys)?;
             if !walk.sponsors.is_empty() && walk.keys_seen < PROBES_PER_SUBTREE {
                 self.walks.push_back(walk);
             }
@@ -78,7 +86,7 @@ impl Probes {
 
 impl Walk {
     /// Goes through the keys of one sponsor, and returns how many they were.
-    fn step(&mut self, view: &View, keys: &mut Vec<Short>) -> Result<usize> {
+    fn step(&mut self, view: &View, luck: u64, keys: &mut Vec<Short>) -> Result<usize> {
         let Some(sponsor) = self.sponsors.pop_front() else { return Ok(0) };
         let Some(sponsors_key) = sponsor.last() else {
             for root in view.roots() {
@@ -89,10 +97,17 @@ impl Walk {
             }
             return Ok(view.roots().len());
         };
-        let mut seen = 0;
-        for record in view.enrollments_by(sponsors_key)?.take(PROBES_PER_SPONSOR) {
-            seen += 1;
-            let Some(link) = view.link_from(record?)?.filter(|link| link.chain == sponsor) else { continue };
+        let mut records: Vec<Record> =
+            view.enrollments_by(sponsors_key)?.take(PROBES_PER_SPONSOR).try_collect()?;
+        // Some of the younger ones too, from a place that favours the older, so that each is asked about in the end.
+        if let Some(last) = records.get(PROBES_PER_SPONSOR - 1).filter(|last| is_of_member(last)) {
+            let reach = (view.end() - last.at) >> (luck % 16);
+            let younger = view.members_enrolled_by(sponsors_key, last.at + 1 + (luck >> 4) % reach.max(1))?;
+            records.extend(younger.take(PROBES_PER_SPONSOR / 2).collect::<Result<Vec<_>>>()?);
+        }
+        let seen = records.len();
+        for record in records {
+            let Some(link) = view.link_from(record)?.filter(|link| link.chain == sponsor) else { continue };
             let (key, role) = (link.enrollment().key, link.enrollment().role);
             if !view.is_revoked(&key)? {
                 keys.push(std::array::from_fn(|i| key.0[i]));
@@ -104,6 +119,10 @@ impl Walk {
         self.keys_seen += seen;
         Ok(seen)
     }
+}
+
+fn is_of_member(enrollment: &Record) -> bool {
+    enrollment.fact.as_enrollment().is_some_and(|enrollment| enrollment.role != Role::Subkey)
 }
 
 /// What to send for the keys that a probe names: of each that is revoked, its first mark, or else its revocation.

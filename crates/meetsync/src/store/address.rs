@@ -102,6 +102,13 @@ pub fn below(subtree: &Subtree) -> [Span; 4] {
     Tier::ALL.map(|tier| tier.subtree(subtree))
 }
 
+/// Where the marks of a subtree's own key would be, under that sponsor.
+pub fn marks_of(subtree: &Subtree) -> Vec<Span> {
+    let Some(key) = subtree.last() else { return Vec::new() };
+    let sponsor = subtree.up_to(subtree.len() - 1);
+    [Role::Admin, Role::Device, Role::Subkey].map(|role| Tier::of_mark(role).slot(&sponsor, role, key)).into()
+}
+
 /// Every item.
 pub fn everything() -> Span {
     Tier::RevokedMembers.span().start..Tier::Rest.span().end

@@ -43,7 +43,7 @@ impl Leader {
         let digest = view.sum(&everything, &Digest::default())?;
         let [fingerprint, answer] =
             [Side::Listener, Side::Dialer].map(|side| super::fingerprint_of_all(&digest, &shared.salt, side));
-        shared.outgoing.push(Message::Everything { fingerprint, vouches: host.vouches_for(&view)? });
+        shared.outgoing.push(Message::Everything { fingerprint, vouches: host.vouches_for(&view) });
         let mut leader = Self {
             if_same: (answer, view.sum(&everything, &Tally::default())?.count),
             queue: FairQueue::new(&shared.salt),
@@ -290,7 +290,7 @@ impl Leader {
         let (empty, tasks): (Vec<Task>, _) =
             task.divide(parts, fits).into_iter().partition(|task| task.size.mine + task.size.theirs == 0);
         for task in empty {
-            agree(host, shared, task.span, [host.vouches_for(&view)?, peer_vouches])?;
+            agree(host, shared, task.span, [host.vouches_for(&view), peer_vouches])?;
         }
         self.push_parts(shared, tasks);
         Ok(())
@@ -412,7 +412,7 @@ fn cut_off_around(view: &View, task: &Task) -> Result<Option<Span>> {
 
 /// This side vouches only if it could when it took its sums, and still can.
 fn agree(host: &Host, shared: &mut Shared, span: Span, [could, peer_vouches]: [bool; 2]) -> Result<()> {
-    let vouches = could && host.vouches_for(&host.view()?)?;
+    let vouches = could && host.vouches_for(&host.view()?);
     shared.outgoing.push(Message::Agreed { span: WireSpan::of(&span), vouches });
     shared.progress.agree(span, peer_vouches);
     Ok(())
