@@ -188,7 +188,56 @@ The recorder had never compacted, put back only the store, or damaged the second
 **One of these additions was itself changed after a failure, and has had no second review.** A bit was flipped in the middle of a second copy, nothing read it, and the store was then wiped: one revocation was lost.
 Those are two injuries, and one is promised for. The recorder now audits after that damage, as after any other; the judge is unchanged. It shows that an unaudited second copy can rot unnoticed.
 
+## Revocations that prove themselves
+
+Someone who wrote none of the library listed the promises again, and ported the checker. It now also judges notices, that a revocation is always taken, that a declined one ends the yes, fresh keys,
+second consents, the reasons for refusals, the status, and allowances. The recorder fills disks and subtrees by itself, and brings revoked keys back under another sponsor.
+**The audit after damage to the second copy is gone.** Half the time that damage is now followed by a start and a wipe.
+
+All runs were on one busy machine, so none had a real power loss. Each was made once.
+
+| run | seconds | disks filled | requests | answers judged | partial meetings | second copies damaged | violations that were bugs |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 100 | 0 | 149,702 | 21,032 | 44 | 19 | 12, of the first bug |
+| 2 | 100 | 17 | 123,691 | 24,515 | 47 | 8 | 3, of the first bug |
+| 3 | 180 | 20 | 215,911 | 38,649 | 144 | 13 | 0 |
+| 4 | 180 | 0 | 205,065 | 41,885 | 221 | 30 | 0 |
+| 5, with 50 daemons on ext4 | 400 | 33 | 569,072 | 122,118 | 151 | 15 | 0 |
+| 6 | 200 | 31 | 202,671 | 37,102 | 121 | 33 | 1, of the second |
+| 7 | 200 | 26 | 221,751 | 39,326 | 304 | 18 | 30, of the third and fourth |
+| 8 | 200 | 0 | 227,868 | 42,826 | 115 | 37 | 0 |
+| 9, after the fixes | 200 | 24 | 228,451 | 43,313 | 353 | 19 | 0 |
+| 10, after the fixes | 200 | 0 | 226,776 | 45,705 | 186 | 39 | 0 |
+| 11, after the attack's fixes | 120 | 22 | 131,025 | 23,306 | 47 | 13 | 0 |
+
+None of the bugs gave a wrong answer or lost a fact.
+
+| bug | guarded by |
+| --- | --- |
+| Between a repair and its look at the second copy, requests were told that a sound disk had failed | `a_sound_disk_is_at_no_moment_of_a_repair_said_to_have_failed` |
+| After a repair had lost an enrollment and it had come back, an export gave the facts below it twice, first ahead of it | `a_fact_is_exported_after_its_via_also_if_a_repair_lost_that_and_it_came_back` |
+| **With over 256 admins in a region, one full team stopped the answers about all the others.** The simulator had an excuse for that, which is gone | `a_full_team_silences_no_other_in_a_region_with_hundreds_of_admins` |
+| A complete meeting did not catch a device up, when a full subtree's key was revoked midway. The simulator had found the same minutes before. The cause was read from the code, and not reproduced | the simulator's script of a subtree that gets room |
+
+Four bugs were planted in the program, and real runs caught each: no notice, a fresh key that needs confirming, a yes after a declined revocation, and a second copy that is never checked.
+The last took a second run, so the recorder now flips bits in that copy twice as often.
+
+### Checks that were changed after a failure
+
+Each has a doctored history for what it still catches, but for the last.
+
+| it asked for | why that was wrong | now |
+| --- | --- | --- |
+| An event's id among the arrivals | A revocation inside a notice is in force, but is not listed | The notice stands for it |
+| A no for a cut-off key, also from a device that had never heard of it | That needs a complete meeting | Only if the device holds its enrollment or revocation |
+| Answers about a subtree that was found full after a complete meeting, once its key was revoked | Finding it full had ended the agreement | Excused if the key was still trusted when that meeting began |
+| A second copy that is mended on a disk with no room | [A stated limit](../docs/promises.md#6-damage-is-never-answered-from) | Excused while the recorder measures less than 1 MiB free, until the next start or signed fact with room |
+| That a refused peer keeps its own revocation | Its own disk was too full for its chain | Excused only then, or with less than 1 MiB free |
+| Answers after meeting a device whose disk had declined a revocation | A new rule makes that device no witness until it has stored it | Excused from a disk that the recorder measured as nearly full, until a status shows nothing declined |
+| Answers at the end, after meeting a wiped coordinator | It had met peers of one root only, so it was rightly no witness | The recorder has it meet the other admins first. The judge is unchanged |
+
+The fourth shows a weakness. On a disk with no room, the reserve takes a revocation and it is acknowledged, but it has only one copy until there is room. Only the log says so.
+
 ## Not covered
 
-Lying peers, and clocks that are set, are left to the tests and the simulator. So are full allowances, the airtime of a flood, the budget of memory, mixed releases, a revoked root, and catching up from a bundle.
-Partial meetings were too rare here to say much about them.
+Lying peers, and clocks that are set, are left to the tests and the simulator. So are allowances other than a team's, the airtime of a flood, the budget of memory, mixed releases, a revoked root, and catching up from a bundle.

@@ -2,7 +2,7 @@
 import math
 from bisect import bisect_left
 
-from .history import DAMAGE, Run
+from .history import DAMAGE, TIGHT_DISK_BYTES, Run
 from .readiness import branch
 from .rules import within
 
@@ -124,10 +124,20 @@ def meetings_with_witnesses(history, run):
 def certain_witness(history, meeting):
     """The run that was called, if it had said that it was confirmed."""
     far = history.far_ends(meeting)
-    if len(far) == 1 and not far[0].on_damage:
+    if len(far) == 1 and not far[0].on_damage and not may_owe_revocation(history, far[0], meeting):
         if any(call.body["confirmed"] for call in far[0].statuses() if call.end < meeting.start - history.skew):
             return far[0]
     return None
+
+
+def may_owe_revocation(history, run, meeting):
+    """A device whose disk has declined a revocation is no witness until it has stored it, which its status then shows."""
+    if run.tight_since == math.inf:
+        return False
+    next_look = min((call.start for call in run.all_calls if call.start > meeting.end + history.skew), default=math.inf)
+    tight_until = max((call.end for call in run.all_calls if call.free < TIGHT_DISK_BYTES and call.start <= next_look), default=None)
+    since = (call.body for call in run.statuses() if tight_until < call.start and call.end < meeting.start - history.skew)
+    return tight_until and all(status["stale"] or (status["partly_stale"] or {}).get("reason") == "revocation_declined" for status in since)
 
 
 def must_be_confirmed_at(history, run, binding):

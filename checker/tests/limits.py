@@ -90,6 +90,11 @@ class Limits(Witnesses):
         self.ask("d", "trusted", declined("B"), "a key below it", key="D")
         self.ask("d", "trusted", declined("C"), "a key that a peer's revocation named", key="C")
         self.ask("d", "trusted", TRUSTED, "a key beside it", key="A")
+        if state := self.said("it is called, after this status", None):
+            self.call("d", "status", state, given={"key": "D", "standing": "trusted", "facts": 11})
+            self.call("b", "meetings", COMPLETE, address="d")
+            self.ask("d", "trusted", TRUSTED, None, key="A")
+            self.ask("b", "trusted", NOT_AGREED, None, key="A")
         self.start("d", *FIRST, "ek2", "nk", "rt")
         self.call("d", "meetings", COMPLETE, address="a")
         self.ask("d", "trusted", TRUSTED, None, key="B")

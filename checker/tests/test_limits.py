@@ -11,7 +11,7 @@ from ..judge.reasons import REASON, STATUS
 from ..judge.revocations import ALWAYS, DECLINED, RESERVE
 from ..judge.travel import ALLOWANCE, TAKEN
 from ..judge.verdicts import FINAL
-from .limits import FIRST, Limits, declined, refusal
+from .limits import ALL_CLEAR, FIRST, Limits, declined, refusal
 from .story import CUT, JUST_STARTED, NOT_AGREED, NOT_CAUGHT_UP, export, page, results, status
 from .test_witnesses import violations
 from .witnesses import TRUSTED, UNCONFIRMED, UNTRUSTED
@@ -59,6 +59,12 @@ LIES = (
 class Doctored(unittest.TestCase):
     def test_the_honest_story_passes(self):
         self.assertEqual(violations({}, Limits), {})
+
+    def test_a_device_is_a_witness_again_once_it_owes_no_revocation(self):
+        owing = status(stale=None, partly_stale={"reason": "revocation_declined", "key": "B"})
+        self.assertEqual(violations({"it is called, after this status": owing}, Limits), {})
+        self.assertIn(AVAILABLE, violations({"it is called, after this status": ALL_CLEAR}, Limits))
+        self.assertIn(AVAILABLE, violations({"it is called, after this status": owing, "room on the disk": 1 << 30}, Limits))
 
     def test_each_lie_is_caught(self):
         for promise, label, lie in LIES:
