@@ -141,6 +141,11 @@ impl Device {
         self.background.bell().ring();
     }
 
+    /// Frees the few megabytes that only save work. Call it when the system is short of memory. No answer changes.
+    pub fn release_memory(&self) -> Result<()> {
+        Ok(self.inner()?.release_memory()?)
+    }
+
     /// Ends the subscriptions, waits for the maintenance under way, and frees the folder once every meeting
     /// is finished. No fact is lost if an app is killed without it.
     pub fn shut_down(&self) {

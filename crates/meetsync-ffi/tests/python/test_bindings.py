@@ -22,6 +22,7 @@ class Meetings(NetworkTest):
             phone.is_trusted(tablet.key())
         self.assertIsInstance(stale.exception.why, Staleness.NOT_CAUGHT_UP)
         self.meet(phone, self.root)
+        phone.release_memory()
         self.assertTrue(phone.is_allowed(tablet.key(), "north/t1"))
         verdict, answer = phone.verdict(tablet.key(), "north/t1"), phone.roster_in_force("north/t1")
         self.assertEqual((verdict.yes, verdict.witness), (True, self.root.key()))
