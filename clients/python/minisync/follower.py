@@ -1,7 +1,7 @@
 """The dialer's part: it answers each question from its store as it then is."""
 
 from . import sets
-from .items import divided, read_span, write_bound
+from .items import EVERYTHING, divided, read_span, write_bound
 from .link import MeetingFailed
 
 MAX_LISTED = 32
@@ -10,10 +10,16 @@ MAX_LISTED = 32
 def follow(meeting):
     """Ends when the leader says Bye."""
     transfer = meeting.transfer
-    spare_cells, serving, owes_finished = {}, set(), False
+    spare_cells, serving, owes_finished, is_same = {}, set(), False, False
     while True:
         match meeting.step():
-            case ("Ask", id, span, their_estimator, most, divide, _cells):
+            case ("Everything", fingerprint, _vouches):
+                if is_same := fingerprint == meeting.fingerprint_of_everything(1):
+                    meeting.send("Everything", meeting.fingerprint_of_everything(0), meeting.vouches)
+                    meeting.agree(EVERYTHING)
+            case ("Ask", *_) if is_same:
+                pass
+            case ("Ask", id, span, their_estimator, most, divide):
                 serving.discard(id)
                 spare_cells[id] = _answer(meeting, id, read_span(span), their_estimator, most, divide)
             case ("More", id):

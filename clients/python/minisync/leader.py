@@ -1,7 +1,7 @@
 """The listener's part, in the simplest way: one span at a time, asked about until the fingerprints are equal."""
 
 from . import sets
-from .items import TIERS, divided, read_bound, write_span
+from .items import EVERYTHING, TIERS, divided, read_bound, write_span
 from .link import MeetingFailed
 
 SPAN_ID = 0
@@ -11,9 +11,20 @@ MAX_DEPTH = 64
 STEP_REST = 1
 
 
+class AllTheSame(Exception):
+    """The follower has answered `Everything` with this fingerprint, and will answer no question."""
+
+
 def lead(meeting):
-    for tier in TIERS:
-        _reconcile(meeting, tier, depth=0)
+    expected = meeting.fingerprint_of_everything(0)
+    meeting.send("Everything", meeting.fingerprint_of_everything(1), meeting.vouches)
+    try:
+        for tier in TIERS:
+            _reconcile(meeting, tier, depth=0)
+    except AllTheSame as answer:
+        if answer.args != (expected,):
+            raise MeetingFailed("the follower claims the same items, with another fingerprint") from None
+        meeting.agree(EVERYTHING)
     _drain(meeting)
     if meeting.outcome != "complete":
         meeting.send("Finished")
@@ -25,7 +36,7 @@ def _reconcile(meeting, span, depth):
     divide, declined = False, meeting.transfer.declined
     for tries_left in reversed(range(TRIES if depth < MAX_DEPTH else 0)):
         estimator = sets.estimator(meeting.items.ids(span))
-        meeting.send("Ask", SPAN_ID, write_span(span), estimator, MOST_DIFFERING, divide, b"")
+        meeting.send("Ask", SPAN_ID, write_span(span), estimator, MOST_DIFFERING, divide)
         name, _, *fields = _await(meeting, "Contents", "Parts")
         if name == "Parts":
             for part in _parts(meeting, span, *fields[:2]):
@@ -80,6 +91,8 @@ def _swap(meeting, span, differing):
 def _await(meeting, *names):
     while (message := meeting.step()) is None:
         pass
+    if message[0] == "Everything":
+        raise AllTheSame(message[1])
     if message[0] not in names:
         raise MeetingFailed(f"the follower said {message[0]} out of turn")
     return message

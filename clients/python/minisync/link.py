@@ -1,15 +1,17 @@
 """The handshake, and the stream of messages after it."""
 
+import secrets
+
 from blake3 import blake3
 from nacl.public import PrivateKey
 from noise.connection import Keypair, NoiseConnection
 
+from . import opening
 from .postcard import BYTES
 from .reader import Reader, Refused
 from .signatures import Purpose, is_good, message
 
 VERSIONS = 3, 3
-FIRST_FLIGHT_BYTES = 1040
 FIRST_OPTIONAL_MESSAGE = 64
 MAX_PLAINTEXT = 65535 - 16
 MAX_MESSAGE = 192 * 1024
@@ -28,10 +30,10 @@ def meeting_salt(handshake_hash):
 
 
 class Link:
-    def __init__(self, stream, signer, network, members_secret, is_dialer):
+    def __init__(self, stream, signer, network, members_secret, is_dialer, announcement):
         self.stream, self.plaintext = stream, b""
-        self.frames = []  # the size of each plaintext received
-        self.held_back = None if is_dialer else b""  # what a listener has to say before it has heard the dialer
+        self.members_secret, self.nonce = members_secret, secrets.token_bytes(opening.NONCE_BYTES)
+        self.announced = b""  # the peer's announcement, with its padding
         static = PrivateKey.generate()
         self.noise = NoiseConnection.from_name(b"Noise_IXpsk0_25519_ChaChaPoly_BLAKE2s")
         self.noise.set_as_initiator() if is_dialer else self.noise.set_as_responder()
@@ -43,9 +45,10 @@ class Link:
         handshake = self.noise.noise_protocol.handshake_state
         proof = signer.sign(message(Purpose.LINK_KEY, network, bytes(static.public_key)))
         ours = signer.key + proof + bytes(VERSIONS) + bytes(4)
-        if is_dialer:
-            self._write_frame(self.noise.write_message(ours))
-        theirs = Reader(bytes(self.noise.read_message(self._read_frame())))
+        their_handshake = (
+            self._open_as_dialer(ours, announcement) if is_dialer else self._open_as_listener(announcement)
+        )
+        theirs = Reader(bytes(self.noise.read_message(their_handshake)))
         self.peer = theirs.take(32)
         if not is_good(self.peer, message(Purpose.LINK_KEY, network, handshake.rs.public_bytes), theirs.take(64)):
             raise MeetingFailed("the peer did not prove its key; do not trust this address")
@@ -55,18 +58,10 @@ class Link:
         self.salt = meeting_salt(self.noise.get_handshake_hash())
 
     def send(self, data):
-        if self.held_back is None:
-            self._write(BYTES.write(data))
-        else:
-            self.held_back += BYTES.write(data)
+        self._write(BYTES.write(data))
 
     def receive(self):
         """The next message that is neither padding nor optional."""
-        if self.held_back is not None:
-            said, self.held_back = self.held_back, None
-            self._write(said[:FIRST_FLIGHT_BYTES].ljust(FIRST_FLIGHT_BYTES, b"\0"))
-            self._read_more()
-            self._write(said[FIRST_FLIGHT_BYTES:])
         while True:
             reader = Reader(self.plaintext)
             try:
@@ -80,14 +75,33 @@ class Link:
             if data and data[0] < FIRST_OPTIONAL_MESSAGE:
                 return data
 
+    def _open_as_dialer(self, payload, announcement):
+        """Returns the peer's handshake message."""
+        handshake = bytes(self.noise.write_message(payload))
+        self._write_frame(handshake)
+        self._write_frame(opening.announce(self.members_secret, opening.DIALERS, self.nonce, announcement, handshake))
+        nonce, self.announced = opening.hear(self.members_secret, opening.LISTENERS, self._read_frame())
+        self._echo(nonce)
+        return self._read_frame()
+
+    def _echo(self, nonce):
+        self._write_frame(opening.echo(self.members_secret, self.nonce, nonce))
+
+    def _open_as_listener(self, announcement):
+        """The same. It waits for the echo, and so needs no first flight of a fixed size."""
+        self._write_frame(opening.announce(self.members_secret, opening.LISTENERS, self.nonce, announcement))
+        handshake = self._read_frame()
+        nonce, self.announced = opening.hear(self.members_secret, opening.DIALERS, self._read_frame(), handshake)
+        if not secrets.compare_digest(self._read_frame(), opening.echo(self.members_secret, nonce, self.nonce)):
+            raise MeetingFailed("the caller did not echo this side's nonce; it may be a recording")
+        return handshake
+
     def _write(self, plaintext):
         for start in range(0, len(plaintext), MAX_PLAINTEXT):
             self._write_frame(self.noise.encrypt(plaintext[start : start + MAX_PLAINTEXT]))
 
     def _read_more(self):
-        plaintext = self.noise.decrypt(self._read_frame())
-        self.frames.append(len(plaintext))
-        self.plaintext += plaintext
+        self.plaintext += self.noise.decrypt(self._read_frame())
 
     def _write_frame(self, frame):
         self.stream.write(len(frame).to_bytes(2, "big") + frame)

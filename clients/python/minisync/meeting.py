@@ -4,17 +4,22 @@ import logging
 import socket
 from collections import deque
 
-from . import follower, groups, leader
+from blake3 import blake3
+
+from . import follower, groups, leader, sets
 from .facts import Role, decode, read_file, write_file
-from .items import EVERYTHING, Items
+from .items import EVERYTHING, TIERS, Items
 from .link import Link, MeetingFailed
 from .messages import CHANGED, MESSAGE
+from .packing import pack
 from .reader import Reader
 from .transfer import Transfer
 
 MAX_LAST_WORDS = 32
 MAX_CHAINS = 8
-MAX_EARLY_MESSAGES = 5
+MAX_EARLY_MESSAGES = 12
+ANNOUNCED_BYTES = 296
+ANNOUNCED_CELLS = 44
 ABOUT_THE_PEER = {"Revocation", "Bye", "ShowChain", "Chain", "Refuse"}
 log = logging.getLogger(__name__)
 
@@ -33,12 +38,22 @@ def _meet(connection, signer, members_secret, store, vouches, is_dialer):
     connection.settimeout(120)
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     with connection, connection.makefile("rwb") as stream:
-        meeting = Meeting(Link(stream, signer, store.network, members_secret, is_dialer), signer.key, store, vouches)
+        link = Link(stream, signer, store.network, members_secret, is_dialer, MESSAGE.write(announcement(store)))
+        meeting = Meeting(link, signer.key, store, vouches)
         meeting.run(follower.follow if is_dialer else leader.lead)
         # Closing with bytes unread would reset the connection, and could lose our last message.
         connection.shutdown(socket.SHUT_WR)
         stream.read()
         return meeting
+
+
+def announcement(store):
+    """The marks of roots, admins and devices: the last one's revocation if it fits, their count and their sketch."""
+    marks = Items(store).within(TIERS[0])
+    marked = {mark.revoked for mark in marks}
+    latest = pack([[revocation] for key, revocation in store.revocations.items() if key in marked][-1:])
+    cells = sets.sketch([mark.id for mark in marks], ANNOUNCED_CELLS)
+    return "Announcement", latest if len(latest) <= ANNOUNCED_BYTES else b"", len(marks), cells
 
 
 class Over(Exception):
@@ -59,6 +74,7 @@ class Meeting:
 
     def run(self, part):
         try:
+            self._hear_announcement()
             self._admit()
             part(self)
         except Over:
@@ -97,6 +113,10 @@ class Meeting:
             return message
         return None
 
+    def fingerprint_of_everything(self, side):
+        """`side` is 0 for the follower's, and 1 for the leader's."""
+        return sets.fingerprint(self.items.ids(EVERYTHING), blake3(bytes([side]), key=self.link.salt).digest())
+
     def agree(self, span):
         self.agreed.append(span)
         reached = EVERYTHING[0]
@@ -110,6 +130,13 @@ class Meeting:
         log.debug("< %.300r", message)
         self.heard.append(message)
         return message
+
+    def _hear_announcement(self):
+        """Its revocations count whoever the peer proves to be. This side makes no use of the sketch."""
+        message = MESSAGE.read(Reader(self.link.announced))
+        if message[0] == "Announcement":
+            self.heard.append(message)
+            self.transfer.on_latest(message[1])
 
     def _admit(self):
         peer = self.link.peer
@@ -128,7 +155,7 @@ class Meeting:
         refusal = None
         while (message := self._receive())[0] != "Chain":
             if message[0] == "Refuse":
-                refusal = message  # Whether it gets our last words depends on its chain.
+                refusal = refusal or message  # Whether it gets our last words depends on its chain.
             elif message[0] in ABOUT_THE_PEER:
                 self._about_the_peer(*message)
             elif len(self.early) < MAX_EARLY_MESSAGES:

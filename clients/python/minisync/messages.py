@@ -17,7 +17,7 @@ MESSAGE = one_of(
     Chain=[BYTES],
     Refuse=[BYTES, BOOL],
     Latest=[BYTES],
-    Ask=[BYTE, SPAN, ESTIMATOR, VARINT, BOOL, BYTES],
+    Ask=[BYTE, SPAN, ESTIMATOR, VARINT, BOOL],
     Contents=[BYTE, VARINT, fixed(16), BOOL, one_of(sketched=[BYTES], listed=[SHORT_IDS])],
     Parts=[BYTE, list_of(BOUND), list_of(ESTIMATOR), BOOL],
     More=[BYTE],
@@ -33,6 +33,8 @@ MESSAGE = one_of(
     Piece=[BYTES, BOOL],
     KnownFull=[list_of(SUBTREE)],
     LeftOut=[BYTE, list_of(SUBTREE)],
+    Announcement=[BYTES, VARINT, BYTES],
+    Everything=[fixed(16), BOOL],
 )
 
 PREFIX, KEY, SIGNATURE = fixed(4), fixed(32), fixed(64)

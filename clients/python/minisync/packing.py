@@ -61,7 +61,9 @@ class Unpacker:
             self._named(enrollment)
         except Refused as refusal:
             self.refusals.append(refusal)
-        return decode(data)
+        if not isinstance((fact := decode(data)).body, Revocation):
+            raise Refused("malformed", "a raw revocation is something else")
+        return fact
 
     def subkey(self, via, date, key, consent, signature):
         return self.enrollment(via, date, key, Role.SUBKEY, None, ([], 0), None, 0, consent, signature)

@@ -11,6 +11,7 @@ from .reader import Refused
 
 MESSAGE_BYTES = 8192
 MESSAGES_IN_FLIGHT = 4
+AGAINST_AN_ENROLLMENT = "sponsors_revocation", "revocation", "raw_revocation"
 
 
 class Transfer:
@@ -51,6 +52,9 @@ class Transfer:
             group = Unpacker(self.store, values)
             if refusals := self._take(group):
                 failed.append((index, MISSING if any(each.code == "pending" for each in refusals) else GARBLED))
+            elif values[0][0] in AGAINST_AN_ENROLLMENT and group.facts[0].body.key not in self.store.revocations:
+                # The enrollment that it names is dead here, and may only begin like the sender's.
+                failed.append((index, MISSING))
             self._answer(group.facts)
         self.send("Ack", 1, failed, [])
 

@@ -8,10 +8,11 @@ from blake3 import blake3
 from nacl import bindings as sodium
 from world import DATE, MEMBERS_SECRET, World, keys, signer
 
-from minisync import facts, link, sets
+from minisync import facts, link, opening, sets
 from minisync.facts import ZERO, Enrollment, Revocation, Role, Unknown
 from minisync.fields import Quorum
 from minisync.items import EVERYTHING, Items, write_bound, write_span
+from minisync.meeting import announcement
 from minisync.messages import CHANGED, DECLINED, MESSAGE, MISSING, PACKED
 from minisync.packing import pack
 from minisync.proofs import ByItself, ByRoots, BySponsor
@@ -222,9 +223,21 @@ def vectors():
             "pre_shared_key": link.pre_shared_key(MEMBERS_SECRET),
             "handshake_hash": handshake_hash,
             "salt": link.meeting_salt(handshake_hash),
+            "opening": empty_opening(),
         },
         **set_and_messages(link.meeting_salt(handshake_hash)),
         "packed": packed_revocations(),
+    }
+
+
+def empty_opening():
+    """The frames of two sides that announce nothing, without their lengths."""
+    dialers, listeners, handshake = bytes(range(16)), bytes(range(16, 32)), bytes(range(198))
+    return {
+        "dialers_handshake": handshake,
+        "dialers_announcement": opening.announce(MEMBERS_SECRET, opening.DIALERS, dialers, b"", handshake),
+        "listeners_announcement": opening.announce(MEMBERS_SECRET, opening.LISTENERS, listeners, b""),
+        "echo": opening.echo(MEMBERS_SECRET, dialers, listeners),
     }
 
 
@@ -290,7 +303,7 @@ def set_and_messages(salt):
         ("Chain", facts.write_file(world.facts[:2])),
         ("Refuse", revocation.encode(), True),
         ("Latest", pack([[revocation]])),
-        ("Ask", 1, write_span(span), sets.estimator(ids, 8), 640, False, sets.sketch(ids, 2)),
+        ("Ask", 1, write_span(span), sets.estimator(ids, 8), 640, False),
         ("Contents", 1, len(ids), sets.fingerprint(ids, salt), True, ("sketched", sets.sketch(ids, 2))),
         ("Contents", 1, 2, sets.fingerprint(ids[:2], salt), False, ("listed", shorts)),
         ("Parts", 1, [write_bound(span[0], cut)], [sets.estimator(part, 8) for part in (ids[2:3], ids[3:])], True),
@@ -307,6 +320,8 @@ def set_and_messages(salt):
         ("Piece", pack([[roster]])[:40], False),
         ("KnownFull", [subtree]),
         ("LeftOut", CHANGED, [subtree]),
+        announcement(store),
+        ("Everything", sets.fingerprint(ids, blake3(b"\1", key=salt).digest()), True),
     ]
     return {
         "set": {

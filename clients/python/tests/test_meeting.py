@@ -7,24 +7,34 @@ from world import Role, signer
 
 from minisync import link, sets
 from minisync.facts import Unknown
-from minisync.items import TIERS, Items, read_span
+from minisync.items import EVERYTHING, TIERS, Items, read_span
+from minisync.meeting import announcement
 from minisync.store import Store
 from minisync.verdicts import Verdicts
 
 
 def test_equal_stores_agree_at_once(device, meet):
-    assert names(complete(device, meet())) <= {"Latest", "Ask", "Contents", "Agreed", "Bye"}
+    meeting = complete(device, meet())
+    assert meeting.agreed == [EVERYTHING] and names(meeting) <= {"Announcement", "Everything", "Ask", "Bye"}
 
 
-def test_the_first_flight_has_a_fixed_size_and_our_sums(device, me, store):
+def test_the_first_flight_has_our_sums(device, me, store):
     meeting = call(device, me.signer, store)
-    assert meeting.link.frames[0] == link.FIRST_FLIGHT_BYTES
-    asks = [message[2:] for message in meeting.heard if message[0] == "Ask"]
-    assert asks[0][-1], "it sends a sketch unasked"
-    for span, (count, counters), _most, _divide, cells in asks:
-        ids = Items(store).ids(read_span(span))
-        assert counters and [count, counters] == sets.estimator(ids, len(counters))
-        assert cells == sets.sketch(ids, len(cells) // sets.CELL_BYTES)
+    assert meeting.heard[0][2:] == announcement(store)[2:]
+    asks = [message[2:4] for message in meeting.heard if message[0] == "Ask"]
+    assert asks
+    for span, (count, counters) in asks:
+        assert counters and [count, counters] == sets.estimator(Items(store).ids(read_span(span)), len(counters))
+
+
+def test_without_the_echo_the_first_flight_has_a_fixed_size(device, me, store, monkeypatch):
+    def hang_up(self, _nonce):
+        assert [len(self._read_frame()) for _ in range(2)] == [198, 192 + 16]
+        raise link.MeetingFailed("a recording cannot echo")
+
+    monkeypatch.setattr(link.Link, "_echo", hang_up)
+    with pytest.raises(link.MeetingFailed, match="a recording"):
+        call(device, me.signer, store)
 
 
 def test_the_device_answers_only_after_a_peer_has_vouched(device, meet):
@@ -134,7 +144,25 @@ def test_python_asks_a_stranger_for_its_chain(world, folder, meet, sponsor_is_re
         assert (meeting.outcome, standing(device, tablet)) == expected
 
 
-def test_a_revoked_key_is_told_why_and_has_its_last_words(world, device, me, store, meet):
+@pytest.fixture
+def unannounced(monkeypatch):
+    """Python neither makes nor heeds an announcement, so that only the other messages can carry a revocation."""
+    monkeypatch.setattr("minisync.meeting.announcement", lambda _: ("Announcement", b"", 0, b""))
+    monkeypatch.setattr("minisync.meeting.Meeting._hear_announcement", lambda _: None)
+
+
+def test_announced_revocations_count_although_the_meeting_is_refused(world, device, store, meet):
+    root = world.roots[0]
+    first, second = world.enroll(root, "first"), world.enroll(root, "second")
+    give_both(device, store, world.facts[-2:])
+    give(device, [world.revoke(root, first)])
+    store.add(world.revoke(root, second))
+    meeting = meet(world.enroll(root, "never enrolled"))
+    assert meeting.outcome == "refused" and "Revocation" not in names(meeting)
+    assert Verdicts(store).standing(first.key) == standing(device, second) == "revoked"
+
+
+def test_a_revoked_key_is_told_why_and_has_its_last_words(world, device, me, store, meet, unannounced):
     tablet = world.enroll(world.roots[0], "tablet", guardians=[me], quorum=1)
     give_both(device, store, world.facts[-1:])
     store.add(world.revoke(me, tablet))
@@ -143,7 +171,7 @@ def test_a_revoked_key_is_told_why_and_has_its_last_words(world, device, me, sto
     assert Verdicts(store).standing(me.key) == standing(device, tablet) == "revoked"
 
 
-def test_python_refuses_a_revoked_device_and_hears_its_last_words(world, device, store, meet):
+def test_python_refuses_a_revoked_device_and_hears_its_last_words(world, device, store, meet, unannounced):
     a, b, _ = world.roots
     witness, tablet = world.enroll(b, "witness"), world.enroll(b, "tablet")
     give_both(device, store, world.facts[-2:])
@@ -153,7 +181,9 @@ def test_python_refuses_a_revoked_device_and_hears_its_last_words(world, device,
     assert Verdicts(store).standing(tablet.key) == standing(device, a) == "revoked"
 
 
-def test_with_no_version_in_common_only_revocations_are_swapped(world, device, me, store, meet, monkeypatch):
+def test_with_no_version_in_common_only_revocations_are_swapped(
+    world, device, me, store, meet, monkeypatch, unannounced
+):
     root = world.roots[0]
     first, second = world.enroll(root, "first"), world.enroll(root, "second")
     give_both(device, store, world.facts[-2:])

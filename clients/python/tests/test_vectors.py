@@ -81,16 +81,18 @@ def test_both_rebuild_a_packed_revocation(world, device, case, monkeypatch):
 
 
 def test_a_device_has_the_items_and_the_sums_of_the_set(world, device, monkeypatch):
-    """It is asked about everything, and about the narrowest span around each address."""
+    """It is asked about everything, and about the narrowest span around each address. It announces its marks' sketch."""
     expected, store = VECTORS["set"], Store(world.charter)
     assert set(device.add(map(bytes.fromhex, expected["facts"]))) == {"stored"}
     monkeypatch.setattr(sets, "digest", lambda _: bytes.fromhex(expected["digest"]))
-    count, counters, sketch = len(expected["items"]), *map(bytes.fromhex, (expected["counters"], expected["sketch"]))
-    extra = world.roster(world.roots[0], "extra", 1, [])
+    count, counters = len(expected["items"]), bytes.fromhex(expected["counters"])
+    (announced,) = (message for message in VECTORS["messages"] if message["name"] == "Announcement")
+    for data in expected["facts"]:
+        store.add(facts.decode(bytes.fromhex(data)))
 
     def lead(meeting):
         def ask(span, estimator, divide=False):
-            meeting.send("Ask", 0, write_span(span), estimator, 640, divide, b"")
+            meeting.send("Ask", 0, write_span(span), estimator, 640, divide)
             return meeting.step()[2:]
 
         fingerprint = sets.fingerprint([], meeting.link.salt)
@@ -100,12 +102,7 @@ def test_a_device_has_the_items_and_the_sums_of_the_set(world, device, monkeypat
             address = bytes.fromhex(item["address"])
             after = (int.from_bytes(address) + 1).to_bytes(len(address))
             assert ask((address, after), [0, b""], True)[-1] == ("listed", [bytes.fromhex(item["id"])[:8]])
-        # From the sketch alone it finds the one fact that is not in the set, and sends it.
-        device.add([extra.encode()])
-        meeting.send("Ask", 0, write_span(EVERYTHING), [count, b""], 640, False, sketch[: 24 * sets.CELL_BYTES])
-        while meeting.step() is None:
-            pass
-        assert meeting.transfer.forms == ["raw"] and extra.id in store.facts
+        assert meeting.heard[0][2:] == (announced["fields"][1], bytes.fromhex(announced["fields"][2]))
         meeting.send("Bye")
 
     monkeypatch.setattr(leader, "lead", lead)
