@@ -154,7 +154,10 @@ impl<'a> Node<'a> {
             self.blame(format_args!("has put {count} facts in force that are not valid"));
             new -= ledger.invalid();
         }
-        let revocations = self.script.revocations_known_from(&new).into_iter();
+        let is_news = |&fact: &FactRef| {
+            ledger[fact].revoked_key().is_some_and(|key| !self.verdicts(&disk.held).is_revoked(key))
+        };
+        let revocations = self.script.revocations_known_from(&new).into_iter().filter(is_news);
         self.notes.lock().learnt.extend(revocations.map(|fact| (fact, at)));
         disk.held |= &new;
         disk.cursor = page.next;
