@@ -30,7 +30,7 @@ pub enum Attack {
     LastWords,
     /// That key is the latest witness when all its sponsors but the last are cut off
     Witness,
-    /// All its sponsors stay live, and no roster lists it
+    /// That key is a subkey, and all its sponsors stay live, but no roster lists any of them
     Unlisted,
     /// That key is revoked while all its sponsors are live
     LiveSponsors,
@@ -88,7 +88,7 @@ impl Attack {
         let suspect = match self {
             Self::DeadSponsors | Self::RevokedSponsors | Self::LastWords => plot.repeat_a_revocation(self),
             Self::Witness => plot.witness(),
-            Self::Unlisted => Ok(plot.sponsored()?.slots[0].key),
+            Self::Unlisted => Ok(plot.sponsored(Role::Subkey)?.slots[0].key),
             Self::LiveSponsors => plot.live_sponsors(),
             Self::LiveSubtrees => plot.live_subtrees(),
             Self::LateSponsors => plot.late_sponsors(),
@@ -106,7 +106,8 @@ impl Attack {
 
 impl Plot<'_> {
     fn repeat_a_revocation(&mut self, attack: Attack) -> Result<KeyRef> {
-        let (stolen, Sponsored { top, sponsors, slots }) = (self.forger.stolen, self.sponsored()?);
+        let (stolen, Sponsored { top, sponsors, slots }) =
+            (self.forger.stolen, self.sponsored(Role::Device)?);
         let dead = match attack {
             Attack::RevokedSponsors => sponsors,
             Attack::LastWords => vec![stolen],
@@ -126,7 +127,7 @@ impl Plot<'_> {
     }
 
     fn witness(&mut self) -> Result<KeyRef> {
-        let Sponsored { top, slots, .. } = self.sponsored()?;
+        let Sponsored { top, slots, .. } = self.sponsored(Role::Device)?;
         let who = self.forger.enroll_key(self.forger.stolen, slots[0].key, Role::Device);
         let (revocation, vouching) = (self.forger.revoke(top), vouch_for(&address::everything()));
         let speeches = [vec![vouching.clone()], self.offer([revocation])?].concat();
@@ -135,7 +136,7 @@ impl Plot<'_> {
     }
 
     fn live_sponsors(&mut self) -> Result<KeyRef> {
-        let key = self.sponsored()?.slots[0];
+        let key = self.sponsored(Role::Device)?.slots[0];
         let revocation = self.forger.revoke(key);
         self.bring(&[revocation], 1).map(|()| key.key)
     }
@@ -153,7 +154,7 @@ impl Plot<'_> {
     }
 
     fn late_sponsors(&mut self) -> Result<KeyRef> {
-        let slots = self.sponsored()?.slots;
+        let slots = self.sponsored(Role::Device)?.slots;
         self.forger.revoke(slots[0]);
         self.bring(&slots[1..].iter().map(|slot| slot.enrollment).collect_vec(), 1).map(|()| slots[0].key)
     }
@@ -212,11 +213,11 @@ impl Plot<'_> {
         self.bring(facts.as_flattened().as_flattened(), 1).map(|()| above.key)
     }
 
-    fn sponsored(&mut self) -> Result<Sponsored> {
+    fn sponsored(&mut self, role: Role) -> Result<Sponsored> {
         let (top, key) = (self.forger.deep_admin(), self.forger.key());
         let pairs = self.forger.spend(|forger, _| {
             let sponsor = forger.enroll(top, Role::Admin);
-            (sponsor, forger.enroll_key(sponsor, key, Role::Device))
+            (sponsor, forger.enroll_key(sponsor, key, role))
         })?;
         let (sponsors, slots) = pairs.into_iter().unzip();
         Ok(Sponsored { top, sponsors, slots })
