@@ -88,6 +88,12 @@ impl<T: Work> FairQueue<T> {
         self.root.charge(flow, bytes);
     }
 
+    /// Lets the other lines and the children of one key go first for so many bytes. That key's share is not touched.
+    pub fn defer(&mut self, Flow(flow): &Flow, bytes: u64) {
+        let line = flow.iter().try_fold(&mut self.root, |node, id| Some(&mut **node.children.get_mut(id)?));
+        line.into_iter().for_each(|line| line.served += bytes);
+    }
+
     /// Drops the last work of the subtree that has the most.
     pub fn evict(&mut self) -> Option<T> {
         self.root.evict()
@@ -259,6 +265,20 @@ mod tests {
         serve(&mut queue, 200, 100);
         (0..500).for_each(|number| queue.push(Step::Rest, &[key(1)], (true, 'l', number)));
         assert!((49..=51).contains(&serve(&mut queue, 100, 100).matches('l').count()));
+    }
+
+    #[test]
+    fn a_deferred_line_waits_for_its_keys_children_and_costs_that_key_nothing() {
+        let mut queue = FairQueue::new(&[7; 32]);
+        (0..50).for_each(|number| queue.push(Step::Rest, &[key(0)], (true, 'd', number)));
+        let (flow, _) = queue.pop(|_| true).unwrap();
+        queue.defer(&flow, 10_000);
+        for number in 0..50 {
+            queue.push(Step::Rest, &[key(0), key(2)], (true, 'c', number));
+            queue.push(Step::Rest, &[key(1)], (true, 'o', number));
+        }
+        let served = serve(&mut queue, 20, 100);
+        assert_eq!(['d', 'c', 'o'].map(|owner| served.matches(owner).count()), [0, 10, 10]);
     }
 
     #[test]

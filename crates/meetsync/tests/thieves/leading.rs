@@ -23,10 +23,10 @@ fn false_list(id: u8, shorts: Vec<[u8; 8]>) -> Message {
     Message::Contents(Contents { id, count, fingerprint: [0; 16], vouches: true, items })
 }
 
-/// Divides a span into an empty part and `others`, all where no real item lies but in the last.
+/// Divides a span into an empty part and `others`, among keys that nobody has, so that every real item is in the last.
 fn parts(ask: &Ask, others: Vec<Estimator>) -> Message {
     let start = ask.span.resolve().unwrap().start;
-    let cuts = (1..=others.len() as u8).map(|last| Bound::after(&[], &[&start[..], &[0, last]].concat()));
+    let cuts = (1..=others.len() as u8).map(|last| Bound::after(&[], &[&start[..], &[1, 0, last]].concat()));
     let parts = [Estimator::default()].into_iter().chain(others).collect();
     Message::Parts { id: ask.id, cuts: cuts.collect(), parts, vouches: true }
 }

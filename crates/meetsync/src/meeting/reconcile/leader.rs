@@ -11,11 +11,13 @@ use crate::meeting::codec::{Bound, WireSpan};
 use crate::meeting::estimator::Estimator;
 use crate::meeting::exchange::Shared;
 use crate::meeting::limits::{
-    BYTES_PER_ITEM, MAX_OPEN_SPANS, MAX_PARTS, MAX_QUEUED_SPANS, MIN_LOOKAHEAD_BYTES, NEGLIGIBLE_DIFFERENCE,
-    OWN_TEAMS_FIRST_FROM, SLICE_DIFFERENCE, URGENT_ASKS, WHOLE_TIER_DIFFERENCE,
+    BYTES_PER_ITEM, DIVIDED_ALONE_AHEAD, MAX_OPEN_SPANS, MAX_PARTS, MAX_QUEUED_SPANS, MIN_LOOKAHEAD_BYTES,
+    NEGLIGIBLE_DIFFERENCE, OWN_TEAMS_FIRST_FROM, SLICE_DIFFERENCE, URGENT_ASKS, WHOLE_TIER_DIFFERENCE,
+    WINDOW_HORIZON,
 };
 use crate::meeting::message::{Ask, Message, SpanId, Step};
 use crate::meeting::schedule::{FairQueue, Work};
+use crate::meeting::transfer::Throughput;
 use crate::meeting::{Failure, Host, Result, Side};
 
 use crate::store::View;
@@ -31,6 +33,9 @@ pub struct Leader {
     urgent_asks: usize,
     /// What had crossed when `expected_bytes` was last brought up to date.
     bytes_accounted: u64,
+    /// In both directions.
+    throughput: Throughput,
+    divided_alone: usize,
     /// The changes of agreement and the facts moved, when the queue last ran empty.
     swept_at: (u64, u64),
     has_finished: bool,
@@ -51,6 +56,8 @@ impl Leader {
             own_teams: OwnTeams::default(),
             urgent_asks: 0,
             bytes_accounted: 0,
+            throughput: Throughput::default(),
+            divided_alone: 0,
             swept_at: (0, 0),
             has_finished: false,
         };
@@ -97,7 +104,7 @@ impl Leader {
 
     /// Concludes what can be, and starts what there is room for.
     pub fn advance(&mut self, host: &Host, shared: &mut Shared) -> Result<()> {
-        self.account(shared);
+        self.account(host, shared);
         // Nothing more is asked for from a subtree that has turned out to be full.
         self.open.retain(|_, open| {
             !matches!(open.state, State::Found(..))
@@ -154,7 +161,7 @@ impl Leader {
 
     fn start_tasks(&mut self, host: &Host, shared: &mut Shared) -> Result<()> {
         while self.open.len() < MAX_OPEN_SPANS.into() {
-            let window = shared.outbox.window_bytes();
+            let window = self.window(shared);
             // Answers queue on the link like facts, and a revocation's next step would wait behind them.
             let unanswered = self.open.values().filter(|open| open.is_unanswered());
             if unanswered.map(|open| open.task.answer_bytes()).sum::<u64>() >= window {
@@ -164,7 +171,11 @@ impl Leader {
             // A thief above the two devices' teams can make so many spans of theirs that they take every number.
             let is_searching = self.is_searching_for_revocations();
             let must_wait = |task: &Task| is_searching && task.step == Step::OwnTeams;
-            let may_start = |task: &Task| !must_wait(task) && (task.needs_no_room() || has_room(task));
+            // Dividing alone takes no airtime, so nothing else would keep a thief's many subtrees from taking the processor.
+            let is_free = |task: &Task| {
+                task.is_small() && (self.divided_alone < DIVIDED_ALONE_AHEAD || !task.is_divided_alone())
+            };
+            let may_start = |task: &Task| !must_wait(task) && (is_free(task) || has_room(task));
             let goes_first = |task: &Task| self.urgent_asks <= URGENT_ASKS && task.is_search_step();
             let first = self.queue.pop(|task| goes_first(task) && may_start(task));
             let Some((flow, task)) = first.or_else(|| self.queue.pop(may_start)) else { break };
@@ -177,6 +188,12 @@ impl Leader {
                 0
             } else if self.divide_alone(host, shared, &task)? {
                 0
+            } else if task.size.is_large && !task.is_small() {
+                // Its slices will be charged, and are to move before the next span beside it is divided.
+                self.queue.defer(&flow, self.slice(shared) * BYTES_PER_ITEM);
+                let bytes = task.answer_bytes();
+                self.ask(host, shared, task)?;
+                bytes
             } else {
                 let bytes = task.expected_bytes();
                 self.ask(host, shared, task)?;
@@ -188,14 +205,16 @@ impl Leader {
     }
 
     /// Whether a task fits in the lookahead. A flood comes in full slices from deep in the tree, and must not keep
-    /// other tasks from being asked about. So no deeper span counts against a task, and a lighter one starts sooner.
+    /// other slices from being asked about. So no deeper span counts against a slice.
     fn room_test(&self, shared: &Shared) -> impl Fn(&Task) -> bool + use<> {
         let ahead = self.open.values().map(|open| (open.task.depth(), open.expected_bytes)).collect_vec();
-        let (lookahead, slice) = (MIN_LOOKAHEAD_BYTES.max(3 * shared.outbox.window_bytes()), slice(shared));
+        let (lookahead, slice) = (MIN_LOOKAHEAD_BYTES.max(3 * self.window(shared)), self.slice(shared));
         move |task| {
-            let own = task.depth();
+            let own = if task.size.is_large { usize::MAX } else { task.depth() };
             let bytes: u64 = ahead.iter().filter(|(depth, _)| *depth <= own).map(|(_, bytes)| bytes).sum();
-            2 * bytes * task.size.difference.min(slice) < lookahead * slice
+            // A few real revocations must not wait behind a slice of junk ones.
+            let weight = if task.is_search_step() { task.size.difference.min(slice) } else { slice };
+            2 * bytes * weight < lookahead * slice
         }
     }
 
@@ -220,10 +239,10 @@ impl Leader {
         let counters = if is_fine { Estimator::FINE } else { 2 * Estimator::ROUGH };
         let most = match (is_first, task.size.is_large) {
             (true, _) if task.tier() > Tier::Members => WHOLE_TIER_DIFFERENCE,
-            (true, _) => slice(shared),
-            (_, true) => slice(shared),
+            (true, _) => self.slice(shared),
+            (_, true) => self.slice(shared),
             // The estimates of its parts were rough.
-            (_, false) => 2 * slice(shared),
+            (_, false) => 2 * self.slice(shared),
         };
         shared.outgoing.push(Message::Ask(Ask {
             id,
@@ -258,9 +277,8 @@ impl Leader {
         if task.level == 0 {
             shared.peer_facts =
                 theirs.iter().map(Estimator::count).fold(shared.peer_facts, u64::saturating_add);
-            self.own_teams.split_from(&task.span);
         }
-        let (view, slice) = (host.view()?, slice(shared));
+        let (view, slice) = (host.view()?, self.slice(shared));
         // The follower lacks that revocation, and the parts would only be widened to this span again, for ever.
         if cut_off_around(&view, &task)?.is_some_and(|span| span == task.span) {
             return Ok(());
@@ -277,6 +295,11 @@ impl Leader {
             let size =
                 Size { mine: mine.count, theirs: theirs.count(), difference, is_large: difference > slice };
             parts.push((span, size));
+        }
+        // The first estimate may have counted a subtree that has been cut off since.
+        let difference = parts.iter().map(|(_, size)| size.difference).fold(0, u64::saturating_add);
+        if task.level == 0 && (task.tier() <= Tier::Members || difference > OWN_TEAMS_FIRST_FROM) {
+            self.own_teams.split_from(&task.span);
         }
         // The parts' estimates are rough, and must not put the whole span together again.
         // Where the sums have misled, each part that differs stands alone and the others are at least quartered.
@@ -296,12 +319,13 @@ impl Leader {
         Ok(())
     }
 
-    /// Divides a span of which most lies on this side. The follower could not: it does not know those children.
+    /// Divides a span of which nearly all lies on this side. The follower could not: it does not know those children.
     fn divide_alone(&mut self, host: &Host, shared: &mut Shared, task: &Task) -> Result<bool> {
-        let (theirs, slice) = (task.size.theirs, slice(shared));
+        let (theirs, slice) = (task.size.theirs, self.slice(shared));
         if !task.is_divided_alone() {
             return Ok(false);
         }
+        self.divided_alone += 1;
         let view = host.view()?;
         let cuts = super::cuts(&view, &task.span)?;
         if cuts.is_empty() {
@@ -325,12 +349,17 @@ impl Leader {
         let has_marks =
             |task: &Task| task.is_urgent() || (task.tier().holds_marks() && address::is_own(&task.span));
         let heavy = tasks.iter().filter(|task| has_marks(task) && (task.size.is_large || !task.is_small()));
-        for sponsor in heavy.map(|task| address::subtree_around(&task.span)).duplicates() {
-            if !sponsor.is_empty() && shared.probes.start(&sponsor) {
-                shared.outgoing.push(Message::Crowded(sponsor));
+        let crowded = heavy.map(|task| address::subtree_around(&task.span)).duplicates().collect_vec();
+        for sponsor in &crowded {
+            if !sponsor.is_empty() && shared.probes.start(sponsor) {
+                shared.outgoing.push(Message::Crowded(sponsor.clone()));
             }
         }
-        tasks.into_iter().for_each(|task| self.push(task));
+        for mut task in tasks {
+            task.is_probed |=
+                address::is_own(&task.span) && crowded.contains(&address::subtree_around(&task.span));
+            self.push(task);
+        }
     }
 
     fn push(&mut self, task: Task) {
@@ -387,15 +416,28 @@ impl Leader {
             && self.open.values().any(|open| open.is_unanswered() && open.task.is_search_step())
     }
 
+    /// What the link carries in a short while. The outbox's window alone says nothing if the facts all come this way.
+    fn window(&self, shared: &Shared) -> u64 {
+        shared.outbox.window_bytes().max(self.throughput.bytes() as u64)
+    }
+
+    /// How many differing items make one slice on this link.
+    fn slice(&self, shared: &Shared) -> u64 {
+        (self.window(shared) / BYTES_PER_ITEM).clamp(*SLICE_DIFFERENCE.start(), *SLICE_DIFFERENCE.end())
+    }
+
     fn bytes_ahead(&self) -> u64 {
         self.open.values().map(|open| open.expected_bytes).sum()
     }
 
     /// Takes what has crossed off what is expected, whichever span it was for. So spans start at the link's own
     /// rate, even while one that has huge facts is slow to end.
-    fn account(&mut self, shared: &Shared) {
+    fn account(&mut self, host: &Host, shared: &Shared) {
         let mut crossed =
             shared.bytes_on_link() - std::mem::replace(&mut self.bytes_accounted, shared.bytes_on_link());
+        if crossed > 0 {
+            self.throughput.add(crossed as usize, host.now, WINDOW_HORIZON);
+        }
         for open in self.open.values_mut().filter(|open| matches!(open.state, State::Moving(_))) {
             let part = crossed.min(open.expected_bytes);
             open.expected_bytes -= part;
@@ -416,9 +458,4 @@ fn agree(host: &Host, shared: &mut Shared, span: Span, [could, peer_vouches]: [b
     shared.outgoing.push(Message::Agreed { span: WireSpan::of(&span), vouches });
     shared.progress.agree(span, peer_vouches);
     Ok(())
-}
-
-/// How many differing items make one slice on this link.
-fn slice(shared: &Shared) -> u64 {
-    (shared.outbox.window_bytes() / BYTES_PER_ITEM).clamp(*SLICE_DIFFERENCE.start(), *SLICE_DIFFERENCE.end())
 }

@@ -11,6 +11,7 @@ use crate::meeting::limits::{BYTES_PER_ITEM, MAX_LIST, MIN_LOOKAHEAD_BYTES};
 use crate::meeting::message::{Contents, Items, Message, SpanId};
 use crate::meeting::schedule::Work;
 use crate::meeting::{Failure, Host, Result};
+use crate::store::address::is_own;
 use crate::store::sums::{Digest, Sketch, Sum};
 use crate::store::{Item, Position, View};
 
@@ -200,8 +201,9 @@ impl Open {
         let has_all = moving.awaited.is_empty();
         let has_come = moving.is_served || (has_all && !moving.must_be_served);
         let Some(sent_all) = shared.outbox.delivered(id).filter(|_| has_come) else {
-            // A few huge facts must not keep the rest of a span from being agreed.
-            let is_overdue = shared.bytes_on_link() > moving.overdue_at && !is_last_resort;
+            // One key's huge facts must not keep those of others from being agreed.
+            let is_overdue =
+                shared.bytes_on_link() > moving.overdue_at && !is_last_resort && !is_own(&self.task.span);
             return Ok(is_overdue.then_some(End::MustDivide));
         };
         Ok(Some(if has_all && sent_all && digest.fingerprint(&shared.salt) == *theirs {

@@ -2,7 +2,9 @@
 
 use std::cmp::Ordering;
 
-use crate::meeting::limits::{BYTES_PER_ITEM, SLICE_DIFFERENCE, SMALL_SPAN_BYTES, URGENT_LEVELS};
+use crate::meeting::limits::{
+    BYTES_PER_ITEM, DIVISION_BYTES, SLICE_DIFFERENCE, SMALL_SPAN_BYTES, URGENT_LEVELS,
+};
 use crate::meeting::message::Step;
 use crate::meeting::schedule::Work;
 use crate::store::address::{Span, Tier, is_own, subtree_around};
@@ -16,8 +18,10 @@ pub struct Task {
     pub level: u8,
     /// How often it, or the span that it was part of, has just failed.
     pub failures: u8,
-    /// It has most of the leader's items in the span that it was part of.
-    pub is_most_of_parent: bool,
+    /// It has over a quarter of the difference of the span that it was part of.
+    pub stands_out: bool,
+    /// It is one of many with the marks of one sponsor's keys. Probes find those that matter, so it is in no hurry.
+    pub is_probed: bool,
 }
 
 /// What is known of the two sides' items in a span.
@@ -37,7 +41,7 @@ impl Task {
     pub const FAILURES_TO_DIVIDE: u8 = 2;
 
     pub fn new(span: Span, step: Step) -> Self {
-        Self { span, step, size: Size::default(), level: 0, failures: 0, is_most_of_parent: false }
+        Self { span, step, size: Size::default(), level: 0, failures: 0, stands_out: false, is_probed: false }
     }
 
     pub fn tier(&self) -> Tier {
@@ -51,7 +55,7 @@ impl Task {
 
     /// Whether it is one of the first steps down towards a revocation.
     pub fn is_search_step(&self) -> bool {
-        self.is_urgent() && self.step == Step::Rest && self.level <= URGENT_LEVELS
+        self.is_urgent() && !self.is_probed && self.step == Step::Rest && self.level <= URGENT_LEVELS
     }
 
     pub fn must_divide(&self) -> bool {
@@ -67,9 +71,13 @@ impl Task {
         }
     }
 
-    /// About how much will cross before the span is agreed or divided.
+    /// About how much will cross before the span is agreed. If it is to be divided, before its first slice is asked about.
     pub fn expected_bytes(&self) -> u64 {
-        let facts = if self.size.is_large { 0 } else { self.size.difference * BYTES_PER_ITEM };
+        let facts = match self.size.is_large {
+            true if self.is_divided_at_once() => 0,
+            true => DIVISION_BYTES,
+            false => self.size.difference * BYTES_PER_ITEM,
+        };
         self.answer_bytes().max(facts)
     }
 
@@ -77,24 +85,24 @@ impl Task {
         self.expected_bytes() <= SMALL_SPAN_BYTES
     }
 
-    /// Whether it starts however much is under way. Dividing is cheap, but a backlog would be searched all over
-    /// before any of it moved, and a cut meeting would have paid for that in vain.
-    pub fn needs_no_room(&self) -> bool {
-        // Following the one heavy part down takes a few steps and no airtime, and frees the work beside a flood.
-        let is_cheap = !self.size.is_large || (self.is_most_of_parent && self.is_divided_alone());
-        self.is_small() && (is_cheap || self.is_urgent() || self.step == Step::OwnTeams)
+    /// Whether the work beside a flood may be hidden in it. A backlog is spread evenly, and is divided only as the
+    /// link has room for it: a cut meeting would have searched all of it in vain. One key's own items hide nothing.
+    fn is_divided_at_once(&self) -> bool {
+        self.step == Step::OwnTeams || (!is_own(&self.span) && (self.stands_out || self.is_urgent()))
     }
 
-    /// Whether the leader has most of it, and so divides it without asking.
+    /// Whether the follower has so little of it that the leader divides it without asking. Where the follower has more,
+    /// the leader could not tell which parts differ.
     pub fn is_divided_alone(&self) -> bool {
-        self.size.is_large && self.size.mine > 2 * self.size.theirs
+        let Size { mine, theirs, is_large, .. } = self.size;
+        is_large && mine > 2 * theirs && theirs <= *SLICE_DIFFERENCE.start()
     }
 
     /// The tasks for the parts of this one. Neighbours are taken together as long as `fits` says so of their
     /// joint size and their number.
     pub fn divide(&self, parts: Vec<(Span, Size)>, fits: impl Fn(Size, usize) -> bool) -> Vec<Self> {
         let mut tasks: Vec<(Self, usize)> = Vec::new();
-        let all = parts.iter().map(|(_, size)| size.mine).fold(0, u64::saturating_add);
+        let all = parts.iter().map(|(_, size)| size.difference).fold(0, u64::saturating_add);
         for (span, size) in parts {
             if let Some((last, count)) = tasks.last_mut()
                 && last.tier() == Tier::of(&span.start)
@@ -106,8 +114,8 @@ impl Task {
                 (last.span.end, last.size, *count) = (span.end, last.size.and(size), *count + 1);
             } else {
                 let failures = u8::from(self.must_divide());
-                let is_most_of_parent = size.mine > all / 2;
-                tasks.push((Self { span, size, failures, is_most_of_parent, ..self.clone() }, 1));
+                let stands_out = size.difference > all / 4;
+                tasks.push((Self { span, size, failures, stands_out, ..self.clone() }, 1));
             }
         }
         tasks.into_iter().map(|(task, _)| task).collect()
@@ -234,12 +242,25 @@ mod tests {
     }
 
     #[test]
-    fn a_task_is_charged_for_its_facts_unless_it_will_only_be_divided() {
+    fn a_task_is_charged_for_its_facts() {
         let of = |difference| task(Tier::Rest, &[1, 2], difference);
         assert_eq!((of(100).expected_bytes(), of(100).depth()), (100 * BYTES_PER_ITEM, 2));
-        assert!(of(0).is_small() && of(20).is_small() && !of(100).is_small() && of(9000).is_small());
+        assert!(of(0).is_small() && of(20).is_small() && !of(100).is_small());
         assert!((1000..4000).contains(&of(100).answer_bytes()) && of(0).answer_bytes() > 100);
         assert!(of(100).heap_bytes() == 2 * of(100).span.start.len());
+    }
+
+    #[test]
+    fn a_large_span_waits_for_room_unless_it_may_hide_other_keys_work() {
+        let whole = task(Tier::Rest, &[1], 0);
+        let child = |(key, difference)| (Tier::Rest.subtree(&chain(&[1, key])), size(difference));
+        let at_once = |differences: [u64; 5]| {
+            let tasks = whole.divide((0..).zip(differences).map(child).collect(), |_, _| false);
+            tasks.iter().filter(|task| task.is_small()).count()
+        };
+        assert_eq!((at_once([9000; 5]), at_once([1000, 1000, 9000, 1000, 1000])), (0, 1));
+        assert!(task(Tier::RevokedMembers, &[1, 2], 9000).is_small());
+        assert!(!divided(&[9000], |_, _| false)[0].is_small());
     }
 
     #[test]

@@ -20,6 +20,7 @@ pub use inbox::Inbox;
 pub use outbox::Outbox;
 pub use packing::{Members, Packed, Packer, Revoker};
 pub use unpacking::{Groups, Unpacker};
+pub use window::Throughput;
 
 fn room_of<T>(set: &HashSet<T>) -> usize {
     set.capacity() * (size_of::<T>() + 1) * 8 / 7
