@@ -2,10 +2,10 @@
 
 use std::collections::HashMap;
 
-use meetsync::fact::{Fact, Role};
+use meetsync::fact::{Body, Fact, Role, Roster, Signer};
 
 use crate::link::both_ways;
-use crate::network::{Member, Network, give, is_revoked};
+use crate::network::{Member, Network, TEAMS, count_held, give, is_revoked};
 
 /// An enrollment by each of two admins, whose ids begin with the same four bytes. The thief's is the lower.
 fn twins(net: &Network, honest: &Member, thief: &Member) -> (Member, Fact) {
@@ -41,5 +41,30 @@ fn an_id_ground_to_begin_like_an_honest_one_does_not_slow_that_keys_revocation()
         let usual = round_trips(&[stolen.enrollment()]);
         let shadowed = round_trips(&[stolen.enrollment(), twin.clone()]);
         assert!(shadowed < usual + 0.25, "{shadowed} round trips, and {usual} without the twin");
+    });
+}
+
+/// Each of these rosters packs into 85 bytes, is rebuilt under the wrong twin, and goes again at 33 KB, twice.
+#[test]
+fn junk_that_has_to_be_sent_again_stays_within_its_share() {
+    let net = Network::new();
+    let thief = &net.teams[0][0];
+    let puppet = net.enroll(thief, Role::Admin);
+    let mut seen: HashMap<[u8; 4], Fact> = HashMap::new();
+    let twins = std::iter::repeat_with(|| net.sign(thief, puppet.enrollment().body().clone()))
+        .find_map(|fact| Some([seen.insert(*fact.id().0.first_chunk().unwrap(), fact.clone())?, fact]))
+        .unwrap();
+    let puppet = Member { chain: [&thief.chain[..], &twins[1..]].concat(), ..puppet };
+    let members: Vec<_> = (0..1024).map(|_| net.new_key().key()).collect();
+    let roster = |version| Body::Roster(Roster::new(puppet.scope.clone(), version, members.clone()));
+    let junk: Vec<Fact> = (0..100).map(|version| net.sign(&puppet, roster(version))).collect();
+    both_ways(|order| {
+        let (holder, other) = net.pair(&[&twins[..], &junk[..1]].concat());
+        let honest = net.filler_in(1..TEAMS, 900);
+        give(&holder, &[&junk[..], &honest].concat());
+        let [dialer, listener] = order([&holder, &other]);
+        net.meet(dialer, listener, 3.0);
+        assert_eq!(count_held(&other, &honest), honest.len());
+        assert!(count_held(&other, &junk) < 20, "the junk was never sent again");
     });
 }
