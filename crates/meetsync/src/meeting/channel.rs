@@ -1,9 +1,11 @@
 //! The encrypted, authenticated stream of messages.
 //!
-//! The handshake is Noise XX: the dialer shows its key only once the listener has, so not even a thief who listens
-//! with the members' secret learns it. Noise proves an X25519 **link key**, which the device's key has signed.
+//! The handshake is Noise IX: after one message each way both sides know who the other is, so the listener's
+//! first flight can already carry a sketch. The members' secret is mixed in from the start, which hides the
+//! dialer's key from outsiders. Noise proves an X25519 **link key**, which the device's key has signed.
 //!
-//! The third message answers the listener's fresh key, and so shows that the call is no recording.
+//! Anyone can replay the dialer's first message. So until the dialer's echo has come (`opening.rs`), the listener
+//! sends one frame of a fixed size, whatever it has to say. Until the dialer has answered that, the call is no meeting.
 
 use std::ops::RangeInclusive;
 
@@ -20,20 +22,19 @@ use super::limits::{
     MAX_WAITING_BYTES, VERSIONS,
 };
 use super::message::Message;
-use super::opening::{Opening, SEALED_BYTES};
+use super::opening::{ECHO_BYTES, Opening, SEALED_BYTES};
 use super::{Failure, Result, Side};
 use crate::fact::signature::Claim;
 use crate::fact::{Key, MembersSecret, NetworkId, Purpose, SignError, Signature, Signer};
 
-const PATTERN: &str = "Noise_XXpsk0_25519_ChaChaPoly_BLAKE2s";
+const PATTERN: &str = "Noise_IXpsk0_25519_ChaChaPoly_BLAKE2s";
 const PROLOGUE: &[u8] = b"meetsync meeting";
 const TAG_BYTES: usize = 16;
 const MAX_FRAME_BYTES: usize = u16::MAX as usize;
 /// Nothing in a frame can be read until all of it has come, so only small messages share one.
 const SHARED_FRAME_BYTES: usize = 400;
-/// The second handshake message has this size: two keys, two tags, a certificate and an offer.
+/// Both handshake messages have this size: two keys, two tags, a certificate and an offer.
 const HANDSHAKE_BYTES: usize = 2 * (32 + TAG_BYTES) + CERTIFICATE_BYTES + 6;
-const OPENER_BYTES: usize = 32 + TAG_BYTES;
 const CERTIFICATE_BYTES: usize = 96;
 
 /// What a device can speak. It is part of the handshake, so nobody in between can talk two devices down.
@@ -121,8 +122,7 @@ enum State {
 enum Expected {
     Handshake,
     Announcement,
-    Opener,
-    Closer,
+    Echo,
     Messages,
 }
 
@@ -131,8 +131,7 @@ impl Expected {
         match self {
             Self::Handshake => Some(HANDSHAKE_BYTES),
             Self::Announcement => Some(SEALED_BYTES),
-            Self::Opener => Some(OPENER_BYTES),
-            Self::Closer => Some(HANDSHAKE_BYTES - 32),
+            Self::Echo => Some(ECHO_BYTES),
             Self::Messages => None,
         }
     }
@@ -251,7 +250,7 @@ impl Channel {
 
     pub fn write_encoded(&mut self, mut messages: Vec<Vec<u8>>) -> Result<Vec<u8>> {
         let mut bytes = Vec::new();
-        if self.side == Side::Dialer && !self.has_announced {
+        if self.side == Side::Dialer {
             self.advance_handshake()?;
             bytes.append(&mut self.unsent);
         }
@@ -263,6 +262,12 @@ impl Channel {
             let first =
                 if messages.first().is_some_and(is_announcement) { messages.remove(0) } else { Vec::new() };
             put_frame(&mut bytes, &self.opening.announce(first)?);
+        }
+        if self.side == Side::Dialer
+            && self.opening.has_nonce()
+            && !std::mem::replace(&mut self.has_echoed, true)
+        {
+            put_frame(&mut bytes, &self.opening.echo()?);
         }
         bytes.append(&mut self.unsent);
         let State::Transport(transport) = &mut self.state else { return Ok(bytes) };
@@ -292,10 +297,9 @@ impl Channel {
 
     fn expected(&self) -> Expected {
         match (self.side, self.peer.is_some(), self.opening.has_heard) {
-            (Side::Listener, ..) if self.opening.handshake.is_empty() => Expected::Opener,
+            (Side::Listener, false, _) | (Side::Dialer, false, true) => Expected::Handshake,
             (_, _, false) => Expected::Announcement,
-            (Side::Dialer, false, _) => Expected::Handshake,
-            (Side::Listener, false, _) => Expected::Closer,
+            (Side::Listener, ..) if !self.has_echoed => Expected::Echo,
             _ => Expected::Messages,
         }
     }
@@ -308,7 +312,8 @@ impl Channel {
                 messages.extend(said.filter(|message| matches!(message, Message::Announcement(_))));
                 Ok(())
             }
-            Expected::Opener | Expected::Closer | Expected::Handshake | Expected::Messages => {
+            Expected::Echo => self.opening.check_echo(frame).map(|()| self.has_echoed = true),
+            Expected::Handshake | Expected::Messages => {
                 self.decrypt(frame).and_then(|()| self.parse_messages(messages))
             }
         }
@@ -325,10 +330,7 @@ impl Channel {
             }
             State::Handshake(handshake) => {
                 handshake.read_message(frame, &mut payload)?;
-                let Some(link_key) = handshake.get_remote_static() else {
-                    self.opening.handshake = frame.to_vec();
-                    return self.advance_handshake();
-                };
+                let link_key = handshake.get_remote_static().unwrap_or_default();
                 let claim = Claim {
                     key: Key(std::array::from_fn(|i| payload[i])),
                     signature: Signature(std::array::from_fn(|i| payload[32 + i])),
@@ -340,7 +342,11 @@ impl Channel {
                 }
                 let offer = Offer::from_bytes(std::array::from_fn(|i| payload[CERTIFICATE_BYTES + i]));
                 self.peer = Some((claim.key, offer));
-                (self.is_confirmed, self.has_echoed) = (true, true);
+                if self.side == Side::Listener {
+                    self.opening.handshake = frame.to_vec();
+                }
+                // The listener has answered this side's fresh key.
+                self.is_confirmed = self.side == Side::Dialer;
                 self.advance_handshake()
             }
             State::Broken => Err(Failure::GaveUp("the link could not be secured")),
@@ -351,16 +357,10 @@ impl Channel {
         let State::Handshake(handshake) = &mut self.state else { return Ok(()) };
         if handshake.is_my_turn() && !handshake.is_handshake_finished() {
             let payload = [self.certificate.clone(), self.offer.to_bytes()].concat();
-            let (payload, len) = match (self.side, &self.peer) {
-                (Side::Dialer, None) => (&[][..], OPENER_BYTES),
-                (Side::Dialer, Some(_)) => (&payload[..], HANDSHAKE_BYTES - 32),
-                (Side::Listener, _) => (&payload[..], HANDSHAKE_BYTES),
-            };
-            let mut frame = vec![0; HANDSHAKE_BYTES];
-            handshake.write_message(payload, &mut frame)?;
-            put_frame(&mut self.unsent, &frame[..len]);
-            if payload.is_empty() {
-                self.opening.handshake = frame[..len].to_vec();
+            let frame = frame_in(&mut self.unsent, HANDSHAKE_BYTES);
+            handshake.write_message(&payload, frame)?;
+            if self.side == Side::Dialer {
+                self.opening.handshake = frame.to_vec();
             }
         }
         if handshake.is_handshake_finished() {
