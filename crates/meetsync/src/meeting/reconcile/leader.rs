@@ -39,6 +39,8 @@ pub struct Leader {
     /// The changes of agreement and the facts moved, when the queue last ran empty.
     swept_at: (u64, u64),
     has_finished: bool,
+    /// The follower had the same items to begin with, and answers no questions.
+    is_same: bool,
 }
 
 impl Leader {
@@ -60,6 +62,7 @@ impl Leader {
             divided_alone: 0,
             swept_at: (0, 0),
             has_finished: false,
+            is_same: false,
         };
         let rest = Tier::RevokedSubkeys.span().start..Tier::Rest.span().end;
         for span in [Tier::RevokedMembers.span(), Tier::Members.span(), rest] {
@@ -89,6 +92,7 @@ impl Leader {
             }
             Message::Everything { fingerprint, vouches } if fingerprint == self.if_same.0 => {
                 self.open.clear();
+                self.is_same = true;
                 shared.peer_facts = self.if_same.1;
                 shared.progress.agree(address::everything(), vouches);
                 return Ok(());
@@ -141,7 +145,9 @@ impl Leader {
         }
         self.start_tasks(host, shared)?;
         if self.open.is_empty() && !self.has_finished && !shared.progress.is_complete() {
-            self.sweep(shared);
+            if !self.is_same {
+                self.sweep(shared);
+            }
             self.start_tasks(host, shared)?;
             if self.open.is_empty() {
                 self.has_finished = true;
