@@ -39,17 +39,26 @@ impl Observer {
     }
 
     fn justify(&self, is_confirmed: bool) -> Checked<CatchUp> {
-        let has_told_all = |contact: &Contact| {
+        let missed = |contact: &Contact| {
             let full = [self.full_since(contact.calls), contact.full_at_peer.borrow().clone()].concat();
             let full = with_crowds(full, contact.most_left_out);
-            contact.news.iter().all(|item| !self.model.lacks(item) || item.lies_in_any(&full))
+            contact.due_news().find(|item| self.model.lacks(item) && !item.lies_in_any(&full)).cloned()
         };
         let contacts = self.contacts.iter().chain(&self.unseen_contacts);
-        let witnesses = contacts.filter(|contact| contact.counts.get() && has_told_all(contact));
+        let witnesses = contacts.clone().filter(|contact| contact.counts.get() && missed(contact).is_none());
         // The call that made it catch up may go on to revoke the witness.
-        let chains = witnesses.flat_map(|contact| self.model.member_chains(contact.peer));
+        let chains = witnesses.flat_map(|contact| {
+            let held = self.model.member_chains(contact.peer).collect_vec();
+            let shown = (!held.is_empty()).then(|| contact.chain.clone());
+            held.into_iter().chain(shown).unique()
+        });
         let chains = chains.filter(|chain| self.before.spares(chain)).collect_vec();
-        demand!(CatchingUp, !chains.is_empty(), "it has caught up without all that any witness held");
+        demand!(
+            CatchingUp,
+            !chains.is_empty(),
+            "it has caught up without {:?}",
+            contacts.map(|contact| missed(contact)).collect_vec()
+        );
 
         if self.may_be_fresh && is_confirmed {
             return Ok(CatchUp::Confirmed);

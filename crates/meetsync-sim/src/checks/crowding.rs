@@ -36,12 +36,13 @@ impl Observer {
         self.model.revoked.iter().copied().filter(is_crowded)
     }
 
-    /// The subtrees that are cut off, if they are too many to be taken out of its sums at once.
-    pub fn maybe_unretired(&self) -> Vec<Vec<Key>> {
+    /// The subtrees of revoked keys for which its sums may be behind, until maintenance has run.
+    pub fn maybe_in_backlog(&self) -> Vec<Vec<Key>> {
         const SPANS_EACH: usize = 4;
         let of_key = |key: &Key| self.model.grants_of(*key).map(|grant| grant.chain_to(*key)).collect_vec();
         let cut_off = self.model.revoked.iter().flat_map(of_key).collect_vec();
-        if SPANS_EACH * cut_off.len() > self.caps.retiring_spans { cut_off } else { Vec::new() }
+        let is_crowded = SPANS_EACH * cut_off.len() > self.caps.retiring_spans;
+        if is_crowded { cut_off } else { self.maybe_unmarked().flat_map(|key| of_key(&key)).collect() }
     }
 
     /// The keys that it still trusts although it has declined their revocations, unless they are too many to know singly.

@@ -60,7 +60,9 @@ impl Observer {
 
     /// Whether a full subtree or a full disk may keep it from answering, since it had made so many calls.
     pub fn may_withhold(&self, question: &Question, calls: u64) -> bool {
-        let mut full = with_crowds(self.full_since(calls), self.caps.left_out);
+        let declined = self.declined_in.iter().filter(|(_, last)| **last >= calls);
+        let mut full =
+            with_crowds(declined.map(|(subtree, _)| subtree.clone()).collect(), self.caps.left_out);
         // A witness may take back what it has agreed in a meeting that is still open, and nothing older.
         full.extend(
             self.retracted.iter().filter(|(began, _)| *began <= calls).map(|(_, subtree)| subtree.clone()),
@@ -70,6 +72,15 @@ impl Observer {
         full.iter().any(|subtree| is_ragged || self.may_need(question, subtree))
             || self.maybe_declined.len() > self.caps.declined_revocations
             || self.maybe_declined.iter().any(|key| self.may_rest_on(question, *key))
+            || (!self.maybe_declined.is_empty()
+                && question.team().is_some_and(|team| self.has_many_admins(team)))
+    }
+
+    /// More than are listed singly, live or not.
+    fn has_many_admins(&self, team: &Scope) -> bool {
+        let enrollments = self.model.valid.values().filter_map(Fact::as_enrollment);
+        enrollments.filter(|body| body.role == Role::Admin && body.scope.holds(team)).count()
+            > self.caps.team_admins
     }
 
     pub fn may_have_declined(&self, item: &Item) -> bool {

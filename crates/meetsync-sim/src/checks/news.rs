@@ -1,6 +1,7 @@
 //! What two devices must share, item by item, and what a peer had of that to tell.
 
 use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 use std::time::Duration;
 
 use meetsync::fact::{Fact, Key};
@@ -26,6 +27,10 @@ pub enum Says {
 /// A meeting on which a device's answers might rest. The link keeps it up to date, without asking either device.
 pub struct Contact {
     pub peer: Key,
+    /// The chain that it shows if it is asked for one, which a full subtree may keep out of the store.
+    pub chain: Vec<Key>,
+    /// What it held after its last call.
+    pub peer_holds: RefCell<Rc<Model>>,
     pub began: Duration,
     /// What the peer held then, and the device lacked. A liar can withhold anything, so it has none.
     pub news: Vec<Item>,
@@ -43,6 +48,14 @@ pub struct Contact {
 }
 
 impl Contact {
+    /// Its news, but for what a subkey signed that it has revoked since. No answer rests on that.
+    pub fn due_news(&self) -> impl Iterator<Item = &Item> {
+        let holds = self.peer_holds.borrow().clone();
+        let is_fallen_subkey =
+            move |key: &Key| holds.revoked.contains(key) && holds.member_chains(*key).next().is_none();
+        self.news.iter().filter(move |item| !item.chain.last().is_some_and(&is_fallen_subkey))
+    }
+
     pub fn has_told_of(&self, item: &Item) -> bool {
         self.news.contains(item) || self.late_news.borrow().contains(item)
     }

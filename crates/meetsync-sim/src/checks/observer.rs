@@ -40,6 +40,8 @@ pub struct Observer {
     pub calls: u64,
     /// Since its start: where a peer's fact has not fitted, and the last call after which it still would not.
     pub(super) overflows: BTreeMap<Overflow, u64>,
+    /// The same subtrees, each with the last call in which a fact was on offer that did not fit.
+    pub(super) declined_in: BTreeMap<Vec<Key>, u64>,
     /// Since its start: the keys whose revocations its full or failing disk has declined, and those that it may have.
     pub declined: BTreeSet<Key>,
     pub maybe_declined: BTreeSet<Key>,
@@ -107,6 +109,7 @@ impl Observer {
             offered: Vec::new(),
             calls: 0,
             overflows: BTreeMap::new(),
+            declined_in: BTreeMap::new(),
             declined: BTreeSet::new(),
             maybe_declined: BTreeSet::new(),
             late: Vec::new(),
@@ -135,7 +138,7 @@ impl Observer {
     pub fn restarted(&mut self, read_through: bool) {
         self.unseen_contacts.append(&mut self.contacts);
         (self.given, self.overflows, self.declined, self.maybe_declined) = Default::default();
-        (self.reads_credited, self.retracted) = Default::default();
+        (self.reads_credited, self.retracted, self.declined_in) = Default::default();
         self.cursor = self.cursor.map(|(at, _)| (at, 0)).filter(|_| !read_through);
     }
 
@@ -286,8 +289,9 @@ impl Observer {
 
     fn keep_accounts(&mut self, stored: &[(Fact, bool)], is_all: bool) -> Checked {
         if is_all {
-            let was_other =
-                |(fact, is_excess): &&(Fact, bool)| self.accounts.is_excess(fact) == Some(!is_excess);
+            let was_other = |(fact, is_excess): &&(Fact, bool)| {
+                self.accounts.is_excess(fact) == Some(!is_excess) && !self.droppable.contains(&fact.id())
+            };
             let moved = stored.iter().find(was_other).filter(|_| self.injuries.is_empty());
             demand!(Allowance, moved.is_none(), "who pays for {moved:?} has changed");
             self.accounts = Rc::new(Accounts::of(&self.model, stored));

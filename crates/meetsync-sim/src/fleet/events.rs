@@ -23,7 +23,7 @@ const ORDINARY: [(Event, usize); 5] = [
     (Fleet::sign_on_device, 1),
 ];
 
-const TROUBLES: [Event; 33] = [
+const TROUBLES: [Event; 34] = [
     |fleet| fleet.fail_soon(Failure::PowerLoss),
     |fleet| fleet.fail_soon(Failure::Kill),
     |fleet| fleet.fail_soon(Failure::Error),
@@ -51,6 +51,7 @@ const TROUBLES: [Event; 33] = [
     Fleet::scheme,
     Fleet::scheme,
     Fleet::harp_on_an_orphan,
+    Fleet::hide_a_revocation,
     Fleet::enroll_revoked_keys,
     Fleet::enroll_revoked_keys,
     Fleet::meet_on_bad_link,

@@ -69,6 +69,26 @@ impl Fleet {
         Ok(())
     }
 
+    /// Both sides of a meeting have trusted a key. One has just got its revocation, behind a screen of others, and
+    /// may get that of the key's sponsor in the middle of the meeting.
+    pub(super) fn hide_a_revocation(&mut self) -> Checked {
+        let (stolen, holder, other) = (self.stolen_key(), self.running()?, self.running()?);
+        if holder == other || !one_in(&mut self.dice, 3) {
+            return Ok(());
+        }
+        let [enrollments, revocation, of_sponsor] = self.scribe.hidden_slot(&stolen);
+        self.nodes[holder].event("revocation hidden", &format!("{revocation:?}"));
+        [holder, other].into_iter().try_for_each(|node| self.nodes[node].add(&enrollments))?;
+        self.nodes[holder].add(&[revocation, self.scribe.smoke_screen(&stolen)].concat())?;
+        let pair = if self.dice.bool() { [holder, other] } else { [other, holder] };
+        self.start_meeting(pair, Fate::default())?;
+        (0..self.dice.u8(1..6)).try_for_each(|_| self.step_links())?;
+        match self.dice.bool() {
+            true => self.nodes[holder].add(&[of_sponsor, self.scribe.smoke_screen(&stolen)].concat()),
+            false => self.nodes[holder].maintain(20),
+        }
+    }
+
     fn talk(&mut self, thief: usize, victim: Option<usize>, lie: Lie, material: &[Fact]) -> Checked {
         let (victim, lying_end) = (victim.map_or_else(|| self.running(), Ok)?, self.dice.usize(..2));
         let pair = if lying_end == 0 { [thief, victim] } else { [victim, thief] };

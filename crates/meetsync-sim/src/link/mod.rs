@@ -48,6 +48,8 @@ pub struct Link {
     carried: usize,
     silent_until: Duration,
     began: Duration,
+    /// How long after that an end last got bytes from a peer that it had not admitted.
+    opening: Duration,
     slept: Duration,
     /// How much of the fleet's time in slow reads has been seen.
     stalled: Duration,
@@ -81,6 +83,7 @@ impl Link {
             carried: 0,
             silent_until: Duration::ZERO,
             began: stage.time.now(),
+            opening: Duration::ZERO,
             slept: Duration::ZERO,
             stalled: stage.time.stalled(),
             stage: stage.clone(),
@@ -97,6 +100,8 @@ impl Link {
             let (end, peer) = (&self.ends[index], &self.ends[1 - index]);
             let contact = Rc::new(Contact {
                 peer: nodes[peer.node].member.key(),
+                chain: nodes[peer.node].member.keys(),
+                peer_holds: peer.at_start.model.clone().into(),
                 began: self.began,
                 news: union
                     .items()
@@ -219,6 +224,9 @@ impl Link {
             (len, self.silent_until, self.is_calm) = (1, now + Duration::from_secs(1), false);
         }
         self.carried += len;
+        if self.ends[end].session.as_ref().is_some_and(|session| !session.is_admitted()) {
+            self.opening = now - self.began;
+        }
         let bytes = self.ends[end].take(len);
         self.contact(end).counts.set(self.ends[1 - end].was_witness || !self.is_truthful());
         self.drive(nodes, end, |session| session.as_mut().map(|session| session.receive(&bytes)))?;
@@ -243,12 +251,18 @@ impl Link {
     }
 
     /// A meeting has its patience, and earns time only by moving facts, at no less than a slow radio's rate.
+    /// Both are as many times longer as its opening took seconds.
     fn time_limit(&self, nodes: &[Node]) -> Duration {
         const SLOWEST_BYTES_PER_SECOND: u64 = 200;
+        const LONGEST_OPENING: Duration = Duration::from_secs(120);
+        const MAX_SLOWNESS: u64 = 16;
         const LARGEST_GROUP_BYTES: u64 = 4000;
         let facts: u64 = self.ends.iter().map(|end| end.report.facts_sent + end.report.facts_received).sum();
         let earned = Duration::from_secs(facts * LARGEST_GROUP_BYTES / SLOWEST_BYTES_PER_SECOND);
-        nodes[self.ends[0].node].settings.meeting_patience + earned + Duration::from_secs(5) + self.slept
+        let opening = self.opening.min(LONGEST_OPENING);
+        let slowness = opening.as_secs().clamp(1, MAX_SLOWNESS) as u32;
+        let patience = nodes[self.ends[0].node].settings.meeting_patience;
+        opening + (patience + earned) * slowness + Duration::from_secs(5) + self.slept
     }
 
     /// No meeting runs while any device waits for its disk.

@@ -67,6 +67,7 @@ impl Link {
             (before.outcome, &before.unsettled) != (end.report.outcome, &end.report.unsettled);
         let full = node.observer.full_since(end.at_start.calls);
         self.contact(1 - index).full_at_peer.replace(full);
+        self.contact(1 - index).peer_holds.replace(node.observer.model.clone());
         if was_blind || node.observer.is_blind {
             return Ok(Some(result));
         }

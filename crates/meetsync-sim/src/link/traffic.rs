@@ -145,7 +145,7 @@ impl Link {
                 .collect_vec();
             full.extend(observer.full_since(at_start.calls));
             changed.extend(crowds(&late, observer.caps.late_facts));
-            cut_off.extend(observer.maybe_unretired());
+            cut_off.extend(observer.maybe_in_backlog());
         }
         let cap = self.contact(0).most_left_out;
         [with_crowds(full, cap), with_crowds(changed, cap), cut_off].concat()

@@ -84,6 +84,11 @@ impl Member {
         self.chain.last().unwrap_or(&CAST.charter).id()
     }
 
+    /// From a root down to its own.
+    pub fn keys(&self) -> Vec<Key> {
+        self.chain.iter().map(Fact::author).chain([self.key()]).collect()
+    }
+
     pub fn enrollment(&self) -> Option<&Enrollment> {
         self.chain.last()?.as_enrollment()
     }

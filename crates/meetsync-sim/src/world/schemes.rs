@@ -63,11 +63,48 @@ impl Scribe {
         let (mut revocations, mut enrollments) = (Vec::new(), thief.chain.clone());
         for _ in 0..self.dice.u8(1..=6) {
             let key = self.fresh_key();
-            revocations.push(key.revoke(0, &key, &[]));
-            self.keep(revocations.last());
+            revocations.push(self.plain_revocation(&key, &key));
             enrollments.extend(self.admit(thief, &key).chain.pop());
         }
         [revocations, enrollments]
+    }
+
+    /// A key that has a live sponsor behind some dead ones, in three parts: what makes it trusted, its revocation,
+    /// and that of its live sponsor.
+    pub fn hidden_slot(&mut self, thief: &Member) -> [Vec<Fact>; 3] {
+        let (key, mut facts) = (self.fresh_key(), Vec::new());
+        for _ in 0..self.dice.u8(..6) {
+            let dead = self.admin_below(thief);
+            facts.extend(self.admit_as(&dead, &key, Role::Admin).chain);
+            facts.push(self.plain_revocation(thief, &dead));
+        }
+        let sponsor = self.admin_below(thief);
+        facts.extend(self.admit(&sponsor, &key).chain);
+        [facts, vec![self.plain_revocation(&key, &key)], vec![self.plain_revocation(thief, &sponsor)]]
+    }
+
+    /// More revoked admins than a device tells of unasked.
+    pub fn smoke_screen(&mut self, thief: &Member) -> Vec<Fact> {
+        let mut facts = Vec::new();
+        for _ in 0..9 {
+            let puppet = self.admin_below(thief);
+            facts.extend(
+                puppet.chain.last().cloned().into_iter().chain([self.plain_revocation(thief, &puppet)]),
+            );
+        }
+        facts
+    }
+
+    fn plain_revocation(&mut self, author: &Member, target: &Member) -> Fact {
+        let revocation = author.revoke(0, target, &[]);
+        self.keep(Some(&revocation));
+        revocation
+    }
+
+    /// It is no actor, so that later events are not all about such keys.
+    fn admin_below(&mut self, thief: &Member) -> Member {
+        let key = self.fresh_key();
+        self.admit_as(thief, &key, Role::Admin)
     }
 
     fn puppet(&mut self, thief: &Member) -> Member {
@@ -81,9 +118,14 @@ impl Scribe {
 
     fn admit(&mut self, sponsor: &Member, key: &Member) -> Member {
         let role = self.role_below(sponsor);
+        let enrolled = self.admit_as(sponsor, key, role);
+        self.actors.push(enrolled.clone());
+        enrolled
+    }
+
+    fn admit_as(&mut self, sponsor: &Member, key: &Member, role: Role) -> Member {
         let enrolled = sponsor.enroll(key, role, sponsor.scope(), Guardians::default());
         self.keep(enrolled.chain.last());
-        self.actors.push(enrolled.clone());
         enrolled
     }
 

@@ -6,7 +6,7 @@ use meetsync_sim::world::pools::TWINS;
 use rayon::prelude::*;
 
 /// A simulator that stopped reaching one of these would pass without showing anything.
-const MUST_BE_REACHED: [&str; 25] = [
+const MUST_BE_REACHED: [&str; 26] = [
     "died in a call",
     "call failed",
     "commit during a job",
@@ -28,6 +28,7 @@ const MUST_BE_REACHED: [&str; 25] = [
     "revocation declined by a full disk",
     "key with many dead sponsors",
     "second copy mended",
+    "revocation hidden",
     "caught up, but unconfirmed",
     "ended partial",
     "ended refused",
