@@ -23,7 +23,7 @@ pub fn with_crowds(entries: Vec<Vec<Key>>, cap: usize) -> Vec<Vec<Key>> {
 }
 
 impl Observer {
-    /// Whether it may rightly be no witness, although it is confirmed.
+    /// Whether it may rightly not vouch for everything, although it is confirmed.
     pub fn may_not_vouch(&self) -> bool {
         self.maybe_unmarked().next().is_some()
             || self.maybe_declined.len() > self.caps.declined_revocations

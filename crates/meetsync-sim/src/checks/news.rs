@@ -35,7 +35,7 @@ pub struct Contact {
     /// What the peer held then, and the device lacked. A liar can withhold anything, so it has none.
     pub news: Vec<Item>,
     /// The keys that the peer knew to be revoked then, in the slots that it has got since. Each is added when the
-    /// device hears something that the peer said after that.
+    /// device hears something that the peer said after that. Also the keys whose revocations the peer had declined.
     pub late_news: RefCell<Vec<Item>>,
     /// The peer has been heard, and it was fit to be a witness or it lies.
     pub counts: Cell<bool>,

@@ -233,6 +233,7 @@ impl Liar {
                     Message::Crowded(framed.clone()),
                     Message::KnownFull(List(vec![framed.clone()])),
                     Message::LeftOut(Omission::Full, List(vec![framed.clone()])),
+                    Message::LeftOut(Omission::Unvouched, List(vec![framed.clone()])),
                     Message::LeftOut(Omission::Changed, List(vec![framed])),
                 ];
                 vec![message, pick(&mut self.dice, &alarms).clone()]

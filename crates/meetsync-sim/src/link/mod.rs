@@ -8,6 +8,7 @@ pub mod replay;
 mod traffic;
 pub mod wire;
 
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -98,6 +99,8 @@ impl Link {
         let union = self.ends[0].at_start.model.union(&self.ends[1].at_start.model);
         for index in 0..2 {
             let (end, peer) = (&self.ends[index], &self.ends[1 - index]);
+            let declined =
+                nodes[peer.node].observer.surely_declined().into_iter().filter(|_| self.is_truthful());
             let contact = Rc::new(Contact {
                 peer: nodes[peer.node].member.key(),
                 chain: nodes[peer.node].member.keys(),
@@ -108,7 +111,7 @@ impl Link {
                     .filter(|item| self.is_truthful() && end.at_start.model.lacks(item))
                     .collect(),
                 counts: false.into(),
-                late_news: Default::default(),
+                late_news: RefCell::new(declined.flat_map(|key| peer.at_start.model.marks_of(key)).collect()),
                 full_at_peer: Default::default(),
                 most_left_out: nodes[end.node]
                     .observer

@@ -52,8 +52,7 @@ impl Link {
         }
         let node = &mut nodes[end.node];
         let (was_confirmed, was_blind) = (node.observer.is_confirmed(), node.observer.is_blind);
-        end.was_witness |=
-            was_confirmed && !end.was_confirmed_here && node.observer.surely_declined().is_empty();
+        end.was_witness |= was_confirmed && !end.was_confirmed_here;
         node.offer(end.traffic.offered.iter().filter_map(Fact::revoked_key));
         node.observer.offered.clone_from(&end.traffic.offered);
         let (result, report) = end.bill.charge(|| call(&mut end.session));
