@@ -11,9 +11,13 @@ One entry for each key decision: the problem, the options with their numbers, th
 | [storage](storage.md) | one log, and an index that can add up any subtree |
 | [keeping](keeping.md) | a second copy of the revocations, compaction, converting old stores, and catching up from a bundle |
 | [accepted-facts](accepted-facts.md) | only accepted facts travel, and a revocation is filed beside its key's enrollment |
+| [revocations](revocations.md) | a revocation carries its own proof, and so needs no room |
+| [caps](caps.md), [small-caps](small-caps.md) | no full list changes an answer, and all work is paid for; what an attack found, and the simulator with small caps |
+| [announcements](announcements.md) | a revocation crosses before the handshake; IX against XX; links of 1,200 baud |
 | [one-reconciler](one-reconciler.md) | one way to find the difference, and one fair scheduler |
 | [allowances](allowances.md) | a bounded share of the disk for each subtree |
 | [agreement](agreement.md) | a yes needs agreement on what it rests on, with a witness |
+| [honest-teams](honest-teams.md) | who needs confirming, consents, and refusals that give their true reason |
 | [reconciliation](reconciliation.md) | a cached sketch to find the difference, and a digest as the proof; partly superseded |
 | [revocation-first](revocation-first.md), [floods](floods.md) | the first design, superseded: the handshake and a revocation in under two round trips; recognising a flood |
 | [wire](wire.md) | packed facts, the width of cells, and the miss on fast links |

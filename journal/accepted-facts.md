@@ -19,7 +19,7 @@ Two devices may hold different revocations of one key, and a revocation may be c
 | **A mark beside every live enrollment of the key** | A key with 100,000 sponsors needs 100,000 marks |
 
 We chose the last, and bounded its cost. These four were weighed on paper, and only the last was built.
-The commit that revokes a key marks 8 slots. A meeting marks up to 256 more for each message that it reads, and maintenance does the rest. A device is no witness until all are marked.
+The commit that revokes a key marks 8 slots. A meeting marks 256 more, and a step for each fact that it brings, and maintenance does the rest. A device is no witness until all are marked.
 The revocation itself is in force at once, since no answer is read from a mark.
 
 Measured with 3 million facts on a busy machine: a key with one sponsor and 100,000 enrollments costs 12 ms in all, since those are one slot. One with 100,000 sponsors is in force in 20 ms, and then costs the two devices 29 s of CPU in the background (one run).

@@ -37,5 +37,8 @@ Mending the third showed that two of our own tests had passed only because of it
 
 ## What is left
 
-- An agreement from before a revocation was declined stands until it expires, if the key's sponsor lies outside the full subtree and has no loans left.
+The rule about a declined revocation went when [revocations came to prove themselves](revocations.md). [Later attacks](caps.md#the-attack) added others.
+
+- An enrollment that arrives after its span was agreed counts as agreed.
+
 - A device can catch up although its witness skipped a subtree that is full only there.
