@@ -104,6 +104,33 @@ mod tests {
         assert!(list.iter().all(|entry| honest.contains(entry) || chain(&[0, 1, 2]).holds(entry)));
     }
 
+    /// The names of `entries`, each with its chain and weight, in fair order.
+    fn names_in_order(entries: &[(char, &[u8], u64)], quantum: u64) -> String {
+        let entries = entries.iter().map(|(name, keys, weight)| (*name, chain(keys), *weight)).collect();
+        in_fair_order(entries, quantum, |(_, chain, weight)| (chain, *weight))
+            .iter()
+            .map(|entry| entry.0)
+            .collect()
+    }
+
+    #[test]
+    fn a_subtree_gets_one_share_however_many_keys_it_has() {
+        let mut entries: Vec<(char, &[u8], u64)> =
+            [&[0, 1, 1], &[0, 1, 2], &[0, 1, 3], &[0, 1, 4]].map(|puppet| ('x', &puppet[..], 1)).into();
+        entries.extend([('a', &[0, 2][..], 1), ('b', &[0, 2], 1), ('o', &[0], 1)]);
+        assert_eq!(names_in_order(&entries, 1), "xaoxbxx");
+        assert_eq!(names_in_order(&entries, 2), "xxabxox", "two at a time, and those two in their old order");
+    }
+
+    #[test]
+    fn a_share_is_by_weight_and_is_shared_out_again_further_down() {
+        let heavy = [('x', &[1][..], 3), ('y', &[1], 3), ('a', &[2], 1), ('b', &[2], 1), ('c', &[2], 2)];
+        assert_eq!(names_in_order(&heavy, 1), "abxcy");
+        let nested =
+            [('x', &[1, 1][..], 1), ('y', &[1, 1], 1), ('z', &[1, 1], 1), ('a', &[1, 2], 1), ('b', &[2], 1)];
+        assert_eq!(names_in_order(&nested, 1), "xbayz");
+    }
+
     #[test]
     fn entries_with_nothing_in_common_become_the_whole_network() {
         let mut list = Subtrees::default();

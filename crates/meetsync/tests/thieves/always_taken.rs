@@ -6,13 +6,9 @@ use meetsync::Device;
 use meetsync::fact::{Fact, Role};
 use meetsync::meeting::Outcome;
 
-use crate::bulk::{MB, ballast, device, dock, dock_with};
+use crate::bulk::{MB, ballast, device, dock, dock_with, later_news, says_yes};
 use crate::link::both_ways;
 use crate::network::{Member, Network, REGIONS, give, is_revoked};
-
-fn says_yes(device: &Device, member: &Member) -> bool {
-    matches!(device.is_trusted(&member.key()), Ok(true))
-}
 
 /// A device that has agreed with a bystander, and has since been filled with `tablet`'s junk.
 fn filled_by(net: &Network, tablet: &Member, history: &[Fact]) -> Device {
@@ -20,11 +16,6 @@ fn filled_by(net: &Network, tablet: &Member, history: &[Fact]) -> Device {
     dock(&device(net, &net.teams[22][4], history), &victim);
     give(&victim, &ballast(net, tablet, 9 * MB));
     victim
-}
-
-/// Enough later revocations to keep an earlier one out of the eager push.
-fn later_news(net: &Network) -> Vec<Fact> {
-    net.teams[10..18].iter().map(|team| net.revoke(&team[0], &team[5])).collect()
 }
 
 /// W1. The carrier's first revocation of the admin is the accomplice's, and rests on a consent in a full subtree.

@@ -30,6 +30,15 @@ pub fn bytes_held(device: &Device, facts: &[Fact]) -> usize {
         .sum()
 }
 
+pub fn says_yes(device: &Device, member: &Member) -> bool {
+    matches!(device.is_trusted(&member.key()), Ok(true))
+}
+
+/// Enough later revocations to keep an earlier one out of the eager push.
+pub fn later_news(net: &Network) -> Vec<Fact> {
+    net.teams[10..18].iter().map(|team| net.revoke(&team[0], &team[5])).collect()
+}
+
 /// Lets every agreement expire.
 pub fn wait_a_day(net: &Network) {
     net.clock.set(net.clock.uptime() + Duration::from_secs(25 * 60 * 60));

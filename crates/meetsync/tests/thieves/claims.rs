@@ -2,12 +2,13 @@
 
 use meetsync::Device;
 use meetsync::fact::{Fact, Role, file};
-use meetsync::meeting::wire::{Ask, Contents, Estimator, Items, List, Message, WireSpan};
+use meetsync::meeting::wire::{Ask, Contents, Estimator, Items, List, Message, Omission, WireSpan};
 use meetsync::meeting::{Outcome, Side};
 use meetsync::store::address::{self, Tier};
 use meetsync::store::sums::Tally;
 
-use crate::by_hand::{Call, subtree_of};
+use crate::bulk::{MB, ballast, device, dock};
+use crate::by_hand::{Call, raw, subtree_of, tell};
 use crate::link::both_ways;
 use crate::network::{Member, Network, give};
 
@@ -153,4 +154,27 @@ fn a_thiefs_many_agreements_do_not_push_out_an_honest_one() {
     }
     give(&victim, &[net.depose(3)]);
     assert_answers(&net, &victim);
+}
+
+/// The victim and an honest peer hold the same in a subtree that is full.
+#[test]
+fn saying_that_a_full_subtree_is_left_out_takes_back_no_other_meetings_agreement() {
+    let net = Network::new();
+    let (filler, liar) = (&net.teams[0][4], &net.teams[1][4]);
+    let subkey = net.enroll(filler, Role::Subkey);
+    let [victim, honest] = [21, 20].map(|team| device(&net, &net.teams[team][4], &[subkey.enrollment()]));
+    tell(
+        &net,
+        filler,
+        &victim,
+        ballast(&net, filler, 9 * MB).chunks(5).map(|facts| vec![raw(facts)]).collect(),
+    );
+    let mut call = Call::new(&net, liar, Side::Listener, &victim);
+    dock(&victim, &honest);
+    assert!(victim.is_trusted(&subkey.key()).unwrap());
+
+    call.say([Message::LeftOut(Omission::Full, List(vec![subtree_of(filler)]))]).listen();
+    assert!(!call.session.is_over());
+    call.session.finish();
+    assert!(victim.is_trusted(&subkey.key()).unwrap());
 }

@@ -2,6 +2,7 @@
 
 use meetsync::fact::{Fact, Guardians, Role};
 
+use crate::common::key;
 use crate::link::both_ways;
 use crate::network::{Member, Network, give, is_revoked};
 
@@ -63,4 +64,30 @@ fn an_admin_does_not_slow_its_own_revocation_by_promoting_its_guardian() {
         Guardians::default(),
     );
     assert_no_slower(&net, guardian, std::slice::from_ref(cosigner), thief, &[promoted.enrollment()]);
+}
+
+/// The decoy's only guardian is the thief's, and so it needs fewer cosigners than the real enrollment.
+#[test]
+fn guardians_of_the_thiefs_choice_do_not_keep_the_real_ones_from_revoking() {
+    let net = Network::new();
+    let guardians = &net.teams[5][1..4];
+    for (quorum, author) in [(3, &guardians[0]), (2, &net.teams[6][0])] {
+        let real = Guardians::new(guardians.iter().map(Member::key), quorum);
+        let stolen = net.enroll_key(
+            &net.coordinators[0],
+            net.new_key(),
+            Role::Admin,
+            net.teams[0][0].scope.clone(),
+            real,
+        );
+        let device = net.device(author, &[stolen.enrollment()]);
+        give(&device, &decoys(&net, &stolen, 1, &Guardians::new([key("the thief's")], 1)));
+
+        let plan = device.plan_revocation(stolen.key()).unwrap();
+        assert_eq!(plan.enrollment, stolen.enrollment().id());
+        let cosigners = guardians.iter().filter(|guardian| guardian.key() != author.key());
+        let cosignatures = cosigners.map(|guardian| net.new_device(guardian).cosign(&plan).unwrap());
+        device.revoke(&plan, cosignatures.collect()).unwrap();
+        assert!(is_revoked(&device, &stolen));
+    }
 }

@@ -1,12 +1,14 @@
 //! A thief fills its subtree, at the default settings. It gets no further, and silences nobody else.
 
-use meetsync::Device;
 use meetsync::fact::{Body, Enrollment, Fact, Key, Role, Signer};
+use meetsync::ingest::Allowances;
 use meetsync::meeting::Outcome;
+use meetsync::{Device, Settings};
 
 use crate::bulk::{MB, ballast, bytes_held, device, dock, wait_a_day};
+use crate::by_hand::{raw, tell};
 use crate::link::both_ways;
-use crate::network::{Member, Network, TEAMS, count_held, give};
+use crate::network::{Member, Network, REGIONS, TEAMS, count_held, give};
 
 /// Whether a device answers for every team but the first, which is the thief's.
 fn answers_for_the_others(net: &Network, device: &Device) -> bool {
@@ -160,4 +162,28 @@ fn two_devices_that_hold_the_same_of_a_full_subtree_agree_on_it() {
     give(&first, &net.filler_in(1..TEAMS, 100));
     net.meet(&second, &first, 3.0).assert_both(Outcome::Complete);
     net.meet(&first, &second, 3.0).assert_both(Outcome::Complete);
+}
+
+/// One more subtree is full than a meeting lists singly, and the most are in the region of team 21.
+#[test]
+fn one_message_with_a_fact_for_each_of_many_full_subtrees_silences_no_other() {
+    let net = Network::new();
+    let mut fillers: Vec<Member> = (0..7).map(|team| net.teams[REGIONS * team][4].clone()).collect();
+    fillers.extend((0..10).map(|n| net.enroll(&net.teams[1 + n % 2][0], Role::Device)));
+    let history: Vec<Fact> = fillers.iter().map(Member::enrollment).collect();
+    let allowances = Allowances { device_bytes: 10_000, ..Allowances::default() };
+    let [victim, honest] = [22, 23].map(|team| {
+        net.device_with(&net.teams[team][4], &history, Settings { allowances, ..Settings::default() })
+    });
+    for filler in &fillers {
+        tell(&net, filler, &victim, vec![vec![raw(&ballast(&net, filler, 0))]]);
+    }
+    dock(&victim, &honest);
+    let answers = || net.teams.iter().all(|team| victim.is_trusted(&team[3].key()).is_ok());
+    assert!(answers());
+
+    let one_more: Vec<Fact> = fillers.iter().map(|filler| ballast(&net, filler, 0).remove(0)).collect();
+    tell(&net, &fillers[0], &victim, vec![vec![raw(&one_more)]]);
+    assert_eq!(count_held(&victim, &one_more), 0);
+    assert!(answers());
 }

@@ -3,11 +3,11 @@
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use meetsync::fact::{Role, file};
+use meetsync::fact::{Fact, Role, file};
 use meetsync::meeting::wire::Message;
 
 use crate::by_hand::{last_words, tell};
-use crate::network::{Network, count_held, is_revoked};
+use crate::network::{Member, Network, count_held, is_revoked};
 use crate::spy::SpyDisk;
 
 #[test]
@@ -58,4 +58,17 @@ fn last_words_about_a_key_with_very_many_sponsors_hold_up_no_commit() {
     let words = last_words(&net.revoke(thief, &decoy));
     tell(&net, thief, &victim, vec![vec![words]]);
     assert_eq!(committed.try_recv(), Ok(Ok(true)));
+}
+
+#[test]
+fn a_stranger_hands_over_one_revocation_however_often_it_refuses() {
+    let net = Network::new();
+    let thief = &net.teams[0][0];
+    let puppets: Vec<Member> = (0..50).map(|_| net.enroll(thief, Role::Device)).collect();
+    let victim = net.device(&net.teams[21][4], &puppets.iter().map(Member::enrollment).collect::<Vec<_>>());
+    let revocations: Vec<Fact> = puppets.iter().map(|puppet| net.revoke(thief, puppet)).collect();
+    let refusal =
+        |fact: &Fact| vec![Message::Refuse { revocation: fact.bytes().to_vec().into(), listening: false }];
+    tell(&net, &net.enroll(thief, Role::Subkey), &victim, revocations.iter().map(refusal).collect());
+    assert_eq!(count_held(&victim, &revocations), 1);
 }

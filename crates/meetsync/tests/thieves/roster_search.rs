@@ -4,10 +4,14 @@ use std::sync::Arc;
 
 use meetsync::Device;
 use meetsync::fact::{Fact, Role};
+use meetsync::meeting::Side;
+use meetsync::meeting::wire::{Estimator, List, Message};
+use meetsync::store::sums::Tally;
 use meetsync::trust::Trust;
 
+use crate::by_hand::{Call, raw};
 use crate::network::{Network, give};
-use crate::spy::SpyDisk;
+use crate::spy::{SpyDisk, work_of};
 
 const SIGNERS: usize = 300;
 /// Half of what a search that passes them all takes.
@@ -80,4 +84,42 @@ fn questions_that_overlap_share_the_kept_search() {
     assert_eq!(version(&net, &victim.trust().unwrap()), 1);
     let reads = [within.recv().unwrap(), disk.reads_during(|| assert_eq!(version(&net, &earlier), 1))];
     assert!(reads.iter().all(|reads| *reads < FEW_READS), "{reads:?} reads");
+}
+
+#[test]
+fn a_notice_of_a_revocation_that_is_held_already_does_not_void_the_kept_search() {
+    let (net, disk) = (Network::new(), Arc::default());
+    let (victim, thief) = (searched(&net, &disk), &net.teams[0][0]);
+    let facts = revoked_signer(&net);
+    give(&victim, &facts);
+    let search = || work_of(|| assert_eq!(version(&net, &victim.trust().unwrap()), 1));
+    assert!(search() > SIGNERS);
+    give(&victim, &[thief.notice(&facts[2])]);
+    let reads = search();
+    assert!(reads < SIGNERS / 2, "{reads} reads");
+}
+
+/// A made-up admin's enrollment, roster and revocation, which do void it.
+fn revoked_signer(net: &Network) -> [Fact; 3] {
+    let sybil = net.enroll(&net.teams[0][0], Role::Admin);
+    [sybil.enrollment(), net.roster(&sybil, 0, &[]), net.revoke(&net.teams[0][0], &sybil)]
+}
+
+/// Told of a large backlog, the leader works out after each commit which rosters it needs first.
+#[test]
+fn a_peer_cannot_make_a_meeting_search_through_the_versions_in_conflict() {
+    const VERSIONS: usize = 2000;
+    let net = Network::new();
+    let thief = &net.teams[0][0];
+    let conflict = |version| [0, 1].map(|team| net.roster(thief, version, &net.teams[team][..1]));
+    let victim = net.device(&net.teams[21][4], &(1..=VERSIONS as u64).flat_map(conflict).collect::<Vec<_>>());
+    let mut tally = Tally::default();
+    tally.count = 1 << 20;
+    let parts = List(vec![Estimator::of(&tally, Estimator::ROUGH)]);
+    let mut call = Call::new(&net, thief, Side::Dialer, &victim);
+    call.say([Message::Parts { id: 2, cuts: List(vec![]), parts, vouches: true }]).listen();
+    for _ in 0..3 {
+        let reads = work_of(|| _ = call.say([raw(&revoked_signer(&net))]).listen());
+        assert!(reads < VERSIONS / 2 && !call.session.is_over(), "{reads} reads");
+    }
 }

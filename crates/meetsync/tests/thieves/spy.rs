@@ -1,10 +1,17 @@
-//! A disk that counts reads, as a measure of work that no machine's speed changes, and that can fill up.
+//! A disk that counts reads, as a measure of work that no machine's speed changes, and that can fill up or fail.
 
 use std::io::{ErrorKind, Result};
 use std::sync::Arc;
 
-use meetsync::platform::{Disk, File, MemoryDisk};
+use meetsync::platform::{Disk, File, MemoryDisk, work};
 use parking_lot::Mutex;
+
+/// The store's reads on this thread, with those that a cache keeps from reaching the disk.
+pub fn work_of(task: impl FnOnce()) -> usize {
+    let before = work::so_far().reads;
+    task();
+    (work::so_far().reads - before) as usize
+}
 
 #[derive(Default)]
 pub struct SpyDisk {
@@ -23,6 +30,7 @@ struct Reads {
 struct Space {
     disk: MemoryDisk,
     size: Mutex<Option<u64>>,
+    is_read_only: Mutex<bool>,
 }
 
 impl Space {
@@ -45,6 +53,16 @@ struct SpyFile {
 impl SpyDisk {
     pub fn leave_free(&self, bytes: u64) {
         *self.space.size.lock() = Some(self.space.used() + bytes);
+    }
+
+    /// Leaves no room even for a revocation.
+    pub fn fill_up(&self) {
+        self.remove("reserve").unwrap();
+        self.leave_free(0);
+    }
+
+    pub fn turn_read_only(&self) {
+        *self.space.is_read_only.lock() = true;
     }
 
     pub fn reads_during(&self, work: impl FnOnce()) -> usize {
@@ -111,6 +129,9 @@ impl File for SpyFile {
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> Result<()> {
+        if *self.space.is_read_only.lock() {
+            return Err(ErrorKind::ReadOnlyFilesystem.into());
+        }
         if (offset + bytes.len() as u64).saturating_sub(self.size()?) > self.space.free() {
             return Err(ErrorKind::StorageFull.into());
         }

@@ -2,8 +2,11 @@
 
 use std::collections::HashMap;
 
-use meetsync::fact::{Body, Fact, Role, Roster, Signer};
+use meetsync::fact::{Body, Fact, Guardians, Role, Roster, Signer};
+use meetsync::meeting::Outcome;
 
+use crate::bulk::{device, dock_with};
+use crate::by_hand::{raw, tell};
 use crate::link::both_ways;
 use crate::network::{Member, Network, TEAMS, count_held, give, is_revoked};
 
@@ -67,4 +70,30 @@ fn junk_that_has_to_be_sent_again_stays_within_its_share() {
         assert_eq!(count_held(&other, &honest), honest.len());
         assert!(count_held(&other, &junk) < 20, "the junk was never sent again");
     });
+}
+
+/// The victim takes the name in the revocation for the twin's, and so has no use for it. Then the thief hands it the
+/// real enrollment, while the witness is still dividing a flood and has yet to send that.
+#[test]
+fn a_revocation_that_a_twin_made_the_peer_drop_does_not_count_as_delivered() {
+    let net = Network::new();
+    let thief = &net.teams[0][0];
+    let (stolen, twin) = twins(&net, thief, thief);
+    // It rests on another consent than the enrollment's, so it cannot be rebuilt from that and goes as it is.
+    let guardians = Guardians::new([thief.key()], 1);
+    let guarded = net.enroll_key(thief, stolen.secret.clone(), Role::Device, thief.scope.clone(), guardians);
+    let mut known = vec![twin.clone(), stolen.enrollment()];
+    known.extend((0..2000).map(|_| net.enroll(thief, Role::Device).enrollment()));
+    known.push(net.revoke(&net.coordinators[0], &guarded));
+    let witness = device(&net, &net.teams[20][4], &known);
+    for when in [4, 7, 10] {
+        let victim = device(&net, &net.teams[21][4], std::slice::from_ref(&twin));
+        let reports = dock_with(&victim, &witness, |flight| {
+            if flight == when {
+                tell(&net, thief, &victim, vec![vec![raw(&[stolen.enrollment()])]]);
+            }
+        });
+        assert_eq!(reports.map(|report| report.outcome), [Outcome::Complete; 2]);
+        assert!(is_revoked(&victim, &stolen), "with the enrollment before flight {when}");
+    }
 }

@@ -1,0 +1,133 @@
+//! A device that has seen a revocation and could not store it gives no yes for that key, and leads no peer to one.
+
+use std::sync::Arc;
+
+use meetsync::device::Staleness;
+use meetsync::fact::{Fact, Role};
+use meetsync::meeting::Outcome;
+use meetsync::{Device, Error};
+
+use crate::bulk::{device, dock, dock_with, says_yes, wait_a_day};
+use crate::link::both_ways;
+use crate::network::{Member, Network, give, is_revoked};
+use crate::spy::{SpyDisk, work_of};
+
+/// A device that has agreed on `history` with a bystander, its disk, and the bystander.
+fn up_to_date(net: &Network, history: &[Fact]) -> (Device, Arc<SpyDisk>, Device) {
+    let disk = Arc::<SpyDisk>::default();
+    let victim = net.device_on(disk.clone(), &net.teams[21][4], history);
+    let bystander = device(net, &net.teams[22][4], history);
+    dock(&bystander, &victim);
+    (victim, disk, bystander)
+}
+
+fn decline(device: &Device, revocations: &[Fact]) {
+    device.add_facts(revocations).ok();
+    assert!(revocations.iter().all(|fact| device.fact(&fact.id()).unwrap().is_none()));
+}
+
+#[track_caller]
+fn assert_refuses(device: &Device, member: &Member) {
+    let answer = device.is_trusted(&member.key());
+    assert!(matches!(answer, Err(Error::Stale(Staleness::RevocationDeclined { .. }))), "{answer:?}");
+}
+
+#[test]
+fn a_disk_that_has_turned_read_only_does_not_make_a_device_forget_a_revocation() {
+    let net = Network::new();
+    let [admin, stolen, honest, ..] = &net.teams[1][..] else { unreachable!() };
+    let revocation = [net.revoke(admin, stolen)];
+    for is_from_a_peer in [true, false] {
+        let (victim, disk, bystander) = up_to_date(&net, &[]);
+        disk.turn_read_only();
+        if is_from_a_peer {
+            dock(&victim, &device(&net, &net.teams[20][4], &revocation));
+        } else {
+            decline(&victim, &revocation);
+        }
+        // An agreement is renewed without any write.
+        wait_a_day(&net);
+        dock(&bystander, &victim);
+        assert_refuses(&victim, stolen);
+        assert!(says_yes(&victim, honest));
+    }
+}
+
+#[test]
+fn a_device_is_no_witness_until_it_has_stored_what_it_declined() {
+    both_ways(|order| {
+        let net = Network::new();
+        let [admin, stolen, honest, ..] = &net.teams[1][..] else { unreachable!() };
+        let ((witness, disk, _), revocation) = (up_to_date(&net, &[]), [net.revoke(admin, stolen)]);
+        let victim = device(&net, &net.teams[20][4], &[]);
+        let [dialer, listener] = order([&victim, &witness]);
+        disk.fill_up();
+        decline(&witness, &revocation);
+        dock(dialer, listener);
+        assert!(!says_yes(&victim, stolen));
+
+        disk.leave_free(u64::MAX / 2);
+        give(&witness, &revocation);
+        dock(dialer, listener);
+        assert!(is_revoked(&victim, stolen) && says_yes(&victim, honest));
+    });
+}
+
+#[test]
+fn neither_the_key_of_a_declined_revocation_nor_one_below_it_gets_a_meeting() {
+    let net = Network::new();
+    let (victim, disk, _) = up_to_date(&net, &[]);
+    disk.fill_up();
+    decline(&victim, &[net.depose(1)]);
+    let outcome = |peer| dock(&device(&net, peer, &[]), &victim)[1].outcome;
+    assert_eq!([&net.teams[1][0], &net.teams[1][4]].map(outcome), [Outcome::Refused; 2]);
+    assert_eq!(outcome(&net.teams[2][4]), Outcome::Complete);
+}
+
+/// They are too many to remember singly, and the subtree that stands for them is one that a compaction drops.
+#[test]
+fn a_compaction_does_not_make_a_device_forget_a_crowd_of_declined_revocations() {
+    let net = Network::new();
+    let thief = &net.teams[0][0];
+    let top = net.enroll(thief, Role::Admin);
+    let crowd: Vec<Member> = (0..300).map(|_| net.enroll(&top, Role::Device)).collect();
+    let stolen = net.enroll_again(thief, &crowd[0], Role::Device);
+    let enrollments = [&top].into_iter().chain(&crowd).chain([&stolen]).map(Member::enrollment);
+    let history: Vec<Fact> = enrollments.chain([net.revoke(thief, &top)]).collect();
+    let (victim, disk, bystander) = up_to_date(&net, &history);
+    disk.fill_up();
+    decline(&victim, &crowd.iter().map(|key| net.revoke(&top, key)).collect::<Vec<_>>());
+    assert_refuses(&victim, &stolen);
+
+    disk.leave_free(u64::MAX / 2);
+    victim.compact(&mut |_, _| {}).unwrap();
+    dock(&victim, &bystander);
+    assert_refuses(&victim, &stolen);
+}
+
+#[test]
+fn a_declined_revocation_does_not_make_each_question_go_through_a_thiefs_admins() {
+    const ADMINS: usize = 3000;
+    let net = Network::new();
+    let thief = &net.teams[0][0];
+    let admins: Vec<Fact> = (0..ADMINS).map(|_| net.enroll(thief, Role::Admin).enrollment()).collect();
+    let (victim, disk, _) = up_to_date(&net, &admins);
+    victim.roster(&thief.scope).unwrap();
+    disk.fill_up();
+    decline(&victim, &[net.revoke(&net.teams[5][0], &net.teams[5][4])]);
+    let reads = work_of(|| drop(victim.roster(&thief.scope)));
+    assert!(reads < ADMINS, "{reads} reads");
+}
+
+/// The leader asks about the subtree as a whole, and the follower has too much there to do anything but divide it.
+#[test]
+fn a_meeting_ends_although_the_follower_declines_the_revocation_of_a_large_subtree() {
+    let net = Network::new();
+    let stolen = &net.teams[0][4];
+    let subkeys = stolen.subkeys(3000);
+    let (follower, disk, leader) = up_to_date(&net, &subkeys);
+    give(&leader, &[net.revoke(&net.teams[0][0], stolen)]);
+    disk.fill_up();
+    dock_with(&follower, &leader, |flight| assert!(flight < 500, "the meeting goes in circles"));
+    assert_refuses(&follower, stolen);
+}

@@ -1,0 +1,80 @@
+//! What a witness knew at link-up reaches its peer, however the witness's sums change while they meet.
+
+use itertools::iproduct;
+use meetsync::fact::{Fact, Role};
+use meetsync::meeting::Outcome;
+
+use crate::bulk::{device, dock_with, later_news, says_yes};
+use crate::by_hand::{raw, tell};
+use crate::link::both_ways;
+use crate::network::{Member, Network, give, is_revoked};
+
+/// Dead enrollments sort ahead of the live one, so that its mark is made in mid-meeting, or later still.
+#[test]
+fn a_revocation_crosses_although_its_mark_is_not_made_yet() {
+    let net = Network::new();
+    let thief = &net.teams[0][0];
+    let (top, stolen) = (net.enroll(thief, Role::Admin), net.enroll(thief, Role::Device));
+    // The victim's own news keeps the span of the marks open for a round trip.
+    let mut news: Vec<Fact> = net.teams[2..20]
+        .iter()
+        .flat_map(|team| team[1..].iter().map(|key| net.revoke(&team[0], key)))
+        .collect();
+    news.push(stolen.enrollment());
+    for (dead, is_live_one_oldest) in iproduct!([600, 1500], [true, false]) {
+        let mut history = vec![top.enrollment(), net.revoke(thief, &top)];
+        history.extend((0..dead).map(|_| net.enroll_again(&top, &stolen, Role::Admin).enrollment()));
+        history.insert(if is_live_one_oldest { 0 } else { history.len() }, stolen.enrollment());
+        both_ways(|order| {
+            let (witness, victim) =
+                (device(&net, &net.teams[20][4], &history), device(&net, &net.teams[21][4], &news));
+            witness.add_facts(&[net.revoke(&net.coordinators[0], &stolen)]).unwrap();
+            witness.add_facts(&later_news(&net)).unwrap();
+            let [dialer, listener] = order([&victim, &witness]);
+            dock_with(dialer, listener, |_| {});
+            assert!(!says_yes(&victim, &stolen), "{dead} dead, live one oldest: {is_live_one_oldest}");
+            assert!(is_revoked(&victim, &stolen), "{dead} dead, live one oldest: {is_live_one_oldest}");
+        });
+    }
+}
+
+/// The witness knows all the keys below a puppet to be revoked. Before each of `flights` in turn, the thief revokes
+/// the puppet there, and then enough others to keep that out of the eager push.
+fn assert_survives_a_cut(role: Role, count: usize, flights: &[usize]) {
+    let net = Network::new();
+    let thief = &net.teams[0][0];
+    let puppets: Vec<Member> = (0..9).map(|_| net.enroll(thief, Role::Admin)).collect();
+    let keys: Vec<Member> = (0..count).map(|_| net.enroll(&puppets[0], role)).collect();
+    let history: Vec<Fact> = puppets.iter().chain(&keys).map(Member::enrollment).collect();
+    let known: Vec<Fact> = keys.iter().map(|key| net.revoke(&net.coordinators[0], key)).collect();
+    let cut: Vec<Fact> = puppets.iter().map(|puppet| net.revoke(thief, puppet)).collect();
+    for when in flights {
+        both_ways(|order| {
+            let [witness, victim] = [20, 21].map(|team| device(&net, &net.teams[team][4], &history));
+            give(&witness, &known);
+            let [dialer, listener] = order([&victim, &witness]);
+            let reports = dock_with(dialer, listener, |flight| {
+                assert!(flight < 2000, "the meeting goes in circles after a cut at flight {when}");
+                if flight == *when {
+                    tell(&net, thief, &witness, vec![vec![raw(&cut)]]);
+                }
+            });
+            assert!(is_revoked(&witness, &puppets[0]), "the meeting was over before flight {when}");
+            let trusted = keys.iter().filter(|key| says_yes(&victim, key)).count();
+            assert_eq!(trusted, 0, "after a cut at flight {when}");
+            assert!(reports.iter().all(|report| report.outcome == Outcome::Complete), "{reports:?}");
+        });
+    }
+}
+
+#[test]
+fn marks_that_are_cut_off_before_they_cross_leave_no_yes() {
+    assert_survives_a_cut(Role::Device, 300, &[4, 6, 8]);
+    assert_survives_a_cut(Role::Subkey, 300, &[4, 6, 8]);
+}
+
+/// It is too large for the follower to list.
+#[test]
+fn a_meeting_ends_although_a_large_subtree_is_cut_off_on_one_side() {
+    assert_survives_a_cut(Role::Subkey, 2000, &[3]);
+}

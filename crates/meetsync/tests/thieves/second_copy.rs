@@ -1,0 +1,79 @@
+//! A thief fills the second copy of the revocations with those of its own puppets.
+
+use std::sync::Arc;
+
+use meetsync::fact::{Fact, Role};
+use meetsync::platform::Disk;
+use meetsync::{Device, Platform, Settings};
+
+use crate::network::{Member, Network, give, is_revoked, settings};
+use crate::spy::{SpyDisk, work_of};
+
+/// Room for several of the batches in which maintenance fills the copy.
+const COPY_BYTES: u64 = 512 << 10;
+
+/// A device with an empty store, beside `copy`.
+fn wiped(net: &Network, copy: &Arc<SpyDisk>) -> Device {
+    let platform = Platform { second_disk: Some(copy.clone()), ..net.platform() };
+    let settings = Settings { max_second_copy_bytes: COPY_BYTES, ..settings() };
+    let device = Device::open(platform, net.teams[21][4].identity(), settings).unwrap();
+    while device.maintain().unwrap() {}
+    device
+}
+
+fn size(copy: &SpyDisk) -> u64 {
+    copy.list().unwrap().iter().map(|name| copy.open(name).unwrap().size().unwrap()).sum()
+}
+
+fn revoked_puppet(net: &Network, thief: &Member) -> [Fact; 2] {
+    let puppet = net.enroll(thief, Role::Device);
+    [puppet.enrollment(), net.revoke(thief, &puppet)]
+}
+
+/// The admin of team 0 has filled seven eighths of the copy. Then it and two keys of team 1 were revoked.
+fn nearly_full(net: &Network) -> (Device, Arc<SpyDisk>, [&Member; 3]) {
+    let (thief, admin, tablet) = (&net.teams[0][0], &net.teams[1][0], &net.teams[1][4]);
+    let copy = Arc::default();
+    let victim = wiped(net, &copy);
+    give(&victim, &net.enrollments());
+    while size(&copy) < COPY_BYTES / 8 * 7 {
+        give(&victim, &(0..16).flat_map(|_| revoked_puppet(net, thief)).collect::<Vec<_>>());
+    }
+    give(&victim, &[net.depose(0), net.revoke(admin, tablet), net.depose(1)]);
+    (victim, copy, [thief, admin, tablet])
+}
+
+#[track_caller]
+fn assert_survive_a_wipe(net: &Network, copy: &Arc<SpyDisk>, revoked: [&Member; 3]) {
+    let device = wiped(net, copy);
+    assert_eq!(revoked.map(|key| is_revoked(&device, key)), [true; 3]);
+}
+
+/// A wiped store has no enrollments by which to share out the room.
+#[test]
+fn a_copy_that_is_within_its_size_loses_nothing_in_any_number_of_wipes() {
+    let net = Network::new();
+    let (_, copy, revoked) = nearly_full(&net);
+    (0..3).for_each(|_| assert_survive_a_wipe(&net, &copy, revoked));
+}
+
+#[test]
+fn a_revocation_keeps_its_share_of_the_copy_after_a_compaction_has_dropped_the_enrollment() {
+    let net = Network::new();
+    let (victim, copy, revoked) = nearly_full(&net);
+    victim.compact(&mut |_, _| {}).unwrap();
+    // Another thief makes the copy outgrow its size.
+    (0..600).for_each(|_| give(&victim, &revoked_puppet(&net, &net.teams[2][0])));
+    assert_survive_a_wipe(&net, &copy, revoked);
+}
+
+#[test]
+fn a_full_second_disk_does_not_make_each_revocation_go_through_the_whole_copy() {
+    let net = Network::new();
+    let (victim, copy, _) = nearly_full(&net);
+    let add_one = || work_of(|| drop(victim.add_facts(&revoked_puppet(&net, &net.teams[2][0])).unwrap()));
+    let usual = add_one();
+    copy.leave_free(0);
+    let reads = [(); 3].map(|()| add_one());
+    assert!(reads.iter().all(|reads| *reads < 2 * usual), "{reads:?} reads, and {usual} with room");
+}
