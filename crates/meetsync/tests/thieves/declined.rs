@@ -54,7 +54,7 @@ fn a_disk_that_has_turned_read_only_does_not_make_a_device_forget_a_revocation()
 }
 
 #[test]
-fn a_device_is_no_witness_until_it_has_stored_what_it_declined() {
+fn a_device_is_no_witness_for_a_key_until_it_has_stored_its_revocation() {
     both_ways(|order| {
         let net = Network::new();
         let [admin, stolen, honest, ..] = &net.teams[1][..] else { unreachable!() };
@@ -71,6 +71,59 @@ fn a_device_is_no_witness_until_it_has_stored_what_it_declined() {
         dock(dialer, listener);
         assert!(is_revoked(&victim, stolen) && says_yes(&victim, honest));
     });
+}
+
+#[test]
+fn a_declined_revocation_of_a_thiefs_subkey_leaves_a_device_a_witness_for_all_else() {
+    both_ways(|order| {
+        let net = Network::new();
+        let thief = &net.teams[0][4];
+        let subkey = net.enroll(thief, Role::Subkey);
+        let (witness, disk, _) = up_to_date(&net, &[subkey.enrollment()]);
+        disk.fill_up();
+        decline(&witness, &[net.revoke(thief, &subkey)]);
+        let peer = device(&net, &net.teams[20][4], &[subkey.enrollment()]);
+        let [dialer, listener] = order([&peer, &witness]);
+        dock(dialer, listener);
+        assert!(!says_yes(&peer, &subkey));
+        assert!(net.teams.iter().all(|team| says_yes(&peer, &team[3])));
+    });
+}
+
+/// The thief's subtree comes to stand for them all, and for the thief's own, which was declined before.
+#[test]
+fn a_crowd_of_declined_revocations_does_not_make_a_device_a_witness_for_the_thief() {
+    let net = Network::new();
+    let thief = &net.teams[0][0];
+    let crowd: Vec<Member> = (0..300).map(|_| net.enroll(thief, Role::Device)).collect();
+    let history: Vec<Fact> = crowd.iter().map(Member::enrollment).collect();
+    let (witness, disk, _) = up_to_date(&net, &history);
+    disk.fill_up();
+    decline(&witness, &[net.depose(0)]);
+    decline(&witness, &crowd.iter().map(|key| net.revoke(thief, key)).collect::<Vec<_>>());
+    disk.leave_free(u64::MAX / 2);
+    let peer = device(&net, &net.teams[20][4], &history);
+    dock(&peer, &witness);
+    assert!(!says_yes(&peer, thief));
+    assert!(says_yes(&peer, &net.teams[3][3]));
+}
+
+/// The two devices got the key's enrollments in opposite orders.
+#[test]
+fn no_number_of_sponsors_makes_a_device_a_witness_for_a_key_whose_revocation_it_declined() {
+    let net = Network::new();
+    let (thief, stolen) = (&net.teams[0][0], &net.teams[1][4]);
+    let sponsors: Vec<Member> = (0..40).map(|_| net.enroll(thief, Role::Admin)).collect();
+    let slots =
+        sponsors.iter().map(|by| [by.enrollment(), net.enroll_again(by, stolen, Role::Admin).enrollment()]);
+    let slots: Vec<[Fact; 2]> = slots.collect();
+    let (witness, disk, _) = up_to_date(&net, slots.as_flattened());
+    disk.fill_up();
+    decline(&witness, &[net.revoke(&net.teams[1][0], stolen)]);
+    let peer = device(&net, &net.teams[20][4], &slots.into_iter().rev().flatten().collect::<Vec<_>>());
+    dock(&peer, &witness);
+    assert!(!says_yes(&peer, stolen));
+    assert!(says_yes(&peer, &net.teams[3][3]));
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Further enrollments of a key, to mislead the device that signs a revocation.
 
-use meetsync::fact::{Fact, Guardians, Role};
+use itertools::iproduct;
+use meetsync::fact::{Cosignature, Fact, Guardians, Role};
 
 use crate::common::key;
 use crate::link::both_ways;
@@ -70,24 +71,21 @@ fn an_admin_does_not_slow_its_own_revocation_by_promoting_its_guardian() {
 #[test]
 fn guardians_of_the_thiefs_choice_do_not_keep_the_real_ones_from_revoking() {
     let net = Network::new();
-    let guardians = &net.teams[5][1..4];
-    for (quorum, author) in [(3, &guardians[0]), (2, &net.teams[6][0])] {
+    let (guardians, scope) = (&net.teams[5][1..4], &net.teams[0][0].scope);
+    let cases = [(3, &guardians[0]), (2, &net.teams[6][0])];
+    for ((quorum, author), is_decoy_older) in iproduct!(cases, [false, true]) {
         let real = Guardians::new(guardians.iter().map(Member::key), quorum);
-        let stolen = net.enroll_key(
-            &net.coordinators[0],
-            net.new_key(),
-            Role::Admin,
-            net.teams[0][0].scope.clone(),
-            real,
-        );
-        let device = net.device(author, &[stolen.enrollment()]);
-        give(&device, &decoys(&net, &stolen, 1, &Guardians::new([key("the thief's")], 1)));
+        let stolen = net.enroll_key(&net.coordinators[0], net.new_key(), Role::Admin, scope.clone(), real);
+        let mut history = decoys(&net, &stolen, 1, &Guardians::new([key("the thief's")], 1));
+        history.insert(if is_decoy_older { history.len() } else { 0 }, stolen.enrollment());
+        let device = net.device(author, &history);
 
         let plan = device.plan_revocation(stolen.key()).unwrap();
-        assert_eq!(plan.enrollment, stolen.enrollment().id());
+        assert!(is_decoy_older || plan.enrollment == stolen.enrollment().id());
         let cosigners = guardians.iter().filter(|guardian| guardian.key() != author.key());
-        let cosignatures = cosigners.map(|guardian| net.new_device(guardian).cosign(&plan).unwrap());
-        device.revoke(&plan, cosignatures.collect()).unwrap();
+        let cosign =
+            |by: &Member| Cosignature::sign(&by.secret, device.network(), author.key(), stolen.key());
+        device.revoke(&plan, cosigners.map(|by| cosign(by).unwrap()).collect()).unwrap();
         assert!(is_revoked(&device, &stolen));
     }
 }

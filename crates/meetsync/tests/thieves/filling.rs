@@ -3,12 +3,12 @@
 use meetsync::fact::{Body, Enrollment, Fact, Key, Role, Signer};
 use meetsync::ingest::Allowances;
 use meetsync::meeting::Outcome;
-use meetsync::{Device, Settings};
+use meetsync::{Caps, Device, Settings};
 
 use crate::bulk::{MB, ballast, bytes_held, device, dock, wait_a_day};
 use crate::by_hand::{raw, tell};
 use crate::link::both_ways;
-use crate::network::{Member, Network, REGIONS, TEAMS, count_held, give};
+use crate::network::{Member, Network, REGIONS, TEAMS, count_held, give, is_revoked};
 
 /// Whether a device answers for every team but the first, which is the thief's.
 fn answers_for_the_others(net: &Network, device: &Device) -> bool {
@@ -164,26 +164,79 @@ fn two_devices_that_hold_the_same_of_a_full_subtree_agree_on_it() {
     net.meet(&first, &second, 3.0).assert_both(Outcome::Complete);
 }
 
-/// One more subtree is full than a meeting lists singly, and the most are in the region of team 21.
-#[test]
-fn one_message_with_a_fact_for_each_of_many_full_subtrees_silences_no_other() {
-    let net = Network::new();
+/// Nine stolen keys have filled 17 subtrees at a device, seven of them in the region of team 21, which has no thief.
+/// Returns that device, another that holds the same, and the keys at the top of those subtrees.
+fn filled_by_many(net: &Network, caps: Caps) -> ([Device; 2], Vec<Member>) {
     let mut fillers: Vec<Member> = (0..7).map(|team| net.teams[REGIONS * team][4].clone()).collect();
     fillers.extend((0..10).map(|n| net.enroll(&net.teams[1 + n % 2][0], Role::Device)));
     let history: Vec<Fact> = fillers.iter().map(Member::enrollment).collect();
     let allowances = Allowances { device_bytes: 10_000, ..Allowances::default() };
-    let [victim, honest] = [22, 23].map(|team| {
-        net.device_with(&net.teams[team][4], &history, Settings { allowances, ..Settings::default() })
-    });
+    let settings = Settings { allowances, caps, ..Settings::default() };
+    let [victim, honest] =
+        [22, 23].map(|team| net.device_with(&net.teams[team][4], &history, settings.clone()));
     for filler in &fillers {
-        tell(&net, filler, &victim, vec![vec![raw(&ballast(&net, filler, 0))]]);
+        tell(net, filler, &victim, vec![vec![raw(&ballast(net, filler, 0))]]);
     }
+    ([victim, honest], fillers)
+}
+
+#[test]
+fn one_message_for_more_full_subtrees_than_a_meeting_lists_silences_no_other() {
+    let net = Network::new();
+    let ([victim, honest], fillers) = filled_by_many(&net, Caps { left_out: 16, ..Caps::default() });
     dock(&victim, &honest);
-    let answers = || net.teams.iter().all(|team| victim.is_trusted(&team[3].key()).is_ok());
-    assert!(answers());
+    assert!(answers_for_the_others(&net, &victim));
 
     let one_more: Vec<Fact> = fillers.iter().map(|filler| ballast(&net, filler, 0).remove(0)).collect();
     tell(&net, &fillers[0], &victim, vec![vec![raw(&one_more)]]);
     assert_eq!(count_held(&victim, &one_more), 0);
-    assert!(answers());
+    assert!(answers_for_the_others(&net, &victim));
+}
+
+#[test]
+fn nine_stolen_keys_do_not_make_honest_devices_leave_out_a_region() {
+    both_ways(|order| {
+        let net = Network::new();
+        let ([victim, honest], fillers) = filled_by_many(&net, Caps::default());
+        fillers.iter().for_each(|filler| give(&honest, &ballast(&net, filler, 0)));
+        let work: Vec<Fact> = (0..1500).map(|version| net.roster(&net.teams[21][0], version, &[])).collect();
+        give(&honest, &work);
+        let [dialer, listener] = order([&victim, &honest]);
+        net.meet(dialer, listener, 30.0);
+        assert_eq!(count_held(&victim, &work), work.len());
+        assert!(answers_for_the_others(&net, &victim));
+    });
+}
+
+/// The two devices hold different junk marks there, so only a probe finds the revocation.
+#[test]
+fn the_revocation_of_a_full_teams_younger_device_crosses_in_the_end() {
+    let net = Network::new();
+    let thief = &net.teams[0][0];
+    let tablets: Vec<Member> = (0..300).map(|_| net.enroll(thief, Role::Device)).collect();
+    let history: Vec<Fact> = tablets.iter().map(Member::enrollment).collect();
+    let allowances = Allowances { team_bytes: 2 * MB as u64, ..Allowances::default() };
+    let [victim, carrier] = [20, 21].map(|team| {
+        let settings = Settings { allowances, ..Settings::default() };
+        let device = net.device_with(&net.teams[team][4], &history, settings);
+        let puppets = (0..2000).map(|_| net.enroll(thief, Role::Device));
+        give(
+            &device,
+            &puppets.flat_map(|key| [key.enrollment(), net.revoke(thief, &key)]).collect::<Vec<_>>(),
+        );
+        tell(
+            &net,
+            thief,
+            &device,
+            ballast(&net, thief, 2 * MB).chunks(5).map(|facts| vec![raw(facts)]).collect(),
+        );
+        device
+    });
+    give(&carrier, &[net.revoke(&net.coordinators[0], &tablets[290])]);
+    give(&carrier, &tablets[200..280].iter().map(|key| net.revoke(thief, key)).collect::<Vec<_>>());
+    for _ in 0..10 {
+        dock(&victim, &carrier);
+        dock(&carrier, &victim);
+    }
+    assert!(is_revoked(&victim, &tablets[290]));
 }
