@@ -8,7 +8,7 @@ ESTIMATOR = fields(VARINT, BYTES)
 SUBTREE = list_of(BYTES)
 SHORT_IDS = list_of(fixed(8))
 MISSING, GARBLED, DECLINED = range(3)
-FULL, CHANGED = range(2)
+FULL, CHANGED, UNVOUCHED = range(3)
 
 MESSAGE = one_of(
     Revocation=[BYTES],

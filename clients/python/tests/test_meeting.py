@@ -8,7 +8,8 @@ from world import Role, signer
 from minisync import link, sets
 from minisync.facts import Unknown
 from minisync.items import EVERYTHING, TIERS, Items, read_span
-from minisync.meeting import announcement
+from minisync.meeting import Meeting, announcement
+from minisync.messages import UNVOUCHED
 from minisync.store import Store
 from minisync.verdicts import Verdicts
 
@@ -42,6 +43,21 @@ def test_the_device_answers_only_after_a_peer_has_vouched(device, meet):
     assert device.get("status")["stale"]
     meet(vouches=True)
     assert device.get("trusted", key=signer("standby").key.hex())["answer"] == "trusted"
+
+
+def test_a_peer_that_does_not_vouch_for_a_subtree_catches_no_device_up(world, device, meet, monkeypatch):
+    standby, run = signer("standby"), Meeting.run
+
+    def run_in_doubt(meeting, part):
+        meeting.send("LeftOut", UNVOUCHED, [[world.roots[1].key, standby.key]])
+        run(meeting, part)
+
+    monkeypatch.setattr(Meeting, "run", run_in_doubt)
+    complete(device, meet(world.roots[1], vouches=True))
+    assert not device.get("status")["caught_up"]
+    monkeypatch.undo()
+    meet(world.roots[1], vouches=True)
+    assert device.get("status")["caught_up"]
 
 
 def test_a_wrong_fingerprint_is_never_agreed(meet, monkeypatch):
