@@ -8,6 +8,9 @@ use crate::fact::{Fact, Key};
 use crate::store::{Generation, Result, Subtree, Subtrees, View, Wanted, crowded};
 use crate::trust::{Trust, validity};
 
+/// If a declined key has more enrollments than this, the device is no witness at all while any of them is live.
+const MAX_SLOTS: usize = 64;
+
 /// A key is filed under its [home](View::home), which a thief cannot move into or out of its own subtree.
 #[derive(Clone, Default)]
 pub(crate) struct Declined {
@@ -85,9 +88,16 @@ impl Ledger {
         let mut subtrees = declined.crowds.clone();
         for (key, home) in &declined.homes {
             if !view.is_revoked(key)? {
-                let live = view.live_enrollments(key, Wanted::ANY, view.caps().further_enrollments)?;
-                let of_root = view.roots().contains(key).then(|| home.clone());
-                for subtree in live.iter().map(|link| link.subtree()).chain(of_root) {
+                // To list a thief's many slots at every meeting would cost too much.
+                let slots = match view.has_more_enrollments_than(key, MAX_SLOTS)? {
+                    true => view.is_enrolled(key)?.then(Subtree::default).into_iter().collect(),
+                    false => view
+                        .live_enrollments(key, Wanted::ANY, MAX_SLOTS)?
+                        .iter()
+                        .map(|link| link.subtree())
+                        .collect::<Vec<_>>(),
+                };
+                for subtree in slots.into_iter().chain(view.roots().contains(key).then(|| home.clone())) {
                     subtrees.insert(&subtree, view.caps().left_out);
                 }
             }
