@@ -22,6 +22,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 | [revocation-first](revocation-first.md), [floods](floods.md) | the first design, superseded: the handshake and a revocation in under two round trips; recognising a flood |
 | [wire](wire.md) | packed facts, the width of cells, and the miss on fast links |
 | [budget](budget.md) | memory, CPU and disk on a phone's budget |
+| [processor](processor.md) | where the processor's time went in the second design, and why idle memory stayed high |
 | [fleet](fleet.md) | running a whole fleet with no master |
 | [faults](faults.md), [real-faults](real-faults.md), [attacks](attacks.md) | every bug that the simulator, real power losses and a thief found |
 | [checking-agreement](checking-agreement.md) | judging from requests and replies alone whether a yes was agreed, and the bugs planted to test that |

@@ -101,7 +101,7 @@ An honest device has 20 meetings of 300 facts beside them. The six lies are the 
 The store had 100,000 facts unless it says otherwise. Memory is the larger of a run on one core and one on 20 to 32. Each figure is a single run, on a machine whose load was
 two to four times its cores, so the times are rough: on many cores, where the daemon and the liars competed for them, the slowest took up to 1.6 s. No honest meeting was cut.
 The peak meets its aim of 64. **The idle aim of 16 is missed after three of the lies.** The likely cause, which we did not confirm, is that what stays, such as caches
-and agreements, was allocated in between what the liars held, and keeps those pages from being given back.
+and agreements, was allocated in between what the liars held, and keeps those pages from being given back. It was later [confirmed and mended](processor.md#idle-memory).
 
 The mechanism is `device/budget.rs`, in the library, so an app that embeds it needs to do nothing.
 
