@@ -28,7 +28,8 @@ fn a_meeting_that_cannot_work_says_what_would() {
     let hub = root.serve();
     newcomer.ok(&["join", &text(&root.ok(&["invite"])["invitation"])]);
     assert!(newcomer.plain(&["meet", &hub.address]).stderr.contains("not enrolled yet"));
-    assert!(Device::founder().plain(&["meet", &hub.address]).stderr.contains("another network"));
+    let said = Device::founder().plain(&["meet", &hub.address]).stderr;
+    assert!(said.contains("another network"), "{said}");
     assert!(root.plain(&["meet", "::1"]).stderr.contains("cannot reach [::1]:7420"));
 }
 

@@ -85,11 +85,11 @@ fn revoked_since(client: &mut Client, names: &Names, before: &Status) -> Option<
 fn next_steps(report: &Report, now: &Status) -> impl Iterator<Item = &'static str> {
     let for_meeting = match report.outcome {
         // A device of another network is told nothing, not even that.
-        Outcome::Cut if report.bytes_received == 0 => Some(
-            "The other end said nothing. It may be busy, or belong to another network: compare the first line of \
+        Outcome::Cut if report.peer.is_none() => Some(
+            "The other end proved no key. It may be busy, or belong to another network: compare the first line of \
              `meetsync status` on both.",
         ),
-        Outcome::Cut if report.peer.is_none() => Some("The other end proved no key. Try again."),
+
         Outcome::Cut => Some("What crossed is kept. Meet again to go on from there."),
         Outcome::Complete | Outcome::Partial if !report.witnessed => Some(
             "The facts crossed, but the meeting does not count for this device's answers: the peer had not caught up, \
