@@ -30,7 +30,7 @@ pub struct Observer {
     pub(super) accounts: Rc<Accounts>,
     pub(super) accounts_before: Rc<Accounts>,
     /// What waits on its disk for its `via`, and what did before the last call.
-    pending: Rc<BTreeSet<FactId>>,
+    pub(super) pending: Rc<BTreeSet<FactId>>,
     pub(super) pending_before: Rc<BTreeSet<FactId>>,
     /// Since its start: the subtrees in which a peer has taken back its answers, each with when that meeting began.
     pub retracted: Vec<(u64, Vec<Key>)>,

@@ -43,7 +43,9 @@ impl Observer {
         (*credited, self.reads_credited) = (*credited + unpaid, self.reads_credited + unpaid);
         demand!(
             Work,
-            unpaid == 0 || self.reads_credited <= READS_PER_STORED_FACT * self.model.valid.len() as u64,
+            unpaid == 0
+                || self.reads_credited
+                    <= READS_PER_STORED_FACT * (self.model.valid.len() + self.pending.len()) as u64,
             "it made {reads} reads for {bytes_received} bytes received and {bytes_served} served, and holds {} facts",
             self.model.valid.len()
         );

@@ -8,7 +8,7 @@ use crate::link::Fate;
 use crate::link::liar::Lie;
 use crate::machine::{one_in, pick, up_to_bits};
 use crate::world::cast::{CAST, Member};
-use crate::world::pools::ORPHAN;
+use crate::world::pools::{HERD, ORPHAN};
 
 impl Fleet {
     /// A thief abuses a node's key and carries on meeting, while its revocation starts out somewhere else.
@@ -76,14 +76,23 @@ impl Fleet {
         if holder == other || !one_in(&mut self.dice, 3) {
             return Ok(());
         }
-        let [enrollments, revocation, of_sponsor] = self.scribe.hidden_slot(&stolen);
-        self.nodes[holder].event("revocation hidden", &format!("{revocation:?}"));
+        let is_herd = one_in(&mut self.dice, 4);
+        let [enrollments, revocation, of_sponsor] = match is_herd {
+            true => HERD.clone().map(|facts| self.stage.notary.registered(facts)),
+            false => self.scribe.hidden_slot(&stolen),
+        };
+        self.nodes[holder].event("revocation hidden", &format!("{:?}", revocation[0]));
         [holder, other].into_iter().try_for_each(|node| self.nodes[node].add(&enrollments))?;
-        self.nodes[holder].add(&[revocation, self.scribe.smoke_screen(&stolen)].concat())?;
+        self.nodes[holder].add(&[revocation.clone(), self.scribe.smoke_screen(&stolen)].concat())?;
         let pair = if self.dice.bool() { [holder, other] } else { [other, holder] };
         self.start_meeting(pair, Fate::default())?;
-        (0..self.dice.u8(1..6)).try_for_each(|_| self.step_links())?;
-        match self.dice.bool() {
+        // Of a herd, until the first have crossed.
+        for _ in 0..if is_herd { 12 } else { self.dice.u8(1..6) } {
+            if !revocation.iter().any(|fact| self.nodes[other].observer.model.holds(fact)) {
+                self.step_links()?;
+            }
+        }
+        match is_herd || self.dice.bool() {
             true => self.nodes[holder].add(&[of_sponsor, self.scribe.smoke_screen(&stolen)].concat()),
             false => self.nodes[holder].maintain(20),
         }

@@ -50,6 +50,7 @@ pub struct Start {
     pub losses: u64,
     pub calls: u64,
     pub late: usize,
+    pub may_not_vouch: bool,
     /// The admins and devices whose revocations it has declined.
     pub declined: Vec<Key>,
     starts: u64,
@@ -83,6 +84,7 @@ impl End {
                 losses: observer.losses,
                 calls: observer.calls,
                 late: observer.late.len(),
+                may_not_vouch: observer.may_not_vouch(),
                 declined: observer
                     .surely_declined()
                     .into_iter()

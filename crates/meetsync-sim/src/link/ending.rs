@@ -75,7 +75,8 @@ impl Link {
 
     /// A complete meeting with a witness catches a device up, and then it answers.
     fn check_agreed(&self, nodes: &mut [Node], index: usize, is_complete: bool) -> Checked {
-        let may_vouch = !nodes[self.ends[1 - index].node].observer.may_not_vouch();
+        let peer = &self.ends[1 - index];
+        let may_vouch = !peer.at_start.may_not_vouch && !nodes[peer.node].observer.may_not_vouch();
         let (node, witness) = (&mut nodes[self.ends[index].node], self.contact(index).peer);
         if !is_complete || !self.ends[1 - index].at_start.is_confirmed || !may_vouch {
             return Ok(());

@@ -23,6 +23,8 @@ pub struct Traffic {
     pub has_told: BTreeSet<Key>,
     unacknowledged: VecDeque<Parcel>,
     pieces: Vec<u8>,
+    /// How many bytes it must receive to hear its peer take part in the exchange.
+    joined_at: Option<u64>,
     /// What the peer held when its late news was last looked for.
     searched: Option<Rc<Model>>,
 }
@@ -80,6 +82,13 @@ impl Link {
     /// An end has just said something in a full meeting. Whatever slots it has got of the keys that it knew to be revoked
     /// at link-up, its peer must know of by the time that it has heard this.
     pub(super) fn note_late_news(&mut self, nodes: &[Node], index: usize) {
+        let peer = &mut self.ends[1 - index];
+        peer.traffic.joined_at.get_or_insert(peer.bill.bytes_received + peer.arriving.len() as u64);
+        // Until then its peer may still be waiting for its chain, and could take no facts.
+        let end = &self.ends[index];
+        if end.traffic.joined_at.is_none_or(|bytes| end.bill.bytes_received < bytes) {
+            return;
+        }
         let (known, holds) =
             (self.ends[index].at_start.model.clone(), &nodes[self.ends[index].node].observer.model);
         let peer = &mut self.ends[1 - index];

@@ -24,6 +24,11 @@ impl Notary {
         self.0.lock().extend(by_tail);
     }
 
+    pub fn registered(&self, facts: Vec<Fact>) -> Vec<Fact> {
+        self.register(&facts);
+        facts
+    }
+
     /// The fact that was signed with exactly these bytes.
     pub fn find(&self, bytes: &[u8]) -> Option<Fact> {
         self.0.lock().get(bytes.last_chunk()?).filter(|fact| fact.bytes() == bytes).cloned()

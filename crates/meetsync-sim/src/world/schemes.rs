@@ -75,7 +75,12 @@ impl Scribe {
         let (key, mut facts) = (self.fresh_key(), Vec::new());
         for _ in 0..self.dice.u8(..6) {
             let dead = self.admin_below(thief);
-            facts.extend(self.admit_as(&dead, &key, Role::Admin).chain);
+            let first = self.admit_as(&dead, &key, Role::Admin);
+            facts.extend_from_slice(&first.chain);
+            for date in 1..up_to_bits(&mut self.dice, 4) as u32 {
+                facts.extend(dead.enroll_again(&first, date, |_| ()).chain.pop());
+                self.keep(facts.last());
+            }
             facts.push(self.plain_revocation(thief, &dead));
         }
         let sponsor = self.admin_below(thief);
