@@ -137,6 +137,12 @@ impl Fleet {
             node.stop(Failure::PowerLoss);
             node.observer.read_through_next();
         }
-        self.mend_all()
+        self.mend_all()?;
+        // And so does whatever is missing from a second copy.
+        for node in self.nodes.iter_mut().filter(|node| node.second_disk.is_some()) {
+            node.wipe();
+            node.start(Device::open)?;
+        }
+        Ok(())
     }
 }
