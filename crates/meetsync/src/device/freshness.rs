@@ -92,7 +92,8 @@ impl Device {
     /// Counts what a meeting has agreed on, if its peer is trusted, and says whether it did.
     pub(super) fn record(&self, agreement: Agreement) -> Result<bool, Error> {
         let trust = self.trust()?;
-        if trust.view().generation() != agreement.generation || !trust.is_witness(&agreement.witness)? {
+        let grant = agreement.witness.last().map(|key| trust.member_grant(key)).transpose()?.flatten();
+        if trust.view().generation() != agreement.generation || grant.is_none() {
             return Ok(false);
         }
         if agreement.is_exhaustive {
