@@ -119,7 +119,9 @@ def test_a_new_device_catches_up_on_accepted_facts_alone(world, device, me, meet
         if fact.id in (world.facts[0].id, me.via):
             store.add(fact)
     forms = complete(device, meet(store=store)).transfer.forms
-    assert set(forms) >= {"raw", "subkey", "enrollment", "sponsors_revocation", "notice", "roster"}
+    # Whether a raw revocation comes depends on who leads.
+    expected = {"raw", "subkey", "enrollment", "sponsors_revocation", "revocation", "notice", "roster"}
+    assert set(forms) - {"raw_revocation"} == expected
     assert all(map(store.is_live, store.facts.values()))
     # The thief's revocation of a key with a second sponsor comes without the enrollment that the thief signed.
     assert store.revocations[signer("victim").key].author == signer("stolen").key

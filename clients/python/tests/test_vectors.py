@@ -102,6 +102,12 @@ def test_a_device_has_the_items_and_the_sums_of_the_set(world, device, monkeypat
             address = bytes.fromhex(item["address"])
             after = (int.from_bytes(address) + 1).to_bytes(len(address))
             assert ask((address, after), [0, b""], True)[-1] == ("listed", [bytes.fromhex(item["id"])[:8]])
+        # With more items a sketch is shorter than a list.
+        extra = [world.roster(world.roots[0], "extra", version, []) for version in range(60)]
+        device.add(fact.encode() for fact in extra)
+        ids = [bytes.fromhex(item["id"]) for item in expected["items"]] + [fact.id for fact in extra]
+        form, cells = ask(EVERYTHING, [len(ids) + 1, b""])[-1]
+        assert form == "sketched" and cells and cells == sets.sketch(ids, len(cells) // sets.CELL_BYTES)
         assert meeting.heard[0][2:] == (announced["fields"][1], bytes.fromhex(announced["fields"][2]))
         meeting.send("Bye")
 

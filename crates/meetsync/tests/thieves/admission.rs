@@ -56,12 +56,15 @@ fn a_refusal_says_whether_the_peer_or_a_key_above_it_is_revoked() {
 }
 
 #[test]
-fn a_refusal_brings_in_no_revocation_but_the_devices_own() {
+fn a_refusal_brings_in_no_revocation_but_that_of_a_trusted_key() {
     let net = Network::new();
-    let (victim, other) = (net.device(&net.teams[20][4], &[]), &net.teams[4]);
-    let revocation = file::encode([&net.revoke(&other[0], &other[3])]).into();
-    tell(&net, &net.teams[3][3], &victim, vec![vec![Message::Refuse { revocation, listening: false }]]);
-    assert!(!is_revoked(&victim, &other[3]));
+    let (victim, other) = (net.device(&net.teams[20][4], &[net.depose(5)]), &net.teams[4]);
+    let (unheard_of, cut_off) = (&net.enroll(&other[0], Role::Device), &net.teams[5][3]);
+    for (key, is_taken) in [(unheard_of, false), (cut_off, false), (&other[3], true)] {
+        let revocation = net.revoke(&net.root, key).bytes().to_vec().into();
+        tell(&net, &net.teams[3][3], &victim, vec![vec![Message::Refuse { revocation, listening: false }]]);
+        assert_eq!(is_revoked(&victim, key), is_taken);
+    }
 }
 
 #[test]

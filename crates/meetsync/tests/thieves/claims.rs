@@ -132,9 +132,9 @@ fn a_revoked_admins_spare_key_cannot_silence_a_device() {
 fn a_refusal_without_a_valid_revocation_changes_nothing() {
     let net = Network::new();
     let (liar, victim) = (&net.teams[3][3], up_to_date(&net, &[]));
-    for facts in [vec![], vec![net.revoke(liar, &net.teams[20][4])]] {
+    for bytes in [vec![], net.revoke(liar, &net.teams[20][4]).bytes().to_vec()] {
         let mut call = Call::new(&net, liar, Side::Listener, &victim);
-        call.say([Message::Refuse { revocation: file::encode(&facts).into(), listening: true }]).listen();
+        call.say([Message::Refuse { revocation: bytes.into(), listening: true }]).listen();
         assert_eq!(call.session.finish().outcome, Outcome::Refused);
         assert_answers(&net, &victim);
         assert!(victim.is_trusted(&victim.key()).unwrap());

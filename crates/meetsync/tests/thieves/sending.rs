@@ -2,10 +2,12 @@
 
 use meetsync::fact::{Body, Enrollment, Fact, Role};
 use meetsync::meeting::Side;
-use meetsync::meeting::wire::{Ask, Contents, Estimator, Fault, Items, List, Message, Step, WireSpan};
+use meetsync::meeting::wire::{
+    Announcement, Ask, Contents, Estimator, Fault, Items, List, Message, Step, WireSpan,
+};
 use meetsync::store::Subtree;
 use meetsync::store::address::{self, Tier};
-use meetsync::store::sums::Tally;
+use meetsync::store::sums::{Sketch, Tally};
 
 use crate::by_hand::{Call, subtree_of, tell};
 use crate::network::{Network, count_held, give};
@@ -83,8 +85,14 @@ fn news_from_elsewhere_stops_when_the_peer_acknowledges_none() {
 fn large_revocations_do_not_swell_the_unasked_push() {
     let net = Network::new();
     let device = net.device(&net.teams[20][4], &(4..12).map(|team| net.depose(team)).collect::<Vec<_>>());
-    let call = Call::new(&net, &net.teams[3][3], Side::Dialer, &device);
+    let mut call = Call::new(&net, &net.teams[3][3], Side::Dialer, &device);
     let is_modest = |message: &Message| matches!(message, Message::Announcement(said) if (1..=4 * 74).contains(&said.latest.len()));
+    assert_eq!(call.count_heard(is_modest), 1);
+
+    // A sketch that cannot be decoded draws the latest.
+    let cells = vec![1; 44 * Sketch::CELL_BYTES].into();
+    call.say([Message::Announcement(Announcement { latest: Default::default(), count: 0, cells })]).listen();
+    let is_modest = |message: &Message| matches!(message, Message::Latest(packed) if packed.len() <= 8 * 72);
     assert_eq!(call.count_heard(is_modest), 1);
 }
 
