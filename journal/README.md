@@ -25,6 +25,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 | [processor](processor.md) | where the processor's time went in the second design, and why idle memory stayed high |
 | [fleet](fleet.md) | running a whole fleet with no master |
 | [faults](faults.md), [real-faults](real-faults.md), [attacks](attacks.md) | every bug that the simulator, real power losses and a thief found |
+| [small-caps](small-caps.md) | making the simulator overflow every list and count its work, and the 15 bugs that it then found |
 | [checking-agreement](checking-agreement.md) | judging from requests and replies alone whether a yes was agreed, and the bugs planted to test that |
 | [blind-spots](blind-spots.md) | ten ways to break the first meeting, why every check missed them, and the rules for the next tests |
 | [flood-search](flood-search.md) | searching for the worst flood instead of replaying ours, and what that found in the first meeting and the second |

@@ -1,0 +1,90 @@
+# Small caps: making the simulator find what an independent check found
+
+An independent check got six wrong answers from the second design, and froze, filled or silenced a device with one stolen key.
+The simulator had found only one of these (W2), in 3 of 132,000 seeds. [docs/testing.md](../docs/testing.md) says what it does now. This is why, and what came of it.
+
+## Why it had missed them
+
+- **No list ever overflowed.** A seed has a few hundred facts, and the caps were 64 and up. Now two seeds in five draw the caps from 1 to 4.
+- **Nobody counted work.** Now each end of a meeting has a bill, and the prices do not depend on the store.
+- **Its thieves were too simple.** Now they state allowances, fill puppets, give keys dead sponsors, repeat themselves, and time facts against other meetings.
+- **Its excuses were wider than their cases**, as below.
+
+## The excuses
+
+| it used to excuse | now |
+| --- | --- |
+| a revocation that stayed behind, if its holder had no live enrollment of the key (W3) | gone |
+| a revocation, also a root's, that named a fact in a full subtree (W1) | gone |
+| a second copy that was skipped after a failed read | gone, with bug 2 below |
+| a failed read that was called damage | gone; it must be a disk error |
+| whatever the operator had ever offered, the device had lost, or a snapshot had held, against the checks of allowances and of what is taken | only what was pending on the disk just before that call |
+| the second copy, for a key that was not trusted when it was revoked | every revoked root, admin and device |
+| any subtree of which seven eighths had been offered, as full | only one in which an offered fact did not fit, to the byte |
+| an incomplete meeting or a refusal, if any subtree was full | only that subtree, and only the answers that can rest on it |
+| a refusal after any new fact or revocation | only after one that the answer can rest on |
+
+Whether a fact is excess is read from the store, as a claim: the simulator keeps the accounts itself, and demands the same flag.
+
+## Bugs found
+
+All were in the library as rewritten for the revocation that proves itself, and are mended. All but 8, 10, 12 and 13 have a script in `tests/sim/found.rs`, which fails without the fix.
+
+| | bug | found by |
+| --- | --- | --- |
+| 1 | A subtree stayed known as full after the commit that filled it had failed, so honest facts were held back until a restart. | `Allowance` |
+| 2 | A read that failed just after a commit left an **acknowledged revocation out of the second copy**. | `RevocationKept`, once its excuse was gone |
+| 3 | A second copy that was damaged while it was being filled was reported as a damaged store. | `Progress` |
+| 4 | A witness with more late facts than its cap left a subtree out, but its peer kept what it had recorded earlier in that meeting, and **said yes for a revoked key**. That was W5 again. | `Agreement`, with small caps |
+| 5 | A leader that had to thin out its agreement asked about it again until the meeting timed out. | the profile of a slow run |
+| 6 | A meeting was called complete though a full disk had declined the answer about a key. | `Complete` |
+| 7 | A subtree that got room in mid-meeting was complete, but not vouched for. | `Progress` |
+| 8 | A follower called a complete meeting cut, since it thought that it owed an answer about a key that was not revoked. | `Progress` |
+| 9 | When too many subtrees were full, the wider one that replaced them was not probed, so **the revocation of a trusted key stayed out**. | `RevocationKeptOut`, with small caps |
+| 10 | A meeting whose store failed between its last agreement and its late facts was called complete. | `Complete` |
+| 11 | A compaction took the first of a fact's two records after a repair, and so changed who paid for it. | `Allowance` |
+| 12 | A compaction could drop what tied a first witness to its branch, and that key then confirmed itself. | `CatchingUp` |
+| 13 | A leader asked further questions of a follower that had the same items, and both waited. | `Progress`, with small caps |
+| 14 | A probe got no answer if the same revocation was on its way, and that attempt was then given up. | `RevocationKeptOut` |
+| 15 | A peer whose enrollment a full subtree had declined counted as a witness, though **no carrier could bring its revocation**. | `Freshness`, minutes after the change that caused it |
+
+The first thousand seeds also showed that a device with a full subtree could not meet a stranger, which the second implementation had just found too.
+
+Two things are left as they are. A repair keeps both logs of a compaction that was cut short, and `arrivals` then lists some facts twice.
+And an enrollment that a witness gets after its peer has hung up, or before that peer has joined in, can still leave the peer with a yes: nothing can be said in time.
+
+## Planted bugs
+
+| planted bug | seeds run | checks that failed (in how many seeds) |
+| --- | --- | --- |
+| The list of facts that came late is cut short at its cap (W5). | 500 | Agreement (1) |
+| Each revocation from a peer has all of its key's dead sponsors walked again (T1). | 500 | Work (3) |
+| What a key with more enrollments than a cap signs over an allowance is taken for the operator's (T3). | 500 | Allowance (5) |
+| An estimate makes a subtree full (T4). | 500 | Allowance (7) |
+| A device does not ask for the revocations in a full subtree. | 500 | RevocationKeptOut (1) |
+| A device vouches for its peer in the meeting that catches it up. | 500 | Freshness (225) |
+| A revocation is declined along with the enrollment that it came with (W2). | 1500 | RevocationDeclined (1) |
+| A device says yes for a key whose revocation its full disk has declined (W4). | 500 | RevocationDeclined (6) |
+| A device that is asked about a revoked key answers only if it has an enrollment of it (W3). | 500 | RevocationKeptOut (2) |
+| Maintenance never finds damage in the second copy (W6). | 500 | RevocationKept (9) |
+| A revocation that takes items out of the sums in the middle of a meeting is not passed on. | 500 | RevocationKeptOut (1), CatchingUp (1) |
+
+The other 34 are older, and each was caught within 500 seeds. The runs were on several commits of one hour, while the library still changed.
+Two more went with their mechanisms: evidence, and the reserve within an allowance.
+
+Two wrong yeses that an attack found meanwhile were beyond the simulator at first. One, a revocation that cuts off marks while they cross, needs more marks than a meeting has in flight, and is caught since there is a pool of 250.
+The other is a revoked key whose slots are not all marked yet. Planted again, it was not caught in 1,500 seeds, although a thief's scheme aims at it. It is not among the planted bugs, and only the library's own tests guard it.
+
+## The seeds that failed at `eb24927`
+
+A new format changes what a seed plays, so they were replayed on that commit. Only the first two rows were reduced; the rest is read from each failure's message.
+
+| seeds | what failed | now |
+| --- | --- | --- |
+| 5026258, 6041503, 5056513 | W2: a revocation was declined with an enrollment that it did not need | a script, and a planted bug |
+| 6014495 | a loan took a subtree to 820 bytes of 727 | a script; there are no loans |
+| 6040600 | the revocation of a trusted key stayed out of a full subtree, as in W2 | the same check, with no excuse |
+| 111863, 5012697, 6007560, 6049704 | beside a full subtree, a fact outside it did not cross | only the subtrees that were found full are excused, and nothing travels with a revocation any more |
+| 5007808, 5016087, 6071167, 5013325, 5022438 | a device refused a question with no reason that the simulator knew | no answer was wrong; refusals are now held to the exact accounts |
+| 6011008, 6040123, 6012454 | the simulator's own errors, about evidence, an enrollment that may have been pending, and a first witness | those checks are rewritten, or know more |
+| 6025997 | a pending fact came into force late | `Durable` is unchanged, and no seed has shown it since |
