@@ -7,7 +7,7 @@ use super::difference::{self, Difference};
 use super::task::Task;
 use crate::meeting::codec::{List, Short};
 use crate::meeting::exchange::Shared;
-use crate::meeting::limits::{BYTES_PER_ITEM, MAX_LIST, MIN_LOOKAHEAD_BYTES};
+use crate::meeting::limits::{BYTES_PER_ITEM, MAX_LIST};
 use crate::meeting::message::{Contents, Items, Message, SpanId};
 use crate::meeting::schedule::Work;
 use crate::meeting::{Failure, Host, Result};
@@ -169,7 +169,7 @@ impl Open {
         shared.outbox.push(Some(id), step, mine);
         // Much rests on a whole tier, so it does not wait for the other spans as well.
         let ahead = if self.task.level == 0 { self.expected_bytes } else { ahead };
-        let overdue_at = shared.bytes_on_link() + 2 * ahead + MIN_LOOKAHEAD_BYTES;
+        let overdue_at = shared.bytes_on_link() + 2 * ahead + shared.outbox.window_bytes();
         let awaited = [missing, cut_off].concat();
         let moving = Moving {
             equation,
