@@ -148,3 +148,20 @@ fn thousands_of_revoked_subtrees_cost_a_meeting_nothing() {
     let meeting = net.meet(&a, &b, 1.0);
     assert!(meeting.assert_both(Outcome::Complete).bytes < 2500);
 }
+
+#[test]
+fn a_subtree_that_is_cut_off_at_link_up_does_not_count_as_a_difference() {
+    both_ways(|order| {
+        let net = Network::new();
+        let history = net.filler_in(0..1, 3000);
+        let round_trips = |revocation: Fact| {
+            let (carrier, other) = net.pair(&history);
+            give(&carrier, &[net.filler_in(1..20, 100), vec![revocation]].concat());
+            let [dialer, listener] = order([&carrier, &other]);
+            net.meet(dialer, listener, 3.0).assert_both(Outcome::Complete).round_trips
+        };
+        let [large, small] =
+            [0, 23].map(|team| round_trips(net.revoke(&net.coordinators[team % 3], &net.teams[team][0])));
+        assert!(large < small + 0.5, "{large} round trips, and {small} if little is cut off");
+    });
+}
