@@ -87,19 +87,11 @@ fn junk_from_a_dock_fills_an_allowance_and_no_more() {
 /// The targets of speed that a saved case misses today, and by how much. `meetsync-sim floods --replay` reports
 /// them as broken, and so do the documents.
 const KNOWN_MISSES: &[(&str, Objective, f64)] = &[
-    ("coordinator-beside-a-thief", Objective::OtherRevocation, 6.3),
-    ("huge-facts", Objective::HonestFacts, 2.2),
     ("huge-facts", Objective::Unanswered, 5.0),
-    ("huge-facts-both-ways", Objective::HonestFacts, 5.1),
-    ("huge-facts-both-ways", Objective::Unanswered, 16.0),
     ("huge-facts-overdue", Objective::HonestFacts, 6.3),
     ("huge-facts-overdue", Objective::Unanswered, 22.0),
     ("own-revocation", Objective::HonestFacts, 4.4),
-    ("own-revocation", Objective::Unanswered, 5.0),
-    ("six-small-floods", Objective::Unanswered, 1.0),
-    ("six-thieves-both-ways", Objective::HonestFacts, 3.9),
-    ("unanswered", Objective::HonestFacts, 3.5),
-    ("unanswered", Objective::Unanswered, 61.0),
+    ("unanswered", Objective::HonestFacts, 2.5),
 ];
 
 #[test]

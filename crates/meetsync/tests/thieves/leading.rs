@@ -207,7 +207,8 @@ fn light_parts_are_joined_into_slices_but_never_into_the_whole_span_again() {
             parts: List(vec![with_items(0)]),
             vouches: true,
         });
-        let asked = asks(&call).count();
+        // The others are about the two devices' own teams.
+        let asked = asks(&call).filter(|ask| !address::is_own(&ask.span.resolve().unwrap())).count();
         assert!(questions.contains(&asked), "{asked} questions about parts of {each}");
     }
 }

@@ -174,17 +174,12 @@ impl Leader {
                 break;
             }
             let has_room = self.room_test(shared);
-            // A thief above the two devices' teams can make so many spans of theirs that they take every number.
-            let is_searching = self.is_searching_for_revocations();
-            let must_wait = |task: &Task| is_searching && task.step == Step::OwnTeams;
             // Dividing alone takes no airtime, so nothing else would keep a thief's many subtrees from taking the processor.
             let is_free = |task: &Task| {
                 task.is_small() && (self.divided_alone < DIVIDED_ALONE_AHEAD || !task.is_divided_alone())
             };
-            let may_start = |task: &Task| !must_wait(task) && (is_free(task) || has_room(task));
-            let goes_first = |task: &Task| self.urgent_asks <= URGENT_ASKS && task.is_search_step();
-            let first = self.queue.pop(|task| goes_first(task) && may_start(task));
-            let Some((flow, task)) = first.or_else(|| self.queue.pop(may_start)) else { break };
+            let may_start = |task: &Task| is_free(task) || has_room(task);
+            let Some((flow, task)) = self.queue.pop(may_start) else { break };
             let Some(task) = self.widened_if_cut_off(host, shared, task)? else { continue };
             let pieces = shared.progress.outside_full(&task.span);
             let bytes = if shared.progress.covers(&task.span) {
