@@ -63,7 +63,12 @@ impl Observer {
         if self.may_be_fresh && is_confirmed {
             return Ok(CatchUp::Confirmed);
         }
-        let own = self.model.member_chains(self.key).chain([Vec::new()]).collect_vec();
+        let own = self
+            .model
+            .grants_of(self.key)
+            .map(|grant| grant.chain_to(self.key))
+            .chain([Vec::new()])
+            .collect_vec();
         let as_first = |(chain, own): (&Vec<Key>, &Vec<Key>)| {
             let shared = chain.iter().zip(own).take_while(|(a, b)| a == b).count();
             FirstWitness {

@@ -111,9 +111,8 @@ impl Session {
 
     pub fn finish(self) -> Report {
         self.work(0, Meeting::wind_up);
-        let meeting = self.seat.meeting.lock();
-        self.device.0.agreements.lock().conclude(|agreement| meeting.has_made(agreement));
-        drop(meeting);
+        let meeting = self.seat.meeting.lock().id;
+        self.device.0.agreements.lock().conclude(meeting);
         // A watcher may be waiting for the meeting to end.
         self.device.store().notify();
         self.report()
@@ -155,7 +154,9 @@ impl Session {
         let (Findings { full, retracted, agreement }, agreements) =
             (meeting.take_findings(), &self.device.0.agreements);
         full.iter().for_each(|subtree| agreements.lock().withdraw(subtree, |_| true));
-        retracted.iter().for_each(|subtree| agreements.lock().withdraw(subtree, |one| meeting.has_made(one)));
+        retracted
+            .iter()
+            .for_each(|subtree| agreements.lock().withdraw(subtree, |one| one.meeting == meeting.id));
         match agreement.map(|agreement| self.device.record(agreement)) {
             Some(Ok(true)) => self.witnessed.store(true, Ordering::Relaxed),
             Some(Err(error)) => tracing::warn!(%error, "the meeting could not be counted"),
