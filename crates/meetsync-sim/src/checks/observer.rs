@@ -163,9 +163,10 @@ impl Observer {
 
     /// A compaction is about to run. It must keep what is live, every revocation, and the chains of pending facts.
     pub fn expect_compaction(&mut self) {
-        let model = &self.model;
-        let stays = model
-            .with_chains(model.valid.values().filter(|fact| model.is_live(fact)).chain(self.owed.values()));
+        // It can take facts while it cannot be read.
+        let model = &Model::of(self.model.valid.values().chain(self.owed.values()));
+        let pending = self.owed.values().filter(|fact| !model.holds(fact));
+        let stays = model.with_chains(model.valid.values().filter(|fact| model.is_live(fact)).chain(pending));
         self.droppable.extend(model.valid.keys().filter(|id| !stays.contains(id)));
         self.cursor = None;
     }
@@ -338,7 +339,7 @@ impl Observer {
         if !self.doomed.is_empty() {
             self.doomed.extend(exposed);
         }
-        self.owed.retain(|id, _| !self.doomed.contains(id));
+        self.owed.retain(|id, _| !self.doomed.contains(id) && !droppable.contains(id));
         self.doomed.clear();
         let injuries = std::mem::take(&mut self.injuries);
         if lost.is_empty() {
