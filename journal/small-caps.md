@@ -37,7 +37,7 @@ All were in the library as rewritten for the revocation that proves itself, and 
 | 3 | A second copy that was damaged while it was being filled was reported as a damaged store. | `Progress` |
 | 4 | A witness with more late facts than its cap left a subtree out, but its peer kept what it had recorded earlier in that meeting, and **said yes for a revoked key**. That was W5 again. The first fix also took back a meeting that had begun in the same instant. | `Agreement`, with small caps |
 | 5 | A leader that had to thin out its agreement asked about it again until the meeting timed out. | the profile of a slow run |
-| 6 | A meeting was called complete though a full disk had declined the answer about a key. | `Complete` |
+| 6 | A meeting was called complete, or partial elsewhere, though a full disk had declined the answer about a key. | `Complete` |
 | 7 | A subtree that got room in mid-meeting was complete, but not vouched for. | `Progress` |
 | 8 | A follower called a complete meeting cut, since it thought that it owed an answer about a key that was not revoked. | `Progress` |
 | 9 | When too many subtrees were full, the wider one that replaced them was not probed, so **the revocation of a trusted key stayed out**. | `RevocationKeptOut`, with small caps |

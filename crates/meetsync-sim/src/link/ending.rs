@@ -1,11 +1,14 @@
 //! What a meeting of two members must have achieved, if no fault touched it.
 
 use meetsync::Caps;
+use meetsync::fact::{Fact, Key};
 use meetsync::meeting::Outcome;
 
 use super::Link;
 use crate::checks::{CatchUp, Checked, Question, demand};
 use crate::node::Node;
+
+const PROBES_PER_SPONSOR: usize = 256;
 
 impl Link {
     pub(super) fn check_ending(&self, nodes: &mut [Node]) -> Checked {
@@ -20,7 +23,13 @@ impl Link {
         if !is_complete {
             let is_failure = |why: &String| why.contains("protocol") || why.contains("too long");
             let has_failed = reports.iter().any(|(_, why)| why.as_ref().is_some_and(is_failure));
-            demand!(Progress, !left_out.is_empty() && !has_failed, "{story}");
+            // One side may hang up while the other still waits for word of a fact that came late.
+            let still_owes = |index: usize| {
+                let (end, peer) = (&self.ends[index], &self.ends[1 - index]);
+                peer.report.outcome == Outcome::Complete
+                    && nodes[end.node].observer.late.len() > end.at_start.late
+            };
+            demand!(Progress, (!left_out.is_empty() || (0..2).any(still_owes)) && !has_failed, "{story}");
             let is_full = self
                 .ends
                 .iter()
@@ -33,9 +42,20 @@ impl Link {
         for (index, taker) in [dialer, listener].into_iter().enumerate() {
             let (before, now) = (&self.ends[index].at_start.model, &taker.observer.model);
             let giver = &self.ends[1 - index];
+            // In a subtree that is left out, only so many keys of each sponsor are asked about.
+            let is_beyond_probes = |chain: &[Key]| {
+                let is_prolific = |sponsor: &Key| {
+                    let is_its = |fact: &&Fact| fact.author() == *sponsor && fact.as_enrollment().is_some();
+                    now.valid.values().filter(is_its).count() > PROBES_PER_SPONSOR
+                };
+                let above = &chain[..chain.len() - 1];
+                left_out.iter().any(|top| {
+                    above.starts_with(top) && above[top.len().max(1) - 1..].iter().any(is_prolific)
+                })
+            };
             let kept_out = giver.at_start.model.revoked.iter().find(|key| {
                 let mut chains = before.live_grants(**key).map(|grant| grant.chain_to(**key));
-                chains.any(|chain| now.spares(&chain))
+                chains.any(|chain| now.spares(&chain) && !is_beyond_probes(&chain))
             });
             demand!(
                 RevocationKeptOut,
