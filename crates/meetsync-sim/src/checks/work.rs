@@ -8,7 +8,7 @@ use super::{Checked, Observer, demand};
 const BYTES_PER_SIGNATURE: u64 = 8;
 const READS_PER_BYTE: u64 = 4;
 /// For what is done once for a stored fact, such as admitting one that was pending, marking a slot or passing a dead enrollment.
-const READS_PER_STORED_FACT: u64 = 80;
+const READS_PER_STORED_FACT: u64 = 20;
 
 /// One end of one meeting.
 #[derive(Default)]

@@ -1,13 +1,13 @@
 //! The faults end. Every device must mend itself, and all that are still trusted must agree and answer.
 
 use itertools::Itertools;
-use meetsync::Device;
 use meetsync::fact::Key;
 use meetsync::ingest::Allowances;
 use meetsync::meeting::Outcome;
+use meetsync::{Caps, Device};
 
 use super::Fleet;
-use crate::checks::{Checked, Model, demand};
+use crate::checks::{Checked, Model, Observer, demand};
 use crate::link::Fate;
 use crate::machine::{Failure, LyingDisk};
 use crate::node::Node;
@@ -15,8 +15,9 @@ use crate::world::cast::{TEAMS, scope};
 
 /// Each can turn up damage, a revocation or a pending fact that calls for another.
 const MAX_SWEEPS: usize = 10;
-/// With small caps, a job may deal with only one fact of a flood.
-const MAX_JOBS: usize = 10_000;
+const MAX_JOBS: usize = 100;
+/// A job may then deal with only one fact of a flood.
+const MAX_JOBS_WITH_SMALL_CAPS: usize = 10_000;
 
 impl Fleet {
     pub(super) fn heal(&mut self) -> Checked {
@@ -81,13 +82,18 @@ impl Fleet {
 
     fn mend_all(&mut self) -> Checked {
         for node in &mut self.nodes {
-            // Only a restart makes a device forget the revocations that its disk has declined.
-            if !node.observer.maybe_declined.is_empty() {
+            // Only a restart makes a device forget a declined revocation that it has not stored since, or a crowd of them.
+            let Observer { maybe_declined, model, caps, .. } = &node.observer;
+            if !maybe_declined.is_subset(&model.revoked) || maybe_declined.len() > caps.declined_revocations {
                 node.stop(Failure::Kill);
             }
             node.start(Device::open)?;
             node.call(|_| ())?;
-            node.maintain(MAX_JOBS)?;
+            node.maintain(if node.settings.caps == Caps::default() {
+                MAX_JOBS
+            } else {
+                MAX_JOBS_WITH_SMALL_CAPS
+            })?;
             demand!(Convergence, !node.observer.is_blind, "{} does not mend itself", node.name());
         }
         Ok(())

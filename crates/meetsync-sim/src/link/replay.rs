@@ -5,6 +5,8 @@ use meetsync::meeting::{Outcome, Side};
 use crate::checks::{Checked, demand};
 use crate::node::Node;
 
+const MOST_ANNOUNCED: usize = 4;
+
 #[derive(Clone)]
 pub struct Recording {
     pub node: usize,
@@ -31,8 +33,10 @@ impl Recording {
                 || report.peer.is_some()
                 || matches!(report.outcome, Outcome::Complete | Outcome::Partial);
             // An announcement is read before anyone can tell that it is old, and its revocations are as good as any.
-            let is_harmless = node.arrived.iter().all(|fact| fact.as_revocation().is_some());
+            let is_harmless = node.arrived.len() <= MOST_ANNOUNCED
+                && node.arrived.iter().all(|fact| fact.as_revocation().is_some());
             demand!(Admission, !is_fooled && is_harmless, "{} met a recording: {report:?}", node.name());
+            node.blame(node.observer.check_taken(&node.arrived, None))?;
         }
         Ok(())
     }
