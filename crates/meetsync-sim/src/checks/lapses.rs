@@ -103,7 +103,14 @@ impl Observer {
         };
         let is_crowded = || self.model.grants_of(enrollment.key).count() > 1 + self.caps.further_enrollments;
         let is_admin_of = |team| enrollment.role == Role::Admin && enrollment.scope.holds(team);
+        // A second sponsor may lie in the branch that an unconfirmed device doubts.
+        let is_on_chain = |key| {
+            key == enrollment.key
+                || self.model.grants_of(key).any(|grant| grant.above.contains(&enrollment.key))
+        };
+        let may_be_doubted = !self.is_confirmed() && self.model.grants_of(enrollment.key).count() > 1;
         question.team().is_some_and(is_admin_of)
+            || (may_be_doubted && question.key().is_some_and(is_on_chain))
             || (question.key() == Some(enrollment.key) && (question.team().is_some() || is_crowded()))
     }
 

@@ -128,7 +128,7 @@ impl Device {
 }
 
 /// Whether any of `keys` is enrolled in `branch`. With a second sponsor, a thief could otherwise confirm itself.
-fn is_of_branch(trust: &Trust, keys: &[Key], branch: &Subtree) -> Result<bool, Error> {
+pub(super) fn is_of_branch(trust: &Trust, keys: &[Key], branch: &Subtree) -> Result<bool, Error> {
     let (view, test) = (trust.view(), |link: &Link| branch.holds(&link.subtree()));
     let name = blake3::derive_key("a search for a branch", &branch.path().0);
     for key in keys {

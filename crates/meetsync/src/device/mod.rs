@@ -299,7 +299,9 @@ impl Device {
     /// caught up signs a [`Voucher`] for it.
     pub fn snapshot(&self, to: &dyn Disk) -> Result<(), Error> {
         self.trust()?;
-        if let Some(caught_up) = self.store().snapshot(to, self.charter())? {
+        if let Some(caught_up) = self.store().snapshot(to, self.charter())?
+            && self.0.ledger.in_doubt(&caught_up)?.is_empty()
+        {
             Voucher::sign(&*self.0.identity.signer, &caught_up)?.write(to)?;
         }
         Ok(())

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::Ledger;
+use super::admission::Source;
 use crate::fact::{Fact, Key};
-use crate::store::{Generation, Result, Subtree, Subtrees, View, Wanted, crowded};
+use crate::store::{Generation, Position, Result, Subtree, Subtrees, View, crowded};
 use crate::trust::{Trust, validity};
 
-/// If a declined key has more enrollments than this, the device is no witness at all while any of them is live.
-const MAX_SLOTS: usize = 64;
+/// If declined keys have more enrollments than this in all, a device is no witness for anything.
+const MAX_SLOTS: usize = 512;
 
 /// A key is filed under its [home](View::home), which a thief cannot move into or out of its own subtree.
 #[derive(Clone, Default)]
@@ -19,6 +20,9 @@ pub(crate) struct Declined {
     crowds: Subtrees,
     /// The log in which the first crowd was noted. In another, a key's first enrollment may be gone and its home elsewhere.
     crowded_in: Option<Generation>,
+    /// The subtrees of the crowds' keys under all their sponsors, as far as the log has been read for them.
+    crowds_slots: Subtrees,
+    read_up_to: Position,
 }
 
 impl Declined {
@@ -64,17 +68,60 @@ impl Declined {
         chain.iter().any(|key| self.homes.contains_key(key))
     }
 
-    fn insert(&mut self, key: Key, home: Subtree, view: &View) {
+    fn insert(&mut self, key: Key, home: Subtree, view: &View) -> Result<()> {
         let cap = view.caps().declined_revocations;
-        if !self.crowds.holds(&home) {
-            self.homes.insert(key, home);
-        }
-        if self.homes.len() > cap {
-            self.crowded_in.get_or_insert(view.generation());
+        self.homes.insert(key, home.clone());
+        if self.homes.len() > cap && !self.crowds.holds(&home) {
+            if self.crowded_in.is_none() {
+                (self.crowded_in, self.read_up_to) = (Some(view.generation()), view.end());
+            }
             self.crowds.insert(&crowded(self.homes.values()), cap);
-            self.homes.retain(|_, home| !self.crowds.holds(home));
+        }
+        let merged = self.homes.iter().filter(|(_, home)| self.crowds.holds(home)).map(|(key, _)| key);
+        add_slots(view, merged, &mut self.crowds_slots)?;
+        self.homes.retain(|_, home| !self.crowds.holds(home));
+        Ok(())
+    }
+
+    /// Adds the slots that the crowds' keys have got since the log was last read.
+    fn read_on(&mut self, view: &View) -> Result<()> {
+        for record in view.records_from(self.read_up_to) {
+            let record = record?;
+            if view.missing(&record.fact)?.is_none()
+                && let Some(link) = view.link_from(record)?
+                && self.may_be_in_crowd(view, &link.enrollment().key)?
+            {
+                self.crowds_slots.insert(&link.subtree(), view.caps().left_out);
+            }
+        }
+        self.read_up_to = view.end();
+        Ok(())
+    }
+}
+
+/// Adds the live subtrees of those `keys` that are not revoked.
+fn add_slots<'k>(view: &View, keys: impl Iterator<Item = &'k Key>, subtrees: &mut Subtrees) -> Result<()> {
+    let (cap, mut seen) = (view.caps().left_out, 0);
+    for key in keys {
+        if view.is_revoked(key)? {
+            continue;
+        }
+        if view.roots().contains(key) {
+            subtrees.insert(&Subtree::from_iter([*key]), cap);
+        }
+        for link in view.enrollments(key)? {
+            let link = link?;
+            seen += 1;
+            if seen > MAX_SLOTS {
+                subtrees.insert(&Subtree::default(), cap);
+                return Ok(());
+            }
+            if view.first_revoked(&link.chain)?.is_none() {
+                subtrees.insert(&link.subtree(), cap);
+            }
         }
     }
+    Ok(())
 }
 
 impl Ledger {
@@ -84,38 +131,39 @@ impl Ledger {
 
     /// The subtrees for which it is no witness, since it may still trust a key there whose revocation it has declined.
     pub(crate) fn in_doubt(&self, view: &View) -> Result<Subtrees> {
-        let declined = self.declined();
-        let mut subtrees = declined.crowds.clone();
-        for (key, home) in &declined.homes {
-            if !view.is_revoked(key)? {
-                // To list a thief's many slots at every meeting would cost too much.
-                let slots = match view.has_more_enrollments_than(key, MAX_SLOTS)? {
-                    true => view.is_enrolled(key)?.then(Subtree::default).into_iter().collect(),
-                    false => view
-                        .live_enrollments(key, Wanted::ANY, MAX_SLOTS)?
-                        .iter()
-                        .map(|link| link.subtree())
-                        .collect::<Vec<_>>(),
-                };
-                for subtree in slots.into_iter().chain(view.roots().contains(key).then(|| home.clone())) {
-                    subtrees.insert(&subtree, view.caps().left_out);
-                }
+        let mut declined = self.declined();
+        if declined.crowded_in == Some(view.generation()) && declined.read_up_to < view.end() {
+            // Without the lock, which questions need.
+            let before = declined.clone();
+            Arc::make_mut(&mut declined).read_on(view)?;
+            let mut kept = self.declined.lock();
+            if Arc::ptr_eq(&kept, &before) {
+                *kept = declined.clone();
             }
         }
-        Ok(subtrees)
+        let mut subtrees = declined.crowds_slots.clone();
+        if declined.crowded_in.is_some_and(|generation| generation != view.generation()) {
+            subtrees.insert(&Subtree::default(), 1);
+        }
+        add_slots(view, declined.homes.keys(), &mut subtrees).map(|()| subtrees)
     }
 
-    /// Remembers the valid revocations among `facts` whose keys are known here and not revoked.
-    /// Their signatures must be good.
-    pub(super) fn note_declined<'f>(&self, facts: impl Iterator<Item = &'f Fact>) -> Result<()> {
+    /// Remembers the valid revocations among `facts` whose keys are not revoked, and from a peer only those of keys
+    /// that are known here. Their signatures must be good.
+    pub(super) fn note_declined<'f>(
+        &self,
+        source: Source,
+        facts: impl Iterator<Item = &'f Fact>,
+    ) -> Result<()> {
         let view = self.store().view()?;
         for revocation in facts.filter_map(Fact::revocation) {
             if let Some(key) = revocation.revoked_key()
                 && validity::check(&view, &self.charter, revocation)?.is_ok()
                 && !view.is_revoked(&key)?
-                && let Some(home) = view.home(&key)?
+                && let Some(home) =
+                    view.home(&key)?.or(matches!(source, Source::Operator).then(Subtree::default))
             {
-                Arc::make_mut(&mut self.declined.lock()).insert(key, home, &view);
+                Arc::make_mut(&mut self.declined.lock()).insert(key, home, &view)?;
             }
         }
         Ok(())

@@ -90,11 +90,10 @@ impl Ledger {
                 }
                 Err(error) => {
                     // The disk that failed may fail at this too, and the first error says more.
-                    drop(
-                        self.note_declined(
-                            rest.iter().flat_map(|group| &group.revocations).map(|fact| &**fact),
-                        ),
-                    );
+                    drop(self.note_declined(
+                        Source::Peer,
+                        rest.iter().flat_map(|group| &group.revocations).map(|fact| &**fact),
+                    ));
                     return Err(error);
                 }
                 Ok(done) => deliveries.extend(done),
@@ -103,7 +102,10 @@ impl Ledger {
         let is_declined =
             |delivery: &Delivery| delivery.obstacle == Some(Obstacle::Refused(Refusal::DiskFull));
         let declined = checked.iter().zip(&deliveries).filter(|(_, delivery)| is_declined(delivery));
-        self.note_declined(declined.flat_map(|(group, _)| &group.revocations).map(|fact| &**fact))?;
+        self.note_declined(
+            Source::Peer,
+            declined.flat_map(|(group, _)| &group.revocations).map(|fact| &**fact),
+        )?;
         Ok(deliveries)
     }
 

@@ -28,7 +28,7 @@ impl Store {
                 self.work_off_backlog()?;
             }
             let view = self.view()?;
-            if view.unsealed > 0 {
+            if view.unsealed > 0 || view.index.entries_in_memory() > 0 {
                 self.seal(&view)?;
             }
             // Held to the end, so that no merge removes a run before it is shared.

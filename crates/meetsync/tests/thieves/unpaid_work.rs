@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use meetsync::fact::{Fact, Role};
 use meetsync::meeting::Side;
-use meetsync::meeting::wire::{List, Message, WireSpan};
+use meetsync::meeting::wire::{Contents, Items, List, Message, WireSpan};
 use meetsync::platform::Clock;
-use meetsync::store::address;
+use meetsync::store::address::{self, Tier};
 
 use crate::bulk::{device, dock};
 use crate::by_hand::{Call, raw, subtree_of};
@@ -82,4 +82,34 @@ fn facts_that_come_during_a_compaction_are_copied_without_holding_up_commits() {
     victim.compact(&mut meanwhile).unwrap();
     assert_eq!(committed.try_recv(), Ok(Ok(true)));
     assert!(is_revoked(&victim, thief) && count_held(&victim, &junk) == JUNK);
+}
+
+/// A true list with a false fingerprint looks like ids that were ground to begin alike, and has the leader list its own.
+#[test]
+fn a_false_fingerprint_does_not_make_the_leader_pass_every_cut_off_subtree() {
+    let [few, many] = [500, 5000].map(|admins| {
+        let net = Network::new();
+        let thief = &net.teams[0][0];
+        let buried = |_| {
+            let puppet = net.enroll(thief, Role::Admin);
+            [puppet.enrollment(), net.roster(&puppet, 1, &[]), net.revoke(thief, &puppet)]
+        };
+        let victim = net.device(&net.teams[21][4], &(0..admins).flat_map(buried).collect::<Vec<_>>());
+        let mut call = Call::new(&net, thief, Side::Dialer, &victim);
+        let items = || Items::Listed(List(vec![]));
+        let lie = |id| {
+            Message::Contents(Contents { id, count: 0, fingerprint: [1; 16], vouches: true, items: items() })
+        };
+        let mut most = 0;
+        for _ in 0..6 {
+            let about_the_rest = |message| match message {
+                Message::Ask(ask) if ask.span.resolve().ok()?.end > Tier::Rest.span().start => Some(ask.id),
+                _ => None,
+            };
+            let lies: Vec<_> = call.heard.drain(..).filter_map(about_the_rest).map(lie).collect();
+            most = most.max(work_of(|| _ = call.say(lies).listen()));
+        }
+        most
+    });
+    assert!(many < 2 * few, "{few} reads, and {many} past ten times as many");
 }

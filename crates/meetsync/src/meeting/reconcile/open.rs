@@ -119,7 +119,10 @@ impl Open {
                     && digest.fingerprint(&shared.salt) != theirs
                 {
                     // Ids have been ground to begin alike, so no list tells them apart. These few are all swapped.
-                    (difference.mine, difference.in_doubt) = (view.items(span, MAX_LIST)?, listed.0);
+                    let Some(mine) = view.items_cheaply(span, MAX_LIST)? else {
+                        return Ok(Some(End::GivenUp));
+                    };
+                    (difference.mine, difference.in_doubt) = (mine, listed.0);
                 }
                 self.expected_bytes = difference.len() as u64 * BYTES_PER_ITEM;
                 self.state = State::Found(
