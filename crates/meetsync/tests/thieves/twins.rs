@@ -60,15 +60,16 @@ fn junk_that_has_to_be_sent_again_stays_within_its_share() {
     let puppet = Member { chain: [&thief.chain[..], &twins[1..]].concat(), ..puppet };
     let members: Vec<_> = (0..1024).map(|_| net.new_key().key()).collect();
     let roster = |version| Body::Roster(Roster::new(puppet.scope.clone(), version, members.clone()));
-    let junk: Vec<Fact> = (0..100).map(|version| net.sign(&puppet, roster(version))).collect();
+    let junk: Vec<Fact> = (0..200).map(|version| net.sign(&puppet, roster(version))).collect();
     both_ways(|order| {
         let (holder, other) = net.pair(&[&twins[..], &junk[..1]].concat());
-        let honest = net.filler_in(1..TEAMS, 900);
+        let honest = net.filler_in(1..TEAMS, 2000);
         give(&holder, &[&junk[..], &honest].concat());
         let [dialer, listener] = order([&holder, &other]);
-        net.meet(dialer, listener, 3.0);
+        // The honest facts need 2.6 s of the link.
+        net.meet(dialer, listener, 6.0);
         assert_eq!(count_held(&other, &honest), honest.len());
-        assert!(count_held(&other, &junk) < 20, "the junk was never sent again");
+        assert!(count_held(&other, &junk) < 40, "the junk was never sent again");
     });
 }
 
