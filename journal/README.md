@@ -15,6 +15,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 | [caps](caps.md), [small-caps](small-caps.md) | no full list changes an answer, and all work is paid for; what an attack found, and the simulator with small caps |
 | [announcements](announcements.md) | a revocation crosses before the handshake; IX against XX; links of 1,200 baud |
 | [one-reconciler](one-reconciler.md) | one way to find the difference, and one fair scheduler |
+| [scheduler](scheduler.md) | searching a backlog only as fast as it moves, following a flood down, and what each special rule gains |
 | [allowances](allowances.md) | a bounded share of the disk for each subtree |
 | [agreement](agreement.md) | a yes needs agreement on what it rests on, with a witness |
 | [honest-teams](honest-teams.md) | who needs confirming, consents, and refusals that give their true reason |

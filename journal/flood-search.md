@@ -80,6 +80,8 @@ Samples of the run that was stopped were in the question for a team's roster, wh
 
 ### What is still broken
 
+This was the state before [the scheduler was finished](scheduler.md#what-is-left), which left five of these 13 misses.
+
 `meetsync-sim floods --replay FILE` reports these as broken. The test of the saved cases lists them with their figures, and fails if one gets worse or another joins them.
 Two of those figures were raised once (from 3.3 s to 4.3 and 3.5), for a fix that brought a revocation beside two stolen coordinators within its bound.
 

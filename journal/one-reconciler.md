@@ -57,6 +57,8 @@ Telling of one when it was reached changed nothing in the case that it was meant
 
 ## What is left
 
+[scheduler](scheduler.md) goes on from here.
+
 - An ordinary meeting takes 1.75 round trips to a revocation in virtual time, but 1.9 to 2.1 on real devices with 3 million facts. So the rest is computing, which has not been profiled at that size.
 - Eight of the 20 saved floods still miss a target of speed; see [flood-search](flood-search.md#what-is-still-broken).
 - Lighter spans start sooner, so a heavy subtree can wait for seconds beside a backlog of light ones.
