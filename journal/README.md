@@ -31,6 +31,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 | [blind-spots](blind-spots.md) | ten ways to break the first meeting, why every check missed them, and the rules for the next tests |
 | [flood-search](flood-search.md) | searching for the worst flood instead of replaying ours, and what that found in the first meeting and the second |
 | [second-review](second-review.md) | whether each test that the second design changed is as strict as before, and what that design costs |
+| [third-review](third-review.md) | the same for the tests that changed with the revocation that proves itself |
 | [admin-tools](admin-tools.md), [peers-and-console](peers-and-console.md) | joining, rescue, bundles; finding peers, guarding the console |
 
 ## The baseline

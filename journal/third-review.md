@@ -1,0 +1,57 @@
+# Reviewing the tests that changed with the revocation that proves itself
+
+The [new revocation](revocations.md) and the [announcements](announcements.md) changed or removed many tests. An independent check compared each with what it was at `eb24927`:
+is it as strict, does a changed contract require the change, or was it loosened without cause? It read the tests, the simulator's checks and the history checker's judge.
+
+## Looser than they had to be, and tightened
+
+| test | had become | is now |
+| --- | --- | --- |
+| a refusal with an invalid revocation; a refusal with another key's; junk in a refusal | unable to fail: each still sent a fact file, which is now dropped unread | real revocations again. Any trusted key's is taken, as the contract says, and no other |
+| the size of the unasked push | only the announcement was measured | `Latest` too, within 8 usual revocations as before |
+| agreement after a second attempt | removed | back, less the demand that another revocation of the key spoils it: either now stands for both |
+| a full device and a revoked key that it had not heard of | nothing about that key's meeting | no answer cites it as a witness |
+| Python: the forms in catching up | any superset | the exact set, but for one form that depends on who leads |
+| Python: the sketch of the vectors' set | no longer held against the program | the program's cells are compared again |
+| simulator: a replay | could store any revocations | at most 4, each of a trusted key |
+| simulator: healing | restarted every device whose disk may have declined a revocation | only one that has not stored it since |
+| simulator: jobs of maintenance | 100 became 10,000 | 100 again at default caps |
+| simulator: reads for each stored fact | 20 became 80 | 20 again |
+
+28,000 seeds passed these four checks of the simulator.
+
+## Where the strict test failed
+
+| test | what it showed |
+| --- | --- |
+| The cost of listing measured only `items_cheaply`, as the one listing that a peer can trigger | There was another. A true list with a false fingerprint, about 30 bytes, cost the leader 3,041 reads beside 500 revoked admins, and 25,583 beside 5,000. Mended, and a test in `thieves/unpaid_work.rs` guards it |
+| A peer that gets no meeting has at most 3 facts verified for a message | An announcement inside the channel could hold 4,608 bytes, where the protocol allows 296, and 15 were verified. Mended, and the test now sends one |
+
+## Required by a changed contract, or as strict
+
+| tests | finding |
+| --- | --- |
+| accomplices | Stricter than before their earlier loosening: 0 bytes where it was two allowances, and one tablet's allowance where it was 516,000 bytes |
+| memory | 100 messages again, and 30 as well |
+| limits: a group of 10, 64 facts in a chain, 12 early messages | Each still tests its limit and one more. The first is smaller. The last grew from 4, since more is now said before a chain is shown; its cap in bytes is the same |
+| pending facts that a peer sets free | A cap may not end the meeting, so the subtree is left out. The bound of 128 is the same |
+| the idle meeting | 2,000 bytes became 2,500, the stated price of announcements. Its round trips fell from 2.3 to 2.0, and a revocation's from 1.76 to 0.85 |
+| a refused, silent or outside peer; joining | They get the announcement, whose size is fixed. A refused one gets exactly 4 revocations more. Two members without the secret now meet |
+| no version in common, Python's last words | Stricter: announcements are taken away, so that the older way must carry the revocation |
+| counts of facts in the program, the bindings and the lab | Exact, and one more for the notice |
+| pending, compaction, "compaction is safe" | A revocation is never pending, so a notice waits instead. The law now judges what a real compaction kept |
+| a new device doubts its branch | Kept for a wiped device. A fresh key must now need no confirming |
+| reasons for refusals; the second copy's disk error | Another reason, matched as exactly |
+| junk that is sent again; light parts | The first has twice the time for over twice the facts, so that it fails without its rule. The second no longer counts questions about the two devices' own teams |
+| converting a store; two planted bugs | Gone with their mechanisms. Older formats must be refused and left alone. The two planted bugs that had been deleted are back |
+| the simulator's older excuses | Gone or narrowed, as [listed](small-caps.md#the-excuses). The saved floods' known misses only shrank |
+| the checker's [seven changes after failures](real-faults.md#checks-that-were-changed-after-a-failure) | The first five and the last follow the documents, and are as narrow as their cases. The sixth is below |
+
+## Left weaker
+
+- A device with a full disk keeps neither the enrollment nor the revocation of a key that it had not heard of, and then meets that key. It used to refuse it.
+- A key's revocation is read from the index alone, so a flipped bit in the fact gives the right no, where it gave "damaged". The design wants no answer read from an index.
+- The checker excuses every refusal after a meeting with a witness that may owe a revocation. Such a witness now vouches for all but that key's subtree.
+- The simulator lets a device say no for an unknown key although its disk declined a revocation in that meeting (1 of 28,000 seeds). No revocation can make that a yes.
+- In a subtree that is left out, the simulator excuses any revocation below a sponsor of over 256 keys, also of the oldest 256, which are asked about.
+- The simulator demands no answer after a meeting with a witness that may owe a revocation, and lets a meeting last up to 16 times as long if its opening was slow.
