@@ -2,15 +2,16 @@
 
 use std::sync::Arc;
 
+use meetsync::device::Provenance;
 use meetsync::fact::{Fact, Role};
 use meetsync::meeting::wire::{Ask, Contents, Estimator, Items, List, Message, WireSpan};
 use meetsync::meeting::{Outcome, Side};
-use meetsync::platform::Disk;
+use meetsync::platform::{Disk, MemoryDisk};
 use meetsync::store::address::Tier;
 use meetsync::store::sums::Tally;
 use meetsync::{Device, Settings};
 
-use crate::bulk::{device, dock};
+use crate::bulk::{catches_up_from, device, dock};
 use crate::by_hand::Call;
 use crate::network::{Network, give, settings};
 use crate::spy::{SpyDisk, work_of};
@@ -104,4 +105,27 @@ fn the_manifest_stays_small_and_a_restart_loses_none_of_the_subtrees_that_wait()
     };
     assert_eq!(subkeys(&victim), subkeys(&peer));
     assert_eq!(dock(&victim, &peer).map(|report| report.outcome), [Outcome::Complete; 2]);
+}
+
+/// The snapshot finishes the marking, which changes the index although no fact has come since it was sealed.
+#[test]
+fn a_snapshot_that_is_taken_before_a_key_has_all_its_marks_catches_a_device_up() {
+    let (net, disk) = (Network::new(), Arc::<SpyDisk>::default());
+    let (thief, owner) = (&net.teams[0][0], &net.teams[21][4]);
+    let key = net.enroll(thief, Role::Device);
+    let slot = |_| {
+        let sponsor = net.enroll(thief, Role::Admin);
+        let slot = net.enroll_again(&sponsor, &key, Role::Device);
+        [sponsor.enrollment(), slot.enrollment(), net.enroll(&slot, Role::Subkey).enrollment()]
+    };
+    let witness = net.device_on(disk.clone(), owner, &(0..600).flat_map(slot).collect::<Vec<_>>());
+    witness.add_facts(&[net.revoke(thief, &key)]).unwrap();
+    witness.release_memory().unwrap();
+    drop(witness);
+    let witness = net.restart(disk, owner, settings());
+    assert!(!witness.trust().unwrap().view().has_all_marks());
+
+    let snapshot = Arc::new(MemoryDisk::default());
+    witness.snapshot(&*snapshot).unwrap();
+    assert!(catches_up_from(&net, snapshot, Provenance::ThisMachine));
 }

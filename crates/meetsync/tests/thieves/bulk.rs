@@ -1,11 +1,13 @@
 //! What it takes to fill subtrees at the default settings, quickly.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use meetsync::device::{Provenance, Staleness, provision};
 use meetsync::fact::{Body, Fact};
 use meetsync::meeting::{Report, Side};
-use meetsync::platform::Clock;
-use meetsync::{Device, Settings};
+use meetsync::platform::{Clock, Disk};
+use meetsync::{Device, Error, Settings};
 
 use crate::network::{Member, Network};
 
@@ -32,6 +34,14 @@ pub fn bytes_held(device: &Device, facts: &[Fact]) -> usize {
 
 pub fn says_yes(device: &Device, member: &Member) -> bool {
     matches!(device.is_trusted(&member.key()), Ok(true))
+}
+
+/// Whether a new device that is provisioned from `snapshot` lacks only a meeting.
+pub fn catches_up_from(net: &Network, snapshot: Arc<dyn Disk>, provenance: Provenance) -> bool {
+    let (platform, settings) = (net.platform(), Settings::default());
+    provision(&platform, snapshot, provenance, &settings, &mut |_, _| {}).unwrap();
+    let device = Device::open(platform, net.teams[20][4].identity(), settings).unwrap();
+    matches!(device.is_trusted(&net.root.key()), Err(Error::Stale(Staleness::JustStarted)))
 }
 
 /// Enough later revocations to keep an earlier one out of the eager push.

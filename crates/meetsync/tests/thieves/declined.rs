@@ -2,12 +2,15 @@
 
 use std::sync::Arc;
 
-use meetsync::device::Staleness;
+use itertools::iproduct;
+use meetsync::device::{Provenance, Staleness};
 use meetsync::fact::{Fact, Role};
 use meetsync::meeting::Outcome;
+use meetsync::platform::MemoryDisk;
 use meetsync::{Device, Error};
 
-use crate::bulk::{device, dock, dock_with, says_yes, wait_a_day};
+use crate::bulk::{catches_up_from, device, dock, dock_with, says_yes, wait_a_day};
+use crate::by_hand::tell;
 use crate::link::both_ways;
 use crate::network::{Member, Network, give, is_revoked};
 use crate::spy::{SpyDisk, work_of};
@@ -24,6 +27,12 @@ fn up_to_date(net: &Network, history: &[Fact]) -> (Device, Arc<SpyDisk>, Device)
 fn decline(device: &Device, revocations: &[Fact]) {
     device.add_facts(revocations).ok();
     assert!(revocations.iter().all(|fact| device.fact(&fact.id()).unwrap().is_none()));
+}
+
+fn decline_and_make_room(device: &Device, disk: &SpyDisk, revocations: &[Fact]) {
+    disk.fill_up();
+    decline(device, revocations);
+    disk.leave_free(u64::MAX / 2);
 }
 
 #[track_caller]
@@ -183,4 +192,117 @@ fn a_meeting_ends_although_the_follower_declines_the_revocation_of_a_large_subtr
     disk.fill_up();
     dock_with(&follower, &leader, |flight| assert!(flight < 500, "the meeting goes in circles"));
     assert_refuses(&follower, stolen);
+}
+
+#[test]
+fn a_device_is_no_witness_for_a_declined_key_under_a_sponsor_that_the_peer_tells_it_of() {
+    both_ways(|order| {
+        let net = Network::new();
+        let (stolen, accomplice) = (&net.teams[1][0], &net.teams[0][4]);
+        let (witness, disk, _) = up_to_date(&net, &[]);
+        decline_and_make_room(&witness, &disk, &[net.depose(1)]);
+        let slot = net.enroll_again(accomplice, stolen, Role::Subkey).enrollment();
+        let peer = device(&net, &net.teams[20][4], &[slot]);
+        let [dialer, listener] = order([&peer, &witness]);
+        dock(dialer, listener);
+        assert!(!says_yes(&peer, stolen));
+        assert!(says_yes(&peer, accomplice));
+    });
+}
+
+#[test]
+fn a_device_is_no_witness_for_a_key_in_a_crowd_under_a_sponsor_outside_it() {
+    for comes_later in [false, true] {
+        let net = Network::new();
+        let (thief, accomplice) = (&net.teams[1][0], &net.teams[0][4]);
+        let crowd: Vec<Member> = (0..300).map(|_| net.enroll(thief, Role::Device)).collect();
+        let slot = net.enroll_again(accomplice, thief, Role::Subkey);
+        let history: Vec<Fact> = crowd.iter().chain([&slot]).map(Member::enrollment).collect();
+        let (witness, disk, _) = up_to_date(&net, &history[..history.len() - usize::from(comes_later)]);
+        let revocations = [net.depose(1)].into_iter().chain(crowd.iter().map(|key| net.revoke(thief, key)));
+        decline_and_make_room(&witness, &disk, &revocations.collect::<Vec<_>>());
+        give(&witness, &history);
+        let peer = device(&net, &net.teams[20][4], &history);
+        dock(&peer, &witness);
+        assert!(!says_yes(&peer, thief));
+        assert!(says_yes(&peer, accomplice));
+    }
+}
+
+/// Each puppet's two subkeys make a crowd, and those are more than one message may name.
+#[test]
+fn many_small_crowds_of_declined_revocations_do_not_end_a_devices_meetings() {
+    both_ways(|order| {
+        let net = Network::new();
+        let (mut history, mut revocations) = (Vec::new(), Vec::new());
+        for _ in 0..250 {
+            let puppet = net.enroll(&net.teams[0][0], Role::Device);
+            let subkeys = [(); 2].map(|()| net.enroll(&puppet, Role::Subkey));
+            history.extend([&puppet].into_iter().chain(&subkeys).map(Member::enrollment));
+            revocations.extend(subkeys.iter().map(|subkey| net.revoke(&puppet, subkey)));
+        }
+        let (victim, disk, peer) = up_to_date(&net, &history);
+        decline_and_make_room(&victim, &disk, &revocations);
+        give(&victim, &[net.depose(0)]);
+        let [dialer, listener] = order([&peer, &victim]);
+        assert_eq!(dock(dialer, listener).map(|report| report.outcome), [Outcome::Complete; 2]);
+    });
+}
+
+#[test]
+fn a_handshake_does_not_go_through_every_enrollment_of_the_declined_keys() {
+    const KEYS: usize = 128;
+    let [few, many] = [8, 64].map(|sponsors| {
+        let net = Network::new();
+        let thief = &net.teams[0][0];
+        let sponsors: Vec<Member> = (0..sponsors).map(|_| net.enroll(thief, Role::Device)).collect();
+        let keys: Vec<Member> = (0..KEYS).map(|_| net.enroll(&sponsors[0], Role::Subkey)).collect();
+        let slots = iproduct!(&sponsors, &keys).map(|(by, key)| net.enroll_again(by, key, Role::Subkey));
+        let history: Vec<Fact> = sponsors.iter().cloned().chain(slots).map(|key| key.enrollment()).collect();
+        let (victim, disk, _) = up_to_date(&net, &history);
+        let revocations: Vec<Fact> = keys.iter().map(|key| net.revoke(&sponsors[0], key)).collect();
+        decline_and_make_room(&victim, &disk, &revocations);
+        work_of(|| drop(tell(&net, thief, &victim, vec![])))
+    });
+    assert!(many < 2 * few, "{few} reads, and {many} with eight times the enrollments");
+}
+
+#[test]
+fn the_operators_declined_revocation_is_remembered_although_its_key_is_enrolled_only_later() {
+    let net = Network::new();
+    let admin = &net.teams[1][0];
+    let stolen = net.enroll(admin, Role::Device);
+    let (victim, disk, bystander) = up_to_date(&net, &[]);
+    decline_and_make_room(&victim, &disk, &[net.revoke(admin, &stolen)]);
+    give(&bystander, &[stolen.enrollment()]);
+    dock(&bystander, &victim);
+    assert_refuses(&victim, &stolen);
+    assert!(says_yes(&victim, admin));
+}
+
+#[test]
+fn a_declined_key_gets_no_meeting_through_a_puppet_that_it_enrolls_afterwards() {
+    let net = Network::new();
+    let (victim, disk, _) = up_to_date(&net, &[]);
+    disk.fill_up();
+    decline(&victim, &[net.depose(1)]);
+    let puppet = net.new_device(&net.enroll(&net.teams[1][0], Role::Device));
+    let [of_puppet, of_victim] = dock(&puppet, &victim);
+    assert_eq!((of_victim.outcome, of_puppet.facts_received), (Outcome::Refused, 0));
+}
+
+#[test]
+fn a_device_vouches_for_no_snapshot_or_bundle_until_it_has_stored_a_declined_revocation() {
+    let net = Network::new();
+    let ((witness, disk, _), revocation) = (up_to_date(&net, &[]), [net.depose(1)]);
+    let vouches = || {
+        let (snapshot, start) = (Arc::new(MemoryDisk::default()), witness.start_bundle().unwrap());
+        witness.snapshot(&*snapshot).unwrap();
+        let for_bundle = witness.vouch_for_bundle(&start, &Default::default()).unwrap();
+        [catches_up_from(&net, snapshot, Provenance::Outside), for_bundle.is_some()]
+    };
+    decline_and_make_room(&witness, &disk, &revocation);
+    assert_eq!(vouches(), [false; 2]);
+    give(&witness, &revocation);
+    assert_eq!(vouches(), [true; 2]);
 }

@@ -6,6 +6,7 @@ use meetsync::fact::{Fact, Role};
 use meetsync::platform::Disk;
 use meetsync::{Device, Platform, Settings};
 
+use crate::bulk::{device, dock};
 use crate::network::{Member, Network, give, is_revoked, settings};
 use crate::spy::{SpyDisk, work_of};
 
@@ -76,4 +77,24 @@ fn a_full_second_disk_does_not_make_each_revocation_go_through_the_whole_copy() 
     copy.leave_free(0);
     let reads = [(); 3].map(|()| add_one());
     assert!(reads.iter().all(|reads| *reads < 2 * usual), "{reads:?} reads, and {usual} with room");
+}
+
+/// Each further enrollment of a revoked key has its revocation appended again.
+#[test]
+fn repeats_do_not_have_a_nearly_full_copy_rewritten_again_and_again() {
+    let (net, copy) = (Network::new(), Arc::<SpyDisk>::default());
+    let (victim, thief) = (wiped(&net, &copy), &net.teams[0][0]);
+    dock(&victim, &device(&net, &net.teams[20][0], &[]));
+    let puppet = net.enroll(thief, Role::Device);
+    give(&victim, &[puppet.enrollment(), net.revoke(thief, &puppet)]);
+    // In batches, since a rewrite also drops the checkpoint that each commit appends.
+    while size(&copy) < COPY_BYTES - 10_000 {
+        give(&victim, &(0..32).flat_map(|_| revoked_puppet(&net, thief)).collect::<Vec<_>>());
+    }
+    let has_shrunk = |_: &usize| {
+        let before = size(&copy);
+        give(&victim, &[net.enroll_again(thief, &puppet, Role::Device).enrollment()]);
+        size(&copy) < before
+    };
+    assert_eq!((0..200).filter(has_shrunk).count(), 1);
 }

@@ -1,0 +1,20 @@
+//! A device that has lost its past catches up from a thief, which leaves out its own revocation.
+
+use meetsync::Error;
+use meetsync::device::Staleness;
+use meetsync::fact::Role;
+
+use crate::bulk::{device, dock};
+use crate::network::Network;
+
+#[test]
+fn a_wiped_device_does_not_trust_its_first_witness_under_a_sponsor_in_another_branch() {
+    let net = Network::new();
+    let (thief, sponsor) = (&net.teams[0][4], &net.teams[1][0]);
+    let slot = net.enroll_again(sponsor, thief, Role::Device).enrollment();
+    let wiped = net.new_device(&net.teams[20][4]);
+    dock(&wiped, &device(&net, thief, &[slot]));
+    let answer = wiped.is_trusted(&thief.key());
+    assert!(matches!(answer, Err(Error::Stale(Staleness::Unconfirmed { .. }))), "{answer:?}");
+    assert!(wiped.is_trusted(&sponsor.key()).unwrap());
+}
