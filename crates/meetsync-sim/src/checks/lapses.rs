@@ -108,9 +108,11 @@ impl Observer {
             key == enrollment.key
                 || self.model.grants_of(key).any(|grant| grant.above.contains(&enrollment.key))
         };
+        let signs_for = |team| self.model.grants_of(enrollment.key).any(|grant| grant.may_sign_for(team));
         let may_be_doubted = !self.is_confirmed() && self.model.grants_of(enrollment.key).count() > 1;
         question.team().is_some_and(is_admin_of)
-            || (may_be_doubted && question.key().is_some_and(is_on_chain))
+            || (may_be_doubted
+                && (question.key().is_some_and(is_on_chain) || question.team().is_some_and(signs_for)))
             || (question.key() == Some(enrollment.key) && (question.team().is_some() || is_crowded()))
     }
 

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use itertools::iproduct;
 use meetsync::device::{Provenance, Staleness};
 use meetsync::fact::{Fact, Role};
-use meetsync::meeting::Outcome;
+use meetsync::meeting::{Outcome, Side};
 use meetsync::platform::MemoryDisk;
 use meetsync::{Device, Error};
 
 use crate::bulk::{catches_up_from, device, dock, dock_with, says_yes, wait_a_day};
-use crate::by_hand::tell;
+use crate::by_hand::{Call, raw, tell};
 use crate::link::both_ways;
 use crate::network::{Member, Network, give, is_revoked};
 use crate::spy::{SpyDisk, work_of};
@@ -305,4 +305,35 @@ fn a_device_vouches_for_no_snapshot_or_bundle_until_it_has_stored_a_declined_rev
     assert_eq!(vouches(), [false; 2]);
     give(&witness, &revocation);
     assert_eq!(vouches(), [true; 2]);
+}
+
+#[test]
+fn a_device_is_no_witness_for_a_declined_key_under_a_sponsor_that_comes_by_another_link() {
+    for when in 0..8 {
+        let net = Network::new();
+        let (stolen, accomplice) = (&net.teams[1][0], &net.teams[0][4]);
+        let (witness, disk, _) = up_to_date(&net, &net.filler(300));
+        decline_and_make_room(&witness, &disk, &[net.depose(1)]);
+        let slot = [net.enroll_again(accomplice, stolen, Role::Subkey).enrollment()];
+        let peer = device(&net, &net.teams[20][4], &[]);
+        dock_with(&peer, &witness, |flight| {
+            if flight == when {
+                tell(&net, accomplice, &witness, vec![vec![raw(&slot)]]);
+            }
+        });
+        assert!(!says_yes(&peer, stolen), "it came at flight {when}");
+    }
+}
+
+#[test]
+fn empty_flights_do_not_have_the_declined_keys_gone_through() {
+    const KEYS: usize = 256;
+    let net = Network::new();
+    let thief = &net.teams[0][4];
+    let keys: Vec<Member> = (0..KEYS).map(|_| net.enroll(thief, Role::Subkey)).collect();
+    let (victim, disk, _) = up_to_date(&net, &keys.iter().map(Member::enrollment).collect::<Vec<_>>());
+    decline_and_make_room(&victim, &disk, &keys.iter().map(|key| net.revoke(thief, key)).collect::<Vec<_>>());
+    let mut call = Call::new(&net, thief, Side::Listener, &victim);
+    let reads = work_of(|| (0..20).for_each(|_| _ = call.say([raw(&[])]).listen()));
+    assert!(reads < KEYS && !call.session.is_over(), "{reads} reads");
 }
