@@ -45,6 +45,7 @@ is it as strict, does a changed contract require the change, or was it loosened 
 | junk that is sent again; light parts | The first has twice the time for over twice the facts, so that it fails without its rule. The second no longer counts questions about the two devices' own teams |
 | converting a store; two planted bugs | Gone with their mechanisms. Older formats must be refused and left alone. The two planted bugs that had been deleted are back |
 | the simulator's older excuses | Gone or narrowed, as [listed](small-caps.md#the-excuses). The saved floods' known misses only shrank |
+| a refusal after a key gets a second sponsor | The simulator now excuses it, but only on an unconfirmed device and for what rests on that key, as the rule for a first witness requires |
 | the checker's [seven changes after failures](real-faults.md#checks-that-were-changed-after-a-failure) | The first five and the last follow the documents, and are as narrow as their cases. The sixth is below |
 
 ## Left weaker
