@@ -120,11 +120,13 @@ impl Leader {
         }
         // Facts that arrive with a revocation are verified with it, and so hold it up.
         let is_searching = self.is_searching_for_revocations() || shared.outbox.is_answering_first_probe();
+        // So would a new slice hold up the agreement on a whole tier that is asked about once more, and much rests on that.
+        let is_rechecking = self.open.values().any(|open| open.is_unanswered() && open.task.is_tier_again());
         for id in self.open.keys().copied().collect_vec() {
             let ahead = self.bytes_ahead();
             let Some(open) = self.open.get_mut(&id) else { continue };
             if let State::Found(difference, _) = &open.state
-                && (!is_searching || difference.len() <= NEGLIGIBLE_DIFFERENCE)
+                && (!(is_searching || is_rechecking) || difference.len() <= NEGLIGIBLE_DIFFERENCE)
             {
                 if open.task.level == 0 && difference.len() as u64 > OWN_TEAMS_FIRST_FROM {
                     self.own_teams.split_from(&open.task.span);

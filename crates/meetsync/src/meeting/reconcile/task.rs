@@ -71,6 +71,11 @@ impl Task {
         }
     }
 
+    /// Whether it is a span of the first questions, which has failed once.
+    pub fn is_tier_again(&self) -> bool {
+        (self.level, self.failures) == (1, 1)
+    }
+
     /// About how much will cross before the span is agreed. If it is to be divided, before its first slice is asked about.
     pub fn expected_bytes(&self) -> u64 {
         let facts = match self.size.is_large {
