@@ -81,4 +81,20 @@ When all the reproductions that we had been given passed, the system was attacke
 **The mends that went wrong.** At first a device that had declined a revocation was no witness at all. So one junk subkey ended a witness for the whole network.
 And when a peer's word no longer ended agreements, a refusal beyond the probes became a yes.
 
+## Two more rounds
+
+Fresh attackers then found 15 faults, and 4 in those mends. Most of the wrong yeses had one cause, which we had missed three times: **we named a key by one subtree, and a key can have several.**
+
+| what happened | the rule now |
+| --- | --- |
+| A device named the subtrees of a declined key once, at the start. The key then got another sponsor, from the peer or over another link | It names them again whenever its log has grown, ahead of all else that it says |
+| Keys that were merged into a crowd were named only by their first sponsor | All their subtrees are noted when they are merged, and later ones from the log |
+| A wiped device doubted its first witness's branch, but said yes for that witness, and took its rosters, under a second sponsor | The doubt follows the keys |
+| A device that had declined a revocation still signed snapshots and bundles | It signs none |
+| 18 KB of messages held a turn for 5 s, since each rebuilt 900 spans | They are kept ready: 77 ms |
+
+We weighed going back to "no witness at all" after a declined revocation. It is far simpler, but lets any tablet silence a device whose disk is tight. If these rules break again, it is the way to go.
+
+**Still open:** the answers to a peer's enrollments go out of turn. With padded revocations planted on one device and their enrollments on another, 300 honest facts took up to 33 s. They should be charged to the enrollment's share.
+
 **Not mended**, since no rule can: an enrollment that arrives after its span was agreed gets a yes, although the witness knew the key to be revoked. The witness had no way to say so, as the device had never heard of that key. It is a limit of [promise 5](../docs/promises.md#5-a-yes-needs-agreement).
