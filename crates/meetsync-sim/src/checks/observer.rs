@@ -213,7 +213,7 @@ impl Observer {
 
     /// Reads what has arrived, checks it, and returns it.
     pub fn observe(&mut self, device: &Device, notary: &Notary) -> Checked<Vec<Fact>> {
-        let read = self.read(device);
+        let (read, was_blind) = (self.read(device), self.is_blind);
         (self.is_blind, self.before) = (read.is_err(), self.model.clone());
         (self.accounts_before, self.pending_before) = (self.accounts.clone(), self.pending.clone());
         self.calls += 1;
@@ -229,6 +229,9 @@ impl Observer {
                     matches!(error, Error::Damaged(_) | Error::Disk(_)),
                     "its facts cannot be read: {error}"
                 );
+                if !was_blind {
+                    self.note_unseen_overflows();
+                }
                 return Ok(Vec::new());
             }
         };
