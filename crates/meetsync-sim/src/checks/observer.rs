@@ -55,6 +55,11 @@ pub struct Observer {
     pub was_ever_fresh: bool,
     /// Acknowledged and not yet shown: they are due once they are valid.
     pub owed: Facts,
+    /// A read has failed in the last call.
+    pub has_failed_read: bool,
+    /// Owed and intact, but a read failed as a repair was to put them back in force. They are due when maintenance
+    /// next succeeds, or the device has caught up.
+    overdue: BTreeSet<FactId>,
     /// Their bytes were destroyed on this disk. They may be lost, and with them all below them.
     pub doomed: BTreeSet<FactId>,
     /// An old head is in place, which knows nothing of these. That is harmless unless the log is damaged as
@@ -117,6 +122,8 @@ impl Observer {
             may_be_fresh: false,
             was_ever_fresh: false,
             owed: Facts::new(),
+            has_failed_read: false,
+            overdue: BTreeSet::new(),
             doomed: BTreeSet::new(),
             exposed: BTreeSet::new(),
             droppable: BTreeSet::new(),
@@ -260,6 +267,9 @@ impl Observer {
         // The status is costly, and once the device is confirmed only its store can change what is checked of it.
         let is_settled = self.is_confirmed() && !is_all && new.is_empty() && self.unseen_contacts.is_empty();
         if !is_settled && let Ok(status) = device.status() {
+            if status.caught_up {
+                self.collect_overdue()?;
+            }
             self.check_warnings(&status)?;
             self.follow_catching_up(&status)?;
             self.unseen_contacts.clear();
@@ -348,6 +358,10 @@ impl Observer {
         if lost.is_empty() {
             return Ok(());
         }
+        if self.has_failed_read {
+            let overdue = device.trust().and_then(|trust| Ok(trust.view().overdue()?));
+            self.overdue.extend(overdue.iter().flatten().map(Fact::id));
+        }
         self.collect_debts()?;
         (self.changes, self.losses) = (self.changes + 1, self.losses + 1);
         self.contacts.clear();
@@ -362,14 +376,18 @@ impl Observer {
         Ok(())
     }
 
+    pub fn collect_overdue(&mut self) -> Checked {
+        if std::mem::take(&mut self.overdue).is_empty() { Ok(()) } else { self.collect_debts() }
+    }
+
     /// Every fact that is owed must be held, if what is held and owed makes it valid.
     pub fn collect_debts(&mut self) -> Checked {
         self.owed.retain(|id, _| !self.model.valid.contains_key(id));
         let has_its_via = |fact: &&Fact| {
             fact.via().is_none_or(|id| self.model.valid.contains_key(&id) || id == CAST.charter.id())
         };
-        let ripe: Vec<&Fact> =
-            self.owed.values().filter(|fact| !self.doomed.contains(&fact.id())).filter(has_its_via).collect();
+        let is_due = |fact: &&Fact| !self.doomed.contains(&fact.id()) && !self.overdue.contains(&fact.id());
+        let ripe: Vec<&Fact> = self.owed.values().filter(is_due).filter(has_its_via).collect();
         if self.is_blind || ripe.is_empty() {
             return Ok(());
         }

@@ -176,6 +176,7 @@ impl Node {
         }
         let Some(device) = &self.device else { return Ok(false) };
         let (was_blind, losses) = (self.observer.is_blind, self.observer.losses);
+        self.observer.has_failed_read = self.failed_reads_seen < self.disk.failed_reads();
         let observed = self.observer.observe(device, &self.stage.notary);
         self.arrived = self.blame(observed)?;
         let failed_reads = std::mem::replace(&mut self.failed_reads_seen, self.disk.failed_reads());
@@ -266,6 +267,10 @@ impl Node {
             let maintained = self.call(Device::maintain)?;
             let what = if is_repair { "read failed in a repair" } else { "read failed in a seal or merge" };
             self.note_failed_reads(failed_reads, what);
+            if matches!(maintained, Some(Ok(_))) {
+                let collected = self.observer.collect_overdue();
+                self.blame(collected)?;
+            }
             match maintained {
                 Some(Ok(true)) => self.event(if is_repair { "repair" } else { "seal or merge" }, ""),
                 Some(Err(error)) => self.excuse(troubles, &error)?,

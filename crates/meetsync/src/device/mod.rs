@@ -272,7 +272,8 @@ impl Device {
         if generation().is_some_and(|now| Some(now) != before) {
             self.fill_gaps();
         }
-        Ok(worked || self.0.ledger.maintain_second_copy()?)
+        let worked = worked || self.0.ledger.maintain_second_copy()?;
+        Ok(self.0.ledger.retry_release()? || worked)
     }
 
     /// Frees the memory that only saves work, about 6 MB, for when the system is short of it. No answer changes,
