@@ -112,8 +112,8 @@ So the longer lookahead that we did not keep may be worth more than it seemed, a
 
 ## What is left
 
-- The simulator's `a_meeting_that_is_cut_inside_a_flood_ends_partial` fails. An honest span fails once, since a revocation cuts off one of its items, and its second `Agreed` leaves just after the cut at 60,000 bytes.
-  That test's clock stands still, so the window doubles with each round trip. Before, the link ran dry between two slices of junk and the `Agreed` left at 45,000.
+- An honest span fails once if a revocation cuts off one of its items, and its second `Agreed` then waited behind a window of junk, so that a cut meeting ended without it (`a_meeting_that_is_cut_inside_a_flood_ends_partial`).
+  Letting small spans pass the search for revocations mended that and broke a saved flood; a smaller last message in each window broke three and did not. Now no large slice starts while a whole tier is asked about again. That is one rule more.
 - Huge facts still cost refusals (`huge-facts`, `huge-facts-overdue`). A later deadline for a whole tier takes 0.5 s off two floods of marks, but makes 5 refusals 58.
 - `own-team-takes-all-spans` takes 1.99 s of its 2, and `unanswered` 2.04.
 - From 1,100 to 4,000 facts the median is up to 1.41 floors: the division costs a round trip, and rough estimates make sketches too long or too short.
