@@ -26,6 +26,14 @@ impl Full {
         self.at_peer.iter().find(|full| full.holds(chain))
     }
 
+    /// The list is never widened: revocations are held back there, and the peer asks for them only in the subtrees that
+    /// it has heard of. One that does not fit costs no more than some facts that are sent in vain.
+    pub fn note_declined(&mut self, subtree: &Subtree) {
+        if self.declined.len() < MAX_NAMED_SUBTREES {
+            self.declined.insert(subtree, MAX_NAMED_SUBTREES);
+        }
+    }
+
     pub fn is_any_at_peer(&self) -> bool {
         !(self.at_peer.is_empty() && self.declined.is_empty())
     }
