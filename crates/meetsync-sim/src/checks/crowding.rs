@@ -47,7 +47,11 @@ impl Observer {
 
     /// The keys that it still trusts although it has declined their revocations, unless they are too many to know singly.
     pub fn surely_declined(&self) -> Vec<Key> {
-        let is_crowded = self.maybe_declined.len() > self.caps.declined_revocations;
-        self.declined.iter().copied().filter(|key| !is_crowded && self.model.is_trusted(*key)).collect()
+        let is_sure = |key: &Key| self.knows_declined_singly() && self.model.is_trusted(*key);
+        self.declined.iter().copied().filter(is_sure).collect()
+    }
+
+    pub fn knows_declined_singly(&self) -> bool {
+        self.maybe_declined.len() <= self.caps.declined_revocations
     }
 }

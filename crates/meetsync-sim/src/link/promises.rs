@@ -168,7 +168,9 @@ impl Link {
         let admits = |held: &Model| held.member_chains(contact.peer).any(|chain| known.spares(&chain));
         // A full disk or subtree may decline the chain that was shown.
         let with_shown = || Model::of(observer.model.valid.values().chain(&self.ends[index].traffic.offered));
-        let is_declined = self.ends[index].at_start.declined.contains(&contact.peer);
+        // More revocations may have been declined between opening the link and hearing who the peer is.
+        let is_declined =
+            self.ends[index].at_start.declined.contains(&contact.peer) && observer.knows_declined_singly();
         demand!(Admission, !is_declined, "it meets {:?}, whose revocation it has declined", contact.peer);
         demand!(Admission, admits(&observer.model) || admits(&with_shown()), "it meets {:?}", contact.peer);
         Ok(())
