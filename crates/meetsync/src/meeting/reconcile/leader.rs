@@ -11,9 +11,9 @@ use crate::meeting::codec::{Bound, WireSpan};
 use crate::meeting::estimator::Estimator;
 use crate::meeting::exchange::Shared;
 use crate::meeting::limits::{
-    BYTES_PER_ITEM, DIVIDED_ALONE_AHEAD, MAX_OPEN_SPANS, MAX_PARTS, MAX_QUEUED_SPANS, MIN_LOOKAHEAD_BYTES,
-    NEGLIGIBLE_DIFFERENCE, OWN_TEAMS_FIRST_FROM, SLICE_DIFFERENCE, URGENT_ASKS, WHOLE_TIER_DIFFERENCE,
-    WINDOW_HORIZON,
+    BYTES_PER_ITEM, DIVIDED_ALONE_AHEAD, MAX_DISTURBED_SWEEPS, MAX_OPEN_SPANS, MAX_PARTS, MAX_QUEUED_SPANS,
+    MIN_LOOKAHEAD_BYTES, NEGLIGIBLE_DIFFERENCE, OWN_TEAMS_FIRST_FROM, SLICE_DIFFERENCE, URGENT_ASKS,
+    WHOLE_TIER_DIFFERENCE, WINDOW_HORIZON,
 };
 use crate::meeting::message::{Ask, Message, SpanId, Step};
 use crate::meeting::schedule::{FairQueue, Work};
@@ -38,6 +38,9 @@ pub struct Leader {
     divided_alone: usize,
     /// The changes of agreement and the facts moved, when the queue last ran empty.
     swept_at: (u64, u64),
+    /// How many facts the store held then.
+    held_at_sweep: u64,
+    disturbed_sweeps: usize,
     has_finished: bool,
     /// The follower had the same items to begin with, and answers no questions.
     is_same: bool,
@@ -61,6 +64,8 @@ impl Leader {
             throughput: Throughput::default(),
             divided_alone: 0,
             swept_at: (0, 0),
+            held_at_sweep: 0,
+            disturbed_sweeps: 0,
             has_finished: false,
             is_same: false,
         };
@@ -148,7 +153,7 @@ impl Leader {
         self.start_tasks(host, shared)?;
         if self.open.is_empty() && !self.has_finished && !shared.progress.is_complete() {
             if !self.is_same {
-                self.sweep(shared);
+                self.sweep(shared, view.len());
             }
             self.start_tasks(host, shared)?;
             if self.open.is_empty() {
@@ -401,12 +406,17 @@ impl Leader {
     }
 
     /// Queues again whatever was dropped or given up, if anything has changed since the last time.
-    fn sweep(&mut self, shared: &mut Shared) {
+    fn sweep(&mut self, shared: &mut Shared, held: u64) {
         let (changes, facts) = (shared.progress.changes, shared.inbox.facts + shared.outbox.facts_taken());
         let (changes_before, facts_before) = std::mem::replace(&mut self.swept_at, (changes, facts));
         // Agreeing again on what was thinned out is a change too, and could go on for ever.
         let is_circling = std::mem::take(&mut shared.progress.has_thinned) && changes_before > 0;
-        if facts != facts_before || (changes != changes_before && !is_circling) {
+        // But facts from elsewhere may have had a span divided, which the next sweep would agree on whole.
+        let has_grown = std::mem::replace(&mut self.held_at_sweep, held) < held;
+        let was_disturbed =
+            is_circling && has_grown && facts == facts_before && self.disturbed_sweeps < MAX_DISTURBED_SWEEPS;
+        self.disturbed_sweeps += usize::from(was_disturbed);
+        if facts != facts_before || (changes != changes_before && (!is_circling || was_disturbed)) {
             for span in shared.progress.open_spans() {
                 self.push(Task { level: 1, ..Task::new(span, Step::Rest) });
             }
