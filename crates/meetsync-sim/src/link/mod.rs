@@ -147,6 +147,7 @@ impl Link {
             node: end.node,
             side: end.side,
             bytes: end.heard.clone(),
+            announced: end.traffic.announced.clone(),
         })
     }
 

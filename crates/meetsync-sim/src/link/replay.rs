@@ -1,5 +1,6 @@
 //! Playing back to a device what it was once sent, by someone who has no key at all.
 
+use meetsync::fact::Key;
 use meetsync::meeting::{Outcome, Side};
 
 use crate::checks::{Checked, demand};
@@ -12,12 +13,15 @@ pub struct Recording {
     pub node: usize,
     pub side: Side,
     pub bytes: Vec<u8>,
+    /// The keys whose revocations its announcement carries, which a full or failing disk may decline.
+    pub announced: Vec<Key>,
 }
 
 impl Recording {
     pub fn play(&self, nodes: &mut [Node]) -> Checked {
         let node = &mut nodes[self.node];
         node.event("replayed meeting", "");
+        node.offer(self.announced.iter().copied());
         let played = node.call(|device| {
             let mut session = device.meet(self.side).ok()?;
             let mut was_admitted = false;

@@ -16,6 +16,8 @@ use crate::node::Node;
 pub struct Traffic {
     /// The facts that it has been sent and does not hold.
     pub offered: Vec<Fact>,
+    /// The keys whose revocations were announced to it.
+    pub announced: Vec<Key>,
     /// The first bytes of the keys that it has been asked about, or sent enrollments of.
     asked: BTreeSet<[u8; 8]>,
     /// Those of them that it knew to be revoked and has acknowledged, and the keys whose revocations it has sent.
@@ -71,6 +73,9 @@ impl Link {
             });
         }
         traffic.asked.extend(asked);
+        if matches!(message, Message::Announcement(_)) {
+            traffic.announced.extend(facts.iter().filter_map(Fact::revoked_key));
+        }
         if is_from_liar && message.carries_facts() {
             // A forged enrollment gets an answer too.
             let keys: BTreeSet<_> = model.revoked.iter().filter_map(|key| key.0.first_chunk()).collect();
