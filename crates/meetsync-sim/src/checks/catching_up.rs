@@ -33,9 +33,23 @@ impl Observer {
             }
             (CatchUp::Unseen, true, true) => CatchUp::Confirmed,
             (CatchUp::Unseen | CatchUp::Confirmed, true, false) => CatchUp::Unconfirmed(Vec::new()),
-            (CatchUp::Not | CatchUp::Unconfirmed(_), true, confirmed) => self.justify(confirmed)?,
+            (CatchUp::Not | CatchUp::Unconfirmed(_), true, confirmed) => {
+                let has_restarted = !self.unseen_contacts.is_empty();
+                let is_shown =
+                    |state: &&CatchUp| has_restarted && (**state == CatchUp::Confirmed) == confirmed;
+                let written = self.maybe_written.iter().rfind(is_shown);
+                self.justify(confirmed).or_else(|breach| written.cloned().ok_or(breach))?
+            }
         };
         Ok(())
+    }
+
+    /// A write has failed in a meeting's last call. If it said that the device had caught up, it is judged as of now.
+    pub fn note_failed_write(&mut self) {
+        if !self.is_confirmed() {
+            self.maybe_written
+                .extend([false, true].map(|confirmed| self.justify(confirmed).ok()).into_iter().flatten());
+        }
     }
 
     fn justify(&self, is_confirmed: bool) -> Checked<CatchUp> {

@@ -76,6 +76,8 @@ pub struct Observer {
     /// The device is down or damaged, so it may hold more or less than the model.
     pub is_blind: bool,
     pub catch_up: CatchUp,
+    /// What its meetings bore out when a write failed in one. That may be on its disk, and show after a restart.
+    pub(super) maybe_written: Vec<CatchUp>,
     /// Its meetings since it started or last lost facts.
     pub contacts: Vec<Rc<Contact>>,
     /// Those from before its start, until it has been seen again. It may have caught up in the call that it died in.
@@ -132,6 +134,7 @@ impl Observer {
             cursor: None,
             is_blind: true,
             catch_up: CatchUp::Not,
+            maybe_written: Vec::new(),
             contacts: Vec::new(),
             unseen_contacts: Vec::new(),
             given: HashMap::new(),
@@ -156,7 +159,7 @@ impl Observer {
     /// Its store is replaced by a snapshot of `source`'s, or else by nothing.
     pub fn replace_store(&mut self, source: Option<&Self>) {
         (self.changes, self.losses, self.cursor) = (self.changes + 1, self.losses + 1, None);
-        (self.contacts, self.unseen_contacts) = (Vec::new(), Vec::new());
+        (self.contacts, self.unseen_contacts, self.maybe_written) = Default::default();
         // A snapshot is of valid facts. What is pending was acknowledged by the source alone.
         self.owed.clear();
         (self.accounts, self.may_be_fresh) = Default::default();
@@ -272,7 +275,9 @@ impl Observer {
             }
             self.check_warnings(&status)?;
             self.follow_catching_up(&status)?;
-            self.unseen_contacts.clear();
+            if !std::mem::take(&mut self.unseen_contacts).is_empty() {
+                self.maybe_written.clear();
+            }
         }
         Ok(new)
     }
@@ -365,6 +370,7 @@ impl Observer {
         self.collect_debts()?;
         (self.changes, self.losses) = (self.changes + 1, self.losses + 1);
         self.contacts.clear();
+        self.maybe_written.clear();
         // An old copy of the evidence, beside another injury, can add up to a store as it once was.
         let may_look_whole = injuries.contains(&Injury::OldDisk)
             || (injuries.contains(&Injury::OldFile) && injuries.len() > 1);

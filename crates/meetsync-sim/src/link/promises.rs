@@ -55,12 +55,16 @@ impl Link {
         end.was_witness |= was_confirmed && !end.was_confirmed_here;
         node.offer(end.traffic.offered.iter().filter_map(Fact::revoked_key));
         node.observer.offered.clone_from(&end.traffic.offered);
+        let errors = node.disk.errors();
         let (result, report) = end.bill.charge(|| call(&mut end.session));
         let before = std::mem::replace(&mut end.report, report.unwrap_or_default());
         let Some(result) = node.call(|_| result)? else {
             end.session = None;
             return Ok(None);
         };
+        if node.disk.errors() > errors {
+            node.observer.note_failed_write();
+        }
         end.was_confirmed_here |= !was_confirmed && node.observer.is_confirmed();
         let has_new_outcome =
             (before.outcome, &before.unsettled) != (end.report.outcome, &end.report.unsettled);
