@@ -46,6 +46,14 @@ fn no_promise_is_broken_in_500_seeds() {
     }
 }
 
+/// In the first two a chain releases many pending facts. In the third a failing disk declines a repeated revocation.
+#[test]
+fn seeds_that_once_took_too_many_reads_pass() {
+    for seed in [7_012_900, 7_178_261, 7_131_820] {
+        assert_eq!(run(seed, false).verdict, Ok(()), "seed {seed}");
+    }
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     (100..130).into_par_iter().for_each(|seed| assert_eq!(run(seed, false), run(seed, false), "seed {seed}"));

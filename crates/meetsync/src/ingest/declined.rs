@@ -1,6 +1,6 @@
 //! The revocations that a full or failing disk has declined. Until the device restarts, no yes rests on their keys.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::Ledger;
@@ -11,6 +11,8 @@ use crate::trust::{Trust, validity};
 
 /// If declined keys have more enrollments than this in all, a device is no witness for anything.
 const MAX_SLOTS: usize = 512;
+/// To have one key's slots listed again, a thief must send the revocations of as many other keys.
+const MAX_LISTED: usize = 1024;
 
 /// A key is filed under its [home](View::home), which a thief cannot move into or out of its own subtree.
 #[derive(Clone, Default)]
@@ -23,6 +25,8 @@ pub(crate) struct Declined {
     /// The subtrees of the crowds' keys under all their sponsors, as far as the log has been read for them.
     crowds_slots: Subtrees,
     read_up_to: Position,
+    /// Some of the crowds' keys whose slots are in there already, so that a repeated revocation costs little.
+    listed: BTreeSet<Key>,
 }
 
 impl Declined {
@@ -69,6 +73,9 @@ impl Declined {
     }
 
     fn insert(&mut self, key: Key, home: Subtree, view: &View) -> Result<()> {
+        if self.listed.contains(&key) && self.crowds.holds(&home) {
+            return Ok(());
+        }
         let cap = view.caps().declined_revocations;
         self.homes.insert(key, home.clone());
         if self.homes.len() > cap && !self.crowds.holds(&home) {
@@ -78,7 +85,11 @@ impl Declined {
             self.crowds.insert(&crowded(self.homes.values()), cap);
         }
         let merged = self.homes.iter().filter(|(_, home)| self.crowds.holds(home)).map(|(key, _)| key);
-        add_slots(view, merged, &mut self.crowds_slots)?;
+        add_slots(view, merged.clone(), &mut self.crowds_slots)?;
+        if self.listed.len() >= MAX_LISTED {
+            self.listed.clear();
+        }
+        self.listed.extend(merged);
         self.homes.retain(|_, home| !self.crowds.holds(home));
         Ok(())
     }
