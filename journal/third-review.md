@@ -56,3 +56,20 @@ is it as strict, does a changed contract require the change, or was it loosened 
 - The simulator lets a device say no for an unknown key although its disk declined a revocation in that meeting (1 of 28,000 seeds). No revocation can make that a yes.
 - In a subtree that is left out, the simulator excuses any revocation below a sponsor of over 256 keys, also of the oldest 256, which are asked about.
 - The simulator demands no answer after a meeting with a witness that may owe a revocation, and lets a meeting last up to 16 times as long if its opening was slow.
+
+## The checks that changed after the long run
+
+After 18 of 200,000 seeds failed, seven of the simulator's checks were changed. An independent check read each against [the promises](../docs/promises.md).
+Each now allows something that it did not. None touches the checks of a yes against the facts and the witnesses, and none excuses a lost fact.
+
+| commit | what is now allowed | finding |
+| --- | --- | --- |
+| `c237194` | A subtree is called full after a fact was sent twice as its allowance grew, or in a call that found damage | Right: a fact did not fit. In the second case the simulator cannot see what was stored, and assumes all that was on offer |
+| `8b2acc7` | A key whose revocation was declined gets a meeting, if the cap was passed after the link opened | Promise 1 says so. A yes for that key still fails |
+| `b7e884f` | A catch-up shows only after a restart, when its witness has since been revoked | As strict: the same test must have passed when the write failed, and a loss of facts cancels it |
+| `2b6a288` | A failing disk declines the revocations in a recording | Promises 1 and 9 say so. A little wider than its case: revocations that the device already holds count too |
+| `17c2870` | An unconfirmed device stops answering about a team when a signer gets a second sponsor | Follows promise 5, and excuses only a refusal. It does not ask whether that sponsor is in the doubted branch |
+| `2d99695` | A no for an unknown key, without the facts below a key whose revocation was declined | Weaker than the words of promise 5, which asks for agreement on every span. The no is right: the witness has cut those facts off |
+| `863c1a5` | Intact facts stay pending after a repair in which a read failed | Weaker in time only, and the library was mended too. They are due when maintenance next succeeds or the device has caught up, so before any answer. The device's own list of waiting facts says which they are |
+
+The four tightenings in `b6c8fbe` only narrow what passes. At `e996500` all 45 planted bugs were still caught, 40 of them within 100 seeds and all within 1,000. With no bug planted, those 1,000 seeds pass.
