@@ -72,4 +72,4 @@ Each now allows something that it did not. None touches the checks of a yes agai
 | `2d99695` | A no for an unknown key, without the facts below a key whose revocation was declined | Weaker than the words of promise 5, which asks for agreement on every span. The no is right: the witness has cut those facts off |
 | `863c1a5` | Intact facts stay pending after a repair in which a read failed | Weaker in time only, and the library was mended too. They are due when maintenance next succeeds or the device has caught up, so before any answer. The device's own list of waiting facts says which they are |
 
-The four tightenings in `b6c8fbe` only narrow what passes. At `e996500` all 45 planted bugs were still caught, 40 of them within 100 seeds and all within 1,000. With no bug planted, those 1,000 seeds pass.
+The four tightenings in `b6c8fbe` only narrow what passes. At `e996500` all 45 planted bugs were still caught, 39 of them within 100 seeds and all within 1,000. With no bug planted, those 1,000 seeds pass.
