@@ -27,7 +27,11 @@ impl Observer {
     pub fn may_not_vouch(&self) -> bool {
         self.maybe_unmarked().next().is_some()
             || self.maybe_declined.len() > self.caps.declined_revocations
-            || self.maybe_declined.iter().any(|key| self.model.is_trusted(*key))
+            || self.trusts_declined()
+    }
+
+    pub(super) fn trusts_declined(&self) -> bool {
+        self.maybe_declined.iter().any(|key| self.model.is_trusted(*key))
     }
 
     /// The revoked keys with more enrollments than one commit marks.

@@ -45,6 +45,8 @@ pub struct Observer {
     /// Since its start: the keys whose revocations its full or failing disk has declined, and those that it may have.
     pub declined: BTreeSet<Key>,
     pub maybe_declined: BTreeSet<Key>,
+    /// The last call after which it trusted one of those.
+    pub trusted_declined_at: u64,
     /// The chains of the facts that came to travel behind an open meeting's back: those that had been pending,
     /// the enrollments of revoked keys, and the slots of the members that have been revoked.
     pub late: Vec<Vec<Key>>,
@@ -119,6 +121,7 @@ impl Observer {
             declined_in: BTreeMap::new(),
             declined: BTreeSet::new(),
             maybe_declined: BTreeSet::new(),
+            trusted_declined_at: 0,
             late: Vec::new(),
             reads_credited: 0,
             may_be_fresh: false,
@@ -260,6 +263,9 @@ impl Observer {
         }
         self.keep_accounts(&stored, is_all)?;
         self.note_late(&new);
+        if self.trusts_declined() {
+            self.trusted_declined_at = self.calls;
+        }
         if is_all {
             self.account_for_losses(&before, device)?;
         }

@@ -96,7 +96,10 @@ impl Link {
     /// A complete meeting with a witness catches a device up, and then it answers.
     fn check_agreed(&self, nodes: &mut [Node], index: usize, is_complete: bool) -> Checked {
         let peer = &self.ends[1 - index];
-        let may_vouch = !peer.at_start.may_not_vouch && !nodes[peer.node].observer.may_not_vouch();
+        let seen = &nodes[peer.node].observer;
+        // A declined key can be enrolled and then cut off within one meeting. The doubt told meanwhile stands to its end.
+        let had_doubt = seen.trusted_declined_at > peer.at_start.calls;
+        let may_vouch = !peer.at_start.may_not_vouch && !seen.may_not_vouch() && !had_doubt;
         let (node, witness) = (&mut nodes[self.ends[index].node], self.contact(index).peer);
         if !is_complete || !self.ends[1 - index].at_start.is_confirmed || !may_vouch {
             return Ok(());
