@@ -153,16 +153,17 @@ impl Link {
                     facts.iter().all(|fact| fact.as_revocation().is_some()),
                     "it announces {facts:?}"
                 );
-                node.observer.check_sent(&facts, &known, |_| false)
+                node.observer.check_sent(&facts, &known, &[], |_| false)
             }
             Message::Bye
             | Message::ShowChain
             | Message::Chain(_)
             | Message::Refuse { .. }
             | Message::Revocation(_) => node.observer.check_shown(&facts),
-            _ => self
-                .check_admission(nodes, index, &known)
-                .and_then(|()| node.observer.check_sent(&facts, &known, |key| end.traffic.is_asked(key))),
+            _ => self.check_admission(nodes, index, &known).and_then(|()| {
+                node.observer
+                    .check_sent(&facts, &known, &end.traffic.offered, |key| end.traffic.is_asked(key))
+            }),
         })
     }
 
