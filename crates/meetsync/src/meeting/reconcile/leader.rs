@@ -53,7 +53,7 @@ impl Leader {
         let digest = view.sum(&everything, &Digest::default())?;
         let [fingerprint, answer] =
             [Side::Listener, Side::Dialer].map(|side| super::fingerprint_of_all(&digest, &shared.salt, side));
-        shared.outgoing.push(Message::Everything { fingerprint, vouches: host.vouches_for(&view) });
+        shared.outgoing.push(Message::Everything { fingerprint, vouches: shared.vouches_for(host, &view) });
         let mut leader = Self {
             if_same: (answer, view.sum(&everything, &Tally::default())?.count),
             queue: FairQueue::new(&shared.salt),
@@ -321,7 +321,7 @@ impl Leader {
         let (empty, tasks): (Vec<Task>, _) =
             task.divide(parts, fits).into_iter().partition(|task| task.size.mine + task.size.theirs == 0);
         for task in empty {
-            agree(host, shared, task.span, [host.vouches_for(&view), peer_vouches])?;
+            agree(host, shared, task.span, [shared.vouches_for(host, &view), peer_vouches])?;
         }
         self.push_parts(shared, tasks);
         Ok(())

@@ -127,7 +127,13 @@ impl Open {
                 self.expected_bytes = difference.len() as u64 * BYTES_PER_ITEM;
                 self.state = State::Found(
                     difference,
-                    Equation { digest, theirs, peer_vouches, vouches: host.vouches_for(&view), was_listed },
+                    Equation {
+                        digest,
+                        theirs,
+                        peer_vouches,
+                        vouches: shared.vouches_for(host, &view),
+                        was_listed,
+                    },
                 );
             }
             // If the sketch is jammed, more cells would only cost a revocation more round trips.
