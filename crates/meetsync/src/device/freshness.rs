@@ -9,7 +9,7 @@ use super::{Device, Error};
 use crate::fact::Key;
 use crate::meeting::Agreement;
 use crate::store::{Link, Subtree, View, Wanted};
-use crate::trust::{Standing, Trust};
+use crate::trust::{Grant, Standing, Trust};
 
 /// Why a device refuses a privileged request, and what cures that. With the first four it refuses all of them.
 ///
@@ -93,11 +93,11 @@ impl Device {
     pub(super) fn record(&self, agreement: Agreement) -> Result<bool, Error> {
         let trust = self.trust()?;
         let grant = agreement.witness.last().map(|key| trust.member_grant(key)).transpose()?.flatten();
-        if trust.view().generation() != agreement.generation || grant.is_none() {
+        let Some(grant) = grant.filter(|_| trust.view().generation() == agreement.generation) else {
             return Ok(false);
-        }
+        };
         if agreement.is_exhaustive {
-            self.catch_up(&trust, &agreement.witness)?;
+            self.catch_up(&trust, &agreement.witness, &grant)?;
         }
         self.0.agreements.lock().record(agreement);
         self.store().notify();
@@ -107,19 +107,21 @@ impl Device {
     /// A first witness could be a thief that leaves out its own revocation, or its sponsor's. So until one from
     /// elsewhere says the same, its branch is in doubt. A device that has lost nothing is spared that: it knows
     /// all that it ever knew, and believes its witness as any other device does.
-    fn catch_up(&self, trust: &Trust, witness: &Subtree) -> Result<(), Error> {
+    fn catch_up(&self, trust: &Trust, witness: &Subtree, held: &Grant) -> Result<(), Error> {
         let _turn = self.0.catching_up.lock();
         if self.store().is_confirmed() {
             return Ok(());
         }
         let own = trust.best_grant(&self.key())?.map(|grant| grant.subtree()).unwrap_or_default();
-        let shared = own.iter().zip(witness.iter()).take_while(|(a, b)| a == b).count();
-        let branch = (shared < witness.len()).then(|| witness.up_to(shared + 1));
+        let shared = |chain: &Subtree| own.iter().zip(chain.iter()).take_while(|(a, b)| a == b).count();
+        let branch = |chain: &Subtree| (shared(chain) < chain.len()).then(|| chain.up_to(shared(chain) + 1));
         let doubted = match self.store().doubted_branch() {
             _ if self.store().is_made_with(&self.key()) => None,
-            Some(first) if is_of_branch(trust, &witness[shared..], &first)? => return Ok(()),
+            Some(first) if is_of_branch(trust, &witness[shared(witness)..], &first)? => return Ok(()),
             Some(_) => None,
-            None => branch,
+            None if is_of_branch(trust, &[held.key], witness)? => branch(witness),
+            // A full subtree has declined the chain that it showed, so nothing would tie it to that branch.
+            None => branch(&held.subtree()),
         };
         // Nothing looks for them again once the device has caught up.
         self.0.ledger.release_overdue()?;

@@ -283,3 +283,21 @@ fn honest_bulk_work_is_taken_without_a_warning() {
     net.meet(&holder, &other, 60.0).assert_both(Outcome::Complete);
     assert!(warned_of(&holder).is_empty() && warned_of(&other).is_empty());
 }
+
+/// It once doubted the branch of a chain that it had declined, and so took the same witness for another.
+#[test]
+fn a_first_witness_whose_chain_is_declined_does_not_confirm_itself() {
+    let net = Network::new();
+    let (sponsor, thief) = (&net.teams[3][0], net.enroll(&net.teams[3][0], Role::Device));
+    let again = net.enroll_again(&net.teams[6][0], &thief, Role::Device);
+    let wiped = net.restart(Arc::new(MemoryDisk::default()), &net.teams[0][4], small());
+    give(&wiped, &sponsor.chain);
+    give(&wiped, &enrollments(&net, sponsor, 2000));
+    let thief = net.device(&thief, &[thief.enrollment(), again.enrollment()]);
+    for _ in 0..2 {
+        net.meet(&wiped, &thief, 10.0);
+        let status = wiped.status().unwrap();
+        assert!(status.caught_up && !status.confirmed);
+        assert!(wiped.is_trusted(&thief.key()).is_err());
+    }
+}
