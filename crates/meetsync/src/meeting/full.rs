@@ -2,7 +2,6 @@
 //! again. That alone leaves nothing out: two devices that hold the same facts in a full subtree still agree on it.
 
 use super::limits::MAX_NAMED_SUBTREES;
-use super::message::Message;
 use super::{Host, Result};
 use crate::ingest::Overflow;
 use crate::store::{Subtree, Subtrees};
@@ -13,7 +12,12 @@ pub struct Full {
     here: Vec<Overflow>,
     at_peer: Vec<Subtree>,
     /// Where the peer has declined facts in this meeting, or would have.
-    pub declined: Subtrees,
+    declined: Subtrees,
+}
+
+/// A change of this side's list, which the peer must hear of.
+pub struct Change {
+    pub has_room_again: bool,
 }
 
 impl Full {
@@ -34,6 +38,14 @@ impl Full {
         }
     }
 
+    pub fn is_declined(&self, chain: &Subtree) -> bool {
+        self.declined.holds(chain)
+    }
+
+    pub fn forget_declined(&mut self) {
+        self.declined = Subtrees::default();
+    }
+
     pub fn is_any_at_peer(&self) -> bool {
         !(self.at_peer.is_empty() && self.declined.is_empty())
     }
@@ -48,8 +60,8 @@ impl Full {
         before.iter().any(|subtree| !self.at_peer.contains(subtree))
     }
 
-    /// Brings this side's list up to date, and tells the peer of any change. Says whether a subtree has room again.
-    pub fn update(&mut self, host: &Host, outgoing: &mut Vec<Message>) -> Result<bool> {
+    /// Brings this side's list up to date.
+    pub fn update(&mut self, host: &Host) -> Result<Option<Change>> {
         let (view, before) = (host.view()?, self.here.len());
         for overflow in std::mem::take(&mut self.here) {
             if host.ledger.is_still_full(&view, &overflow)? {
@@ -62,9 +74,7 @@ impl Full {
                 self.here.push(overflow);
             }
         }
-        if (kept, self.here.len()) != (before, before) {
-            outgoing.push(Message::KnownFull(self.here().cloned().collect()));
-        }
-        Ok(kept < before)
+        let has_changed = (kept, self.here.len()) != (before, before);
+        Ok(has_changed.then_some(Change { has_room_again: kept < before }))
     }
 }

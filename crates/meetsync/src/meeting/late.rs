@@ -7,11 +7,9 @@
 
 use std::collections::BTreeSet;
 
-use super::exchange::Shared;
 use super::limits::EAGER_REVOCATIONS;
-use super::message::{Message, Omission};
-use super::transfer::Lead;
-use super::{Host, Result, Side, eager};
+use super::transfer::{Lead, Recent};
+use super::{Result, Side, eager};
 use crate::fact::{Fact, Key};
 use crate::store::{Position, Record, Subtree, Subtrees, View, crowded};
 
@@ -30,6 +28,15 @@ pub struct Late {
     left_out: Subtrees,
     /// The store at link-up, until the keys that lacked marks then have been told of.
     at_first: Option<View>,
+}
+
+/// What must go ahead of anything else that this side says.
+pub struct Due {
+    pub items: Vec<Lead>,
+    /// The meeting is not complete until they are acknowledged.
+    pub is_owed: bool,
+    /// All the subtrees that had too many, if there are more of them now.
+    pub left_out: Option<Subtrees>,
 }
 
 impl Late {
@@ -57,16 +64,22 @@ impl Late {
         2 * size_of::<Key>() * self.asked.len() + chains.chain(facts).sum::<usize>()
     }
 
-    /// Puts all that is due ahead of what `shared` has to say. It must be called after that was put together.
-    pub fn pass_on(&mut self, host: &Host, shared: &mut Shared) -> Result<()> {
-        let (view, left_out_before) = (host.view()?, self.left_out.clone());
+    /// `known_revoked` are keys that the peer needs no word of. News that nothing rests on is added if it `has_room`.
+    pub fn take_due(
+        &mut self,
+        view: &View,
+        side: Side,
+        known_revoked: &Recent<Key>,
+        has_room: bool,
+    ) -> Result<Due> {
+        let left_out_before = self.left_out.clone();
         let (mut items, asked) = (Vec::new(), std::mem::take(&mut self.asked));
         for key in &asked {
             items.extend(view.revoking(key)?.map(|record| Lead::Mark(record.at)));
         }
         for fact in std::mem::take(&mut self.released) {
             if let Some(record) = view.get(&fact.id())? {
-                items.extend(self.item_for(&view, &record)?);
+                items.extend(self.item_for(view, &record)?);
             }
         }
         // The sums lack these keys' marks, and could agree with those of a peer that trusts them.
@@ -74,27 +87,24 @@ impl Late {
             let key = key?;
             if let Some(first) = view.first_enrollment(&key)?
                 && view.is_enrolled(&key)?
-                && self.may_send(&view, &first.chain)
+                && self.may_send(view, &first.chain)
             {
                 items.extend(view.revoking(&key)?.map(|record| Lead::Mark(record.at)));
             }
         }
         // The leader may be gone before anything else reaches it, and has then agreed on nothing that it bears on.
-        let is_owed = !items.is_empty() || shared.side == Side::Listener;
+        let is_owed = !items.is_empty() || side == Side::Listener;
 
         let since = std::mem::replace(&mut self.seen_up_to, view.end());
         let is_news = |record: &Record| {
-            record
-                .fact
-                .subject()
-                .is_some_and(|key| !asked.contains(&key) && !shared.inbox.known_revoked.contains(&key))
+            record.fact.subject().is_some_and(|key| !asked.contains(&key) && !known_revoked.contains(&key))
         };
         let mut latest = Vec::new();
         if since < view.end() {
             for enrollment in view.late_enrollments(since)? {
                 let enrollment = enrollment?;
                 if is_news(&enrollment) {
-                    items.extend(self.item_for(&view, &enrollment)?);
+                    items.extend(self.item_for(view, &enrollment)?);
                 }
             }
             for record in view.latest_urgent()? {
@@ -102,36 +112,20 @@ impl Late {
                 if record.at < since {
                     break;
                 }
-                if is_news(&record) && self.cuts_off_what_counts(&view, &record)? {
+                if is_news(&record) && self.cuts_off_what_counts(view, &record)? {
                     items.push(Lead::Mark(record.at));
                 }
             }
             // Nothing rests on these, but a peer that is met for long should not have to wait for its next meeting.
-            if shared.outbox.has_room_for_news() {
-                latest = eager::latest(&view, since, *EAGER_REVOCATIONS.start())?;
+            if has_room {
+                latest = eager::latest(view, since, *EAGER_REVOCATIONS.start())?;
                 latest.retain(|record| is_news(record) && !items.contains(&Lead::Mark(record.at)));
             }
         }
         let is_owed = is_owed && !items.is_empty();
         items.extend(latest.iter().map(|record| Lead::Mark(record.at)));
-
-        if !items.is_empty() {
-            let sent = shared.outbox.send_now(host, &view, &items)?;
-            if is_owed {
-                shared.outbox.owe();
-            }
-            // Acknowledgements count messages of facts, so those keep their order.
-            let first: Vec<_> =
-                shared.outgoing.extract_if(.., |message| message.is_acknowledged()).chain(sent).collect();
-            shared.outgoing.splice(..0, first);
-        }
-        if *self.left_out != *left_out_before {
-            self.left_out.iter().for_each(|subtree| shared.leave_out(Omission::Changed, subtree));
-            shared
-                .outgoing
-                .insert(0, Message::LeftOut(Omission::Changed, self.left_out.iter().cloned().collect()));
-        }
-        Ok(())
+        let left_out = (*self.left_out != *left_out_before).then(|| self.left_out.clone());
+        Ok(Due { items, is_owed, left_out })
     }
 
     /// What to send for a record, if anything.

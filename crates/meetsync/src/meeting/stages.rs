@@ -4,6 +4,7 @@ use super::admission::{self, Admission};
 use super::exchange::Exchange;
 use super::limits::MAX_LAST_WORDS;
 use super::message::Message;
+use super::terms::Terms;
 use super::{Failure, Host, Meeting, Outcome, Result};
 use crate::fact::Key;
 use crate::store::Subtree;
@@ -49,7 +50,10 @@ impl Meeting {
                 self.strangers_bytes = None;
                 let mut exchange = match self.suspended.take() {
                     Some(exchange) => self.resume(exchange, chain),
-                    None => Box::new(Exchange::new(host, self.side, chain, self.channel.salt())?),
+                    None => Box::new(Exchange::new(
+                        host,
+                        Terms::new(host, self.side, chain, self.channel.salt()),
+                    )?),
                 };
                 // What waited for the peer's chain goes the same way as what comes from now on.
                 self.waiting =
@@ -92,12 +96,12 @@ impl Meeting {
             return Err(Failure::GaveUp("the store was mended meanwhile"));
         }
         let Stage::Exchanging(exchange) = &mut self.stage else { return Ok(()) };
-        let (trust, chain) = (host.ledger.trust()?, exchange.shared.peer.clone());
+        let (trust, chain) = (host.ledger.trust()?, exchange.peer().clone());
         if self.peer_checked_at.replace(trust.view().end()) != Some(trust.view().end())
             && let (Some(cut), Some(peer)) = (trust.first_revoked(&chain)?, chain.last())
         {
             match trust.member_grant(peer)? {
-                Some(another) => exchange.shared.peer = another.subtree(),
+                Some(another) => exchange.readmit(another.subtree()),
                 None if !self.has_asked_for_chain && self.refused.is_none() && !trust.is_revoked(peer)? => {
                     self.suspend(host, *peer)?;
                 }
@@ -120,7 +124,7 @@ impl Meeting {
 
     fn resume(&mut self, mut exchange: Box<Exchange>, chain: Subtree) -> Box<Exchange> {
         (self.report.outcome, self.report.reason, self.seen) = (Outcome::Cut, None, (0, false));
-        exchange.shared.peer = chain;
+        exchange.readmit(chain);
         exchange
     }
 }

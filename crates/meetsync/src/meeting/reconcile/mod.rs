@@ -8,21 +8,150 @@
 mod difference;
 mod follower;
 mod leader;
+mod lookahead;
 mod open;
 mod own_teams;
+mod sweeps;
 mod task;
 
 pub use difference::Difference;
-pub use follower::Follower;
-pub use leader::Leader;
-
+use follower::Follower;
 use itertools::Itertools;
+use leader::Leader;
 
-use super::Side;
+use super::codec::Short;
+use super::full::Full;
 use super::limits::{MAX_PARTS, USUAL_PARTS};
+use super::message::{Message, SpanId, Step};
+use super::progress::Progress;
+use super::terms::Terms;
+use super::transfer::{Inbox, Outbox};
+use super::{Host, Result, Side};
 use crate::store::address::{Address, Span, Tier};
 use crate::store::sums::Digest;
-use crate::store::{Result, View};
+use crate::store::{self, Item, Subtree, View};
+
+pub enum Reconciler {
+    Leader(Box<Leader>),
+    Follower(Follower),
+}
+
+/// What the reconciler may read of the rest of the exchange.
+pub struct Context<'a> {
+    pub host: &'a Host<'a>,
+    pub terms: &'a Terms,
+    pub progress: &'a Progress,
+    pub full: &'a Full,
+    pub inbox: &'a Inbox,
+    pub outbox: &'a Outbox,
+    /// No fact or probe is left to send, or to be acknowledged.
+    pub is_idle: bool,
+}
+
+/// What the reconciler wants done, in order.
+pub enum Action {
+    Say(Message),
+    /// Queue the items of a span that only this side has.
+    Send {
+        id: SpanId,
+        step: Step,
+        items: Vec<Item>,
+    },
+    /// The same for those that the peer has named.
+    Serve {
+        id: SpanId,
+        step: Step,
+        names: Vec<Short>,
+    },
+    /// Drop what is still queued of a span.
+    Cancel(SpanId),
+    Agree {
+        span: Span,
+        peer_vouches: bool,
+    },
+    LeaveOutFull(Subtree),
+    /// Ask for the revocations of the keys that are trusted there.
+    Probe(Subtree),
+}
+
+/// What the peer has said of itself.
+#[derive(Clone, Copy, Default)]
+pub struct Peer {
+    pub items: u64,
+    pub has_finished: bool,
+}
+
+impl Reconciler {
+    pub fn new(terms: &Terms) -> Self {
+        match terms.side {
+            Side::Dialer => Self::Follower(Follower::default()),
+            Side::Listener => Self::Leader(Box::new(Leader::new(&terms.salt))),
+        }
+    }
+
+    pub fn begin(&mut self, context: &Context) -> Result<Vec<Action>> {
+        match self {
+            Self::Leader(leader) => leader.begin(context),
+            Self::Follower(_) => Ok(Vec::new()),
+        }
+    }
+
+    pub fn handle(&mut self, context: &Context, message: Message) -> Result<Vec<Action>> {
+        match self {
+            Self::Leader(leader) => leader.handle(context, message),
+            Self::Follower(follower) => follower.handle(context, message),
+        }
+    }
+
+    /// To be called again once its actions are done, until there are none.
+    pub fn advance(&mut self, context: &Context) -> Result<Vec<Action>> {
+        match self {
+            Self::Leader(leader) => leader.advance(context),
+            Self::Follower(follower) => Ok(follower.advance(context)),
+        }
+    }
+
+    /// These subtrees are cut off here, and were not for the peer at link-up.
+    pub fn note_newly_cut_off(&mut self, subtrees: Vec<Subtree>) {
+        if let Self::Follower(follower) = self {
+            follower.newly_cut_off = subtrees;
+        }
+    }
+
+    /// The follower waits for the leader, unless they had nothing to exchange.
+    pub fn may_hang_up(&self) -> bool {
+        !matches!(self, Self::Follower(follower) if !follower.is_same)
+    }
+
+    pub fn peer(&self) -> Peer {
+        match self {
+            Self::Leader(leader) => leader.peer,
+            Self::Follower(follower) => follower.peer,
+        }
+    }
+
+    pub fn room(&self) -> usize {
+        match self {
+            Self::Leader(leader) => leader.room(),
+            Self::Follower(follower) => follower.room(),
+        }
+    }
+}
+
+impl Context<'_> {
+    fn view(&self) -> store::Result<View> {
+        self.host.view()
+    }
+
+    fn vouches_for(&self, view: &View) -> bool {
+        self.terms.vouches_for(self.host, view)
+    }
+
+    /// The bytes of facts that have crossed in either direction, whatever became of them.
+    fn bytes_on_link(&self) -> u64 {
+        self.inbox.packed_bytes + self.outbox.packed_bytes
+    }
+}
 
 /// The fingerprint of all items that `side` sends. The two differ, so neither can be answered by repeating it.
 fn fingerprint_of_all(digest: &Digest, salt: &[u8; 32], side: Side) -> [u8; 16] {
@@ -30,7 +159,7 @@ fn fingerprint_of_all(digest: &Digest, salt: &[u8; 32], side: Side) -> [u8; 16] 
 }
 
 /// Where this side's items divide a span.
-fn cuts(view: &View, span: &Span) -> Result<Vec<Address>> {
+fn cuts(view: &View, span: &Span) -> store::Result<Vec<Address>> {
     view.cuts(span, if Tier::of(&span.start) == Tier::RevokedMembers { MAX_PARTS } else { USUAL_PARTS })
 }
 

@@ -5,12 +5,12 @@
 
 use super::difference::{self, Difference};
 use super::task::Task;
+use super::{Action, Context};
 use crate::meeting::codec::{List, Short};
-use crate::meeting::exchange::Shared;
 use crate::meeting::limits::{BYTES_PER_ITEM, MAX_LIST};
 use crate::meeting::message::{Contents, Items, Message, SpanId};
 use crate::meeting::schedule::Work;
-use crate::meeting::{Failure, Host, Result};
+use crate::meeting::{Failure, Result};
 use crate::store::address::is_own;
 use crate::store::sums::{Digest, Sketch, Sum};
 use crate::store::{Item, Position, View};
@@ -55,6 +55,14 @@ pub struct Moving {
     overdue_at: u64,
 }
 
+/// What follows from the follower's answer.
+pub enum Next {
+    /// The difference is known.
+    Move,
+    AskForMore,
+    End(End),
+}
+
 /// How a span ended.
 pub enum End {
     Agreed {
@@ -90,17 +98,12 @@ impl Open {
         matches!(self.state, State::Asked | State::Short(_))
     }
 
-    pub fn on_contents(
-        &mut self,
-        host: &Host,
-        shared: &mut Shared,
-        contents: Contents,
-    ) -> Result<Option<End>> {
-        let (view, span) = (host.view()?, &self.task.span);
+    pub fn on_contents(&mut self, context: &Context, contents: Contents) -> Result<Next> {
+        let (view, span) = (context.view()?, &self.task.span);
         let difference = match &contents.items {
             Items::Listed(theirs) => match view.items_cheaply(span, theirs.0.len() + MAX_LIST + 1)? {
                 Some(mine) => Difference::from_list(&view, span, mine, &theirs.0, MAX_LIST)?,
-                None => return Ok(Some(End::GivenUp)),
+                None => return Ok(Next::End(End::GivenUp)),
             },
             Items::Sketched(cells) => {
                 let theirs = Sketch::from_bytes(cells).ok_or(Failure::Protocol("a sketch is malformed"))?;
@@ -116,11 +119,11 @@ impl Open {
                 if let Items::Listed(listed) = contents.items
                     && self.task.must_divide()
                     && difference.len() == 0
-                    && digest.fingerprint(&shared.salt) != theirs
+                    && digest.fingerprint(&context.terms.salt) != theirs
                 {
                     // Ids have been ground to begin alike, so no list tells them apart. These few are all swapped.
                     let Some(mine) = view.items_cheaply(span, MAX_LIST)? else {
-                        return Ok(Some(End::GivenUp));
+                        return Ok(Next::End(End::GivenUp));
                     };
                     (difference.mine, difference.in_doubt) = (mine, listed.0);
                 }
@@ -131,30 +134,30 @@ impl Open {
                         digest,
                         theirs,
                         peer_vouches,
-                        vouches: shared.vouches_for(host, &view),
+                        vouches: context.vouches_for(&view),
                         was_listed,
                     },
                 );
             }
             // If the sketch is jammed, more cells would only cost a revocation more round trips.
-            None if was_listed || self.task.is_urgent() => return Ok(Some(End::MustDivide)),
+            None if was_listed || self.task.is_urgent() => return Ok(Next::End(End::MustDivide)),
             None => {
-                shared.outgoing.push(Message::More(contents.id));
                 self.state = State::Short(contents);
+                return Ok(Next::AskForMore);
             }
         }
-        Ok(None)
+        Ok(Next::Move)
     }
 
-    pub fn on_cells(&mut self, host: &Host, shared: &mut Shared, more: &[u8]) -> Result<Option<End>> {
+    pub fn on_cells(&mut self, context: &Context, more: &[u8]) -> Result<Next> {
         let State::Short(mut contents) = std::mem::replace(&mut self.state, State::Asked) else {
             return Err(Failure::OUT_OF_TURN);
         };
         match &mut contents.items {
             Items::Sketched(cells) if !more.is_empty() => cells.extend(more),
-            _ => return Ok(Some(End::MustDivide)),
+            _ => return Ok(Next::End(End::MustDivide)),
         }
-        self.on_contents(host, shared, contents)
+        self.on_contents(context, contents)
     }
 
     pub fn on_served(&mut self) {
@@ -164,21 +167,18 @@ impl Open {
     }
 
     /// Sets a difference that was found moving, behind `ahead` bytes that are expected for all spans.
-    pub fn start(&mut self, id: SpanId, shared: &mut Shared, ahead: u64) {
+    pub fn start(&mut self, id: SpanId, context: &Context, ahead: u64) -> Vec<Action> {
         let State::Found(difference, equation) = std::mem::replace(&mut self.state, State::Asked) else {
-            return;
+            return Vec::new();
         };
         let (step, has_moved_facts) = (self.task.step, difference.len() > 0);
         let Difference { mine, missing, cut_off, in_doubt } = difference;
         let (must_be_served, wanted) = (!in_doubt.is_empty(), [&missing[..], &in_doubt].concat());
         let is_served = wanted.is_empty();
-        if !is_served {
-            shared.outgoing.push(Message::Want { id, step, items: List(wanted) });
-        }
-        shared.outbox.push(Some(id), step, mine);
+        let want = (!is_served).then_some(Action::Say(Message::Want { id, step, items: List(wanted) }));
         // Much rests on a whole tier, so it does not wait for the other spans as well.
         let ahead = if self.task.level == 0 { self.expected_bytes } else { ahead };
-        let overdue_at = shared.bytes_on_link() + 2 * ahead + shared.outbox.window_bytes();
+        let overdue_at = context.bytes_on_link() + 2 * ahead + context.outbox.window_bytes();
         let awaited = [missing, cut_off].concat();
         let moving = Moving {
             equation,
@@ -190,10 +190,11 @@ impl Open {
             overdue_at,
         };
         self.state = State::Moving(moving);
+        want.into_iter().chain([Action::Send { id, step, items: mine }]).collect()
     }
 
     /// How it has ended, if it has.
-    pub fn conclude(&mut self, id: SpanId, view: &View, shared: &Shared) -> Result<Option<End>> {
+    pub fn conclude(&mut self, id: SpanId, view: &View, context: &Context) -> Result<Option<End>> {
         let State::Moving(moving) = &mut self.state else { return Ok(None) };
         if moving.looked_at.replace(view.end()) != Some(view.end()) {
             while let Some(short) = moving.awaited.last() {
@@ -209,15 +210,15 @@ impl Open {
         let is_last_resort = *was_listed && self.task.must_divide();
         let has_all = moving.awaited.is_empty();
         let has_come = moving.is_served || (has_all && !moving.must_be_served);
-        let Some(sent_all) = shared.outbox.delivered(id).filter(|_| has_come) else {
+        let Some(sent_all) = context.outbox.delivered(id).filter(|_| has_come) else {
             // One key's huge facts must not keep those of others from being agreed.
             let is_overdue =
-                shared.bytes_on_link() > moving.overdue_at && !is_last_resort && !is_own(&self.task.span);
+                context.bytes_on_link() > moving.overdue_at && !is_last_resort && !is_own(&self.task.span);
             return Ok(is_overdue.then_some(End::MustDivide));
         };
-        Ok(Some(if has_all && sent_all && digest.fingerprint(&shared.salt) == *theirs {
+        Ok(Some(if has_all && sent_all && digest.fingerprint(&context.terms.salt) == *theirs {
             End::Agreed { vouches: *vouches, peer_vouches: *peer_vouches }
-        } else if is_last_resort || shared.progress.is_disk_full {
+        } else if is_last_resort || context.progress.is_disk_full {
             End::GivenUp
         } else if moving.has_moved_facts {
             End::Failed

@@ -2,9 +2,9 @@
 
 use std::collections::HashSet;
 
-use crate::meeting::exchange::Shared;
+use super::Context;
+use crate::meeting::Result;
 use crate::meeting::limits::MAX_OWN_TEAM_SPANS;
-use crate::meeting::{Host, Result};
 use crate::store::Position;
 use crate::store::address::{self, Span, Spans, Tier};
 
@@ -26,13 +26,13 @@ impl OwnTeams {
 
     /// The spans that have not been asked about yet. They are worked out again after each commit: once a team's
     /// highest roster has come, the versions below it no longer matter. The marks of subkeys follow the rest.
-    pub fn new_spans(&mut self, host: &Host, shared: &Shared) -> Result<Vec<Span>> {
-        let trust = host.ledger.trust()?;
-        let is_settled = self.needed.iter().all(|span| is_of_subkeys(span) || shared.progress.covers(span));
+    pub fn new_spans(&mut self, context: &Context) -> Result<Vec<Span>> {
+        let trust = context.host.ledger.trust()?;
+        let is_settled = self.needed.iter().all(|span| is_of_subkeys(span) || context.progress.covers(span));
         if self.as_of.is_none_or(|end| end != trust.view().end() && !is_settled) && !self.within.is_empty() {
             self.as_of = Some(trust.view().end());
             self.needed.clear();
-            for key in [&host.link_key.owner()].into_iter().chain(shared.peer.last()) {
+            for key in [&context.host.link_key.owner()].into_iter().chain(context.terms.peer.last()) {
                 for span in trust.basis_of_own_teams(key)? {
                     self.needed.extend(self.within.iter().filter_map(|tier| address::overlap(&span, tier)));
                 }

@@ -1,0 +1,35 @@
+//! The subtrees for which this device is no witness, since its disk has declined a revocation there.
+
+use std::sync::Arc;
+
+use super::codec::List;
+use super::message::{Message, Omission};
+use super::{Host, Result};
+use crate::ingest::Declined;
+use crate::store::{Position, Subtrees};
+
+#[derive(Default)]
+pub struct Doubts {
+    told: Subtrees,
+    as_of: Option<(Arc<Declined>, Position)>,
+}
+
+impl Doubts {
+    /// What the peer must be told, if there is anything new. Any link may have brought another enrollment of a
+    /// declined key.
+    pub fn update(&mut self, host: &Host) -> Result<Option<Message>> {
+        let (declined, view) = (host.ledger.declined(), host.view()?);
+        let is_told =
+            |(then, end): &(Arc<Declined>, Position)| Arc::ptr_eq(then, &declined) && *end == view.end();
+        if declined.is_empty() || self.as_of.as_ref().is_some_and(is_told) {
+            return Ok(None);
+        }
+        let doubts = host.ledger.in_doubt(&view)?;
+        self.as_of = Some((declined, view.end()));
+        if doubts.iter().all(|subtree| self.told.holds(subtree)) {
+            return Ok(None);
+        }
+        self.told = doubts;
+        Ok(Some(Message::LeftOut(Omission::Unvouched, List(self.told.to_vec()))))
+    }
+}

@@ -1,0 +1,251 @@
+//! A meeting between two devices that have admitted each other.
+//!
+//! Each part keeps its own state, and returns what it wants done. Only this module and its children, which do
+//! that, can change more than one.
+
+mod receiving;
+mod sending;
+
+use super::doubts::Doubts;
+use super::full::Full;
+use super::late::Late;
+use super::limits::MARKING_STEPS;
+use super::message::{Message, Omission};
+use super::probe::Probes;
+use super::progress::Progress;
+use super::reconcile::{Action, Context, Reconciler};
+use super::terms::Terms;
+use super::transfer::{Inbox, Outbox};
+use super::{Findings, Host, Report, Result, Side, eager};
+use crate::store::{Subtree, View};
+
+pub struct Exchange {
+    terms: Terms,
+    reconciler: Reconciler,
+    inbox: Inbox,
+    outbox: Outbox,
+    probes: Probes,
+    progress: Progress,
+    full: Full,
+    doubts: Doubts,
+    late: Late,
+    outgoing: Vec<Message>,
+    /// The subtrees in which a verified fact was declined, and that the device has yet to hear of. Only such a fact
+    /// takes back what other meetings agreed: a peer's word counts for its own meeting.
+    found_full: Vec<Subtree>,
+    /// The same for those in which the peer has taken back its answers.
+    retracted: Vec<Subtree>,
+    marking_steps: usize,
+    /// Until the peer has joined in, it may still be waiting for this device's chain, and could take no facts.
+    has_peer_joined: bool,
+    is_interrupted: bool,
+}
+
+impl Exchange {
+    pub fn new(host: &Host, terms: Terms) -> Result<Self> {
+        let view = host.view()?;
+        let mut exchange = Self {
+            reconciler: Reconciler::new(&terms),
+            inbox: Inbox::default(),
+            outbox: Outbox::new(&terms.salt),
+            probes: Probes::new(&terms.salt),
+            progress: Progress::new(*view.caps()),
+            full: Full::default(),
+            doubts: Doubts::default(),
+            late: Late::new(view),
+            outgoing: Vec::new(),
+            found_full: Vec::new(),
+            retracted: Vec::new(),
+            marking_steps: 0,
+            has_peer_joined: false,
+            is_interrupted: false,
+            terms,
+        };
+        exchange.reconcile(host, Reconciler::begin)?;
+        exchange.update_full(host)?;
+        Ok(exchange)
+    }
+
+    pub fn handle(&mut self, host: &Host, message: Message) -> Result<()> {
+        self.has_peer_joined = true;
+        // Until a key has all its marks, the sums cannot agree with a peer's.
+        let paid_for = MARKING_STEPS + self.inbox.facts as usize;
+        for _ in 0..MARKING_STEPS.min(paid_for - self.marking_steps) {
+            if !host.view()?.has_exact_sums() {
+                host.ledger.store().work_off_backlog()?;
+                self.marking_steps += 1;
+            }
+        }
+        match message {
+            Message::Latest(packed) => self.take_revocations(host, eager::hear(host, &packed)?),
+            message => {
+                self.reconcile(host, |reconciler, context| reconciler.handle(context, message)).map(drop)
+            }
+        }
+    }
+
+    /// What can be sent now. Facts wait until `is_idle`.
+    pub fn poll(&mut self, host: &Host, is_idle: bool) -> Result<Vec<Message>> {
+        // Emptying the outbox can end a span without sending anything, and no message would come to wake it.
+        let mut may_go_on = true;
+        while may_go_on {
+            while self.reconcile(host, Reconciler::advance)? {}
+            may_go_on = is_idle && self.send_facts(host)? && self.outgoing.is_empty();
+        }
+        if self.has_peer_joined || !self.late.is_empty() {
+            self.send_late_facts(host)?;
+        }
+        self.tell_doubts(host)?;
+        Ok(std::mem::take(&mut self.outgoing))
+    }
+
+    /// What is left to send once it is done.
+    pub fn last_messages(&mut self, host: &Host) -> Result<impl Iterator<Item = Message> + use<>> {
+        self.send_late_facts(host)?;
+        self.tell_doubts(host)?;
+        Ok(std::mem::take(&mut self.outgoing).into_iter().chain([Message::Bye]))
+    }
+
+    /// Whether this side may hang up.
+    pub fn is_done(&self) -> bool {
+        // What is unacknowledged may yet bring news back.
+        let is_complete = self.progress.is_complete() && self.outbox.is_acknowledged();
+        self.reconciler.may_hang_up()
+            && !self.owes_late_facts()
+            && (is_complete || (self.reconciler.peer().has_finished && self.is_idle()))
+    }
+
+    /// Whether the peer may still lack a fact that its own have let travel, whatever the digests say.
+    pub fn owes_late_facts(&self) -> bool {
+        self.is_interrupted || !self.late.is_empty() || self.outbox.awaits_late_fact()
+    }
+
+    /// The store has failed, perhaps between agreeing on a span and looking for what came late in it.
+    pub fn note_interruption(&mut self) {
+        self.is_interrupted = true;
+    }
+
+    pub fn peer(&self) -> &Subtree {
+        &self.terms.peer
+    }
+
+    /// The peer has been cut off, and goes on under another sponsor.
+    pub fn readmit(&mut self, peer: Subtree) {
+        self.terms.peer = peer;
+    }
+
+    pub fn progress(&self) -> &Progress {
+        &self.progress
+    }
+
+    pub fn unsent(&self) -> &[Message] {
+        &self.outgoing
+    }
+
+    /// The bytes of the facts that were new to either side.
+    pub fn useful_bytes(&self) -> u64 {
+        self.inbox.bytes + self.outbox.useful_bytes
+    }
+
+    /// Hands over its counts of facts, and what it has found out about subtrees since the last call.
+    pub fn report_to(&mut self, report: &mut Report, findings: &mut Findings) {
+        (report.facts_received, report.facts_sent) = (self.inbox.facts, self.outbox.facts_sent());
+        report.peer_facts = self.reconciler.peer().items;
+        findings.full.append(&mut self.found_full);
+        findings.retracted.append(&mut self.retracted);
+    }
+
+    /// About how much memory it holds.
+    pub fn room(&self) -> usize {
+        let Self { reconciler, late, inbox, outbox, probes, progress, outgoing, .. } = self;
+        let unsent: usize = outgoing.iter().map(Message::room).sum();
+        reconciler.room()
+            + late.room()
+            + inbox.room()
+            + outbox.room()
+            + probes.room()
+            + progress.room()
+            + unsent
+    }
+
+    fn is_idle(&self) -> bool {
+        self.outbox.is_empty() && self.probes.is_done()
+    }
+
+    /// Lets the reconciler take a step, and does what it asks for. Says whether that was anything.
+    fn reconcile(
+        &mut self,
+        host: &Host,
+        step: impl FnOnce(&mut Reconciler, &Context) -> Result<Vec<Action>>,
+    ) -> Result<bool> {
+        let is_idle = self.is_idle();
+        let Self { reconciler, terms, progress, full, inbox, outbox, .. } = self;
+        let context = Context { host, terms, progress, full, inbox, outbox, is_idle };
+        let actions = step(reconciler, &context)?;
+        let has_acted = !actions.is_empty();
+        actions.into_iter().try_for_each(|action| self.act(host, action))?;
+        Ok(has_acted)
+    }
+
+    fn act(&mut self, host: &Host, action: Action) -> Result<()> {
+        match action {
+            Action::Say(message) => self.outgoing.push(message),
+            Action::Send { id, step, items } => self.outbox.push(Some(id), step, items),
+            Action::Serve { id, step, names } => {
+                self.send_named(host, Some(id), step, &names, View::items_named)?
+            }
+            Action::Cancel(id) => self.outbox.cancel(id),
+            Action::Agree { span, peer_vouches } => self.progress.agree(span, peer_vouches),
+            Action::LeaveOutFull(subtree) => self.leave_out_full(subtree),
+            Action::Probe(subtree) => {
+                if self.probes.start(&subtree) {
+                    self.tell_crowded(subtree);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Nothing more is reconciled there in either direction, so this side asks for the revocations that matter to it.
+    fn leave_out(&mut self, why: Omission, subtree: &Subtree) {
+        self.probes.start(subtree);
+        // No acknowledgement names the whole network, so the peer has not heard of that either.
+        let is_untold = |added: &Subtree| added != subtree || added.is_empty();
+        for wider in self.progress.leave_out(why, subtree).into_iter().filter(is_untold) {
+            self.probes.start(&wider);
+            // The follower may have widened its own list in another way, or not at all.
+            self.tell_crowded(wider);
+        }
+    }
+
+    /// Leaves out a subtree that the peer knows to be full, and in which the two sides differ.
+    fn leave_out_full(&mut self, subtree: Subtree) {
+        if !self.progress.is_left_out(&subtree) {
+            self.leave_out(Omission::Full, &subtree);
+            self.full.note_declined(&subtree);
+            self.outgoing.push(Message::LeftOut(Omission::Full, [subtree].into_iter().collect()));
+        }
+    }
+
+    /// The follower probes wherever the leader does.
+    fn tell_crowded(&mut self, subtree: Subtree) {
+        if self.terms.side == Side::Listener {
+            self.outgoing.push(Message::Crowded(subtree));
+        }
+    }
+
+    fn update_full(&mut self, host: &Host) -> Result<()> {
+        if let Some(change) = self.full.update(host)? {
+            self.outgoing.push(Message::KnownFull(self.full.here().cloned().collect()));
+            if change.has_room_again {
+                self.forget_full();
+            }
+        }
+        Ok(())
+    }
+
+    fn forget_full(&mut self) {
+        self.progress.forget_full();
+        self.full.forget_declined();
+    }
+}

@@ -1,0 +1,116 @@
+//! Facts, acknowledgements and word of full subtrees, which are taken as soon as they arrive.
+
+use serde_bytes::ByteBuf;
+
+use super::Exchange;
+use crate::fact::Fact;
+use crate::fact::limits::MAX_CHAIN;
+use crate::meeting::codec::{List, Short};
+use crate::meeting::limits::{MAX_LIST, MAX_NAMED_SUBTREES};
+use crate::meeting::message::{Fault, Message, Omission, Step};
+use crate::meeting::{Failure, Host, Result, probe};
+use crate::store::{Subtree, Subtrees};
+
+impl Exchange {
+    /// Takes all the facts among `messages` in one commit, and their acknowledgements. Returns the others.
+    pub fn take_transfers(&mut self, host: &Host, messages: Vec<Message>) -> Result<Vec<Message>> {
+        let (mut parcels, mut probed, mut others) = (Vec::new(), Vec::new(), Vec::new());
+        for message in messages {
+            match message {
+                Message::Facts(groups) => parcels.push(groups),
+                Message::Piece { bytes, is_last } => parcels.extend(self.inbox.join(&bytes, is_last)?),
+                Message::Probe(keys) => {
+                    parcels.push(Default::default());
+                    probed.extend(keys.0);
+                    if probed.len() > MAX_LIST {
+                        return Err(Failure::TOO_FAST);
+                    }
+                }
+                Message::Ack { messages, failed, full } => {
+                    self.on_ack(host, messages, &failed.0, named(full)?)?
+                }
+                Message::KnownFull(subtrees) => {
+                    if self.full.hear(named(subtrees)?) {
+                        self.forget_full();
+                    }
+                }
+                Message::LeftOut(why, subtrees) => {
+                    named(subtrees)?.into_iter().for_each(|subtree| self.on_left_out(why, subtree));
+                }
+                other => others.push(other),
+            }
+        }
+        if !parcels.is_empty() {
+            self.take_parcels(host, &parcels, &probed)?;
+        }
+        Ok(others)
+    }
+
+    /// Commits revocations that were not asked for, and are not acknowledged.
+    pub fn take_revocations(&mut self, host: &Host, revocations: Vec<Fact>) -> Result<()> {
+        self.inbox.take_revocations(host, revocations)
+    }
+
+    fn take_parcels(&mut self, host: &Host, parcels: &[ByteBuf], probed: &[Short]) -> Result<()> {
+        self.has_peer_joined = true;
+        let receipt = self.inbox.take(host, parcels)?;
+        // The peer trusts these keys, so they do not queue among those that are new to it.
+        self.send_named(host, None, Step::OwnTeams, probed, probe::answers)?;
+        self.late.note(&host.view()?, receipt.enrolled, receipt.released)?;
+        if receipt.is_disk_full {
+            self.progress.note_full_disk();
+        }
+        self.update_full(host)?;
+        let (mut full, cap) = (Subtrees::default(), host.view()?.caps().left_out);
+        receipt.full.iter().for_each(|subtree| drop(full.insert(subtree, cap)));
+        full.iter().for_each(|subtree| self.leave_out(Omission::Full, subtree));
+        self.found_full.extend(receipt.full);
+        let narrow = full.iter().filter(|full| !full.is_empty()).cloned();
+        let full = narrow.chain(receipt.is_disk_full.then(Subtree::default)).collect();
+        self.outgoing.push(Message::Ack {
+            messages: parcels.len() as u32,
+            failed: List(receipt.failed),
+            full,
+        });
+        Ok(())
+    }
+
+    fn on_ack(
+        &mut self,
+        host: &Host,
+        messages: u32,
+        failed: &[(u32, Fault)],
+        full: Vec<Subtree>,
+    ) -> Result<()> {
+        for subtree in full {
+            if subtree.is_empty() {
+                self.outbox.is_peers_disk_full = true;
+                self.progress.note_full_disk();
+            } else {
+                self.full.note_declined(&subtree);
+                self.leave_out(Omission::Full, &subtree);
+            }
+        }
+        self.outbox.acknowledge(host, messages, failed)
+    }
+
+    fn on_left_out(&mut self, why: Omission, subtree: Subtree) {
+        match why {
+            Omission::Unvouched => self.progress.doubt(&subtree),
+            Omission::Changed => {
+                self.leave_out(why, &subtree);
+                self.retracted.push(subtree);
+            }
+            Omission::Full if self.full.here().any(|full| *full == subtree) => self.leave_out(why, &subtree),
+            // It has crossed this side's word that there is room again.
+            Omission::Full => self.progress.reopen(&subtree),
+        }
+    }
+}
+
+/// The subtrees that a message names.
+fn named(List(subtrees): List<Subtree>) -> Result<Vec<Subtree>> {
+    let can_be =
+        subtrees.len() <= MAX_NAMED_SUBTREES && subtrees.iter().all(|subtree| subtree.len() <= MAX_CHAIN + 1);
+    if can_be { Ok(subtrees) } else { Err(Failure::Protocol("it names subtrees that cannot be")) }
+}

@@ -1,0 +1,93 @@
+//! Facts on their way into the outbox, and out of it.
+
+use super::Exchange;
+use crate::meeting::codec::Short;
+use crate::meeting::eager::{self, Answer};
+use crate::meeting::late::Due;
+use crate::meeting::limits::{BYTES_PER_QUEUED_FACT, LOOKUPS_PER_TURN};
+use crate::meeting::message::{Announcement, Message, Omission, SpanId, Step};
+use crate::meeting::{Host, Result};
+use crate::store::{self, Item, View};
+
+impl Exchange {
+    /// Sends the revocations that the peer's announcement shows it to lack.
+    pub fn answer(&mut self, host: &Host, theirs: &Announcement) -> Result<()> {
+        match eager::answer(&host.view()?, theirs)? {
+            Answer::Marks { marks, cut_off } => {
+                self.reconciler.note_newly_cut_off(cut_off);
+                self.outbox.push(None, Step::Rest, marks);
+                self.send_facts(host)?;
+            }
+            Answer::Latest(packed) if !packed.is_empty() => {
+                self.outgoing.push(Message::Latest(packed.into()))
+            }
+            Answer::Latest(_) => {}
+        }
+        Ok(())
+    }
+
+    /// Queues the items that the peer means by some short names.
+    pub(super) fn send_named(
+        &mut self,
+        host: &Host,
+        id: Option<SpanId>,
+        step: Step,
+        shorts: &[Short],
+        meaning: fn(&View, &Short) -> store::Result<Vec<Item>>,
+    ) -> Result<()> {
+        host.reserve(shorts.len() * BYTES_PER_QUEUED_FACT)?;
+        let (view, mut items) = (host.view()?, Vec::new());
+        for (done, short) in (1..).zip(shorts) {
+            items.extend(meaning(&view, short)?);
+            if done % LOOKUPS_PER_TURN == 0 {
+                host.give_way()?;
+            }
+        }
+        self.outbox.push(id, step, items);
+        Ok(())
+    }
+
+    /// Adds the next message of facts or probes that the window has room for. Says whether any work was done.
+    pub(super) fn send_facts(&mut self, host: &Host) -> Result<bool> {
+        if !self.probes.is_done() && self.outbox.has_room_for_probe() {
+            let keys = self.probes.next(&host.view()?)?;
+            if !keys.is_empty() {
+                self.outgoing.push(self.outbox.send_probe(host, keys));
+            }
+            return Ok(true);
+        }
+        let has_worked = self.outbox.next(host, &self.full, &mut self.outgoing)?;
+        std::mem::take(&mut self.outbox.held_back).into_iter().for_each(|full| self.leave_out_full(full));
+        Ok(has_worked)
+    }
+
+    /// Puts all that is due ahead of what this side has to say. It must be called after that was put together.
+    pub(super) fn send_late_facts(&mut self, host: &Host) -> Result<()> {
+        let (view, has_room) = (host.view()?, self.outbox.has_room_for_news());
+        let Due { items, is_owed, left_out } =
+            self.late.take_due(&view, self.terms.side, &self.inbox.known_revoked, has_room)?;
+        if !items.is_empty() {
+            let sent = self.outbox.send_now(host, &view, &items)?;
+            if is_owed {
+                self.outbox.owe();
+            }
+            // Acknowledgements count messages of facts, so those keep their order.
+            let first: Vec<_> =
+                self.outgoing.extract_if(.., |message| message.is_acknowledged()).chain(sent).collect();
+            self.outgoing.splice(..0, first);
+        }
+        if let Some(subtrees) = left_out {
+            subtrees.iter().for_each(|subtree| self.leave_out(Omission::Changed, subtree));
+            self.outgoing.insert(0, Message::LeftOut(Omission::Changed, subtrees.iter().cloned().collect()));
+        }
+        Ok(())
+    }
+
+    /// They go ahead of all else that is said.
+    pub(super) fn tell_doubts(&mut self, host: &Host) -> Result<()> {
+        if let Some(doubts) = self.doubts.update(host)? {
+            self.outgoing.insert(0, doubts);
+        }
+        Ok(())
+    }
+}

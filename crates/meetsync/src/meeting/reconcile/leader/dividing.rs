@@ -1,0 +1,117 @@
+//! How a span that differs too much becomes smaller ones.
+
+use itertools::Itertools;
+
+use super::{Leader, cut_off_around};
+use crate::meeting::codec::Bound;
+use crate::meeting::estimator::Estimator;
+use crate::meeting::limits::{MAX_PARTS, OWN_TEAMS_FIRST_FROM};
+use crate::meeting::message::SpanId;
+use crate::meeting::reconcile::task::{Size, Task};
+use crate::meeting::reconcile::{self, Action, Context};
+use crate::meeting::schedule::Work;
+use crate::meeting::{Failure, Result};
+use crate::store::address::{self, Tier};
+use crate::store::sums::Tally;
+
+impl Leader {
+    pub(super) fn on_parts(
+        &mut self,
+        context: &Context,
+        id: SpanId,
+        bounds: &[Bound],
+        theirs: &[Estimator],
+        peer_vouches: bool,
+    ) -> Result<()> {
+        let mut task = self.asked(id)?.task.clone();
+        self.open.remove(&id);
+        let mut cuts: Vec<Vec<u8>> = Vec::new();
+        for bound in bounds.iter().take(2 * MAX_PARTS) {
+            cuts.push(bound.resolve(cuts.last().unwrap_or(&task.span.start))?);
+        }
+        if theirs.len() != cuts.len() + 1 || cuts.last().is_some_and(|last| *last >= task.span.end) {
+            return Err(Failure::Protocol("its parts do not make up the span"));
+        }
+        if task.level == 0 {
+            self.peer.items = theirs.iter().map(Estimator::count).fold(self.peer.items, u64::saturating_add);
+        }
+        let (view, slice) = (context.view()?, self.lookahead.slice(context));
+        // The follower lacks that revocation, and the parts would only be widened to this span again, for ever.
+        if cut_off_around(&view, &task)?.is_some_and(|span| span == task.span) {
+            return Ok(());
+        }
+        let mut parts = Vec::new();
+        for (span, theirs) in reconcile::parts(&task.span, &cuts).into_iter().zip(theirs) {
+            let mine = view.sum(&span, &Tally::default())?;
+            let difference = theirs.difference(&mine);
+            // Where neither side takes any more, there is no use in finding out what differs.
+            let around = address::subtree_around(&span);
+            if let Some(full) = context.full.on_both_sides(&around).filter(|_| difference > 0) {
+                self.actions.push(Action::LeaveOutFull(full));
+            }
+            let size =
+                Size { mine: mine.count, theirs: theirs.count(), difference, is_large: difference > slice };
+            parts.push((span, size));
+        }
+        // The first estimate may have counted a subtree that has been cut off since.
+        let difference = parts.iter().map(|(_, size)| size.difference).fold(0, u64::saturating_add);
+        if task.level == 0 && (task.tier() <= Tier::Members || difference > OWN_TEAMS_FIRST_FROM) {
+            self.own_teams.split_from(&task.span);
+        }
+        // The parts' estimates are rough, and must not put the whole span together again.
+        // Where the sums have misled, each part that differs stands alone and the others are at least quartered.
+        let (is_suspect, half, quarter) = (task.must_divide(), parts.len() / 2, parts.len() / 4);
+        let fits = |size: Size, count| match is_suspect {
+            true => size.difference == 0 && count <= quarter,
+            false => size.difference <= slice && count <= half,
+        };
+        task.level = task.level.saturating_add(1);
+        // Dividing leaves empty stretches around each subtree, and those need no digest.
+        let (empty, tasks): (Vec<Task>, _) =
+            task.divide(parts, fits).into_iter().partition(|task| task.size.mine + task.size.theirs == 0);
+        for task in empty {
+            self.agree(context, task.span, [context.vouches_for(&view), peer_vouches])?;
+        }
+        self.push_parts(tasks);
+        Ok(())
+    }
+
+    /// Divides a span of which nearly all lies on this side. The follower could not: it does not know those children.
+    pub(super) fn divide_alone(&mut self, context: &Context, task: &Task) -> Result<bool> {
+        let (theirs, slice) = (task.size.theirs, self.lookahead.slice(context));
+        if !task.is_divided_alone() {
+            return Ok(false);
+        }
+        self.divided_alone += 1;
+        let view = context.view()?;
+        let cuts = reconcile::cuts(&view, &task.span)?;
+        if cuts.is_empty() {
+            // The sums here count items that the index cannot list, so no answer could narrow the span.
+            return Ok(true);
+        }
+        let mut parts = Vec::new();
+        for span in reconcile::parts(&task.span, &cuts) {
+            let mine = view.sum(&span, &Tally::default())?.count;
+            // The follower's items may lie anywhere, so each part is given its proportion of them.
+            let difference = mine - mine.min(mine.saturating_mul(theirs) / task.size.mine);
+            parts.push((span, Size { mine, theirs, difference, is_large: difference > slice }));
+        }
+        self.push_parts(task.divide(parts, |size, _| size.difference <= slice));
+        Ok(true)
+    }
+
+    fn push_parts(&mut self, tasks: Vec<Task>) {
+        // Several slices of marks under one sponsor: those that matter may be in any of them. A backlog has that
+        // many of subkeys in every region, so there it takes one key's own.
+        let has_marks =
+            |task: &Task| task.is_urgent() || (task.tier().holds_marks() && address::is_own(&task.span));
+        let heavy = tasks.iter().filter(|task| has_marks(task) && (task.size.is_large || !task.is_small()));
+        let crowded = heavy.map(|task| address::subtree_around(&task.span)).duplicates().collect_vec();
+        self.actions.extend(crowded.iter().filter(|sponsor| !sponsor.is_empty()).cloned().map(Action::Probe));
+        for mut task in tasks {
+            task.is_probed |=
+                address::is_own(&task.span) && crowded.contains(&address::subtree_around(&task.span));
+            self.push(task);
+        }
+    }
+}

@@ -1,0 +1,337 @@
+//! The listener's part: it keeps the queue of spans, and decides what is asked about when.
+
+mod dividing;
+
+use std::collections::BTreeMap;
+
+use itertools::Itertools;
+
+use super::lookahead::Lookahead;
+use super::open::{End, Next, Open, State};
+use super::own_teams::OwnTeams;
+use super::sweeps::Sweeps;
+use super::task::{Size, Task};
+use super::{Action, Context, Peer};
+use crate::meeting::codec::WireSpan;
+use crate::meeting::estimator::Estimator;
+use crate::meeting::limits::{
+    BYTES_PER_ITEM, DIVIDED_ALONE_AHEAD, MAX_OPEN_SPANS, MAX_QUEUED_SPANS, NEGLIGIBLE_DIFFERENCE,
+    OWN_TEAMS_FIRST_FROM, URGENT_ASKS, WHOLE_TIER_DIFFERENCE,
+};
+use crate::meeting::message::{Ask, Message, SpanId, Step};
+use crate::meeting::schedule::{FairQueue, Work};
+use crate::meeting::{Failure, Result, Side};
+use crate::store::View;
+use crate::store::address::{self, Span, Tier};
+use crate::store::sums::{Digest, Tally};
+
+pub struct Leader {
+    queue: FairQueue<Task>,
+    open: BTreeMap<SpanId, Open>,
+    own_teams: OwnTeams,
+    /// What the follower answers if it has the same items as this side had to begin with, and their number.
+    if_same: ([u8; 16], u64),
+    urgent_asks: usize,
+    lookahead: Lookahead,
+    divided_alone: usize,
+    sweeps: Sweeps,
+    has_finished: bool,
+    /// The follower had the same items to begin with, and answers no questions.
+    is_same: bool,
+    pub peer: Peer,
+    /// What it wants done, until the call returns.
+    actions: Vec<Action>,
+}
+
+impl Leader {
+    pub fn new(salt: &[u8; 32]) -> Self {
+        Self {
+            queue: FairQueue::new(salt),
+            open: BTreeMap::new(),
+            own_teams: OwnTeams::default(),
+            if_same: Default::default(),
+            urgent_asks: 0,
+            lookahead: Lookahead::default(),
+            divided_alone: 0,
+            sweeps: Sweeps::default(),
+            has_finished: false,
+            is_same: false,
+            peer: Peer::default(),
+            actions: Vec::new(),
+        }
+    }
+
+    /// Asks about the revoked members, the members, and all the rest.
+    pub fn begin(&mut self, context: &Context) -> Result<Vec<Action>> {
+        let (view, everything) = (context.view()?, address::everything());
+        let digest = view.sum(&everything, &Digest::default())?;
+        let [fingerprint, answer] = [Side::Listener, Side::Dialer]
+            .map(|side| super::fingerprint_of_all(&digest, &context.terms.salt, side));
+        self.if_same = (answer, view.sum(&everything, &Tally::default())?.count);
+        self.say(Message::Everything { fingerprint, vouches: context.vouches_for(&view) });
+        let rest = Tier::RevokedSubkeys.span().start..Tier::Rest.span().end;
+        for span in [Tier::RevokedMembers.span(), Tier::Members.span(), rest] {
+            self.ask(context, Task::new(span, Step::Rest))?;
+        }
+        Ok(std::mem::take(&mut self.actions))
+    }
+
+    pub fn handle(&mut self, context: &Context, message: Message) -> Result<Vec<Action>> {
+        match message {
+            Message::Contents(contents) => {
+                let id = contents.id;
+                if self.asked(id)?.task.level == 0 {
+                    self.peer.items = self.peer.items.saturating_add(contents.count);
+                }
+                let next = self.asked(id)?.on_contents(context, contents)?;
+                self.go_on(context, id, next)?;
+            }
+            Message::Cells(id, cells) => {
+                let next = self.open.get_mut(&id).ok_or(Failure::OUT_OF_TURN)?.on_cells(context, &cells)?;
+                self.go_on(context, id, next)?;
+            }
+            Message::Parts { id, cuts, parts, vouches } => {
+                self.on_parts(context, id, &cuts.0, &parts.0, vouches)?
+            }
+            Message::Served(id) => _ = self.open.get_mut(&id).map(Open::on_served),
+            Message::Everything { fingerprint, vouches } if fingerprint == self.if_same.0 => {
+                self.open.clear();
+                (self.is_same, self.peer.items) = (true, self.if_same.1);
+                self.actions.push(Action::Agree { span: address::everything(), peer_vouches: vouches });
+            }
+            Message::Finished if self.has_finished => self.peer.has_finished = true,
+            _ => return Err(Failure::OUT_OF_TURN),
+        }
+        Ok(std::mem::take(&mut self.actions))
+    }
+
+    /// Concludes what can be, and starts what there is room for. Each step reads what the one before has changed.
+    pub fn advance(&mut self, context: &Context) -> Result<Vec<Action>> {
+        self.lookahead.account(context, &mut self.open);
+        for step in [Self::move_differences, Self::conclude, Self::ask_on] {
+            if self.actions.is_empty() {
+                step(self, context)?;
+            }
+        }
+        Ok(std::mem::take(&mut self.actions))
+    }
+
+    fn move_differences(&mut self, context: &Context) -> Result<()> {
+        // Nothing more is asked for from a subtree that has turned out to be full.
+        self.open.retain(|_, open| {
+            !matches!(open.state, State::Found(..))
+                || !context.progress.outside_full(&open.task.span).is_empty()
+        });
+        // Between an answer and the next question, the search would seem to be over.
+        if self.open.values().any(|open| matches!(open.state, State::Found(..))) {
+            self.start_tasks(context)?;
+        }
+        // Facts that arrive with a revocation are verified with it, and so hold it up.
+        let is_searching = self.is_searching_for_revocations() || context.outbox.is_answering_first_probe();
+        // So would a new slice hold up the agreement on a whole tier that is asked about once more, and much rests on that.
+        let is_rechecking = self.open.values().any(|open| open.is_unanswered() && open.task.is_tier_again());
+        for id in self.open.keys().copied().collect_vec() {
+            let ahead = self.bytes_ahead();
+            let Some(open) = self.open.get_mut(&id) else { continue };
+            if let State::Found(difference, _) = &open.state
+                && (!(is_searching || is_rechecking) || difference.len() <= NEGLIGIBLE_DIFFERENCE)
+            {
+                if open.task.level == 0 && difference.len() as u64 > OWN_TEAMS_FIRST_FROM {
+                    self.own_teams.split_from(&open.task.span);
+                }
+                self.actions.extend(open.start(id, context, ahead));
+            }
+        }
+        Ok(())
+    }
+
+    fn conclude(&mut self, context: &Context) -> Result<()> {
+        let view = context.view()?;
+        for id in self.open.keys().copied().collect_vec() {
+            if let Some(end) =
+                self.open.get_mut(&id).map_or(Ok(None), |open| open.conclude(id, &view, context))?
+            {
+                self.close(context, id, end)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn ask_on(&mut self, context: &Context) -> Result<()> {
+        for span in self.own_teams.new_spans(context)? {
+            self.push(Task { level: 1, ..Task::new(span, Step::OwnTeams) });
+        }
+        self.start_tasks(context)?;
+        if self.open.is_empty() && !self.has_finished && !context.progress.is_complete() {
+            if !self.is_same && self.sweeps.is_due(context, context.view()?.len()) {
+                for span in context.progress.open_spans() {
+                    self.push(Task { level: 1, ..Task::new(span, Step::Rest) });
+                }
+            }
+            self.start_tasks(context)?;
+            if self.open.is_empty() {
+                self.has_finished = true;
+                self.say(Message::Finished);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn room(&self) -> usize {
+        self.queue.room() + self.open.values().map(Open::room).sum::<usize>()
+    }
+
+    fn say(&mut self, message: Message) {
+        self.actions.push(Action::Say(message));
+    }
+
+    fn go_on(&mut self, context: &Context, id: SpanId, next: Next) -> Result<()> {
+        match next {
+            Next::Move => {}
+            Next::AskForMore => self.say(Message::More(id)),
+            Next::End(end) => self.close(context, id, end)?,
+        }
+        Ok(())
+    }
+
+    fn asked(&mut self, id: SpanId) -> Result<&mut Open> {
+        self.open.get_mut(&id).filter(|open| matches!(open.state, State::Asked)).ok_or(Failure::OUT_OF_TURN)
+    }
+
+    fn start_tasks(&mut self, context: &Context) -> Result<()> {
+        while self.open.len() < MAX_OPEN_SPANS.into() {
+            let window = self.lookahead.window(context);
+            // Answers queue on the link like facts, and a revocation's next step would wait behind them.
+            let unanswered = self.open.values().filter(|open| open.is_unanswered());
+            if unanswered.map(|open| open.task.answer_bytes()).sum::<u64>() >= window {
+                break;
+            }
+            let has_room = self.lookahead.room_test(context, &self.open);
+            // Dividing alone takes no airtime, so nothing else would keep a thief's many subtrees from taking the processor.
+            let is_free = |task: &Task| {
+                task.is_small() && (self.divided_alone < DIVIDED_ALONE_AHEAD || !task.is_divided_alone())
+            };
+            let may_start = |task: &Task| is_free(task) || has_room(task);
+            let Some((flow, task)) = self.queue.pop(may_start) else { break };
+            let Some(task) = self.widened_if_cut_off(context, task)? else { continue };
+            let pieces = context.progress.outside_full(&task.span);
+            let bytes = if context.progress.covers(&task.span) {
+                0
+            } else if pieces != [task.span.clone()] {
+                pieces.into_iter().for_each(|span| self.push(Task { span, size: Size::default(), ..task }));
+                0
+            } else if self.divide_alone(context, &task)? {
+                0
+            } else if task.size.is_large && !task.is_small() {
+                // Its slices will be charged, and are to move before the next span beside it is divided.
+                self.queue.defer(&flow, self.lookahead.slice(context) * BYTES_PER_ITEM);
+                let bytes = task.answer_bytes();
+                self.ask(context, task)?;
+                bytes
+            } else {
+                let bytes = task.expected_bytes();
+                self.ask(context, task)?;
+                bytes
+            };
+            self.queue.charge(&flow, bytes);
+        }
+        Ok(())
+    }
+
+    /// What was known of the parts of a subtree no longer holds once it is cut off, and one question settles them
+    /// all. `None` if that has been asked already.
+    fn widened_if_cut_off(&self, context: &Context, task: Task) -> Result<Option<Task>> {
+        let Some(span) = cut_off_around(&context.view()?, &task)? else { return Ok(Some(task)) };
+        // If it has a full subtree, or its items still count, it would be cut up and each piece widened again.
+        let still_counts = context.view()?.sum(&span, &Tally::default())?.count > 0;
+        if still_counts || context.progress.outside_full(&span) != [span.clone()] {
+            return Ok(Some(task));
+        }
+        let is_asked = self.open.values().any(|open| open.task.span == span);
+        Ok((!is_asked).then_some(Task { span, size: Size::default(), ..task }))
+    }
+
+    fn ask(&mut self, context: &Context, task: Task) -> Result<()> {
+        let view = context.view()?;
+        let id = (0..MAX_OPEN_SPANS).find(|id| !self.open.contains_key(id)).expect("the caller saw room");
+        let is_first = task.level == 0;
+        let is_fine = task.size.difference > 0 || (is_first && task.tier() > Tier::Members);
+        let counters = if is_fine { Estimator::FINE } else { 2 * Estimator::ROUGH };
+        let most = match (is_first, task.size.is_large) {
+            (true, _) if task.tier() > Tier::Members => WHOLE_TIER_DIFFERENCE,
+            (true, _) => self.lookahead.slice(context),
+            (_, true) => self.lookahead.slice(context),
+            // The estimates of its parts were rough.
+            (_, false) => 2 * self.lookahead.slice(context),
+        };
+        self.say(Message::Ask(Ask {
+            id,
+            span: WireSpan::of(&task.span),
+            estimator: Estimator::of(&view.sum(&task.span, &Tally::default())?, counters),
+            most: most as u16,
+            divide: task.must_divide(),
+        }));
+        self.urgent_asks += usize::from(task.is_urgent() && task.size.difference > 0);
+        self.open.insert(id, Open::new(task));
+        Ok(())
+    }
+
+    fn push(&mut self, task: Task) {
+        self.queue.push(task.step, &address::subtree_around(&task.span), task);
+        if self.queue.len() > MAX_QUEUED_SPANS {
+            self.queue.evict();
+        }
+    }
+
+    fn close(&mut self, context: &Context, id: SpanId, end: End) -> Result<()> {
+        let Some(Open { task, .. }) = self.open.remove(&id) else { return Ok(()) };
+        self.actions.push(Action::Cancel(id));
+        let failures = match end {
+            End::Agreed { vouches, peer_vouches } => {
+                return self.agree(context, task.span, [vouches, peer_vouches]);
+            }
+            // The follower has nothing here, or it would have divided this itself.
+            End::GivenUp if !context.progress.is_disk_full && !address::is_own(&task.span) => {
+                let view = context.view()?;
+                // The parts of a subtree that is cut off would only be widened to it again, for ever.
+                if cut_off_around(&view, &task)?.is_some() {
+                    return Ok(());
+                }
+                let cuts = super::cuts(&view, &task.span)?;
+                let parts = super::parts(&task.span, &cuts).into_iter().filter(|_| !cuts.is_empty());
+                parts.for_each(|span| self.push(Task { span, size: Size::default(), ..task.clone() }));
+                return Ok(());
+            }
+            End::GivenUp => return Ok(()),
+            End::Failed if context.progress.outside_full(&task.span) != [task.span.clone()] => task.failures,
+            End::Failed => task.failures.saturating_add(1),
+            End::MustDivide => Task::FAILURES_TO_DIVIDE,
+        };
+        self.push(Task { failures, level: task.level.saturating_add(1), size: Size::default(), ..task });
+        Ok(())
+    }
+
+    /// Whether other facts should stay off the link, where each next step of the search would wait behind them.
+    fn is_searching_for_revocations(&self) -> bool {
+        self.urgent_asks <= URGENT_ASKS
+            && self.open.values().any(|open| open.is_unanswered() && open.task.is_search_step())
+    }
+
+    fn bytes_ahead(&self) -> u64 {
+        self.open.values().map(|open| open.expected_bytes).sum()
+    }
+
+    /// This side vouches only if it could when it took its sums, and still can.
+    fn agree(&mut self, context: &Context, span: Span, [could, peer_vouches]: [bool; 2]) -> Result<()> {
+        let vouches = could && context.host.vouches_for(&context.view()?);
+        self.say(Message::Agreed { span: WireSpan::of(&span), vouches });
+        self.actions.push(Action::Agree { span, peer_vouches });
+        Ok(())
+    }
+}
+
+/// The widest subtree that is cut off and holds a task's span, within its tier.
+fn cut_off_around(view: &View, task: &Task) -> Result<Option<Span>> {
+    let around = address::subtree_around(&task.span);
+    Ok(view.first_revoked(&around)?.map(|cut| task.tier().subtree(&around.up_to(cut + 1))))
+}

@@ -1,0 +1,25 @@
+//! What is settled when an exchange begins.
+
+use super::{Host, Side};
+use crate::store::{Subtree, View};
+
+pub struct Terms {
+    /// The peer's key, under the chain by which it was admitted.
+    pub peer: Subtree,
+    pub side: Side,
+    pub salt: [u8; 32],
+    /// Whether this device was confirmed before the exchange began.
+    was_confirmed: bool,
+}
+
+impl Terms {
+    pub fn new(host: &Host, side: Side, peer: Subtree, salt: [u8; 32]) -> Self {
+        Self { peer, side, salt, was_confirmed: host.ledger.store().is_confirmed() }
+    }
+
+    /// Whether the peer may count on agreeing with `view`. If this very meeting confirmed the device, the peer
+    /// would hear only its own word again.
+    pub fn vouches_for(&self, host: &Host, view: &View) -> bool {
+        self.was_confirmed && host.vouches_for(view)
+    }
+}
