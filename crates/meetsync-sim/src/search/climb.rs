@@ -8,6 +8,7 @@ use rayon::prelude::*;
 
 use super::draw::{Draw, simplifications};
 use super::judge::{Finding, Objective};
+use super::processor::Processor;
 use super::radio::Radio;
 use super::shape::Shape;
 use super::trial::{Case, Lab, TrialError};
@@ -35,6 +36,9 @@ pub struct Search {
     pub meetings: NonZeroU8,
     #[command(flatten)]
     pub radio: Radio,
+    /// Set by the command, whose option also applies to a replay.
+    #[arg(skip = Processor::SERVER)]
+    pub processor: Processor,
 }
 
 /// A case that has been played.
@@ -126,7 +130,7 @@ impl Search {
     }
 
     fn play(&self, lab: &Lab, shape: Shape) -> Result<Scored> {
-        let case = Case { radio: self.radio, meetings: self.meetings, shape };
+        let case = Case { radio: self.radio, processor: self.processor, meetings: self.meetings, shape };
         match catch_unwind(AssertUnwindSafe(|| lab.play(&case))).unwrap_or(Err(TrialError::Panicked)) {
             Ok(trial) => Ok(Scored { case, findings: trial.findings, near_miss: trial.near_miss }),
             Err(error) => Err(Box::new(FailedCase { error, case })),

@@ -10,6 +10,7 @@ use itertools::Itertools;
 
 use super::climb::{Search, keep_if_worst};
 use super::judge::{Finding, GIVER, Objective, TAKER};
+use super::processor::Processor;
 use super::trial::{Case, Lab};
 
 #[derive(clap::Args)]
@@ -23,6 +24,10 @@ pub struct Options {
     /// Play these saved cases instead of searching. Each names its own radio.
     #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["objective", "save", "Search"])]
     replay: Vec<PathBuf>,
+    /// How many times as long a device's work takes as on a server; with 0 it takes no time. By default it is 1 in a
+    /// search, and a saved case names its own.
+    #[arg(long)]
+    slowness: Option<u16>,
     #[command(flatten)]
     search: Search,
 }
@@ -34,18 +39,24 @@ impl Options {
         let findings = if self.replay.is_empty() {
             self.search(&lab)?
         } else {
-            self.replay.iter().map(|file| replay(&lab, file)).flatten_ok().try_collect()?
+            self.replay.iter().map(|file| replay(&lab, file, self.processor())).flatten_ok().try_collect()?
         };
         Ok(!findings.iter().any(Finding::breaks_contract))
     }
 
+    fn processor(&self) -> Option<Processor> {
+        self.slowness.map(|slowness| Processor { slowness })
+    }
+
     fn search(&self, lab: &Lab) -> Result<Vec<Finding>, Box<dyn Error>> {
+        let search =
+            Search { processor: self.processor().unwrap_or(self.search.processor), ..self.search.clone() };
         let objectives =
             if self.objective.is_empty() { Objective::value_variants() } else { &self.objective };
         let (mut worst_cases, mut other_breaches) = (Vec::new(), Vec::new());
         for objective in objectives {
-            let progress = ProgressBar::new(self.search.budget.get().into());
-            let worst = self.search.run(lab, *objective, &|| progress.inc(1)).inspect_err(|failed| {
+            let progress = ProgressBar::new(search.budget.get().into());
+            let worst = search.run(lab, *objective, &|| progress.inc(1)).inspect_err(|failed| {
                 eprintln!("this case failed: {}", serde_json::json!(failed.case));
             })?;
             progress.finish_and_clear();
@@ -71,9 +82,10 @@ impl Options {
     }
 }
 
-fn replay(lab: &Lab, file: &Path) -> Result<Vec<Finding>, Box<dyn Error>> {
+fn replay(lab: &Lab, file: &Path, processor: Option<Processor>) -> Result<Vec<Finding>, Box<dyn Error>> {
     println!("{}", file.display());
-    let case: Case = serde_json::from_slice(&fs::read(file)?)?;
+    let mut case: Case = serde_json::from_slice(&fs::read(file)?)?;
+    case.processor = processor.unwrap_or(case.processor);
     let trial = lab.play(&case)?;
     for (number, hop) in (1..).zip(&trial.hops) {
         println!(

@@ -3,15 +3,18 @@
 //! Sizes are drawn over every order of magnitude. Some are put beside a round number, where limits tend to lie.
 
 use fastrand::Rng;
+use itertools::Itertools;
 
-use super::network::{NEWCOMER, REGIONS, Seat, TEAMS};
+use super::network::{DEVICES, Enrolled, NETWORK, NEWCOMER, REGIONS, Seat, TEAMS, TRAVELLERS};
 use super::shape::{
     Allowance, Flood, Grinding, Holders, Ids, Junk, KeyRole, Lookalike, MAX_BODY_BYTES, MAX_GROUND_BITS,
     MAX_HOPS, MAX_JAMMED_CELLS, MAX_LEVELS, MAX_ROSTER_MEMBERS, RevokedOn, Revoker, Shape, Thief,
 };
 use crate::machine::one_in;
 
+/// Thieves that act differently. Each may have a gang.
 const MAX_THIEVES: usize = 6;
+const MAX_STOLEN_KEYS: usize = 100;
 const MAX_FLOODS: usize = 3;
 const KEY_POOLS: u8 = 3;
 
@@ -22,8 +25,8 @@ pub struct Draw {
 
 impl Draw {
     pub fn shape(&mut self) -> Shape {
-        let target = self.seat(None);
-        Shape {
+        let target = self.target(None);
+        let mut shape = Shape {
             target,
             revoker: self.one_of([Revoker::Sponsor, Revoker::Root, Revoker::Guardians, Revoker::Itself]),
             thieves: (0..self.size(MAX_THIEVES as u32)).map(|_| self.thief(target)).collect(),
@@ -32,7 +35,11 @@ impl Draw {
                 device_kb: Allowance::LEAST.device_kb
                     * self.size(Allowance::STANDARD.device_kb / Allowance::LEAST.device_kb),
             }),
+        };
+        if one_in(&mut self.dice, 3) {
+            self.recruit_gang(&mut shape, 0);
         }
+        shape
     }
 
     /// One change, and with falling odds a few more, since some gains need two at once.
@@ -46,6 +53,55 @@ impl Draw {
         }
     }
 
+    /// One in six is a subkey.
+    fn target(&mut self, near: Option<Seat>) -> Seat {
+        let seat = self.seat(near);
+        let Some(team) = seat.team().filter(|_| one_in(&mut self.dice, 5)) else { return seat };
+        let device = match seat {
+            Seat::Device { number, .. } if number < DEVICES => number,
+            _ => self.dice.usize(..DEVICES),
+        };
+        Seat::Subkey { team, device, enrolled: self.one_of(Enrolled::ALL) }
+    }
+
+    /// Gives a thief a new gang of keys in its own role, none of them on the target's chain. In half of all gangs
+    /// those nearest to the target come first. Mostly the gang shares out the junk, instead of multiplying it.
+    fn recruit_gang(&mut self, shape: &mut Shape, index: usize) {
+        let before = shape.thieves[index].seats().count() as u32;
+        shape.thieves[index].gang.clear();
+        let (taken, target) = (shape.seats_of_thieves().collect_vec(), shape.target);
+        let thief = &mut shape.thieves[index];
+        let is_free = |seat: &Seat| {
+            let holds_up = |key: &Seat| key.is_at_or_below(*seat);
+            let must_stay_trusted = TRAVELLERS.iter().any(holds_up);
+            seat.depth() == thief.seat.depth()
+                && !taken.contains(seat)
+                && !holds_up(&target)
+                && !TRAVELLERS.contains(seat)
+                && !thief
+                    .second_sponsor
+                    .iter()
+                    .any(|sponsor| holds_up(sponsor) || seat.sponsor() == Some(*sponsor))
+                && (thief.revoked_on == RevokedOn::Nobody || !must_stay_trusted)
+        };
+        let mut free = NETWORK.seats().filter(is_free).collect_vec();
+        self.dice.shuffle(&mut free);
+        if self.dice.bool() {
+            free.sort_by_key(|seat| (seat.region() != target.region(), seat.team() != target.team()));
+        }
+        let most = free.len().min(MAX_STOLEN_KEYS.saturating_sub(taken.len()));
+        // Evenly, and not by orders of magnitude: thieves without a gang are the small cases.
+        free.truncate(self.dice.usize(..=most + most / 4).min(most));
+        thief.gang = free;
+        if !one_in(&mut self.dice, 4) {
+            let after = thief.seats().count() as u32;
+            for flood in &mut thief.floods {
+                let largest = flood.fan_out.iter_mut().chain([&mut flood.each]).max();
+                largest.into_iter().for_each(|count| *count = count.saturating_mul(before).div_ceil(after));
+            }
+        }
+    }
+
     /// Where a key sits matters mostly in relation to another, so half are on that key's chain, and half of
     /// the rest in its team or region.
     fn seat(&mut self, near: Option<Seat>) -> Seat {
@@ -53,8 +109,9 @@ impl Draw {
             return seat.chain().nth(self.dice.usize(..seat.depth())).unwrap_or(seat);
         }
         let team = match near.filter(|_| self.dice.bool()) {
-            Some(Seat::Admin { team } | Seat::Device { team, .. }) => team,
-            Some(Seat::Coordinator { region }) => region + REGIONS * self.dice.usize(..TEAMS / REGIONS),
+            Some(seat) => {
+                seat.team().unwrap_or_else(|| seat.region() + REGIONS * self.dice.usize(..TEAMS / REGIONS))
+            }
             None => self.dice.usize(..TEAMS),
         };
         let number = self.dice.usize(..NEWCOMER);
@@ -69,6 +126,7 @@ impl Draw {
     fn thief(&mut self, target: Seat) -> Thief {
         let mut thief = Thief {
             seat: self.seat(Some(target)),
+            gang: Vec::new(),
             second_sponsor: one_in(&mut self.dice, 3).then(|| self.seat(Some(target))),
             revoked_on: self.one_of([RevokedOn::Nobody, RevokedOn::Carrier, RevokedOn::Everyone]),
             revoked_first: self.dice.bool(),
@@ -150,18 +208,20 @@ impl Draw {
 
     fn vary_shape(&mut self, shape: &mut Shape) {
         let (index, other) = (self.dice.usize(..shape.thieves.len()), self.shape());
-        match self.dice.u8(..20) {
-            0 => shape.target = self.seat(Some(shape.thieves[index].seat)),
+        let may_add = shape.thieves.len() < MAX_THIEVES && shape.seats_of_thieves().count() < MAX_STOLEN_KEYS;
+        match self.dice.u8(..22) {
+            0 => shape.target = self.target(Some(shape.thieves[index].seat)),
             1 => shape.revoker = other.revoker,
             2 => shape.giver_dials = other.giver_dials,
-            3 if shape.thieves.len() < MAX_THIEVES => shape.thieves.push(self.thief(shape.target)),
+            3 if may_add => shape.thieves.push(self.thief(shape.target)),
             4 if shape.thieves.len() > 1 => _ = shape.thieves.remove(index),
             5 => shape.docked = other.docked,
             // What one thief does to little effect, several may do together.
-            6 | 7 if shape.thieves.len() < MAX_THIEVES => {
+            6 | 7 if may_add => {
                 let seat = self.seat(Some(shape.target));
-                shape.thieves.push(Thief { seat, ..shape.thieves[index].clone() });
+                shape.thieves.push(Thief { seat, gang: Vec::new(), ..shape.thieves[index].clone() });
             }
+            8 | 9 => self.recruit_gang(shape, index),
             _ => self.vary_thief(&mut shape.thieves[index], shape.target),
         }
     }
@@ -244,6 +304,8 @@ pub fn simplifications(shape: &Shape) -> Vec<Shape> {
     };
     for (t, thief) in shape.thieves.iter().enumerate() {
         offer(&|shape| _ = shape.thieves.remove(t));
+        offer(&|shape| shape.thieves[t].gang.clear());
+        offer(&|shape| shape.thieves[t].gang.truncate(thief.gang.len() / 2));
         (0..thief.floods.len()).for_each(|f| offer(&|shape| _ = shape.thieves[t].floods.remove(f)));
     }
     offer(&|shape| _ = shape.giver_dials.pop());
@@ -274,7 +336,6 @@ mod tests {
     use crate::checks::Model;
     use crate::search::handout::Handout;
     use crate::search::junk::Forge;
-    use crate::search::network::{NETWORK, TRAVELLERS};
 
     /// Devices would drop invalid junk, and the search would pass with nothing in its way.
     #[test]
@@ -301,5 +362,39 @@ mod tests {
             }
         }
         assert_eq!(kinds.len(), 7);
+    }
+
+    fn sound_shapes(count: usize) -> impl Iterator<Item = Shape> {
+        let mut draw = Draw { dice: Rng::with_seed(0), max_facts: 1000 };
+        let shapes = std::iter::repeat_with(move || draw.shape());
+        shapes.filter(|shape| shape.cost() <= 1000.0 && shape.check().is_ok()).take(count)
+    }
+
+    #[test]
+    fn up_to_a_hundred_thieves_are_drawn_and_subkeys_as_targets() {
+        let shapes = sound_shapes(500).collect_vec();
+        assert_eq!(shapes.iter().map(|shape| shape.seats_of_thieves().count()).max(), Some(100));
+        for when in Enrolled::ALL {
+            let is_such =
+                |shape: &Shape| matches!(shape.target, Seat::Subkey { enrolled, .. } if enrolled == when);
+            assert!(shapes.iter().any(is_such), "{when:?}");
+        }
+    }
+
+    /// Devices send their latest revocations first, so this is how a thief would crowd an honest one out.
+    #[test]
+    fn some_thieves_revoke_many_members_after_the_carrier_got_the_honest_revocation() {
+        let forge = Forge::new();
+        let crowds_out = |shape: Shape| {
+            let handout = Handout::sign(&shape, &forge);
+            let facts = handout.batches(0).into_iter().flat_map(|batch| batch.facts).collect_vec();
+            let honest = facts.iter().position(|fact| fact.id() == handout.revocation.id()).unwrap();
+            let model = Model::of(NETWORK.history.iter().chain(&facts));
+            let later = facts[honest + 1..].iter().filter_map(|fact| fact.revoked_key()).unique();
+            let is_member =
+                |key: &_| model.member_chains(*key).any(|chain| model.spares(&chain[..chain.len() - 1]));
+            later.filter(is_member).count() >= 100
+        };
+        assert!(sound_shapes(500).any(crowds_out));
     }
 }

@@ -9,7 +9,7 @@ use itertools::Itertools;
 
 use super::junk::{Forge, Item, Setting};
 use super::library::{self, Fact, FactId};
-use super::network::{NETWORK, Seat};
+use super::network::{Enrolled, NETWORK, Seat};
 use super::shape::{Flood, Holders, Lookalike, RevokedOn, Revoker, Shape, Thief};
 use crate::world::cast::Member;
 
@@ -24,7 +24,8 @@ pub struct Handout<'a> {
     shape: &'a Shape,
     pub revocation: Fact,
     pub news: Vec<Fact>,
-    floods: Vec<(&'a Flood, Vec<Item>)>,
+    /// With the items of each thief in the gang.
+    floods: Vec<(&'a Flood, Vec<Vec<Item>>)>,
 }
 
 impl<'a> Handout<'a> {
@@ -32,24 +33,24 @@ impl<'a> Handout<'a> {
         let (revoker, cosigners) = revokers(shape.target, shape.revoker);
         let mut floods = Vec::new();
         for (index, thief) in shape.thieves.iter().enumerate() {
-            let second = second_enrollment(thief);
-            let victims = shape.victims_of(thief.seat).into_iter().map(Seat::member).collect_vec();
             for flood in &thief.floods {
-                let setting = Setting {
-                    thief: second
-                        .as_ref()
-                        .filter(|_| flood.under_second_sponsor)
-                        .unwrap_or(thief.seat.member()),
-                    accomplice: shape.accomplice_of(index).member(),
-                    victims: &victims,
-                    first_byte: match flood.grinding.like {
-                        Lookalike::Target => shape.target.member().key().0[0],
-                        Lookalike::Revoker => revoker.key().0[0],
-                        Lookalike::LowestKey => u8::MIN,
-                        Lookalike::HighestKey => u8::MAX,
-                    },
+                let sign = |alone: Thief| {
+                    let second = second_enrollment(&alone).filter(|_| flood.under_second_sponsor);
+                    let victims = shape.victims_of(alone.seat).into_iter().map(Seat::member).collect_vec();
+                    let setting = Setting {
+                        thief: second.as_ref().unwrap_or(alone.seat.member()),
+                        accomplice: shape.accomplice_of(index).member(),
+                        victims: &victims,
+                        first_byte: match flood.grinding.like {
+                            Lookalike::Target => shape.target.member().key().0[0],
+                            Lookalike::Revoker => revoker.key().0[0],
+                            Lookalike::LowestKey => u8::MIN,
+                            Lookalike::HighestKey => u8::MAX,
+                        },
+                    };
+                    forge.sign(flood, &setting)
                 };
-                floods.push((flood, forge.sign(flood, &setting)));
+                floods.push((flood, thief.each_alone().map(sign).collect()));
             }
         }
         let revocation = library::revoke(revoker, shape.target.member(), &cosigners, 0);
@@ -58,19 +59,26 @@ impl<'a> Handout<'a> {
 
     /// What a traveller gets on top of the history. The carrier is traveller 0.
     pub fn batches(&self, traveller: usize) -> Vec<Batch> {
-        let second_enrollments = self.shape.thieves.iter().flat_map(second_enrollment);
+        let second_enrollments = self.shape.each_thief().flat_map(|thief| second_enrollment(&thief));
         let mut opening = second_enrollments.flat_map(|thief| thief.chain).collect_vec();
         opening.extend(self.revocations_of_thieves(traveller, true));
 
-        let mut middle = self.shape.target.member().chain.clone();
+        let mut middle = Vec::new();
+        let chain = self.shape.target.member().chain.iter().cloned();
+        match self.shape.target {
+            Seat::Subkey { enrolled: Enrolled::BeforeTheFloods, .. } => opening.extend(chain),
+            Seat::Subkey { enrolled: Enrolled::OnlyOnTheCarrier, .. } if traveller != 0 => {}
+            _ => middle.extend(chain),
+        }
         middle.extend(self.revocations_of_thieves(traveller, false));
         if traveller == 0 {
             middle.extend(self.news.iter().chain([&self.revocation]).cloned());
         }
 
         let junk = |is_late| {
-            let shares =
-                self.floods.iter().map(move |(flood, items)| share(flood, items, traveller, is_late));
+            let shares = self.floods.iter().map(move |(flood, gang)| {
+                gang.iter().flat_map(|items| share(flood, items, traveller, is_late)).collect()
+            });
             shares.map(|facts| Batch { facts, is_junk: true })
         };
         let [opening, middle] = [opening, middle].map(|facts| Batch { facts, is_junk: false });
@@ -88,8 +96,8 @@ impl<'a> Handout<'a> {
             RevokedOn::Carrier => traveller == 0 && thief.revoked_first == first,
             RevokedOn::Everyone => thief.revoked_first == first,
         };
-        let revoke = |thief: &Thief| library::revoke(sponsor(thief.seat), thief.seat.member(), &[], 0);
-        self.shape.thieves.iter().filter(is_handed).map(revoke).collect()
+        let revoke = |seat: Seat| library::revoke(sponsor(seat), seat.member(), &[], 0);
+        self.shape.thieves.iter().filter(is_handed).flat_map(Thief::seats).map(revoke).collect()
     }
 }
 

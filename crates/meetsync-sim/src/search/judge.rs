@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::library::{Fact, FactId, Key, enrolled_key, revoked_key};
 use super::network::NETWORK;
 use super::radio::Radio;
-use super::shape::{Question, RevokedOn, Shape, Thief};
+use super::shape::{Question, RevokedOn, Shape};
 use crate::checks::Model;
 
 /// A revocation must be in force within this many round trips, plus its key's depth.
@@ -38,7 +38,7 @@ pub struct Hop {
 pub struct Meeting {
     /// What each side came to hold, and how long after link-up.
     pub arrivals: [Vec<(Duration, Fact)>; 2],
-    /// The admins and devices that the taker called trusted, during the meeting or at its end.
+    /// The keys that the taker called trusted, during the meeting or at its end.
     pub called_trusted: BTreeSet<Key>,
     /// When the taker first gave an answer about the carrier's key, instead of refusing.
     pub first_answer: Option<Duration>,
@@ -70,15 +70,18 @@ pub enum Objective {
     Unanswered,
     /// The most that a thief added to one device through meetings, as a share of its allowance.
     BytesTaken,
+    /// Round trips until a subkey's revocation is in force. No limit is promised: only a wrong yes counts there.
+    SubkeyRevocation,
 }
 
 impl Objective {
     /// Whether a trial of this shape measures it.
     pub fn applies_to(self, shape: &Shape) -> bool {
         match self {
-            Self::OwnRevocation | Self::OtherRevocation | Self::RevocationBelowThief => {
-                self == Self::of_revocation(shape)
-            }
+            Self::OwnRevocation
+            | Self::OtherRevocation
+            | Self::RevocationBelowThief
+            | Self::SubkeyRevocation => self == Self::of_revocation(shape),
             Self::SlowdownOnceRevoked => {
                 shape.thieves.iter().all(|thief| thief.revoked_on == RevokedOn::Everyone)
             }
@@ -88,9 +91,11 @@ impl Objective {
     }
 
     pub fn of_revocation(shape: &Shape) -> Self {
-        if shape.has_thief_above_target() {
+        if shape.target.is_subkey() {
+            Self::SubkeyRevocation
+        } else if shape.has_thief_above_target() {
             Self::RevocationBelowThief
-        } else if shape.thieves.iter().any(|thief| thief.seat == shape.target) {
+        } else if shape.seats_of_thieves().contains(&shape.target) {
             Self::OwnRevocation
         } else {
             Self::OtherRevocation
@@ -104,6 +109,7 @@ impl Objective {
             }
             Self::RevocationBelowThief if shape.target.is_newcomer() => None,
             Self::RevocationBelowThief => Some(radio.cut_after().div_duration_f64(radio.round_trip())),
+            Self::SubkeyRevocation => None,
             Self::HonestFacts => Some(NEWS_SECONDS),
             Self::SlowdownOnceRevoked => Some(SLOWDOWN_ROUND_TRIPS),
             Self::CutOffFacts | Self::WrongYes | Self::Unanswered => Some(0.0),
@@ -190,7 +196,7 @@ impl Judge<'_> {
             let (flooded, calm) = (self.news_delay(flooded)?, self.news_delay(calm)?);
             Some(Delay { time: flooded.time.saturating_sub(calm.time), ..flooded })
         });
-        let count = |measure: fn(&Hop, &Model) -> usize| {
+        let count = |measure: &dyn Fn(&Hop, &Model) -> usize| {
             modelled.iter().map(|(hop, all)| measure(hop, all)).sum::<usize>() as f64
         };
         let timed = Objective::of_revocation(self.shape);
@@ -200,8 +206,8 @@ impl Judge<'_> {
             slowdowns
                 .max()
                 .map(|delay| finding(Objective::SlowdownOnceRevoked, round_trips(delay.time), delay.is_miss)),
-            Some(finding(Objective::CutOffFacts, count(cut_off_facts), false)),
-            Some(finding(Objective::WrongYes, count(wrong_yeses), false)),
+            Some(finding(Objective::CutOffFacts, count(&cut_off_facts), false)),
+            Some(finding(Objective::WrongYes, count(&|hop, all| self.wrong_yeses(hop, all)), false)),
             Some(finding(Objective::Unanswered, self.unanswered(hops) as f64, false)),
             self.bytes_taken(&modelled).map(|percent| finding(Objective::BytesTaken, percent, false)),
         ];
@@ -210,22 +216,39 @@ impl Judge<'_> {
 
     fn unanswered(&self, hops: &[Hop]) -> usize {
         let refused = hops.iter().flat_map(|hop| hop.meetings.first()).flat_map(|meeting| &meeting.refused);
-        refused.filter(|question| !self.shape.may_silence(**question)).count()
+        let is_of_subkey = |question| matches!(question, Question::IsTrusted(seat) if seat.is_subkey());
+        refused.filter(|question| !is_of_subkey(**question) && !self.shape.may_silence(**question)).count()
+    }
+
+    /// A yes that rests on agreement with a peer must also be a yes on all that the two of them held.
+    fn wrong_yeses(&self, hop: &Hop, all: &Model) -> usize {
+        let is_wrong = |meeting: &&Meeting| meeting.called_trusted.iter().any(|key| !self.trusts(all, *key));
+        hop.meetings.iter().filter(is_wrong).count()
+    }
+
+    /// Whether a key is trusted in the role that its seat has.
+    fn trusts(&self, model: &Model, key: Key) -> bool {
+        let is_subkey = self.shape.target.is_subkey() && key == self.shape.target.member().key();
+        if is_subkey { model.is_trusted(key) } else { model.is_trusted_peer(key) }
     }
 
     /// In percent. `None` unless all junk came through meetings.
     fn bytes_taken(&self, modelled: &[(&Hop, Model)]) -> Option<f64> {
         let allowance = self.shape.docked?;
         let history: HashSet<FactId> = NETWORK.history.iter().map(Fact::id).collect();
-        let percent = |((hop, all), side, thief): (&(&Hop, Model), usize, &Thief)| {
+        let thieves = self.shape.each_thief().collect_vec();
+        let percents = |((hop, all), side): (&(&Hop, Model), usize)| {
             let arrived = hop.meetings.iter().flat_map(|meeting| &meeting.arrivals[side]);
             let held = hop.held[side].iter().chain(arrived.map(|(_, fact)| fact));
-            let key = thief.seat.member().key();
-            let added = held.filter(|fact| !history.contains(&fact.id()) && all.chain(fact).contains(&key));
-            let bytes: usize = added.map(|fact| fact.bytes().len()).sum();
-            100.0 * bytes as f64 / allowance.bytes_for(thief) as f64
+            let added = held.filter(|fact| !history.contains(&fact.id()));
+            let charges = added.flat_map(|fact| all.chain(fact).map(|key| (key, fact.bytes().len())));
+            let bytes = charges.into_grouping_map().sum();
+            thieves.iter().map(move |thief| {
+                let added = bytes.get(&thief.seat.member().key()).copied().unwrap_or(0);
+                100.0 * added as f64 / allowance.bytes_for(thief) as f64
+            })
         };
-        itertools::iproduct!(modelled, [GIVER, TAKER], &self.shape.thieves).map(percent).reduce(f64::max)
+        itertools::iproduct!(modelled, [GIVER, TAKER]).flat_map(percents).reduce(f64::max)
     }
 
     /// How near the trial came to a wrong yes: the revocation's delay, as a share of the time until the first
@@ -246,7 +269,7 @@ impl Judge<'_> {
         let relevant = deciding_trust_in(target, all);
         let trusts = |side: usize, arrived: &[(Duration, &Fact)]| {
             let held = hop.held[side].iter().chain(arrived.iter().map(|(_, fact)| *fact));
-            Model::of(held.filter(|fact| relevant.contains(&fact.id()))).is_trusted_peer(target)
+            self.trusts(&Model::of(held.filter(|fact| relevant.contains(&fact.id()))), target)
         };
         if trusts(GIVER, &[]) || !trusts(TAKER, &[]) {
             return None;
@@ -295,12 +318,6 @@ fn deciding_trust_in(key: Key, all: &Model) -> BTreeSet<FactId> {
         all.valid.values().filter(|fact| revoked_key(fact).is_some_and(|key| on_chains.contains(&key))),
     );
     all.with_chains(facts)
-}
-
-/// A yes that rests on agreement with a peer must also be a yes on all that the two of them held.
-fn wrong_yeses(hop: &Hop, all: &Model) -> usize {
-    let is_wrong = |meeting: &&Meeting| meeting.called_trusted.iter().any(|key| !all.is_trusted_peer(*key));
-    hop.meetings.iter().filter(is_wrong).count()
 }
 
 fn cut_off_facts(hop: &Hop, all: &Model) -> usize {

@@ -8,6 +8,8 @@
 //!
 //! | module | what it does |
 //! | --- | --- |
+//! | [`processor`] | what a device's work costs in time |
+//! | `meter` | counts a disk's writes and syncs |
 //! | `library` | every call into the library: signing, opening a device, meeting, asking |
 //! | `cache` | keeps signed facts and loaded disks, which candidates mostly share |
 //! | `network` | the honest keys and facts, and the devices that meet |
@@ -15,6 +17,7 @@
 //! | `grind` | picks ids that jam a sketch or mislead the estimator |
 //! | `junk` | signs one flood |
 //! | `handout` | which facts each device is handed, and in what order |
+//! | `station` | one device at the radio, which is busy while it computes |
 //! | [`radio`] | runs one meeting in virtual time |
 //! | [`judge`] | measures a record of meetings against the contracts |
 //! | [`trial`] | plays one shape |
@@ -31,14 +34,18 @@ mod handout;
 pub mod judge;
 mod junk;
 mod library;
+mod meter;
 mod network;
+pub mod processor;
 pub mod radio;
 pub mod shape;
+mod station;
 pub mod trial;
 
 pub use climb::{Search, Worst};
 pub use judge::{Finding, Objective};
 pub use library::DeviceError;
+pub use processor::Processor;
 pub use radio::Radio;
 pub use shape::Shape;
 pub use trial::{Case, Lab, TrialError};

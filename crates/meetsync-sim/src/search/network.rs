@@ -29,9 +29,36 @@ pub static NETWORK: LazyLock<Network> = LazyLock::new(Network::new);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Seat {
-    Coordinator { region: usize },
-    Admin { team: usize },
-    Device { team: usize, number: usize },
+    Coordinator {
+        region: usize,
+    },
+    Admin {
+        team: usize,
+    },
+    Device {
+        team: usize,
+        number: usize,
+    },
+    /// One more subkey of that device. It is in no history, and can only be a target.
+    Subkey {
+        team: usize,
+        device: usize,
+        enrolled: Enrolled,
+    },
+}
+
+/// When the travellers learn of a subkey.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Enrolled {
+    BeforeTheFloods,
+    DuringTheFloods,
+    /// The others get it through meetings, and so could get it without its revocation.
+    OnlyOnTheCarrier,
+}
+
+impl Enrolled {
+    pub const ALL: [Self; 3] = [Self::BeforeTheFloods, Self::DuringTheFloods, Self::OnlyOnTheCarrier];
 }
 
 const fn traveller(team: usize) -> Seat {
@@ -45,6 +72,7 @@ impl Seat {
             Self::Coordinator { .. } => None,
             Self::Admin { team } => Some(Self::Coordinator { region: team % REGIONS }),
             Self::Device { team, .. } => Some(Self::Admin { team }),
+            Self::Subkey { team, device, .. } => Some(Self::Device { team, number: device }),
         }
     }
 
@@ -63,7 +91,30 @@ impl Seat {
     }
 
     pub fn is_admin(self) -> bool {
-        !matches!(self, Self::Device { .. })
+        matches!(self, Self::Coordinator { .. } | Self::Admin { .. })
+    }
+
+    pub fn is_subkey(self) -> bool {
+        matches!(self, Self::Subkey { .. })
+    }
+
+    pub fn is_in_history(self) -> bool {
+        !self.is_newcomer() && !self.is_subkey()
+    }
+
+    /// `None` for a coordinator.
+    pub fn team(self) -> Option<usize> {
+        match self {
+            Self::Coordinator { .. } => None,
+            Self::Admin { team } | Self::Device { team, .. } | Self::Subkey { team, .. } => Some(team),
+        }
+    }
+
+    pub fn region(self) -> usize {
+        match self {
+            Self::Coordinator { region } => region,
+            Self::Admin { team } | Self::Device { team, .. } | Self::Subkey { team, .. } => team % REGIONS,
+        }
     }
 
     pub fn is_newcomer(self) -> bool {
@@ -79,10 +130,7 @@ impl Seat {
     }
 
     pub fn root(self) -> &'static Member {
-        match self {
-            Self::Coordinator { region } => root_of(region),
-            Self::Admin { team } | Self::Device { team, .. } => root_of(team % REGIONS),
-        }
+        root_of(self.region())
     }
 }
 
@@ -117,6 +165,12 @@ impl Network {
             for (number, key) in keys.iter().enumerate() {
                 members.insert(Seat::Device { team, number }, library::enroll(&admin, key, Role::Device, 0));
             }
+            for (device, enrolled) in itertools::iproduct!(0..DEVICES, Enrolled::ALL) {
+                let key = Member::named(&format!("{name}/d{device}/subkey"));
+                let subkey =
+                    library::enroll(&members[&Seat::Device { team, number: device }], &key, Role::Subkey, 0);
+                members.insert(Seat::Subkey { team, device, enrolled }, subkey);
+            }
             members.insert(Seat::Admin { team }, admin);
         }
         let mut network = Self { members, history: Vec::new(), recent: Vec::new() };
@@ -127,9 +181,9 @@ impl Network {
         network
     }
 
-    /// All but the newcomers, sponsors first.
+    /// Those in the history, sponsors first.
     pub fn seats(&self) -> impl Iterator<Item = Seat> {
-        self.members.keys().copied().filter(|seat| !seat.is_newcomer())
+        self.members.keys().copied().filter(|seat| seat.is_in_history())
     }
 
     /// Up to [`NEWS_FACTS`] recent facts that were signed neither by nor below any of `stolen`.

@@ -1,4 +1,4 @@
-//! One meeting over a virtual radio. Only bytes and distance take time: devices compute in none.
+//! One meeting over a virtual radio. Bytes, distance and the devices' work take time.
 
 use std::collections::VecDeque;
 use std::num::NonZeroU32;
@@ -7,6 +7,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::library::{DeviceError, LinkEnd};
+use super::processor::Processor;
+use super::station::Station;
 use crate::machine::Time;
 
 /// The payload of a Bluetooth LE packet.
@@ -65,38 +67,36 @@ impl Radio {
         Duration::from_millis(8 * bytes as u64) / self.kbit.get()
     }
 
-    /// Runs until both ends are over or the link goes, and returns the bytes that crossed. `watch` is given the
-    /// time since link-up whenever the devices may have changed, and last when both have hung up.
+    /// Runs until both ends are over or the link goes, and returns the bytes that crossed. `watch` is called
+    /// whenever the devices may have changed, and last when both have hung up. It is given, for each, how long after
+    /// link-up it has finished the work that it has begun.
     pub(super) fn carry(
         &self,
-        mut ends: [LinkEnd; 2],
+        ends: [LinkEnd; 2],
+        processor: Processor,
         time: &Time,
-        mut watch: impl FnMut(Duration) -> Result<(), DeviceError>,
+        mut watch: impl FnMut([Duration; 2]) -> Result<(), DeviceError>,
     ) -> Result<usize, DeviceError> {
         let link_up = time.now();
-        let mut unsent: [VecDeque<u8>; 2] = Default::default();
+        let mut stations = ends.map(|end| Station::new(end, processor));
         let mut in_flight: VecDeque<Packet> = VecDeque::new();
         let (mut now, mut air_is_free_at, mut last_sender, mut crossed) =
             (Duration::ZERO, Duration::ZERO, 1, 0);
         while now < self.cut_after() {
             while let Some(packet) = in_flight.pop_front_if(|packet| packet.arrival <= now) {
-                ends[packet.to].receive(&packet.bytes);
                 crossed += packet.bytes.len();
+                stations[packet.to].received.extend(packet.bytes);
             }
-            for (end, unsent) in ends.iter_mut().zip(&mut unsent) {
-                while unsent.len() <= self.buffer_bytes
-                    && let Some(bytes) = end.transmit()
-                {
-                    unsent.extend(bytes);
-                }
-            }
-            watch(now)?;
-            let sender = [1 - last_sender, last_sender].into_iter().find(|side| !unsent[*side].is_empty());
-            if sender.is_none() && in_flight.is_empty() && ends.iter().all(LinkEnd::is_over) {
+            stations.iter_mut().for_each(|station| station.work(now, self.buffer_bytes));
+            watch(stations.each_ref().map(|station| station.settled_at(now)))?;
+            if in_flight.is_empty() && stations.iter().all(Station::is_over) {
                 break;
             }
+            let sender =
+                [1 - last_sender, last_sender].into_iter().find(|side| !stations[*side].unsent.is_empty());
             if let Some(sender) = sender.filter(|_| air_is_free_at <= now) {
-                let bytes: Vec<u8> = unsent[sender].drain(..unsent[sender].len().min(PACKET_BYTES)).collect();
+                let unsent = &mut stations[sender].unsent;
+                let bytes: Vec<u8> = unsent.drain(..unsent.len().min(PACKET_BYTES)).collect();
                 (air_is_free_at, last_sender) = (now + self.airtime(bytes.len()), sender);
                 in_flight.push_back(Packet {
                     arrival: air_is_free_at + self.round_trip() / 2,
@@ -104,12 +104,12 @@ impl Radio {
                     bytes,
                 });
             }
-            let events = [in_flight.front().map(|packet| packet.arrival), sender.map(|_| air_is_free_at)];
-            now = events.into_iter().flatten().fold(self.cut_after().min(now + IDLE_TICK), Duration::min);
+            let on_link = [in_flight.front().map(|packet| packet.arrival), sender.map(|_| air_is_free_at)];
+            let events = on_link.into_iter().chain(stations.iter().map(Station::due_at)).flatten();
+            now = events.fold(self.cut_after().min(now + IDLE_TICK), Duration::min);
             time.pass(link_up + now - time.now());
         }
-        ends.into_iter().for_each(LinkEnd::hang_up);
-        watch(now)?;
+        watch(stations.map(|station| station.hang_up(now)))?;
         Ok(crossed)
     }
 }

@@ -3,7 +3,7 @@
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-pub use super::network::Seat;
+pub use super::network::{Enrolled, Seat};
 use super::network::{NETWORK, NEWS_FACTS, TRAVELLERS};
 
 pub const MAX_HOPS: usize = TRAVELLERS.len() - 1;
@@ -64,7 +64,7 @@ impl Allowance {
         let own = match thief.seat {
             Seat::Coordinator { .. } => self.region_bytes(),
             Seat::Admin { .. } => self.team_bytes(),
-            Seat::Device { .. } => self.device_bytes(),
+            Seat::Device { .. } | Seat::Subkey { .. } => self.device_bytes(),
         };
         // A second sponsor enrolls it in the sponsor's own scope.
         own + match thief.second_sponsor {
@@ -89,6 +89,9 @@ pub enum Revoker {
 #[serde(deny_unknown_fields)]
 pub struct Thief {
     pub seat: Seat,
+    /// More stolen keys, each of which does all the same. So a shape with a hundred thieves can be varied and read.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub gang: Vec<Seat>,
     /// An admin who enrolled the same key a second time.
     pub second_sponsor: Option<Seat>,
     /// Who holds its revocation by its sponsor. If it is the target, that revocation is the timed one instead.
@@ -234,34 +237,35 @@ fn require(condition: bool, otherwise: &'static str) -> Result<(), Unsound> {
 impl Shape {
     /// In a sound shape every fact is valid, the travellers stay trusted, and there is honest news.
     pub fn check(&self) -> Result<(), Unsound> {
-        let seats = self.thieves.iter().flat_map(|thief| [Some(thief.seat), thief.second_sponsor]).flatten();
+        let seats = self.thieves.iter().flat_map(|thief| thief.seats().chain(thief.second_sponsor));
         require(self.target.exists() && seats.clone().all(Seat::exists), "a seat does not exist")?;
-        require(!seats.clone().any(Seat::is_newcomer), "only the target can be a newcomer")?;
-        require(self.thieves.iter().map(|thief| thief.seat).all_unique(), "two thieves have one key")?;
+        require(seats.clone().all(Seat::is_in_history), "only the target can be a newcomer or a subkey")?;
+        require(self.seats_of_thieves().all_unique(), "two thieves have one key")?;
         require((1..=MAX_HOPS).contains(&self.giver_dials.len()), "it has too few or too many hops")?;
         let has_guardians = matches!(self.target, Seat::Admin { .. });
         require(self.revoker != Revoker::Guardians || has_guardians, "only a team's admin has guardians")?;
         let revoked = self.thieves.iter().filter(|thief| thief.revoked_on != RevokedOn::Nobody);
-        let mut revoked = revoked.map(|thief| thief.seat);
+        let mut revoked = revoked.flat_map(Thief::seats);
         require(!revoked.clone().contains(&self.target), "the target is revoked twice")?;
         let cuts_off = |seat| TRAVELLERS.iter().any(|traveller| traveller.is_at_or_below(seat));
         require(!cuts_off(self.target) && !revoked.any(cuts_off), "a traveller would be cut off")?;
-        require(!self.thieves.iter().any(|thief| TRAVELLERS.contains(&thief.seat)), "a traveller is stolen")?;
+        require(!self.seats_of_thieves().any(|seat| TRAVELLERS.contains(&seat)), "a traveller is stolen")?;
         let has_room = |allowance: Allowance| allowance.device_kb >= Allowance::LEAST.device_kb;
         require(self.docked.is_none_or(has_room), "the allowances leave no room for honest facts")?;
         require(NETWORK.news(&self.stolen()).len() == NEWS_FACTS, "too little of the network is honest")?;
-        (0..self.thieves.len()).try_for_each(|index| self.check_thief(index))
+        for (index, thief) in self.thieves.iter().enumerate() {
+            thief.each_alone().try_for_each(|alone| self.check_thief(&alone, self.accomplice_of(index)))?;
+        }
+        Ok(())
     }
 
-    fn check_thief(&self, index: usize) -> Result<(), Unsound> {
-        let thief = &self.thieves[index];
+    fn check_thief(&self, thief: &Thief, accomplice: Seat) -> Result<(), Unsound> {
         let may_sponsor = |sponsor: Seat| {
             sponsor.is_admin() && !sponsor.is_at_or_below(thief.seat) && Some(sponsor) != thief.seat.sponsor()
         };
         require(thief.second_sponsor.is_none_or(may_sponsor), "the second sponsor cannot be one")?;
         for flood in &thief.floods {
             flood.check(thief)?;
-            let accomplice = self.accomplice_of(index);
             require(
                 flood.junk != Junk::AccompliceEnrolled || !thief.is_at_or_below(accomplice),
                 "a key cannot be enrolled below itself",
@@ -274,11 +278,20 @@ impl Shape {
         Ok(())
     }
 
+    pub fn seats_of_thieves(&self) -> impl Iterator<Item = Seat> {
+        self.thieves.iter().flat_map(Thief::seats)
+    }
+
+    /// One for each stolen key.
+    pub fn each_thief(&self) -> impl Iterator<Item = Thief> + Clone {
+        self.thieves.iter().flat_map(Thief::each_alone)
+    }
+
     /// The thieves' seats and the target's. Where allowances count, also the second sponsors', since a thief with
     /// its sponsor's scope can fill that whole subtree.
     pub fn stolen(&self) -> Vec<Seat> {
         let filled = self.thieves.iter().flat_map(|thief| self.docked.and(thief.second_sponsor));
-        self.thieves.iter().map(|thief| thief.seat).chain(filled).chain([self.target]).collect()
+        self.seats_of_thieves().chain(filled).chain([self.target]).collect()
     }
 
     pub fn allowance(&self) -> Allowance {
@@ -287,7 +300,7 @@ impl Shape {
 
     /// Whether a thief could change the answer to a question, and so may keep it from being given.
     pub fn may_silence(&self, question: Question) -> bool {
-        self.thieves.iter().any(|thief| {
+        self.each_thief().any(|thief| {
             let is_under =
                 |seat: Seat| thief.second_sponsor.is_some_and(|sponsor| seat.is_at_or_below(sponsor));
             match question {
@@ -317,20 +330,22 @@ impl Shape {
 
     /// Whether another thief is on a chain by which the target was enrolled before the thefts.
     pub fn has_thief_above_target(&self) -> bool {
-        let as_thief = self.thieves.iter().find(|thief| thief.seat == self.target);
+        let as_thief = self.each_thief().find(|thief| thief.seat == self.target);
         let is_above =
-            |seat| as_thief.map_or(self.target.is_at_or_below(seat), |own| own.is_at_or_below(seat));
-        self.thieves.iter().any(|thief| thief.seat != self.target && is_above(thief.seat))
+            |seat| as_thief.as_ref().map_or(self.target.is_at_or_below(seat), |own| own.is_at_or_below(seat));
+        self.seats_of_thieves().any(|seat| seat != self.target && is_above(seat))
     }
 
-    /// How many thieves, floods and hops it has.
+    /// How many thieves, floods and hops it has. A gang counts as one thief.
     pub fn parts(&self) -> usize {
         self.thieves.iter().map(|thief| 1 + thief.floods.len()).sum::<usize>() + self.giver_dials.len()
     }
 
     /// What it costs to play, in ordinary facts.
     pub fn cost(&self) -> f64 {
-        let cost: f64 = self.thieves.iter().flat_map(|thief| &thief.floods).map(Flood::cost).sum();
+        let of_gang =
+            |thief: &Thief| thief.seats().count() as f64 * thief.floods.iter().map(Flood::cost).sum::<f64>();
+        let cost: f64 = self.thieves.iter().map(of_gang).sum();
         // The dock has to load it too.
         if self.docked.is_some() { 2.0 * cost } else { cost }
     }
@@ -344,6 +359,15 @@ pub enum Question {
 }
 
 impl Thief {
+    pub fn seats(&self) -> impl Iterator<Item = Seat> + Clone {
+        [self.seat].into_iter().chain(self.gang.iter().copied())
+    }
+
+    /// Itself and each of its gang, as thieves that have none.
+    pub fn each_alone(&self) -> impl Iterator<Item = Self> + Clone {
+        self.seats().map(|seat| Self { seat, gang: Vec::new(), floods: self.floods.clone(), ..*self })
+    }
+
     /// By either sponsor.
     fn is_at_or_below(&self, other: Seat) -> bool {
         self.second_sponsor.iter().chain([&self.seat]).any(|seat| seat.is_at_or_below(other))

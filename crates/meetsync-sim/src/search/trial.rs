@@ -13,6 +13,7 @@ use super::judge::{Finding, GIVER, Hop, Judge, Meeting, Objective, TAKER};
 use super::junk::Forge;
 use super::library::{DeviceError, Fact, FactId, Running, Storage};
 use super::network::{NETWORK, Seat, TEAMS, TRAVELLERS};
+use super::processor::Processor;
 use super::radio::Radio;
 use super::shape::{Allowance, Question, Shape, Unsound};
 use crate::machine::Time;
@@ -29,6 +30,9 @@ const BETWEEN_QUESTIONS: Duration = Duration::from_millis(5);
 #[serde(deny_unknown_fields)]
 pub struct Case {
     pub radio: Radio,
+    /// Where a case names none, work takes no time.
+    #[serde(default)]
+    pub processor: Processor,
     /// How often two travellers meet at most, while the revocation or the news has not crossed.
     pub meetings: NonZeroU8,
     pub shape: Shape,
@@ -75,7 +79,12 @@ impl Lab {
             let storage = Storage::default();
             let traveller = Running::open(seat.member(), &storage, &time, Allowance::STANDARD)?;
             let unhurried = Radio { cut_after_ms: 60_000, ..Radio::STANDARD };
-            unhurried.carry([founder.meet(false)?, traveller.meet(true)?], &time, |_| Ok(()))?;
+            unhurried.carry(
+                [founder.meet(false)?, traveller.meet(true)?],
+                Processor::INSTANT,
+                &time,
+                |_| Ok(()),
+            )?;
             traveller.maintain()?;
             let answer = traveller.is_trusted(TRAVELLERS[0].member().key())?;
             if answer == Some(true) { Ok(storage) } else { Err(TrialError::NeverAnswers) }
@@ -158,7 +167,12 @@ impl Lab {
                 let dock = Running::found(seat.root(), &time)?;
                 dock.add(&NETWORK.history)?;
                 batches[..=index].iter().try_for_each(|batch| dock.add(&batch.facts))?;
-                Radio::DOCK.carry([dock.meet(true)?, device.meet(false)?], &time, |_| Ok(()))?;
+                Radio::DOCK.carry(
+                    [dock.meet(true)?, device.meet(false)?],
+                    Processor::INSTANT,
+                    &time,
+                    |_| Ok(()),
+                )?;
                 device.maintain()?;
             } else {
                 device.add(&batch.facts)?;
@@ -181,10 +195,11 @@ fn meet(
     let [target, carrier] = [case.shape.target, TRAVELLERS[0]].map(|seat| seat.member().key());
     let ends = [sides[GIVER].meet(giver_dials)?, sides[TAKER].meet(!giver_dials)?];
     let (mut meeting, mut next_question) = (Meeting::default(), Duration::ZERO);
-    meeting.bytes = case.radio.carry(ends, time, |now| {
-        for (side, arrivals) in sides.iter_mut().zip(&mut meeting.arrivals) {
+    meeting.bytes = case.radio.carry(ends, case.processor, time, |times| {
+        for (side, arrivals, now) in itertools::izip!(&mut sides, &mut meeting.arrivals, times) {
             arrivals.extend(side.newly_held()?.into_iter().map(|fact| (now, fact)));
         }
+        let now = times[TAKER];
         if now >= next_question {
             next_question = now + BETWEEN_QUESTIONS;
             if sides[TAKER].is_trusted(target)? == Some(true) {

@@ -4,7 +4,7 @@ use std::num::NonZero;
 use std::path::PathBuf;
 
 use meetsync_sim::search::shape::{Revoker, Seat};
-use meetsync_sim::search::{Case, Finding, Lab, Objective, Radio, Search, Shape};
+use meetsync_sim::search::{Case, Finding, Lab, Objective, Processor, Radio, Search, Shape};
 use rayon::prelude::*;
 
 fn without_thieves(radio: Radio) -> Case {
@@ -16,7 +16,7 @@ fn without_thieves(radio: Radio) -> Case {
         giver_dials: vec![true, false, true],
         docked: None,
     };
-    Case { radio, meetings: NonZero::new(2).unwrap(), shape }
+    Case { radio, processor: Processor::INSTANT, meetings: NonZero::new(2).unwrap(), shape }
 }
 
 fn broken(findings: &[Finding]) -> Vec<Objective> {
@@ -31,6 +31,7 @@ fn small_search() -> Search {
         max_facts: 1000,
         meetings: NonZero::new(2).unwrap(),
         radio: Radio::STANDARD,
+        processor: Processor::SERVER,
     }
 }
 
@@ -52,6 +53,19 @@ fn the_radio_holds_to_its_rate_and_its_cut() {
     assert!(
         trial.findings.iter().any(|finding| finding.objective == Objective::HonestFacts && finding.is_miss)
     );
+}
+
+#[test]
+fn work_delays_a_revocation_and_a_slow_enough_processor_breaks_its_limit() {
+    let lab = Lab::new().unwrap();
+    let revocation = |slowness| {
+        let case = Case { processor: Processor { slowness }, ..without_thieves(Radio::STANDARD) };
+        let findings = lab.play(&case).unwrap().findings;
+        findings.into_iter().find(|finding| finding.objective == Objective::OtherRevocation).unwrap()
+    };
+    let [instant, server, slow] = [0, 1, 1000].map(revocation);
+    assert!(instant.value < server.value && !server.breaks_contract(), "{instant}, {server}");
+    assert!(slow.breaks_contract(), "{slow}");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use super::*;
 use crate::search::library::{Role, enroll, revoke, roster, unknown};
 use crate::search::network::Seat;
-use crate::search::shape::{Allowance, Revoker};
+use crate::search::shape::{Allowance, Enrolled, Revoker, Thief};
 use crate::world::cast::Member;
 
 const TARGET: Seat = Seat::Device { team: 2, number: 3 };
@@ -40,6 +40,7 @@ fn breaches_beside(hops: &[Hop], control: &[Hop]) -> Vec<(Objective, f64)> {
 fn shape(thieves: &[Seat]) -> Shape {
     let thief = |seat: &Seat| Thief {
         seat: *seat,
+        gang: Vec::new(),
         second_sponsor: None,
         revoked_on: RevokedOn::Nobody,
         revoked_first: false,
@@ -128,6 +129,35 @@ fn a_yes_is_wrong_for_a_key_that_the_giver_knew_to_be_revoked_or_cut_off() {
         hop.meetings[0].called_trusted.insert(seat.member().key());
         assert_eq!(breaches(hop), Vec::from_iter(is_wrong.then_some((Objective::WrongYes, 1.0))));
     }
+}
+
+#[test]
+fn a_subkey_is_judged_for_a_wrong_yes_and_for_nothing_else() {
+    let subkey = Seat::Subkey { team: 2, device: 3, enrolled: Enrolled::BeforeTheFloods };
+    let shape = Shape { target: subkey, ..shape(&[THIEF]) };
+    let breaches = |is_revoked: bool, says_yes: bool| {
+        let held = [&NETWORK.history[..], &subkey.member().chain].concat();
+        let mut hop = Hop { held: [held.clone(), held], meetings: vec![Meeting::default()] };
+        hop.held[GIVER].extend(is_revoked.then(|| revocation_of(subkey)));
+        hop.meetings[0].called_trusted.extend(says_yes.then(|| subkey.member().key()));
+        hop.meetings[0].refused.push(Question::IsTrusted(subkey));
+        breaches_of(&shape, &[hop], &[])
+    };
+    assert_eq!(breaches(false, true), []);
+    assert_eq!(breaches(true, false), []);
+    assert_eq!(breaches(true, true), [(Objective::WrongYes, 1.0)]);
+}
+
+#[test]
+fn each_of_a_gang_is_a_thief() {
+    let with_gang = |seat| {
+        let mut shape = shape(&[THIEF]);
+        shape.thieves[0].gang.push(seat);
+        Objective::of_revocation(&shape)
+    };
+    assert_eq!(with_gang(TARGET), Objective::OwnRevocation);
+    assert_eq!(with_gang(TARGETS_ADMIN), Objective::RevocationBelowThief);
+    assert_eq!(with_gang(Seat::Admin { team: 7 }), Objective::OtherRevocation);
 }
 
 #[test]
