@@ -39,6 +39,9 @@ pub struct Search {
     /// Set by the command, whose option also applies to a replay.
     #[arg(skip = Processor::SERVER)]
     pub processor: Processor,
+    /// A climber starts from each of these that suits the objective, and the other climbers at random.
+    #[arg(skip)]
+    pub origins: Vec<Shape>,
 }
 
 /// A case that has been played.
@@ -92,9 +95,18 @@ impl Search {
     /// `on_trial` is called after each trial, from any thread.
     pub fn run(&self, lab: &Lab, objective: Objective, on_trial: &(dyn Fn() + Sync)) -> Result<Worst> {
         let mut seeds = Rng::with_seed(self.seed.rotate_left(8) ^ objective as u64);
-        let climber = |dice| {
+        let mut origins = self.origins.iter().filter(|shape| self.is_playable(shape, objective));
+        let mut climber = |dice| {
             let draw = Draw { dice, max_facts: self.max_facts };
-            Climber { search: self, lab, objective, on_trial, draw, breaches: Vec::new() }
+            Climber {
+                search: self,
+                lab,
+                objective,
+                on_trial,
+                origin: origins.next(),
+                draw,
+                breaches: Vec::new(),
+            }
         };
         let mut climbers: Vec<Climber> = (0..self.starts.get()).map(|_| climber(seeds.fork())).collect();
         let climbs: Vec<[Scored; 2]> = climbers.par_iter_mut().map(Climber::climb).collect::<Result<_>>()?;
@@ -153,6 +165,7 @@ struct Climber<'a> {
     lab: &'a Lab,
     objective: Objective,
     on_trial: &'a (dyn Fn() + Sync),
+    origin: Option<&'a Shape>,
     draw: Draw,
     breaches: Vec<(Finding, Case)>,
 }
@@ -161,8 +174,9 @@ impl Climber<'_> {
     /// Where it started to climb, and where it ended.
     fn climb(&mut self) -> Result<[Scored; 2]> {
         let trials = self.search.budget.get().div_ceil(self.search.starts.get());
-        let random_trials = trials.div_ceil(RANDOM_SHARE);
-        let mut worst = self.try_drawn(Draw::shape)?;
+        let origin = self.origin;
+        let random_trials = if origin.is_some() { 1 } else { trials.div_ceil(RANDOM_SHARE) };
+        let mut worst = self.try_drawn(|draw| origin.cloned().unwrap_or_else(|| draw.shape()))?;
         for _ in 1..random_trials {
             worst = worse(self.objective, worst, self.try_drawn(Draw::shape)?);
         }

@@ -21,8 +21,11 @@ pub struct Options {
     /// Also write each worst case to OBJECTIVE.json in this folder.
     #[arg(long, value_name = "FOLDER")]
     save: Option<PathBuf>,
+    /// Let a climber go on from each of these saved cases, if it suits the objective and has no more than --max-facts.
+    #[arg(long, value_name = "FILE", num_args = 1..)]
+    from: Vec<PathBuf>,
     /// Play these saved cases instead of searching. Each names its own radio.
-    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["objective", "save", "Search"])]
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["objective", "save", "from", "Search"])]
     replay: Vec<PathBuf>,
     /// How many times as long a device's work takes as on a server; with 0 it takes no time. By default it is 1 in a
     /// search, and a saved case names its own.
@@ -49,8 +52,11 @@ impl Options {
     }
 
     fn search(&self, lab: &Lab) -> Result<Vec<Finding>, Box<dyn Error>> {
-        let search =
-            Search { processor: self.processor().unwrap_or(self.search.processor), ..self.search.clone() };
+        let search = Search {
+            processor: self.processor().unwrap_or(self.search.processor),
+            origins: self.from.iter().map(|file| read(file).map(|case| case.shape)).try_collect()?,
+            ..self.search.clone()
+        };
         let objectives =
             if self.objective.is_empty() { Objective::value_variants() } else { &self.objective };
         let (mut worst_cases, mut other_breaches) = (Vec::new(), Vec::new());
@@ -82,9 +88,13 @@ impl Options {
     }
 }
 
+fn read(file: &Path) -> Result<Case, Box<dyn Error>> {
+    Ok(serde_json::from_slice(&fs::read(file)?)?)
+}
+
 fn replay(lab: &Lab, file: &Path, processor: Option<Processor>) -> Result<Vec<Finding>, Box<dyn Error>> {
     println!("{}", file.display());
-    let mut case: Case = serde_json::from_slice(&fs::read(file)?)?;
+    let mut case = read(file)?;
     case.processor = processor.unwrap_or(case.processor);
     let trial = lab.play(&case)?;
     for (number, hop) in (1..).zip(&trial.hops) {

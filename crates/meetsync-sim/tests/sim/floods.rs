@@ -32,6 +32,7 @@ fn small_search() -> Search {
         meetings: NonZero::new(2).unwrap(),
         radio: Radio::STANDARD,
         processor: Processor::SERVER,
+        origins: Vec::new(),
     }
 }
 
@@ -81,6 +82,17 @@ fn a_search_climbs_and_its_worst_case_replays_from_json() {
     let saved = serde_json::to_string(&worst.scored.case).unwrap();
     let replayed = Lab::new().unwrap().play(&serde_json::from_str(&saved).unwrap()).unwrap();
     assert_eq!(replayed.findings, worst.scored.findings);
+}
+
+#[test]
+fn a_climber_goes_on_from_a_saved_case() {
+    let mut case: Case = serde_json::from_str(include_str!("../../floods/two-slices.json")).unwrap();
+    let (lab, one) = (Lab::new().unwrap(), NonZero::new(1).unwrap());
+    let origins = vec![case.shape.clone()];
+    let search = Search { budget: one, starts: one, max_facts: 30_000, origins, ..small_search() };
+    (case.processor, case.meetings) = (search.processor, search.meetings);
+    let start = search.run(&lab, Objective::HonestFacts, &|| ()).unwrap().climbs[0][0].unwrap();
+    assert!(lab.play(&case).unwrap().findings.contains(&start));
 }
 
 /// In the first meeting, this same search found junk that honest devices passed on.
