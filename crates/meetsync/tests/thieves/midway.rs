@@ -1,8 +1,10 @@
 //! What a witness knew at link-up reaches its peer, however the witness's sums change while they meet.
 
+use std::collections::VecDeque;
+
 use itertools::iproduct;
 use meetsync::fact::{Fact, Role};
-use meetsync::meeting::Outcome;
+use meetsync::meeting::{Outcome, Side};
 
 use crate::bulk::{device, dock_with, later_news, says_yes};
 use crate::by_hand::{raw, tell};
@@ -77,4 +79,39 @@ fn marks_that_are_cut_off_before_they_cross_leave_no_yes() {
 #[test]
 fn a_meeting_ends_although_a_large_subtree_is_cut_off_on_one_side() {
     assert_survives_a_cut(Role::Subkey, 2000, &[3]);
+}
+
+/// Both are honest, and the dialer has nothing to send but a revocation. So the acknowledgement of that is all that
+/// it waits for before it agrees. The listener once sent it without the revocation that had meanwhile come to travel.
+#[test]
+fn a_dialer_that_has_only_sent_facts_hears_of_a_revoked_key_that_is_enrolled_late() {
+    let net = Network::new();
+    let (admin, lost) = (&net.teams[0][0], net.enroll(&net.teams[0][0], Role::Device));
+    let [dialer, witness] = [20, 21].map(|team| device(&net, &net.teams[team][4], &[]));
+    give(&dialer, &[net.revoke(admin, &net.teams[0][5])]);
+    give(&witness, &[net.revoke(admin, &lost)]);
+
+    let mut sessions = [dialer.meet(Side::Dialer).unwrap(), witness.meet(Side::Listener).unwrap()];
+    let mut late = Some(lost.enrollment());
+    // The listener has the announced revocation before it adds anything up.
+    let opening = sessions[0].transmit().unwrap();
+    sessions[1].receive(&opening);
+    // Then a byte at a time, so that the facts are acknowledged before anything that follows them has arrived.
+    let mut in_flight: [VecDeque<u8>; 2] = Default::default();
+    for from in [0, 1].into_iter().cycle().take(20_000) {
+        in_flight[from].extend(sessions[from].transmit().unwrap_or_default());
+        if let Some(enrollment) = late.take_if(|_| sessions[0].report().facts_sent > 0) {
+            give(&witness, &[enrollment]);
+        }
+        if let Some(byte) = in_flight[from].pop_front() {
+            sessions[1 - from].receive(&[byte]);
+        }
+    }
+    assert!(late.is_none(), "the dialer sent no facts, so this no longer tries its case");
+    let outcomes = sessions.map(|session| session.finish().outcome);
+
+    give(&dialer, &[lost.enrollment()]);
+    assert!(!says_yes(&dialer, &lost));
+    assert!(is_revoked(&dialer, &lost) && says_yes(&dialer, admin));
+    assert_eq!(outcomes, [Outcome::Complete; 2]);
 }
