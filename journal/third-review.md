@@ -73,3 +73,20 @@ Each now allows something that it did not. None touches the checks of a yes agai
 | `863c1a5` | Intact facts stay pending after a repair in which a read failed | Weaker in time only, and the library was mended too. They are due when maintenance next succeeds or the device has caught up, so before any answer. The device's own list of waiting facts says which they are |
 
 The four tightenings in `b6c8fbe` only narrow what passes. At `e996500` all 45 planted bugs were still caught, 39 of them within 100 seeds and all within 1,000. With no bug planted, those 1,000 seeds pass.
+
+## Two more checks, and two planted bugs
+
+An independent check replayed each seed on the sources before its change, and read the trace.
+
+| commit | was the old check wrong? | wider than its case | is now |
+| --- | --- | --- | --- |
+| `bcad31a` | Yes. In seed 8158826 a witness got an enrollment of a key whose revocation it had declined, and said that it did not vouch there. The key was cut off before the end, so the check saw no cause | It excused the peer even if the witness had told no doubt, and excused a refusal to answer about the witness wherever the doubt lay | The witness must have had the cause and have told the doubt. A confirmed peer must answer, unless the witness lies in a doubted subtree |
+| `cc19fbe` | Yes. In seed 8185010 a device sent back a revocation that it had just taken, in the call that found damage | Any offered fact could be sent, also one that was never stored | Only a revocation. Whether its sponsor is live is judged as before |
+| `c43b8d7` | No check changed. Two planted bugs were fitted to the new lines | `first-witness-believed` now spoils only the usual case, so it is no easier to catch | Unchanged. Of 200 seeds, 102 catch it, and 69 catch `caught-up-too-soon` |
+
+Both seeds pass the narrower checks, with the same trace up to the old failure. So do seeds 0 to 5,999.
+
+Left as it is: the second excuse lasts for as long as the store cannot be read, and not for one call, since a reply leaves in a later call than the one that made it.
+No planted bug covers the new rule of `c43b8d7`, for a chain that was declined. A fixed test does.
+
+Seed 10035236 was a true bug, and no check changed for it. `thieves/midway.rs` now has its story with two honest devices. Without the mend, the dialer says yes for the revoked key.

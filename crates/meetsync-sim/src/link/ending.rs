@@ -5,7 +5,7 @@ use meetsync::fact::{Fact, Key};
 use meetsync::meeting::Outcome;
 
 use super::Link;
-use crate::checks::{CatchUp, Checked, Question, demand};
+use crate::checks::{CatchUp, Checked, Question, demand, with_crowds};
 use crate::node::Node;
 
 const PROBES_PER_SPONSOR: usize = 256;
@@ -97,11 +97,16 @@ impl Link {
     fn check_agreed(&self, nodes: &mut [Node], index: usize, is_complete: bool) -> Checked {
         let peer = &self.ends[1 - index];
         let seen = &nodes[peer.node].observer;
+        let may_vouch = !peer.at_start.may_not_vouch && !seen.may_not_vouch();
         // A declined key can be enrolled and then cut off within one meeting. The doubt told meanwhile stands to its end.
-        let had_doubt = seen.trusted_declined_at > peer.at_start.calls;
-        let may_vouch = !peer.at_start.may_not_vouch && !seen.may_not_vouch() && !had_doubt;
+        let had_cause = seen.trusted_declined_at > peer.at_start.calls;
+        let doubts = if had_cause { self.ends[index].traffic.unvouched.clone() } else { Vec::new() };
         let (node, witness) = (&mut nodes[self.ends[index].node], self.contact(index).peer);
         if !is_complete || !self.ends[1 - index].at_start.is_confirmed || !may_vouch {
+            return Ok(());
+        }
+        if !doubts.is_empty() && !node.observer.is_confirmed() {
+            node.event("not confirmed, for a passing doubt", "");
             return Ok(());
         }
         demand!(Progress, node.observer.catch_up != CatchUp::Not, "{} has not caught up", node.name());
@@ -120,7 +125,11 @@ impl Link {
         let observer = &node.observer;
         let is_pushed_out =
             observer.caps.agreements < Caps::default().agreements && observer.contacts.len() > 1;
-        let has_excuse = is_pushed_out || observer.may_withhold(&question, self.ends[index].at_start.calls);
+        let doubts = with_crowds(doubts, observer.caps.left_out);
+        let is_doubted = |chain: Vec<Key>| doubts.iter().any(|top| chain.starts_with(top));
+        let has_excuse = is_pushed_out
+            || observer.model.member_chains(witness).any(is_doubted)
+            || observer.may_withhold(&question, self.ends[index].at_start.calls);
         demand!(Progress, answers || has_excuse, "{} does not answer", node.name());
         Ok(())
     }

@@ -18,6 +18,8 @@ pub struct Traffic {
     pub offered: Vec<Fact>,
     /// The keys whose revocations were announced to it.
     pub announced: Vec<Key>,
+    /// The subtrees for which its peer has said that it is no witness.
+    pub unvouched: Vec<Vec<Key>>,
     /// The first bytes of the keys that it has been asked about, or sent enrollments of.
     asked: BTreeSet<[u8; 8]>,
     /// Those of them that it knew to be revoked and has acknowledged, and the keys whose revocations it has sent.
@@ -53,6 +55,9 @@ impl Link {
         if let Message::LeftOut(Omission::Changed, subtrees) = message {
             let retracted = subtrees.0.iter().map(|subtree| (end.at_start.calls, subtree.to_vec()));
             nodes[end.node].observer.retracted.extend(retracted);
+        }
+        if let Message::LeftOut(Omission::Unvouched, subtrees) = message {
+            end.traffic.unvouched.extend(subtrees.0.iter().map(|subtree| subtree.to_vec()));
         }
         let (traffic, model) = (&mut end.traffic, &nodes[end.node].observer.model);
         let bytes = match message {
