@@ -29,6 +29,7 @@ impl Draw {
         let mut shape = Shape {
             target,
             revoker: self.one_of([Revoker::Sponsor, Revoker::Root, Revoker::Guardians, Revoker::Itself]),
+            later_revocations: self.one_of([0, 0, 8, 100]),
             thieves: (0..self.size(MAX_THIEVES as u32)).map(|_| self.thief(target)).collect(),
             giver_dials: (0..self.size(MAX_HOPS as u32)).map(|_| self.dice.bool()).collect(),
             docked: one_in(&mut self.dice, 4).then(|| Allowance {
@@ -209,7 +210,7 @@ impl Draw {
     fn vary_shape(&mut self, shape: &mut Shape) {
         let (index, other) = (self.dice.usize(..shape.thieves.len()), self.shape());
         let may_add = shape.thieves.len() < MAX_THIEVES && shape.seats_of_thieves().count() < MAX_STOLEN_KEYS;
-        match self.dice.u8(..22) {
+        match self.dice.u8(..23) {
             0 => shape.target = self.target(Some(shape.thieves[index].seat)),
             1 => shape.revoker = other.revoker,
             2 => shape.giver_dials = other.giver_dials,
@@ -222,6 +223,7 @@ impl Draw {
                 shape.thieves.push(Thief { seat, gang: Vec::new(), ..shape.thieves[index].clone() });
             }
             8 | 9 => self.recruit_gang(shape, index),
+            10 => shape.later_revocations = other.later_revocations,
             _ => self.vary_thief(&mut shape.thieves[index], shape.target),
         }
     }
@@ -310,6 +312,7 @@ pub fn simplifications(shape: &Shape) -> Vec<Shape> {
     }
     offer(&|shape| _ = shape.giver_dials.pop());
     offer(&|shape| shape.docked = None);
+    offer(&|shape| shape.later_revocations = 0);
     for (t, thief) in shape.thieves.iter().enumerate() {
         offer(&|shape| {
             shape.thieves[t].second_sponsor = None;
@@ -395,6 +398,6 @@ mod tests {
                 |key: &_| model.member_chains(*key).any(|chain| model.spares(&chain[..chain.len() - 1]));
             later.filter(is_member).count() >= 100
         };
-        assert!(sound_shapes(500).any(crowds_out));
+        assert!(sound_shapes(500).filter(|shape| shape.later_revocations == 0).any(crowds_out));
     }
 }

@@ -8,8 +8,8 @@ use std::collections::HashSet;
 use itertools::Itertools;
 
 use super::junk::{Forge, Item, Setting};
-use super::library::{self, Fact, FactId};
-use super::network::{Enrolled, NETWORK, Seat};
+use super::library::{self, Fact, FactId, Role};
+use super::network::{Enrolled, NETWORK, Seat, TEAMS};
 use super::shape::{Flood, Holders, Lookalike, RevokedOn, Revoker, Shape, Thief};
 use crate::world::cast::Member;
 
@@ -24,6 +24,7 @@ pub struct Handout<'a> {
     shape: &'a Shape,
     pub revocation: Fact,
     pub news: Vec<Fact>,
+    later: Vec<Fact>,
     /// With the items of each thief in the gang.
     floods: Vec<(&'a Flood, Vec<Vec<Item>>)>,
 }
@@ -54,7 +55,13 @@ impl<'a> Handout<'a> {
             }
         }
         let revocation = library::revoke(revoker, shape.target.member(), &cosigners, 0);
-        Self { shape, revocation, news: NETWORK.news(&shape.stolen()), floods }
+        Self {
+            shape,
+            revocation,
+            news: NETWORK.news(&shape.stolen()),
+            later: later_revocations(shape),
+            floods,
+        }
     }
 
     /// What a traveller gets on top of the history. The carrier is traveller 0.
@@ -74,6 +81,7 @@ impl<'a> Handout<'a> {
         if traveller == 0 {
             middle.extend(self.news.iter().chain([&self.revocation]).cloned());
         }
+        middle.extend(self.later.iter().cloned());
 
         let junk = |is_late| {
             let shares = self.floods.iter().map(move |(flood, gang)| {
@@ -117,6 +125,19 @@ fn share(flood: &Flood, items: &[Item], traveller: usize, is_late: bool) -> Vec<
         facts.extend(item.leaf.chain.iter().chain(&*item.facts).filter(is_handed).cloned());
     }
     facts
+}
+
+/// Each after its enrollment. The honest admins take turns.
+fn later_revocations(shape: &Shape) -> Vec<Fact> {
+    let stolen = shape.stolen();
+    let is_honest = |admin: &Seat| !stolen.iter().any(|seat| admin.is_at_or_below(*seat));
+    let admins = (0..TEAMS).map(|team| Seat::Admin { team }).filter(is_honest).map(Seat::member);
+    let sign = |(number, admin): (u8, &Member)| {
+        let device = library::enroll(admin, &Member::named(&format!("lost-{number}")), Role::Device, 0);
+        let revocation = library::revoke(admin, &device, &[], 0);
+        device.chain.into_iter().chain([revocation])
+    };
+    (0..shape.later_revocations).zip(admins.cycle()).flat_map(sign).collect()
 }
 
 fn second_enrollment(thief: &Thief) -> Option<Member> {

@@ -25,6 +25,10 @@ pub struct Shape {
     /// The key whose revocation is timed. At first only the carrier holds that. It may be a thief's.
     pub target: Seat,
     pub revoker: Revoker,
+    /// How many devices honest admins enroll and revoke after that, which every traveller knows. The timed revocation
+    /// is then no longer among the latest, and has to be searched for.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub later_revocations: u8,
     pub thieves: Vec<Thief>,
     /// For each hop, whether the device nearer to the carrier dials.
     pub giver_dials: Vec<bool>,

@@ -12,6 +12,7 @@ fn without_thieves(radio: Radio) -> Case {
     let shape = Shape {
         target,
         revoker: Revoker::Sponsor,
+        later_revocations: 0,
         thieves: Vec::new(),
         giver_dials: vec![true, false, true],
         docked: None,

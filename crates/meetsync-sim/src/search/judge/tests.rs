@@ -47,7 +47,14 @@ fn shape(thieves: &[Seat]) -> Shape {
         floods: Vec::new(),
     };
     let thieves = thieves.iter().map(thief).collect();
-    Shape { target: TARGET, revoker: Revoker::Root, thieves, giver_dials: vec![true], docked: None }
+    Shape {
+        target: TARGET,
+        revoker: Revoker::Root,
+        later_revocations: 0,
+        thieves,
+        giver_dials: vec![true],
+        docked: None,
+    }
 }
 
 fn breaches_of(shape: &Shape, hops: &[Hop], control: &[Hop]) -> Vec<(Objective, f64)> {
