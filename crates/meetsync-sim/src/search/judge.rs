@@ -75,9 +75,11 @@ pub enum Objective {
 }
 
 impl Objective {
-    /// Whether a trial of this shape measures it.
+    /// Whether this shape is worth playing for it.
     pub fn applies_to(self, shape: &Shape) -> bool {
         match self {
+            // A newcomer has no limit and can be made to wait far longer, so every climber would turn to those.
+            Self::RevocationBelowThief if shape.target.is_newcomer() => false,
             Self::OwnRevocation
             | Self::OtherRevocation
             | Self::RevocationBelowThief
