@@ -1,4 +1,4 @@
-"""The dialer's part: it answers each question from its store as it then is."""
+"""The dialer's part: it answers each question from its store as it then is. It gives no hints."""
 
 from . import sets
 from .items import EVERYTHING, divided, read_span, write_bound
@@ -57,5 +57,5 @@ def _answer(meeting, id, span, their_estimator, most, divide):
     cells = min(differing * 3 // 2 + 8, sets.MAX_CELLS // 2) if differing else 0
     sketch, sent = sets.sketch(ids, 2 * cells), cells * sets.CELL_BYTES
     items = ("listed", [id[:8] for id in ids]) if divide else ("sketched", sketch[:sent])
-    meeting.send("Contents", id, len(ids), sets.fingerprint(ids, meeting.link.salt), meeting.vouches, items)
+    meeting.send("Contents", id, len(ids), sets.fingerprint(ids, meeting.link.salt), meeting.vouches, items, [], 0)
     return sketch[sent:]

@@ -42,15 +42,17 @@ def _reconcile(meeting, span, depth):
             for part in _parts(meeting, span, *fields[:2]):
                 _reconcile(meeting, part, depth + 1)
             return
-        _count, fingerprint, _vouches, theirs = fields
+        _count, fingerprint, _vouches, (form, theirs), hints, cells_to_come = fields
+        for _ in range(cells_to_come):
+            theirs += _await(meeting, "Cells")[2]
         # The follower's revocations may still be on their way, or ours to it.
         _drain(meeting)
         if fingerprint == sets.fingerprint(meeting.items.ids(span), meeting.link.salt):
             meeting.send("Agreed", write_span(span), meeting.vouches)
             meeting.agree(span)
             return
-        differing = _difference(meeting, span, *theirs)
-        _swap(meeting, span, differing)
+        differing = _difference(meeting, span, form, theirs, hints)
+        _swap(meeting, span, differing, hints)
         if meeting.transfer.declined > declined:
             return
         divide = not differing or tries_left <= 2
@@ -67,23 +69,26 @@ def _parts(meeting, span, bounds, estimators):
         yield from divided(part, meeting.items.cuts(part) if is_mostly_ours or not cuts else [])
 
 
-def _difference(meeting, span, form, theirs):
+def _difference(meeting, span, form, theirs, hints):
     """The short ids that only one side has; none if they cannot be found."""
     ids = meeting.items.ids(span)
     if form == "listed":
         return {id[:8] for id in ids} ^ set(theirs)
-    while theirs and (found := sets.difference(ids, theirs)) is None:
+    hinted = set(hints) - {id[:8] for id in ids}
+    if not theirs:
+        return hinted
+    while theirs and (found := sets.difference([*ids, *hinted], theirs)) is None:
         meeting.send("More", SPAN_ID)
         _, _, more = _await(meeting, "Cells")
         theirs = theirs + more if more and len(theirs + more) <= sets.MAX_CELLS * sets.CELL_BYTES else b""
-    return found if theirs else set()
+    return found ^ hinted if theirs else set()
 
 
-def _swap(meeting, span, differing):
+def _swap(meeting, span, differing, hints):
     ours = [item for item in meeting.items.within(span) if item.id[:8] in differing]
     meeting.transfer.push(ours)
     if wanted := differing - {item.id[:8] for item in ours}:
-        meeting.send("Want", SPAN_ID, STEP_REST, sorted(wanted))
+        meeting.send("Want", SPAN_ID, STEP_REST, sorted(wanted ^ set(hints)))
         _await(meeting, "Served")
     _drain(meeting)
 

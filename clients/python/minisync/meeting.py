@@ -18,7 +18,7 @@ from .transfer import Transfer
 MAX_LAST_WORDS = 32
 MAX_CHAINS = 8
 MAX_EARLY_MESSAGES = 12
-ANNOUNCED_BYTES = 296
+ANNOUNCED_BYTES = 366
 ANNOUNCED_CELLS = 44
 ABOUT_THE_PEER = {"Revocation", "Bye", "ShowChain", "Chain", "Refuse"}
 log = logging.getLogger(__name__)

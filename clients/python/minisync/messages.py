@@ -18,7 +18,7 @@ MESSAGE = one_of(
     Refuse=[BYTES, BOOL],
     Latest=[BYTES],
     Ask=[BYTE, SPAN, ESTIMATOR, VARINT, BOOL],
-    Contents=[BYTE, VARINT, fixed(16), BOOL, one_of(sketched=[BYTES], listed=[SHORT_IDS])],
+    Contents=[BYTE, VARINT, fixed(16), BOOL, one_of(sketched=[BYTES], listed=[SHORT_IDS]), SHORT_IDS, BYTE],
     Parts=[BYTE, list_of(BOUND), list_of(ESTIMATOR), BOOL],
     More=[BYTE],
     Cells=[BYTE, BYTES],

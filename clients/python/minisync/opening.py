@@ -4,7 +4,7 @@ from blake3 import blake3
 from nacl import bindings as sodium
 
 NONCE_BYTES = 16
-ANNOUNCEMENT_BYTES = 790
+ANNOUNCEMENT_BYTES = 860
 DIALERS, LISTENERS, ECHO = range(3)
 # Each key seals one message.
 CIPHER_NONCE = bytes(12)

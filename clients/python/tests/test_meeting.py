@@ -83,14 +83,27 @@ def test_a_difference_too_large_for_one_sketch(world, device, me, store, meet, s
 
 
 def test_a_sketch_that_is_too_short_is_continued(world, device, me, store, meet, monkeypatch):
-    give(device, [world.roster(world.roots[0], f"theirs-{n}", 1, [me]) for n in range(12)])
-    for n in range(12):
+    # With so many in common, a list is longer than the sketch.
+    give_both(device, store, [world.roster(world.roots[0], f"shared-{n}", 1, [me]) for n in range(50)])
+    give(device, [world.roster(world.roots[0], f"theirs-{n}", 1, [me]) for n in range(14)])
+    for n in range(14):
         store.add(world.roster(world.roots[0], f"ours-{n}", 1, [me]))
     # Whichever side sketches is led to expect a small difference.
     estimator = sets.estimator
     monkeypatch.setattr(sets, "estimate", lambda *_: 10)
     monkeypatch.setattr(sets, "estimator", lambda ids, _=0: [estimator(ids)[0] + 1, b""])
     assert names(complete(device, meet())) & {"More", "Cells"}
+
+
+def test_hints_that_are_right_and_wrong(world, device, me, store, meet):
+    rosters = [world.roster(world.roots[0], f"team-{n}", 1, [me]) for n in range(700)]
+    give(device, rosters)
+    for roster in rosters[:600] + rosters[620::20]:
+        store.add(roster)
+    meeting = complete(device, meet())
+    assert len(meeting.transfer.forms) == 96
+    hints = [hint for message in meeting.heard if message[0] == "Contents" for hint in message[6]]
+    assert len(hints) > 80 or "Ask" in names(meeting)
 
 
 def test_marks_bring_their_enrollments(world, device, store, meet):

@@ -93,7 +93,9 @@ def test_a_device_has_the_items_and_the_sums_of_the_set(world, device, monkeypat
     def lead(meeting):
         def ask(span, estimator, divide=False):
             meeting.send("Ask", 0, write_span(span), estimator, 640, divide)
-            return meeting.step()[2:]
+            _, _, *contents, hints, cells_to_come = meeting.step()
+            assert (hints, cells_to_come) == ([], 0)
+            return tuple(contents)
 
         fingerprint = sets.fingerprint([], meeting.link.salt)
         # Only the device's own counters make it think that nothing differs.

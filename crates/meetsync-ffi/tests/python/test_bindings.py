@@ -86,7 +86,7 @@ class Meetings(NetworkTest):
     def test_a_silent_peer_is_given_up(self):
         phone = self.join(settings=Settings(meeting_patience=timedelta(milliseconds=50)))
         meeting = phone.meet(Side.LISTENER, 185)
-        self.assertLessEqual(len(b"".join(iter(meeting.next_packet, None))), 2 + 822, "only its announcement")
+        self.assertLessEqual(len(b"".join(iter(meeting.next_packet, None))), 2 + 892, "only its announcement")
         report = meeting.finish()
         self.assertEqual((report.outcome, report.peer), (Outcome.CUT, None))
 

@@ -185,7 +185,12 @@ impl Liar {
 
     fn falsify_sums(&mut self, message: &mut Message) {
         let dice = &mut self.dice;
-        match (dice.u8(..5), &mut *message) {
+        match (dice.u8(..7), &mut *message) {
+            (5, Message::Contents(contents)) => contents.cells_to_come = dice.u8(..4),
+            (6, Message::Contents(contents)) => {
+                contents.hints =
+                    self.material.iter().map(|fact| FactId::of(fact).short().to_be_bytes()).collect();
+            }
             (0, Message::Contents(contents)) => dice.fill(&mut contents.fingerprint),
             (1, Message::Contents(contents)) => contents.count = false_count(dice),
             (2, Message::Contents(contents)) => {

@@ -1,5 +1,7 @@
 //! The bounded pieces that messages are made of.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -13,6 +15,16 @@ pub type Short = [u8; 8];
 
 pub fn short(id: &FactId) -> Short {
     id.short().to_be_bytes()
+}
+
+/// Those that are in just one of two lists.
+pub fn in_only_one(a: &[Short], b: &[Short]) -> Vec<Short> {
+    let [in_a, in_b] = [a, b].map(BTreeSet::from_iter);
+    a.iter()
+        .filter(|short| !in_b.contains(short))
+        .chain(b.iter().filter(|short| !in_a.contains(short)))
+        .copied()
+        .collect()
 }
 
 /// An address, as what it shares with the one before it and the rest.
@@ -58,6 +70,12 @@ impl WireSpan {
 /// A list that is refused as soon as it proves longer than [`MAX_LIST`].
 #[derive(Clone, Debug, Serialize)]
 pub struct List<T>(pub Vec<T>);
+
+impl<T> Default for List<T> {
+    fn default() -> Self {
+        Self(Vec::new())
+    }
+}
 
 impl<T> FromIterator<T> for List<T> {
     fn from_iter<I: IntoIterator<Item = T>>(items: I) -> Self {

@@ -1,9 +1,11 @@
 //! The difference estimator: about how many items only one of two sets has (a tug-of-war sketch).
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::store::sums::Tally;
+use crate::fact::FactId;
+use crate::store::sums::{Sum, Tally};
 
 /// A tally as it is sent. Ids can be ground to fool it, so it only ever chooses how to search.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,35 +25,61 @@ impl Estimator {
         Self { count: tally.count, ones: tally.ones[..counters].to_vec().into() }
     }
 
-    /// No store is near this size, and capping what a peer claims keeps all later arithmetic in range.
     pub fn count(&self) -> u64 {
-        self.count.min(1 << 40)
+        capped(self.count)
     }
 
     /// The size of the difference, erring upwards. Zero only if the two sets seem equal.
     pub fn difference(&self, mine: &Tally) -> u64 {
-        let (theirs, ours) = (self.count(), mine.count.min(1 << 40));
-        let walks = self.ones.iter().zip(mine.ones).map(|(a, b)| {
-            // Each differing id is a step of one, up if it has the bit and down if not, modulo 512.
-            let walk = (u32::from(a.wrapping_sub(b)) * 2).wrapping_sub(theirs.wrapping_sub(ours) as u32);
-            i64::from((walk << 23) as i32 >> 23).pow(2) as u64
-        });
-        let (squares, counters) = walks.fold((0, 0), |(sum, counters), square| (sum + square, counters + 1));
-        let (estimate, surplus) = (squares.div_ceil(counters.max(1)), theirs.abs_diff(ours));
+        let (estimate, surplus) = (self.mean_square(mine), self.count().abs_diff(capped(mine.count)));
         // Mostly one side is simply behind, and then the counts tell the difference exactly.
-        let doubt = surplus * 2 / counters.isqrt().max(1);
+        let doubt = surplus * 2 / (self.counters() as u64).isqrt().max(1);
         if estimate <= surplus + doubt {
             return surplus;
         }
-        (estimate + estimate / 4).min(theirs + ours)
+        (estimate + estimate / 4).min(self.count() + capped(mine.count))
     }
+
+    /// The same, as often too small as too large.
+    pub fn likely_difference(&self, mine: &Tally) -> u64 {
+        self.mean_square(mine)
+            .max(self.count().abs_diff(capped(mine.count)))
+            .min(self.count() + capped(mine.count))
+    }
+
+    /// How many of `ids`, from the first on, the other side seems to lack: those without which the sets differ least.
+    pub fn lacks_first(&self, mine: &Tally, ids: &[FactId]) -> usize {
+        let mut without = mine.clone();
+        let after_each = ids.iter().map(|id| {
+            without.remove(id);
+            self.likely_difference(&without)
+        });
+        [self.likely_difference(mine)].into_iter().chain(after_each).position_min().unwrap_or(0)
+    }
+
+    pub fn counters(&self) -> usize {
+        self.ones.len().min(Tally::COUNTERS)
+    }
+
+    fn mean_square(&self, mine: &Tally) -> u64 {
+        let surplus = self.count().wrapping_sub(capped(mine.count)) as u32;
+        let squares = self.ones.iter().zip(mine.ones).map(|(a, b)| {
+            // Each differing id is a step of one, up if it has the bit and down if not, modulo 512.
+            let walk = (u32::from(a.wrapping_sub(b)) * 2).wrapping_sub(surplus);
+            i64::from((walk << 23) as i32 >> 23).pow(2) as u64
+        });
+        squares.sum::<u64>().div_ceil(self.counters().max(1) as u64)
+    }
+}
+
+/// No store is near this size, and capping what a peer claims keeps all later arithmetic in range.
+fn capped(count: u64) -> u64 {
+    count.min(1 << 40)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::fact::FactId;
-    use crate::store::sums::Sum;
 
     fn tally(ids: std::ops::Range<u64>) -> Tally {
         let mut tally = Tally::default();

@@ -44,6 +44,7 @@ pub enum Message {
     More(SpanId),
     /// There are none if the follower has no more.
     Cells(SpanId, ByteBuf),
+    /// Asks for the hinted items that are not listed, and for the listed ones that were not hinted.
     Want {
         id: SpanId,
         step: Step,
@@ -135,6 +136,10 @@ pub struct Contents {
     /// Whether the sender has caught up, so that agreeing with it says something.
     pub vouches: bool,
     pub items: Items,
+    /// Items that the leader seems to lack. The sketch need only be long enough for the rest of the difference.
+    pub hints: List<Short>,
+    /// How many `Cells` messages follow unasked.
+    pub cells_to_come: u8,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -159,6 +164,13 @@ pub enum Fault {
     Garbled,
     /// There is no room for it.
     Declined,
+}
+
+impl Contents {
+    /// With no hints, and no cells to come.
+    pub fn new(id: SpanId, count: u64, fingerprint: [u8; 16], vouches: bool, items: Items) -> Self {
+        Self { id, count, fingerprint, vouches, items, hints: List::default(), cells_to_come: 0 }
+    }
 }
 
 impl Message {

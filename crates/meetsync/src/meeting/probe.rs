@@ -127,13 +127,13 @@ fn is_of_member(enrollment: &Record) -> bool {
 
 /// What to send for the keys that a probe names: of each that is revoked, its first mark, or else its revocation.
 pub fn answers(view: &View, prefix: &Short) -> Result<Vec<Item>> {
-    let mut items = Vec::new();
-    for revoking in view.revoking_any(prefix)? {
-        let revoking = revoking?;
-        let slots =
-            revoking.fact.revoked_key().map(|key| view.live_enrollments(&key, Wanted::ANY, 0)).transpose()?;
-        let record = slots.into_iter().flatten().next().map_or(revoking, |slot| slot.record());
-        items.extend(view.mark_at(&record.fact, record.at)?);
-    }
-    Ok(items)
+    view.revoking_any(prefix)?.map(|revoking| first_mark(view, revoking?)).flatten_ok().collect()
+}
+
+/// The first mark of the key that `revoking` revokes. If it has none, one that stands for the revocation itself.
+pub fn first_mark(view: &View, revoking: Record) -> Result<Option<Item>> {
+    let slots =
+        revoking.fact.revoked_key().map(|key| view.live_enrollments(&key, Wanted::ANY, 0)).transpose()?;
+    let record = slots.into_iter().flatten().next().map_or(revoking, |slot| slot.record());
+    view.mark_at(&record.fact, record.at)
 }

@@ -1,15 +1,21 @@
 //! The roots, admins and devices that were revoked last, in a list that no subtree can crowd others out of.
 
+use std::cmp::Reverse;
+
 use serde::{Deserialize, Serialize};
 
+use super::error::Result;
 use super::subtree::Subtree;
 use super::subtrees::crowded;
 use super::view::View;
 use crate::fact::Key;
 
 const KEPT: usize = 24;
-/// How many of the first may lie under one root, one of its children, and so on down. Each leaves room for a sibling.
-const MOST_IN_SUBTREE: [usize; 3] = [4, 3, 2];
+/// So many of the last to come are put in the order of their dates.
+const DATED: usize = 12;
+/// How many of the first may lie under one root, one of its children, and so on down. Below the root, each leaves
+/// room for a sibling.
+const MOST_IN_SUBTREE: [usize; 3] = [5, 3, 2];
 
 /// Their [homes](View::home), the last to be revoked first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -28,9 +34,19 @@ impl RecentlyRevoked {
 
 impl View {
     /// Newest first, but those of a subtree that has had its share go behind the others.
-    pub fn recently_revoked(&self) -> Vec<Key> {
+    ///
+    /// One that came late may be old news to everyone else, so dates count for more than arrival. But any date can be
+    /// wrong, so they only reorder the last few.
+    pub fn recently_revoked(&self) -> Result<Vec<Key>> {
+        let (last, earlier) = self.recently_revoked.0.split_at(self.recently_revoked.0.len().min(DATED));
+        let mut dated = Vec::new();
+        for home in last {
+            let revocation = home.last().map(|key| self.revocation(key)).transpose()?.flatten();
+            dated.push((revocation.map(|fact| fact.date()), home));
+        }
+        dated.sort_by_key(|(date, _)| Reverse(*date));
         let (mut first, mut behind): (Vec<&Subtree>, _) = (Vec::new(), Vec::new());
-        for home in &self.recently_revoked.0 {
+        for home in dated.into_iter().map(|(_, home)| home).chain(earlier) {
             let has_room = |(depth, most): (usize, &usize)| {
                 first.iter().filter(|other| other.get(..depth) == home.get(..depth)).count() < *most
             };
@@ -40,6 +56,6 @@ impl View {
                 behind.push(home)
             }
         }
-        first.into_iter().chain(behind).filter_map(|home| home.last().copied()).collect()
+        Ok(first.into_iter().chain(behind).filter_map(|home| home.last().copied()).collect())
     }
 }

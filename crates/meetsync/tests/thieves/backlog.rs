@@ -56,7 +56,7 @@ fn a_list_of_items_does_not_cost_a_read_for_each_dead_subtree_between_them() {
 
     let mut call = Call::new(&net, &net.teams[1][4], Side::Dialer, &victim);
     let items = Items::Listed(List(vec![]));
-    let nothing = Contents { id: SUBKEYS, count: 0, fingerprint: [0; 16], vouches: true, items };
+    let nothing = Contents::new(SUBKEYS, 0, [0; 16], true, items);
     let as_leader = work_of(|| _ = call.say([Message::Contents(nothing)]).listen());
     assert!(!call.session.is_over());
     assert!(as_follower < SUBTREES && as_leader < SUBTREES, "{as_follower} and {as_leader} reads");

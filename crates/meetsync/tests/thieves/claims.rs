@@ -34,7 +34,7 @@ pub fn accuse(net: &Network, liar: &Member, victim: &Device, accused: &[Member])
 
     let mut call = Call::new(net, liar, Side::Dialer, victim);
     let items = Items::Listed(List(vec![[9; 8]]));
-    let contents = Contents { id: 1, count: 1 << 30, fingerprint: [0; 16], vouches: true, items };
+    let contents = Contents::new(1, 1 << 30, [0; 16], true, items);
     let parts = Message::Parts { id: 2, cuts: List(vec![]), parts: List(vec![huge]), vouches: true };
     call.say([Message::Contents(contents), parts, full]).listen().say([Message::Bye]).listen();
     assert_was_heard_out(call);

@@ -20,7 +20,7 @@ fn following(net: &Network, history: &[Fact], settings: Settings) -> Call {
 /// A list whose digest is right for no set of items.
 fn false_list(id: u8, shorts: Vec<[u8; 8]>) -> Message {
     let (count, items) = (shorts.len() as u64, Items::Listed(List(shorts)));
-    Message::Contents(Contents { id, count, fingerprint: [0; 16], vouches: true, items })
+    Message::Contents(Contents::new(id, count, [0; 16], true, items))
 }
 
 /// Divides a span into an empty part and `others`, among keys that nobody has, so that every real item is in the last.
@@ -154,7 +154,7 @@ fn a_thiefs_endless_marks_hold_facts_up_for_a_few_dozen_questions() {
 fn a_jammed_sketch_of_revoked_members_is_divided_at_once() {
     let mut call = following(&Network::new(), &[], settings());
     let items = Items::Sketched(vec![1; Sketch::CELL_BYTES].into());
-    call.say([Message::Contents(Contents { id: 0, count: 9, fingerprint: [0; 16], vouches: true, items })]);
+    call.say([Message::Contents(Contents::new(0, 9, [0; 16], true, items))]);
     assert!(asks(call.listen()).any(|ask| ask.divide));
 }
 

@@ -71,7 +71,7 @@ fn a_piece_of_a_sketch_after_the_last_ends_the_meeting() {
     let mut call = Call::new(&net, &net.teams[3][3], Side::Dialer, &victim);
     let cell = || vec![1; Sketch::CELL_BYTES].into();
     let items = Items::Sketched(cell());
-    call.say([Message::Contents(Contents { id: 1, count: 20, fingerprint: [0; 16], vouches: true, items })]);
+    call.say([Message::Contents(Contents::new(1, 20, [0; 16], true, items))]);
     assert_eq!(call.listen().count_heard(|message| matches!(message, Message::More(1))), 1);
     call.say([Message::Cells(1, Default::default()), Message::Cells(1, cell())]).listen();
     assert_ended_because(call.session.finish(), "out of turn");

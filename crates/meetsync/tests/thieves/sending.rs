@@ -256,11 +256,16 @@ fn a_span_that_seems_equal_gets_no_sketch_and_one_that_differs_gets_more_cells_i
     let device = net.device(&net.teams[20][4], &net.filler(2000));
     let mut call = Call::new(&net, &net.teams[3][3], Side::Listener, &device);
     let mut tally = device.trust().unwrap().view().sum(&Tier::Rest.span(), &Tally::default()).unwrap();
-    let mut cells_for = |message| match call.say([message]).listen().heard.last().unwrap() {
-        Message::Contents(Contents { items: Items::Sketched(cells), .. }) | Message::Cells(_, cells) => {
-            cells.len()
-        }
-        answer => panic!("{answer:?}"),
+    call.listen();
+    let mut cells_for = |message| -> usize {
+        call.heard.clear();
+        let bytes = |answer: &Message| match answer {
+            Message::Contents(Contents { items: Items::Sketched(cells), .. }) | Message::Cells(_, cells) => {
+                cells.len()
+            }
+            answer => panic!("{answer:?}"),
+        };
+        call.say([message]).listen().heard.iter().map(bytes).sum()
     };
     let ask = |tally: &Tally| {
         let (span, estimator) = (WireSpan::of(&Tier::Rest.span()), Estimator::of(tally, 0));

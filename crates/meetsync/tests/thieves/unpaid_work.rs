@@ -97,9 +97,7 @@ fn a_false_fingerprint_does_not_make_the_leader_pass_every_cut_off_subtree() {
         let victim = net.device(&net.teams[21][4], &(0..admins).flat_map(buried).collect::<Vec<_>>());
         let mut call = Call::new(&net, thief, Side::Dialer, &victim);
         let items = || Items::Listed(List(vec![]));
-        let lie = |id| {
-            Message::Contents(Contents { id, count: 0, fingerprint: [1; 16], vouches: true, items: items() })
-        };
+        let lie = |id| Message::Contents(Contents::new(id, 0, [1; 16], true, items()));
         let mut most = 0;
         for _ in 0..6 {
             let about_the_rest = |message| match message {

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use crate::meeting::codec::{Short, short};
+use crate::meeting::codec::{Short, in_only_one, short};
 use crate::store::address::{self, Span};
 use crate::store::sums::{Sketch, Sum};
 use crate::store::{Item, Result, View};
@@ -19,16 +19,18 @@ pub struct Difference {
 }
 
 impl Difference {
-    /// `None` if `theirs` has too few cells. One without cells stands for no difference.
-    pub fn from_sketch(view: &View, span: &Span, theirs: &Sketch) -> Result<Option<Self>> {
-        let mut difference = Self::default();
-        if theirs.cells() == 0 {
-            return Ok(Some(difference));
+    /// `None` if `theirs` has too few cells. They need only hold what is wrong or left out in `guess`, which are
+    /// items that seem to differ. Without cells, the guess is taken as it is.
+    pub fn from_sketch(view: &View, span: &Span, theirs: &Sketch, guess: &[Short]) -> Result<Option<Self>> {
+        let (mut difference, mut corrections) = (Self::default(), Vec::new());
+        if theirs.cells() > 0 {
+            let mut sketch = view.sum(span, &Sketch::empty(theirs.cells()))?;
+            sketch.subtract(theirs);
+            guess.iter().for_each(|short| sketch.toggle(u64::from_be_bytes(*short)));
+            let Some(shorts) = sketch.decode() else { return Ok(None) };
+            corrections.extend(shorts.into_iter().map(u64::to_be_bytes));
         }
-        let mut sketch = view.sum(span, &Sketch::empty(theirs.cells()))?;
-        sketch.subtract(theirs);
-        let Some(shorts) = sketch.decode() else { return Ok(None) };
-        for short in shorts.into_iter().map(u64::to_be_bytes) {
+        for short in in_only_one(guess, &corrections) {
             match held(view, span, &short)?.pop() {
                 None => difference.missing.push(short),
                 Some(item) if is_live(view, &item)? => difference.mine.push(item),
@@ -71,6 +73,11 @@ impl Difference {
 /// The items of `span` with this short id, live or not.
 pub fn held(view: &View, span: &Span, short: &Short) -> Result<Vec<Item>> {
     Ok(view.items_named(short)?.into_iter().filter(|item| span.contains(&item.address)).collect())
+}
+
+/// Whether one of those is live.
+pub fn is_item(view: &View, span: &Span, short: &Short) -> Result<bool> {
+    held(view, span, short)?.last().map_or(Ok(false), |item| is_live(view, item))
 }
 
 fn is_live(view: &View, item: &Item) -> Result<bool> {

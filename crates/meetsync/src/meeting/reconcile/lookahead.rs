@@ -6,7 +6,9 @@ use std::collections::BTreeMap;
 use super::Context;
 use super::open::{Open, State};
 use super::task::Task;
-use crate::meeting::limits::{BYTES_PER_ITEM, MIN_LOOKAHEAD_BYTES, SLICE_DIFFERENCE, WINDOW_HORIZON};
+use crate::meeting::limits::{
+    BYTES_PER_ITEM, LOOKAHEAD_WINDOWS, MIN_LOOKAHEAD_BYTES, SLICE_DIFFERENCE, WINDOW_HORIZON,
+};
 use crate::meeting::message::SpanId;
 use crate::meeting::transfer::Throughput;
 
@@ -16,9 +18,15 @@ pub struct Lookahead {
     bytes_accounted: u64,
     /// In both directions.
     throughput: Throughput,
+    is_lopsided: bool,
 }
 
 impl Lookahead {
+    /// Much of the difference lies in one place. Its slices would fill a long lookahead, and all else would wait.
+    pub fn shorten(&mut self) {
+        self.is_lopsided = true;
+    }
+
     /// Takes what has crossed off what is expected, whichever span it was for. So spans start at the link's own
     /// rate, even while one that has huge facts is slow to end.
     pub fn account(&mut self, context: &Context, open: &mut BTreeMap<SpanId, Open>) {
@@ -52,7 +60,9 @@ impl Lookahead {
         open: &BTreeMap<SpanId, Open>,
     ) -> impl Fn(&Task) -> bool + use<> {
         let ahead: Vec<_> = open.values().map(|open| (open.task.depth(), open.expected_bytes)).collect();
-        let (lookahead, slice) = (MIN_LOOKAHEAD_BYTES.max(3 * self.window(context)), self.slice(context));
+        let windows = if self.is_lopsided { LOOKAHEAD_WINDOWS / 2 } else { LOOKAHEAD_WINDOWS };
+        let (lookahead, slice) =
+            (MIN_LOOKAHEAD_BYTES.max(windows * self.window(context)), self.slice(context));
         move |task| {
             let own = if task.size.is_large { usize::MAX } else { task.depth() };
             let bytes: u64 = ahead.iter().filter(|(depth, _)| *depth <= own).map(|(_, bytes)| bytes).sum();

@@ -11,6 +11,7 @@ mod leader;
 mod lookahead;
 mod open;
 mod own_teams;
+mod sketching;
 mod sweeps;
 mod task;
 

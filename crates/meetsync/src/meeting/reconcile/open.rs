@@ -3,16 +3,18 @@
 //! Agreement is an equation, not a state: the leader's digest, less what it sent, plus what it got, must be the
 //! digest that the follower had when it answered. So facts that arrive from other meetings meanwhile do no harm.
 
+use itertools::Itertools;
+
 use super::difference::{self, Difference};
 use super::task::Task;
 use super::{Action, Context};
-use crate::meeting::codec::{List, Short};
+use crate::meeting::codec::{List, Short, in_only_one, short};
 use crate::meeting::limits::{BYTES_PER_ITEM, MAX_LIST};
 use crate::meeting::message::{Contents, Items, Message, SpanId};
 use crate::meeting::schedule::Work;
 use crate::meeting::{Failure, Result};
-use crate::store::address::is_own;
-use crate::store::sums::{Digest, Sketch, Sum};
+use crate::store::address::{Span, is_own};
+use crate::store::sums::{Digest, Sketch, Sum, Tally};
 use crate::store::{Item, Position, View};
 
 pub struct Open {
@@ -20,11 +22,15 @@ pub struct Open {
     /// How much is still expected to cross for it.
     pub expected_bytes: u64,
     pub state: State,
+    /// What the follower will send unless it is told otherwise.
+    hints: Vec<Short>,
 }
 
 pub enum State {
     Asked,
-    /// The sketch had too few cells, and more are asked for.
+    /// It has been asked about again under another number, so this answer is of no use.
+    Superseded,
+    /// The sketch has had too few cells so far.
     Short(Contents),
     /// The difference is known, and waits for its turn on the link.
     Found(Difference, Equation),
@@ -59,7 +65,7 @@ pub struct Moving {
 pub enum Next {
     /// The difference is known.
     Move,
-    AskForMore,
+    AwaitCells,
     End(End),
 }
 
@@ -78,27 +84,42 @@ pub enum End {
 
 impl Open {
     pub fn new(task: Task) -> Self {
-        Self { expected_bytes: task.expected_bytes(), task, state: State::Asked }
+        Self { expected_bytes: task.expected_bytes(), task, state: State::Asked, hints: Vec::new() }
     }
 
     pub fn room(&self) -> usize {
-        match &self.state {
-            State::Asked => 0,
-            State::Short(_) => Sketch::MAX_CELLS * Sketch::CELL_BYTES,
+        let state = match &self.state {
+            State::Asked | State::Superseded => 0,
+            State::Short(contents) => {
+                Sketch::MAX_CELLS * Sketch::CELL_BYTES + size_of_val(&contents.hints.0[..])
+            }
             State::Found(Difference { mine, missing, cut_off, in_doubt }, _) => {
                 let addresses: usize = mine.iter().map(|item| item.address.capacity()).sum();
                 let shorts = missing.capacity() + cut_off.capacity() + in_doubt.capacity();
                 mine.capacity() * size_of::<Item>() + addresses + shorts * size_of::<Short>()
             }
             State::Moving(moving) => moving.awaited.capacity() * size_of::<Short>(),
-        }
+        };
+        state + size_of_val(&self.hints[..])
     }
 
     pub fn is_unanswered(&self) -> bool {
         matches!(self.state, State::Asked | State::Short(_))
     }
 
-    pub fn on_contents(&mut self, context: &Context, contents: Contents) -> Result<Next> {
+    pub fn on_contents(&mut self, context: &Context, mut contents: Contents) -> Result<Next> {
+        let view = context.view()?;
+        self.hints = std::mem::take(&mut contents.hints.0);
+        for hint in self.hints.iter().unique() {
+            if !difference::is_item(&view, &self.task.span, hint)? {
+                contents.hints.0.push(*hint);
+            }
+        }
+        self.decode(context, contents)
+    }
+
+    /// Of the hints in `contents`, only those that were right are left.
+    fn decode(&mut self, context: &Context, contents: Contents) -> Result<Next> {
         let (view, span) = (context.view()?, &self.task.span);
         let difference = match &contents.items {
             Items::Listed(theirs) => match view.items_cheaply(span, theirs.0.len() + MAX_LIST + 1)? {
@@ -107,7 +128,8 @@ impl Open {
             },
             Items::Sketched(cells) => {
                 let theirs = Sketch::from_bytes(cells).ok_or(Failure::Protocol("a sketch is malformed"))?;
-                Difference::from_sketch(&view, span, &theirs)?
+                let guess = [&contents.hints.0[..], &own_guess(&view, span, &contents, &theirs)?].concat();
+                Difference::from_sketch(&view, span, &theirs, &guess)?
             }
         };
         let was_listed = matches!(contents.items, Items::Listed(_));
@@ -143,7 +165,7 @@ impl Open {
             None if was_listed || self.task.is_urgent() => return Ok(Next::End(End::MustDivide)),
             None => {
                 self.state = State::Short(contents);
-                return Ok(Next::AskForMore);
+                return Ok(Next::AwaitCells);
             }
         }
         Ok(Next::Move)
@@ -157,7 +179,7 @@ impl Open {
             Items::Sketched(cells) if !more.is_empty() => cells.extend(more),
             _ => return Ok(Next::End(End::MustDivide)),
         }
-        self.on_contents(context, contents)
+        self.decode(context, contents)
     }
 
     pub fn on_served(&mut self) {
@@ -174,8 +196,12 @@ impl Open {
         let (step, has_moved_facts) = (self.task.step, difference.len() > 0);
         let Difference { mine, missing, cut_off, in_doubt } = difference;
         let (must_be_served, wanted) = (!in_doubt.is_empty(), [&missing[..], &in_doubt].concat());
-        let is_served = wanted.is_empty();
-        let want = (!is_served).then_some(Action::Say(Message::Want { id, step, items: List(wanted) }));
+        let (is_served, hints) = (wanted.is_empty(), std::mem::take(&mut self.hints));
+        let want = (!is_served).then_some(Action::Say(Message::Want {
+            id,
+            step,
+            items: List(in_only_one(&hints, &wanted)),
+        }));
         // Much rests on a whole tier, so it does not wait for the other spans as well.
         let ahead = if self.task.level == 0 { self.expected_bytes } else { ahead };
         let overdue_at = context.bytes_on_link() + 2 * ahead + context.outbox.window_bytes();
@@ -226,4 +252,14 @@ impl Open {
             End::MustDivide
         }))
     }
+}
+
+/// This side's latest facts, if it has more beyond the follower's than the sketch could hold.
+fn own_guess(view: &View, span: &Span, contents: &Contents, sketch: &Sketch) -> Result<Vec<Short>> {
+    let theirs = contents.count.saturating_sub(contents.hints.0.len() as u64);
+    let surplus = view.sum(span, &Tally::default())?.count.saturating_sub(theirs) as usize;
+    if sketch.cells() == 0 || !(sketch.cells()..=Sketch::MAX_CELLS).contains(&surplus) {
+        return Ok(Vec::new());
+    }
+    Ok(view.latest_facts(span, surplus)?.iter().map(short).collect())
 }

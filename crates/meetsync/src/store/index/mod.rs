@@ -18,7 +18,7 @@ use std::sync::Arc;
 use super::address::Span;
 use super::error::Result;
 use super::log::Position;
-use super::sums::Sum;
+use super::sums::{Sum, Tally};
 use crate::platform::{Disk, work};
 pub(super) use absent::Absent;
 use entry::{Entry, Posting, Table};
@@ -101,6 +101,28 @@ impl Index {
         let recent = self.recent.starting_at(&start).take_while(|entry| **entry < *end);
         recent.filter_map(Posting::parse).for_each(|(_, posting)| sum.post(&posting));
         self.runs.iter().try_for_each(|run| run.add_to(sum, &start, &end, empty))
+    }
+
+    /// The entries of `span` in memory and in the newest runs, until there are `enough`, or would be over `most`.
+    pub fn newest_postings(&self, span: &Span, enough: usize, most: usize) -> Result<Vec<Posting>> {
+        let (start, end) = (Entry::item(&span.start), Entry::item(&span.end));
+        let recent = self.recent.starting_at(&start).take_while(|entry| **entry < *end);
+        let mut postings: Vec<_> = recent.filter_map(Posting::parse).map(|(_, posting)| posting).collect();
+        for run in self.runs.iter().rev() {
+            if postings.len() >= enough {
+                break;
+            }
+            work::note_read();
+            let mut tally = Tally::default();
+            run.add_to(&mut tally, &start, &end, &Tally::default())?;
+            if postings.len() as u64 + tally.entries > most as u64 {
+                break;
+            }
+            for posting in run.postings(&start, &end)? {
+                postings.push(posting?);
+            }
+        }
+        Ok(postings)
     }
 
     pub fn entries_in_memory(&self) -> usize {

@@ -143,7 +143,7 @@ impl Run {
         self.postings(start, end)?.try_for_each(|posting| posting.map(|posting| sum.post(&posting)))
     }
 
-    fn postings<'a>(
+    pub fn postings<'a>(
         &'a self,
         start: &[u8],
         end: &'a [u8],

@@ -4,6 +4,8 @@
 //! differing fact are enough to read it back. Any prefix of a sketch is a sketch. It is unsalted, so that it
 //! can be kept on disk; ids can therefore be ground to jam or fool it, and it is never more than a shortcut.
 
+use itertools::Itertools;
+
 use super::{Sum, Totals};
 use crate::fact::FactId;
 
@@ -32,6 +34,8 @@ impl Sketch {
     /// How many cells the store keeps: enough for what a short meeting can move.
     pub const MAX_CELLS: usize = 2048;
     pub const CELL_BYTES: usize = 11;
+    /// The work of combining cells grows with the cube of their number.
+    const MAX_COMBINED_CELLS: usize = 48;
 
     pub fn empty(cells: usize) -> Self {
         Self(vec![Cell::default(); cells.min(Self::MAX_CELLS)])
@@ -47,27 +51,53 @@ impl Sketch {
         (1.4 * difference + 3.0 * difference.sqrt()) as usize + 6
     }
 
+    /// Adds a short id, or takes it out.
+    pub fn toggle(&mut self, short: u64) {
+        let cell = Cell::of(short);
+        cells_of(short, self.cells()).for_each(|index| self.0[index].toggle(cell));
+    }
+
     /// The short ids in this sketch, if it has cells enough.
     pub fn decode(mut self) -> Option<Vec<u64>> {
         let len = self.cells();
         let mut found = Vec::new();
         let mut candidates: Vec<usize> = (0..len).collect();
-        while let Some(index) = candidates.pop() {
-            let cell = self.0[index];
-            if cell != Cell::of(cell.ids) || !cells_of(cell.ids, len).any(|i| i == index) {
-                continue;
-            }
+        while let Some(short) = self.peel(&mut candidates).or_else(|| self.combine()) {
             // Each id empties a cell for good, so more than that means crafted cells that peel for ever.
             if found.len() == len {
                 return None;
             }
-            found.push(cell.ids);
-            for index in cells_of(cell.ids, len) {
-                self.0[index].toggle(cell);
-                candidates.push(index);
-            }
+            found.push(short);
+            self.toggle(short);
+            candidates.extend(cells_of(short, len));
         }
         (len > 0 && self.0.iter().all(|cell| *cell == Cell::default())).then_some(found)
+    }
+
+    /// An id that is alone in one of the `candidates`.
+    fn peel(&self, candidates: &mut Vec<usize>) -> Option<u64> {
+        std::iter::from_fn(|| candidates.pop()).find_map(|index| self.sole_id([index]))
+    }
+
+    /// An id that is left over when two or three cells are taken together. Peeling alone often stalls in a short
+    /// sketch: 44 cells give up 25 ids 83 times in 100, and with this 97 times.
+    fn combine(&self) -> Option<u64> {
+        if self.cells() > Self::MAX_COMBINED_CELLS {
+            return None;
+        }
+        let used = (0..self.cells()).filter(|index| self.0[*index] != Cell::default()).collect_vec();
+        let mut pairs = used.iter().copied().array_combinations::<2>();
+        let mut triples = used.iter().copied().array_combinations::<3>();
+        pairs.find_map(|pair| self.sole_id(pair)).or_else(|| triples.find_map(|triple| self.sole_id(triple)))
+    }
+
+    /// The id that remains when these cells are taken together, if there is just one.
+    fn sole_id<const N: usize>(&self, indices: [usize; N]) -> Option<u64> {
+        let mut sum = Cell::default();
+        indices.iter().for_each(|index| sum.toggle(self.0[*index]));
+        let is_there =
+            || cells_of(sum.ids, self.cells()).filter(|index| indices.contains(index)).count() % 2 == 1;
+        (sum == Cell::of(sum.ids) && is_there()).then_some(sum.ids)
     }
 }
 
@@ -82,8 +112,7 @@ impl Sum for Sketch {
     const TREE: usize = 1;
 
     fn insert(&mut self, id: &FactId) {
-        let cell = Cell::of(id.short());
-        cells_of(id.short(), self.cells()).for_each(|index| self.0[index].toggle(cell));
+        self.toggle(id.short());
     }
 
     fn remove(&mut self, id: &FactId) {
@@ -162,6 +191,14 @@ mod tests {
             let decoded = (0..200).filter(decodes).count();
             assert!(decoded >= 180, "{decoded} of 200 at {size}");
         }
+    }
+
+    #[test]
+    fn a_short_sketch_decodes_where_peeling_alone_would_stall() {
+        let decodes = |trial: &u64| {
+            sketch(44, trial * 100..trial * 100 + 25).decode().is_some_and(|found| found.len() == 25)
+        };
+        assert!((0..1000).filter(decodes).count() >= 950);
     }
 
     #[test]

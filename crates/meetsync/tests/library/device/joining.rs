@@ -97,7 +97,7 @@ fn every_knock_is_answered_alike_and_no_two_answers_are_the_same() {
         [good.clone(), good.clone(), knock_of(&invited(&Member::founder("other"))), vec![0; good.len()]];
     let answers = knocks.map(|knock| answer_of(&listener, &knock));
     // The announcement follows.
-    assert!(answers.iter().all(|answer| answer.len() == 178 + 824));
+    assert!(answers.iter().all(|answer| answer.len() == 178 + 894));
     assert_ne!(answers[0][..34], answers[1][..34]);
 }
 

@@ -67,8 +67,11 @@ impl Leader {
         };
         task.level = task.level.saturating_add(1);
         // Dividing leaves empty stretches around each subtree, and those need no digest.
-        let (empty, tasks): (Vec<Task>, _) =
+        let (empty, tasks): (Vec<Task>, Vec<Task>) =
             task.divide(parts, fits).into_iter().partition(|task| task.size.mine + task.size.theirs == 0);
+        if task.level == 1 && tasks.iter().any(|part| part.stands_out && part.size.is_large) {
+            self.lookahead.shorten();
+        }
         for task in empty {
             self.agree(context, task.span, [context.vouches_for(&view), peer_vouches])?;
         }

@@ -15,10 +15,10 @@ use super::{Action, Context, Peer};
 use crate::meeting::codec::WireSpan;
 use crate::meeting::estimator::Estimator;
 use crate::meeting::limits::{
-    BYTES_PER_ITEM, DIVIDED_ALONE_AHEAD, MAX_OPEN_SPANS, MAX_QUEUED_SPANS, NEGLIGIBLE_DIFFERENCE,
-    OWN_TEAMS_FIRST_FROM, URGENT_ASKS, WHOLE_TIER_DIFFERENCE,
+    BYTES_PER_ITEM, DIVIDED_ALONE_AHEAD, MAX_OPEN_SPANS, MAX_QUEUED_SPANS, MAX_RECOUNTED,
+    NEGLIGIBLE_DIFFERENCE, OWN_TEAMS_FIRST_FROM, URGENT_ASKS, WHOLE_TIER_DIFFERENCE,
 };
-use crate::meeting::message::{Ask, Message, SpanId, Step};
+use crate::meeting::message::{Ask, Contents, Message, SpanId, Step};
 use crate::meeting::schedule::{FairQueue, Work};
 use crate::meeting::{Failure, Result, Side};
 use crate::store::View;
@@ -28,6 +28,8 @@ use crate::store::sums::{Digest, Tally};
 pub struct Leader {
     queue: FairQueue<Task>,
     open: BTreeMap<SpanId, Open>,
+    /// For each number, how many `Cells` the follower has yet to send unasked. They outlast the span.
+    cells_to_come: [u8; MAX_OPEN_SPANS as usize],
     own_teams: OwnTeams,
     /// What the follower answers if it has the same items as this side had to begin with, and their number.
     if_same: ([u8; 16], u64),
@@ -48,6 +50,7 @@ impl Leader {
         Self {
             queue: FairQueue::new(salt),
             open: BTreeMap::new(),
+            cells_to_come: Default::default(),
             own_teams: OwnTeams::default(),
             if_same: Default::default(),
             urgent_asks: 0,
@@ -77,7 +80,13 @@ impl Leader {
     }
 
     pub fn handle(&mut self, context: &Context, message: Message) -> Result<Vec<Action>> {
+        if let Message::Contents(Contents { id, cells_to_come, .. }) = message {
+            *self.cells_to_come.get_mut(usize::from(id)).ok_or(Failure::OUT_OF_TURN)? = cells_to_come;
+        }
         match message {
+            Message::Contents(Contents { id, .. }) | Message::Parts { id, .. } if self.is_superseded(id) => {
+                self.open.remove(&id);
+            }
             Message::Contents(contents) => {
                 let id = contents.id;
                 if self.asked(id)?.task.level == 0 {
@@ -86,10 +95,7 @@ impl Leader {
                 let next = self.asked(id)?.on_contents(context, contents)?;
                 self.go_on(context, id, next)?;
             }
-            Message::Cells(id, cells) => {
-                let next = self.open.get_mut(&id).ok_or(Failure::OUT_OF_TURN)?.on_cells(context, &cells)?;
-                self.go_on(context, id, next)?;
-            }
+            Message::Cells(id, cells) => self.on_cells(context, id, &cells)?,
             Message::Parts { id, cuts, parts, vouches } => {
                 self.on_parts(context, id, &cuts.0, &parts.0, vouches)?
             }
@@ -108,12 +114,36 @@ impl Leader {
     /// Concludes what can be, and starts what there is room for. Each step reads what the one before has changed.
     pub fn advance(&mut self, context: &Context) -> Result<Vec<Action>> {
         self.lookahead.account(context, &mut self.open);
-        for step in [Self::move_differences, Self::conclude, Self::ask_on] {
+        for step in [Self::ask_afresh, Self::move_differences, Self::conclude, Self::ask_on] {
             if self.actions.is_empty() {
                 step(self, context)?;
             }
         }
         Ok(std::mem::take(&mut self.actions))
+    }
+
+    /// The first questions leave before the follower's announcement has come. If that cuts off a large subtree, they
+    /// would make it divide a span that hardly differs.
+    fn ask_afresh(&mut self, context: &Context) -> Result<()> {
+        let mut again = Vec::new();
+        for open in
+            self.open.values_mut().filter(|open| open.task.level == 0 && matches!(open.state, State::Asked))
+        {
+            if context.view()?.sum(&open.task.span, &Tally::default())?.count + MAX_RECOUNTED as u64
+                <= open.task.size.mine
+            {
+                open.state = State::Superseded;
+                again.push(open.task.clone());
+            }
+        }
+        again
+            .into_iter()
+            .take(usize::from(MAX_OPEN_SPANS) - self.open.len())
+            .try_for_each(|task| self.ask(context, task))
+    }
+
+    fn is_superseded(&self, id: SpanId) -> bool {
+        self.open.get(&id).is_some_and(|open| matches!(open.state, State::Superseded))
     }
 
     fn move_differences(&mut self, context: &Context) -> Result<()> {
@@ -185,10 +215,22 @@ impl Leader {
         self.actions.push(Action::Say(message));
     }
 
+    fn on_cells(&mut self, context: &Context, id: SpanId, cells: &[u8]) -> Result<()> {
+        let to_come = self.cells_to_come.get_mut(usize::from(id)).ok_or(Failure::OUT_OF_TURN)?;
+        let is_unasked = std::mem::replace(to_come, to_come.saturating_sub(1)) > 0;
+        match self.open.get_mut(&id).filter(|open| matches!(open.state, State::Short(_))) {
+            Some(open) => open.on_cells(context, cells).and_then(|next| self.go_on(context, id, next)),
+            // The sketch was decoded while they were on their way.
+            None if is_unasked => Ok(()),
+            None => Err(Failure::OUT_OF_TURN),
+        }
+    }
+
     fn go_on(&mut self, context: &Context, id: SpanId, next: Next) -> Result<()> {
         match next {
             Next::Move => {}
-            Next::AskForMore => self.say(Message::More(id)),
+            Next::AwaitCells if self.cells_to_come[usize::from(id)] > 0 => {}
+            Next::AwaitCells => self.say(Message::More(id)),
             Next::End(end) => self.close(context, id, end)?,
         }
         Ok(())
@@ -251,8 +293,9 @@ impl Leader {
         Ok((!is_asked).then_some(Task { span, size: Size::default(), ..task }))
     }
 
-    fn ask(&mut self, context: &Context, task: Task) -> Result<()> {
-        let view = context.view()?;
+    fn ask(&mut self, context: &Context, mut task: Task) -> Result<()> {
+        let mine = context.view()?.sum(&task.span, &Tally::default())?;
+        task.size.mine = mine.count;
         let id = (0..MAX_OPEN_SPANS).find(|id| !self.open.contains_key(id)).expect("the caller saw room");
         let is_first = task.level == 0;
         let is_fine = task.size.difference > 0 || (is_first && task.tier() > Tier::Members);
@@ -267,7 +310,7 @@ impl Leader {
         self.say(Message::Ask(Ask {
             id,
             span: WireSpan::of(&task.span),
-            estimator: Estimator::of(&view.sum(&task.span, &Tally::default())?, counters),
+            estimator: Estimator::of(&mine, counters),
             most: most as u16,
             divide: task.must_divide(),
         }));
