@@ -93,10 +93,56 @@ Two of those figures were raised once (from 3.3 s to 4.3 and 3.5), for a fix tha
 - **Behind a slice** (`revocation-behind-a-slice.json`): honest facts take 2.1 s.
 - **Six small floods** (`six-small-floods.json`): one question is refused.
 
+## What it found in the third meeting
+
+A shape can now have 100 thieves, a subkey as its target, and honest revocations that come after the timed one. Work takes time.
+
+### Work as time
+
+Timing the real calls would make no trial repeatable, so each call is charged by its counts. We timed the 71,149 calls of the 20 saved cases (the median of three runs, on one core of an AMD EPYC), and fitted the costs by least squares.
+
+| a call | a read | a signature | a sync | a byte written | a byte on the link |
+| --- | --- | --- | --- | --- | --- |
+| 2 µs | 0.75 µs | 12 µs | 430 µs | 12 ns | 18 ns |
+
+A sync is 115 µs from the fit, and 315 µs for the disk: the median of 1,000 appends with `fdatasync`. The fit explains 94% of the variance between calls. Its total for a case is 0.75 to 1.14 times the measured one, and no call was undercharged by more than 1.5 ms.
+These stores are small and in memory. A meeting of 300 facts takes 38 ms of processor here and [83 to 97 with 3 million facts](processor.md), so `--slowness 3` is nearer to those, and a phone is slower still.
+
+With work as time, at `0c18917`, a saved revocation that has a limit took at most 0.1 round trips longer, and 0.94 with `--slowness 4`. None came to miss a limit that it had met. Two other limits were newly missed:
+`own-team-takes-all-spans` took 2.01 s instead of 1.99, and `own-revocation` 3.12 s instead of 2.59, which left 12 questions refused after 3 s. The test replays the saved cases as they were found, with no time for work.
+
+### Many thieves
+
+These were found at `0c18917`, in about 20,000 trials, 7,000 of them with the rules of the last column. There was no wrong yes, also for subkeys, and no byte over an allowance. But revocations missed their limit.
+The thieves all revoke keys of their own, which keeps the announcement's sketch from being decoded. The time for work is seldom the cause: seven of the eight cases, before they were made smaller, also missed without it.
+
+| thieves | round trips (limit) | cause, from a trace | a rule that helped in a trial |
+| --- | --- | --- | --- |
+| 3 coordinators and an admin | 22.4 (6) | The mark shares a span with a slice of junk, and that span waits for room in the lookahead | A span of marks over several regions is asked about at once: 4.9 |
+| 2 coordinators | 26.4 (8) | The same | The same: 4.9 |
+| 4 admins | 33.4 (7) | The same, after their junk has filled both the announcement and the push that follows it | The same: 7.1. Beginning that push with the list that is shared down the tree: 2.1 |
+| 2 admins | 9.5 (7) | The difference is found, but is held back while the search goes on down into the junk. Then the junk is asked for first | Marks wait only for a search that is no deeper, and the fewest go first: 5.7 |
+| 3 coordinators, one above the target | 63.5 (60) | Ground ids make the flood look small, so nobody probes | Probe where a sketch has failed: 9.6 |
+| 14 admins | 6.1 (6) | The revocation waits behind 12 KB of first answers about other tiers | Shorter answers gave 3.5, but made honest facts in a saved case take 2.9 s instead of 0.7 |
+| 2 admins, also enrolled by the target's own | 16.5 (8) | The lookahead again, inside one region | Asking at once at any depth gave 9.0, but broke three saved cases |
+| 10 admins | 12.0 (7) | Junk and probes are already on the link, so each step of the search takes over two round trips | None |
+
+Dividing every span of marks down to 16 differences mended some and harmed others: honest facts in one saved case took 6 s. Giving a sponsor's own marks a part of their own gained little.
+
+One thief that revokes 400 devices after the honest revocation came does not push that out of the announcement (0.8 round trips), unless it is above the target. Two stolen coordinators or three admins do (3.6 to 5.5).
+
+Other limits were missed too:
+
+- **Eight devices with four facts of 33 KB each** keep some of the 300 honest facts from crossing in four meetings.
+- **Revocations of cut-off keys cross** as the answer to a probe or to an enrollment, up to 947 in a trial. [The promises](../docs/promises.md) ask for that answer, since the peer may trust the key under another sponsor. The judge allows no such exception.
+- **93 revoked thieves** still slow honest facts by 2 round trips. That was not traced.
+
 ## Choices
 
 - **Hill climbing, from several starts.** A shape is a small tree of counts and choices, and most changes move the result a little. We did not try annealing or a coverage-guided fuzzer.
   A trial costs about a second, so the budget is thousands of trials, and not the millions that a fuzzer expects.
+- **A gang is one part of a shape.** A hundred separate thieves would take a hundred variations to change, and as many trials to simplify.
+- **Later honest revocations are drawn for half of the shapes.** Otherwise the timed one mostly crosses in the announcement, where no variation gains anything.
 - **The judge reads a record.** It has what each device held, when that came, and what the device answered. So its tests can break each contract with a made-up record, whatever the product does.
 - **Every taker has just restarted.** Its only possible witness is then the giver, so a yes can be judged without asking the device whom it agreed with.
 - **Evidence is judged a little leniently.** One cut-off revocation may cross for a key with a live enrollment, even if the sender also has a live one. That is one fact and its chains for each such key.
@@ -116,5 +162,5 @@ We changed the search twice after it had missed M2, so M1 to M3 are not a blind 
 ## What a clean run does not show
 
 A breach that needs several things at once is found by one or two climbers in eight, after a thousand trials or more. So a short run that finds nothing is weak evidence: use several seeds,
-and replay the saved cases. The search also cannot find what a shape cannot say. It has no thief that takes part in a meeting, no subkey as a target, no ids ground to be equal, and no failing disk.
-Its floods have thousands of facts, not millions, it does not measure time spent computing, and the honest network has only 1,172 facts.
+and replay the saved cases. The search also cannot find what a shape cannot say. It has no thief that takes part in a meeting or chooses its dates, no ids ground to be equal, and no failing disk.
+Its floods have thousands of facts, not millions, and the honest network has only 1,172 facts.
