@@ -40,7 +40,7 @@ impl Filter {
     }
 
     fn line(&self, table: usize, hash: u32) -> u64 {
-        self.lines_before(table) + ((self.lines(table) * u64::from(hash)) >> 32)
+        self.lines_before(table) + line_among(self.lines(table), hash)
     }
 
     fn lines(&self, table: usize) -> u64 {
@@ -54,56 +54,81 @@ impl Filter {
 
 /// A run's filter, for reading.
 pub struct FilterReader {
-    filter: Filter,
     file: Arc<dyn File>,
     salt: u64,
-    /// All of a small filter, once it has been used. Most runs are small.
-    loaded: OnceLock<Vec<u8>>,
-    /// Of a large one, the latest answers, each with its whole question. The keys near a root are asked about for
-    /// every fact below them. The file never changes, so no answer can go stale.
+    parts: [Part; TABLES.len()],
+    /// The latest answers from the parts that stay on disk, each with its whole question. A meeting asks about one
+    /// id several times. The file never changes, so no answer can go stale.
     answers: Box<[AtomicU64]>,
 }
 
+/// The lines of one table.
+struct Part {
+    first_line: u64,
+    lines: u64,
+    /// For a small part, all of it, once it has been used. Most runs are small.
+    loaded: Option<OnceLock<Vec<u8>>>,
+}
+
+impl Part {
+    const MAX_LOADED_BYTES: u64 = 192 << 10;
+    /// Every fact asks whether each key on its chain is revoked. This is room for 490,000 revocations.
+    const MAX_LOADED_REVOCATIONS_BYTES: u64 = 768 << 10;
+
+    fn new(filter: &Filter, table: usize) -> Self {
+        let most = match TABLES[table] {
+            Table::Revocations => Self::MAX_LOADED_REVOCATIONS_BYTES,
+            _ => Self::MAX_LOADED_BYTES,
+        };
+        let (first_line, lines) = (filter.lines_before(table), filter.lines(table));
+        Self { first_line, lines, loaded: (lines * LINE_BYTES as u64 <= most).then(OnceLock::new) }
+    }
+}
+
 impl FilterReader {
-    const MAX_LOADED_BYTES: u64 = 384 << 10;
-    /// About the keys and ids of one meeting.
-    const KEPT_ANSWERS: usize = 4096;
+    /// About the keys and ids that a meeting on a fast link has under way, with room for few collisions.
+    const KEPT_ANSWERS: usize = 32 << 10;
 
     pub fn new(filter: Filter, file: Arc<dyn File>, salt: u64) -> Self {
-        let kept = if filter.bytes() > Self::MAX_LOADED_BYTES { Self::KEPT_ANSWERS } else { 0 };
+        let parts: [Part; _] = std::array::from_fn(|table| Part::new(&filter, table));
+        let kept = if parts.iter().all(|part| part.loaded.is_some()) { 0 } else { Self::KEPT_ANSWERS };
         let answers = std::iter::repeat_with(|| u64::MAX.into()).take(kept).collect();
-        Self { filter, file, salt, loaded: OnceLock::new(), answers }
+        Self { file, salt, parts, answers }
     }
 
     /// False only if no entry begins with `prefix`.
     pub fn may_hold(&self, prefix: &[u8]) -> Result<bool> {
         let Some((table, hash)) = split(prefix) else { return Ok(true) };
-        if self.filter.0[table] == 0 {
+        let part = &self.parts[table];
+        if part.lines == 0 {
             return Ok(false);
         }
         let has_bits = |line: &[u8]| bits_of(hash).all(|(byte, bit)| line[byte] & bit != 0);
-        let offset = self.filter.line(table, hash) * LINE_BYTES as u64;
-        // Tables are kept apart, since a key is looked up in two.
-        if let Some(kept) = self.answers.get((hash as usize ^ table) % Self::KEPT_ANSWERS) {
-            let (question, mut answer) = ((table as u64) << 32 | u64::from(hash), kept.load(Relaxed));
-            if answer >> 1 != question {
-                let mut line = [0; LINE_BYTES];
-                self.read_into(offset, &mut line)?;
-                answer = question << 1 | u64::from(has_bits(&line));
-                kept.store(answer, Relaxed);
-            }
-            return Ok(answer & 1 == 1);
+        let [start, len, offset] = [part.first_line, part.lines, line_among(part.lines, hash)]
+            .map(|lines| lines * LINE_BYTES as u64);
+        if let Some(loaded) = &part.loaded {
+            let lines = match loaded.get() {
+                Some(lines) => lines,
+                None => self.read(start, len).map(|lines| loaded.get_or_init(|| lines))?,
+            };
+            return Ok(has_bits(&lines[offset as usize..]));
         }
-        let lines = match self.loaded.get() {
-            Some(lines) => lines,
-            None => self.read(0, self.filter.bytes()).map(|lines| self.loaded.get_or_init(|| lines))?,
-        };
-        Ok(has_bits(&lines[offset as usize..]))
+        // Tables are kept apart, since a key is looked up in two.
+        let kept = &self.answers[(hash as usize ^ table) % Self::KEPT_ANSWERS];
+        let (question, mut answer) = ((table as u64) << 32 | u64::from(hash), kept.load(Relaxed));
+        if answer >> 1 != question {
+            let mut line = [0; LINE_BYTES];
+            self.read_into(start + offset, &mut line)?;
+            answer = question << 1 | u64::from(has_bits(&line));
+            kept.store(answer, Relaxed);
+        }
+        Ok(answer & 1 == 1)
     }
 
     /// Reads every line from the disk, to find any damage.
     pub fn check(&self) -> Result<()> {
-        let (all, chunk) = (self.filter.bytes(), Self::MAX_LOADED_BYTES);
+        let all = self.parts.iter().map(|part| part.lines * LINE_BYTES as u64).sum();
+        let chunk = Part::MAX_LOADED_BYTES;
         (0..all)
             .step_by(chunk as usize)
             .try_for_each(|start| self.read(start, chunk.min(all - start)).map(drop))
@@ -128,6 +153,10 @@ impl FilterReader {
 fn split(entry: &[u8]) -> Option<(usize, u32)> {
     let [table, hash @ ..] = *entry.first_chunk::<5>()?;
     Some((TABLES.iter().position(|filtered| *filtered as u8 == table)?, u32::from_be_bytes(hash)))
+}
+
+fn line_among(lines: u64, hash: u32) -> u64 {
+    (lines * u64::from(hash)) >> 32
 }
 
 fn bits_of(hash: u32) -> impl Iterator<Item = (usize, u8)> {

@@ -112,7 +112,8 @@ impl Run {
         }
         let [from, to] = [start, end].map(|key| self.mark::<Tally>(key).map(|(_, tally)| tally.entries));
         let (from, to) = (from?, to?);
-        if to.wrapping_sub(from) <= S::STRIDE {
+        let edges = [from, to].map(steps_to_marks::<S>).map(|[behind, ahead]| behind.min(ahead));
+        if to.wrapping_sub(from) <= Tally::STRIDE + edges[0] + edges[1] {
             return self.insert_range(sum, start, end);
         }
         sum.add(&self.before(end, to, empty)?);
@@ -120,16 +121,23 @@ impl Run {
         Ok(())
     }
 
-    /// The sum of all the entries before `key`, which are about `count`.
+    /// The sum of all the entries before `key`, which are `count` at most. It walks to the nearer running total.
     fn before<S: Sum>(&self, key: &[u8], count: u64, empty: &S) -> Result<S> {
         let mut edge = empty.clone();
-        if count <= UNMARKED_TIER_ENTRIES {
-            return self.insert_range(&mut edge, &[], key).map(|()| edge);
+        let [behind, ahead] = steps_to_marks::<S>(count);
+        if count > UNMARKED_TIER_ENTRIES && ahead <= behind {
+            let (next, mut sum) = self.mark::<S>(key)?;
+            self.insert_range(&mut edge, key, &next)?;
+            sum.subtract(&edge);
+            return Ok(sum);
         }
-        let (mark, mut sum) = self.mark::<S>(key)?;
-        self.insert_range(&mut edge, key, &mark)?;
-        sum.subtract(&edge);
-        Ok(sum)
+        let earlier = Cursor::key_before(&self.source, self.footer.totals[S::TREE], key);
+        let earlier = self.source.shared.health.watch(earlier)?;
+        self.insert_range(&mut edge, earlier.as_deref().unwrap_or_default(), key)?;
+        if let Some(earlier) = earlier {
+            edge.add(&self.mark::<S>(&earlier)?.1);
+        }
+        Ok(edge)
     }
 
     /// The first mark at or after `target`: a key, and the sum of all the entries before that key.
@@ -154,6 +162,13 @@ impl Run {
             Some(cursor.advance().map(|()| posting))
         }))
     }
+}
+
+/// How many entries lie between a running total of the tally, at `count`, and those of `S` on either side.
+fn steps_to_marks<S: Sum>(count: u64) -> [u64; 2] {
+    // One that is out of step begins a tier or ends the run, and there every sum has one.
+    let behind = if count.is_multiple_of(Tally::STRIDE) { count % S::STRIDE } else { 0 };
+    [behind, (S::STRIDE - behind) % S::STRIDE]
 }
 
 /// Keeps one run's blocks from passing as another's.

@@ -77,6 +77,10 @@ proptest! {
         sink.finish(&[]).unwrap();
         let source = BlockSource::new(file, 7, Shared::new(Arc::default()));
 
+        for target in &targets {
+            let before = map.range(..target.clone()).next_back().map(|(key, _)| key.clone());
+            prop_assert_eq!(Cursor::key_before(&source, root, target).unwrap(), before);
+        }
         for targets in [targets, vec![Vec::new(); map.len() + 1]] {
             let mut expected = stops(&map, &targets);
             let mut cursor = Cursor::seek(&source, root, &targets[0]).unwrap();

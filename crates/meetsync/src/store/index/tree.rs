@@ -219,6 +219,28 @@ impl<'a> Cursor<'a> {
         Ok(cursor)
     }
 
+    /// The greatest key that is below `target`.
+    pub fn key_before(source: &BlockSource, root: Root, target: &[u8]) -> Result<Option<Vec<u8>>> {
+        let (mut place, mut before) = (root.place, None);
+        // A branch has the last key of each block below it, so every level can only come closer.
+        for height in (0..=root.height).rev() {
+            let mut block = source.reader(place, height == 0)?;
+            loop {
+                if !block.advance()? {
+                    return Ok(before);
+                }
+                if block.key() >= target {
+                    break;
+                }
+                block.key().clone_into(before.get_or_insert_default());
+            }
+            if height > 0 {
+                place = Place::from_bytes(block.value())?;
+            }
+        }
+        Ok(before)
+    }
+
     pub fn entry(&self) -> Option<(&[u8], &[u8])> {
         self.path.last().map(|leaf| (leaf.key(), leaf.value()))
     }
