@@ -25,7 +25,7 @@ pub struct Settings {
     /// The size of the second copy of the revocations. The default holds about 60,000 admins and devices, and
     /// beyond that the room is shared fairly down the tree.
     pub max_second_copy_bytes: u64,
-    /// How many threads may check one large batch of signatures, and how many meetings may work at once.
+    /// How many threads may check one batch of facts, and how many meetings may work at once.
     pub verify_threads: usize,
     /// How many facts are indexed in memory before that index is written out. Each start reads them again.
     pub seal_after_facts: usize,

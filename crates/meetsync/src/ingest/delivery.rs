@@ -1,14 +1,12 @@
 //! Taking facts from a peer: live facts that fit their allowances, and the revocations of trusted keys.
 
-use std::collections::HashMap;
-
 use itertools::Itertools;
 
 use super::admission::{Admission, Attempt, Source};
+use super::checking::{Checked, CheckedGroups, Searched};
 use super::{Ledger, Refusal};
-use crate::fact::{Fact, Key, Verified};
-use crate::store::{Position, Result, StoreError, Subtree, View};
-use crate::trust::{Unauthorised, validity};
+use crate::fact::Fact;
+use crate::store::{Lookahead, Result, StoreError, Subtree};
 
 /// A commit that another waits for ends after so many facts, which are some milliseconds of work however they
 /// were chosen. So no peer keeps a revocation waiting for long.
@@ -38,47 +36,33 @@ pub enum Obstacle {
     Refused(Refusal),
 }
 
-/// A group whose signatures have been checked.
-struct Checked {
-    /// Its facts of the tree. There are none if any fact is bad: that may be an enrollment's revocation.
-    tree: Vec<Verified>,
-    /// Its valid revocations, those in notices included.
-    revocations: Vec<Verified>,
-    refusal: Option<Refusal>,
-}
-
-/// For each key that is to be revoked: `None` if it has been seen to be enrolled, or else up to where it has not.
-type Searched = HashMap<Key, Option<Position>>;
-
 impl Ledger {
     /// Takes groups of facts from a peer. In a group each fact comes after its `via`, and an enrollment is committed
     /// together with its key's revocation.
     ///
     /// If other commits are waiting it takes several, and calls `pause` between them.
     pub fn deliver(&self, groups: &[Vec<Fact>], pause: impl Fn()) -> Result<Vec<Delivery>> {
-        if groups.is_empty() {
-            return Ok(Vec::new());
-        }
-        let mut verified = self.verify(&groups.concat()).into_iter();
-        let view = self.store().view()?;
-        let check = |group: &Vec<Fact>| self.check_group(&view, verified.by_ref().take(group.len()));
-        let mut checked: Vec<Checked> = groups.iter().map(check).try_collect()?;
+        self.deliver_as_they_come(groups.iter().cloned().map(Ok), pause)
+    }
 
-        // Before the lock is taken, since a thief can give one key any number of dead enrollments.
-        let mut searched = Searched::new();
-        for key in
-            checked.iter().flat_map(|group| &group.revocations).filter_map(|fact| fact.revoked_key()).unique()
-        {
-            let is_enrolled = !view.is_revoked(&key)? && view.is_enrolled(&key)?;
-            searched.insert(key, (!is_enrolled).then_some(view.end()));
-        }
+    /// The same, beginning on the first groups while the later ones are made. If any cannot be, none is taken.
+    pub fn deliver_as_they_come<E: From<StoreError>>(
+        &self,
+        groups: impl Iterator<Item = Result<Vec<Fact>, E>>,
+        pause: impl Fn(),
+    ) -> Result<Vec<Delivery>, E> {
+        let checked = groups.process_results(|groups| self.check_groups(groups))??;
+        if checked.groups.is_empty() { Ok(Vec::new()) } else { Ok(self.commit_all(checked, pause)?) }
+    }
 
-        let mut deliveries = Vec::with_capacity(groups.len());
+    fn commit_all(&self, groups: CheckedGroups, pause: impl Fn()) -> Result<Vec<Delivery>> {
+        let CheckedGroups { groups: mut checked, searched, lookahead } = groups;
+        let mut deliveries = Vec::with_capacity(checked.len());
         while let rest @ [_, ..] = &mut checked[deliveries.len()..] {
             if !deliveries.is_empty() {
                 pause();
             }
-            match self.commit_some(rest, searched.clone()) {
+            match self.commit_some(rest, searched.clone(), lookahead.as_ref()) {
                 // The room that is left may still hold the revocations.
                 Err(StoreError::Full) if rest.iter().any(|group| !group.tree.is_empty()) => {
                     for group in rest.iter_mut().filter(|group| !group.tree.is_empty()) {
@@ -109,35 +93,15 @@ impl Ledger {
         Ok(deliveries)
     }
 
-    fn check_group<E: Into<Refusal>>(
-        &self,
-        view: &View,
-        facts: impl Iterator<Item = Result<Verified, E>>,
-    ) -> Result<Checked> {
-        let mut group = Checked { tree: Vec::new(), revocations: Vec::new(), refusal: None };
-        for fact in facts {
-            let Ok(fact) = fact.map_err(|error| group.refusal = Some(error.into())) else { continue };
-            match fact.verified_revocation() {
-                Some(revocation) if validity::check(view, &self.charter, &revocation)?.is_ok() => {
-                    group.revocations.push(revocation)
-                }
-                Some(_) => group.refusal = Some(Unauthorised::MayNotRevoke.into()),
-                None => {}
-            }
-            if fact.via().is_some() {
-                group.tree.push(fact);
-            }
-        }
-        if group.refusal.is_some() {
-            group.tree.clear();
-        }
-        Ok(group)
-    }
-
     /// Commits the first groups, and all of them unless another commit is waiting.
-    fn commit_some(&self, groups: &[Checked], mut searched: Searched) -> Result<Vec<Delivery>> {
-        let all = groups.iter().flat_map(|group| group.tree.iter().chain(&group.revocations));
-        let mut admission = Admission::begin(self, all)?;
+    fn commit_some(
+        &self,
+        groups: &[Checked],
+        mut searched: Searched,
+        lookahead: Option<&Lookahead>,
+    ) -> Result<Vec<Delivery>> {
+        let all = groups.iter().flat_map(Checked::facts);
+        let mut admission = Admission::begin(self, all, lookahead)?;
         let (mut deliveries, mut facts) = (Vec::new(), 0);
         for group in groups {
             if facts >= FACTS_PER_TURN && admission.draft.is_holding_up() {

@@ -2,6 +2,7 @@
 
 mod memory;
 mod system;
+mod threads;
 #[doc(hidden)]
 pub mod work;
 
@@ -12,9 +13,7 @@ use std::time::Duration;
 
 pub use memory::MemoryDisk;
 pub use system::{Folder, SystemClock, SystemEntropy};
-
-/// A thread is not worth starting for fewer facts than this.
-pub(crate) const MIN_ITEMS_PER_THREAD: usize = 128;
+pub(crate) use threads::{MIN_ITEMS_PER_THREAD, as_they_come, in_parallel};
 
 #[derive(Clone)]
 pub struct Platform {
@@ -84,26 +83,6 @@ pub trait Clock: Send + Sync {
 pub trait Entropy: Send + Sync {
     /// Bytes that nobody can predict.
     fn seed(&self) -> io::Result<[u8; 32]>;
-}
-
-/// Works on shares of `items`, on up to `threads` threads if there is enough to do. Results are in order.
-pub(crate) fn in_parallel<T: Sync, R: Send>(
-    threads: usize,
-    items: &[T],
-    work: impl Fn(&[T]) -> R + Sync,
-) -> Vec<R> {
-    let threads = threads.min(items.len() / MIN_ITEMS_PER_THREAD);
-    if threads <= 1 {
-        return vec![work(items)];
-    }
-    std::thread::scope(|scope| {
-        let workers: Vec<_> =
-            items.chunks(items.len().div_ceil(threads)).map(|share| scope.spawn(|| work(share))).collect();
-        workers
-            .into_iter()
-            .map(|worker| worker.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
-            .collect()
-    })
 }
 
 /// Gives `to` the file `name` of `from`, which must never change again: by a hard link where that works.

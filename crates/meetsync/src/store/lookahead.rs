@@ -1,4 +1,4 @@
-//! Doing a large commit's lookups beforehand, on several threads.
+//! Doing a large commit's lookups beforehand, so that several threads can share them.
 //!
 //! A commit is serial, and most of it is searching the runs: for the enrollments that its facts name, and to
 //! find that they are new. Runs never change, so that can be done before the lock is taken.
@@ -11,41 +11,34 @@ use super::filing::lookups;
 use super::health::Generation;
 use super::index::Absent;
 use super::view::{Link, View};
-use crate::fact::{Fact, FactId};
-use crate::platform::in_parallel;
+use crate::fact::{FactId, Verified};
 
-#[derive(Default)]
 pub struct Lookahead {
     pub(super) generation: Generation,
-    pub(super) absent: Absent,
-    pub(super) links: HashMap<FactId, Arc<Link>>,
+    pub(super) absent: Arc<Absent>,
+    pub(super) links: Arc<HashMap<FactId, Arc<Link>>>,
+}
+
+impl Lookahead {
+    /// Adds what was found in the same view.
+    pub fn merge(mut self, other: Self) -> Self {
+        Arc::make_mut(&mut self.absent).extend(Arc::unwrap_or_clone(other.absent));
+        Arc::make_mut(&mut self.links).extend(Arc::unwrap_or_clone(other.links));
+        self
+    }
 }
 
 impl View {
-    pub fn look_ahead(&self, facts: &[Fact], threads: usize) -> Result<Lookahead> {
-        let mut all = Lookahead {
-            generation: self.generation(),
-            absent: Absent::about(&self.index),
-            links: HashMap::new(),
-        };
-        for share in in_parallel(threads, facts, |share| self.look_up(share)) {
-            let share = share?;
-            all.absent.extend(share.absent);
-            all.links.extend(share.links);
-        }
-        Ok(all)
-    }
-
-    fn look_up(&self, facts: &[Fact]) -> Result<Lookahead> {
-        let mut found = Lookahead::default();
+    pub fn look_ahead<'a>(&self, facts: impl IntoIterator<Item = &'a Verified>) -> Result<Lookahead> {
+        let (mut absent, mut links) = (Absent::about(&self.index), HashMap::new());
         for fact in facts {
             for entry in lookups(fact) {
-                found.absent.try_add(&self.index, &entry)?;
+                absent.try_add(&self.index, &entry)?;
             }
             if let Some(id) = fact.via().filter(|id| *id != self.network) {
-                found.links.extend(self.link(&id)?.map(|link| (id, link)));
+                links.extend(self.link(&id)?.map(|link| (id, link)));
             }
         }
-        Ok(found)
+        Ok(Lookahead { generation: self.generation(), absent: absent.into(), links: links.into() })
     }
 }

@@ -8,7 +8,7 @@ use crate::store::error::Result;
 type Start = [u8; 1 + ID_BYTES];
 
 /// Prefixes that no entry in certain runs has, so that a commit need not search those runs for them.
-#[derive(Default)]
+#[derive(Clone)]
 pub struct Absent {
     runs: Vec<u64>,
     starts: HashSet<Start>,

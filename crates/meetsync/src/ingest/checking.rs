@@ -1,0 +1,120 @@
+//! All the work on a peer's facts that needs no lock: their signatures, and the lookups that their commit will make.
+//!
+//! It is most of the cost of a fact. So it is done in small jobs, on other threads while this one unpacks later facts.
+
+use std::collections::HashMap;
+
+use itertools::Itertools;
+
+use super::{Ledger, Refusal};
+use crate::fact::{self, Fact, Key, Verified};
+use crate::platform::as_they_come;
+use crate::store::{Lookahead, Position, Result, View};
+use crate::trust::{Unauthorised, validity};
+
+/// About 3 ms of work. In batches of 32 facts, signatures take a quarter longer.
+const FACTS_PER_JOB: usize = 80;
+
+/// Groups that are ready to be committed.
+#[derive(Default)]
+pub(super) struct CheckedGroups {
+    pub groups: Vec<Checked>,
+    pub searched: Searched,
+    pub lookahead: Option<Lookahead>,
+}
+
+/// A group whose signatures have been checked.
+pub(super) struct Checked {
+    /// Its facts of the tree. There are none if any fact is bad: that may be an enrollment's revocation.
+    pub tree: Vec<Verified>,
+    /// Its valid revocations, those in notices included.
+    pub revocations: Vec<Verified>,
+    pub refusal: Option<Refusal>,
+}
+
+/// For each key that is to be revoked: `None` if it has been seen to be enrolled, or else up to where it has not.
+pub(super) type Searched = HashMap<Key, Option<Position>>;
+
+impl Ledger {
+    pub(super) fn check_groups(&self, groups: impl Iterator<Item = Vec<Fact>>) -> Result<CheckedGroups> {
+        let (view, threads) = (self.store().view()?, self.options.verify_threads);
+        let (job_facts, mut all_facts) = (if threads > 1 { FACTS_PER_JOB } else { usize::MAX }, 0);
+        let jobs = groups.fuse().batching(|groups| {
+            let (mut job, mut facts) = (Vec::new(), 0);
+            while facts < job_facts
+                && let Some(group) = groups.next()
+            {
+                fact::count_work(&group);
+                facts += group.len();
+                job.push(group);
+            }
+            all_facts += facts;
+            // Looking ahead gains only where there are other jobs to do at the same time.
+            (!job.is_empty()).then_some((job, all_facts >= job_facts))
+        });
+        let checked =
+            as_they_come(threads, jobs, |(job, looks_ahead)| self.check_job(&view, &job, looks_ahead));
+        if all_facts > 0 {
+            tracing::trace!(target: "meetsync::verifying", facts = all_facts);
+        }
+        checked.into_iter().fold_ok(CheckedGroups::default(), CheckedGroups::merge)
+    }
+
+    fn check_job(&self, view: &View, groups: &[Vec<Fact>], looks_ahead: bool) -> Result<CheckedGroups> {
+        let mut verified = fact::verify(self.network(), &groups.concat()).into_iter();
+        let check = |group: &Vec<Fact>| self.check_group(view, verified.by_ref().take(group.len()));
+        let groups: Vec<Checked> = groups.iter().map(check).try_collect()?;
+
+        // Before the lock is taken, since a thief can give one key any number of dead enrollments.
+        let mut searched = Searched::new();
+        for key in
+            groups.iter().flat_map(|group| &group.revocations).filter_map(|fact| fact.revoked_key()).unique()
+        {
+            let is_enrolled = !view.is_revoked(&key)? && view.is_enrolled(&key)?;
+            searched.insert(key, (!is_enrolled).then_some(view.end()));
+        }
+        let lookahead =
+            looks_ahead.then(|| view.look_ahead(groups.iter().flat_map(Checked::facts))).transpose()?;
+        Ok(CheckedGroups { groups, searched, lookahead })
+    }
+
+    fn check_group<E: Into<Refusal>>(
+        &self,
+        view: &View,
+        facts: impl Iterator<Item = Result<Verified, E>>,
+    ) -> Result<Checked> {
+        let mut group = Checked { tree: Vec::new(), revocations: Vec::new(), refusal: None };
+        for fact in facts {
+            let Ok(fact) = fact.map_err(|error| group.refusal = Some(error.into())) else { continue };
+            match fact.verified_revocation() {
+                Some(revocation) if validity::check(view, &self.charter, &revocation)?.is_ok() => {
+                    group.revocations.push(revocation)
+                }
+                Some(_) => group.refusal = Some(Unauthorised::MayNotRevoke.into()),
+                None => {}
+            }
+            if fact.via().is_some() {
+                group.tree.push(fact);
+            }
+        }
+        if group.refusal.is_some() {
+            group.tree.clear();
+        }
+        Ok(group)
+    }
+}
+
+impl CheckedGroups {
+    fn merge(mut self, later: Self) -> Self {
+        self.groups.extend(later.groups);
+        self.searched.extend(later.searched);
+        self.lookahead = self.lookahead.into_iter().chain(later.lookahead).reduce(Lookahead::merge);
+        self
+    }
+}
+
+impl Checked {
+    pub fn facts(&self) -> impl Iterator<Item = &Verified> {
+        self.tree.iter().chain(&self.revocations)
+    }
+}

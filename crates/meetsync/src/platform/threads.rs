@@ -1,0 +1,79 @@
+//! Spreading one call's work over several threads. None outlives the call, and with one thread none is started.
+
+use std::sync::mpsc;
+
+use itertools::Itertools;
+use parking_lot::Mutex;
+
+/// A thread is not worth starting for fewer facts than this.
+pub(crate) const MIN_ITEMS_PER_THREAD: usize = 128;
+
+/// Works on shares of `items`, on up to `threads` threads if there is enough to do. Results are in order.
+pub(crate) fn in_parallel<T: Sync, R: Send>(
+    threads: usize,
+    items: &[T],
+    work: impl Fn(&[T]) -> R + Sync,
+) -> Vec<R> {
+    let threads = threads.min(items.len() / MIN_ITEMS_PER_THREAD);
+    if threads <= 1 {
+        return vec![work(items)];
+    }
+    as_they_come(threads, items.chunks(items.len().div_ceil(threads)), work)
+}
+
+/// Other threads begin on the first `jobs` while this one makes the rest, and then it joins in. Each takes the next
+/// job when it is free, so a core that is busy elsewhere holds up little. Results are in order.
+pub(crate) fn as_they_come<T: Send, R: Send>(
+    threads: usize,
+    jobs: impl Iterator<Item = T>,
+    work: impl Fn(T) -> R + Sync,
+) -> Vec<R> {
+    let (queue, queued) = mpsc::channel();
+    let queued = Mutex::new(queued);
+    let work_off = || {
+        let next = || queued.lock().recv().ok();
+        std::iter::from_fn(next).map(|(place, job)| (place, work(job))).collect_vec()
+    };
+    std::thread::scope(|scope| {
+        let mut helpers = Vec::new();
+        for (place, job) in jobs.enumerate() {
+            queue.send((place, job)).expect("the receiver outlives the scope");
+            if (1..threads).contains(&place) {
+                // If the system has no thread to spare, this one does the work.
+                helpers.extend(std::thread::Builder::new().spawn_scoped(scope, work_off));
+            }
+        }
+        drop(queue);
+        let mut done = work_off();
+        for helper in helpers {
+            done.extend(helper.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
+        }
+        done.sort_unstable_by_key(|(place, _)| *place);
+        done.into_iter().map(|(_, result)| result).collect()
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::thread;
+
+    use super::*;
+
+    #[test]
+    fn results_are_in_order_and_no_more_threads_work_than_were_allowed() {
+        for (threads, jobs) in [(0, 5), (1, 500), (4, 0), (4, 1), (4, 500)] {
+            let (results, workers): (Vec<_>, Vec<_>) =
+                as_they_come(threads, 0..jobs, |job| (job, thread::current().id())).into_iter().unzip();
+            assert!(results.into_iter().eq(0..jobs));
+            let helpers = workers.iter().unique().filter(|id| **id != thread::current().id()).count();
+            assert!(helpers < threads.min(jobs).max(1));
+        }
+    }
+
+    #[test]
+    fn the_first_job_is_worked_on_before_the_last_is_made() {
+        let (has_begun, begun) = mpsc::channel();
+        let jobs = (0..3).inspect(|job| assert!(*job < 2 || begun.recv() == Ok(0)));
+        assert_eq!(as_they_come(2, jobs, |job| has_begun.send(job)).len(), 3);
+    }
+}
