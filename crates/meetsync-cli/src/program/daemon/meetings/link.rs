@@ -73,6 +73,7 @@ impl Link {
     ) -> Report {
         let mut on_admit = Some(on_admit);
         let mut flow = Flow { stream: &self.stream, unsent: Vec::new(), reading: true, writing: true };
+        let mut talks_until = Instant::now();
         let why_ended = loop {
             let said_all = flow.send(&mut session);
             let so_far = session.report();
@@ -95,8 +96,15 @@ impl Link {
             }
             // With more to say and room to say it, only look at what has come.
             let waits = said_all || !flow.unsent.is_empty();
+            if !waits && Instant::now() < talks_until {
+                continue;
+            }
             if !waits || wait(&self.stream, flow.interest(), left.min(session.patience())) {
+                let began = Instant::now();
                 flow.receive(&mut session);
+                // Answering may take as long as reading did. With one answer for each read, a peer on a fast link
+                // would send one span's facts at a time, and small commits cost more for each fact.
+                talks_until = Instant::now() + began.elapsed();
             }
         };
         let mut report = session.finish();
