@@ -131,6 +131,8 @@ Dividing every span of marks down to 16 differences mended some and harmed other
 
 One thief that revokes 400 devices after the honest revocation came does not push that out of the announcement (0.8 round trips), unless it is above the target. Two stolen coordinators or three admins do (3.6 to 5.5).
 
+At `478c70d`, [climbing on from these cases](../docs/testing.md#the-flood-search) for 6,400 trials (52 CPU-minutes) reached 55.8 round trips for a flooder's own revocation, 66.7 for another key's and 92.5 below a thief. The traces show the lookahead and the ground ids again. There was no wrong yes.
+
 Other limits were missed too:
 
 - **Eight devices with four facts of 33 KB each** keep some of the 300 honest facts from crossing in four meetings.
