@@ -19,7 +19,7 @@ Every fact asks that of each key on its chain, several times. A large run's Bloo
 | option | |
 | --- | --- |
 | remember which keys are not revoked | Not built. That is a verdict, and every commit would have to keep it true |
-| load the revocations' part of each filter | Not built. It grows with the store |
+| load the revocations' part of each filter | Not built then, since it grows with the store. [Now](#a-weeks-backlog-again) it is, up to a limit |
 | **each large filter keeps its last 4,096 answers** | Chosen. The file never changes, so no answer can go stale. It takes 32 KB for each large run and no lock, and serves the lookups of ids too |
 
 | processor time | before | after |
@@ -30,6 +30,41 @@ Every fact asks that of each key on its chain, several times. A large run's Bloo
 | on the standard link | 95, 95, 91 | 97, 83, 91: within the noise |
 
 The question is now 4 to 6% of each. An earlier pair of runs gained less, 7% and 12%, and against the time for signatures in the same run, 14% and 19%.
+
+## A week's backlog, again
+
+It still took 9 to 11 s, with both daemons on the same four cores. The receiver's meeting thread was busy for all of it, and the profile was flat. Signatures are 4.5 s of the two sides' 19, so four cores cannot do much better than 5.
+But the usual message has about 220 facts, and below 256 one thread checked them all.
+
+Other work shared the machine, and one program's time varied by 40%. So we ran the options in turn, and compared the time by the clock with the sender's processor time. Parts of one run are from single profiles.
+
+| option | | |
+| --- | --- | --- |
+| check signatures and look ahead in jobs of 80 facts, while the rest is unpacked | the meeting's thread is left with a quarter of them | kept |
+| jobs of 32 or 40 | signatures take up to a quarter longer, and the meeting is no shorter | no |
+| commit the first half while the second is checked | 1.40 and 1.21 times the sender's time, against 1.42 and 1.24, for more syncs | **tried, and taken back** |
+| the daemon answers for as long as it has just read | 460 facts in a commit, not 320; 1.40 and 1.21, against 1.50 and 1.30 | kept |
+| pack a roster against its neighbour. The shortcut expected ascending versions, and never applied | the sender's searches for rosters take 0.2 s, not 0.8 | kept |
+| load the revocations' part of a filter, up to 768 KB; keep 32,768 answers; remember the last live chain | about 0.4 s on the sender, and less on the receiver. With larger caches, 1 to 2 MiB more | kept |
+| walk to the nearer running total of a sum | sums take 30% less | kept |
+| the meeting's lookups by name on several threads | 7.2 and 7.1 s, against 7.4 and 7.3: within the noise | no |
+| a longer window and lookahead, larger slices, sealing less often, more heaps | nothing beyond the noise | no |
+
+| the scenario's fast meeting, s | before | after |
+| --- | --- | --- |
+| the sender dials | 9.6, 19.0 (busy), 9.6 | 7.2, 6.7, 7.4 |
+| the receiver dials | 9.0, 10.6 (busy), 9.3 | 8.1, 6.3, 7.3 |
+
+The second column also has the guesses and the streamed sketch, which came in between. The receiver's peak is 28 MiB.
+Its thread is still the limit: 2 s of unpacking and checking, 2 of committing, 1 in the allocator, and 1 of sums, or 2.5 if it leads. Less needs that thread's work split across calls, or an index with fewer runs to search.
+
+## After an admin's revocation
+
+Sums over a subtree that is being retired were not the cost: 3 to 5 ms for each answer. The cost was a round trip. The follower counted a revoked admin's former items one by one, gave up after 16,384, and divided the span.
+Now the commit keeps the tally of that subtree in memory, for the last eight admins. Revoking the busiest admin takes 0.3 ms more of the processor for it, 1.9 times a device's where the target is 2.
+
+With the tally, the leader's second question only sends a second sketch. Three such meetings of 300 facts took 553, 529 and 522 ms with that question, and 486, 476 and 458 without. Others take 460.
+The commit of an announced revocation is 0.3 ms of the processor, and then two syncs. We left it alone.
 
 ## Exact sums for allowances
 
