@@ -37,7 +37,9 @@ def _reconcile(meeting, span, depth):
     for tries_left in reversed(range(TRIES if depth < MAX_DEPTH else 0)):
         estimator = sets.estimator(meeting.items.ids(span))
         meeting.send("Ask", SPAN_ID, write_span(span), estimator, MOST_DIFFERING, divide)
-        name, _, *fields = _await(meeting, "Contents", "Parts")
+        name, _, *fields = _await(meeting, "Contents", "Parts", "AskAgain")
+        if name == "AskAgain":
+            continue
         if name == "Parts":
             for part in _parts(meeting, span, *fields[:2]):
                 _reconcile(meeting, part, depth + 1)

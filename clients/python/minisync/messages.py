@@ -35,6 +35,7 @@ MESSAGE = one_of(
     LeftOut=[BYTE, list_of(SUBTREE)],
     Announcement=[BYTES, VARINT, BYTES],
     Everything=[fixed(16), BOOL],
+    AskAgain=[BYTE],
 )
 
 PREFIX, KEY, SIGNATURE = fixed(4), fixed(32), fixed(64)

@@ -321,6 +321,7 @@ def set_and_messages(salt):
         ("KnownFull", [subtree]),
         ("LeftOut", CHANGED, [subtree]),
         announcement(store),
+        ("AskAgain", 2),
         ("Everything", sets.fingerprint(ids, blake3(b"\1", key=salt).digest()), True),
     ]
     return {

@@ -24,7 +24,7 @@ const MARK: [u8; 2] = [0, 0];
 /// A key, 32 bytes, and the key's signature of those.
 const SIGNED_BYTES: usize = 32 + 32 + 64;
 const KNOCK_BYTES: usize = SIGNED_BYTES + OVERHEAD_BYTES;
-const ANSWER_BYTES: usize = SIGNED_BYTES + OVERHEAD_BYTES;
+pub(super) const ANSWER_BYTES: usize = SIGNED_BYTES + OVERHEAD_BYTES;
 /// What a listener keeps of a meeting that it cannot read yet.
 const MAX_FIRST_FLIGHT_BYTES: usize = 64 * 1024;
 

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use super::budget::Seat;
-use super::knock::Prelude;
+use super::knock::{ANSWER_BYTES, Prelude};
 use super::{Device, Error};
 use crate::fact::MembersSecret;
 use crate::meeting::{Findings, Host, Meeting, Outcome, Report, Share, Side};
@@ -127,7 +127,17 @@ impl Session {
 
     fn receive_prelude(&mut self, bytes: &[u8]) {
         let lacked_secret = self.prelude.lacks_secret();
-        let rest = self.seat.work(bytes.len(), |_| self.prelude.receive(&self.device, bytes));
+        let rest = self.seat.work(bytes.len(), |meeting| {
+            let rest = self.prelude.receive(&self.device, bytes);
+            if !self.prelude.is_turned_away() {
+                let passed_on = rest.as_ref().map_or(0, Vec::len);
+                meeting.heard_prelude(&self.device.host(&self.seat), bytes.len().saturating_sub(passed_on));
+            }
+            if rest.is_some() && self.prelude.has_unsent() {
+                meeting.answers_knock(ANSWER_BYTES);
+            }
+            rest
+        });
         let Some(rest) = rest.flatten() else { return };
         if lacked_secret {
             match self.device.new_meeting(self.side, self.prelude.secret.as_ref()) {

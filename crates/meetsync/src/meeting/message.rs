@@ -30,7 +30,7 @@ pub enum Message {
     /// Revocations of admins and devices that the receiver seems to lack, packed. They are not acknowledged.
     Latest(ByteBuf),
 
-    /// From the leader, who is the listener. It is answered by `Contents` or by `Parts`.
+    /// From the leader, who is the listener. It is answered by `Contents`, `Parts` or `AskAgain`.
     Ask(Ask),
     Contents(Contents),
     /// The span differs too much for one sketch. There is one more part than there are cuts.
@@ -91,6 +91,8 @@ pub enum Message {
         fingerprint: [u8; 16],
         vouches: bool,
     },
+    /// Answers one of the first questions: it has crossed revocations, and is to be asked again behind them.
+    AskAgain(SpanId),
 }
 
 /// What the sender knows of revoked roots, admins and devices.

@@ -13,13 +13,22 @@ pub struct Pace {
     /// How long the peer's bytes took to come before it was admitted, as far as their number can explain that.
     opening: Duration,
     opening_bytes: u32,
+    /// How long the peer must listen before it can go on.
+    listening: Duration,
     last_moved: Duration,
     bytes_moved: u64,
 }
 
 impl Pace {
     pub fn new(now: Duration) -> Self {
-        Self { started: now, opening: Duration::ZERO, opening_bytes: 0, last_moved: now, bytes_moved: 0 }
+        Self {
+            started: now,
+            opening: Duration::ZERO,
+            opening_bytes: 0,
+            listening: Duration::ZERO,
+            last_moved: now,
+            bytes_moved: 0,
+        }
     }
 
     /// Notes more bytes from a peer that has not been admitted yet.
@@ -28,6 +37,11 @@ impl Pace {
         let most = LONGEST_OPENING.min(OPENING_TIME_PER_BYTE * self.opening_bytes);
         self.opening = now.saturating_sub(self.started).min(most);
         self.last_moved = self.last_moved.max(self.started + self.opening);
+    }
+
+    /// The peer can say nothing until so many bytes have reached it, at the rate of its own so far.
+    pub fn allow_for_sending(&mut self, bytes: u32) {
+        self.listening = self.opening / self.opening_bytes.max(1) * bytes;
     }
 
     /// Notes how many bytes of facts have crossed in all.
@@ -42,7 +56,7 @@ impl Pace {
         let patience = if is_admitted {
             patience.saturating_mul(slowness as u32)
         } else {
-            patience.min(STRANGER_PATIENCE)
+            patience.min(STRANGER_PATIENCE) + self.listening
         };
         let earned = Duration::from_secs(self.bytes_moved * slowness / LEAST_BYTES_PER_SECOND);
         self.last_moved.min(self.started + self.opening + earned).saturating_add(patience).saturating_sub(now)

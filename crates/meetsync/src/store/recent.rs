@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 
 use super::error::Result;
 use super::subtree::Subtree;
-use super::subtrees::crowded;
 use super::view::View;
 use crate::fact::Key;
 
@@ -25,10 +24,15 @@ impl RecentlyRevoked {
     pub fn add(&mut self, home: Subtree) {
         self.0.insert(0, home);
         if self.0.len() > KEPT {
-            let crowded = crowded(&self.0);
-            let oldest = self.0.iter().rposition(|home| crowded.holds(home));
+            let oldest = (0..MOST_IN_SUBTREE.len()).rev().find_map(|level| self.oldest_beyond_share(level));
             self.0.remove(oldest.unwrap_or(KEPT));
         }
+    }
+
+    fn oldest_beyond_share(&self, level: usize) -> Option<usize> {
+        let beside =
+            |home: &Subtree| self.0.iter().filter(|other| other.get(..=level) == home.get(..=level)).count();
+        self.0.iter().rposition(|home| home.len() > level && beside(home) > MOST_IN_SUBTREE[level])
     }
 }
 
@@ -57,5 +61,25 @@ impl View {
             }
         }
         Ok(first.into_iter().chain(behind).filter_map(|home| home.last().copied()).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn home(region: u8, team: u8, device: u8) -> Subtree {
+        [0, region, team, device].into_iter().map(|byte| Key([byte; 32])).collect()
+    }
+
+    #[test]
+    fn two_in_one_region_outlast_older_ones_elsewhere_but_a_flood_does_not() {
+        let mut recent = RecentlyRevoked::default();
+        (10..50).for_each(|region| recent.add(home(region, 1, 1)));
+        let neighbours = [home(1, 1, 1), home(1, 2, 1)];
+        neighbours.iter().for_each(|home| recent.add(home.clone()));
+        (0..200).for_each(|junk| recent.add(home(2, junk % 7, junk)));
+        assert!(neighbours.iter().all(|home| recent.0.contains(home)));
+        assert_eq!(recent.0.iter().filter(|home| home[1] == Key([2; 32])).count(), MOST_IN_SUBTREE[1]);
     }
 }

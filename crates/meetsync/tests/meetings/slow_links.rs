@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use meetsync::meeting::Outcome;
+use meetsync::{Device, Identity};
 
 use crate::link::both_ways;
-use crate::network::Network;
+use crate::network::{Network, give, settings};
 
 /// With a start bit and a stop bit.
 const BYTE: Duration = Duration::from_nanos(10 * 1_000_000_000 / 1200);
@@ -32,5 +33,17 @@ fn a_newcomer_has_time_to_show_its_chain() {
         let newcomer = net.device(&net.enroll(&net.teams[20][0], meetsync::fact::Role::Device), &[]);
         let peer = net.device(&net.teams[21][4], &[]);
         net.meet_at(BYTE, order([&newcomer, &peer]), 3600.0, || false).assert_both(Outcome::Complete);
+    });
+}
+
+#[test]
+fn a_device_that_must_ask_for_the_members_secret_has_its_meeting_too() {
+    both_ways(|order| {
+        let net = Network::new();
+        let identity = Identity { members_secret: None, ..net.teams[20][4].identity() };
+        let knocker = Device::open(net.platform(), identity, settings()).unwrap();
+        give(&knocker, &net.enrollments());
+        let peer = net.device(&net.teams[21][4], &net.filler(100));
+        net.meet_at(BYTE, order([&knocker, &peer]), 3600.0, || false).assert_both(Outcome::Complete);
     });
 }

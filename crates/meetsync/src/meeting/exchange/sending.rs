@@ -12,17 +12,13 @@ use crate::store::{self, Item, View};
 impl Exchange {
     /// Sends the revocations that the peer's announcement shows it to lack.
     pub fn answer(&mut self, host: &Host, theirs: &Announcement) -> Result<()> {
-        match eager::answer(&host.view()?, theirs)? {
-            Answer::Marks { marks, cut_off } => {
-                self.reconciler.note_newly_cut_off(cut_off);
-                self.outbox.push(None, Step::Rest, marks);
-                self.send_facts(host)?;
-            }
-            Answer::Latest(packed) if !packed.is_empty() => {
-                self.outgoing.push(Message::Latest(packed.into()))
-            }
-            Answer::Latest(_) => {}
+        let Answer { marks, latest, crossing } = eager::answer(&host.view()?, theirs)?;
+        self.reconciler.note_crossing(crossing);
+        if !latest.is_empty() {
+            self.outgoing.push(Message::Latest(latest.into()));
         }
+        self.outbox.push(None, Step::Rest, marks);
+        self.send_facts(host)?;
         Ok(())
     }
 

@@ -21,6 +21,7 @@ use itertools::Itertools;
 use leader::Leader;
 
 use super::codec::Short;
+use super::eager::Crossing;
 use super::full::Full;
 use super::limits::{MAX_PARTS, USUAL_PARTS};
 use super::message::{Message, SpanId, Step};
@@ -112,10 +113,9 @@ impl Reconciler {
         }
     }
 
-    /// These subtrees are cut off here, and were not for the peer at link-up.
-    pub fn note_newly_cut_off(&mut self, subtrees: Vec<Subtree>) {
+    pub fn note_crossing(&mut self, crossing: Crossing) {
         if let Self::Follower(follower) = self {
-            follower.newly_cut_off = subtrees;
+            follower.crossing = crossing;
         }
     }
 

@@ -28,6 +28,8 @@ pub struct Open {
 
 pub enum State {
     Asked,
+    /// The follower wants to be asked again, once the revocations have left.
+    PutOff,
     /// It has been asked about again under another number, so this answer is of no use.
     Superseded,
     /// The sketch has had too few cells so far.
@@ -89,7 +91,7 @@ impl Open {
 
     pub fn room(&self) -> usize {
         let state = match &self.state {
-            State::Asked | State::Superseded => 0,
+            State::Asked | State::PutOff | State::Superseded => 0,
             State::Short(contents) => {
                 Sketch::MAX_CELLS * Sketch::CELL_BYTES + size_of_val(&contents.hints.0[..])
             }

@@ -25,7 +25,7 @@ impl OwnTeams {
     }
 
     /// The spans that have not been asked about yet. They are worked out again after each commit: once a team's
-    /// highest roster has come, the versions below it no longer matter. The marks of subkeys follow the rest.
+    /// highest roster has come, the versions below it no longer matter.
     pub fn new_spans(&mut self, context: &Context) -> Result<Vec<Span>> {
         let trust = context.host.ledger.trust()?;
         let is_settled = self.needed.iter().all(|span| is_of_subkeys(span) || context.progress.covers(span));
@@ -37,15 +37,13 @@ impl OwnTeams {
                     self.needed.extend(self.within.iter().filter_map(|tier| address::overlap(&span, tier)));
                 }
             }
-            return Ok(self.unasked(|span| !is_of_subkeys(span)));
         }
-        Ok(if is_settled { self.unasked(is_of_subkeys) } else { Vec::new() })
+        Ok(self.unasked())
     }
 
-    fn unasked(&mut self, is_due: impl Fn(&Span) -> bool) -> Vec<Span> {
+    fn unasked(&mut self) -> Vec<Span> {
         let room = MAX_OWN_TEAM_SPANS.saturating_sub(self.asked.len());
-        let due = self.needed.iter().filter(|span| is_due(span)).cloned();
-        due.filter(|span| self.asked.insert(span.clone())).take(room).collect()
+        self.needed.iter().cloned().filter(|span| self.asked.insert(span.clone())).take(room).collect()
     }
 }
 

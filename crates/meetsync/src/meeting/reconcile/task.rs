@@ -22,6 +22,8 @@ pub struct Task {
     pub stands_out: bool,
     /// It is one of many with the marks of one sponsor's keys. Probes find those that matter, so it is in no hurry.
     pub is_probed: bool,
+    /// It is one of the first questions, asked for the second time.
+    pub is_repeated: bool,
 }
 
 /// What is known of the two sides' items in a span.
@@ -41,7 +43,16 @@ impl Task {
     pub const FAILURES_TO_DIVIDE: u8 = 2;
 
     pub fn new(span: Span, step: Step) -> Self {
-        Self { span, step, size: Size::default(), level: 0, failures: 0, stands_out: false, is_probed: false }
+        Self {
+            span,
+            step,
+            size: Size::default(),
+            level: 0,
+            failures: 0,
+            stands_out: false,
+            is_probed: false,
+            is_repeated: false,
+        }
     }
 
     pub fn tier(&self) -> Tier {

@@ -16,7 +16,7 @@ use crate::meeting::codec::WireSpan;
 use crate::meeting::estimator::Estimator;
 use crate::meeting::limits::{
     BYTES_PER_ITEM, DIVIDED_ALONE_AHEAD, MAX_OPEN_SPANS, MAX_QUEUED_SPANS, MAX_RECOUNTED,
-    NEGLIGIBLE_DIFFERENCE, OWN_TEAMS_FIRST_FROM, URGENT_ASKS, WHOLE_TIER_DIFFERENCE,
+    NEGLIGIBLE_DIFFERENCE, OWN_TEAMS_FIRST_FROM, URGENT_ASKS, URGENT_BYTES, WHOLE_TIER_DIFFERENCE,
 };
 use crate::meeting::message::{Ask, Contents, Message, SpanId, Step};
 use crate::meeting::schedule::{FairQueue, Work};
@@ -84,7 +84,9 @@ impl Leader {
             *self.cells_to_come.get_mut(usize::from(id)).ok_or(Failure::OUT_OF_TURN)? = cells_to_come;
         }
         match message {
-            Message::Contents(Contents { id, .. }) | Message::Parts { id, .. } if self.is_superseded(id) => {
+            Message::Contents(Contents { id, .. }) | Message::Parts { id, .. } | Message::AskAgain(id)
+                if self.is_superseded(id) =>
+            {
                 self.open.remove(&id);
             }
             Message::Contents(contents) => {
@@ -98,6 +100,9 @@ impl Leader {
             Message::Cells(id, cells) => self.on_cells(context, id, &cells)?,
             Message::Parts { id, cuts, parts, vouches } => {
                 self.on_parts(context, id, &cuts.0, &parts.0, vouches)?
+            }
+            Message::AskAgain(id) if self.asked(id)?.task.level == 0 && !self.asked(id)?.task.is_repeated => {
+                self.asked(id)?.state = State::PutOff;
             }
             Message::Served(id) => _ = self.open.get_mut(&id).map(Open::on_served),
             Message::Everything { fingerprint, vouches } if fingerprint == self.if_same.0 => {
@@ -122,24 +127,26 @@ impl Leader {
         Ok(std::mem::take(&mut self.actions))
     }
 
-    /// The first questions leave before the follower's announcement has come. If that cuts off a large subtree, they
-    /// would make it divide a span that hardly differs.
+    /// The first questions leave before any revocation has crossed. They are repeated if the follower says so, or
+    /// at once if its announcement has cut off more than it can allow for.
     fn ask_afresh(&mut self, context: &Context) -> Result<()> {
-        let mut again = Vec::new();
-        for open in
-            self.open.values_mut().filter(|open| open.task.level == 0 && matches!(open.state, State::Asked))
-        {
-            if context.view()?.sum(&open.task.span, &Tally::default())?.count + MAX_RECOUNTED as u64
-                <= open.task.size.mine
-            {
-                open.state = State::Superseded;
-                again.push(open.task.clone());
+        let first = self.open.iter().filter(|(_, open)| open.task.level == 0 && !open.task.is_repeated);
+        for id in first.map(|(id, _)| *id).collect_vec() {
+            let Some(open) = self.open.get_mut(&id) else { continue };
+            let task = Task { is_repeated: true, ..open.task.clone() };
+            let count = || context.view()?.sum(&task.span, &Tally::default()).map(|tally| tally.count);
+            match open.state {
+                State::PutOff if !context.outbox.has_queued() => _ = self.open.remove(&id),
+                State::Asked if count()? + MAX_RECOUNTED as u64 <= task.size.mine => {
+                    open.state = State::Superseded
+                }
+                _ => continue,
+            }
+            if self.open.len() < MAX_OPEN_SPANS.into() {
+                self.ask(context, task)?;
             }
         }
-        again
-            .into_iter()
-            .take(usize::from(MAX_OPEN_SPANS) - self.open.len())
-            .try_for_each(|task| self.ask(context, task))
+        Ok(())
     }
 
     fn is_superseded(&self, id: SpanId) -> bool {
@@ -157,7 +164,8 @@ impl Leader {
             self.start_tasks(context)?;
         }
         // Facts that arrive with a revocation are verified with it, and so hold it up.
-        let is_searching = self.is_searching_for_revocations() || context.outbox.is_answering_first_probe();
+        let is_searching =
+            self.is_searching_for_revocations(context) || context.outbox.is_answering_first_probe();
         // So would a new slice hold up the agreement on a whole tier that is asked about once more, and much rests on that.
         let is_rechecking = self.open.values().any(|open| open.is_unanswered() && open.task.is_tier_again());
         for id in self.open.keys().copied().collect_vec() {
@@ -355,8 +363,9 @@ impl Leader {
     }
 
     /// Whether other facts should stay off the link, where each next step of the search would wait behind them.
-    fn is_searching_for_revocations(&self) -> bool {
+    fn is_searching_for_revocations(&self, context: &Context) -> bool {
         self.urgent_asks <= URGENT_ASKS
+            && context.bytes_on_link() < URGENT_BYTES
             && self.open.values().any(|open| open.is_unanswered() && open.task.is_search_step())
     }
 
