@@ -35,11 +35,7 @@ def lead(meeting):
 def _reconcile(meeting, span, depth):
     divide, declined = False, meeting.transfer.declined
     for tries_left in reversed(range(TRIES if depth < MAX_DEPTH else 0)):
-        estimator = sets.estimator(meeting.items.ids(span))
-        meeting.send("Ask", SPAN_ID, write_span(span), estimator, MOST_DIFFERING, divide)
-        name, _, *fields = _await(meeting, "Contents", "Parts", "AskAgain")
-        if name == "AskAgain":
-            continue
+        name, _, *fields = _ask(meeting, span, divide)
         if name == "Parts":
             for part in _parts(meeting, span, *fields[:2]):
                 _reconcile(meeting, part, depth + 1)
@@ -58,6 +54,13 @@ def _reconcile(meeting, span, depth):
         if meeting.transfer.declined > declined:
             return
         divide = not differing or tries_left <= 2
+
+
+def _ask(meeting, span, divide):
+    while True:
+        meeting.send("Ask", SPAN_ID, write_span(span), sets.estimator(meeting.items.ids(span)), MOST_DIFFERING, divide)
+        if (answer := _await(meeting, "Contents", "Parts", "AskAgain"))[0] != "AskAgain":
+            return answer
 
 
 def _parts(meeting, span, bounds, estimators):

@@ -17,7 +17,7 @@ from .transfer import Transfer
 
 MAX_LAST_WORDS = 32
 MAX_CHAINS = 8
-MAX_EARLY_MESSAGES = 12
+MAX_EARLY_MESSAGES = 20
 ANNOUNCED_BYTES = 366
 ANNOUNCED_CELLS = 44
 ABOUT_THE_PEER = {"Revocation", "Bye", "ShowChain", "Chain", "Refuse"}
@@ -97,6 +97,10 @@ class Meeting:
             self._about_the_peer(*message)
         elif name == "Probe":
             self.transfer.on_probe(*fields)
+        elif name == "Revoked":
+            # Whatever it does not need is dropped when it comes.
+            held = {key[:8] for key in self.store.revocations}
+            self.transfer.send_acknowledged("Probe", [prefix for prefix in fields[0] if prefix not in held])
         elif name == "KnownFull":
             (self.transfer.full_at_peer,) = fields
         elif name == "LeftOut":

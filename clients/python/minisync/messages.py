@@ -36,6 +36,7 @@ MESSAGE = one_of(
     Announcement=[BYTES, VARINT, BYTES],
     Everything=[fixed(16), BOOL],
     AskAgain=[BYTE],
+    Revoked=[SHORT_IDS],
 )
 
 PREFIX, KEY, SIGNATURE = fixed(4), fixed(32), fixed(64)

@@ -322,6 +322,7 @@ def set_and_messages(salt):
         ("LeftOut", CHANGED, [subtree]),
         announcement(store),
         ("AskAgain", 2),
+        ("Revoked", shorts),
         ("Everything", sets.fingerprint(ids, blake3(b"\1", key=salt).digest()), True),
     ]
     return {

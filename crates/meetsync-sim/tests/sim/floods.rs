@@ -115,10 +115,9 @@ fn junk_from_a_dock_fills_an_allowance_and_no_more() {
 /// them as broken, and so do the documents.
 const KNOWN_MISSES: &[(&str, Objective, f64)] = &[
     ("huge-facts", Objective::Unanswered, 5.0),
-    ("huge-facts-overdue", Objective::HonestFacts, 6.3),
+    ("huge-facts-overdue", Objective::HonestFacts, 5.3),
     ("huge-facts-overdue", Objective::Unanswered, 22.0),
-    ("own-revocation", Objective::HonestFacts, 4.4),
-    ("unanswered", Objective::HonestFacts, 2.5),
+    ("own-revocation", Objective::HonestFacts, 2.7),
 ];
 
 #[test]

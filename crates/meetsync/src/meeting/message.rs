@@ -93,6 +93,8 @@ pub enum Message {
     },
     /// Answers one of the first questions: it has crossed revocations, and is to be asked again behind them.
     AskAgain(SpanId),
+    /// The first bytes of the keys that the sender has lately learnt to be revoked. It is answered by one `Probe`.
+    Revoked(List<Short>),
 }
 
 /// What the sender knows of revoked roots, admins and devices.

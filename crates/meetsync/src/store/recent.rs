@@ -2,14 +2,15 @@
 
 use std::cmp::Reverse;
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::error::Result;
 use super::subtree::Subtree;
 use super::view::View;
-use crate::fact::Key;
+use crate::fact::{Date, Key};
 
-const KEPT: usize = 24;
+const KEPT: usize = 256;
 /// So many of the last to come are put in the order of their dates.
 const DATED: usize = 12;
 /// How many of the first may lie under one root, one of its children, and so on down. Below the root, each leaves
@@ -24,15 +25,21 @@ impl RecentlyRevoked {
     pub fn add(&mut self, home: Subtree) {
         self.0.insert(0, home);
         if self.0.len() > KEPT {
-            let oldest = (0..MOST_IN_SUBTREE.len()).rev().find_map(|level| self.oldest_beyond_share(level));
-            self.0.remove(oldest.unwrap_or(KEPT));
+            self.0.remove(self.oldest_where_crowded());
         }
     }
 
-    fn oldest_beyond_share(&self, level: usize) -> Option<usize> {
-        let beside =
-            |home: &Subtree| self.0.iter().filter(|other| other.get(..=level) == home.get(..=level)).count();
-        self.0.iter().rposition(|home| home.len() > level && beside(home) > MOST_IN_SUBTREE[level])
+    /// Steps down into the child with the most entries, while that has more than its share.
+    fn oldest_where_crowded(&self) -> usize {
+        let mut places = (0..self.0.len()).collect_vec();
+        for (level, most) in MOST_IN_SUBTREE.into_iter().enumerate() {
+            let children = places.iter().copied().into_group_map_by(|place| branch(&self.0[*place], level));
+            match children.into_values().max_by_key(|child| (child.len(), child.last().copied())) {
+                Some(child) if child.len() > most => places = child,
+                _ => break,
+            }
+        }
+        places.last().copied().unwrap_or(KEPT)
     }
 }
 
@@ -40,7 +47,8 @@ impl View {
     /// Newest first, but those of a subtree that has had its share go behind the others.
     ///
     /// One that came late may be old news to everyone else, so dates count for more than arrival. But any date can be
-    /// wrong, so they only reorder the last few.
+    /// wrong, and one that was kept on paper is old.
+    /// So they only reorder the last few, and the very last stays first.
     pub fn recently_revoked(&self) -> Result<Vec<Key>> {
         let (last, earlier) = self.recently_revoked.0.split_at(self.recently_revoked.0.len().min(DATED));
         let mut dated = Vec::new();
@@ -48,13 +56,14 @@ impl View {
             let revocation = home.last().map(|key| self.revocation(key)).transpose()?.flatten();
             dated.push((revocation.map(|fact| fact.date()), home));
         }
+        dated.iter_mut().take(1).for_each(|(date, _)| *date = Some(Date::MAX));
         dated.sort_by_key(|(date, _)| Reverse(*date));
         let (mut first, mut behind): (Vec<&Subtree>, _) = (Vec::new(), Vec::new());
         for home in dated.into_iter().map(|(_, home)| home).chain(earlier) {
-            let has_room = |(depth, most): (usize, &usize)| {
-                first.iter().filter(|other| other.get(..depth) == home.get(..depth)).count() < *most
+            let has_room = |(level, most): (usize, &usize)| {
+                first.iter().filter(|other| branch(other, level) == branch(home, level)).count() < *most
             };
-            if (1..=home.len()).zip(&MOST_IN_SUBTREE).all(has_room) {
+            if MOST_IN_SUBTREE.iter().enumerate().all(has_room) {
                 first.push(home)
             } else {
                 behind.push(home)
@@ -62,6 +71,11 @@ impl View {
         }
         Ok(first.into_iter().chain(behind).filter_map(|home| home.last().copied()).collect())
     }
+}
+
+/// The subtree at that level which an entry counts against. It is never that of its own key, which a thief could fill.
+fn branch(home: &Subtree, level: usize) -> (&[Key], bool) {
+    (&home[..home.len().min(level + 1)], home.len() > level + 1)
 }
 
 #[cfg(test)]
@@ -73,13 +87,14 @@ mod tests {
     }
 
     #[test]
-    fn two_in_one_region_outlast_older_ones_elsewhere_but_a_flood_does_not() {
+    fn neighbours_outlast_old_ones_and_floods_in_other_teams_and_regions() {
         let mut recent = RecentlyRevoked::default();
-        (10..50).for_each(|region| recent.add(home(region, 1, 1)));
-        let neighbours = [home(1, 1, 1), home(1, 2, 1)];
+        (0..255).for_each(|old| recent.add(home(1 + old % 25, old, 1)));
+        let neighbours = [home(3, 0, 0).up_to(2), home(1, 1, 3), home(1, 1, 2), home(2, 200, 1)];
         neighbours.iter().for_each(|home| recent.add(home.clone()));
-        (0..200).for_each(|junk| recent.add(home(2, junk % 7, junk)));
+        (0..200).for_each(|junk| recent.add(home(2, 201 + junk % 3, junk)));
+        (0..200).for_each(|junk| recent.add(home(3, junk, 9)));
         assert!(neighbours.iter().all(|home| recent.0.contains(home)));
-        assert_eq!(recent.0.iter().filter(|home| home[1] == Key([2; 32])).count(), MOST_IN_SUBTREE[1]);
+        assert_eq!(recent.0.len(), KEPT);
     }
 }

@@ -6,10 +6,11 @@
 mod receiving;
 mod sending;
 
+use super::codec::List;
 use super::doubts::Doubts;
 use super::full::Full;
 use super::late::Late;
-use super::limits::MARKING_STEPS;
+use super::limits::{MARKING_STEPS, REVOCATIONS_AHEAD_BYTES};
 use super::message::{Message, Omission};
 use super::probe::Probes;
 use super::progress::Progress;
@@ -39,6 +40,9 @@ pub struct Exchange {
     /// Until the peer has joined in, it may still be waiting for this device's chain, and could take no facts.
     has_peer_joined: bool,
     is_interrupted: bool,
+    /// This side has named its revoked keys, and the peer has yet to choose.
+    awaits_probe: bool,
+    has_heard_revoked: bool,
 }
 
 impl Exchange {
@@ -59,6 +63,8 @@ impl Exchange {
             marking_steps: 0,
             has_peer_joined: false,
             is_interrupted: false,
+            awaits_probe: false,
+            has_heard_revoked: false,
             terms,
         };
         exchange.reconcile(host, Reconciler::begin)?;
@@ -78,6 +84,10 @@ impl Exchange {
         }
         match message {
             Message::Latest(packed) => self.take_revocations(host, eager::hear(host, &packed)?),
+            Message::Revoked(List(keys)) if !std::mem::replace(&mut self.has_heard_revoked, true) => {
+                self.outgoing.push(self.outbox.send_probe(host, eager::still_trusted(host, &keys)?));
+                Ok(())
+            }
             message => {
                 self.reconcile(host, |reconciler, context| reconciler.handle(context, message)).map(drop)
             }
@@ -179,8 +189,11 @@ impl Exchange {
         step: impl FnOnce(&mut Reconciler, &Context) -> Result<Vec<Action>>,
     ) -> Result<bool> {
         let is_idle = self.is_idle();
+        let has_revocations_to_send = self.awaits_probe
+            || (self.outbox.has_queued() && self.outbox.packed_bytes < REVOCATIONS_AHEAD_BYTES);
         let Self { reconciler, terms, progress, full, inbox, outbox, .. } = self;
-        let context = Context { host, terms, progress, full, inbox, outbox, is_idle };
+        let context =
+            Context { host, terms, progress, full, inbox, outbox, is_idle, has_revocations_to_send };
         let actions = step(reconciler, &context)?;
         let has_acted = !actions.is_empty();
         actions.into_iter().try_for_each(|action| self.act(host, action))?;

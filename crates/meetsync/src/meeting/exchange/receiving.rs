@@ -20,6 +20,7 @@ impl Exchange {
                 Message::Facts(groups) => parcels.push(groups),
                 Message::Piece { bytes, is_last } => parcels.extend(self.inbox.join(&bytes, is_last)?),
                 Message::Probe(keys) => {
+                    self.awaits_probe = false;
                     parcels.push(Default::default());
                     probed.extend(keys.0);
                     if probed.len() > MAX_LIST {

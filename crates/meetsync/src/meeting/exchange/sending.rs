@@ -1,7 +1,7 @@
 //! Facts on their way into the outbox, and out of it.
 
 use super::Exchange;
-use crate::meeting::codec::Short;
+use crate::meeting::codec::{List, Short};
 use crate::meeting::eager::{self, Answer};
 use crate::meeting::late::Due;
 use crate::meeting::limits::{BYTES_PER_QUEUED_FACT, LOOKUPS_PER_TURN};
@@ -12,11 +12,15 @@ use crate::store::{self, Item, View};
 impl Exchange {
     /// Sends the revocations that the peer's announcement shows it to lack.
     pub fn answer(&mut self, host: &Host, theirs: &Announcement) -> Result<()> {
-        let Answer { marks, latest, crossing } = eager::answer(&host.view()?, theirs)?;
-        self.reconciler.note_crossing(crossing);
+        let Answer { marks, latest, revoked, crossing } = eager::answer(&host.view()?, theirs)?;
         if !latest.is_empty() {
             self.outgoing.push(Message::Latest(latest.into()));
         }
+        if !revoked.is_empty() {
+            self.awaits_probe = true;
+            self.outgoing.push(Message::Revoked(List(revoked)));
+        }
+        self.reconciler.note_crossing(crossing);
         self.outbox.push(None, Step::Rest, marks);
         self.send_facts(host)?;
         Ok(())

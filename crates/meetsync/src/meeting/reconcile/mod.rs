@@ -48,6 +48,8 @@ pub struct Context<'a> {
     pub outbox: &'a Outbox,
     /// No fact or probe is left to send, or to be acknowledged.
     pub is_idle: bool,
+    /// Before the first questions are answered: the revocations that cross unasked have yet to leave.
+    pub has_revocations_to_send: bool,
 }
 
 /// What the reconciler wants done, in order.

@@ -30,8 +30,6 @@ pub enum State {
     Asked,
     /// The follower wants to be asked again, once the revocations have left.
     PutOff,
-    /// It has been asked about again under another number, so this answer is of no use.
-    Superseded,
     /// The sketch has had too few cells so far.
     Short(Contents),
     /// The difference is known, and waits for its turn on the link.
@@ -91,7 +89,7 @@ impl Open {
 
     pub fn room(&self) -> usize {
         let state = match &self.state {
-            State::Asked | State::PutOff | State::Superseded => 0,
+            State::Asked | State::PutOff => 0,
             State::Short(contents) => {
                 Sketch::MAX_CELLS * Sketch::CELL_BYTES + size_of_val(&contents.hints.0[..])
             }

@@ -131,6 +131,9 @@ impl Task {
             } else {
                 let failures = u8::from(self.must_divide());
                 let stands_out = size.difference > all / 4;
+                // Answers about others would wait for it, and members seldom differ so much but by a flood.
+                let is_of_members = Tier::of(&span.start) <= Tier::Members && !is_own(&span);
+                let size = Size { is_large: size.is_large || (is_of_members && size.stands_alone()), ..size };
                 tasks.push((Self { span, size, failures, stands_out, ..self.clone() }, 1));
             }
         }

@@ -15,8 +15,8 @@ use super::{Action, Context, Peer};
 use crate::meeting::codec::WireSpan;
 use crate::meeting::estimator::Estimator;
 use crate::meeting::limits::{
-    BYTES_PER_ITEM, DIVIDED_ALONE_AHEAD, MAX_OPEN_SPANS, MAX_QUEUED_SPANS, MAX_RECOUNTED,
-    NEGLIGIBLE_DIFFERENCE, OWN_TEAMS_FIRST_FROM, URGENT_ASKS, URGENT_BYTES, WHOLE_TIER_DIFFERENCE,
+    BYTES_PER_ITEM, DIVIDED_ALONE_AHEAD, MAX_OPEN_SPANS, MAX_QUEUED_SPANS, NEGLIGIBLE_DIFFERENCE,
+    OWN_TEAMS_FIRST_FROM, URGENT_ASKS, WHOLE_TIER_DIFFERENCE,
 };
 use crate::meeting::message::{Ask, Contents, Message, SpanId, Step};
 use crate::meeting::schedule::{FairQueue, Work};
@@ -84,11 +84,6 @@ impl Leader {
             *self.cells_to_come.get_mut(usize::from(id)).ok_or(Failure::OUT_OF_TURN)? = cells_to_come;
         }
         match message {
-            Message::Contents(Contents { id, .. }) | Message::Parts { id, .. } | Message::AskAgain(id)
-                if self.is_superseded(id) =>
-            {
-                self.open.remove(&id);
-            }
             Message::Contents(contents) => {
                 let id = contents.id;
                 if self.asked(id)?.task.level == 0 {
@@ -119,7 +114,7 @@ impl Leader {
     /// Concludes what can be, and starts what there is room for. Each step reads what the one before has changed.
     pub fn advance(&mut self, context: &Context) -> Result<Vec<Action>> {
         self.lookahead.account(context, &mut self.open);
-        for step in [Self::ask_afresh, Self::move_differences, Self::conclude, Self::ask_on] {
+        for step in [Self::ask_again, Self::move_differences, Self::conclude, Self::ask_on] {
             if self.actions.is_empty() {
                 step(self, context)?;
             }
@@ -127,30 +122,15 @@ impl Leader {
         Ok(std::mem::take(&mut self.actions))
     }
 
-    /// The first questions leave before any revocation has crossed. They are repeated if the follower says so, or
-    /// at once if its announcement has cut off more than it can allow for.
-    fn ask_afresh(&mut self, context: &Context) -> Result<()> {
-        let first = self.open.iter().filter(|(_, open)| open.task.level == 0 && !open.task.is_repeated);
-        for id in first.map(|(id, _)| *id).collect_vec() {
-            let Some(open) = self.open.get_mut(&id) else { continue };
-            let task = Task { is_repeated: true, ..open.task.clone() };
-            let count = || context.view()?.sum(&task.span, &Tally::default()).map(|tally| tally.count);
-            match open.state {
-                State::PutOff if !context.outbox.has_queued() => _ = self.open.remove(&id),
-                State::Asked if count()? + MAX_RECOUNTED as u64 <= task.size.mine => {
-                    open.state = State::Superseded
-                }
-                _ => continue,
-            }
-            if self.open.len() < MAX_OPEN_SPANS.into() {
-                self.ask(context, task)?;
-            }
+    /// Repeats the first questions that the follower has put off, behind this side's revocations.
+    fn ask_again(&mut self, context: &Context) -> Result<()> {
+        let is_due = |_: &SpanId, open: &mut Open| {
+            matches!(open.state, State::PutOff) && !context.has_revocations_to_send
+        };
+        for (_, open) in self.open.extract_if(.., is_due).collect_vec() {
+            self.ask(context, Task { is_repeated: true, ..open.task })?;
         }
         Ok(())
-    }
-
-    fn is_superseded(&self, id: SpanId) -> bool {
-        self.open.get(&id).is_some_and(|open| matches!(open.state, State::Superseded))
     }
 
     fn move_differences(&mut self, context: &Context) -> Result<()> {
@@ -164,8 +144,7 @@ impl Leader {
             self.start_tasks(context)?;
         }
         // Facts that arrive with a revocation are verified with it, and so hold it up.
-        let is_searching =
-            self.is_searching_for_revocations(context) || context.outbox.is_answering_first_probe();
+        let is_searching = self.is_searching_for_revocations() || context.outbox.is_answering_first_probe();
         // So would a new slice hold up the agreement on a whole tier that is asked about once more, and much rests on that.
         let is_rechecking = self.open.values().any(|open| open.is_unanswered() && open.task.is_tier_again());
         for id in self.open.keys().copied().collect_vec() {
@@ -301,9 +280,8 @@ impl Leader {
         Ok((!is_asked).then_some(Task { span, size: Size::default(), ..task }))
     }
 
-    fn ask(&mut self, context: &Context, mut task: Task) -> Result<()> {
+    fn ask(&mut self, context: &Context, task: Task) -> Result<()> {
         let mine = context.view()?.sum(&task.span, &Tally::default())?;
-        task.size.mine = mine.count;
         let id = (0..MAX_OPEN_SPANS).find(|id| !self.open.contains_key(id)).expect("the caller saw room");
         let is_first = task.level == 0;
         let is_fine = task.size.difference > 0 || (is_first && task.tier() > Tier::Members);
@@ -363,9 +341,8 @@ impl Leader {
     }
 
     /// Whether other facts should stay off the link, where each next step of the search would wait behind them.
-    fn is_searching_for_revocations(&self, context: &Context) -> bool {
+    fn is_searching_for_revocations(&self) -> bool {
         self.urgent_asks <= URGENT_ASKS
-            && context.bytes_on_link() < URGENT_BYTES
             && self.open.values().any(|open| open.is_unanswered() && open.task.is_search_step())
     }
 
