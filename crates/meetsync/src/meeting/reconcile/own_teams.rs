@@ -43,7 +43,7 @@ impl OwnTeams {
 
     fn unasked(&mut self) -> Vec<Span> {
         let room = MAX_OWN_TEAM_SPANS.saturating_sub(self.asked.len());
-        self.needed.iter().cloned().filter(|span| self.asked.insert(span.clone())).take(room).collect()
+        self.needed.iter().filter(|&span| self.asked.insert(span.clone())).take(room).cloned().collect()
     }
 }
 
