@@ -110,10 +110,16 @@ The table has the largest loss. Times for `huge-facts-overdue` swing between 6 a
 Real links idle more than virtual ones: a weak meeting carried 78 KB, against 84. Virtual time leaves out the commits, and these meetings' CPU time too.
 So the longer lookahead that we did not keep may be worth more than it seemed, and is the first thing to try.
 
+## Each part keeps its own state
+
+`Shared` had grown to 16 fields that every part could change. Now the leader and the follower read a `Context` and return `Action`s, the late facts and the announcement return what is due, and only `exchange/` carries that out.
+The leader used to read its own effects within one call. It now takes one step at a time, and is called again until it wants nothing. No test had to change.
+
 ## What is left
 
-- An honest span fails once if a revocation cuts off one of its items, and its second `Agreed` then waited behind a window of junk, so that a cut meeting ended without it (`a_meeting_that_is_cut_inside_a_flood_ends_partial`).
-  Letting small spans pass the search for revocations mended that and broke a saved flood; a smaller last message in each window broke three and did not. Now no large slice starts while a whole tier is asked about again. That is one rule more.
-- Huge facts still cost refusals (`huge-facts`, `huge-facts-overdue`). A later deadline for a whole tier takes 0.5 s off two floods of marks, but makes 5 refusals 58.
-- `own-team-takes-all-spans` takes 1.99 s of its 2, and `unanswered` 2.04.
-- From 1,100 to 4,000 facts the median is up to 1.41 floors: the division costs a round trip, and rough estimates make sketches too long or too short.
+[Guessing the difference](sketches.md) and [naming the latest revocations](announcements.md#many-at-once-and-floods) came later, and met the targets above. They changed two rules of the table: the head start is 2 KB, and answers to probes get a quarter of the link.
+One is new: a part with over 160 differing members is divided even if it fits a slice, since answers about its neighbours would wait for it.
+
+- An honest span fails once if a revocation cuts off one of its items, and its second `Agreed` then waited behind a window of junk. So no large slice starts while a whole tier is asked about again.
+- Huge facts still cost refusals (`huge-facts`, `huge-facts-overdue`): an overdue span is divided one level at a time, at three round trips each.
+- The saved floods are close to their limits, and any change of timing moves them by a few tenths of a second.

@@ -53,6 +53,18 @@ The first thousand seeds also showed that a device with a full subtree could not
 Two things are left as they are. A repair keeps both logs of a compaction that was cut short, and `arrivals` then lists some facts twice.
 And an enrollment that a witness gets after its peer has hung up, or before that peer has joined in, can still leave the peer with a yes: nothing can be said in time.
 
+## 200,000 fresh seeds, until none fails
+
+Each round drew seeds that had never been played, on 24 virtual machines of 8 cores, in under four minutes.
+
+| from seed | failed | the library's bugs among them |
+| --- | --- | --- |
+| 7,000,000 | 18 | Pending facts were not tried again after a repair. A device hung up before it had checked its peer once more. A widened list of declined revocations was misread. A sweep was skipped after facts came from elsewhere. Released facts cost unpaid reads |
+| 8,000,000 | 5 | An agreement covered a subtree that had been left out since (8175787). A device vouched in the very exchange that confirmed it (8135613). A first witness was doubted by a chain that was not held (8034818) |
+| 10,000,000 | 1 | **A wrong yes.** A dialer that had only sent facts did not count as having joined in, and so was not told of a revoked key that was enrolled late (10035236) |
+
+The other failures were the simulator's own. Each change to a check had [an independent review](third-review.md).
+
 ## Planted bugs
 
 | planted bug | seeds run | checks that failed (in how many seeds) |
