@@ -1,7 +1,7 @@
 //! Floods, at a size that is quick to sign. The scenarios have them at a million facts.
 
 use meetsync::Error;
-use meetsync::fact::{Fact, Role};
+use meetsync::fact::{Fact, Guardians, Role};
 use meetsync::meeting::Outcome;
 use proptest::prelude::*;
 
@@ -351,4 +351,31 @@ proptest! {
             assert_eq!(count_held(device, &must_cross), must_cross.len());
         }
     }
+}
+
+/// Each enrollment that crosses is answered out of turn, with a revocation that is seven times its size.
+#[test]
+fn answers_to_a_flood_of_enrollments_leave_room_for_honest_facts() {
+    both_ways(|order| {
+        let net = Network::new();
+        let thief = &net.teams[0][0];
+        let guardians: Vec<Member> = (0..16).map(|_| net.enroll(thief, Role::Device)).collect();
+        let quorum = Guardians::new(guardians.iter().map(Member::key), 8);
+        let enroll =
+            |_| net.enroll_key(thief, net.new_key(), Role::Device, thief.scope.clone(), quorum.clone());
+        let keys: Vec<Member> = (0..250).map(enroll).collect();
+        let cosigners: Vec<&Member> = guardians[1..8].iter().collect();
+        let padded: Vec<Fact> = keys.iter().map(|key| guardians[0].revoke_with(key, &cosigners)).collect();
+        // With no guardians, the second enrollment of each key is as small as can be.
+        let small: Vec<Fact> =
+            keys.iter().map(|key| net.enroll_again(thief, key, Role::Device).enrollment()).collect();
+        let (answerer, enroller) = net.pair(&[]);
+        let honest = [net.filler_in(1..TEAMS, 150), net.filler_in(1..TEAMS, 150)];
+        give(&answerer, &[&padded[..], &honest[0]].concat());
+        give(&enroller, &[&small[..], &honest[1]].concat());
+        let has_crossed =
+            || count_held(&enroller, &honest[0]) + count_held(&answerer, &honest[1]) == honest.concat().len();
+        let [dialer, listener] = order([&answerer, &enroller]);
+        net.meet_until(dialer, listener, 3.0, has_crossed).assert_reached_within(30.0);
+    });
 }

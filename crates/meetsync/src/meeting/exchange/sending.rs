@@ -67,7 +67,7 @@ impl Exchange {
         let Due { items, is_owed, left_out } =
             self.late.take_due(&view, self.terms.side, &self.inbox.known_revoked, has_room)?;
         if !items.is_empty() {
-            let sent = self.outbox.send_now(host, &view, &items)?;
+            let sent = self.outbox.send_now(&view, &items)?;
             if is_owed {
                 self.outbox.owe();
             }
