@@ -11,42 +11,42 @@ use crate::by_hand::{Call, assert_ended_because, subtree_of};
 use crate::network::{Network, settings};
 
 /// The number of the leader's first question about ordinary facts.
-const REST: u8 = 2;
+pub const REST: u8 = 2;
 
-fn following(net: &Network, history: &[Fact], settings: Settings) -> Call {
+pub fn following(net: &Network, history: &[Fact], settings: Settings) -> Call {
     Call::new(net, &net.teams[3][3], Side::Dialer, &net.device_with(&net.teams[20][4], history, settings))
 }
 
 /// A list whose digest is right for no set of items.
-fn false_list(id: u8, shorts: Vec<[u8; 8]>) -> Message {
+pub fn false_list(id: u8, shorts: Vec<[u8; 8]>) -> Message {
     let (count, items) = (shorts.len() as u64, Items::Listed(List(shorts)));
     Message::Contents(Contents::new(id, count, [0; 16], true, items))
 }
 
 /// Divides a span into an empty part and `others`, among keys that nobody has, so that every real item is in the last.
-fn parts(ask: &Ask, others: Vec<Estimator>) -> Message {
+pub fn parts(ask: &Ask, others: Vec<Estimator>) -> Message {
     let start = ask.span.resolve().unwrap().start;
     let cuts = (1..=others.len() as u8).map(|last| Bound::after(&[], &[&start[..], &[1, 0, last]].concat()));
     let parts = [Estimator::default()].into_iter().chain(others).collect();
     Message::Parts { id: ask.id, cuts: cuts.collect(), parts, vouches: true }
 }
 
-fn huge() -> Estimator {
+pub fn huge() -> Estimator {
     let mut tally = Tally::default();
     tally.count = 1 << 20;
     Estimator::of(&tally, 0)
 }
 
-fn facts_heard(call: &Call) -> usize {
+pub fn facts_heard(call: &Call) -> usize {
     call.count_heard(|message| matches!(message, Message::Facts(_)))
 }
 
-fn asks(call: &Call) -> impl Iterator<Item = &Ask> {
+pub fn asks(call: &Call) -> impl Iterator<Item = &Ask> {
     call.heard.iter().filter_map(|message| if let Message::Ask(ask) = message { Some(ask) } else { None })
 }
 
 /// Answers up to `most` of the leader's messages, and acknowledges its facts.
-fn follow(call: &mut Call, most: usize, answer: impl Fn(&Ask) -> Message) {
+pub fn follow(call: &mut Call, most: usize, answer: impl Fn(&Ask) -> Message) {
     for index in 0..most {
         let reply = match call.heard.get(index) {
             Some(Message::Ask(ask)) => answer(ask),

@@ -12,25 +12,25 @@ use meetsync::store::sums::{Sketch, Tally};
 use crate::by_hand::{Call, subtree_of, tell};
 use crate::network::{Network, count_held, give};
 
-fn leading(net: &Network, history: &[Fact]) -> Call {
+pub fn leading(net: &Network, history: &[Fact]) -> Call {
     Call::new(net, &net.teams[3][3], Side::Listener, &net.device(&net.teams[20][4], history))
 }
 
-fn want(facts: &[Fact]) -> Message {
+pub fn want(facts: &[Fact]) -> Message {
     let items = facts.iter().map(|fact| fact.id().short().to_be_bytes()).collect();
     Message::Want { id: 0, step: Step::Rest, items }
 }
 
-fn ack(messages: usize) -> Message {
+pub fn ack(messages: usize) -> Message {
     Message::Ack { messages: messages as u32, failed: List(vec![]), full: List(vec![]) }
 }
 
-fn is_facts(message: &Message) -> bool {
+pub fn is_facts(message: &Message) -> bool {
     matches!(message, Message::Facts(_))
 }
 
 /// Acknowledges all that comes, until no more does.
-fn take_all(call: &mut Call, mut acknowledged: usize) {
+pub fn take_all(call: &mut Call, mut acknowledged: usize) {
     let needs_ack = |message: &Message| is_facts(message) || matches!(message, Message::Probe(_));
     while let new @ 1.. = call.listen().count_heard(needs_ack) - acknowledged {
         call.say([ack(new)]);
@@ -124,7 +124,7 @@ fn the_keys_that_it_probes_are_bounded_for_a_sponsor_a_subtree_and_a_meeting() {
     assert_eq!((teams.len(), probed(&teams)), (17, 16 * 5));
 }
 
-fn bytes_of_facts(call: &Call) -> usize {
+pub fn bytes_of_facts(call: &Call) -> usize {
     call.heard.iter().filter(|message| is_facts(message)).map(Message::size).sum()
 }
 

@@ -93,3 +93,59 @@ pub fn hints(view: &View, span: &Span, theirs: &Estimator, mine: &mut Tally) -> 
 pub fn is_whole_tiers(span: &Span) -> bool {
     span.start.len() == 1 && span.end.len() == 1
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fact::{FactId, Key};
+
+    /// The cells that go unasked and on request, if the leader has so many more items and the follower so many.
+    fn portions(span: Span, only_leader: u64, only_follower: u64) -> (Vec<usize>, Vec<usize>) {
+        let tally = |ids: std::ops::Range<u64>| {
+            let mut tally = Tally::default();
+            ids.for_each(|n| tally.insert(&FactId::of(&n.to_le_bytes())));
+            tally
+        };
+        // Without counters, the estimate is the difference of the counts.
+        let theirs = Estimator::of(&tally(0..1000 + only_leader), 0);
+        let portions = Portions::new(&span, &theirs, &tally(0..1000 + only_follower));
+        (portions.unasked, portions.on_request)
+    }
+
+    fn slice(tier: Tier) -> Span {
+        tier.subtree(&[Key([1; 32])].into_iter().collect())
+    }
+
+    #[test]
+    fn a_first_sketch_is_streamed_from_what_may_do_to_what_is_ample() {
+        for (difference, first, room_for) in [(100, 148, 158), (600, 648, 728)] {
+            let (unasked, _) = portions(Tier::Rest.span(), difference, 0);
+            assert_eq!((unasked[0], unasked[unasked.len() - 1]), (first, Sketch::cells_for(room_for)));
+            assert!(unasked.iter().tuple_windows().all(|(a, b)| (1..=STREAMED_CELLS).contains(&(b - a))));
+        }
+    }
+
+    #[test]
+    fn a_follower_that_is_behind_counts_on_the_leaders_guess_unless_it_is_of_marks_or_few() {
+        let unasked = |tier, only_leader, only_follower| portions(slice(tier), only_leader, only_follower).0;
+        assert_eq!(unasked(Tier::Rest, 300, 0), [Sketch::cells_for(30)]);
+        assert_eq!(unasked(Tier::Rest, 0, 300), [Sketch::cells_for(300)]);
+        assert_eq!(unasked(Tier::RevokedSubkeys, 300, 0), [Sketch::cells_for(300)]);
+        assert_eq!(unasked(Tier::Rest, 31, 0), [Sketch::cells_for(31)]);
+    }
+
+    #[test]
+    fn on_request_come_the_usual_cells_then_a_third_more_if_that_is_many_and_then_twice_as_many() {
+        let [many, few] = [300, 50].map(Sketch::cells_for);
+        assert_eq!(portions(slice(Tier::Rest), 300, 0).1, [many, many + many / 3, 2 * many]);
+        assert_eq!(portions(slice(Tier::Rest), 0, 40).1, [2 * Sketch::cells_for(40)]);
+        assert_eq!(portions(slice(Tier::Rest), 0, 50).1, [few + few / 3, 2 * few]);
+    }
+
+    #[test]
+    fn a_sketch_of_revoked_members_has_room_to_spare() {
+        for (difference, room_for) in [(10, 24), (200, 268)] {
+            assert_eq!(portions(slice(Tier::RevokedMembers), difference, 0).0, [Sketch::cells_for(room_for)]);
+        }
+    }
+}
