@@ -7,8 +7,9 @@ use itertools::Itertools;
 
 use super::network::{DEVICES, Enrolled, NETWORK, NEWCOMER, REGIONS, Seat, TEAMS, TRAVELLERS};
 use super::shape::{
-    Allowance, Flood, Grinding, Holders, Ids, Junk, KeyRole, Lookalike, MAX_BODY_BYTES, MAX_GROUND_BITS,
-    MAX_HOPS, MAX_JAMMED_CELLS, MAX_LEVELS, MAX_ROSTER_MEMBERS, RevokedOn, Revoker, Shape, Thief,
+    Allowance, Dates, Flood, Grinding, Holders, Ids, Junk, KeyRole, Lookalike, MAX_BODY_BYTES,
+    MAX_GROUND_BITS, MAX_HOPS, MAX_JAMMED_CELLS, MAX_LEVELS, MAX_ROSTER_MEMBERS, RevokedOn, Revoker, Shape,
+    Thief,
 };
 use crate::machine::one_in;
 
@@ -188,7 +189,13 @@ impl Draw {
                 1 => Ids::Cancelling,
                 _ => Ids::Random,
             },
+            dates: self.dates(),
         }
+    }
+
+    /// With dice of their own, so that a seed still gives the shapes that it gave before they had dates.
+    fn dates(&self) -> Dates {
+        [Dates::Same, Dates::Later, Dates::Scattered][Rng::with_seed(!self.dice.get_seed()).usize(..3)]
     }
 
     fn junk(&mut self) -> Junk {
@@ -254,7 +261,7 @@ impl Draw {
             (4 | 5, _) => flood.junk = other.junk,
             (6, _) => flood.holders = other.holders,
             (7, _) => flood.keys_are_known ^= true,
-            (8, _) => flood.late_percent = other.late_percent,
+            (8, _) => (flood.late_percent, flood.dates) = (other.late_percent, other.dates),
             (9, _) => {
                 let fan_out = self.size(flood.each.max(1));
                 flood.fan_out.insert(self.dice.usize(..=flood.fan_out.len()), fan_out);
@@ -325,6 +332,7 @@ pub fn simplifications(shape: &Shape) -> Vec<Shape> {
             offer(&|shape| shape.thieves[t].floods[f].grinding.junk_too = false);
             offer(&|shape| shape.thieves[t].floods[f].at_every_level = false);
             offer(&|shape| shape.thieves[t].floods[f].ids = Ids::Random);
+            offer(&|shape| shape.thieves[t].floods[f].dates = Dates::Same);
         }
     }
     simpler

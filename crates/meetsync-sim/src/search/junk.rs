@@ -7,7 +7,7 @@ use itertools::Itertools;
 use super::cache::Cache;
 use super::grind;
 use super::library::{self, Fact, FactId, Key, Role};
-use super::shape::{Flood, Junk, KeyRole, MAX_ROSTER_MEMBERS};
+use super::shape::{Dates, Flood, Junk, KeyRole, MAX_ROSTER_MEMBERS};
 use crate::world::cast::Member;
 
 const CACHE_BYTES: u64 = 1 << 30;
@@ -44,6 +44,7 @@ struct ItemId {
     /// The name of the other key that the item is about, if there is one.
     subject: String,
     prefix: Option<Prefix>,
+    dates: Dates,
 }
 
 /// The facts of an item, and the id by which devices first reconcile it.
@@ -128,7 +129,8 @@ impl Forge {
             Junk::RevokedKeys { role, by_themselves } => {
                 let key = recruit(role);
                 mark = Some(library::id_of_mark(&key));
-                vec![enrollment(&key), library::revoke(if by_themselves { &key } else { leaf }, &key, &[], 0)]
+                let author = if by_themselves { &key } else { leaf };
+                vec![enrollment(&key), library::revoke(author, &key, &[], flood.dates.of_item(serial))]
             }
             Junk::RepeatedRevocations { by_itself } => {
                 vec![library::revoke(if by_itself { leaf } else { sponsor }, leaf, &[], serial)]
@@ -148,7 +150,14 @@ impl Forge {
             }
             Junk::Unknown { bytes } => vec![library::unknown(leaf, bytes, serial)],
         };
-        let id = ItemId { leaf: leaf.via(), junk: flood.junk, serial, subject: subject.clone(), prefix };
+        let id = ItemId {
+            leaf: leaf.via(),
+            junk: flood.junk,
+            serial,
+            subject: subject.clone(),
+            prefix,
+            dates: flood.dates,
+        };
         if let Some(signed) = self.items.get(&id) {
             return signed;
         }

@@ -140,10 +140,34 @@ pub struct Flood {
     pub at_every_level: bool,
     #[serde(default, skip_serializing_if = "is_default")]
     pub ids: Ids,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub dates: Dates,
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
+}
+
+/// The dates of the revocations of a flood's new keys. Devices announce the latest first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Dates {
+    /// That of the timed revocation.
+    #[default]
+    Same,
+    Later,
+    /// Later too, and so far apart that they pack badly.
+    Scattered,
+}
+
+impl Dates {
+    pub fn of_item(self, serial: u32) -> u32 {
+        match self {
+            Self::Same => 0,
+            Self::Later => serial.saturating_add(1),
+            Self::Scattered => fastrand::Rng::with_seed(serial.into()).u32(1..1 << 30),
+        }
+    }
 }
 
 /// How each leaf picks its items among all that it could sign.
