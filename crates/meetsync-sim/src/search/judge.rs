@@ -1,7 +1,7 @@
 //! Measures a record of meetings against the contracts.
 //!
-//! The record has only what each device held, when it came, and what the device answered. The limits are the
-//! design's, and none is a constant of the product.
+//! The record has only what each device held, when it came, which keys its peer named, and what the device
+//! answered. The limits are the design's, and none is a constant of the product.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fmt;
@@ -14,6 +14,7 @@ use super::library::{Fact, FactId, Key, enrolled_key, revoked_key};
 use super::network::NETWORK;
 use super::radio::Radio;
 use super::shape::{Question, RevokedOn, Shape};
+use super::tap::Named;
 use crate::checks::Model;
 
 /// A revocation must be in force within this many round trips, plus its key's depth.
@@ -38,6 +39,8 @@ pub struct Hop {
 pub struct Meeting {
     /// What each side came to hold, and how long after link-up.
     pub arrivals: [Vec<(Duration, Fact)>; 2],
+    /// For each side, the keys that the other asked about or sent enrollments of.
+    pub named_to: [Named; 2],
     /// The keys that the taker called trusted, during the meeting or at its end.
     pub called_trusted: BTreeSet<Key>,
     /// When the taker first gave an answer about the carrier's key, instead of refusing.
@@ -333,8 +336,10 @@ fn cut_off_facts(hop: &Hop, all: &Model) -> usize {
         {
             let arrived = arrivals.iter().map(|(_, fact)| fact).filter(|fact| all.holds(fact)).collect_vec();
             let crossing = Crossing { all, arrived: &arrived, receiver_had_revoked: &revoked[receiver] };
-            let forbidden = revoked.iter().flat_map(|known| crossing.forbidden_to_holder_of(known));
-            count += forbidden.unique().count();
+            let sender = 1 - receiver;
+            let not_to_send = crossing.forbidden_to_holder_of(&revoked[sender], &meeting.named_to[sender]);
+            let not_to_take = crossing.forbidden_to_holder_of(&revoked[receiver], &Named::default());
+            count += not_to_send.iter().chain(&not_to_take).unique().count();
         }
         for (revoked, arrivals) in revoked.iter_mut().zip(&meeting.arrivals) {
             revoked.extend(arrivals.iter().filter_map(|(_, fact)| revoked_by(fact)));
@@ -353,14 +358,16 @@ struct Crossing<'a> {
 impl Crossing<'_> {
     /// What a side that knew of these revocations at link-up should neither have sent nor taken.
     ///
-    /// A revocation may cross if its key has a live enrollment, and the receiver has no other revocation of it.
-    fn forbidden_to_holder_of(&self, revoked: &HashSet<Key>) -> Vec<FactId> {
+    /// A revocation may cross if its key has a live enrollment or `must_answer` names it, and the receiver has no
+    /// other revocation of it.
+    fn forbidden_to_holder_of(&self, revoked: &HashSet<Key>, must_answer: &Named) -> Vec<FactId> {
         let is_live = |fact: &&Fact| self.all.chain(fact).all(|key| !revoked.contains(&key));
         let enrolled: HashSet<Key> =
             self.all.valid.values().filter(is_live).filter_map(enrolled_key).collect();
+        let is_due = |key| enrolled.contains(&key) || must_answer.contains(key);
         let mut proved = self.receiver_had_revoked.clone();
         let mut may_cross = |fact: &&Fact| match fact.as_revocation() {
-            Some(revocation) => proved.insert(revocation.key) && enrolled.contains(&revocation.key),
+            Some(revocation) => proved.insert(revocation.key) && is_due(revocation.key),
             None => is_live(fact),
         };
         self.arrived.iter().filter(|fact| !may_cross(fact)).map(|fact| fact.id()).collect()

@@ -10,6 +10,7 @@
 //! | --- | --- |
 //! | [`processor`] | what a device's work costs in time |
 //! | `meter` | counts a disk's writes and syncs |
+//! | `tap` | reads which keys a device's peer has named |
 //! | `library` | every call into the library: signing, opening a device, meeting, asking |
 //! | `cache` | keeps signed facts and loaded disks, which candidates mostly share |
 //! | `network` | the honest keys and facts, and the devices that meet |
@@ -40,6 +41,7 @@ pub mod processor;
 pub mod radio;
 pub mod shape;
 mod station;
+mod tap;
 pub mod trial;
 
 pub use climb::{Search, Worst};

@@ -11,12 +11,13 @@ use super::cache::Cache;
 use super::handout::{Batch, Handout};
 use super::judge::{Finding, GIVER, Hop, Judge, Meeting, Objective, TAKER};
 use super::junk::Forge;
-use super::library::{DeviceError, Fact, FactId, Running, Storage};
+use super::library::{DeviceError, Fact, FactId, Running, Storage, enrolled_key};
 use super::network::{NETWORK, Seat, TEAMS, TRAVELLERS};
 use super::processor::Processor;
 use super::radio::Radio;
 use super::shape::{Allowance, Question, Shape, Unsound};
 use crate::machine::Time;
+use crate::world::Notary;
 
 const STORAGE_CACHE_BYTES: u64 = 1 << 30;
 /// A smaller batch is loaded again sooner than a disk is copied.
@@ -127,8 +128,10 @@ impl Lab {
             let (mut taker_holds, mut taker) = start(index + 1)?;
             let due = carried(&giver_holds);
             let mut hop = Hop { held: [giver_holds, taker_holds.clone()], meetings: Vec::new() };
+            let notary = Notary::default();
+            notary.register(hop.held.iter().flatten().filter(|fact| enrolled_key(fact).is_some()));
             for _ in 0..case.meetings.get() {
-                let meeting = meet(case, [&mut giver, &mut taker], *giver_dials, &time)?;
+                let meeting = meet(case, [&mut giver, &mut taker], *giver_dials, &notary, &time)?;
                 taker_holds.extend(meeting.arrivals[TAKER].iter().map(|(_, fact)| fact.clone()));
                 hop.meetings.push(meeting);
                 if carried(&taker_holds) >= due {
@@ -190,12 +193,14 @@ fn meet(
     case: &Case,
     mut sides: [&mut Running; 2],
     giver_dials: bool,
+    notary: &Notary,
     time: &Time,
 ) -> Result<Meeting, DeviceError> {
     let [target, carrier] = [case.shape.target, TRAVELLERS[0]].map(|seat| seat.member().key());
-    let ends = [sides[GIVER].meet(giver_dials)?, sides[TAKER].meet(!giver_dials)?];
+    let (givers_end, givers_tap) = sides[GIVER].meet_with_tap(giver_dials)?;
+    let (takers_end, takers_tap) = sides[TAKER].meet_with_tap(!giver_dials)?;
     let (mut meeting, mut next_question) = (Meeting::default(), Duration::ZERO);
-    meeting.bytes = case.radio.carry(ends, case.processor, time, |times| {
+    meeting.bytes = case.radio.carry([givers_end, takers_end], case.processor, time, |times| {
         for (side, arrivals, now) in itertools::izip!(&mut sides, &mut meeting.arrivals, times) {
             arrivals.extend(side.newly_held()?.into_iter().map(|fact| (now, fact)));
         }
@@ -211,6 +216,7 @@ fn meet(
         }
         Ok(())
     })?;
+    meeting.named_to = [givers_tap, takers_tap].map(|tap| tap.named(notary));
     for seat in NETWORK.seats().chain([case.shape.target]).unique() {
         match sides[TAKER].is_trusted(seat.member().key())? {
             Some(true) => _ = meeting.called_trusted.insert(seat.member().key()),

@@ -128,6 +128,27 @@ fn a_revocation_may_cross_alone_once_and_only_for_a_key_with_a_live_enrollment()
 }
 
 #[test]
+fn only_the_senders_answer_about_a_named_key_is_excused() {
+    let puppet = enroll(THIEF.member(), &Member::named("puppet"), Role::Device, 0);
+    let revocation = |serial| revoke(THIEF.member(), &puppet, &[], serial);
+    let cut_off = |knower: usize, named_to: usize, named: Key, sent: &[Fact]| {
+        let mut hop = hop(100, 500);
+        hop.held.iter_mut().for_each(|held| held.extend(puppet.chain.clone()));
+        hop.held[knower].push(revocation_of(THIEF));
+        hop.meetings[0].named_to[named_to].insert(named);
+        cross(&mut hop, GIVER, 600, sent);
+        breaches(hop)
+    };
+    let one = [(Objective::CutOffFacts, 1.0)];
+    assert_eq!(cut_off(GIVER, GIVER, puppet.key(), &[revocation(0)]), []);
+    assert_eq!(cut_off(GIVER, GIVER, THIEF.member().key(), &[revocation(0)]), one);
+    assert_eq!(cut_off(GIVER, TAKER, puppet.key(), &[revocation(0)]), one);
+    assert_eq!(cut_off(TAKER, GIVER, puppet.key(), &[revocation(0)]), one);
+    assert_eq!(cut_off(GIVER, GIVER, puppet.key(), &[revocation(0), revocation(1)]), one);
+    assert_eq!(cut_off(GIVER, GIVER, puppet.key(), &[unknown(&puppet, 0, 0)]), one);
+}
+
+#[test]
 fn a_yes_is_wrong_for_a_key_that_the_giver_knew_to_be_revoked_or_cut_off() {
     let below_thief = Seat::Device { team: 3, number: 0 };
     for (seat, is_wrong) in [(TARGETS_ADMIN, false), (TARGET, true), (below_thief, true)] {
