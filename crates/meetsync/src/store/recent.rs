@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::error::Result;
 use super::subtree::Subtree;
 use super::view::View;
+use crate::fact::limits::MAX_CHAIN;
 use crate::fact::{Date, Key};
 
 const KEPT: usize = 256;
@@ -29,10 +30,11 @@ impl RecentlyRevoked {
         }
     }
 
-    /// Steps down into the child with the most entries, while that has more than its share.
+    /// Steps down into the child with the most entries, while that has more than its share. Further down, a share is one.
     fn oldest_where_crowded(&self) -> usize {
         let mut places = (0..self.0.len()).collect_vec();
-        for (level, most) in MOST_IN_SUBTREE.into_iter().enumerate() {
+        for level in 0..=MAX_CHAIN {
+            let most = MOST_IN_SUBTREE.get(level).copied().unwrap_or(1);
             let children = places.iter().copied().into_group_map_by(|place| branch(&self.0[*place], level));
             match children.into_values().max_by_key(|child| (child.len(), child.last().copied())) {
                 Some(child) if child.len() > most => places = child,
@@ -96,5 +98,17 @@ mod tests {
         (0..200).for_each(|junk| recent.add(home(3, junk, 9)));
         assert!(neighbours.iter().all(|home| recent.0.contains(home)));
         assert_eq!(recent.0.len(), KEPT);
+    }
+
+    #[test]
+    fn a_key_outlasts_the_flood_of_its_sibling_at_any_depth() {
+        for depth in 1..MAX_CHAIN as u8 {
+            let sponsor: Subtree = (0..depth).map(|byte| Key([byte; 32])).collect();
+            let [honest, thief] = [100, 101].map(|byte| sponsor.child(Key([byte; 32])));
+            let mut recent = RecentlyRevoked::default();
+            recent.add(honest.clone());
+            (0..=u8::MAX).for_each(|junk| recent.add(thief.child(Key([junk; 32]))));
+            assert!(recent.0.contains(&honest), "at depth {depth}");
+        }
     }
 }
