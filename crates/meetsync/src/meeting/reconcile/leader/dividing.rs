@@ -108,7 +108,9 @@ impl Leader {
         // many of subkeys in every region, so there it takes one key's own.
         let has_marks =
             |task: &Task| task.is_urgent() || (task.tier().holds_marks() && address::is_own(&task.span));
-        let heavy = tasks.iter().filter(|task| has_marks(task) && (task.size.is_large || !task.is_small()));
+        // Where a sketch has failed, the estimates may have been made to look small.
+        let may_be_heavy = |task: &Task| task.size.is_large || !task.is_small() || task.failures > 0;
+        let heavy = tasks.iter().filter(|task| has_marks(task) && may_be_heavy(task));
         let crowded = heavy.map(|task| address::subtree_around(&task.span)).duplicates().collect_vec();
         self.actions.extend(crowded.iter().filter(|sponsor| !sponsor.is_empty()).cloned().map(Action::Probe));
         for mut task in tasks {
