@@ -30,25 +30,42 @@ pub struct Tap {
 }
 
 impl Tap {
-    /// `notary` knows the enrollments that the peer could have sent. What cannot be read names nothing.
-    pub fn named(mut self, notary: &Notary) -> Named {
-        let (mut messages, mut named, mut packed) = (Vec::new(), Named::default(), Vec::new());
+    /// For each side, the keys that the other named of its own accord. A side that lists a key as revoked prompts the
+    /// question, and could pass on anything that way. `notary` knows the enrollments that either could have sent.
+    pub fn named_to_each(taps: [Self; 2], notary: &Notary) -> [Named; 2] {
+        let heard = taps.map(Self::messages);
+        [0, 1].map(|side| {
+            let (mut named, mut packed) = (Named::default(), Vec::new());
+            for message in &heard[side] {
+                match message {
+                    Message::Probe(keys) => named.0.extend(&keys.0),
+                    Message::Facts(bytes) | Message::Piece { bytes, .. } => packed.extend_from_slice(bytes),
+                    _ => {}
+                }
+            }
+            notary
+                .spot(&packed)
+                .iter()
+                .filter_map(|fact| fact.as_enrollment())
+                .for_each(|body| named.insert(body.key));
+            for message in &heard[1 - side] {
+                if let Message::Revoked(keys) = message {
+                    keys.0.iter().for_each(|key| _ = named.0.remove(key));
+                }
+            }
+            named
+        })
+    }
+
+    /// What cannot be read is left out, and so excuses nothing.
+    fn messages(mut self) -> Vec<Message> {
+        let mut messages = Vec::new();
         // A dialer's channel cannot read until it has spoken.
         self.channel.write(std::iter::empty()).ok();
+        // It refuses to read very much in one call.
         for part in self.received.borrow().chunks(1024) {
             self.channel.read(part, &mut messages).ok();
         }
-        for message in messages {
-            match message {
-                Message::Probe(keys) => named.0.extend(keys.0),
-                Message::Facts(bytes) | Message::Piece { bytes, .. } => packed.extend(bytes),
-                _ => {}
-            }
-        }
-        let sent = notary.spot(&packed);
-        sent.iter()
-            .filter_map(|fact| fact.as_enrollment())
-            .for_each(|enrollment| named.insert(enrollment.key));
-        named
+        messages
     }
 }

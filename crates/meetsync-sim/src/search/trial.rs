@@ -16,6 +16,7 @@ use super::network::{NETWORK, Seat, TEAMS, TRAVELLERS};
 use super::processor::Processor;
 use super::radio::Radio;
 use super::shape::{Allowance, Question, Shape, Unsound};
+use super::tap::Tap;
 use crate::machine::Time;
 use crate::world::Notary;
 
@@ -216,7 +217,7 @@ fn meet(
         }
         Ok(())
     })?;
-    meeting.named_to = [givers_tap, takers_tap].map(|tap| tap.named(notary));
+    meeting.named_to = Tap::named_to_each([givers_tap, takers_tap], notary);
     for seat in NETWORK.seats().chain([case.shape.target]).unique() {
         match sides[TAKER].is_trusted(seat.member().key())? {
             Some(true) => _ = meeting.called_trusted.insert(seat.member().key()),
