@@ -90,3 +90,30 @@ Left as it is: the second excuse lasts for as long as the store cannot be read, 
 No planted bug covers the new rule of `c43b8d7`, for a chain that was declined. A fixed test does.
 
 Seed 10035236 was a true bug, and no check changed for it. `thieves/midway.rs` now has its story with two honest devices. Without the mend, the dialer says yes for the revoked key.
+
+## The tests that changed with hints and streamed cells
+
+An independent check compared each changed test with what it was at `c43b8d7`. Two were wider than their case, and both pass narrowed.
+
+| test | had become | is now |
+| --- | --- | --- |
+| light parts are joined into slices | did not count any question within any team | leaves out just the two about the own teams' revoked subkeys, which are now asked at once |
+| Python: a short sketch is continued | could be satisfied by `Cells` that come unasked | demands a `More`, or more `Cells` than were to come. Its larger sets only keep a list from being shorter |
+
+| as strict | why |
+| --- | --- |
+| 12 early messages became 20; an announcement's 822 bytes became 892 | Both are changes of the protocol. The limit is still tried with one more, and its cap in bytes is the same |
+| more cells come in parts | It adds up the streamed messages, with the same ratios |
+| the saved floods' known misses | Two shrank (6.3 s to 5.3, 4.4 to 2.7), and one is gone |
+| Python: the vectors' set | It now also demands no hints and no cells to come |
+
+It also attacked the new messages. No wrong yes, false agreement, stall or panic came of 5,000 new seeds, 41,000 flights of random lies,
+or some 3,400 honest meetings with up to 700 revocations on a side, unknown and cut-off peers, and full disks and subtrees. What a thief can do:
+
+| attack | cost |
+| --- | --- |
+| a sketch sent one cell at a time, with 4,096 hints and a count that invites the leader's guess | 23 µs for each byte, against 0.9 with neither, since each cell is decoded anew. Left, since false empty lists cost as much (24 µs) |
+| one cell that confirms the leader's guess, again and again | 22 reads and 20 µs for each byte |
+| cells that must be combined | 1 ms at the worst that was found, for 528 bytes |
+| junk revocations with a late date | They keep their subtree's places in an announcement. An honest one with three newer beside it then takes 1.8 round trips instead of 0.8 |
+| 178 bytes that look like a knock, sent slowly | They hold a stranger's place for 41 s instead of 14 |

@@ -92,7 +92,10 @@ def test_a_sketch_that_is_too_short_is_continued(world, device, me, store, meet,
     estimator = sets.estimator
     monkeypatch.setattr(sets, "estimate", lambda *_: 10)
     monkeypatch.setattr(sets, "estimator", lambda ids, _=0: [estimator(ids)[0] + 1, b""])
-    assert names(complete(device, meet())) & {"More", "Cells"}
+    meeting = complete(device, meet())
+    # Cells that come unasked continue nothing.
+    unasked = sum(message[7] for message in meeting.heard if message[0] == "Contents")
+    assert sum(message[0] in ("More", "Cells") for message in meeting.heard) > unasked
 
 
 def test_hints_that_are_right_and_wrong(world, device, me, store, meet):

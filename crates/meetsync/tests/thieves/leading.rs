@@ -208,7 +208,8 @@ fn light_parts_are_joined_into_slices_but_never_into_the_whole_span_again() {
             vouches: true,
         });
         // The others are about the two devices' own teams.
-        let is_of_a_team = |span: &Span| address::is_own(span) || address::subtree_around(span).len() == 3;
+        let subkeys = [3, 20].map(|team| Tier::RevokedSubkeys.subtree(&subtree_of(&net.teams[team][0])));
+        let is_of_a_team = |span: &Span| address::is_own(span) || subkeys.contains(span);
         let asked = asks(&call).filter(|ask| !is_of_a_team(&ask.span.resolve().unwrap())).count();
         assert!(questions.contains(&asked), "{asked} questions about parts of {each}");
     }
