@@ -107,8 +107,8 @@ An independent check compared each changed test with what it was at `c43b8d7`. T
 | the saved floods' known misses | Two shrank (6.3 s to 5.3, 4.4 to 2.7), and one is gone |
 | Python: the vectors' set | It now also demands no hints and no cells to come |
 
-It also attacked the new messages. No wrong yes, false agreement, stall or panic came of 5,000 new seeds, 41,000 flights of random lies,
-or some 3,400 honest meetings with up to 700 revocations on a side, unknown and cut-off peers, and full disks and subtrees. What a thief can do:
+It also attacked the new messages. No wrong yes, false agreement, stall or panic came of 5,000 new seeds, 108,000 flights of random lies,
+or 7,500 honest meetings with up to 700 revocations on a side, unknown and cut-off peers, and full disks and subtrees. What a thief can do:
 
 | attack | cost |
 | --- | --- |
