@@ -18,7 +18,7 @@ use std::hash::Hash;
 pub use attempt::Lead;
 pub use inbox::Inbox;
 pub use outbox::Outbox;
-pub use packing::{Members, Packed, Packer, Revoker, prefix};
+pub use packing::{Member, Members, Packed, Packer, Revoker, prefix};
 pub use unpacking::{Groups, Unpacker};
 pub use window::Throughput;
 

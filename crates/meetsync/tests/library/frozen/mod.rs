@@ -2,10 +2,11 @@
 //!
 //! `version-3.json` was written once, and is never to be edited or made again. If a test here fails, the
 //! change is wrong. A new version of a format gets a file of its own beside it, from
-//! `cargo test -p meetsync --test library -- --ignored freeze_facts`.
+//! `cargo test -p meetsync --test library -- --ignored freeze_facts`. The protocol is in `wire`.
 
 mod obsolete;
 mod stores;
+mod wire;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
