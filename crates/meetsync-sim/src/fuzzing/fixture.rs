@@ -8,7 +8,7 @@ use meetsync::{Device, Error, Platform, Settings};
 
 use crate::machine::{DeviceClock, Image, LyingDisk, SeededEntropy, Time};
 use crate::world::cast::{CAST, Member};
-use crate::world::pools::TWINS;
+use crate::world::pools::{POOLS, TWINS};
 use crate::world::{Notary, Scribe};
 
 /// Who owns the store. Nobody can revoke it alone, so its peers let it in.
@@ -22,6 +22,8 @@ pub struct Fixture {
     /// Facts that the store has, and others that it lacks.
     pub held: Vec<Fact>,
     pub news: Vec<Fact>,
+    /// More that it lacks: a backlog, and more revocations than can be guessed from an announcement.
+    pub bulk: Vec<Fact>,
     pub notary: Notary,
 }
 
@@ -48,7 +50,9 @@ impl Fixture {
             }
         }
         let news = (0..12).flat_map(|_| scribe.anything()).collect();
-        Self { store: disk.image(), snapshot: snapshot.image(), held, news, notary }
+        let bulk = [&POOLS[0].facts[..100], &POOLS[3].facts[..600]].concat();
+        notary.register(&bulk);
+        Self { store: disk.image(), snapshot: snapshot.image(), held, news, bulk, notary }
     }
 
     pub fn assert_genuine(&self, device: &Device) {

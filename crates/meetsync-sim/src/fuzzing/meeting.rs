@@ -98,8 +98,14 @@ pub fn handshake_seeds() -> Vec<Vec<u8>> {
 fn conversations(side: Side) -> impl Iterator<Item = (u8, Vec<Flight>)> {
     let (held, news) = (&FIXTURE.held[..], &FIXTURE.news[..]);
     let other_twin = held.iter().filter(|fact| **fact != TWINS[0].chain[0]).chain(&TWINS[1].chain);
-    let stores =
-        [Vec::new(), held.to_vec(), [held, news].concat(), news.to_vec(), other_twin.cloned().collect()];
+    let stores = [
+        Vec::new(),
+        held.to_vec(),
+        [held, news].concat(),
+        news.to_vec(),
+        other_twin.cloned().collect(),
+        [held, &FIXTURE.bulk].concat(),
+    ];
     stores.into_iter().cartesian_product(0..PEERS.len()).map(move |(facts, peer)| {
         let time = Time::default();
         let speaker =

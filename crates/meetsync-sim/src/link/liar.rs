@@ -28,8 +28,9 @@ pub enum Lie {
     FalseAgreements,
     /// Says that honest subtrees are full or crowded, and declines what it has taken.
     FalseAlarms,
-    /// Asks for facts by their ids, cut off or not, and about keys.
+    /// Asks for facts by their ids, cut off or not, and about keys. Calls keys revoked that are not.
     Pry,
+    /// Keeps back facts and probes, and puts off questions that it should answer.
     Withhold,
     /// Facts that nobody asked for: forged, unauthorised, cut-off and good ones.
     Plant,
@@ -155,9 +156,11 @@ impl Liar {
             Lie::FalseAgreements => return self.claim_agreement(message),
             Lie::FalseAlarms if self.dice.bool() => return self.raise_alarm(message),
             Lie::Pry if self.dice.bool() => return self.pry(message),
-            Lie::Withhold if matches!(message, Message::Facts(_)) && self.dice.bool() => {
-                return Vec::new();
-            }
+            Lie::Withhold => match &message {
+                Message::Facts(_) | Message::Probe(_) if self.dice.bool() => return Vec::new(),
+                Message::Contents(contents) if is_due => message = Message::AskAgain(contents.id),
+                _ => {}
+            },
             Lie::Plant if is_due => return vec![self.planted(), message],
             Lie::Garble if is_due => message = self.garbled(&message).unwrap_or(message),
             Lie::Disorder if is_due => {
@@ -255,12 +258,14 @@ impl Liar {
 
     fn pry(&mut self, message: Message) -> Vec<Message> {
         let items = self.material.iter().map(|fact| FactId::of(fact).short().to_be_bytes()).collect();
+        let keys = self.material.iter().filter_map(|bytes| Fact::decode(bytes).ok()?.subject());
+        let keys = keys.filter_map(|key| key.0.first_chunk().copied()).collect();
         match &message {
-            Message::Ask(ask) => vec![Message::Want { id: ask.id, step: Step::Rest, items }, message],
-            Message::Contents(_) => {
-                let keys = self.material.iter().filter_map(|bytes| Fact::decode(bytes).ok()?.subject());
-                vec![Message::Probe(keys.filter_map(|key| key.0.first_chunk().copied()).collect()), message]
+            Message::Ask(_) | Message::Contents(_) if one_in(&mut self.dice, 4) => {
+                vec![Message::Revoked(keys), message]
             }
+            Message::Ask(ask) => vec![Message::Want { id: ask.id, step: Step::Rest, items }, message],
+            Message::Contents(_) => vec![Message::Probe(keys), message],
             _ => vec![message],
         }
     }

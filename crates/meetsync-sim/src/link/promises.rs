@@ -111,6 +111,8 @@ impl Link {
             Message::Ask(ask) if ask.divide => "span divided after a failed sketch",
             Message::Parts { .. } => "span divided",
             Message::Probe(_) => "probe",
+            Message::AskAgain(_) => "question put off",
+            Message::Revoked(_) => "revoked keys named",
             Message::LeftOut(Omission::Changed, _) => "subtree left out for its late facts",
             _ => "message overheard",
         };

@@ -1,10 +1,12 @@
 //! A short, blind run of every fuzz target, and the inputs with which longer ones found bugs.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 
 use fastrand::Rng;
 use meetsync_sim::fuzzing::{TARGETS, run};
+use meetsync_sim::link::wire;
 use meetsync_sim::machine::pick;
 use rayon::prelude::*;
 
@@ -32,4 +34,13 @@ fn old_findings_stay_fixed() {
             run(target.file_name().to_str().unwrap(), &fs::read(input.path()).unwrap());
         }
     }
+}
+
+/// A blind change seldom turns one message into another that parses.
+#[test]
+fn the_seeds_have_the_messages_that_only_many_revocations_call_for() {
+    let seeds = TARGETS.iter().find(|target| target.name == "message").unwrap().seeds;
+    let names: BTreeSet<&str> =
+        seeds().iter().filter_map(|seed| wire::decode(seed)).map(Into::into).collect();
+    assert!(names.is_superset(&["AskAgain", "Latest", "Probe", "Revoked"].into()), "{names:?}");
 }

@@ -6,7 +6,7 @@ use meetsync_sim::world::pools::TWINS;
 use rayon::prelude::*;
 
 /// A simulator that stopped reaching one of these would pass without showing anything.
-const MUST_BE_REACHED: [&str; 26] = [
+const MUST_BE_REACHED: [&str; 28] = [
     "died in a call",
     "call failed",
     "commit during a job",
@@ -21,6 +21,8 @@ const MUST_BE_REACHED: [&str; 26] = [
     "span divided",
     "span divided after a failed sketch",
     "probe",
+    "question put off",
+    "revoked keys named",
     "compaction",
     "no end to a compaction",
     "meeting stopped by an allowance",
