@@ -60,3 +60,20 @@ At first only a dialer could knock. The tests of the bindings showed that this w
 
 `tests/library/frozen` holds facts of every kind, every ticket, credentials, a knock and its answer. The test signs the facts again and compares bytes, and uses each of the others as a device would.
 The Python client has its own encoder of facts, and its vectors are run against the program.
+
+### The wire
+
+The wire was frozen last, at version 3. `vectors.json` could not hold it still, since a script makes that file again, and two ends that change together pass every other test.
+
+| way | against |
+| --- | --- |
+| Replay whole recorded meetings | It would freeze every choice too: which spans are asked about, what is hinted, how long a sketch is |
+| Build the older release in every test run | It takes minutes, and git's history. That is left to the release check |
+| **Fixed bytes for all that has one encoding, and a small old peer for the rest** | The old peer is code, and only review keeps it from being edited |
+
+`wire-3.json` has 30 messages, 21 packed values, both sides' opening, and the addresses and sums of 15 items. Its hash is in the test, and its writer refuses to overwrite it.
+The old peer leads and follows by the rules of `protocol.md`, and panics where the device breaks one. One thing is held that no peer could see: how `Channel` draws its secrets from a seed.
+
+Eleven changes were made on purpose, each to both ends at once, and each failed a test: two fields swapped, a message added, absolute dates in packed facts, the echo's nonces swapped, another key for marks' ids,
+the two fingerprints of `Everything` swapped, `Want` as a plain list, `cells_to_come` counting the first portion, `AskAgain` ignored, a `Probe` for all that `Revoked` names, and none where it would be empty.
+Six choices were then changed together, and all passed: no hints, smaller portions, smaller frames, four first questions, no `Revoked`, and no putting off after an announcement that does not decode.

@@ -102,10 +102,7 @@ impl OldPeer {
         let cells = (0..44 * 11).map(|place| (place % 251) as u8).collect_vec().into();
         let announcement = Announcement { latest: Default::default(), count: 1, cells };
         let mut old = Self::new(side, store, device, facts, Some(Message::Announcement(announcement)));
-        old.link.say(Message::Revoked(List(
-            ["stranger", "stolen", "lost"].map(|name| short(&key(name).0)).into(),
-        )));
-        old.awaited_probe = Some(vec![short(&stolen.key().0)]);
+        old.name_as_revoked(&["stranger", "stolen", "lost"], &["stolen"]);
         old
     }
 
@@ -113,7 +110,15 @@ impl OldPeer {
         let [root, second, _] = roots();
         let facts = vec![root.enroll("tablet", Role::Device, "north").enrollment()];
         let [store, device] = [&second, &root].map(|owner| Phone::of(owner).holding(&facts));
-        Self::new(side, store, device, facts, None)
+        let mut old = Self::new(side, store, device, facts, None);
+        old.name_as_revoked(&["stranger"], &[]);
+        old
+    }
+
+    fn name_as_revoked(&mut self, names: &[&str], trusted_by_device: &[&str]) {
+        let shorts = |names: &[&str]| names.iter().map(|name| short(&key(name).0)).collect();
+        self.link.say(Message::Revoked(List(shorts(names))));
+        self.awaited_probe = Some(shorts(trusted_by_device));
     }
 
     fn new(side: Side, store: Phone, device: Phone, facts: Vec<Fact>, announcement: Option<Message>) -> Self {
