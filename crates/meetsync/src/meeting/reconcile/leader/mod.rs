@@ -147,7 +147,8 @@ impl Leader {
         let is_searching = self.is_searching_for_revocations() || context.outbox.is_answering_first_probe();
         // So would a new slice hold up the agreement on a whole tier that is asked about once more, and much rests on that.
         let is_rechecking = self.open.values().any(|open| open.is_unanswered() && open.task.is_tier_again());
-        for id in self.open.keys().copied().collect_vec() {
+        // Marks go first. A large fact that left just before them would use up its author's turn.
+        for id in self.open.keys().copied().sorted_by_key(|id| !self.open[id].task.is_urgent()) {
             let ahead = self.bytes_ahead();
             let Some(open) = self.open.get_mut(&id) else { continue };
             if let State::Found(difference, _) = &open.state
