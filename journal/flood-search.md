@@ -78,11 +78,11 @@ Two hundred trials are few: the last column has worse cases, from other runs, re
 
 Samples of the run that was stopped were in the question for a team's roster, which checks each admin's chain against the agreements. That cost has not been measured.
 
-### What is still broken
+### What the second meeting left
 
 This was the state before [the scheduler was finished](scheduler.md#what-is-left), which left five of these 13 misses.
 
-`meetsync-sim floods --replay FILE` reports these as broken. The test of the saved cases lists them with their figures, and fails if one gets worse or another joins them.
+The test of the saved cases listed them with their figures.
 Two of those figures were raised once (from 3.3 s to 4.3 and 3.5), for a fix that brought a revocation beside two stolen coordinators within its bound.
 
 - **Huge facts** (`huge-facts*.json`). From 35 facts of 33 KB, honest facts take 2.1 to 6.2 s, and up to 22 questions are refused. The huge fact wins the tie in the sender's queue,
@@ -136,8 +136,51 @@ At `478c70d`, [climbing on from these cases](../docs/testing.md#the-flood-search
 Other limits were missed too:
 
 - **Eight devices with four facts of 33 KB each** keep some of the 300 honest facts from crossing in four meetings.
-- **Revocations of cut-off keys cross** as the answer to a probe or to an enrollment, up to 947 in a trial. [The promises](../docs/promises.md) ask for that answer, since the peer may trust the key under another sponsor. The judge allows no such exception.
+- **Revocations of cut-off keys cross** as the answer to a probe or to an enrollment, up to 947 in a trial. [The promises](../docs/promises.md) ask for that answer, since the peer may trust the key under another sponsor. The judge allowed no such exception, and [was wrong](#answers-about-cut-off-keys).
 - **93 revoked thieves** still slow honest facts by 2 round trips. That was not traced.
+
+### After the latest revoked keys were named
+
+[Naming them](announcements.md#many-at-once-and-floods) mended every case above. We then let thieves choose the dates of their revocations, and searched on from those cases and from random starts, with `--max-facts 10000`.
+That found three more misses. Each got a general rule.
+
+| thieves | round trips (limit) | cause | rule | then |
+| --- | --- | --- | --- | --- |
+| 2 to 12 admins, also enrolled by the target's own | 9.0 to 18.3 (8) | The list of the latest was fair for only three levels, so their junk pushed out their sibling | It is fair at every depth | 3.4 to 4.4 |
+| The target's admin | 66.9 (60) | 1,535 marks cancel in the estimator, so no part seemed worth a probe | Probe wherever a sketch of marks has failed | 16.6 |
+| The target's admin, and 3 coordinators | 68.1 (60) | A fact of 12 KB was asked for just before the marks, and used up that admin's turn | Ask for the marks first | 9.2 |
+
+### Answers about cut-off keys
+
+The judge counted every revocation of a cut-off key that crossed. But a device must send one if its peer asks about that key, or sends an enrollment of it.
+The search now reads what each device is sent, and excuses the sender for one revocation of each key that its peer named in that meeting. It excuses nothing that the receiver knew to be cut off,
+and no key that the sender had itself listed in `Revoked`, since that prompts the question.
+
+It still fails where it should. With cut-off keys planted in `Revoked`, it counts 13 facts in `cut-off-keys-still-trusted.json`. With their revocations planted among those that are pushed unasked, it counts 2. Without those bugs it counted none in any search below.
+
+## What is still broken
+
+These are from about 8,800 trials (80 CPU-minutes): 3,600 before the three rules, 4,900 at `0595522` with the first two, and 360 below a thief at `e8edfb1` with all three. The two revocations that miss were replayed at `e8edfb1`.
+The table has the worst from `0595522` on.
+
+| objective | worst | limit | what it takes |
+| --- | --- | --- | --- |
+| `own-revocation` | 4.4 round trips | 6 to 8 | |
+| `other-revocation` | **14.6** round trips | 8 | Three of the four coordinators are stolen, and 90 honest revocations follow in the target's region. With 80, or with two thieves, it takes 4.2. No other climber passed 4.5 |
+| `revocation-below-thief` | **107** round trips | 60 | The target's admin and coordinator are stolen, and two more coordinators. With one more it takes 65, and with none 30 |
+| `honest-facts` | **not in four meetings** | 2 s | Large facts from several thieves: eight devices with four of 33 KB each are enough |
+| `unanswered` | **180** questions | 0 | Not traced |
+| `slowdown-once-revoked` | **2.7** round trips | 0.5 | Not traced |
+| `wrong-yes`, `cut-off-facts` | 0 | 0 | |
+| `bytes-taken` | 99.2% | 100% | |
+
+Both late revocations have left the list of the latest 256, and wait for the search through the tree.
+
+- **Beside thieves.** Thieves under the other roots leave the target's root a third of the list, and later honest revocations fill that. This network has four regions and begins with an empty list. In a larger one [fewer suffice](announcements.md#many-at-once-and-floods).
+- **Below a thief.** The junk is spread over so many sponsors that none has two slices of marks, so nobody probes. Probing wherever over 128 marks differ brought that case to 7.5 round trips.
+  It was not taken: 300 more trials climbed to 63.6 again, and an honest backlog would be probed too, at a cost that has not been measured.
+
+Of the saved cases, `huge-facts-overdue` and `own-revocation` miss the time for honest facts (5.1 and 2.6 s), and the first and `huge-facts` leave questions refused. The test fails if one gets worse or another joins them.
 
 ## Choices
 
@@ -164,5 +207,5 @@ We changed the search twice after it had missed M2, so M1 to M3 are not a blind 
 ## What a clean run does not show
 
 A breach that needs several things at once is found by one or two climbers in eight, after a thousand trials or more. So a short run that finds nothing is weak evidence: use several seeds,
-and replay the saved cases. The search also cannot find what a shape cannot say. It has no thief that takes part in a meeting or chooses its dates, no ids ground to be equal, and no failing disk.
+and replay the saved cases. The search also cannot find what a shape cannot say. It has no thief that takes part in a meeting, no ids ground to be equal, and no failing disk.
 Its floods have thousands of facts, not millions, and the honest network has only 1,172 facts.

@@ -60,6 +60,6 @@ Telling of one when it was reached changed nothing in the case that it was meant
 [scheduler](scheduler.md) goes on from here.
 
 - An ordinary meeting takes 1.75 round trips to a revocation in virtual time, but 1.9 to 2.1 on real devices with 3 million facts. So the rest is computing, which has not been profiled at that size.
-- Eight of the 20 saved floods still miss a target of speed; see [flood-search](flood-search.md#what-is-still-broken).
+- Eight of the 20 saved floods still miss a target of speed; see [flood-search](flood-search.md#what-the-second-meeting-left).
 - Lighter spans start sooner, so a heavy subtree can wait for seconds beside a backlog of light ones.
 - `meeting/` has 20 messages and about 5,000 lines without its tests, against an aim of 18 and 3,000. The packing of facts, the handshake and the memory budget are part of that.
