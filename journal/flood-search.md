@@ -167,7 +167,7 @@ The table has the worst from `0595522` on.
 | --- | --- | --- | --- |
 | `own-revocation` | 4.4 round trips | 6 to 8 | |
 | `other-revocation` | **14.6** round trips | 8 | Three of the four coordinators are stolen, and 90 honest revocations follow in the target's region. With 80, or with two thieves, it takes 4.2. No other climber passed 4.5 |
-| `revocation-below-thief` | **107** round trips | 60 | The target's admin and coordinator are stolen, and two more coordinators. With one more it takes 65, and with none 30 |
+| `revocation-below-thief` | **63.6** round trips | 60 | The target's admin and coordinator are stolen, and more coordinators |
 | `honest-facts` | **not in four meetings** | 2 s | Large facts from several thieves: eight devices with four of 33 KB each are enough |
 | `unanswered` | **180** questions | 0 | Not traced |
 | `slowdown-once-revoked` | **2.7** round trips | 0.5 | Not traced |
@@ -177,8 +177,8 @@ The table has the worst from `0595522` on.
 Both late revocations have left the list of the latest 256, and wait for the search through the tree.
 
 - **Beside thieves.** Thieves under the other roots leave the target's root a third of the list, and later honest revocations fill that. This network has four regions and begins with an empty list. In a larger one [fewer suffice](announcements.md#many-at-once-and-floods).
-- **Below a thief.** The junk is spread over so many sponsors that none has two slices of marks, so nobody probes. Probing wherever over 128 marks differ brought that case to 7.5 round trips.
-  It was not taken: 300 more trials climbed to 63.6 again, and an honest backlog would be probed too, at a cost that has not been measured.
+- **Below a thief.** The junk is spread over so many sponsors that none has two slices of marks, so nobody probed, and one case took 107 round trips. Probing wherever over 128 marks differ brought that to 7.5 (its honest facts still take 5.8 s, with 48 questions refused), and an honest backlog of 700 revocations takes no longer.
+  But 300 more trials climbed to 63.6 again. [The cases that still miss](../results/floods) are kept.
 
 Of the saved cases, `huge-facts-overdue` and `own-revocation` miss the time for honest facts (5.1 and 2.6 s), and the first and `huge-facts` leave questions refused. The test fails if one gets worse or another joins them.
 

@@ -51,6 +51,7 @@ What one side lacks is mostly what came last to the other, and the index's newes
 - **A subtree that is cut off while the first questions cross** makes the leader's estimator count dead facts. We had the leader repeat the question as soon as the announcement had cut off 2,048 items (`478c70d`), which brought the slowest from 1.62 to 1.39.
   Keeping the subtree's last tally in memory lets the follower allow for it at no cost in time (1.34), so that rule went. If the tally is gone, the follower says `AskAgain`.
 - Dividing an overdue span's heaviest part at once made two saved floods worse, by up to 2.3 s.
+- An independent attack found no wrong answer, but two ways to draw work: a sketch sent one cell at a time, and one cell that confirms the leader's guess again and again. Each costs about 20 µs for a byte, as false lists already did. Neither is mended.
 
 ## Found on the way
 

@@ -111,6 +111,16 @@ fn junk_from_a_dock_fills_an_allowance_and_no_more() {
     assert!((80.0..=100.0).contains(&taken.value), "{taken}");
 }
 
+/// Its honest facts miss their target, as `journal/flood-search.md` reports.
+#[test]
+fn a_revocation_below_thieves_crosses_although_their_junk_is_spread_thin() {
+    let case = serde_json::from_str(include_str!("junk-spread-thin.json")).unwrap();
+    let trial = Lab::new().unwrap().play(&case).unwrap();
+    let late =
+        trial.findings.iter().find(|finding| finding.objective == Objective::RevocationBelowThief).unwrap();
+    assert!(!late.breaks_contract(), "{late}");
+}
+
 /// The targets of speed that a saved case misses today, and by how much. `meetsync-sim floods --replay` reports
 /// them as broken, and so do the documents.
 const KNOWN_MISSES: &[(&str, Objective, f64)] = &[

@@ -5,7 +5,7 @@ use itertools::Itertools;
 use super::{Leader, cut_off_around};
 use crate::meeting::codec::Bound;
 use crate::meeting::estimator::Estimator;
-use crate::meeting::limits::{MAX_PARTS, OWN_TEAMS_FIRST_FROM};
+use crate::meeting::limits::{MAX_PARTS, OWN_TEAMS_FIRST_FROM, PROBED_FROM_DIFFERENCE};
 use crate::meeting::message::SpanId;
 use crate::meeting::reconcile::task::{Size, Task};
 use crate::meeting::reconcile::{self, Action, Context};
@@ -113,6 +113,10 @@ impl Leader {
         let heavy = tasks.iter().filter(|task| has_marks(task) && may_be_heavy(task));
         let crowded = heavy.map(|task| address::subtree_around(&task.span)).duplicates().collect_vec();
         self.actions.extend(crowded.iter().filter(|sponsor| !sponsor.is_empty()).cloned().map(Action::Probe));
+        // One slice of marks can take a whole meeting, if it has only a small share of the link.
+        let slow =
+            tasks.iter().filter(|task| task.is_urgent() && task.size.difference > PROBED_FROM_DIFFERENCE);
+        self.actions.extend(slow.map(|task| address::subtree_around(&task.span)).unique().map(Action::Probe));
         for mut task in tasks {
             task.is_probed |=
                 address::is_own(&task.span) && crowded.contains(&address::subtree_around(&task.span));
