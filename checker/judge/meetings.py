@@ -24,6 +24,8 @@ def check(history, findings):
                     findings.require(outcome in ("cut", "refused"), SHUT_OUT, meeting, f"{outcome}, though {giver.device} knew {taker.device} to be finished")
                 if outcome in ("complete", "partial"):
                     check_side(history, findings, meeting, giver, taker)
+            if outcome == "refused" and is_shut_out(history, far[0], run, meeting):
+                check_told(history, findings, meeting, called)
 
 
 def check_side(history, findings, meeting, giver, taker):
@@ -41,6 +43,17 @@ def check_side(history, findings, meeting, giver, taker):
         for key in meeting.body["unsettled"]:
             lacking = lacking.outside(items.below.get(key, 0))
     findings.require(not lacking, SAME if outcome == "complete" else PARTIAL, meeting, f"{taker.device} lacks {items.describe(lacking)}")
+
+
+def check_told(history, findings, meeting, called):
+    """A device that is refused learns that it is finished, unless the refusal may have been its own."""
+    key = history.keys[meeting.run.device]
+    if meeting.free < TIGHT_DISK_BYTES or not (trusts := meeting.run.trusts_around(meeting)):
+        return
+    before, after = trusts
+    if not after.finished(called):
+        findings.count("refused devices that had not known why", not before.finished(key))
+        findings.require(after.finished(key), TOLD, meeting, "did not get the revocation that decides it")
 
 
 def times(history, meeting, run):

@@ -77,7 +77,7 @@ SIGNED = "r1", "r2", "r3", "r3b"
 ALL = *FIRST, *SIGNED, "es", "rc", "nc"
 ACCEPTED = *FIRST, *SIGNED, "rc", "nc"
 MENDED = *FIRST, *SIGNED[:3], "rc", "nc"
-THIEFS_COUNTS = {"facts": 5, "live_facts": 5, "trusted_keys": 5, "revoked_keys": 0, "conflicts": 0}
+THIEFS_COUNTS = {"facts": 6, "live_facts": 4, "trusted_keys": 3, "revoked_keys": 1, "conflicts": 0}
 COMPLETE, CUT = {"outcome": "complete"}, {"outcome": "cut"}
 JUST_STARTED, NOT_CAUGHT_UP, NOT_AGREED = stale("just_started"), stale("not_caught_up"), stale("not_agreed")
 
@@ -179,6 +179,7 @@ class Story(Script):
         self.follow("a")
         self.follow("c", "es")
         self.call("c", "meetings", {"outcome": "refused"}, "thief calls", address="a")
+        self.follow("c", "rc")
         self.call("a", "meetings", COMPLETE, address="b")
         self.follow("b", *ACCEPTED[3:], label="meeting brings")
         self.call("b", "fact", REVOCATION, "read back", id="rc")
@@ -266,7 +267,7 @@ class Story(Script):
         counts = {"a": {}, "b": {"facts": 10}, "c": THIEFS_COUNTS, "r": {"facts": 10}}
         for device in self.DEVICES:
             self.call(device, "meetings", {"outcome": "refused"} if device == "c" else COMPLETE, address="b" if device == "a" else "a")
-            self.call(device, "trusted", JUST_STARTED if device == "c" else {"answer": "trusted"}, f"last answer of {device}", key="A")
+            self.call(device, "trusted", stale("excluded") if device == "c" else {"answer": "trusted"}, f"last answer of {device}", key="A")
             if device == "b" and self.said("b keeps its own revocation to itself", False):
                 self.call("b", "revocations", revocation("rb", "B", "B"), key="B")
                 self.follow("b", "rb")

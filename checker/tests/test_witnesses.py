@@ -48,6 +48,7 @@ LIES = (
     (OUTSIDERS, "a spare key calls", COMPLETE),
     (OUTSIDERS, "a spare key gets", page("ea", "et", "es", "rt", "r1")),
     (TOLD, "a spare key gets", page("ea", "et", "es")),
+    (TOLD, "a cut-off peer gets", page()),
     (REPLAY, "report 2", {"hosts": ["eve", "peer"]}),
     (HIDDEN, "replay 2", {"bytes": 1072}),
     (STALE, "after a replay", TRUSTED),
