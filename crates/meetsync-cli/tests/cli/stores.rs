@@ -174,6 +174,25 @@ fn a_revoked_thief_is_turned_away_after_a_wipe_and_after_an_old_copy_of_the_stor
 }
 
 #[test]
+fn a_request_says_why_the_second_copy_cannot_be_checked_and_succeeds_once_it_can() {
+    let root = Device::founder();
+    root.ok(&["revoke", &root.member().key(), "--yes"]);
+    let copy = root.folder().store().with_extension("revocations");
+    let file = fs::read_dir(copy).unwrap().next().unwrap().unwrap().path();
+    // A folder in its place cannot be read even by root.
+    fs::rename(&file, root.path("aside")).unwrap();
+    fs::create_dir(&file).unwrap();
+    let cause = fs::read(&file).unwrap_err().to_string();
+
+    let _daemon = root.serve();
+    let error = root.client().status().unwrap_err().to_string();
+    assert!(error.contains(&cause), "{error}");
+    fs::remove_dir(&file).unwrap();
+    fs::rename(root.path("aside"), &file).unwrap();
+    assert_eq!(root.ok(&["status"])["caught_up"], true);
+}
+
+#[test]
 fn compacting_asks_first_and_drops_what_a_revoked_admin_signed() {
     let root = Device::founder();
     let stolen = root.sponsor(&[], &["--role", "admin"]);

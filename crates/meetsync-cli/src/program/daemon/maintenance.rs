@@ -51,6 +51,12 @@ pub fn work(node: &Node) -> Result<(), meetsync::Error> {
     Ok(())
 }
 
+/// A store that could not be checked against the second copy answers nothing, so that is too urgent for the timer.
+pub fn retry_if_unusable(node: &Node) -> Result<(), meetsync::Error> {
+    while matches!(node.device.trust(), Err(meetsync::Error::Disk(_))) && node.device.maintain()? {}
+    Ok(())
+}
+
 pub fn is_under_way(node: &Node) -> bool {
     // In this order, since a thread is counted before it takes the work that was waiting.
     node.device.needs_maintenance() || node.maintainers.load(SeqCst) > 0

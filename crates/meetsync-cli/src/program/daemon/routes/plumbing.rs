@@ -11,7 +11,7 @@ use meetsync_cli::api::{self, ApiError, ErrorBody, ErrorCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::daemon::Node;
+use crate::daemon::{Node, maintenance};
 
 /// An echo of bad input in an error is cut to this many characters.
 const MAX_ECHO: usize = 300;
@@ -40,7 +40,12 @@ pub async fn blocking<T: Send + 'static>(
     work: impl FnOnce(&Node) -> Result<T, ApiError> + Send + 'static,
 ) -> Result<T, ApiError> {
     let done = tokio::task::spawn_blocking(move || {
-        let result = work(&node);
+        // The work is tried either way, since a revocation may still be taken. But only the retry knows the cause.
+        let retried = maintenance::retry_if_unusable(&node);
+        let result = work(&node).map_err(|error| match retried {
+            Err(cause) if error.code == ErrorCode::Failed => cause.into(),
+            _ => error,
+        });
         node.worked.notify_one();
         result
     });
