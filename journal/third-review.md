@@ -117,3 +117,9 @@ or 7,500 honest meetings with up to 700 revocations on a side, unknown and cut-o
 | cells that must be combined | 1 ms at the worst that was found, for 528 bytes |
 | junk revocations with a late date | They keep their subtree's places in an announcement. An honest one with three newer beside it then takes 1.8 round trips instead of 0.8 |
 | 178 bytes that look like a knock, sent slowly | They hold a stranger's place for 41 s instead of 14 |
+
+## Answers about cut-off keys in the flood search
+
+An independent check of `0c9b071` and `76f487c` found the old `cut-off-facts` wrong: in `probe-answer-cut-off-key.json` it counts one revocation whose key the receiver had named first, an answer that the design demands.
+The new check counted a planted leak of 40 more revocations with each answer to a probe (1,033 facts in a search of 300 trials), but it was wider than its case: it also excused a key that was named only after its revocation had arrived, and so missed 97 of 564 that a second planted leak pushed unasked.
+Now the key must have been named by the time its revocation arrives, so each of those searches counts all that the old check does but one answer, and with no leak planted it counts none.

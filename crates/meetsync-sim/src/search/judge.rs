@@ -39,7 +39,8 @@ pub struct Hop {
 pub struct Meeting {
     /// What each side came to hold, and how long after link-up.
     pub arrivals: [Vec<(Duration, Fact)>; 2],
-    /// For each side, the keys that the other asked about or sent enrollments of, unprompted.
+    /// For each side, the keys that the other asked about or sent enrollments of, unprompted, before it got their
+    /// revocations.
     pub named_to: [Named; 2],
     /// The keys that the taker called trusted, during the meeting or at its end.
     pub called_trusted: BTreeSet<Key>,

@@ -25,47 +25,55 @@ impl Named {
 
 pub struct Tap {
     /// It has the same secrets as the device's own.
-    pub channel: Channel,
-    pub received: Rc<RefCell<Vec<u8>>>,
+    channel: Channel,
+    /// What the device has been sent since the last [`Tap::read`].
+    pub unread: Rc<RefCell<Vec<u8>>>,
+    /// Packed facts whose last piece is still to come.
+    pieces: Vec<u8>,
+    named: Named,
+    listed_as_revoked: Named,
 }
 
 impl Tap {
-    /// For each side, the keys that the other named of its own accord. A side that lists a key as revoked prompts the
-    /// question, and could pass on anything that way. `notary` knows the enrollments that either could have sent.
-    pub fn named_to_each(taps: [Self; 2], notary: &Notary) -> [Named; 2] {
-        let heard = taps.map(Self::messages);
-        [0, 1].map(|side| {
-            let (mut named, mut packed) = (Named::default(), Vec::new());
-            for message in &heard[side] {
-                match message {
-                    Message::Probe(keys) => named.0.extend(&keys.0),
-                    Message::Facts(bytes) | Message::Piece { bytes, .. } => packed.extend_from_slice(bytes),
-                    _ => {}
-                }
-            }
-            notary
-                .spot(&packed)
-                .iter()
-                .filter_map(|fact| fact.as_enrollment())
-                .for_each(|body| named.insert(body.key));
-            for message in &heard[1 - side] {
-                if let Message::Revoked(keys) = message {
-                    keys.0.iter().for_each(|key| _ = named.0.remove(key));
-                }
-            }
-            named
-        })
+    pub fn new(mut channel: Channel) -> Self {
+        // A dialer's channel cannot read until it has spoken.
+        channel.write(std::iter::empty()).ok();
+        let (named, listed_as_revoked) = Default::default();
+        Self { channel, unread: Rc::default(), pieces: Vec::new(), named, listed_as_revoked }
     }
 
-    /// What cannot be read is left out, and so excuses nothing.
-    fn messages(mut self) -> Vec<Message> {
+    /// `notary` knows the enrollments that the peer could have sent. What cannot be read excuses nothing.
+    pub fn read(&mut self, notary: &Notary) {
         let mut messages = Vec::new();
-        // A dialer's channel cannot read until it has spoken.
-        self.channel.write(std::iter::empty()).ok();
-        // It refuses to read very much in one call.
-        for part in self.received.borrow().chunks(1024) {
+        // The channel refuses to read very much in one call.
+        for part in self.unread.take().chunks(1024) {
             self.channel.read(part, &mut messages).ok();
         }
-        messages
+        for message in messages {
+            match message {
+                Message::Probe(keys) => self.named.0.extend(keys.0),
+                Message::Revoked(keys) => self.listed_as_revoked.0.extend(keys.0),
+                Message::Facts(bytes) => self.note_enrollments(&bytes, notary),
+                Message::Piece { bytes, is_last } => {
+                    self.pieces.extend(bytes);
+                    if is_last {
+                        let whole = std::mem::take(&mut self.pieces);
+                        self.note_enrollments(&whole, notary);
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Whether the peer has so far named `key` of its own accord. A device that lists a key as revoked prompts the
+    /// question, and could pass on anything that way.
+    pub fn was_asked(&self, key: Key, peer: &Self) -> bool {
+        self.named.contains(key) && !peer.listed_as_revoked.contains(key)
+    }
+
+    fn note_enrollments(&mut self, packed: &[u8], notary: &Notary) {
+        let sent = notary.spot(packed);
+        sent.iter().filter_map(|fact| fact.as_enrollment()).for_each(|body| self.named.insert(body.key));
     }
 }

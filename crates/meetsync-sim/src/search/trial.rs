@@ -11,12 +11,11 @@ use super::cache::Cache;
 use super::handout::{Batch, Handout};
 use super::judge::{Finding, GIVER, Hop, Judge, Meeting, Objective, TAKER};
 use super::junk::Forge;
-use super::library::{DeviceError, Fact, FactId, Running, Storage, enrolled_key};
+use super::library::{DeviceError, Fact, FactId, Running, Storage, enrolled_key, revoked_key};
 use super::network::{NETWORK, Seat, TEAMS, TRAVELLERS};
 use super::processor::Processor;
 use super::radio::Radio;
 use super::shape::{Allowance, Question, Shape, Unsound};
-use super::tap::Tap;
 use crate::machine::Time;
 use crate::world::Notary;
 
@@ -192,7 +191,7 @@ impl Lab {
 
 fn meet(
     case: &Case,
-    mut sides: [&mut Running; 2],
+    sides: [&mut Running; 2],
     giver_dials: bool,
     notary: &Notary,
     time: &Time,
@@ -200,10 +199,20 @@ fn meet(
     let [target, carrier] = [case.shape.target, TRAVELLERS[0]].map(|seat| seat.member().key());
     let (givers_end, givers_tap) = sides[GIVER].meet_with_tap(giver_dials)?;
     let (takers_end, takers_tap) = sides[TAKER].meet_with_tap(!giver_dials)?;
+    let mut taps = [givers_tap, takers_tap];
     let (mut meeting, mut next_question) = (Meeting::default(), Duration::ZERO);
     meeting.bytes = case.radio.carry([givers_end, takers_end], case.processor, time, |times| {
-        for (side, arrivals, now) in itertools::izip!(&mut sides, &mut meeting.arrivals, times) {
-            arrivals.extend(side.newly_held()?.into_iter().map(|fact| (now, fact)));
+        taps.iter_mut().for_each(|tap| tap.read(notary));
+        for (receiver, sender) in [(GIVER, TAKER), (TAKER, GIVER)] {
+            for fact in sides[receiver].newly_held()? {
+                // A key that is named only after its revocation has arrived was not asked about.
+                if let Some(key) = revoked_key(&fact)
+                    && taps[sender].was_asked(key, &taps[receiver])
+                {
+                    meeting.named_to[sender].insert(key);
+                }
+                meeting.arrivals[receiver].push((times[receiver], fact));
+            }
         }
         let now = times[TAKER];
         if now >= next_question {
@@ -217,7 +226,6 @@ fn meet(
         }
         Ok(())
     })?;
-    meeting.named_to = Tap::named_to_each([givers_tap, takers_tap], notary);
     for seat in NETWORK.seats().chain([case.shape.target]).unique() {
         match sides[TAKER].is_trusted(seat.member().key())? {
             Some(true) => _ = meeting.called_trusted.insert(seat.member().key()),
