@@ -162,7 +162,7 @@ fn a_follower_streams_its_first_sketch_and_says_how_many_messages_follow() {
     let mut call = leading(&net, &history);
     let contents = answer(&mut call, question(&history[200..], 2 * Estimator::ROUGH));
     let streamed = call.count_heard(|message| matches!(message, Message::Cells(..)));
-    assert!(streamed > 2 && streamed == contents.cells_to_come.into(), "{streamed} messages");
+    assert!(streamed > 2 && streamed == usize::from(contents.cells_to_come), "{streamed} messages");
 }
 
 #[test]
