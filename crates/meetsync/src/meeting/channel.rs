@@ -436,3 +436,43 @@ impl CryptoResolver for Seeded {
         DefaultResolver.resolve_cipher(choice)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::meeting::fixture::{Fixture, members_secret};
+
+    /// The dialer's and the listener's, after so many flights.
+    fn after_flights(flights: usize) -> [Channel; 2] {
+        let Fixture { link_key, charter, .. } = Fixture::new();
+        let channel = |side| Channel::new(&link_key, charter.id(), &members_secret(), side, [side as u8; 32]);
+        let mut ends = [Side::Dialer, Side::Listener].map(channel);
+        for from in (0..flights).map(|flight| flight % 2) {
+            let bytes = ends[from].write([].into_iter()).unwrap();
+            ends[1 - from].read(&bytes, &mut Vec::new()).unwrap();
+        }
+        ends
+    }
+
+    #[test]
+    fn a_dialer_is_live_once_it_knows_its_peer_and_a_listener_only_after_the_echo() {
+        let live = [0, 1, 2, 3].map(|flights| after_flights(flights).map(|end| end.is_live()));
+        assert_eq!(live, [[false, false], [false, false], [true, false], [true, true]]);
+    }
+
+    #[test]
+    fn an_opening_frame_of_the_wrong_length_is_not_waited_for() {
+        for mut end in after_flights(0) {
+            assert!(end.read(&[255, 255], &mut Vec::new()).is_err());
+        }
+    }
+
+    #[test]
+    fn closing_frees_what_has_half_arrived() {
+        let [_, mut listener] = after_flights(3);
+        listener.read(&[255; 1000], &mut Vec::new()).unwrap();
+        assert_eq!(listener.room(), 1000);
+        listener.close();
+        assert_eq!(listener.room(), 0);
+    }
+}

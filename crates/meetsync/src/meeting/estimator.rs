@@ -107,4 +107,19 @@ mod tests {
         assert!((0..100).filter(is_exact).count() >= 85);
         assert_eq!(difference(0..0, 0..300), 300);
     }
+
+    #[test]
+    fn a_difference_on_both_sides_is_not_taken_for_the_surplus_and_errs_upwards() {
+        let (theirs, mine) = (Estimator::of(&tally(0..5000), Estimator::FINE), tally(400..5100));
+        let likely = theirs.likely_difference(&mine);
+        // 500 differ, and the estimate is typically off by a sixth.
+        assert!((333..667).contains(&likely), "{likely}");
+        assert_eq!(theirs.difference(&mine), likely + likely / 4);
+    }
+
+    #[test]
+    fn no_estimate_is_above_both_counts_together() {
+        let theirs = Estimator { count: 3, ones: vec![100; Estimator::FINE].into() };
+        assert_eq!((theirs.difference(&tally(0..5)), theirs.likely_difference(&tally(0..5))), (8, 8));
+    }
 }

@@ -170,3 +170,24 @@ impl Late {
         !self.left_out.holds(chain)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::meeting::fixture::Fixture;
+
+    #[test]
+    fn its_room_holds_each_key_chain_and_fact() {
+        let fixture = Fixture::new();
+        let mut late = Late::new(fixture.host().view().unwrap());
+        assert!(late.is_empty());
+        late.asked.extend((0..10).map(|byte| Key([byte; 32])));
+        assert_eq!((late.room(), late.is_empty()), (10 * 64, false));
+        late.asked.clear();
+        late.released = vec![fixture.charter.clone(); 10];
+        assert_eq!((late.room(), late.is_empty()), (10 * 3 * fixture.charter.bytes().len(), false));
+        late.released.clear();
+        late.sent = vec![[Key([1; 32]); 3].into_iter().collect(); 10];
+        assert_eq!(late.room(), 10 * (2 * size_of::<Subtree>() + 3 * 32));
+    }
+}

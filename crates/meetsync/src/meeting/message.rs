@@ -224,3 +224,23 @@ impl std::fmt::Display for Message {
         write!(f, "{name} ({} bytes)", self.size())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lists_of_subtrees_and_faults_count_for_what_they_take_once_decoded() {
+        let (subtrees, failed) = (List(vec![Subtree::default(); 100]), List(vec![(0, Fault::Missing); 800]));
+        for (message, least) in [
+            (Message::KnownFull(subtrees.clone()), size_of_val(&subtrees.0[..])),
+            (Message::LeftOut(Omission::Full, subtrees.clone()), size_of_val(&subtrees.0[..])),
+            (
+                Message::Ack { messages: 0, failed: failed.clone(), full: List(vec![]) },
+                size_of_val(&failed.0[..]),
+            ),
+        ] {
+            assert!((least..5 * least).contains(&message.swelling()), "{message}");
+        }
+    }
+}

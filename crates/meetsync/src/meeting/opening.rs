@@ -105,3 +105,18 @@ impl Opening {
         ChaCha20Poly1305::new(key.as_bytes().into())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Two devices of one release would agree on either order.
+    #[test]
+    fn the_key_of_the_echo_has_the_dialers_nonce_first() {
+        let mut dialer = Opening::new(&MembersSecret::from_bytes([1; 32]), Side::Dialer, &[2; 32]);
+        dialer.glimpse(&[3; NONCE_BYTES]);
+        let key = blake3::keyed_hash(&dialer.secret, &[&[2][..], &dialer.own, &[3; NONCE_BYTES]].concat());
+        let specified = ChaCha20Poly1305::new(key.as_bytes().into()).encrypt(&Default::default(), &[][..]);
+        assert_eq!(dialer.echo().unwrap(), specified.unwrap());
+    }
+}

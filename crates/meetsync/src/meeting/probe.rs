@@ -137,3 +137,18 @@ pub fn first_mark(view: &View, revoking: Record) -> Result<Option<Item>> {
     let record = slots.into_iter().flatten().next().map_or(revoking, |slot| slot.record());
     view.mark_at(&record.fact, record.at)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fact::Key;
+
+    #[test]
+    fn only_so_many_walks_are_kept_and_each_is_counted() {
+        let mut probes = Probes::new(&[0; 32]);
+        let subtree = |byte| Subtree::from_iter([0, 1, byte].map(|byte| Key([byte; 32])));
+        assert_eq!((0..40).filter(|byte| probes.start(&subtree(*byte))).count(), 16);
+        // Once as started, and once as the first sponsor of its walk.
+        assert_eq!(probes.room(), 16 * 2 * (2 * size_of::<Subtree>() + 3 * 32));
+    }
+}

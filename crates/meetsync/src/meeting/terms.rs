@@ -23,3 +23,19 @@ impl Terms {
         self.was_confirmed && host.vouches_for(view)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::meeting::fixture::Fixture;
+
+    #[test]
+    fn a_device_vouches_only_in_meetings_that_began_after_it_was_confirmed() {
+        let fixture = Fixture::new();
+        let (host, early) = (fixture.host(), fixture.terms(Side::Dialer));
+        let view = host.view().unwrap();
+        assert!(!host.vouches_for(&view));
+        fixture.ledger.store().mark_caught_up(&view).unwrap();
+        assert!(!early.vouches_for(&host, &view) && fixture.terms(Side::Dialer).vouches_for(&host, &view));
+    }
+}

@@ -176,3 +176,21 @@ fn a_revoked_admins_own_revocations_leave_room_for_the_latest_in_its_last_words(
     net.meet(&deposed, &honest, 3.0).assert_both(Outcome::Refused);
     assert_eq!(count_held(&honest, &news), 1);
 }
+
+#[test]
+fn a_peer_that_is_cut_off_midway_goes_on_as_a_witness_under_its_second_sponsor() {
+    for is_held in [true, false] {
+        let net = Network::new();
+        let peer = &net.teams[3][3];
+        let again = net.enroll_again(&net.teams[6][0], peer, Role::Device);
+        let device = net.device(&net.teams[20][4], &[]);
+        let mut call = Call::new(&net, peer, Side::Listener, &device);
+        give(&device, &Vec::from_iter(is_held.then(|| again.enrollment())));
+        give(&device, &[net.depose(3)]);
+        let asked = call.listen().count_heard(|message| matches!(message, Message::ShowChain));
+        assert_eq!(asked, usize::from(!is_held));
+        call.say((!is_held).then(|| Message::Chain(file::encode(again.chain.iter()).into()))).listen();
+        call.say([all_agreed()]).listen();
+        assert_eq!(device.verdict(&net.root.key(), None).unwrap().witness, Some(peer.key()));
+    }
+}

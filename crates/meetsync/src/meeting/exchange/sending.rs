@@ -91,3 +91,22 @@ impl Exchange {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::meeting::Side;
+    use crate::meeting::fixture::Fixture;
+
+    #[test]
+    fn many_lookups_give_way_to_other_meetings_and_end_if_this_one_is_cut() {
+        for (is_cut, times) in [(false, 3), (true, 1)] {
+            let mut fixture = Fixture::new();
+            fixture.share.is_cut = is_cut;
+            let (host, names) = (fixture.host(), [[9; 8]; 3 * LOOKUPS_PER_TURN + 1]);
+            let mut exchange = Exchange::new(&host, fixture.terms(Side::Dialer)).unwrap();
+            let result = exchange.send_named(&host, None, Step::Rest, &names, View::items_named);
+            assert_eq!((result.is_err(), fixture.share.times_given_way.get()), (is_cut, times));
+        }
+    }
+}

@@ -72,3 +72,58 @@ impl Lookahead {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fact::Key;
+    use crate::meeting::fixture::Fixture;
+    use crate::meeting::limits::FIRST_WINDOW_BYTES;
+    use crate::meeting::message::Step;
+    use crate::meeting::reconcile::task::Size;
+    use crate::store::address::Tier;
+
+    fn task(tier: Tier, depth: usize, difference: u64) -> Task {
+        let size = Size { difference, is_large: difference > *SLICE_DIFFERENCE.end(), ..Size::default() };
+        Task { size, ..Task::new(tier.subtree(&vec![Key([1; 32]); depth].into_iter().collect()), Step::Rest) }
+    }
+
+    /// Whether `next` fits while a span at depth 2 has so many first windows to go.
+    fn fits(lookahead: &Lookahead, windows: f64, next: Task) -> bool {
+        let mut open = Open::new(task(Tier::Rest, 2, 0));
+        open.expected_bytes = (windows * FIRST_WINDOW_BYTES as f64) as u64;
+        Fixture::new().with_context(|context| lookahead.room_test(context, &[(0, open)].into())(&next))
+    }
+
+    #[test]
+    fn the_next_slice_is_asked_about_when_half_of_the_lookahead_is_left_and_later_beside_a_flood() {
+        let mut lookahead = Lookahead::default();
+        let fits_at = |lookahead: &_, windows| fits(lookahead, windows, task(Tier::Rest, 2, 100));
+        assert!(fits_at(&lookahead, 2.9) && !fits_at(&lookahead, 3.0));
+        lookahead.shorten();
+        assert!(fits_at(&lookahead, 1.4) && !fits_at(&lookahead, 1.5));
+    }
+
+    #[test]
+    fn a_deeper_span_holds_up_only_a_division_and_none_holds_up_a_few_revocations() {
+        let fits = |next| fits(&Lookahead::default(), 10.0, next);
+        assert!(fits(task(Tier::Rest, 1, 100)) && !fits(task(Tier::Rest, 1, 9000)));
+        assert!(fits(task(Tier::RevokedMembers, 2, 50)) && !fits(task(Tier::RevokedMembers, 2, 200)));
+    }
+
+    #[test]
+    fn slices_grow_with_what_the_link_carries_towards_this_side() {
+        let (mut fixture, mut lookahead) = (Fixture::new(), Lookahead::default());
+        let mut slice_after = |bytes| {
+            fixture.inbox.packed_bytes += bytes;
+            fixture.with_context(|context| {
+                lookahead.account(context, &mut BTreeMap::new());
+                lookahead.slice(context)
+            })
+        };
+        assert_eq!(
+            [0, 300, 100, 9000].map(|items| slice_after(items * BYTES_PER_ITEM)),
+            [256, 300, 400, 640]
+        );
+    }
+}

@@ -263,3 +263,55 @@ fn own_guess(view: &View, span: &Span, contents: &Contents, sketch: &Sketch) -> 
     }
     Ok(view.latest_facts(span, surplus)?.iter().map(short).collect())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fact::FactId;
+    use crate::meeting::fixture::Fixture;
+    use crate::meeting::message::Step;
+    use crate::store::address::Tier;
+
+    fn found(difference: Difference) -> Open {
+        let (digest, theirs) = Default::default();
+        let equation = Equation { digest, theirs, peer_vouches: true, vouches: true, was_listed: false };
+        Open {
+            state: State::Found(difference, equation),
+            ..Open::new(Task::new(Tier::Rest.span(), Step::Rest))
+        }
+    }
+
+    #[test]
+    fn its_room_holds_the_hints_and_what_each_state_keeps() {
+        let shorts = |count| vec![Short::default(); count];
+        let mine = vec![Item { address: vec![0; 100], at: 0, id: FactId([0; 32]) }; 10];
+        let mut open =
+            found(Difference { mine, missing: shorts(20), cut_off: shorts(30), in_doubt: shorts(40) });
+        open.hints = shorts(50);
+        assert_eq!(open.room(), 10 * (size_of::<Item>() + 100) + 8 * (20 + 30 + 40 + 50));
+
+        Fixture::new().with_context(|context| open.start(0, context, 0));
+        assert_eq!(open.room(), 8 * (20 + 30));
+
+        let contents = Contents::new(0, 0, [0; 16], true, Items::Sketched(Default::default()));
+        open.state = State::Short(Contents { hints: List(shorts(50)), ..contents });
+        assert_eq!(open.room(), Sketch::empty(Sketch::MAX_CELLS).to_bytes().len() + 8 * 50);
+    }
+
+    #[test]
+    fn a_span_is_divided_once_twice_what_was_expected_and_a_window_have_crossed() {
+        // A whole tier counts only its own bytes, and a part those of all open spans.
+        for (level, expected) in [(0, 5000), (1, 30_000)] {
+            let mut fixture = Fixture::new();
+            let mut open = found(Difference { missing: vec![[9; 8]], ..Difference::default() });
+            (open.task.level, open.expected_bytes, fixture.inbox.packed_bytes) = (level, 5000, 700);
+            fixture.with_context(|context| open.start(0, context, 30_000));
+            fixture.inbox.packed_bytes += 2 * expected + fixture.outbox.window_bytes();
+            for is_overdue in [false, true] {
+                let end = fixture.with_context(|context| open.conclude(0, &context.view().unwrap(), context));
+                assert_eq!(matches!(end, Ok(Some(End::MustDivide))), is_overdue);
+                fixture.inbox.packed_bytes += 1;
+            }
+        }
+    }
+}

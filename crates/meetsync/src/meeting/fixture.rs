@@ -1,0 +1,111 @@
+//! For unit tests: a device with an empty store, and the parts of an exchange that has just begun.
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::full::Full;
+use super::progress::Progress;
+use super::reconcile::Context;
+use super::terms::Terms;
+use super::transfer::{Inbox, Outbox};
+use super::{Host, LinkKey, Share, Side};
+use crate::fact::{self, Charter, Fact, MembersSecret, SecretKey, Signer};
+use crate::ingest::{self, Ledger};
+use crate::platform::MemoryDisk;
+use crate::store::{self, Store, Subtree};
+use crate::{Caps, Platform};
+
+pub struct Fixture {
+    pub charter: Fact,
+    pub ledger: Ledger,
+    pub link_key: LinkKey,
+    pub share: CountingShare,
+    pub now: Duration,
+    pub progress: Progress,
+    pub inbox: Inbox,
+    pub outbox: Outbox,
+}
+
+#[derive(Default)]
+pub struct CountingShare {
+    pub times_given_way: Cell<usize>,
+    pub is_crowded: bool,
+    pub is_cut: bool,
+}
+
+impl Share for CountingShare {
+    fn hold(&self, _: Subtree, _: usize) -> bool {
+        true
+    }
+
+    fn reserve(&self, _: usize) -> bool {
+        true
+    }
+
+    fn give_way(&self) -> bool {
+        self.times_given_way.update(|times| times + 1);
+        !self.is_cut
+    }
+
+    fn is_crowded(&self) -> bool {
+        self.is_crowded
+    }
+}
+
+pub fn members_secret() -> MembersSecret {
+    MembersSecret::from_bytes([1; 32])
+}
+
+impl Fixture {
+    pub fn new() -> Self {
+        let (root, platform) = (SecretKey::from_seed([1; 32]), Platform::on(Arc::new(MemoryDisk::default())));
+        let charter = Charter::new([root.key()], 0, &members_secret()).sign(&root, 0).unwrap();
+        let (roots, caps) = ([root.key()].into(), Caps::default());
+        let options = store::Options { roots, new_id: 1, seal_after_facts: 100, reserve_bytes: 0, caps };
+        let store = Store::open(platform.disk, charter.id(), options).unwrap();
+        let options = ingest::Options {
+            allowances: Default::default(),
+            clock: platform.clock,
+            second_disk: None,
+            max_second_copy_bytes: 0,
+            max_pending_facts: 0,
+            verify_threads: 1,
+        };
+        let verified = fact::verify(charter.id(), std::slice::from_ref(&charter)).remove(0).unwrap();
+        Self {
+            ledger: Ledger::new(store, verified, options),
+            link_key: LinkKey::new(&root, charter.id(), [2; 32]).unwrap(),
+            charter,
+            share: CountingShare::default(),
+            now: Duration::ZERO,
+            progress: Progress::new(caps),
+            inbox: Inbox::default(),
+            outbox: Outbox::new(&[0; 32]),
+        }
+    }
+
+    pub fn host(&self) -> Host<'_> {
+        let Self { ledger, link_key, share, now, .. } = self;
+        Host { ledger, link_key, share, idle_timeout: Duration::from_secs(30), now: *now }
+    }
+
+    pub fn terms(&self, side: Side) -> Terms {
+        Terms::new(&self.host(), side, Subtree::default(), [0; 32])
+    }
+
+    pub fn with_context<T>(&self, work: impl FnOnce(&Context) -> T) -> T {
+        let Self { progress, inbox, outbox, .. } = self;
+        let (host, terms, full) = (&self.host(), &self.terms(Side::Listener), &Full::default());
+        work(&Context {
+            host,
+            terms,
+            progress,
+            full,
+            inbox,
+            outbox,
+            is_idle: true,
+            has_revocations_to_send: false,
+        })
+    }
+}
