@@ -396,4 +396,12 @@ mod tests {
         queue.evict();
         assert_eq!((queue.len(), queue.root.urgent, queue.root.children.len()), (0, 0, 0));
     }
+
+    #[test]
+    fn a_few_spans_with_long_addresses_are_thinned_out_too() {
+        let mut spans: Spans =
+            (0..10).map(|number| vec![2 * number; 100]..vec![2 * number + 1; 100]).collect();
+        thin_out(&mut spans, 10, 1000);
+        assert_eq!(spans.len(), 5);
+    }
 }

@@ -12,7 +12,7 @@ use crate::network::{Member, Network, count_held, settings};
 use crate::sending::{is_facts, leading, take_all};
 
 /// That of a device with `history`.
-fn announcement(net: &Network, history: &[Fact]) -> Message {
+pub fn announcement(net: &Network, history: &[Fact]) -> Message {
     following(net, history, settings()).heard.remove(0)
 }
 
@@ -22,13 +22,13 @@ fn undecodable() -> Message {
 }
 
 /// New devices of many teams, with the enrollment and the revocation of each.
-fn lost(net: &Network, count: usize) -> (Vec<Member>, Vec<Fact>, Vec<Fact>) {
+pub fn lost(net: &Network, count: usize) -> (Vec<Member>, Vec<Fact>, Vec<Fact>) {
     let admins = net.teams.iter().map(|team| &team[0]).cycle().take(count);
     let devices = admins.map(|admin| (admin, net.enroll(admin, Role::Device)));
     devices.map(|(admin, device)| (device.clone(), device.enrollment(), net.revoke(admin, &device))).collect()
 }
 
-fn prefix(member: &Member) -> [u8; 8] {
+pub fn prefix(member: &Member) -> [u8; 8] {
     *member.key().0.first_chunk().unwrap()
 }
 

@@ -122,11 +122,11 @@ fn hints_stop_while_the_facts_of_earlier_ones_have_not_crossed() {
 fn a_leader_names_only_the_hints_that_were_wrong_and_the_facts_that_were_not_hinted() {
     let net = Network::new();
     let (common, news) = (subkeys(&net, 100), subkeys(&net, 60));
-    let hints = List(shorts(&[&common[..5], &news[2..]].concat()));
+    let hints = List(shorts(&[&common[..50], &news[2..]].concat()));
     let contents = Contents { hints, ..sketched(&[&common[..], &news].concat(), 12) };
     let mut call = ready_leader(&net, &common);
     call.say([Message::Contents(contents)]).listen();
-    assert_eq!(wanted(&call), Some(HashSet::from_iter(shorts(&[&common[..5], &news[..2]].concat()))));
+    assert_eq!(wanted(&call), Some(HashSet::from_iter(shorts(&[&common[..50], &news[..2]].concat()))));
     assert_eq!(facts_heard(&call), 0);
 }
 

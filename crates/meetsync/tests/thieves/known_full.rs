@@ -9,6 +9,7 @@ use meetsync::store::address::{self, Tier};
 use meetsync::{Caps, Device, Settings};
 
 use crate::by_hand::{Call, raw, subtree_of};
+use crate::guessing::{question, subkeys};
 use crate::leading::{REST, huge};
 use crate::network::{Network, give, settings};
 use crate::sending::{is_facts, leading, want};
@@ -125,4 +126,18 @@ fn a_leader_tells_its_follower_to_probe_once_it_leaves_out_more_than_was_named()
         }
         assert_eq!(call.count_heard(|message| matches!(message, Message::Crowded(_))) > 0, is_told);
     }
+}
+
+#[test]
+fn a_follower_sets_a_full_subtree_apart_from_a_difference_that_is_too_long_to_list() {
+    let net = Network::new();
+    let (thief, device) = (&net.teams[4][3], tight_device(&net, &[]));
+    let mut call = Call::new(&net, &net.teams[3][3], Side::Listener, &device);
+    call.say([raw(&thief.subkeys(4))]);
+    let mut parts_for =
+        |count| match call.say([Message::Ask(question(&subkeys(&net, count), 0))]).listen().heard.last() {
+            Some(Message::Parts { parts, .. }) => parts.0.len(),
+            _ => 1,
+        };
+    assert_eq!([parts_for(10), parts_for(100)], [1, 3]);
 }

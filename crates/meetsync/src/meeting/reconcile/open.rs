@@ -270,6 +270,7 @@ mod tests {
     use crate::fact::FactId;
     use crate::meeting::fixture::Fixture;
     use crate::meeting::message::Step;
+    use crate::meeting::reconcile::lookahead::Lookahead;
     use crate::store::address::Tier;
 
     fn found(difference: Difference) -> Open {
@@ -312,6 +313,34 @@ mod tests {
                 assert_eq!(matches!(end, Ok(Some(End::MustDivide))), is_overdue);
                 fixture.inbox.packed_bytes += 1;
             }
+        }
+    }
+
+    #[test]
+    fn what_crosses_is_taken_off_the_moving_spans_in_turn() {
+        let (mut fixture, mut spans) = (Fixture::new(), std::collections::BTreeMap::new());
+        for id in 0..4 {
+            let mut open = Open { expected_bytes: 1000, ..found(Difference::default()) };
+            if id > 0 {
+                fixture.with_context(|context| open.start(id, context, 0));
+            }
+            spans.insert(id, open);
+        }
+        fixture.inbox.packed_bytes = 1300;
+        fixture.with_context(|context| Lookahead::default().account(context, &mut spans));
+        assert_eq!(spans.values().map(|open| open.expected_bytes).collect_vec(), [1000, 0, 700, 1000]);
+    }
+
+    #[test]
+    fn a_span_that_fails_is_tried_again_whole_only_if_facts_were_to_move() {
+        for (in_doubt, is_tried_again) in [(vec![], false), (vec![[9; 8]], true)] {
+            let (mut fixture, mut open) =
+                (Fixture::new(), found(Difference { in_doubt, ..Difference::default() }));
+            fixture.with_context(|context| open.start(0, context, 0));
+            fixture.outbox.push(Some(0), Step::Rest, Vec::new());
+            open.on_served();
+            let end = fixture.with_context(|context| open.conclude(0, &context.view().unwrap(), context));
+            assert_eq!(matches!(end.unwrap().unwrap(), End::Failed), is_tried_again);
         }
     }
 }

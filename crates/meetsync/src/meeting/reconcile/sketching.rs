@@ -148,4 +148,10 @@ mod tests {
             assert_eq!(portions(slice(Tier::RevokedMembers), difference, 0).0, [Sketch::cells_for(room_for)]);
         }
     }
+
+    #[test]
+    fn a_span_that_only_begins_or_ends_with_a_tier_is_no_first_question() {
+        let (tier, inside) = (Tier::Rest.span(), slice(Tier::Rest));
+        assert!(!is_whole_tiers(&(tier.start..inside.end)) && !is_whole_tiers(&(inside.start..tier.end)));
+    }
 }

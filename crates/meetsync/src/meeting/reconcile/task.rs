@@ -288,4 +288,31 @@ mod tests {
         let lines = Tier::ALL.map(|tier| task(tier, &[1], 1).line());
         assert!(itertools::Itertools::all_unique(&mut lines.into_iter().chain([own])));
     }
+
+    #[test]
+    fn the_parts_of_a_span_that_had_to_be_divided_get_one_more_try_and_others_two() {
+        let part = vec![(Tier::Rest.subtree(&chain(&[1, 2])), size(1))];
+        let of_part = |failures| {
+            Task { failures, ..task(Tier::Rest, &[1], 0) }.divide(part.clone(), |_, _| true)[0].failures
+        };
+        assert_eq!([0, 1, 2].map(of_part), [0, 0, 1]);
+    }
+
+    #[test]
+    fn a_heavy_part_is_divided_further_if_it_is_of_members() {
+        let is_large = |tier: Tier| {
+            task(tier, &[1], 0).divide(vec![(tier.subtree(&chain(&[1, 2])), size(200))], |_, _| true)[0]
+                .size
+                .is_large
+        };
+        assert_eq!(Tier::ALL.map(is_large), [true, true, false, false]);
+    }
+
+    #[test]
+    fn the_leader_divides_alone_where_the_follower_has_little_and_under_half_as_much() {
+        let is_alone = |(mine, theirs)| {
+            Task { size: Size { mine, theirs, ..size(9000) }, ..task(Tier::Rest, &[1], 0) }.is_divided_alone()
+        };
+        assert_eq!([(401, 200), (400, 200), (9000, 257)].map(is_alone), [true, false, false]);
+    }
 }

@@ -73,4 +73,9 @@ mod tests {
         assert!(remembered.eq(MAX_REMEMBERED + 1..3 * MAX_REMEMBERED));
         assert!(recent.room() > 2 * MAX_REMEMBERED * size_of::<usize>());
     }
+
+    #[test]
+    fn a_set_takes_a_place_and_a_control_byte_for_each_of_its_buckets() {
+        assert_eq!(room_of(&HashSet::<u64>::with_capacity(800)), 1024 * 9);
+    }
 }

@@ -1,0 +1,109 @@
+//! Revocations on their way: how they are asked for, sent and acknowledged.
+
+use std::time::Duration;
+
+use meetsync::fact::Role;
+use meetsync::meeting::wire::{List, Message, Step};
+use meetsync::platform::Clock;
+use meetsync::store::{Subtree, address};
+
+use crate::by_hand::{raw, subtree_of};
+use crate::crossing::{announcement, lost, prefix};
+use crate::guessing::subkeys;
+use crate::leading::{REST, facts_heard, false_list, following};
+use crate::network::{Member, Network, settings};
+use crate::sending::{ack, bytes_of_facts, is_facts, leading, want};
+
+fn probe(device: &Member) -> Message {
+    Message::Probe(List(vec![prefix(device)]))
+}
+
+fn want_mark(device: &Member) -> Message {
+    let sponsor = subtree_of(device).up_to(device.chain.len());
+    let mark = address::mark_id(&sponsor, Role::Device, &device.key());
+    Message::Want { id: 0, step: Step::Rest, items: List(vec![mark.short().to_be_bytes()]) }
+}
+
+#[test]
+fn a_probe_of_the_whole_network_begins_with_its_root() {
+    let net = Network::new();
+    let mut call = leading(&net, &[]);
+    let Some(Message::Probe(keys)) = call.say([Message::Crowded(Subtree::default())]).listen().heard.last()
+    else {
+        panic!("no probe")
+    };
+    assert!(keys.0[0] == prefix(&net.root) && keys.0.contains(&prefix(&net.coordinators[0])));
+}
+
+#[test]
+fn the_first_two_messages_of_revocations_are_short() {
+    let net = Network::new();
+    let (_, enrollments, revocations) = lost(&net, 100);
+    let mut call = leading(&net, &[&enrollments[..], &revocations].concat());
+    call.say([announcement(&net, &enrollments)]).listen().heard.retain(is_facts);
+    let are_short: Vec<_> = call.heard.iter().map(|message| (800..900).contains(&message.size())).collect();
+    assert_eq!(are_short[..3], [true, true, false]);
+}
+
+#[test]
+fn a_revocation_takes_its_new_enrollment_along_and_no_other() {
+    let net = Network::new();
+    let (devices, enrollments, revocations) = lost(&net, 1);
+    let mut call = leading(&net, &[enrollments, revocations].concat());
+    let bytes = bytes_of_facts(call.say([want_mark(&devices[0])]).listen());
+    assert!((200..300).contains(&bytes), "{bytes} bytes");
+}
+
+#[test]
+fn a_probe_is_answered_although_the_revocation_is_on_its_way_but_not_once_it_has_arrived() {
+    let net = Network::new();
+    let (devices, enrollments, revocations) = lost(&net, 1);
+    let history = [enrollments, revocations].concat();
+    for (first, then, messages) in [
+        (want_mark(&devices[0]), vec![probe(&devices[0])], 2),
+        (want_mark(&devices[0]), vec![want_mark(&devices[0])], 1),
+        (want_mark(&devices[0]), vec![ack(1), probe(&devices[0])], 1),
+        (probe(&devices[0]), vec![probe(&devices[0])], 1),
+    ] {
+        assert_eq!(facts_heard(leading(&net, &history).say([first]).listen().say(then).listen()), messages);
+    }
+}
+
+#[test]
+fn a_leaders_facts_wait_until_the_answer_to_the_first_probe_has_arrived() {
+    let net = Network::new();
+    let (devices, enrollments, revocations) = lost(&net, 1);
+    let mut call = following(&net, &[enrollments, revocations, subkeys(&net, 10)].concat(), settings());
+    let no_marks = false_list(0, vec![]);
+    call.say([probe(&devices[0])]).listen().say([no_marks, false_list(REST, vec![])]).listen();
+    assert_eq!(facts_heard(&call), 1);
+    assert_eq!(facts_heard(call.say([ack(1)]).listen()), 2);
+}
+
+#[test]
+fn a_packed_revocation_is_taken_at_once_and_not_sent_back() {
+    let net = Network::new();
+    let (devices, enrollments, revocations) = lost(&net, 1);
+    let mut carrier = leading(&net, &[&enrollments[..], &revocations].concat());
+    carrier.say([probe(&devices[0])]).listen().heard.retain(is_facts);
+    let mut call = leading(&net, &enrollments);
+    call.say(carrier.heard).listen();
+    assert!(
+        matches!(&call.heard[1..], [Message::Ack { failed, .. }] if failed.0.is_empty()),
+        "{:?}",
+        call.heard
+    );
+}
+
+#[test]
+fn facts_that_go_only_one_way_keep_a_meeting_going() {
+    let net = Network::new();
+    let facts = subkeys(&net, 600);
+    let (mut sender, mut taker) = (leading(&net, &facts), leading(&net, &[]));
+    sender.say([want(&facts)]).listen();
+    for some in facts.chunks(50).take(8) {
+        net.clock.set(net.clock.uptime() + Duration::from_secs(10));
+        assert!(!sender.say([ack(1)]).listen().session.is_over());
+        assert!(!taker.say([raw(some)]).listen().session.is_over());
+    }
+}
