@@ -1,13 +1,17 @@
 //! The edges of who gets a meeting, and of what counts as having had one.
 
+use std::time::Duration;
+
 use meetsync::Error;
 use meetsync::device::Staleness;
 use meetsync::fact::{Fact, Role, file};
 use meetsync::meeting::wire::{Message, WireSpan};
 use meetsync::meeting::{Outcome, Side};
+use meetsync::platform::Clock;
 use meetsync::store::address;
 
 use crate::by_hand::{Call, assert_ended_because, last_words, raw, tell};
+use crate::leading::facts_heard;
 use crate::network::{Network, count_held, give, is_revoked};
 
 fn forged(fact: &Fact) -> Fact {
@@ -17,7 +21,7 @@ fn forged(fact: &Fact) -> Fact {
     Fact::decode(&bytes).unwrap()
 }
 
-fn all_agreed() -> Message {
+pub fn all_agreed() -> Message {
     Message::Agreed { span: WireSpan::of(&address::everything()), vouches: true }
 }
 
@@ -193,4 +197,54 @@ fn a_peer_that_is_cut_off_midway_goes_on_as_a_witness_under_its_second_sponsor()
         call.say([all_agreed()]).listen();
         assert_eq!(device.verdict(&net.root.key(), None).unwrap().witness, Some(peer.key()));
     }
+}
+
+#[test]
+fn a_strangers_bytes_buy_time_on_a_slow_link_and_an_admitted_peers_talk_buys_none() {
+    let net = Network::new();
+    let device = net.device(&net.teams[20][4], &[]);
+    for (peer, seconds) in [(net.enroll(&net.teams[3][0], Role::Device), 130), (net.teams[3][3].clone(), 30)]
+    {
+        let mut call = Call::new(&net, &peer, Side::Listener, &device);
+        let mut is_given_up = |_: &u64| {
+            net.clock.set(net.clock.uptime() + Duration::from_secs(1));
+            call.session.receive(&call.channel.write_encoded(vec![vec![64; 100]]).unwrap());
+            call.session.is_over()
+        };
+        assert_eq!((1..200).find(&mut is_given_up), Some(seconds));
+    }
+}
+
+#[test]
+fn no_news_is_sent_until_the_peer_has_joined_in() {
+    let net = Network::new();
+    let device = net.device(&net.teams[20][4], &[]);
+    let mut call = Call::new(&net, &net.teams[3][3], Side::Listener, &device);
+    give(&device, &[net.depose(5)]);
+    assert_eq!(facts_heard(call.listen()), 0);
+    assert_eq!(facts_heard(call.say([raw(&[])]).listen()), 1);
+}
+
+#[test]
+fn a_revoked_witness_is_blamed_only_for_what_it_had_agreed_on() {
+    let net = Network::new();
+    let device = net.device(&net.teams[20][4], &[]);
+    let span = WireSpan::of(&address::Tier::Members.span());
+    tell(&net, &net.teams[3][3], &device, vec![vec![Message::Agreed { span, vouches: true }]]);
+    give(&device, &[net.depose(3)]);
+    assert!(matches!(
+        device.is_trusted(&net.teams[5][3].key()),
+        Err(Error::Stale(Staleness::NotAgreed { .. }))
+    ));
+}
+
+#[test]
+fn a_first_witness_is_doubted_in_the_branch_that_it_showed_whatever_sponsor_it_brings_later() {
+    let net = Network::new();
+    let (peer, new) = (&net.teams[4][3], net.new_device(&net.teams[0][4]));
+    let chain = Message::Chain(file::encode(peer.chain.iter()).into());
+    let again = net.enroll_again(&net.root, peer, Role::Admin).enrollment();
+    tell(&net, peer, &new, vec![vec![chain], vec![raw(&[again])], vec![all_agreed()]]);
+    let answer = new.is_trusted(&net.coordinators[1].key());
+    assert!(matches!(answer, Err(Error::Stale(Staleness::Unconfirmed { .. }))), "{answer:?}");
 }

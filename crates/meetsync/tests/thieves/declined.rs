@@ -9,6 +9,7 @@ use meetsync::meeting::{Outcome, Side};
 use meetsync::platform::MemoryDisk;
 use meetsync::{Device, Error};
 
+use crate::admission::all_agreed;
 use crate::bulk::{catches_up_from, device, dock, dock_with, says_yes, wait_a_day};
 use crate::by_hand::{Call, raw, tell};
 use crate::link::both_ways;
@@ -336,4 +337,16 @@ fn empty_flights_do_not_have_the_declined_keys_gone_through() {
     let mut call = Call::new(&net, thief, Side::Listener, &victim);
     let reads = work_of(|| (0..20).for_each(|_| _ = call.say([raw(&[])]).listen()));
     assert!(reads < KEYS && !call.session.is_over(), "{reads} reads");
+}
+
+#[test]
+fn a_witness_that_changed_sponsors_midway_falls_with_the_declined_revocation_of_the_second() {
+    let (net, disk) = (Network::new(), Arc::<SpyDisk>::default());
+    let (peer, device) = (&net.teams[3][3], net.device_on(disk.clone(), &net.teams[21][4], &[]));
+    let mut call = Call::new(&net, peer, Side::Listener, &device);
+    give(&device, &[net.enroll_again(&net.teams[6][0], peer, Role::Device).enrollment(), net.depose(3)]);
+    call.say([all_agreed()]).listen();
+    assert!(says_yes(&device, &net.teams[5][3]));
+    decline_and_make_room(&device, &disk, &[net.depose(6)]);
+    assert_refuses(&device, &net.teams[5][3]);
 }

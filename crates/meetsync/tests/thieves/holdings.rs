@@ -8,7 +8,7 @@ use meetsync::store::sums::Tally;
 use meetsync::{Device, Settings};
 
 use crate::by_hand::{Call, assert_ended_because, channel_of, raw, subtree_of};
-use crate::network::{Network, count_held, settings};
+use crate::network::{Network, count_held, give, settings};
 
 /// A meeting that holds nothing takes a third of this.
 const BUDGET: usize = 150_000;
@@ -172,4 +172,17 @@ fn recordings_of_a_member_push_out_each_other_and_not_that_members_meeting() {
     let mut replays: Vec<_> = (0..100).map(|_| victim.meet(Side::Listener).unwrap()).collect();
     replays.iter_mut().for_each(|session| session.receive(&recording));
     assert!(replays.iter().any(|session| session.is_over()) && !real.session.is_over());
+}
+
+#[test]
+fn an_exchange_that_waits_for_its_peers_other_chain_is_still_counted() {
+    let net = Network::new();
+    for (bytes, is_over) in [(0, false), (20_000, true)] {
+        let device = victim(&net, &[]);
+        let mut call = Call::new(&net, &net.teams[3][3], Side::Listener, &device);
+        let piece = |bytes| [Message::Piece { bytes: vec![0; bytes].into(), is_last: false }];
+        (0..8).for_each(|_| _ = call.say(piece(8000)).listen());
+        give(&device, &[net.depose(3)]);
+        assert_eq!(call.listen().say(piece(bytes)).session.is_over(), is_over);
+    }
 }

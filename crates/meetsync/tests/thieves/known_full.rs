@@ -12,6 +12,7 @@ use crate::by_hand::{Call, raw, subtree_of};
 use crate::guessing::{question, subkeys};
 use crate::leading::{REST, huge};
 use crate::network::{Network, give, settings};
+use crate::probing::want_mark;
 use crate::sending::{is_facts, leading, want};
 
 /// It has no room for four subkeys of one device, and remembers many full subtrees.
@@ -140,4 +141,23 @@ fn a_follower_sets_a_full_subtree_apart_from_a_difference_that_is_too_long_to_li
             _ => 1,
         };
     assert_eq!([parts_for(10), parts_for(100)], [1, 3]);
+}
+
+#[test]
+fn an_acknowledgement_names_the_subtree_that_was_found_full() {
+    let net = Network::new();
+    let thief = &net.teams[4][3];
+    let mut call = Call::new(&net, &net.teams[3][3], Side::Listener, &tight_device(&net, &[]));
+    let names_it =
+        |said: &Message| matches!(said, Message::Ack { full, .. } if full.0 == [subtree_of(thief)]);
+    assert_eq!(call.say([raw(&thief.subkeys(4))]).listen().count_heard(names_it), 1);
+}
+
+#[test]
+fn a_revocation_is_sent_although_the_peer_calls_its_subtree_full() {
+    let net = Network::new();
+    let [admin, .., stolen] = &net.teams[4][..] else { unreachable!() };
+    let mut call = leading(&net, &[net.revoke(admin, stolen)]);
+    call.say([Message::KnownFull(List(vec![subtree_of(admin)])), want_mark(stolen)]).listen();
+    assert_eq!(call.count_heard(is_facts), 1);
 }

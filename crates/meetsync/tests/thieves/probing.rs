@@ -3,22 +3,23 @@
 use std::time::Duration;
 
 use meetsync::fact::Role;
+use meetsync::meeting::Side;
 use meetsync::meeting::wire::{List, Message, Step};
 use meetsync::platform::Clock;
 use meetsync::store::{Subtree, address};
 
-use crate::by_hand::{raw, subtree_of};
+use crate::by_hand::{Call, raw, subtree_of, tell};
 use crate::crossing::{announcement, lost, prefix};
 use crate::guessing::subkeys;
 use crate::leading::{REST, facts_heard, false_list, following};
-use crate::network::{Member, Network, settings};
+use crate::network::{Member, Network, give, is_revoked, settings};
 use crate::sending::{ack, bytes_of_facts, is_facts, leading, want};
 
 fn probe(device: &Member) -> Message {
     Message::Probe(List(vec![prefix(device)]))
 }
 
-fn want_mark(device: &Member) -> Message {
+pub fn want_mark(device: &Member) -> Message {
     let sponsor = subtree_of(device).up_to(device.chain.len());
     let mark = address::mark_id(&sponsor, Role::Device, &device.key());
     Message::Want { id: 0, step: Step::Rest, items: List(vec![mark.short().to_be_bytes()]) }
@@ -106,4 +107,50 @@ fn facts_that_go_only_one_way_keep_a_meeting_going() {
         assert!(!sender.say([ack(1)]).listen().session.is_over());
         assert!(!taker.say([raw(some)]).listen().session.is_over());
     }
+}
+
+#[test]
+fn the_answer_to_a_probe_does_not_wait_for_other_facts_to_fill_its_message() {
+    let net = Network::new();
+    let ((devices, enrollments, revocations), others) = (lost(&net, 2), subkeys(&net, 10));
+    let mut call = leading(&net, &[enrollments, revocations, others.clone()].concat());
+    call.say([Message::Probe(devices.iter().map(prefix).collect()), want(&others)])
+        .listen()
+        .heard
+        .retain(is_facts);
+    assert!(call.heard.len() == 2 && (140..400).contains(&call.heard[0].size()), "{}", call.heard[0]);
+}
+
+#[test]
+fn of_a_sponsors_younger_devices_some_are_probed_each_time_and_the_older_more_often() {
+    let net = Network::new();
+    let devices: Vec<_> = (0..1000).map(|_| net.enroll(&net.teams[4][0], Role::Device)).collect();
+    let device = net.device(&net.teams[20][4], &devices.iter().map(Member::enrollment).collect::<Vec<_>>());
+    let mut probed = Vec::new();
+    for _ in 0..100 {
+        let mut call = Call::new(&net, &net.teams[3][3], Side::Listener, &device);
+        match call.say([Message::Crowded(subtree_of(&net.teams[4][0]))]).listen().heard.pop() {
+            Some(Message::Probe(keys)) if keys.0.len() <= 256 + 128 => probed.extend(keys.0),
+            other => panic!("{other:?}"),
+        }
+    }
+    let times = [0, 350, 500].map(|age| probed.iter().filter(|key| **key == prefix(&devices[age])).count());
+    assert!(times[0] == 100 && times[1] > 50 && (1..25).contains(&times[2]), "{times:?}");
+}
+
+#[test]
+fn a_notice_that_is_set_free_under_a_revoked_author_still_brings_its_revocation() {
+    let net = Network::new();
+    let (admin, holder) = (&net.teams[4][0], &net.teams[5][3]);
+    let (author, subkey) = (net.enroll(admin, Role::Device), net.enroll(holder, Role::Subkey));
+    let device = net.device(&net.teams[20][4], &[subkey.enrollment()]);
+    device.add_facts(&[author.notice(&net.revoke(holder, &subkey))]).unwrap();
+    let mut call = Call::new(&net, &net.teams[3][3], Side::Listener, &device);
+    call.say([raw(&[author.enrollment()])]);
+    give(&device, &[net.revoke(admin, &author)]);
+    call.listen().heard.retain(is_facts);
+
+    let taker = net.device(&net.teams[21][4], &[subkey.enrollment()]);
+    tell(&net, &net.teams[3][3], &taker, vec![call.heard]);
+    assert!(is_revoked(&taker, &subkey));
 }

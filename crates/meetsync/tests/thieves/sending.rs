@@ -278,3 +278,16 @@ fn a_span_that_seems_equal_gets_no_sketch_and_one_that_differs_gets_more_cells_i
     assert!((first / 4..first / 2).contains(&more[0]), "{first}, then {more:?}");
     assert_eq!((more.iter().sum(), more[7]), (first, 0));
 }
+
+#[test]
+fn queued_facts_stay_here_once_their_author_is_revoked() {
+    let net = Network::new();
+    let admin = &net.teams[4][0];
+    let rosters: Vec<Fact> = (1..600).map(|version| net.roster(admin, version, &[])).collect();
+    let device = net.device(&net.teams[20][4], &rosters);
+    let mut call = Call::new(&net, &net.teams[3][3], Side::Listener, &device);
+    let first_window = call.say([want(&rosters)]).listen().session.report().facts_sent;
+    give(&device, &[net.depose(4)]);
+    take_all(&mut call, 0);
+    assert_eq!(call.session.report().facts_sent, first_window + 1, "only the revocation follows");
+}

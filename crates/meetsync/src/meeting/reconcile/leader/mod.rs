@@ -365,3 +365,6 @@ fn cut_off_around(view: &View, task: &Task) -> Result<Option<Span>> {
     let around = address::subtree_around(&task.span);
     Ok(view.first_revoked(&around)?.map(|cut| task.tier().subtree(&around.up_to(cut + 1))))
 }
+
+#[cfg(test)]
+mod tests;
