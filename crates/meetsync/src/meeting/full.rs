@@ -78,3 +78,17 @@ impl Full {
         Ok(has_changed.then_some(Change { has_room_again: kept < before }))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fact::Key;
+
+    #[test]
+    fn the_declined_subtrees_are_never_widened() {
+        let (mut full, puppet) =
+            (Full::default(), |byte| Subtree::from_iter([0, 1, byte].map(|byte| Key([byte; 32]))));
+        (0..100).for_each(|byte| full.note_declined(&puppet(byte)));
+        assert_eq!((0..=255).filter(|byte| full.is_declined(&puppet(*byte))).count(), MAX_NAMED_SUBTREES);
+    }
+}

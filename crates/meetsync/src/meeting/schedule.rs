@@ -404,4 +404,16 @@ mod tests {
         thin_out(&mut spans, 10, 1000);
         assert_eq!(spans.len(), 5);
     }
+
+    #[test]
+    fn no_salt_makes_two_keys_share_a_turn() {
+        for salt in [0, 255] {
+            let mut queue = FairQueue::new(&[salt; 32]);
+            for number in 0..10 {
+                queue.push(Step::Rest, &[key(0)], (true, 'a', number));
+                queue.push(Step::Rest, &[key(1)], (true, 'b', number));
+            }
+            assert_eq!(serve(&mut queue, 10, 100).matches('b').count(), 5);
+        }
+    }
 }

@@ -171,14 +171,15 @@ fn the_first_last_words_of_a_peer_revoked_midway_count_however_large_the_later_o
 #[test]
 fn a_revoked_admins_own_revocations_leave_room_for_the_latest_in_its_last_words() {
     let net = Network::new();
-    let (admin, news) = (&net.teams[3][0], [net.depose(4)]);
+    // More than the announcement has room for.
+    let (admin, news) = (&net.teams[3][0], (4..16).map(|team| net.depose(team)).collect::<Vec<_>>());
     let (deposed, honest) = (net.device(admin, &[]), net.device(&net.teams[20][4], &[net.depose(3)]));
     for device in (0..40).map(|_| net.enroll(admin, Role::Device)) {
         give(&deposed, &[device.enrollment(), net.revoke(admin, &device)]);
     }
     give(&deposed, &news);
     net.meet(&deposed, &honest, 3.0).assert_both(Outcome::Refused);
-    assert_eq!(count_held(&honest, &news), 1);
+    assert_eq!(count_held(&honest, &news), news.len());
 }
 
 #[test]
@@ -247,4 +248,27 @@ fn a_first_witness_is_doubted_in_the_branch_that_it_showed_whatever_sponsor_it_b
     tell(&net, peer, &new, vec![vec![chain], vec![raw(&[again])], vec![all_agreed()]]);
     let answer = new.is_trusted(&net.coordinators[1].key());
     assert!(matches!(answer, Err(Error::Stale(Staleness::Unconfirmed { .. }))), "{answer:?}");
+}
+
+#[test]
+fn no_meeting_outlasts_a_rewriting_of_the_store() {
+    let net = Network::new();
+    let device = net.device(&net.teams[20][4], &[net.depose(5)]);
+    let mut call = Call::new(&net, &net.teams[3][3], Side::Listener, &device);
+    device.compact(&mut |_, _| {}).unwrap();
+    assert_ended_because(call.listen().session.report(), "mended meanwhile");
+}
+
+#[test]
+fn a_revocation_that_came_garbled_does_not_keep_the_true_one_from_being_passed_on() {
+    let net = Network::new();
+    let revocation = net.revoke(&net.teams[5][0], &net.teams[5][3]);
+    let Message::Facts(garbled) = raw(&[forged(&revocation)]) else { unreachable!() };
+    for message in [Message::Facts(garbled.clone()), Message::Latest(garbled)] {
+        let device = net.device(&net.teams[20][4], &[]);
+        let mut call = Call::new(&net, &net.teams[3][3], Side::Listener, &device);
+        call.say([message]).listen();
+        give(&device, std::slice::from_ref(&revocation));
+        assert_eq!(facts_heard(call.listen()), 1);
+    }
 }

@@ -47,6 +47,7 @@ fn a_device_names_a_full_subtree_once_in_each_meeting_and_takes_that_back_when_i
     }
     assert_eq!(lists_heard(&call), [vec![first.clone()], vec![first, second]]);
     assert_eq!(outcome_once_all_is_agreed(&mut call), Outcome::Partial);
+    assert_eq!(call.session.report().unsettled.len(), 2);
     assert_eq!(
         lists_heard(&Call::new(&net, &net.teams[3][4], Side::Listener, &device)),
         lists_heard(&call)[1..]

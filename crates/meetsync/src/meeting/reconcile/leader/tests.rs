@@ -2,6 +2,7 @@ use super::*;
 use crate::fact::{Key, Role};
 use crate::meeting::codec::Bound;
 use crate::meeting::fixture::Fixture;
+use crate::meeting::message::Items;
 use crate::store::Subtree;
 
 const LARGE: u64 = 9000;
@@ -111,4 +112,43 @@ fn a_sponsor_is_probed_if_several_heavy_parts_hold_the_marks_of_its_keys() {
 fn the_backlog_of_subkeys_in_a_region_is_not_probed() {
     let leader = divided(task(Tier::RevokedSubkeys.subtree(&chain(&[1])), LARGE), &[1, 1, 200, 200, 200]);
     assert!(!leader.actions.iter().any(|action| matches!(action, Action::Probe(_))));
+}
+
+#[test]
+fn parts_that_seem_equal_are_halved_and_after_failures_quartered() {
+    for (failures, joined) in [(0, 2), (Task::FAILURES_TO_DIVIDE, 4)] {
+        let whole = Task { failures, ..task(Tier::Rest.slots(&chain(&[1]), Role::Device), LARGE) };
+        let actions = divided(whole, &[0; 8]).actions;
+        assert_eq!(actions.iter().filter(|action| matches!(action, Action::Agree { .. })).count(), joined);
+    }
+}
+
+#[test]
+fn a_leader_vouches_only_if_it_could_when_it_took_its_sums_and_still_can() {
+    for (could, can) in itertools::iproduct!([true, false], [true, false]) {
+        let (fixture, mut leader) = (Fixture::new(), Leader::new(&[0; 32]));
+        if can {
+            fixture.ledger.store().mark_caught_up(&fixture.host().view().unwrap()).unwrap();
+        }
+        fixture.with_context(|context| leader.agree(context, Tier::Rest.span(), [could, true])).unwrap();
+        let Action::Say(Message::Agreed { vouches, .. }) = leader.actions[0] else {
+            panic!("it said nothing")
+        };
+        assert_eq!(vouches, could && can);
+    }
+}
+
+#[test]
+fn a_slice_waits_while_a_whole_tier_is_asked_about_once_more() {
+    for (failures, waits) in [(0, false), (1, true)] {
+        let mut leader = Leader::new(&[0; 32]);
+        leader.open.insert(0, Open::new(Task { failures, ..task(Tier::Members.span(), 0) }));
+        leader.open.insert(1, Open::new(task(Tier::Rest.span(), 10)));
+        let items = Items::Listed((0..10).map(u64::to_be_bytes).collect());
+        let actions = Fixture::new().with_context(|context| {
+            leader.handle(context, Message::Contents(Contents::new(1, 10, [0; 16], true, items)))?;
+            leader.advance(context)
+        });
+        assert_eq!(actions.unwrap().is_empty(), waits);
+    }
 }
