@@ -85,16 +85,13 @@ impl Fleet {
             // Only a restart makes a device forget a declined revocation that it has not stored since, or a crowd of them.
             let Observer { maybe_declined, model, caps, .. } = &node.observer;
             if !maybe_declined.is_subset(&model.revoked) || maybe_declined.len() > caps.declined_revocations {
+                // A kill before the repair would make it forget the damage too, and the next sweep would go the same way.
+                if node.observer.is_blind {
+                    mend(node)?;
+                }
                 node.stop(Failure::Kill);
             }
-            node.start(Device::open)?;
-            node.call(|_| ())?;
-            node.maintain(if node.settings.caps == Caps::default() {
-                MAX_JOBS
-            } else {
-                MAX_JOBS_WITH_SMALL_CAPS
-            })?;
-            demand!(Convergence, !node.observer.is_blind, "{} does not mend itself", node.name());
+            mend(node)?;
         }
         Ok(())
     }
@@ -151,4 +148,12 @@ impl Fleet {
         }
         Ok(())
     }
+}
+
+fn mend(node: &mut Node) -> Checked {
+    node.start(Device::open)?;
+    node.call(|_| ())?;
+    node.maintain(if node.settings.caps == Caps::default() { MAX_JOBS } else { MAX_JOBS_WITH_SMALL_CAPS })?;
+    demand!(Convergence, !node.observer.is_blind, "{} does not mend itself", node.name());
+    Ok(())
 }
