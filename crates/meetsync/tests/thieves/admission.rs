@@ -84,6 +84,12 @@ fn a_revoked_admin_hands_over_its_own_devices_revocation_however_many_came_later
     give(&honest, &[net.depose(3), net.enroll_again(&net.coordinators[0], lost, Role::Device).enrollment()]);
     net.meet(&deposed, &honest, 3.0).assert_both(Outcome::Refused);
     assert!(is_revoked(&honest, lost));
+
+    // The announcement may have carried it, so the last words are looked at too.
+    let mut call = Call::new(&net, &net.teams[20][4], Side::Listener, &deposed);
+    call.say([Message::Refuse { revocation: Default::default(), listening: true }]).listen();
+    let is_of_lost = |bytes: &[u8]| Fact::decode(bytes).unwrap().revoked_key() == Some(lost.key());
+    assert_eq!(call.count_heard(|said| matches!(said, Message::Revocation(bytes) if is_of_lost(bytes))), 1);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use meetsync::store::sums::Tally;
 
 use crate::by_hand::{Call, assert_ended_because, subtree_of};
 use crate::guessing::{answer, question, subkeys};
-use crate::leading::{REST, asks, false_list, following, huge, parts};
+use crate::leading::{REST, asks, false_list, follow, following, huge, parts};
 use crate::network::{Network, give, settings};
 use crate::sending::leading;
 
@@ -144,4 +144,12 @@ fn a_fingerprint_of_everything_must_be_right_and_may_come_only_first() {
     assert_eq!(call.session.report().peer_facts, 7);
     call.say([everything]).listen();
     assert_ended_because(call.session.finish(), "out of turn");
+}
+
+#[test]
+fn only_the_first_answers_count_towards_the_number_of_the_peers_facts() {
+    let mut call = following(&Network::new(), &[], settings());
+    follow(&mut call, 200, |ask| false_list(ask.id, (0..400).map(u64::to_be_bytes).collect()));
+    assert!(asks(&call).count() > 10);
+    assert_eq!(call.session.report().peer_facts, 3 * 400);
 }

@@ -1,0 +1,40 @@
+use super::codec::WireSpan;
+use super::fixture::{Fixture, members_secret};
+use super::*;
+use crate::store::address;
+
+fn meeting(fixture: &Fixture, side: Side) -> Meeting {
+    Meeting::new(&fixture.ledger, &fixture.link_key, &members_secret(), side, [3; 32], fixture.now).unwrap()
+}
+
+#[test]
+fn a_peer_that_has_knocked_gets_the_time_that_the_announcement_and_the_answer_take_on_its_link() {
+    let mut fixture = Fixture::new();
+    let mut meeting = meeting(&fixture, Side::Listener);
+    fixture.now = Duration::from_secs(1);
+    meeting.heard_prelude(&fixture.host(), 100);
+    meeting.answers_knock(1000 - opening::SEALED_BYTES);
+    assert_eq!(meeting.patience(&fixture.host()), limits::STRANGER_PATIENCE + Duration::from_secs(10));
+}
+
+#[test]
+fn a_meeting_is_not_complete_if_the_store_fails_just_after_the_last_agreement() {
+    for (fails, outcome) in [(false, Outcome::Complete), (true, Outcome::Cut)] {
+        let fixture = Fixture::new();
+        let (host, mut meeting) = (fixture.host(), meeting(&fixture, Side::Dialer));
+        meeting.stage =
+            Stage::Exchanging(Box::new(Exchange::new(&host, fixture.terms(Side::Dialer)).unwrap()));
+        meeting
+            .waiting
+            .push_back(Message::Agreed { span: WireSpan::of(&address::everything()), vouches: true });
+        meeting.guarded(&host, |meeting| {
+            meeting.handle_next(&host)?;
+            if fails {
+                Err(store::StoreError::from(std::io::Error::other("a read failed")).into())
+            } else {
+                Ok(())
+            }
+        });
+        assert_eq!(meeting.report.outcome, outcome);
+    }
+}
