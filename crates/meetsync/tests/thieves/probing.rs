@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use meetsync::fact::Role;
 use meetsync::meeting::Side;
-use meetsync::meeting::wire::{List, Message, Step};
+use meetsync::meeting::wire::{Fault, List, Message, Step};
 use meetsync::platform::Clock;
 use meetsync::store::{Subtree, address};
 
@@ -153,4 +153,17 @@ fn a_notice_that_is_set_free_under_a_revoked_author_still_brings_its_revocation(
     let taker = net.device(&net.teams[21][4], &[subkey.enrollment()]);
     tell(&net, &net.teams[3][3], &taker, vec![call.heard]);
     assert!(is_revoked(&taker, &subkey));
+}
+
+/// A twin of its enrollment would garble any packed form.
+#[test]
+fn a_revocation_that_has_failed_twice_goes_as_it_was_signed() {
+    let net = Network::new();
+    let (devices, enrollments, revocations) = lost(&net, 1);
+    let mut call = leading(&net, &[&enrollments[..], &revocations].concat());
+    let garbled = Message::Ack { messages: 1, failed: List(vec![(0, Fault::Garbled)]), full: List(vec![]) };
+    call.say([probe(&devices[0])]).listen().say([garbled.clone()]).listen().say([garbled]).listen();
+    assert!(
+        matches!(call.heard.last(), Some(Message::Facts(bytes)) if bytes.ends_with(revocations[0].bytes()))
+    );
 }
