@@ -291,3 +291,16 @@ fn queued_facts_stay_here_once_their_author_is_revoked() {
     take_all(&mut call, 0);
     assert_eq!(call.session.report().facts_sent, first_window + 1, "only the revocation follows");
 }
+
+#[test]
+fn neighbouring_rosters_cross_at_the_first_attempt_whether_or_not_their_members_are_the_same() {
+    let net = Network::new();
+    let team = &net.teams[4];
+    let rosters =
+        [(1, 3), (2, 3), (3, 4)].map(|(version, members)| net.roster(&team[0], version, &team[..members]));
+    let mut call = leading(&net, &rosters);
+    call.say([want(&rosters)]).listen().heard.retain(is_facts);
+    let taker = net.device(&net.teams[21][4], &[]);
+    tell(&net, &net.teams[3][3], &taker, vec![call.heard]);
+    assert_eq!(count_held(&taker, &rosters), 3);
+}
