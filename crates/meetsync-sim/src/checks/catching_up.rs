@@ -54,7 +54,9 @@ impl Observer {
 
     fn justify(&self, is_confirmed: bool) -> Checked<CatchUp> {
         let missed = |contact: &Contact| {
-            let full = [self.full_since(contact.calls), contact.full_at_peer.borrow().clone()].concat();
+            let mut full = self.full_since(contact.calls);
+            full.extend(contact.full_before_restart.borrow().iter().cloned());
+            full.extend(contact.full_at_peer.borrow().iter().cloned());
             let full = with_crowds(full, contact.most_left_out);
             contact.due_news().find(|item| self.model.lacks(item) && !item.lies_in_any(&full)).cloned()
         };

@@ -41,6 +41,8 @@ pub struct Contact {
     pub counts: Cell<bool>,
     /// The subtrees that have been full at the peer since then.
     pub full_at_peer: RefCell<Vec<Vec<Key>>>,
+    /// Those that were full at the device itself, from then until its restart.
+    pub full_before_restart: RefCell<Vec<Vec<Key>>>,
     /// The smaller of the two sides' caps on the subtrees that they leave out.
     pub most_left_out: usize,
     /// How often the device had been looked at by then.

@@ -149,6 +149,9 @@ impl Observer {
     /// Reading a store through finds its damage at once, so it is not done at every start: the device's own
     /// work must meet some.
     pub fn restarted(&mut self, read_through: bool) {
+        for contact in &self.contacts {
+            contact.full_before_restart.replace(self.full_since(contact.calls));
+        }
         self.unseen_contacts.append(&mut self.contacts);
         (self.given, self.overflows, self.declined, self.maybe_declined) = Default::default();
         (self.reads_credited, self.retracted, self.declined_in) = Default::default();

@@ -113,6 +113,7 @@ impl Link {
                 counts: false.into(),
                 late_news: RefCell::new(declined.flat_map(|key| peer.at_start.model.marks_of(key)).collect()),
                 full_at_peer: Default::default(),
+                full_before_restart: Default::default(),
                 most_left_out: nodes[end.node]
                     .observer
                     .caps

@@ -22,7 +22,9 @@ pub struct Traffic {
     pub unvouched: Vec<Vec<Key>>,
     /// The first bytes of the keys that it has been asked about, or sent enrollments of.
     asked: BTreeSet<[u8; 8]>,
-    /// Those of them that it knew to be revoked and has acknowledged, and the keys whose revocations it has sent.
+    /// The facts that a liar has sent it. A forged enrollment gets an answer too.
+    forgeries: Vec<Vec<u8>>,
+    /// The keys that it was asked about, knew to be revoked and has acknowledged, and the keys whose revocations it has sent.
     pub must_tell: BTreeSet<Key>,
     pub has_told: BTreeSet<Key>,
     unacknowledged: VecDeque<Parcel>,
@@ -43,7 +45,8 @@ struct Parcel {
 
 impl Traffic {
     pub fn is_asked(&self, key: &Key) -> bool {
-        key.0.first_chunk().is_some_and(|short| self.asked.contains(short))
+        let is_forged = |short| self.forgeries.iter().any(|bytes| bytes.array_windows().contains(short));
+        key.0.first_chunk().is_some_and(|short| self.asked.contains(short) || is_forged(short))
     }
 }
 
@@ -82,9 +85,7 @@ impl Link {
             traffic.announced.extend(facts.iter().filter_map(Fact::revoked_key));
         }
         if is_from_liar && message.carries_facts() {
-            // A forged enrollment gets an answer too.
-            let keys: BTreeSet<_> = model.revoked.iter().filter_map(|key| key.0.first_chunk()).collect();
-            traffic.asked.extend(bytes.array_windows().filter(|short| keys.contains(short)));
+            traffic.forgeries.push(bytes);
         }
         traffic.offered.extend(facts.into_iter().filter(|fact| !model.holds(fact)));
     }
