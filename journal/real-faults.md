@@ -238,6 +238,36 @@ Each has a doctored history for what it still catches, but for the last.
 
 The fourth shows a weakness. On a disk with no room, the reserve takes a revocation and it is acknowledged, but it has only one copy until there is room. Only the log says so.
 
+## The third design, on 10 virtual machines
+
+Someone who wrote none of the library held the checker against the promises again, and made this run once, on `bec78ec`: 50 daemons, 480 s of load, and the command in [the checker's README](../checker/README.md#on-several-machines).
+
+| | |
+| --- | --- |
+| **power losses** / partitions / paused machines / machines replaced | **61** / 6 / 5 / 1 |
+| requests / answers judged against the rules | 548,252 / 106,796 |
+| complete / partial meetings | 5,322 / 187 |
+| restarts that owed facts | 585 |
+| floods | 26 |
+| kills / wipes / old copies put back | 97 / 51 / 7 |
+| store files damaged / repairs / second copies damaged | 141 / 122 / 27 |
+| disks filled / requests refused for that | 34 / 280 |
+| devices that ended with the same digests, of those still trusted | 30 of 30 |
+| **violations** | **0** |
+
+An earlier run with the same kind of schedule, on the library of `d146f04`, had no violation either (60 power losses, 6 partitions, 5 pauses, one machine replaced, 594,305 requests).
+Two more were recorded on later commits, but their records were lost before they had been judged, so they count for nothing.
+
+**One check is new.** Only outsiders had to be told why they were refused. Now the fleet's own devices must be too, which was news to 6 of them in this run.
+The checker still cannot see which revocations were announced, or what a refused peer hands over.
+
+**One bug was found beforehand,** in the second of three runs on one machine (76,981, 199,911 and 204,076 requests; the other two had no violation).
+A device that was wiped on a full disk could not take its revocations back from the second copy. It said that the disk had failed, and went on saying so after there was room, until a timer of ten seconds ran out.
+The daemon now tries again at each request, and gives the true cause (`09ffcdd`, guarded by `a_request_says_why_the_second_copy_cannot_be_checked_and_succeeds_once_it_can`).
+An app that embeds the library still gets `Disk` from a question in that state, and the true cause only from `maintain`.
+
+[The simulator's seeds](small-caps.md#200000-fresh-seeds-until-none-fails) were played on the same commit, and one of them still fails.
+
 ## Not covered
 
 Lying peers, and clocks that are set, are left to the tests and the simulator. So are allowances other than a team's, the airtime of a flood, the budget of memory, mixed releases, a revoked root, and catching up from a bundle.

@@ -62,8 +62,24 @@ Each round drew seeds that had never been played, on 24 virtual machines of 8 co
 | 7,000,000 | 18 | Pending facts were not tried again after a repair. A device hung up before it had checked its peer once more. A widened list of declined revocations was misread. A sweep was skipped after facts came from elsewhere. Released facts cost unpaid reads |
 | 8,000,000 | 5 | An agreement covered a subtree that had been left out since (8175787). A device vouched in the very exchange that confirmed it (8135613). A first witness was doubted by a chain that was not held (8034818) |
 | 10,000,000 | 1 | **A wrong yes.** A dialer that had only sent facts did not count as having joined in, and so was not told of a revoked key that was enrolled late (10035236) |
+| 30,000,000, on `bec78ec` | 4 | **Not mended:** beside a bad sector, each revocation costs two attempts to rewrite the second copy (30122500). No answer was wrong, and no fact lost |
 
-The other failures were the simulator's own. Each change to a check had [an independent review](third-review.md).
+The other failures were the simulator's own. Each change to a check in the first three rounds had [an independent review](third-review.md).
+
+**Seed 30122500 still fails `Work`,** with 25,553 reads for 1,094 bytes. A second copy that is due to be rewritten is rewritten in the commit of the next revocation, which reads every revocation in it from the log.
+If one of those lies in an unreadable sector, that fails, is tried once more, and is still due at the next revocation. The new revocation is appended all the same.
+The cure is to leave a rewrite that has failed to maintenance. That touches what is durable before an acknowledgement, so it was not done after the last runs.
+
+The simulator was changed for the other three seeds of that round, and for two of 50,400 that were played just before. All five now pass. **These changes have had no second review.**
+
+| seeds | the simulator's mistake | now |
+| --- | --- | --- |
+| 29005781, 29048280 | After the faults had ended, it killed a device in every sweep, between finding damage and mending it | The repair comes first |
+| 30088051 | A device caught up beside a full subtree, and died in that call. By its restart the simulator had forgotten what was full | Each meeting keeps that list |
+| 30033145 | A liar's forged enrollment counted as a question only if its key was revoked when it was sent. This one was revoked on the way | The key is looked for in the liar's bytes when the answer is judged |
+| 30140610 | It panicked on signing a revocation with over eight consents | Such a key revokes itself |
+
+The first change is in `bec78ec`. After the others, the first 20,000 seeds of the round passed again, and three planted bugs that aim at those checks were each caught within 500 seeds.
 
 ## Planted bugs
 
