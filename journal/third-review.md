@@ -123,3 +123,8 @@ or 7,500 honest meetings with up to 700 revocations on a side, unknown and cut-o
 An independent check of `0c9b071` and `76f487c` found the old `cut-off-facts` wrong: in `probe-answer-cut-off-key.json` it counts one revocation whose key the receiver had named first, an answer that the design demands.
 The new check counted a planted leak of 40 more revocations with each answer to a probe (1,033 facts in a search of 300 trials), but it was wider than its case: it also excused a key that was named only after its revocation had arrived, and so missed 97 of 564 that a second planted leak pushed unasked.
 Now the key must have been named by the time its revocation arrives, so each of those searches counts all that the old check does but one answer, and with no leak planted it counts none.
+
+## Three tests that could no longer fail
+
+An independent check compared the test of a full queue and the two tests of a revoked admin's last words at `b77f758` with what they were at `3fffa88`: each keeps its old demands and adds to them, so none needed narrowing.
+Of seven bugs planted for the purpose (a skipped fact counts as delivered; the queue has no cap; last words are not said, are not taken, leave out the admin's own revocations, leave out the latest, or put no limit on its own), the old tests caught none and the mended ones catch all, each test at least two.
