@@ -53,7 +53,7 @@ The first thousand seeds also showed that a device with a full subtree could not
 Two things are left as they are. A repair keeps both logs of a compaction that was cut short, and `arrivals` then lists some facts twice.
 And an enrollment that a witness gets after its peer has hung up, or before that peer has joined in, can still leave the peer with a yes: nothing can be said in time.
 
-## 200,000 fresh seeds, until none fails
+## 200,000 fresh seeds
 
 Each round drew seeds that had never been played, on 24 virtual machines of 8 cores, in under four minutes.
 
