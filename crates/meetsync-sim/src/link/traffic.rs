@@ -22,7 +22,7 @@ pub struct Traffic {
     pub unvouched: Vec<Vec<Key>>,
     /// The first bytes of the keys that it has been asked about, or sent enrollments of.
     asked: BTreeSet<[u8; 8]>,
-    /// The facts that a liar has sent it. A forged enrollment gets an answer too.
+    /// What a liar has sent it as facts, less the real ones. A forged enrollment gets an answer too.
     forgeries: Vec<Vec<u8>>,
     /// The keys that it was asked about, knew to be revoked and has acknowledged, and the keys whose revocations it has sent.
     pub must_tell: BTreeSet<Key>,
@@ -45,8 +45,8 @@ struct Parcel {
 
 impl Traffic {
     pub fn is_asked(&self, key: &Key) -> bool {
-        let is_forged = |short| self.forgeries.iter().any(|bytes| bytes.array_windows().contains(short));
-        key.0.first_chunk().is_some_and(|short| self.asked.contains(short) || is_forged(short))
+        key.0.first_chunk().is_some_and(|short| self.asked.contains(short))
+            || self.forgeries.iter().any(|bytes| bytes.array_windows().contains(&key.0))
     }
 }
 
@@ -85,7 +85,7 @@ impl Link {
             traffic.announced.extend(facts.iter().filter_map(Fact::revoked_key));
         }
         if is_from_liar && message.carries_facts() {
-            traffic.forgeries.push(bytes);
+            traffic.forgeries.push(without(bytes, &facts));
         }
         traffic.offered.extend(facts.into_iter().filter(|fact| !model.holds(fact)));
     }
@@ -170,4 +170,15 @@ impl Link {
         let cap = self.contact(0).most_left_out;
         [with_crowds(full, cap), with_crowds(changed, cap), cut_off].concat()
     }
+}
+
+/// Blanks out those of `facts` that are in `bytes` word for word.
+fn without(mut bytes: Vec<u8>, facts: &[Fact]) -> Vec<u8> {
+    // A notice goes before the revocation within it.
+    for fact in facts.iter().rev().map(Fact::bytes) {
+        if let Some(at) = bytes.windows(fact.len()).position(|window| window == fact) {
+            bytes[at..][..fact.len()].fill(0);
+        }
+    }
+    bytes
 }
