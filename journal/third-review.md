@@ -128,3 +128,20 @@ Now the key must have been named by the time its revocation arrives, so each of 
 
 An independent check compared the test of a full queue and the two tests of a revoked admin's last words at `b77f758` with what they were at `3fffa88`: each keeps its old demands and adds to them, so none needed narrowing.
 Of seven bugs planted for the purpose (a skipped fact counts as delivered; the queue has no cap; last words are not said, are not taken, leave out the admin's own revocations, leave out the latest, or put no limit on its own), the old tests caught none and the mended ones catch all, each test at least two.
+
+## The changes after the last 200,000 seeds
+
+An independent check replayed the five seeds on the sources before `2ac4e78`. All five fail there, and none for a defect of the library.
+
+| commit, seeds | was the old test wrong? | wider than its case | is now |
+| --- | --- | --- | --- |
+| `2ac4e78`: 29005781, 29048280 | Yes. In every sweep a device found a damaged filter and was killed before its next maintenance, though the faults had ended | No. The repair has the same limit of jobs, and the kill still follows | Unchanged |
+| `03833e4`: 30088051 | Yes. The missing enrollment lay in a subtree that was full at the device, and left out of a partial meeting. Promise 5 lets that catch it up | No. It is the list that would have counted without the restart | Unchanged |
+| `03833e4`: 30033145 | Yes. The liar sent a forged enrollment of the key, and the device got the revocation before it read that | A key's first 8 bytes anywhere in a liar's facts counted as a question, even in a real roster or revocation | The whole key, outside the real facts that came unpacked |
+| `03833e4`: 30140610 | Yes. The library returned a typed error, and the simulator panicked on it | It also replaced an author that was both near and far above the key, whose path fits | Only if the nearest path is too long |
+| `020adb1`: the checker's honest story | Yes. Its thief was refused and never told why, against the promise. The old story fails the new check for that | No. The judge only gained a demand, and the thief's counts and last answer are still exact | Unchanged |
+
+The five seeds pass the narrower simulator, and so do the 12,000 from 30,030,000.
+
+Left as it is: a forged roster or revocation that names a key also counts as a question, and a question holds for the rest of its meeting, as an honest one does.
+A device forgets at a restart the damage that it has not yet mended, and finds it again when it next reads there. One that is always killed in between never mends.
