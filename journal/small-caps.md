@@ -64,13 +64,13 @@ Each round drew seeds that had never been played, on 24 virtual machines of 8 co
 | 10,000,000 | 1 | **A wrong yes.** A dialer that had only sent facts did not count as having joined in, and so was not told of a revoked key that was enrolled late (10035236) |
 | 30,000,000, on `bec78ec` | 4 | **Not mended:** beside a bad sector, each revocation costs two attempts to rewrite the second copy (30122500). No answer was wrong, and no fact lost |
 
-The other failures were the simulator's own. Each change to a check in the first three rounds had [an independent review](third-review.md).
+The other failures were the simulator's own. Each change to a check had [an independent review](third-review.md).
 
 **Seed 30122500 still fails `Work`,** with 25,553 reads for 1,094 bytes. A second copy that is due to be rewritten is rewritten in the commit of the next revocation, which reads every revocation in it from the log.
 If one of those lies in an unreadable sector, that fails, is tried once more, and is still due at the next revocation. The new revocation is appended all the same.
 The cure is to leave a rewrite that has failed to maintenance. That touches what is durable before an acknowledgement, so it was not done after the last runs.
 
-The simulator was changed for the other three seeds of that round, and for two of 50,400 that were played just before. All five now pass. **These changes have had no second review.**
+The simulator was changed for the other three seeds of that round, and for two of 50,400 that were played just before. All five now pass. [An independent review](third-review.md#the-changes-after-the-last-200000-seeds) narrowed two of the changes.
 
 | seeds | the simulator's mistake | now |
 | --- | --- | --- |
