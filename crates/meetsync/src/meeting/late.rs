@@ -118,7 +118,7 @@ impl Late {
             }
             // Nothing rests on these, but a peer that is met for long should not have to wait for its next meeting.
             if has_room {
-                latest = eager::latest(view, since, *EAGER_REVOCATIONS.start())?;
+                latest = eager::latest(view, since, EAGER_REVOCATIONS)?;
                 latest.retain(|record| is_news(record) && !items.contains(&Lead::Mark(record.at)));
             }
         }

@@ -21,7 +21,6 @@ use itertools::Itertools;
 use leader::Leader;
 
 use super::codec::Short;
-use super::eager::Crossing;
 use super::full::Full;
 use super::limits::{MAX_PARTS, USUAL_PARTS};
 use super::message::{Message, SpanId, Step};
@@ -76,6 +75,15 @@ pub enum Action {
     LeaveOutFull(Subtree),
     /// Ask for the revocations of the keys that are trusted there.
     Probe(Subtree),
+}
+
+/// The revocations that cross unasked, while the first questions are on their way.
+#[derive(Default)]
+pub struct Crossing {
+    /// They are so many that a sketch would hold them up.
+    pub are_many: bool,
+    /// The subtrees that this side's cut off.
+    pub cut_off: Vec<Subtree>,
 }
 
 /// What the peer has said of itself.
