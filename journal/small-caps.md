@@ -28,7 +28,7 @@ Whether a fact is excess is read from the store, as a claim: the simulator keeps
 
 ## Bugs found
 
-All were in the library as rewritten for the revocation that proves itself, and are mended. All but 8, 10, 12 and 13 have a script in `tests/sim/found.rs`, which fails without the fix.
+All were in the library as rewritten for the revocation that proves itself, and are mended. All but 8, 10, 12 and 13 have a script in `tests/sim/found/`, which fails without the fix.
 
 | | bug | found by |
 | --- | --- | --- |

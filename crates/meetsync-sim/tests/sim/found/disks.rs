@@ -1,0 +1,190 @@
+//! Crashes, damage, repairs and the second copy.
+
+use super::*;
+
+fn mend_after_losing_the_manifest(node: &mut Node) -> Checked {
+    node.disk.remove("manifest").unwrap();
+    node.is_injured = true;
+    node.start(Device::open)?;
+    node.maintain(10)
+}
+
+#[test]
+fn what_a_repair_keeps_survives_a_power_loss() -> Checked {
+    for seed in 0..40 {
+        let mut script = Script::new(seed);
+        let mut node = script.node("north")?;
+        node.disk.fail_after(1, Failure::Kill);
+        node.add(&[script.roster("north", 1)])?;
+        mend_after_losing_the_manifest(&mut node)?;
+        node.stop(Failure::PowerLoss);
+        node.start(Device::open)?;
+        node.maintain(10)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn half_a_commit_does_not_leave_a_pending_fact_waiting() -> Checked {
+    for seed in 0..40 {
+        let mut script = Script::new(seed);
+        let mut node = script.node("north")?;
+        node.add(&[script.roster("admin-a", 1)])?;
+        node.disk.fail_after(0, Failure::Kill);
+        node.add(&CAST.member("admin-a").chain)?;
+        mend_after_losing_the_manifest(&mut node)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn two_crashes_do_not_tear_both_copies_of_the_head() -> Checked {
+    for (seed, failure) in itertools::iproduct!(0..2000, [Failure::Kill, Failure::PowerLoss]) {
+        let mut script = Script::new(seed);
+        let mut node = script.node("north")?;
+        node.disk.fail_after(script.dice.usize(2..4), failure);
+        node.add(&[script.roster("north", 1)])?;
+        node.disk.fail_after(script.dice.usize(..5), failure);
+        node.stop(Failure::Kill);
+        node.start(Device::open)?;
+        node.start(Device::open)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_file_of_the_same_name_and_size_from_another_history_is_damage() -> Checked {
+    for kind in ["index", "facts"] {
+        put_back_from_before_a_wipe(kind, [&[1], &[2]])?;
+        put_back_from_before_a_wipe(kind, [&[1, 2, 3], &[2, 1, 3]])?;
+    }
+    Ok(())
+}
+
+fn put_back_from_before_a_wipe(kind: &str, histories: [&[u64]; 2]) -> Checked {
+    let mut script = Script::new(0);
+    let mut node = script.node("root-0")?;
+    let mut images = Vec::new();
+    for versions in histories {
+        node.wipe();
+        node.start(Device::open)?;
+        node.add(&versions.iter().map(|version| script.roster("root-0", *version)).collect::<Vec<_>>())?;
+        node.maintain(1)?;
+        images.push(node.disk.image());
+    }
+    node.stop(Failure::Kill);
+    let old = images[0].clone().into_iter().filter(|(name, _)| name.starts_with(kind));
+    node.disk.restore(images[1].clone().into_iter().chain(old).collect());
+    node.observer.injured(Injury::OldFile, Default::default());
+    node.is_injured = true;
+    node.start(Device::open)?;
+    assert!(node.observer.is_blind, "old {kind}");
+    Ok(())
+}
+
+#[test]
+fn a_meeting_does_not_outlast_a_repair_that_lost_its_peers_revocation() -> Checked {
+    let mut script = Script::new(0);
+    let mut nodes = [script.node("north")?, script.node("admin-a")?];
+    let thief = CAST.member("admin-a");
+    nodes[0].add(&thief.chain)?;
+    nodes[0].add(&script.revocation("north", thief))?;
+    nodes[0].maintain(10)?;
+    let mut link =
+        Link::open(&mut nodes, [0, 1], Fate::default(), &script.stage, script.dice.fork())?.unwrap();
+
+    let victim = &mut nodes[0];
+    let image = victim.disk.image();
+    let log = victim.disk.open("facts-000000000000").unwrap();
+    log.truncate(log.size().unwrap() - 8).unwrap();
+    victim.observer.injured(Injury::Truncation, script.stage.notary.destroyed(&image, &victim.disk.image()));
+    victim.is_injured = true;
+    victim.call(|device| device.audit(&mut |_, _| {}).is_err())?;
+    victim.maintain(10)?;
+    assert!(!victim.observer.is_blind && !victim.observer.model.revoked.contains(&thief.key()));
+
+    while link.is_open() && link.step(&mut nodes)? {}
+    assert_eq!(link.outcomes()[0], Outcome::Cut);
+    Ok(())
+}
+
+#[test]
+fn a_second_copy_that_a_killed_process_left_unsynced_is_not_built_on() -> Checked {
+    for (seed, operations) in itertools::iproduct!(0..10, 0..8) {
+        let mut script = Script::new(seed);
+        let (mut node, thief) = (script.node("root-0")?, CAST.member("north"));
+        node.add(&thief.chain)?;
+        node.stop(Failure::Kill);
+        let second_disk = node.second_disk.insert(LyingDisk::new(script.dice.fork())).clone();
+        second_disk.fail_after(operations, Failure::Kill);
+        node.start(Device::open)?;
+        node.maintain(10)?;
+        second_disk.stop_failing();
+        node.start(Device::open)?;
+        node.add(&script.revocation("root-0", thief))?;
+
+        node.stop(Failure::PowerLoss);
+        node.wipe();
+        node.start(Device::open)?;
+        assert!(node.observer.model.revoked.contains(&thief.key()), "killed after {operations}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_revocation_reaches_the_second_copy_although_the_store_cannot_be_read() -> Checked {
+    for after in 0..40 {
+        let mut script = Script::new(0);
+        let (mut node, thief) = (script.node("root-0")?, CAST.member("north"));
+        node.add(&thief.chain)?;
+        node.stop(Failure::Kill);
+        node.second_disk = Some(LyingDisk::new(script.dice.fork()));
+        node.start(Device::open)?;
+        node.maintain(10)?;
+        let (error, time) = (Some(ErrorKind::Other), script.stage.time.clone());
+        node.disk.disturb_reads(Outage { after, reads: 1000, delay: Duration::ZERO, error, time });
+        node.add(&script.revocation("root-0", thief))?;
+        node.disk.stop_failing();
+        node.wipe();
+        node.start(Device::open)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_second_copy_that_is_damaged_while_it_is_filled_is_not_called_a_damaged_store() -> Checked {
+    for jobs in 0..4 {
+        let mut script = Script::new(jobs as u64);
+        let mut node = script.node("root-0")?;
+        node.add(&script.revocation("root-0", CAST.member("north")))?;
+        node.maintain(10)?;
+        node.stop(Failure::Kill);
+        node.second_disk = Some(LyingDisk::new(script.dice.fork()));
+        node.start(Device::open)?;
+        node.add(&script.revocation("root-1", CAST.member("south")))?;
+        node.maintain(jobs)?;
+        node.injure_second_copy(Injury::Truncation);
+        node.maintain(10)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_compaction_keeps_the_record_with_which_a_fact_took_effect() -> Checked {
+    let mut script = Script::new(0);
+    let mut node = script.node_with("root-0", Allowances { team_bytes: 1000, ..Allowances::default() })?;
+    let admin = CAST.member("admin-a");
+    let (lost, excess) = (script.ballast(admin, 700), script.ballast(admin, 701));
+    node.add(&[lost, excess.clone()].concat())?;
+    // The second loses its `via`, and fits when that comes back without the first.
+    let (image, log) = (node.disk.image(), node.disk.open("facts-000000000000").unwrap());
+    node.stop(Failure::Kill);
+    log.write_at(&[0; 600], admin.chain[0].bytes().len() as u64 + 100).unwrap();
+    node.observer.injured(Injury::FlippedBit, script.stage.notary.destroyed(&image, &node.disk.image()));
+    mend_after_losing_the_manifest(&mut node)?;
+    node.add(&admin.chain)?;
+    assert!(node.observer.model.holds(&excess[2]));
+    node.add(&script.revocation("root-1", CAST.member("admin-c")))?;
+    node.add(&script.revocation("root-1", CAST.member("south")))?;
+    node.compact()
+}

@@ -1,0 +1,246 @@
+//! Full subtrees, full disks and lists that overflow.
+
+use super::*;
+
+#[test]
+fn a_key_with_an_unlimited_enrollment_is_not_full_under_a_lesser_one() -> Checked {
+    let mut script = Script::new(0);
+    let small = Allowances { device_bytes: 1000, ..Allowances::default() };
+    let mut nodes = [script.node("root-0")?, script.node_with("root-2", small)?];
+    let (sponsor, twice) = (CAST.member("root-0"), Member::named("twice"));
+    let [as_admin, as_device] = [Role::Admin, Role::Device]
+        .map(|role| sponsor.enroll(&twice, role, Scope::ALL, Guardians::default()));
+    let subkeys = (0..10).map(|n| Member::named(&format!("subkey-{n}")));
+    let subkeys =
+        subkeys.flat_map(|key| as_device.enroll(&key, Role::Subkey, Scope::ALL, Guardians::default()).chain);
+    let facts: Vec<Fact> = as_admin.chain.iter().cloned().chain(subkeys).collect();
+    script.stage.notary.register(&facts);
+    nodes[0].add(&facts)?;
+    nodes[1].add(&as_admin.chain)?;
+    assert_eq!(script.meet(&mut nodes, |_| Ok(()))?, [Outcome::Complete; 2]);
+    Ok(())
+}
+
+#[test]
+fn a_revocation_is_taken_though_the_enrollment_that_it_comes_with_is_declined() -> Checked {
+    for (seed, giver, has_both) in itertools::iproduct!(0..10, 0..2, [false, true]) {
+        let mut script = Script::new(seed);
+        let small = Allowances { team_bytes: 1000, ..Allowances::default() };
+        let mut nodes = [script.node("root-0")?, script.node_with("root-1", small)?];
+        let [declined, trusted] =
+            ["admin-a", "admin-c"].map(|by| script.enroll(CAST.member(by), "twice", Role::Device));
+        nodes[1].add(&[script.ballast(CAST.member("admin-a"), 800), trusted.chain.clone()].concat())?;
+        nodes[0].add(&script.revocation("admin-a", &declined))?;
+        nodes[0].add(if has_both { &trusted.chain[..] } else { &[] })?;
+        nodes.swap(0, giver);
+        script.meet(&mut nodes, |_| Ok(()))?;
+        let taker = &nodes[1 - giver].observer.model;
+        assert!(taker.revoked.contains(&trusted.key()) && !taker.holds(&declined.chain[2]));
+    }
+    Ok(())
+}
+
+#[test]
+fn the_revocation_of_a_trusted_key_brings_nothing_else_over_an_allowance() -> Checked {
+    for giver in 0..2 {
+        let mut script = Script::new(0);
+        let small = Allowances { team_bytes: 1000, ..Allowances::default() };
+        let mut nodes = [script.node("root-0")?, script.node_with("root-1", small)?];
+        let thief = CAST.member("admin-a");
+        let puppet =
+            (0..4).fold(thief.clone(), |above, n| script.enroll(&above, &format!("puppet-{n}"), Role::Admin));
+        let [below, trusted] =
+            [&puppet, CAST.member("admin-c")].map(|by| script.enroll(by, "twice", Role::Device));
+        let revocation = puppet.revoke(0, &below, &[]);
+        script.stage.notary.register([&revocation]);
+        nodes[0].add(&[&below.chain[..], &trusted.chain, &[revocation]].concat())?;
+        nodes[1].add(&[script.ballast(thief, 800), trusted.chain.clone()].concat())?;
+        nodes.swap(0, giver);
+        script.meet(&mut nodes, |_| Ok(()))?;
+        let taker = &nodes[1 - giver].observer.model;
+        assert!(taker.revoked.contains(&trusted.key()));
+        assert!(!below.chain[thief.chain.len()..].iter().any(|link| taker.holds(link)));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_commit_that_fails_fills_no_subtree() -> Checked {
+    let mut script = Script::new(0);
+    let small = Allowances { team_bytes: 1000, ..Allowances::default() };
+    let mut nodes = [script.node("root-0")?, script.node_with("root-1", small)?];
+    let admin = CAST.member("admin-a");
+    nodes[0].add(&[script.ballast(admin, 600), script.ballast(admin, 601)].concat())?;
+    nodes[1].add(&admin.chain)?;
+    nodes[1].disk.fail_after(0, Failure::Error);
+    assert_eq!(script.meet(&mut nodes, |_| Ok(()))?[1], Outcome::Cut);
+    nodes[1].disk.stop_failing();
+    script.meet(&mut nodes, |_| Ok(()))?;
+    assert_eq!(nodes[1].observer.model.valid.len(), admin.chain.len() + 1);
+    Ok(())
+}
+
+/// The second node has revoked some keys, and both get their enrollments after so many steps of a meeting.
+fn enroll_revoked_keys_midway(script: &mut Script, nodes: &mut [Node; 2], steps: u64) -> Checked {
+    let keys = (0..3).map(|n| script.enroll(CAST.member("admin-a"), &format!("late-{n}"), Role::Device));
+    let (mut revocations, mut enrollments) = (Vec::new(), Vec::new());
+    for key in keys {
+        revocations.push(key.revoke(0, &key, &[]));
+        enrollments.extend(key.chain);
+    }
+    script.stage.notary.register(&revocations);
+    // A long stream of other facts keeps the meeting open after the members are agreed.
+    let stream = (0..40).flat_map(|n| script.ballast(CAST.member("root-2"), 2000 + n));
+    nodes[1].add(&stream.chain(revocations).collect::<Vec<_>>())?;
+    let mut steps = 0..steps;
+    let enroll = |nodes: &mut [Node]| nodes.iter_mut().try_for_each(|node| node.add(&enrollments));
+    script.meet(nodes, |nodes| if steps.next().is_none() { enroll(nodes) } else { Ok(()) }).map(drop)
+}
+
+#[test]
+fn a_witness_with_too_many_late_facts_takes_back_what_it_had_agreed() -> Checked {
+    for seed in 0..40 {
+        let mut script = Script::new(seed);
+        script.caps.late_facts = 1;
+        let mut nodes = [script.node("root-0")?, script.node("root-1")?];
+        enroll_revoked_keys_midway(&mut script, &mut nodes, seed % 10)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_meeting_is_not_complete_if_a_full_disk_declined_the_answer_about_a_key() -> Checked {
+    for (seed, holder) in itertools::iproduct!(0..20, 0..2) {
+        let mut script = Script::new(seed);
+        let mut nodes = [script.node("root-0")?, script.node("root-1")?];
+        let key = script.enroll(CAST.member("root-0"), "subkey", Role::Subkey);
+        nodes[holder].add(&script.revocation("root-0", &key)[1..])?;
+        nodes[1 - holder].add(&key.chain)?;
+        nodes[1 - holder].disk.leave_room(Some(0));
+        assert_ne!(script.meet(&mut nodes, |_| Ok(()))?[1 - holder], Outcome::Complete);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_subtree_that_gets_room_in_the_middle_of_a_meeting_is_agreed_on_after_all() -> Checked {
+    for (seed, taker) in itertools::iproduct!(0..30, 0..2) {
+        let mut script = Script::new(seed);
+        let small = Allowances { team_bytes: 500, ..Allowances::default() };
+        let mut nodes = [script.node("root-0")?, script.node_with("root-1", small)?];
+        let admin = CAST.member("admin-a");
+        let raised = CAST.member("north").enroll_again(admin, 0, |terms| terms.allowance_mb = 1);
+        script.stage.notary.register(&raised.chain);
+        let stream = (0..20).flat_map(|n| script.ballast(CAST.member("root-2"), 2000 + n));
+        nodes[0].add(&script.ballast(admin, 600).into_iter().chain(stream).collect::<Vec<_>>())?;
+        nodes.swap(1, taker);
+        let mut steps = 0..seed % 10;
+        let raise = |nodes: &mut [Node]| nodes.iter_mut().try_for_each(|node| node.add(&raised.chain));
+        let outcomes =
+            script.meet(&mut nodes, |nodes| if steps.next().is_none() { raise(nodes) } else { Ok(()) })?;
+        let answers = nodes[taker].ask(&Question::Trusted(CAST.member("stranger").key()))?;
+        assert_eq!(answers, outcomes[taker] == Outcome::Complete);
+    }
+    Ok(())
+}
+
+#[test]
+fn revocations_are_asked_for_in_all_that_is_left_out_for_too_many_full_subtrees() -> Checked {
+    for (taker, other) in itertools::iproduct!(0..2, ["admin-b", "admin-c"]) {
+        let mut script = Script::new(0);
+        let small = Allowances { team_bytes: 500, ..Allowances::default() };
+        let mut nodes = vec![script.node_with("root-0", small)?];
+        script.caps.left_out = 1;
+        nodes.push(script.node_with("root-1", small)?);
+        for (node, bytes) in nodes.iter_mut().zip([600, 601]) {
+            node.add(&["admin-a", other].map(|name| script.ballast(CAST.member(name), bytes)).concat())?;
+        }
+        script.meet(&mut nodes, |_| Ok(()))?;
+        // So many that the span is divided, and the two full subtrees come up before any of these is sent.
+        let keys =
+            (0..100).map(|n| script.enroll(CAST.member("standby-a"), &format!("subkey-{n}"), Role::Subkey));
+        let keys: Vec<Member> = keys.collect();
+        nodes[taker].add(&keys.iter().flat_map(|key| &key.chain).collect::<Vec<_>>())?;
+        nodes[1 - taker].add(&script.revocation("standby-a", &keys[0])[keys[0].chain.len()..])?;
+        script.meet(&mut nodes, |_| Ok(()))?;
+        assert!(nodes[taker].observer.model.revoked.contains(&keys[0].key()));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_dialer_that_hears_of_too_many_full_subtrees_holds_back_no_revocation_outside_them() -> Checked {
+    for (seed, other) in itertools::iproduct!(0..4, ["admin-b", "admin-c"]) {
+        let mut script = Script::new(seed);
+        let small = Allowances { team_bytes: 500, ..Allowances::default() };
+        let listener = script.node_with("root-0", small)?;
+        script.caps.left_out = 1;
+        let mut nodes = vec![script.node_with("root-1", Allowances::default())?, listener];
+        // Revocations go first, and these take along enrollments for which the listener has no room.
+        for admin in ["admin-a", other] {
+            for n in 0..4 {
+                let key = script.enroll(CAST.member(admin), &format!("{admin}-{n}"), Role::Device);
+                nodes[0].add(&script.revocation(admin, &key))?;
+            }
+        }
+        let keys =
+            (0..100).map(|n| script.enroll(CAST.member("standby-a"), &format!("subkey-{n}"), Role::Subkey));
+        let keys: Vec<Member> = keys.collect();
+        nodes[1].add(&keys.iter().flat_map(|key| &key.chain).collect::<Vec<_>>())?;
+        for key in &keys {
+            nodes[0].add(&script.revocation("standby-a", key))?;
+        }
+        script.meet(&mut nodes, |_| Ok(()))?;
+        assert!(keys.iter().all(|key| nodes[1].observer.model.revoked.contains(&key.key())));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_probe_is_answered_although_the_same_revocation_has_just_failed_to_cross() -> Checked {
+    for (seed, giver, role) in itertools::iproduct!(0..20, 0..2, [Role::Device, Role::Subkey]) {
+        let mut script = Script::new(seed);
+        let small = Allowances { team_bytes: 1000, ..Allowances::default() };
+        let mut nodes = [script.node_with("root-0", small)?, script.node_with("root-1", small)?];
+        let admin = CAST.member("admin-a");
+        let [old, new] = ["old", "new"].map(|name| script.enroll(admin, name, Role::Admin));
+        let [trusted, declined] = [&old, &new].map(|sponsor| script.enroll(sponsor, "twice", role));
+        nodes[1].add(&trusted.chain)?;
+        nodes[0].add(&new.chain)?;
+        if seed % 2 == 0 {
+            // Then each knows beforehand that the subtree is full.
+            nodes[0].add(&script.ballast(admin, 200))?;
+            script.meet(&mut nodes, |_| Ok(()))?;
+        }
+        nodes[0].add(&script.revocation("admin-a", &declined))?;
+        nodes.swap(0, giver);
+        script.meet(&mut nodes, |_| Ok(()))?;
+        assert!(nodes[1 - giver].observer.model.revoked.contains(&trusted.key()));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_peer_whose_enrollment_is_declined_is_no_witness() -> Checked {
+    let mut script = Script::new(0);
+    let small = Allowances { team_bytes: 100, ..Allowances::default() };
+    let mut nodes = [script.node("phone-a1")?, script.node_with("root-1", small)?];
+    script.meet(&mut nodes, |_| Ok(()))?;
+    assert!(!nodes[1].ask(&Question::Trusted(CAST.member("north").key()))?);
+    Ok(())
+}
+
+#[test]
+fn a_leader_does_not_ask_for_ever_about_agreement_that_it_cannot_keep() -> Checked {
+    let mut script = Script::new(0);
+    script.caps.agreed_spans = 1;
+    let small = Allowances { team_bytes: 500, ..Allowances::default() };
+    let mut nodes = [script.node("root-0")?, script.node_with("root-1", small)?];
+    nodes[0].add(&["admin-a", "admin-c"].map(|name| script.ballast(CAST.member(name), 600)).concat())?;
+    let mut steps = 0..1000;
+    script.meet(&mut nodes, |_| {
+        assert!(steps.next().is_some(), "the meeting does not end");
+        Ok(())
+    })?;
+    Ok(())
+}

@@ -1,0 +1,122 @@
+//! Bugs that seeds found, as scripts: a seed's story changes with the code, and these must not.
+//! A node checks every promise after every call, so most need no assertion of their own.
+
+mod disks;
+mod limits;
+mod meetings;
+
+use std::io::ErrorKind;
+use std::time::Duration;
+
+use fastrand::Rng;
+use meetsync::fact::{Body, Fact, Guardians, Role, Roster, Scope};
+use meetsync::ingest::Allowances;
+use meetsync::meeting::Outcome;
+use meetsync::platform::Disk;
+use meetsync::{Caps, Device, Settings};
+use meetsync_sim::checks::{CatchUp, Checked, Question};
+use meetsync_sim::link::{Fate, Link};
+use meetsync_sim::machine::{Failure, Injury, LyingDisk, Outage};
+use meetsync_sim::node::{Node, Stage, open_caught_up};
+use meetsync_sim::record::Record;
+use meetsync_sim::world::cast::{CAST, Member, scope};
+use meetsync_sim::world::pools::{POOLS, TWINS};
+
+struct Script {
+    stage: Stage,
+    dice: Rng,
+    /// It differs by seed, and so does the order of ids.
+    date: u32,
+    caps: Caps,
+}
+
+impl Script {
+    fn new(seed: u64) -> Self {
+        let stage = Stage::new(Record::new(false));
+        stage.notary.register(CAST.members.iter().chain(&*TWINS).flat_map(|member| &member.chain));
+        Self { stage, dice: Rng::with_seed(seed), date: seed as u32, caps: Caps::default() }
+    }
+
+    fn node(&mut self, name: &str) -> Checked<Node> {
+        self.node_with(name, Allowances::default())
+    }
+
+    fn node_with(&mut self, name: &str, allowances: Allowances) -> Checked<Node> {
+        let settings = Settings {
+            seal_after_facts: 1,
+            disk_reserve_bytes: 0,
+            allowances,
+            caps: self.caps,
+            ..Settings::default()
+        };
+        let mut node = Node::new(CAST.member(name).clone(), settings, self.stage.clone(), self.dice.fork());
+        node.observer.catch_up = CatchUp::Unseen;
+        node.start(open_caught_up).map(|()| node)
+    }
+
+    fn sign(&self, author: &str, body: Body) -> Fact {
+        let fact = CAST.member(author).sign(self.date, body);
+        self.stage.notary.register([&fact]);
+        fact
+    }
+
+    fn roster(&self, author: &str, version: u64) -> Fact {
+        self.sign(author, Body::Roster(Roster::new(scope("north/a"), version, [])))
+    }
+
+    /// One enrollment by each other key that may sign any. They differ by `label`.
+    fn news_from_all_but(&self, silent: &Member, label: &str) -> Vec<Fact> {
+        let signs = |m: &&Member| m.key() != silent.key() && !m.is_stranger() && m.role() != Role::Subkey;
+        let enroll = |sponsor: &Member| {
+            let recruit = Member::named(&format!("{label}-{}", sponsor.name));
+            let role = if sponsor.role() == Role::Admin { Role::Device } else { Role::Subkey };
+            sponsor.enroll(&recruit, role, sponsor.scope(), Guardians::default()).chain.pop()
+        };
+        let news: Vec<Fact> = CAST.members.iter().filter(signs).filter_map(enroll).collect();
+        self.stage.notary.register(&news);
+        news
+    }
+
+    /// After the chain of its key.
+    fn revocation(&self, author: &str, target: &Member) -> Vec<Fact> {
+        let fact = CAST.member(author).revoke(self.date, target, &[]);
+        self.stage.notary.register([&fact]);
+        [&target.chain[..], &[fact]].concat()
+    }
+
+    fn enroll(&self, sponsor: &Member, key: &str, role: Role) -> Member {
+        let enrolled = sponsor.enroll(&Member::named(key), role, sponsor.scope(), Guardians::default());
+        self.stage.notary.register(&enrolled.chain);
+        enrolled
+    }
+
+    /// After the chain of its author.
+    fn ballast(&self, author: &Member, bytes: usize) -> Vec<Fact> {
+        let fact = author.sign(self.date, Body::Unknown { kind: u8::MAX, bytes: vec![0; bytes] });
+        self.stage.notary.register([&fact]);
+        [&author.chain[..], &[fact]].concat()
+    }
+
+    /// The first node dials the second, and `between` runs after each step.
+    fn meet(
+        &mut self,
+        nodes: &mut [Node],
+        between: impl FnMut(&mut [Node]) -> Checked,
+    ) -> Checked<[Outcome; 2]> {
+        self.meet_with(Fate::default(), nodes, between)
+    }
+
+    fn meet_with(
+        &mut self,
+        fate: Fate,
+        nodes: &mut [Node],
+        mut between: impl FnMut(&mut [Node]) -> Checked,
+    ) -> Checked<[Outcome; 2]> {
+        let mut link = Link::open(nodes, [0, 1], fate, &self.stage, self.dice.fork())?.unwrap();
+        while link.is_open() {
+            assert!(link.step(nodes)?, "the meeting stalled");
+            between(nodes)?;
+        }
+        Ok(link.outcomes())
+    }
+}
