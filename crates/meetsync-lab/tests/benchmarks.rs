@@ -31,6 +31,12 @@ fn answers_are_right_beside_revoked_keys() {
 }
 
 #[test]
+fn costs_are_measured() {
+    let table = bench("costs --facts 2000 --only disk,questions,depot --peers 2 --seconds 1");
+    assert!(table.contains("lifelike") && table.contains("depot, in time"), "{table}");
+}
+
+#[test]
 fn devices_catch_up() {
     let table = bench("catch-up --facts 2000 --backlog 1000 --cores 1");
     assert!(table.contains("| empty"), "{table}");

@@ -1,5 +1,6 @@
 //! Catching up on a fast link, which should be bound by checking signatures and by nothing else.
 
+use std::num::NonZeroUsize;
 use std::thread;
 use std::time::Instant;
 
@@ -29,6 +30,9 @@ pub struct Args {
     /// The numbers of cores to try it on, besides all
     #[arg(long, value_delimiter = ',', default_value = "1,2,4")]
     cores: Vec<usize>,
+    /// Let "all" be this many for a receiver, so that the rest are left to the sender
+    #[arg(long, value_name = "CORES")]
+    at_most: Option<NonZeroUsize>,
     /// Leave out the empty device, which takes the longest
     #[arg(long)]
     no_empty: bool,
@@ -51,9 +55,20 @@ pub fn run(bench: &Bench, args: &Args) -> Result<Vec<Table>> {
 
     let mut table = Table::new(
         "One unshaped meeting. The receiver and the bare check run on the same cores; the sender may use all.",
-        ["receiver", "cores", "facts", "facts/s", "bare facts/s", "% of bare", "% by CPU time", "peak MiB"],
+        [
+            "receiver",
+            "cores",
+            "facts",
+            "facts/s",
+            "bare facts/s",
+            "% of bare",
+            "% by CPU time",
+            "peak MiB",
+            "B/fact",
+        ],
     );
-    let (all, sample) = (usage::cores()?, backlog.decode()?);
+    let (mut all, sample) = (usage::cores()?, backlog.decode()?);
+    all.truncate(args.at_most.map_or(usize::MAX, usize::from));
     let trial = Trial { ground: &ground, peer: &peer, sample: &sample };
     for count in args.cores.iter().map(|&count| count.clamp(1, all.len())).chain([all.len()]).unique() {
         let cores = &all[..count];
@@ -61,7 +76,8 @@ pub fn run(bench: &Bench, args: &Args) -> Result<Vec<Table>> {
         trial.catch_up(&format!("holds {}", number(args.facts.into())), phone, cores, &mut table)?;
     }
     if !args.no_empty {
-        trial.catch_up("empty", Phone::empty(bench, &ground, behind)?, &all, &mut table)?;
+        let phone = on_cores(&all, || Phone::empty(bench, &ground, behind))?;
+        trial.catch_up("empty", phone, &all, &mut table)?;
     }
     Ok(vec![table])
 }
@@ -89,8 +105,9 @@ impl Trial<'_> {
         let bare = Rate { wall: before.wall.max(after.wall), cpu: before.cpu.max(after.cpu) };
         let rate = Rate { wall, cpu: facts / (usage.cpu_ms / 1e3) };
         let (percent, by_cpu) = (100.0 * rate.wall / bare.wall, 100.0 * rate.cpu / bare.cpu);
+        let size = usage::disk_bytes(&phone.daemon.folder.store())? as f64 / phone.held.len() as f64;
         let figures =
-            [cores.len() as f64, facts, rate.wall, bare.wall, percent, by_cpu, usage.peak_private_mib];
+            [cores.len() as f64, facts, rate.wall, bare.wall, percent, by_cpu, usage.peak_private_mib, size];
         table.row(name, &figures, Target::at_least(TARGET_PERCENT, percent));
         Ok(())
     }

@@ -10,7 +10,7 @@ use super::Bench;
 use super::usage::{Cost, timed};
 use crate::ledger::{CHARTER, FactSet, Grant, Ledger, ListRef, ScopeRef};
 use crate::world::{
-    self, Filler, FloodShape, Junk, Member, Random, SECONDS_PER_FACT, START, World, WorldSpec,
+    self, Filler, FloodShape, Junk, Member, Random, SECONDS_PER_FACT, START, Style, World, WorldSpec,
 };
 
 pub struct Ground {
@@ -31,8 +31,8 @@ pub struct Batch {
 }
 
 impl Ground {
-    pub fn new(spec: WorldSpec, bench: &Bench) -> Result<Self> {
-        let (world, mut ledger, filler) = World::plan(spec)?;
+    pub fn new(style: Style, spec: WorldSpec, bench: &Bench) -> Result<Self> {
+        let (world, mut ledger, filler) = World::plan_in(style, spec)?;
         let snapshot = bench.cache.snapshot(&world, &mut ledger)?;
         Ok(Self { world, ledger, snapshot, random: Random::seed_from_u64(bench.seed), filler, now: START })
     }
@@ -55,7 +55,8 @@ impl Ground {
 
     /// The world's next everyday facts.
     pub fn churn(&mut self, count: u32) -> Batch {
-        let dates: Vec<Date> = (0..count).map(|_| self.tick()).collect();
+        let mut dates: Vec<Date> = (0..count).map(|_| self.tick()).collect();
+        self.world.style.backdate(&mut dates, &mut self.random);
         self.churn_on(&dates)
     }
 
@@ -67,7 +68,8 @@ impl Ground {
     }
 
     fn churn_on(&mut self, dates: &[Date]) -> Batch {
-        self.filler.churn(&mut self.ledger, &self.world.teams, &mut self.random, dates, 0);
+        let changes = self.world.style.roster_changes();
+        self.filler.churn(&mut self.ledger, &self.world.teams, &mut self.random, dates, changes);
         self.sign()
     }
 

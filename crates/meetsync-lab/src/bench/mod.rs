@@ -4,6 +4,7 @@
 
 mod budget;
 mod catch_up;
+mod costs;
 mod embedded;
 mod ground;
 mod phone;
@@ -23,7 +24,7 @@ use anyhow::Result;
 use clap::Subcommand;
 
 use crate::processes::{Program, Site};
-use crate::world::{Cache, WorldSpec};
+use crate::world::{Cache, Style, WorldSpec};
 use ground::Ground;
 
 #[derive(Subcommand, strum::IntoStaticStr)]
@@ -33,6 +34,8 @@ pub enum Benchmark {
     Budget(budget::Args),
     /// A large backlog on a fast link, against bare signature checking on the same cores
     CatchUp(catch_up::Args),
+    /// What a device costs to keep: its disk, a month's writes to it, a question, and a depot's core
+    Costs(costs::Args),
     /// Revoking, taking one more fact and answering a question, in large stores and under floods
     Trust(trust::Args),
     /// Everyday work beside 10,000 revoked keys, and revoking a key that has 100,000 enrollments
@@ -70,6 +73,7 @@ impl Bench {
         let tables = match benchmark {
             Benchmark::Budget(args) => budget::run(self, args)?,
             Benchmark::CatchUp(args) => catch_up::run(self, args)?,
+            Benchmark::Costs(args) => costs::run(self, args)?,
             Benchmark::Trust(args) => trust::run(self, args)?,
             Benchmark::Revoked(args) => revoked::run(self, args)?,
             Benchmark::Thief(args) => thief::run(self, args)?,
@@ -97,8 +101,12 @@ impl Bench {
 
     /// Harbor Relief's world with this many facts. One too small for its 2,500 teams gets fewer.
     fn ground(&self, facts: u32) -> Result<Ground> {
+        self.ground_in(Style::Tidy, facts)
+    }
+
+    fn ground_in(&self, style: Style, facts: u32) -> Result<Ground> {
         let teams = (facts / 40).clamp(2, 2500);
-        Ground::new(WorldSpec { regions: teams.min(25), teams, team_size: 16, facts }, self)
+        Ground::new(style, WorldSpec { regions: teams.min(25), teams, team_size: 16, facts }, self)
     }
 }
 

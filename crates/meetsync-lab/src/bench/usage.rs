@@ -28,19 +28,28 @@ pub struct Usage {
     pub peak_private_mib: f64,
     /// What it had to fetch from the disk, rather than from the page cache.
     pub fetched_mib: f64,
+    /// What its calls to read returned. The kernel fetches more: whole pages, and what it reads ahead.
+    pub read_mib: f64,
+    /// The pages that it has sent to the disk, without the file system's own journal.
+    pub flushed_mib: f64,
+    /// What it passed to its calls to write. A page that is synced again and again is flushed each time.
+    pub written_mib: f64,
 }
 
 impl Usage {
     pub fn of(pid: u32) -> Result<Self> {
         let cpu = clock_getcpuclockid(nix::unistd::Pid::from_raw(pid as i32))?.now()?;
         let process = Process::new(pid as i32)?;
-        let status = process.status()?;
+        let (status, io) = (process.status()?, process.io()?);
         let mib = |kib: Option<u64>| kib.map(|kib| kib as f64 / 1024.0).context("the process has ended");
         Ok(Self {
             cpu_ms: ms(Duration::from(cpu)),
             private_mib: mib(status.rssanon)? + mib(status.vmswap)?,
             peak_private_mib: mib(status.vmhwm)? - mib(status.rssfile)?,
-            fetched_mib: process.io()?.read_bytes as f64 / MIB,
+            fetched_mib: io.read_bytes as f64 / MIB,
+            read_mib: io.rchar as f64 / MIB,
+            flushed_mib: io.write_bytes.saturating_sub(io.cancelled_write_bytes) as f64 / MIB,
+            written_mib: io.wchar as f64 / MIB,
         })
     }
 }
@@ -85,6 +94,21 @@ pub fn on_cores<T: Send>(cores: &[usize], work: impl FnOnce() -> Result<T> + Sen
 /// The blocks that a folder's files take up, in bytes.
 pub fn disk_bytes(folder: &Path) -> Result<u64> {
     fs::read_dir(folder)?.map(|entry| Ok(entry?.metadata()?.blocks() * 512)).sum()
+}
+
+/// As [`disk_bytes`], without the files that it shares with the world.
+pub fn own_disk_bytes(folder: &Path) -> Result<u64> {
+    let own = |file: fs::Metadata| if file.nlink() == 1 { file.blocks() * 512 } else { 0 };
+    fs::read_dir(folder)?.map(|entry| Ok(own(entry?.metadata()?))).sum()
+}
+
+/// The most that the kernel reads ahead on a folder's disk, or not a number if it does not say.
+pub fn readahead_kib(folder: &Path) -> Result<f64> {
+    let device = fs::metadata(folder)?.dev();
+    let disk = format!("/sys/dev/block/{}:{}", rustix::fs::major(device), rustix::fs::minor(device));
+    // A partition has the queue of the disk above it.
+    let read = |queue| fs::read_to_string(format!("{disk}/{queue}/read_ahead_kb")).ok()?.trim().parse().ok();
+    Ok(read("queue").or_else(|| read("../queue")).unwrap_or(f64::NAN))
 }
 
 /// Gives a folder its own copy of each file that it shares, so that [`evict`] touches nobody else.

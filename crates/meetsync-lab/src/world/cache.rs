@@ -16,7 +16,7 @@ use meetsync::ingest::Intake;
 use meetsync::platform::Folder;
 use meetsync::{Device, Platform, STORE_FORMAT, Settings};
 
-use super::{GENERATOR_VERSION, World};
+use super::{GENERATOR_VERSION, Style, World};
 use crate::ledger::{CHARTER, KeyRef, Ledger, Stamp};
 use crate::progress;
 
@@ -51,7 +51,8 @@ impl Cache {
         ledger.sign_batch(CHARTER + 1);
         let network = ledger.stamp(CHARTER).id;
         let name = format!("{}-g{GENERATOR_VERSION}-s{STORE_FORMAT}-{network:.8}", world.spec.label());
-        let folder = self.root.join("worlds").join(name);
+        let style = if world.style == Style::Lifelike { "-lifelike" } else { "" };
+        let folder = self.root.join("worlds").join(name + style);
         let lock = File::create(folder.with_extension("lock"))?;
         if lock.try_lock().is_err() {
             eprintln!("waiting for another run to finish making this world");

@@ -60,6 +60,7 @@ impl Filler {
         teams: &[Team],
         random: &mut Random,
         dates: &[Date],
+        roster_changes: u32,
     ) {
         let (first, rest) = dates.split_at(teams.len());
         for (number, &date) in first.iter().enumerate() {
@@ -69,6 +70,10 @@ impl Filler {
             let Some(number) = self.draw_team(random) else { return };
             let activity = &mut self.teams[number];
             if kind == Kind::Roster {
+                if roster_changes > 0 {
+                    activity.members =
+                        replace_members(ledger, activity.members, roster_changes, teams, random);
+                }
                 activity.roster(ledger, &teams[number], date);
             } else if kind == Kind::Revocation
                 && let Some(subkey) = take_any(&mut activity.subkeys, random)

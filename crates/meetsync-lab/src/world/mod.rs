@@ -63,6 +63,28 @@ impl WorldSpec {
     }
 }
 
+/// How hard the filler is to pack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Style {
+    /// As scenarios have it: a team's rosters all list the same members, and facts come in the order of their dates.
+    Tidy,
+    /// Each roster replaces three members of the one before, and each fact comes up to a day after its date.
+    Lifelike,
+}
+
+impl Style {
+    pub fn roster_changes(self) -> u32 {
+        if self == Self::Lifelike { 3 } else { 0 }
+    }
+
+    /// Turns the moments at which facts arrive into those at which they were signed.
+    pub fn backdate(self, dates: &mut [Date], random: &mut Random) {
+        if self == Self::Lifelike {
+            dates.iter_mut().for_each(|date| *date -= random.random_range(0..DAY_S as Date));
+        }
+    }
+}
+
 #[derive(Clone, Copy)]
 pub struct Member {
     pub key: KeyRef,
@@ -91,6 +113,7 @@ pub struct Team {
 /// A world in outline: who signs what, and when. [`Cache`] has it signed and stored.
 pub struct World {
     pub spec: WorldSpec,
+    pub style: Style,
     pub teams: Vec<Team>,
     /// The world is the ledger up to here.
     pub end: FactRef,
@@ -101,6 +124,10 @@ pub struct World {
 impl World {
     /// The world, a ledger that holds it unsigned, and the means to go on with its filler.
     pub fn plan(spec: WorldSpec) -> Result<(Self, Ledger, Filler)> {
+        Self::plan_in(Style::Tidy, spec)
+    }
+
+    pub fn plan_in(style: Style, spec: WorldSpec) -> Result<(Self, Ledger, Filler)> {
         spec.check()?;
         let mut random = Random::from_seed(blake3::hash(spec.label().as_bytes()).into());
         let founding = spec.founding_facts() as u32;
@@ -113,12 +140,13 @@ impl World {
         let mut ledger = Ledger::new(&spec.label(), founded);
         let teams = found(spec, &mut ledger, dates(&mut random, founding, founded, settled));
         let mut filler = Filler::new(&teams);
-        let dates = dates(&mut random, filler_count, settled, START);
-        filler.history(&mut ledger, &teams, &mut random, &dates);
+        let mut dates = dates(&mut random, filler_count, settled, START);
+        style.backdate(&mut dates, &mut random);
+        filler.history(&mut ledger, &teams, &mut random, &dates, style.roster_changes());
         let teams = (teams.into_iter().zip(filler.versions()))
             .map(|(team, last_version)| Team { last_version, ..team })
             .collect();
-        Ok((Self { spec, teams, end: ledger.end(), founded }, ledger, filler))
+        Ok((Self { spec, style, teams, end: ledger.end(), founded }, ledger, filler))
     }
 
     /// What a scenario calls version 0 of a team's roster.

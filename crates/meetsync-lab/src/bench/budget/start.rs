@@ -32,6 +32,9 @@ pub fn measure(bench: &Bench, grounds: &mut [Ground], repeats: u32, table: &mut 
             );
             table.row(format!("{name}: ms"), &wall, Target::None);
             table.row(format!("{name}: MiB from disk"), &fetched, Target::None);
+            table.row(format!("{name}: MiB asked for"), &medians(|(_, usage)| usage.read_mib), Target::None);
+            let readahead = vec![usage::readahead_kib(bench.site.folder())?; wall.len()];
+            table.row("the disk's readahead, KiB", &readahead, Target::None);
         } else {
             let is_met = wall.iter().all(|&ms| ms <= wall[0] * GROWTH);
             table.row(format!("{name}: ms"), &wall, Target::Is(format!("≤ {GROWTH} × the first"), is_met));
