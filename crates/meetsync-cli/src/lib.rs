@@ -6,6 +6,7 @@
 //! | [`client`] | a blocking client for that API |
 //! | [`config`] | the config file |
 //! | [`folder`] | a device's folder: its key, credentials, config and store |
+//! | [`labels`] | showing, comparing and searching labels safely |
 //!
 //! The daemon and the commands are in `src/program`.
 
@@ -13,6 +14,7 @@ pub mod api;
 pub mod client;
 pub mod config;
 pub mod folder;
+pub mod labels;
 
 pub use client::{Client, ClientError};
 pub use config::Config;

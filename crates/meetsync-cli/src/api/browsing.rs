@@ -8,11 +8,13 @@ use meetsync::trust::{Conflict, InForce, Standing};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use crate::labels::LabelWarning;
+
 #[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 pub struct SearchQuery {
-    /// The start of a key, or part of a nickname or of a team's name.
+    /// The start of a key, or part of a label, of a nickname or of a team's name.
     pub text: String,
 }
 
@@ -31,8 +33,12 @@ pub struct KeySummary {
     /// From its best enrollment, if it has one.
     pub role: Option<Role>,
     pub scope: Option<Scope>,
-    /// Anyone can copy a label, so show it only with the scope and the key.
+    pub sponsor: Option<Key>,
+    /// Just as it was signed. Anyone can copy a label, so show it only with the scope and the key.
     pub label: Option<Label>,
+    pub label_warning: Option<LabelWarning>,
+    /// The label made safe to show, with its scope and any warning. Put it after the key's digits.
+    pub caption: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

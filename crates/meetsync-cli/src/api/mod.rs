@@ -4,6 +4,7 @@ mod browsing;
 mod bundles;
 mod error;
 mod facts;
+mod listing;
 mod signing;
 mod watching;
 
@@ -20,6 +21,9 @@ pub use browsing::{ConsoleLink, ConsoleRequest, Found, KeySummary, Nicknames, Se
 pub use bundles::{BundleEnd, CaughtUp, Vouched, VoucherBytes};
 pub use error::{ApiError, ErrorBody, ErrorCode};
 pub use facts::{Added, Arrivals, ArrivalsQuery, ExportQuery, FactList, FactResult, FactView, Fate};
+pub use listing::{
+    DeviceList, KeySummaries, ListQuery, ListedRevocation, ListedTeam, MAX_LISTED, RevocationList, TeamList,
+};
 pub use signing::{
     AllowanceRequest, ConsentRequest, CosignRequest, EnrollRequest, Enrolled, RevokeRequest, RosterRequest,
     SuccessorQuery, WelcomeTicket,

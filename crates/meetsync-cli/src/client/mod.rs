@@ -2,6 +2,7 @@
 
 mod admin;
 mod http;
+mod listing;
 
 use std::io;
 use std::os::unix::net::UnixStream;

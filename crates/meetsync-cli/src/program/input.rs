@@ -4,14 +4,35 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::path::Path;
 
-use meetsync::ticket::{self, Ticket};
+use meetsync::fact::Label;
+use meetsync::ticket::{self, Request, Ticket};
 use meetsync_cli::folder::AtPath;
+use serde::{Deserialize, Serialize};
 
 use crate::failure::Result;
 use crate::qr;
 
 /// Room for a photo.
 const MAX_BYTES: u64 = 32 << 20;
+
+/// A request, and after it the label that the device asks for. A reader that knows of no label skips it.
+#[derive(Serialize, Deserialize)]
+pub struct LabelledRequest {
+    pub request: Request,
+    pub label: Option<Label>,
+}
+
+impl Ticket for LabelledRequest {
+    const KIND: &'static str = Request::KIND;
+    const FROM: &'static str = Request::FROM;
+}
+
+/// A request, with or without a label.
+pub fn request(argument: &str) -> Result<LabelledRequest> {
+    let text = text(argument)?;
+    let unlabelled = |_| Request::parse(&text).map(|request| LabelledRequest { request, label: None });
+    Ok(LabelledRequest::parse(&text).or_else(unlabelled)?)
+}
 
 pub fn ticket<T: Ticket>(argument: &str) -> Result<T> {
     Ok(T::parse(&text(argument)?)?)

@@ -9,6 +9,7 @@ mod failure;
 mod input;
 mod output;
 mod qr;
+mod table;
 
 use std::io::{self, IsTerminal};
 use std::process::ExitCode;

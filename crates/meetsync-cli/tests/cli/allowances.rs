@@ -126,7 +126,10 @@ fn a_full_subtree_is_named_and_the_command_that_status_gives_ends_the_warning() 
     let report = phone.ok(&["meet", &hub.address]);
     assert_eq!((&report["outcome"], &report["unsettled"]), (&json!("partial"), &json!([tablet.key()])));
     let told = phone.plain(&["meet", &hub.address]).stdout;
-    assert!(told.contains(&format!("except for the subtrees of: {:.8}.", tablet.key())), "{told}");
+    assert!(
+        told.contains(&format!("except for the subtrees of: {:.8} [\"Tablet 3\" in north].", tablet.key())),
+        "{told}"
+    );
 
     assert_eq!(events.next()["event"], "fresh");
     assert_eq!(events.next()["warning"]["key"], tablet.key());

@@ -16,6 +16,7 @@ mod field_guide;
 mod fresh_keys;
 mod harness;
 mod joining;
+mod labels;
 mod openapi;
 mod peers;
 mod revoking;

@@ -55,6 +55,9 @@ pub struct Join {
     /// The nickname that the sponsor should know this device by
     #[arg(long)]
     pub name: Option<Nickname>,
+    /// The label that the sponsor should give it on every device: up to 64 bytes in any script
+    #[arg(long)]
+    pub label: Option<Label>,
     #[command(flatten)]
     pub guardians: ChosenGuardians,
     /// Do not ask first
@@ -75,6 +78,7 @@ pub struct Enroll {
     #[arg(long)]
     pub scope: Option<Scope>,
     /// What to call it on every device: up to 64 bytes in any script. Every member can read it, for ever
+    /// [default: the one in the request, or that of a rescued device's old key]
     #[arg(long)]
     pub label: Option<Label>,
     /// Also sign this team's next roster, with the key in it

@@ -1,6 +1,7 @@
 //! The command line. The comments here are the help text.
 
 mod admin;
+mod fleet;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -12,6 +13,7 @@ use tracing::level_filters::LevelFilter;
 
 use admin::new_path;
 pub use admin::{Carry, ChosenGuardians, Enroll, Export, Join, KeyName, Name, Revoke};
+pub use fleet::{List, Listed};
 
 const AFTER_HELP: &str = "\
 A KEY is a nickname, the first 6 or more digits of a key, or `self`.
@@ -111,6 +113,8 @@ pub enum Command {
     Explain(Question),
     /// Show this device's standing, freshness, allowance warnings and unsettled roster conflicts
     Status,
+    /// List devices, teams or revocations, or search them by label. It works when stale, so it is for looking
+    List(List),
     /// Print a link to the running device's console, for a browser on this machine
     Console {
         /// How long the link works

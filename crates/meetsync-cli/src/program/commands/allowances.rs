@@ -6,8 +6,8 @@ use meetsync::device::AllowanceWarning;
 use meetsync::fact::Enrollment;
 use meetsync::ingest::Allowances;
 use meetsync_cli::Client;
-use meetsync_cli::folder::Names;
 
+use super::KeyNames;
 use super::describe::{self, FEW};
 use crate::failure::Result;
 
@@ -34,7 +34,7 @@ pub fn forecast(admin: &Enrollment, key: &str) -> String {
     )
 }
 
-pub fn warn(client: &mut Client, names: &Names, warning: &AllowanceWarning) -> Result<String> {
+pub fn warn(client: &mut Client, names: &KeyNames, warning: &AllowanceWarning) -> Result<String> {
     let AllowanceWarning { key, used_bytes, allowance_bytes, grown_bytes, since } = *warning;
     let chains = client.explain(key, None)?.chains;
     let enrollments =
@@ -47,7 +47,7 @@ pub fn warn(client: &mut Client, names: &Names, warning: &AllowanceWarning) -> R
     let [used, allowance, grown] = [used_bytes, allowance_bytes, grown_bytes].map(DecimalBytes);
     let doubled_mb = used_bytes.max(allowance_bytes).saturating_mul(2).div_ceil(MB);
     Ok([
-        format!("Allowance: {}{}", names.label(&key), position.unwrap_or_default()),
+        format!("Allowance: {}{}", names.nicknames.label(&key), position.unwrap_or_default()),
         format!(
             "Its subtree holds {used} of the {allowance} allowed, and has grown by {grown} since {}.",
             describe::day(since)

@@ -3,10 +3,9 @@
 use itertools::Itertools;
 use meetsync::fact::Key;
 use meetsync::trust::{Falling, Preview, RosterChange, Standing};
-use meetsync_cli::folder::Names;
 
-use super::Context;
 use super::describe::{self, FEW, count};
+use super::{Context, KeyNames};
 use crate::failure::Result;
 use crate::output::Progress;
 
@@ -59,7 +58,7 @@ fn falls_with(context: &Context, own: Key, revoked: Key) -> Result<bool> {
         && live.all(|chain| chain.links.iter().any(|link| link.key == revoked)))
 }
 
-fn effects(names: &Names, preview: &Preview) -> Vec<String> {
+fn effects(names: &KeyNames, preview: &Preview) -> Vec<String> {
     let Falling { admins, devices, subkeys, keys } = &preview.falling;
     let at_least = if preview.exact { "" } else { "at least " };
     let counts = [(admins, "admin"), (devices, "device"), (subkeys, "subkey")];
@@ -92,7 +91,7 @@ fn effects(names: &Names, preview: &Preview) -> Vec<String> {
     lines
 }
 
-fn roster_change(names: &Names, change: &RosterChange) -> Vec<String> {
+fn roster_change(names: &KeyNames, change: &RosterChange) -> Vec<String> {
     let RosterChange { team, before, after, let_in, shut_out } = change;
     let goes =
         before.as_ref().map(|roster| format!("version {} goes, and ", roster.version)).unwrap_or_default();

@@ -8,9 +8,9 @@ use meetsync::fact::{Body, Date, Guardians, Key, Label, Role, Scope};
 use meetsync::trust::{Conflict, Standing};
 use meetsync_cli::ClientError;
 use meetsync_cli::api::{Agreed, Conflicts, ErrorCode};
-use meetsync_cli::folder::Names;
+use meetsync_cli::labels::{self, LabelWarning};
 
-use super::Context;
+use super::{Context, KeyNames};
 use crate::failure::Failure;
 
 /// As many as a person takes in at a glance.
@@ -30,7 +30,7 @@ pub fn standing(standing: Standing) -> &'static str {
 }
 
 /// The first `most` keys, and how many more there are.
-pub fn some(names: &Names, keys: &[Key], most: usize) -> String {
+pub fn some(names: &KeyNames, keys: &[Key], most: usize) -> String {
     let first = keys.iter().take(most).map(|key| names.label(key)).join(", ");
     match keys.len().saturating_sub(most) {
         0 => first,
@@ -39,7 +39,7 @@ pub fn some(names: &Names, keys: &[Key], most: usize) -> String {
 }
 
 /// Lines to follow a key's description.
-pub fn guardians(names: &Names, Guardians { keys, quorum }: &Guardians) -> String {
+pub fn guardians(names: &KeyNames, Guardians { keys, quorum }: &Guardians) -> String {
     let listed = keys.iter().map(|key| format!("\n    {}", names.full_label(key))).join("");
     if keys.is_empty() {
         listed
@@ -52,7 +52,7 @@ pub fn day(date: Date) -> String {
     format!("{:.10}", humantime::format_rfc3339(UNIX_EPOCH + Duration::from_secs(date.into())).to_string())
 }
 
-pub fn agreed(names: &Names, Agreed { witness, age_seconds }: Agreed) -> String {
+pub fn agreed(names: &KeyNames, Agreed { witness, age_seconds }: Agreed) -> String {
     let age = HumanDuration(Duration::from_secs(age_seconds));
     match witness {
         Some(witness) => format!("As agreed with {} {age} ago.", names.label(&witness)),
@@ -62,8 +62,13 @@ pub fn agreed(names: &Names, Agreed { witness, age_seconds }: Agreed) -> String 
 
 /// To follow a key or its fingerprint. A thief can copy a label, so it never stands without those and the scope.
 pub fn position(role: Role, scope: &Scope, label: Option<&Label>) -> String {
-    let labelled = label.map(|label| format!(", labelled {label}")).unwrap_or_default();
+    let labelled = label.map(|label| format!(", labelled {}", self::label(label))).unwrap_or_default();
     format!("{}{labelled}", role.in_words_of(scope))
+}
+
+pub fn label(label: &Label) -> String {
+    let warning = LabelWarning::of(label).map(|warning| format!(" (WARNING: {})", warning.in_words()));
+    format!("\"{}\"{}", labels::escaped(label), warning.unwrap_or_default())
 }
 
 pub fn body(body: &Body) -> String {
@@ -98,6 +103,7 @@ pub fn body(body: &Body) -> String {
 
 /// A page of the conflicts of `team`, or of all teams, and how to get the next.
 pub fn conflicts(
+    names: &KeyNames,
     page: &Conflicts,
     team: Option<&Scope>,
     only_unsettled: bool,
@@ -108,7 +114,8 @@ pub fn conflicts(
         let what = if is_settled(conflict) { "Settled conflict" } else { "Conflict" };
         text += &format!("{what}: version {version} of {team} has different lists of members\n");
         for document in &conflict.documents {
-            text += &format!("  signed by {} in the fact {}\n", document.signer, document.id);
+            text +=
+                &format!("  signed by {} in the fact {}\n", names.full_label(&document.signer), document.id);
         }
     }
     if let Some(cursor) = &page.more_conflicts {

@@ -4,7 +4,7 @@ use std::io::{self, IsTerminal};
 
 use itertools::Itertools;
 use meetsync::device::{Chain, ChainLink, SuccessorRoster};
-use meetsync::fact::{Body, Consent, Key, Role, Scope, Signer};
+use meetsync::fact::{Body, Key, Role, Scope, Signer};
 use meetsync::ticket::{Nickname, Request};
 use meetsync::trust::Standing;
 use meetsync_cli::api::{AllowanceRequest, EnrollRequest, Enrolled, FactView, RosterRequest, SuccessorQuery};
@@ -12,10 +12,10 @@ use meetsync_cli::folder::Names;
 use serde_json::json;
 
 use super::settling::Dispute;
-use super::{Context, allowances, describe, naming, rosters};
+use super::{Context, KeyNames, allowances, describe, naming, rosters};
 use crate::args::{Enroll, KeyName};
 use crate::failure::{Exit, Failure, Result};
-use crate::input;
+use crate::input::{self, LabelledRequest};
 
 /// What is known here of the key that a device had before it asked to be rescued.
 struct OldKey {
@@ -25,7 +25,7 @@ struct OldKey {
 }
 
 pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
-    let request = input::ticket::<Request>(&args.request)?;
+    let LabelledRequest { request, label } = input::request(&args.request)?;
     let old = check(context, &request, args)?;
     check_team(context, args, &request, old.as_ref())?;
     let (key, mut names) = (request.consent.key, context.folder.names()?);
@@ -39,9 +39,10 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
         |scope: &&Scope| own.iter().filter_map(|c| c.links.last()).any(|own| own.scope.holds(scope));
     let scope = args.scope.as_ref().or(was.map(|was| &was.scope).filter(is_within_own)).cloned();
     if let Some(old) = &old {
-        context.output.advise(&rescue_notice(&names, old, role));
+        context.output.advise(&rescue_notice(&context.names(), old, role));
     }
-    let (label, even_if_stale) = (args.label.clone(), args.even_if_stale);
+    let label = args.label.clone().or(label).or_else(|| was?.label.clone());
+    let even_if_stale = args.even_if_stale;
     let request =
         EnrollRequest { consent: request.consent, role, scope, label, allowance_mb: 0, even_if_stale };
     let enrolled = if let Some(enrolled) = already_enrolled(context, &request)? {
@@ -50,8 +51,7 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
     } else {
         check_is_new(context, args, &key)?;
         if !args.yes {
-            let (consent, scope) = (&request.consent, request.scope.as_ref());
-            context.output.confirm(&question(&context.names(), consent, name.as_ref(), role, scope))?;
+            context.output.confirm(&question(&context.names(), &request, name.as_ref()))?;
         }
         let enrolled =
             context.client()?.enroll(&request).map_err(|error| describe::offer_override(context, error))?;
@@ -222,7 +222,7 @@ fn choose_name(
     Ok(inherited.or(names.of(&key)).or_else(asked).cloned())
 }
 
-fn rescue_notice(names: &Names, old: &OldKey, role: Role) -> String {
+fn rescue_notice(names: &KeyNames, old: &OldKey, role: Role) -> String {
     let (label, standing) = (names.label(&old.key), describe::standing(old.standing));
     let mut text = format!("This is the device that had the key {label}, which is {standing}.");
     if let Some(was) = &old.enrolled {
@@ -237,15 +237,11 @@ fn rescue_notice(names: &Names, old: &OldKey, role: Role) -> String {
     text + "\nA thief can make up devices and ask for their rescue. Do this only for someone you know, in person."
 }
 
-fn question(
-    names: &Names,
-    consent: &Consent,
-    name: Option<&Nickname>,
-    role: Role,
-    scope: Option<&Scope>,
-) -> String {
-    let called = name.map(|name| format!("\n  called {name}")).unwrap_or_default();
-    let position = scope.map_or_else(
+fn question(names: &KeyNames, request: &EnrollRequest, name: Option<&Nickname>) -> String {
+    let EnrollRequest { consent, role, scope, label, .. } = request;
+    let mut called = name.map(|name| format!("\n  called {name}")).unwrap_or_default();
+    called.extend(label.iter().map(|label| format!("\n  labelled {}", describe::label(label))));
+    let position = scope.as_ref().map_or_else(
         || format!("{} in this device's scope", role.in_words()),
         |scope| role.in_words_of(scope),
     );
@@ -270,7 +266,7 @@ fn offer_successor(
     else {
         output.advise(&format!(
             "To put it in a team, run `meetsync roster add TEAM {}`.",
-            spelling(&names, &new)
+            spelling(&names.nicknames, &new)
         ));
         return Ok((None, None));
     };
@@ -290,7 +286,7 @@ fn offer_successor(
         ));
     }
     if !(args.yes || args.team.is_some() || output.ask("Sign that roster?")? == Some(true)) {
-        let members = members.iter().map(|key| spelling(&names, key)).join(" ");
+        let members = members.iter().map(|key| spelling(&names.nicknames, key)).join(" ");
         output
             .advise(&format!("It is not signed. This would sign it: meetsync roster sign {team} {members}"));
         return Ok((Some(successor), None));

@@ -3,10 +3,9 @@
 use itertools::Itertools;
 use meetsync::device::{Chain, Explanation};
 use meetsync::trust::Standing;
-use meetsync_cli::folder::Names;
 
-use super::Context;
 use super::describe::{self, FEW};
+use super::{Context, KeyNames};
 use crate::args::Question;
 use crate::failure::{Exit, Result};
 
@@ -28,7 +27,7 @@ pub fn explain(context: &Context, Question { key, team }: &Question) -> Result<E
     Ok(if stale.is_some() { Exit::Stale } else { Exit::of(is_yes) })
 }
 
-fn draw(names: &Names, chain: &Chain) -> String {
+fn draw(names: &KeyNames, chain: &Chain) -> String {
     let mut is_cut = false;
     let mut lines = chain.links.iter().enumerate().map(|(depth, link)| {
         let (branch, position) = match depth.checked_sub(1) {
@@ -44,12 +43,12 @@ fn draw(names: &Names, chain: &Chain) -> String {
             None => String::new(),
         };
         is_cut |= link.revocation.is_some();
-        format!("{branch}{}  {position}{fate}", names.label(&link.key))
+        format!("{branch}{}  {position}{fate}", names.nicknames.label(&link.key))
     });
     lines.join("\n")
 }
 
-fn deciding_fact(names: &Names, explanation: &Explanation) -> Option<String> {
+fn deciding_fact(names: &KeyNames, explanation: &Explanation) -> Option<String> {
     let dated = |date| format!("dated {} by its signer", describe::day(date));
     let (what, id) = match (explanation.standing, &explanation.revocation, &explanation.team) {
         (Standing::Revoked | Standing::CutOff, Some(revocation), _) => (
@@ -70,7 +69,7 @@ fn deciding_fact(names: &Names, explanation: &Explanation) -> Option<String> {
     Some(format!("The fact that decides is {what}:\n  {id}"))
 }
 
-fn next_step(names: &Names, explanation: &Explanation) -> Option<String> {
+fn next_step(names: &KeyNames, explanation: &Explanation) -> Option<String> {
     match (explanation.standing, &explanation.team) {
         (Standing::Revoked | Standing::CutOff, _) => Some(
             "To bring the device back, a trusted admin runs `meetsync invite`, the device `meetsync rescue`,\n\

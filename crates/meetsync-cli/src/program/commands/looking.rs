@@ -6,7 +6,7 @@ use indicatif::HumanDuration;
 use meetsync::trust::Standing;
 use meetsync_cli::api::{Answer, Status, Verdict};
 
-use super::{Context, allowances, describe};
+use super::{Context, KeyNames, allowances, describe};
 use crate::args::Question;
 use crate::failure::{Exit, Result};
 
@@ -33,11 +33,15 @@ pub fn status(context: &Context) -> Result<Exit> {
     let warnings =
         status.device.allowances.iter().map(|warning| allowances::warn(&mut client, &names, warning));
     let warnings = warnings.collect::<Result<_>>()?;
-    context.output.result(&status, &status_text(&status, warnings))?;
+    context.output.result(&status, &status_text(&names, &status, warnings))?;
     Ok(Exit::Yes)
 }
 
-fn status_text(Status { device, listen, conflicts, .. }: &Status, warnings: Vec<String>) -> String {
+fn status_text(
+    names: &KeyNames,
+    Status { device, listen, conflicts, .. }: &Status,
+    warnings: Vec<String>,
+) -> String {
     let pending = if device.pending_facts > 0 {
         format!(", and {} pending", device.pending_facts)
     } else {
@@ -62,7 +66,7 @@ fn status_text(Status { device, listen, conflicts, .. }: &Status, warnings: Vec<
         listen.map_or("not running; `meetsync serve` starts it".into(), |at| format!("listening on {at}"));
     let mut lines = vec![
         format!("network    {}", device.network),
-        format!("key        {}", device.key),
+        format!("key        {}", names.key_with_caption(&device.key)),
         format!("standing   {}", describe::standing(device.standing)),
         format!("holds      {}{pending}", describe::count(device.facts, "fact")),
         format!("answers    {answers}"),
@@ -96,7 +100,7 @@ fn status_text(Status { device, listen, conflicts, .. }: &Status, warnings: Vec<
         device.mended.iter().map(|damage| format!("The store was damaged ({damage}) and has been mended.")),
     );
     lines.extend(warnings);
-    lines.push(describe::conflicts(conflicts, None, true, |_| false));
+    lines.push(describe::conflicts(names, conflicts, None, true, |_| false));
     if !conflicts.conflicts.is_empty() {
         lines.push(
             "An admin settles a conflict with `meetsync roster sign`, which shows how the lists differ."

@@ -7,11 +7,10 @@ use meetsync::device::Status;
 use meetsync::meeting::{Outcome, Report};
 use meetsync::trust::Standing;
 use meetsync_cli::api::Activity;
-use meetsync_cli::folder::Names;
 use meetsync_cli::{Client, Config};
 
 use super::describe::{self, FEW};
-use super::{Context, with_progress};
+use super::{Context, KeyNames, with_progress};
 use crate::daemon;
 use crate::failure::{Exit, Result};
 use crate::output::Progress;
@@ -75,7 +74,7 @@ pub fn meet(context: &Context, address: &str, limit: Option<Duration>) -> Result
 }
 
 /// Revocations cross first, so the first part of what arrived is enough to look at.
-fn revoked_since(client: &mut Client, names: &Names, before: &Status) -> Option<String> {
+fn revoked_since(client: &mut Client, names: &KeyNames, before: &Status) -> Option<String> {
     let arrived = client.export(before.cursor).ok()?;
     let keys = arrived.facts.iter().filter_map(|fact| fact.revoked_key()).unique().collect_vec();
     let perhaps_more = if arrived.next.is_some() { ", and perhaps others" } else { "" };

@@ -9,6 +9,8 @@ mod enrolling;
 mod explaining;
 mod facts;
 mod joining;
+mod key_names;
+mod listing;
 mod looking;
 mod meeting;
 mod naming;
@@ -31,6 +33,7 @@ use crate::args::{Allowance, Args, Command, Roster};
 use crate::daemon::Embedded;
 use crate::failure::{Exit, Failure, Result};
 use crate::output::{Output, Progress};
+use key_names::KeyNames;
 
 /// How long to wait for another command to finish with the folder, or for a daemon to finish starting.
 const FOLDER_WAIT: Duration = Duration::from_secs(10);
@@ -76,6 +79,7 @@ fn dispatch(context: &Context, command: Command) -> Result<Exit> {
         Command::Console { time, close } => {
             console::console(context, if close { Duration::ZERO } else { time })
         }
+        Command::List(args) => listing::list(context, &args),
         Command::Status => looking::status(context),
         Command::Revoke(args) => revoking::revoke(context, &args),
         Command::Cosign { petition, yes, carry } => revoking::cosign(context, &petition, yes, &carry),

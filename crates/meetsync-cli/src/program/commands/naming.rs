@@ -5,10 +5,11 @@ use std::path::Path;
 use itertools::Itertools;
 use meetsync::fact::{Key, Signer};
 use meetsync::ticket::{MIN_PREFIX_DIGITS, Nickname, OWN_NAME, is_key_prefix};
+use meetsync_cli::api::{KeySummary, ListQuery};
 use meetsync_cli::folder::Names;
 use serde_json::json;
 
-use super::{Context, joining};
+use super::{Context, describe, joining};
 use crate::args::{KeyName, Name};
 use crate::failure::{Exit, Failure, Result};
 use crate::input;
@@ -25,28 +26,46 @@ impl Context {
             return self.key_beginning(text);
         }
         let names = self.folder.names()?;
-        text.parse().ok().and_then(|name| names.0.get(&name).copied()).ok_or_else(|| {
-            Failure::Usage(format!(
-                "no key is called `{text}` here; give a nickname that `meetsync name` lists, or at least the \
-                 first {MIN_PREFIX_DIGITS} digits of the key"
-            ))
-        })
+        text.parse().ok().and_then(|name| names.0.get(&name).copied()).ok_or_else(|| self.no_such_name(text))
     }
 
     pub fn keys(&self, names: &[KeyName]) -> Result<Vec<Key>> {
         names.iter().map(|name| self.key(name)).collect()
     }
 
-    /// For showing keys only, so a damaged file of names keeps nobody from revoking.
-    pub fn names(&self) -> Names {
-        let names = self.folder.names().inspect_err(|error| tracing::warn!("{error}")).unwrap_or_default();
-        self.folder.secret().iter().fold(names, |names, own| names.with_own(own.key()))
+    /// Any admin can copy a label, so a label only finds keys, and a person picks one by its digits.
+    fn no_such_name(&self, text: &str) -> Failure {
+        let query = ListQuery { scope: None, text: Some(text.into()) };
+        let is_joined = self.folder.store().exists();
+        let found = is_joined.then(|| self.client().ok()?.devices(&query).ok()).flatten();
+        let found = found.map(|list| list.devices).unwrap_or_default();
+        let line = |one: &KeySummary| {
+            let caption = one.caption.as_deref().unwrap_or_default();
+            format!("\n  {:.16} [{caption}] is {}", one.key, describe::standing(one.standing))
+        };
+        Failure::Usage(match found.len() {
+            0 => format!(
+                "no key is called `{text}` here; give a nickname that `meetsync name` lists, or at least the \
+                 first {MIN_PREFIX_DIGITS} digits of the key"
+            ),
+            all => format!(
+                "any admin can copy a label, so give the key's digits. `meetsync list devices --search` finds {} \
+                 with such a label{}",
+                describe::count(all as u64, "key"),
+                found.iter().take(describe::FEW).map(line).join("")
+            ),
+        })
     }
 
     fn key_beginning(&self, digits: &str) -> Result<Key> {
         let (names, digits) = (self.names(), digits.to_ascii_lowercase());
-        let mut keys =
-            names.0.values().copied().filter(|key| key.to_string().starts_with(&digits)).collect_vec();
+        let mut keys = names
+            .nicknames
+            .0
+            .values()
+            .copied()
+            .filter(|key| key.to_string().starts_with(&digits))
+            .collect_vec();
         if self.folder.credentials()?.is_some() {
             keys.extend(self.client()?.keys(&digits)?);
         }

@@ -14,9 +14,9 @@ use meetsync_cli::{Client, ClientError, Credentials};
 use serde_json::json;
 
 use super::{Context, FOLDER_WAIT, describe, joining};
-use crate::args::{Carry, Join};
+use crate::args::Join;
 use crate::failure::{Exit, Failure, Result};
-use crate::input;
+use crate::input::{self, LabelledRequest};
 
 pub fn join(context: &Context, args: &Join) -> Result<Exit> {
     let (folder, invitation) = (&context.folder, input::ticket::<Invitation>(&args.invitation)?);
@@ -28,7 +28,7 @@ pub fn join(context: &Context, args: &Join) -> Result<Exit> {
         // Until a device has a store, a wrong invitation has done no harm.
         _ => first_request(context, args, &invitation, charter)?,
     };
-    show(context, &request, &args.carry)
+    show(context, request, args)
 }
 
 /// As [`join`], but only for a device that has been enrolled.
@@ -40,7 +40,7 @@ pub fn rescue(context: &Context, args: &Join) -> Result<Exit> {
             "this device was never enrolled, so it needs no rescue; use `meetsync join`",
         ));
     }
-    show(context, &change_key(context, args, &invitation)?, &args.carry)
+    show(context, change_key(context, args, &invitation)?, args)
 }
 
 /// The one request that is made with an old key. The library decides whether it may be, and this asks the owner.
@@ -63,11 +63,7 @@ pub fn second_sponsor(context: &Context, args: &Join, even_if_stale: bool) -> Re
     };
     let consent = consent.map_err(|error| describe::offer_override(context, error))?;
     context.output.advise("The sponsor knows this key already, so `enroll` will need --even-if-known.");
-    show(
-        context,
-        &Request { network, sponsor, consent, name: args.name.clone(), handover: None },
-        &args.carry,
-    )
+    show(context, Request { network, sponsor, consent, name: args.name.clone(), handover: None }, args)
 }
 
 /// For a device that has no store yet.
@@ -169,12 +165,13 @@ fn request(
     Ok(Request { network, sponsor, consent, name: args.name.clone(), handover: None })
 }
 
-fn show(context: &Context, request: &Request, carry: &Carry) -> Result<Exit> {
-    let (Request { consent, sponsor, .. }, text) = (request, request.to_text());
+fn show(context: &Context, request: Request, Join { label, carry, .. }: &Join) -> Result<Exit> {
+    let (consent, sponsor) = (request.consent.clone(), request.sponsor);
+    let text = LabelledRequest { request, label: label.clone() }.to_text();
     context.output.advise(&format!(
         "This device's key is {}\nOn the sponsor's device, {}, run `meetsync enroll` with this. Then meet that device.",
         consent.key,
-        context.names().label(sponsor)
+        context.names().label(&sponsor)
     ));
     context.output.ticket(
         &json!({ "key": consent.key, "consent": consent, "request": text }),

@@ -30,7 +30,7 @@ pub fn show(context: &Context, team: &Scope, even_if_stale: bool) -> Result<Exit
     let listing = listing(context, answer.roster.as_ref(), &client.team(team)?);
     let in_force = answer.roster.as_ref().map(|roster| roster.version);
     let is_settled = |conflict: &Conflict| Some(conflict.version) < in_force;
-    let conflicts = describe::conflicts(&answer.conflicts, Some(team), false, is_settled);
+    let conflicts = describe::conflicts(&context.names(), &answer.conflicts, Some(team), false, is_settled);
     context.output.result(&answer, &(listing + &conflicts))?;
     context.output.advise(&describe::agreed(&context.names(), answer.agreed));
     Ok(Exit::of(answer.roster.is_some()))
@@ -40,6 +40,7 @@ pub fn show(context: &Context, team: &Scope, even_if_stale: bool) -> Result<Exit
 fn listing(context: &Context, roster: Option<&InForce>, TeamView { team, members, .. }: &TeamView) -> String {
     let Some(roster) = roster else { return format!("No roster of {team} is in force.\n") };
     let names = context.names();
+    names.look_up(&roster.members);
     let untrusted = members.iter().filter(|member| member.standing != Standing::Trusted);
     let marks: HashMap<_, _> = untrusted
         .map(|member| (member.key, format!("  ✗ {}", describe::standing(member.standing))))
@@ -138,7 +139,7 @@ pub fn conflicts(context: &Context, query: &ConflictsQuery) -> Result<Exit> {
         versions.insert(team, in_force(context, team)?.map(|roster| roster.version));
     }
     let is_settled = |conflict: &Conflict| Some(conflict.version) < versions[&conflict.team];
-    let text = describe::conflicts(&page, query.team.as_ref(), query.unsettled, is_settled);
+    let text = describe::conflicts(&context.names(), &page, query.team.as_ref(), query.unsettled, is_settled);
     context.output.result(&page, if text.is_empty() { "No conflicts." } else { &text })?;
     Ok(Exit::Yes)
 }

@@ -7,9 +7,8 @@ use itertools::Itertools;
 use meetsync::fact::{Body, Key, Scope};
 use meetsync::trust::InForce;
 use meetsync_cli::api::ConflictsQuery;
-use meetsync_cli::folder::Names;
 
-use super::{Context, describe};
+use super::{Context, KeyNames, describe};
 use crate::failure::{Failure, Result};
 
 /// More versions in conflict than this are a thief's work, and too many to read.
@@ -97,7 +96,7 @@ impl Dispute {
         ))
     }
 
-    fn account(&self, names: &Names, members: &[Key]) -> String {
+    fn account(&self, names: &KeyNames, members: &[Key]) -> String {
         let all = |keys: Vec<Key>| describe::some(names, &keys, usize::MAX);
         let base: Members = self.in_force.iter().flat_map(|roster| roster.members.clone()).collect();
         let mut lines = vec![match &self.in_force {

@@ -5,6 +5,7 @@
 //! set to meet [`peers`] by itself: otherwise it sleeps in a single system call, for an hour at a time.
 
 mod console;
+mod directory;
 mod embedded;
 mod maintenance;
 mod meetings;

@@ -4,25 +4,25 @@ use std::time::Duration;
 
 use axum::extract::State;
 use itertools::Itertools;
-use meetsync::fact::Key;
-use meetsync::trust::Trust;
-use meetsync::{Device, Error};
+use meetsync::Error;
+use meetsync::fact::{Enrollment, Scope};
 use meetsync_cli::api::{
-    ApiError, ConsoleLink, ConsoleRequest, ErrorCode, Found, KeySummary, Nicknames, SearchQuery, TeamQuery,
-    TeamView,
+    ApiError, ConsoleLink, ConsoleRequest, ErrorCode, Found, Nicknames, SearchQuery, TeamQuery, TeamView,
 };
+use meetsync_cli::labels::LabelSearch;
 
 use super::Shared;
 use super::plumbing::{Json, Query, Reply, answer, respond};
-use crate::daemon::Node;
+use crate::daemon::{Node, directory};
 
 const MAX_FOUND: usize = 20;
 const CONFLICTS_IN_TEAM: usize = 4;
 
-/// The keys that begin with some text, and the keys and teams that have it in their names.
+/// The keys that begin with some text, and the keys and teams that have it in their labels or names.
 #[utoipa::path(get, path = "/v1/search", params(SearchQuery), responses((status = OK, body = Found)))]
 pub async fn search(State(node): Shared, Query(SearchQuery { text }): Query<SearchQuery>) -> Reply {
     answer(node, move |node| {
+        let search = LabelSearch::new(&text);
         let (trust, text) = (node.device.trust()?, text.trim().to_lowercase());
         let begun = match text.parse() {
             Ok(whole) => vec![whole],
@@ -30,11 +30,13 @@ pub async fn search(State(node): Shared, Query(SearchQuery { text }): Query<Sear
         };
         let named =
             nicknames(node).into_iter().flat_map(|all| all.names).filter(|(name, _)| name.contains(&text));
-        let mut keys = named.map(|(_, key)| key).chain(begun).unique().collect_vec();
+        let is_found = |one: &Enrollment| one.label.as_ref().is_some_and(|label| search.finds(label));
+        let labelled = directory::members(&node.device, &trust, &Scope::ALL, is_found)?;
+        let mut keys = named.map(|(_, key)| key).chain(begun).chain(labelled.keys).unique().collect_vec();
         let (teams, all_teams) = trust.search_teams(&text, MAX_FOUND).map_err(Error::from)?;
-        let more = keys.len() > MAX_FOUND || !all_teams;
+        let more = keys.len() > MAX_FOUND || !all_teams || !labelled.complete;
         keys.truncate(MAX_FOUND);
-        Ok(Found { keys: summaries(&node.device, &trust, &keys)?, teams, more })
+        Ok(Found { keys: directory::summaries(&trust, &keys)?, teams, more })
     })
     .await
 }
@@ -61,22 +63,11 @@ pub async fn team(State(node): Shared, Query(TeamQuery { team }): Query<TeamQuer
         };
         let trust = node.device.trust()?;
         let roster = trust.apparent_roster(&team).map_err(Error::from)?;
-        let members = summaries(&node.device, &trust, roster.as_ref().map_or(&[], |roster| &roster.members))?;
+        let members = directory::summaries(&trust, roster.as_ref().map_or(&[], |roster| &roster.members))?;
         let conflicts = trust.conflicts(Some(&team), None, CONFLICTS_IN_TEAM).map_err(Error::from)?;
         Ok(TeamView { team, stale, roster, members, conflicts })
     })
     .await
-}
-
-fn summaries(device: &Device, trust: &Trust, keys: &[Key]) -> Result<Vec<KeySummary>, Error> {
-    let summary = |key: &Key| {
-        let grant = trust.best_grant(key)?;
-        let enrollment = grant.as_ref().map(|grant| device.fact(&grant.id)).transpose()?.flatten();
-        let label = enrollment.and_then(|fact| fact.as_enrollment()?.label.clone());
-        let (role, scope) = grant.map(|grant| (grant.role, grant.scope)).unzip();
-        Ok(KeySummary { key: *key, standing: trust.standing(key)?, role, scope, label })
-    };
-    keys.iter().map(summary).try_collect()
 }
 
 /// Opens the console on loopback for a time, or closes it. Any earlier link stops working.

@@ -3,6 +3,8 @@
 mod admin;
 mod browsing;
 mod facts;
+mod labelling;
+mod listing;
 mod looking;
 mod openapi;
 mod plumbing;
@@ -29,6 +31,7 @@ type Shared = State<Arc<Node>>;
 
 pub fn router(node: Arc<Node>) -> Router {
     Router::from(endpoints())
+        .route_layer(middleware::from_fn_with_state(node.clone(), labelling::add_labels))
         .route_layer(middleware::from_fn_with_state(node.clone(), metrics::time_request))
         .fallback(no_such_endpoint)
         .method_not_allowed_fallback(no_such_endpoint)
@@ -58,7 +61,7 @@ fn endpoints() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(signing::plan))
         .routes(routes!(signing::preview))
         .routes(routes!(signing::cosign))
-        .routes(routes!(signing::revoke))
+        .routes(routes!(signing::revoke, listing::revocations))
         .routes(routes!(signing::revoke_later))
         .routes(routes!(admin::keys))
         .routes(routes!(admin::unenrolled))
@@ -76,6 +79,9 @@ fn endpoints() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(watching::events))
         .routes(routes!(watching::peers))
         .routes(routes!(watching::metrics))
+        .routes(routes!(listing::summaries))
+        .routes(routes!(listing::devices))
+        .routes(routes!(listing::teams))
         .routes(routes!(browsing::search))
         .routes(routes!(browsing::names))
         .routes(routes!(browsing::team))

@@ -1,0 +1,67 @@
+//! Whole lists, for people and their spreadsheets. None is refused when stale, so none is for deciding.
+
+use meetsync::fact::{Date, FactId, Scope};
+use meetsync::trust::InForce;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::KeySummary;
+
+/// The most entries that a list has. A whole fleet has a fifth of that, but a thief can add any number.
+pub const MAX_LISTED: usize = 200_000;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct ListQuery {
+    /// Only what lies in this scope.
+    pub scope: Option<Scope>,
+    /// Only the keys that have this in their labels, or the teams that have it in their names.
+    pub text: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct KeySummaries {
+    pub keys: Vec<KeySummary>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct DeviceList {
+    /// Roots, admins and devices, by scope and then by label.
+    pub devices: Vec<KeySummary>,
+    /// False if there was too much to read.
+    pub complete: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct TeamList {
+    pub teams: Vec<ListedTeam>,
+    /// False if there was too much to read.
+    pub complete: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ListedTeam {
+    pub team: Scope,
+    pub roster: Option<InForce>,
+    /// Whether its highest version is in conflict.
+    pub in_conflict: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct RevocationList {
+    /// Of roots, admins and devices, the last to arrive first.
+    pub revocations: Vec<ListedRevocation>,
+    /// False if there was too much to read.
+    pub complete: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ListedRevocation {
+    pub id: FactId,
+    pub revoked: KeySummary,
+    pub by: KeySummary,
+    /// As its signer claims.
+    #[schema(value_type = u32)]
+    pub date: Date,
+}

@@ -1,0 +1,30 @@
+//! The requests for labels and for whole lists.
+
+use meetsync::fact::Key;
+
+use super::{Client, Result};
+use crate::api;
+
+impl Client {
+    /// The standing, scope and label of each key, in the same order.
+    pub fn summaries(&mut self, keys: &[Key]) -> Result<Vec<api::KeySummary>> {
+        let mut summaries = Vec::new();
+        for keys in keys.chunks(api::MAX_FACTS) {
+            let keys = api::KeyList { keys: keys.to_vec() };
+            summaries.extend(self.post::<api::KeySummaries>("/v1/summaries", keys)?.keys);
+        }
+        Ok(summaries)
+    }
+
+    pub fn devices(&mut self, query: &api::ListQuery) -> Result<api::DeviceList> {
+        self.get("/v1/devices", query)
+    }
+
+    pub fn teams(&mut self, query: &api::ListQuery) -> Result<api::TeamList> {
+        self.get("/v1/teams", query)
+    }
+
+    pub fn revocations(&mut self, query: &api::ListQuery) -> Result<api::RevocationList> {
+        self.get("/v1/revocations", query)
+    }
+}

@@ -1,0 +1,133 @@
+//! Lists of devices, teams and revocations. A label comes last in its row, so that it cannot displace the rest.
+
+use itertools::Itertools;
+use meetsync::fact::{Key, Role};
+use meetsync::trust::Standing;
+use meetsync_cli::api::{DeviceList, KeySummary, ListQuery, ListedRevocation, ListedTeam, TeamList};
+use meetsync_cli::labels;
+use serde::Serialize;
+
+use super::{Context, describe};
+use crate::args::{List, Listed};
+use crate::failure::{Exit, Failure, Result};
+use crate::table::Table;
+
+pub fn list(context: &Context, args: &List) -> Result<Exit> {
+    let (query, mut client) =
+        (ListQuery { scope: args.scope.clone(), text: args.search.clone() }, context.client()?);
+    let digits = if args.csv { 64 } else { 8 };
+    match args.what {
+        Listed::Devices => {
+            let (list, teams) = (client.devices(&query)?, client.teams(&ListQuery { text: None, ..query })?);
+            show(context, args, &list, &devices(&list, &teams, digits), list.complete && teams.complete)
+        }
+        Listed::Teams => {
+            let list = client.teams(&query)?;
+            let signers =
+                list.teams.iter().filter_map(|team| Some(team.roster.as_ref()?.signer)).collect_vec();
+            let table = teams(&list, client.summaries(&signers)?, digits);
+            show(context, args, &list, &table, list.complete)
+        }
+        Listed::Revocations => {
+            let list = client.revocations(&query)?;
+            show(context, args, &list, &revocations(&list.revocations, digits), list.complete)
+        }
+    }
+}
+
+fn show(
+    context: &Context,
+    args: &List,
+    list: &impl Serialize,
+    table: &Table,
+    complete: bool,
+) -> Result<Exit> {
+    let text = if args.csv { table.to_csv().map_err(Failure::System)? } else { table.to_text() };
+    context.output.result(list, &text)?;
+    if !complete {
+        context.output.advise("THE LIST IS NOT COMPLETE: there is too much to read. Narrow it with --scope.");
+    }
+    Ok(Exit::of(complete))
+}
+
+fn devices(list: &DeviceList, teams: &TeamList, digits: usize) -> Table {
+    let rosters = teams.teams.iter().filter_map(|listed| Some((&listed.team, listed.roster.as_ref()?)));
+    let teams_of = rosters
+        .flat_map(|(team, roster)| roster.members.iter().map(move |key| (*key, team)))
+        .into_group_map();
+    let row = |one: &KeySummary| {
+        [
+            format!("{:.digits$}", one.key),
+            standing(one.standing).into(),
+            role(one).into(),
+            or_empty(one.scope.as_ref()),
+            teams_of.get(&one.key).into_iter().flatten().join(" "),
+            key_or_empty(one.sponsor, digits),
+            or_empty(one.label_warning.map(|warning| warning.in_words())),
+            label(one),
+        ]
+    };
+    let heads = ["key", "standing", "role", "scope", "teams", "sponsor", "warning", "label"];
+    Table::new(heads, list.devices.iter().map(row))
+}
+
+/// `signers` has one entry for each roster.
+fn teams(list: &TeamList, signers: Vec<KeySummary>, digits: usize) -> Table {
+    let mut signers = signers.into_iter();
+    let row = |ListedTeam { team, roster, in_conflict }: &ListedTeam| {
+        let signer = roster.as_ref().and_then(|_| signers.next());
+        [
+            team.to_string(),
+            or_empty(roster.as_ref().map(|roster| roster.version)),
+            roster.as_ref().map_or(0, |roster| roster.members.len()).to_string(),
+            or_empty(in_conflict.then_some("unsettled")),
+            key_or_empty(signer.as_ref().map(|signer| signer.key), digits),
+            or_empty(signer.and_then(|signer| signer.caption)),
+        ]
+    };
+    Table::new(
+        ["team", "version", "members", "conflict", "signer", "signer_label"],
+        list.teams.iter().map(row),
+    )
+}
+
+fn revocations(revocations: &[ListedRevocation], digits: usize) -> Table {
+    let row = |ListedRevocation { revoked, by, date, .. }: &ListedRevocation| {
+        [
+            describe::day(*date),
+            format!("{:.digits$}", revoked.key),
+            role(revoked).into(),
+            or_empty(revoked.scope.as_ref()),
+            format!("{:.digits$}", by.key),
+            or_empty(by.caption.as_ref()),
+            label(revoked),
+        ]
+    };
+    Table::new(["dated", "key", "role", "scope", "by", "by_label", "label"], revocations.iter().map(row))
+}
+
+fn standing(standing: Standing) -> &'static str {
+    if standing == Standing::CutOff { "cut off" } else { describe::standing(standing) }
+}
+
+fn role(one: &KeySummary) -> &'static str {
+    match one.role {
+        None => "",
+        Some(Role::Admin) if one.sponsor.is_none() => "root",
+        Some(Role::Admin) => "admin",
+        Some(Role::Device) => "device",
+        Some(Role::Subkey) => "subkey",
+    }
+}
+
+fn label(one: &KeySummary) -> String {
+    or_empty(one.label.as_ref().map(labels::escaped))
+}
+
+fn key_or_empty(key: Option<Key>, digits: usize) -> String {
+    or_empty(key.map(|key| format!("{key:.digits$}")))
+}
+
+fn or_empty(value: Option<impl ToString>) -> String {
+    value.map(|value| value.to_string()).unwrap_or_default()
+}
