@@ -1,4 +1,4 @@
-//! "May this key act for that team?", about every team, as an app that embeds the library would ask.
+//! "May this key act for that team?", about every team: the verdict alone, and the whole request to a running device.
 
 use anyhow::{Result, ensure};
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -6,6 +6,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use super::{Args, rows};
 use crate::bench::Bench;
 use crate::bench::embedded::Embedded;
+use crate::bench::phone::Pair;
 use crate::bench::table::Table;
 use crate::bench::usage::timed;
 use crate::report::Distribution;
@@ -15,7 +16,7 @@ const QUESTIONS_PER_FACT: usize = 50;
 
 pub fn measure(bench: &Bench, args: &Args, table: &mut Table) -> Result<()> {
     let mut ground = bench.ground(args.facts)?;
-    let mut store = Embedded::new(bench, &ground)?;
+    let (mut store, pair) = (Embedded::new(bench, &ground)?, Pair::new(bench, &ground)?);
     let (teams, mut questions) = (&ground.world.teams, Vec::new());
     for (team, next) in teams.iter().zip(teams.iter().cycle().skip(1)) {
         for (of, is_allowed) in [(team, true), (next, false)] {
@@ -48,5 +49,17 @@ pub fn measure(bench: &Bench, args: &Args, table: &mut Table) -> Result<()> {
         let [median, slowest] = [p50, p99].map(|figure| figure.unwrap_or(f64::NAN));
         rows(name, [("median µs", median), ("slowest 1%, µs", slowest)], table);
     }
+
+    // A device answers only once it has met a peer.
+    pair.meet()?;
+    let (mut client, before) = (pair.0[0].client.clone(), pair.0[0].usage()?);
+    for (key, team, is_allowed) in &questions {
+        ensure!(
+            client.check(*key, Some(team))?.is_yes() == *is_allowed,
+            "a wrong answer for {key} in {team}"
+        );
+    }
+    let each = (pair.0[0].usage()?.cpu_ms - before.cpu_ms) * 1e3 / questions.len() as f64;
+    rows("question, by the local API", [("mean µs", each)], table);
     Ok(())
 }
