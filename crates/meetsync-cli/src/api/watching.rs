@@ -1,6 +1,7 @@
 //! What the device has been doing: events, past meetings, and the peers that it meets by itself.
 
 use meetsync::store::Position;
+pub use meetsync::transport::{Attempt, Peer};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -34,29 +35,4 @@ pub struct Peers {
     /// Whether the device announces itself on the local network, and looks for others there.
     pub finding: bool,
     pub peers: Vec<Peer>,
-}
-
-/// An address that the device dials by itself.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct Peer {
-    pub address: String,
-    /// Whether it comes from the config, rather than from the local network.
-    pub listed: bool,
-    /// How the last try went. `None` before the first has ended.
-    pub last: Option<Attempt>,
-    /// How long until the next try, unless there is news. `None` while one is under way.
-    pub next_in_ms: Option<u64>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum Attempt {
-    /// Facts crossed.
-    News,
-    /// The two devices held the same already.
-    NothingNew,
-    /// One side does not admit the other.
-    Refused,
-    /// There was no connection, or it broke before anything crossed.
-    Unreachable,
 }

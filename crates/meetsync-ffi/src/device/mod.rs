@@ -8,6 +8,7 @@ mod signing;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use meetsync::fact::{Charter, FactId, Key, MembersSecret};
 use meetsync::meeting::Side;
@@ -16,7 +17,7 @@ use parking_lot::Mutex;
 
 use crate::background::Background;
 use crate::error::{MeetsyncError, Result};
-use crate::{EventListener, Invitation, Meeting, Settings, Signer, Subscription};
+use crate::{EventListener, Invitation, Meeting, Schedule, Settings, Signer, Subscription};
 pub use asking::EncodedFacts;
 pub use credentials::read_credentials;
 pub use provision::{Progress, provision};
@@ -126,6 +127,13 @@ impl Device {
         Ok(Meeting::new(self.inner()?.meet(side)?, packet_bytes as usize))
     }
 
+    /// Starts an empty schedule, which says whom to dial and what to advertise. When nothing is new it meets
+    /// each peer about once in `every_seconds`.
+    #[uniffi::method(default(every_seconds = 300))]
+    pub fn schedule(&self, every_seconds: u64) -> Result<Schedule> {
+        Schedule::start(&self.background, self.inner()?, Duration::from_secs(every_seconds))
+    }
+
     /// Tells `listener` how the device stands, and then of what changes. With an earlier `Status.cursor` as
     /// `after`, it first hears of the facts that have come since.
     #[uniffi::method(default(after = None))]
@@ -146,7 +154,7 @@ impl Device {
         Ok(self.inner()?.release_memory()?)
     }
 
-    /// Ends the subscriptions, waits for the maintenance under way, and frees the folder once every meeting
+    /// Ends the subscriptions and schedules, waits for the maintenance under way, and frees the folder once every meeting
     /// is finished. No fact is lost if an app is killed without it.
     pub fn shut_down(&self) {
         self.open.lock().take();

@@ -1,16 +1,18 @@
 //! A meeting in packets.
 //!
 //! A radio hands over a packet at a time, on a thread that must not wait for a disk. So `receive` only queues,
-//! and `next_packet` does the work: it takes all that has queued at once, which makes one commit of it.
+//! and `next_packet` does the work: it steps the library's driver, whose reads make one commit of many packets.
 
 #[cfg(test)]
 mod tests;
 
 use std::collections::VecDeque;
+use std::io::{self, ErrorKind, Read, Write};
 use std::time::Duration;
 
 use meetsync::device::Session;
 use meetsync::meeting::{Outcome, Report};
+use meetsync::transport::{Driver, Step};
 use parking_lot::{Condvar, Mutex};
 
 /// Several times what an honest peer sends before it waits for an answer.
@@ -32,13 +34,14 @@ pub struct Meeting {
 }
 
 struct Running {
-    session: Session,
-    unsent: VecDeque<u8>,
+    driver: Driver,
+    /// Why the driver stopped, once it has.
+    why_over: Option<&'static str>,
 }
 
 #[derive(Default)]
 struct Inbox {
-    bytes: Vec<u8>,
+    bytes: VecDeque<u8>,
     /// Why no more will come.
     ended: Option<&'static str>,
 }
@@ -47,7 +50,7 @@ impl Meeting {
     pub(crate) fn new(session: Session, packet_bytes: usize) -> Self {
         Self {
             packet_bytes,
-            running: Mutex::new(Some(Running { session, unsent: VecDeque::new() })),
+            running: Mutex::new(Some(Running { driver: Driver::new(session, None), why_over: None })),
             inbox: Mutex::default(),
             arrived: Condvar::new(),
             report: Mutex::default(),
@@ -59,22 +62,38 @@ impl Meeting {
         self.arrived.notify_all();
     }
 
-    fn take_in(&self, session: &mut Session) {
-        let bytes = std::mem::take(&mut self.inbox.lock().bytes);
-        if !bytes.is_empty() {
-            session.receive(&bytes);
+    fn await_bytes(&self, time: Duration) {
+        let is_quiet = |inbox: &mut Inbox| inbox.bytes.is_empty() && inbox.ended.is_none();
+        self.arrived.wait_while_for(&mut self.inbox.lock(), is_quiet, time);
+    }
+}
+
+/// The app's link as a stream, for one step: it reads the inbox, and has room for one packet.
+struct Packets<'a> {
+    meeting: &'a Meeting,
+    written: Option<Vec<u8>>,
+}
+
+impl Read for Packets<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let mut inbox = self.meeting.inbox.lock();
+        if inbox.bytes.is_empty() && inbox.ended.is_none() {
+            return Err(ErrorKind::WouldBlock.into());
         }
+        inbox.bytes.read(buffer)
+    }
+}
+
+impl Write for Packets<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.written.is_some() {
+            return Err(ErrorKind::WouldBlock.into());
+        }
+        Ok(self.written.insert(bytes[..bytes.len().min(self.meeting.packet_bytes)].into()).len())
     }
 
-    /// Returns whether it is worth looking again.
-    fn await_bytes(&self, patience: Duration) -> bool {
-        let mut inbox = self.inbox.lock();
-        self.arrived.wait_while_for(
-            &mut inbox,
-            |inbox| inbox.bytes.is_empty() && inbox.ended.is_none(),
-            patience,
-        );
-        !inbox.bytes.is_empty() || inbox.ended.is_none()
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 
@@ -103,24 +122,19 @@ impl Meeting {
     pub fn next_packet(&self) -> Option<Vec<u8>> {
         loop {
             let mut running = self.running.lock();
-            let Running { session, unsent } = running.as_mut()?;
-            self.take_in(session);
-            if unsent.is_empty() {
-                *unsent = session.transmit().unwrap_or_default().into();
-            }
-            *self.report.lock() = session.report();
-            let patience = session.patience();
-            if patience.is_zero() {
-                self.end_input("the peer fell silent");
-                return None;
-            } else if !unsent.is_empty() {
-                return Some(unsent.drain(..unsent.len().min(self.packet_bytes)).collect());
-            } else if session.is_over() {
-                return None;
+            let Running { driver, why_over } =
+                running.as_mut().filter(|running| running.why_over.is_none())?;
+            let mut packets = Packets { meeting: self, written: None };
+            let step = driver.step(&mut packets);
+            *self.report.lock() = driver.session().report();
+            if let Step::Over(why) = step {
+                *why_over = Some(self.inbox.lock().ended.unwrap_or(why));
             }
             drop(running);
-            if !self.await_bytes(patience) {
-                return None;
+            match (packets.written, step) {
+                (Some(packet), _) => return Some(packet),
+                (None, Step::Wait { time, .. }) => self.await_bytes(time),
+                (None, Step::Again | Step::Over(_)) => {}
             }
         }
     }
@@ -134,11 +148,15 @@ impl Meeting {
     pub fn finish(&self) -> Report {
         self.end_input("this side ended it");
         let mut running = self.running.lock();
-        if let Some(Running { mut session, .. }) = running.take() {
-            self.take_in(&mut session);
+        if let Some(Running { driver, why_over }) = running.take() {
+            let mut session = driver.into_session();
+            let mut unread = std::mem::take(&mut self.inbox.lock().bytes);
+            if !unread.is_empty() {
+                session.receive(unread.make_contiguous());
+            }
             let mut report = session.finish();
             if report.outcome == Outcome::Cut && report.reason.is_none() {
-                report.reason = self.inbox.lock().ended.map(String::from);
+                report.reason = why_over.or(self.inbox.lock().ended).map(String::from);
             }
             *self.report.lock() = report;
         }

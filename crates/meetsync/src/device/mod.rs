@@ -25,6 +25,7 @@ mod voucher;
 mod warnings;
 
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -32,7 +33,7 @@ use serde::{Deserialize, Serialize};
 use crate::fact::{self, Fact, FactId, Key, MembersSecret, NetworkId, Scope, Signer};
 use crate::ingest::{Intake, Ledger};
 use crate::meeting::LinkKey;
-use crate::platform::{Disk, Platform};
+use crate::platform::{Clock, Disk, Platform};
 use crate::store::{Compaction, Position, Store, StoreError, StoreId};
 use crate::trust::{Conflict, ConflictCursor, Trust};
 
@@ -339,7 +340,15 @@ impl Device {
         Ok(trust)
     }
 
-    fn seed(&self) -> Result<[u8; 32], Error> {
+    pub(crate) fn clock(&self) -> &Arc<dyn Clock> {
+        &self.0.platform.clock
+    }
+
+    pub(crate) fn stale_after(&self) -> Duration {
+        self.0.settings.stale_after
+    }
+
+    pub(crate) fn seed(&self) -> Result<[u8; 32], Error> {
         self.0.platform.entropy.seed().map_err(Error::Entropy)
     }
 

@@ -15,6 +15,8 @@ use crate::meeting::{Findings, Host, Meeting, Outcome, Report, Share, Side};
 /// asking for more only once the link has taken it, and hand over whatever arrives. Wait no longer than [`patience`](Self::patience).
 /// When it is over, or the link goes, call [`finish`](Self::finish). What crossed is kept either way.
 ///
+/// A [`Driver`](crate::transport::Driver) does all this over a stream.
+///
 /// A device's sessions take turns to work, so a call may wait for those on other threads.
 pub struct Session {
     device: Device,
@@ -116,6 +118,10 @@ impl Session {
         // A watcher may be waiting for the meeting to end.
         self.device.store().notify();
         self.report()
+    }
+
+    pub(crate) fn now(&self) -> Duration {
+        self.device.clock().uptime()
     }
 
     fn take_in(&mut self, bytes: &[u8]) {

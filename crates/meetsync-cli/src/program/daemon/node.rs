@@ -55,10 +55,10 @@ impl Node {
         let announcer = changes.clone();
         device.on_change(move || announcer.send_replace(()));
         let node = Self {
+            peers: Peers::new(device.schedule(config.meet_every)?),
             device,
             signer,
             meetings: Meetings::new(config.max_meetings),
-            peers: Peers::new(&config),
             metrics: Metrics::default(),
             console: Console::default(),
             config,

@@ -5,6 +5,7 @@ use meetsync::device::{AllowanceWarning, Staleness, Status};
 use meetsync::fact::{Date, FactId, Key, NetworkId, Scope};
 use meetsync::meeting::{Outcome, Report, Side};
 use meetsync::store::Position;
+use meetsync::transport::Hint;
 use meetsync::trust::Standing;
 
 /// Why a device refuses a privileged request. With the first four it refuses all of them.
@@ -144,4 +145,19 @@ struct Report {
     bytes_received: u64,
     bytes_sent: u64,
     millis: u64,
+}
+
+/// How a neighbour's revocations of admins and devices compare with this device's. It is no proof: a beacon can be
+/// replayed, or forged by a thief.
+#[uniffi::remote(Enum)]
+enum Hint {
+    Same,
+    /// It has more, so some that this device lacks.
+    Ahead,
+    /// It has fewer, so it lacks some.
+    Behind,
+    /// It has as many, but not the same ones.
+    Different,
+    /// It sends no beacon, or this device cannot read any yet.
+    Unknown,
 }

@@ -1,5 +1,6 @@
 mod audit;
 mod consenting;
+mod driving;
 mod explain;
 mod export;
 mod freshness;

@@ -124,7 +124,6 @@ fn answer(node: &Arc<Node>, stream: TcpStream, from: SocketAddr) -> io::Result<(
             let grant = node.device.trust().ok().and_then(|trust| trust.best_grant(&key).ok().flatten());
             let sponsors = grant.map(|grant| grant.chain).unwrap_or_default();
             node.meetings.admit(link, &sponsors, key);
-            None
         };
         if let Err(error) = hold(node, link, None, admit) {
             tracing::warn!(%from, %error, "could not meet a caller");
@@ -144,8 +143,7 @@ pub async fn dial(node: Arc<Node>, request: MeetRequest) -> Result<Report, ApiEr
     let limit = request.limit_ms.map(Duration::from_millis);
     let (ended, report) = oneshot::channel();
     let meeting = node.clone();
-    spawn(move || drop(ended.send(hold(&meeting, &link, limit, |_| limit))))
-        .map_err(|error| failed(&error))?;
+    spawn(move || drop(ended.send(hold(&meeting, &link, limit, |_| {})))).map_err(|error| failed(&error))?;
     Ok(report.await.map_err(|error| failed(&error))??)
 }
 
@@ -163,13 +161,12 @@ async fn connect(address: &str) -> Result<std::net::TcpStream, ApiError> {
     })
 }
 
-/// Runs a meeting to its end. It is cut `limit` after link-up; when the peer is admitted, `on_admit` gives
-/// the limit from then on.
+/// Runs a meeting to its end. It is cut `limit` after link-up.
 fn hold(
     node: &Node,
     link: &Link,
     limit: Option<Duration>,
-    on_admit: impl FnOnce(Key) -> Option<Duration>,
+    on_admit: impl FnOnce(Key),
 ) -> Result<Report, meetsync::Error> {
     let report = link.carry(node.device.meet(link.side())?, limit, on_admit);
     if report.facts_received > 0 || node.has_unkept_secret() {

@@ -12,7 +12,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use if_addrs::{IfAddr, Ifv4Addr};
 use mdns_sd::{DaemonEvent, IfKind, ResolvedService, ServiceDaemon, ServiceEvent, ServiceInfo};
 
-use super::schedule::Source;
 use crate::daemon::Node;
 
 const SERVICE: &str = "_meetsync._tcp.local.";
@@ -95,11 +94,11 @@ impl Presence {
             ServiceEvent::ServiceResolved(service) => {
                 let Some(address) = self.address_of(&service) else { return };
                 tracing::debug!(%address, "found a peer");
-                let source = Source::Found(service.get_fullname().to_owned());
-                node.peers.reschedule(|schedule, now| schedule.add(address.to_string(), source, now));
+                let name = service.get_fullname().to_owned();
+                node.peers.reschedule(|schedule| schedule.found(address.to_string(), name));
             }
             ServiceEvent::ServiceRemoved(_, name) => {
-                node.peers.reschedule(|schedule, now| schedule.forget(&Source::Found(name), now));
+                node.peers.reschedule(|schedule| schedule.lost(&name));
             }
             _ => {}
         }

@@ -1,0 +1,134 @@
+//! Whom to meet and when. The library's schedule never waits, so this adds the waiting, and a thread that tells
+//! it of new facts.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use meetsync::meeting::Report;
+use meetsync::transport::{self, Hint, Next};
+use parking_lot::{Condvar, Mutex};
+
+use crate::background::{Background, Bell};
+use crate::error::Result;
+
+/// What the app's transport is to do now.
+#[derive(uniffi::Enum)]
+pub enum TransportTask {
+    /// Meet this peer as the dialer, on another thread, and then call `Schedule.ended` whatever happened.
+    /// `psm` is that of the L2CAP channel which its beacon names.
+    Dial { address: String, psm: Option<u8> },
+    /// Stop advertising, and start again from a new address with this beacon, or with none.
+    Advertise { beacon: Option<Vec<u8>> },
+}
+
+/// Tell it what the radio hears, and do what `next_task` says. An address is any text that the app can dial.
+/// No other call waits for anything, so make them straight from the radio's callbacks.
+#[derive(uniffi::Object)]
+pub struct Schedule {
+    shared: Arc<Shared>,
+    bell: Arc<Bell>,
+}
+
+struct Shared {
+    /// Empty once it is stopped.
+    schedule: Mutex<Option<transport::Schedule>>,
+    changed: Condvar,
+}
+
+#[uniffi::export]
+impl Schedule {
+    /// Waits until there is something to do. It gives nothing once the schedule or the device has stopped.
+    pub fn next_task(&self) -> Option<TransportTask> {
+        let mut schedule = self.shared.schedule.lock();
+        loop {
+            match schedule.as_mut()?.next_task() {
+                Next::Dial { address, psm } => return Some(TransportTask::Dial { address, psm }),
+                Next::Advertise { beacon } => return Some(TransportTask::Advertise { beacon }),
+                Next::Wait { time: Some(time) } => drop(self.shared.changed.wait_for(&mut schedule, time)),
+                Next::Wait { time: None } => self.shared.changed.wait(&mut schedule),
+            }
+        }
+    }
+
+    /// From now on it says when to advertise, and what. `psm` is that of the device's L2CAP channel.
+    #[uniffi::method(default(psm = None))]
+    pub fn advertise(&self, psm: Option<u8>) {
+        self.shared.change(|schedule| schedule.advertise(psm));
+    }
+
+    /// An advertisement was heard by radio. Report it again every few seconds: only a neighbour that has just
+    /// been heard is dialed. It gives nothing for a beacon of another network.
+    pub fn heard(&self, address: String, beacon: Option<Vec<u8>>) -> Option<Hint> {
+        self.shared.change(|schedule| schedule.heard(&address, beacon.as_deref())).flatten()
+    }
+
+    /// An address that is tried for good, whether or not it answers.
+    pub fn listed(&self, address: String) {
+        self.shared.change(|schedule| schedule.listed(address));
+    }
+
+    /// An address was announced on a local network. It is dialed at once if it is new, or has a new `name`.
+    pub fn found(&self, address: String, name: String) {
+        self.shared.change(|schedule| schedule.found(address, name));
+    }
+
+    /// The announcement of that name was withdrawn.
+    pub fn lost(&self, name: String) {
+        self.shared.change(|schedule| schedule.lost(&name));
+    }
+
+    /// A try has ended: with the meeting's report, or with none if there was no connection.
+    pub fn ended(&self, address: String, report: Option<Report>) {
+        self.shared.change(|schedule| schedule.ended(&address, report.as_ref()));
+    }
+
+    /// Makes `next_task` give nothing, now and from now on.
+    pub fn stop(&self) {
+        self.shared.stop();
+        self.bell.ring();
+    }
+}
+
+impl Schedule {
+    pub(crate) fn start(background: &Background, device: meetsync::Device, every: Duration) -> Result<Self> {
+        let schedule = Mutex::new(Some(device.schedule(every)?));
+        let shared = Arc::new(Shared { schedule, changed: Condvar::new() });
+        // Here too, so that what is heard straight away can be compared.
+        shared.update(&device);
+        let updated = shared.clone();
+        background.spawn("meetsync-schedule", move |bell| {
+            while let Some(rings) = bell.rings().filter(|_| updated.schedule.lock().is_some()) {
+                updated.update(&device);
+                bell.wait(rings, None);
+            }
+            updated.stop();
+        })?;
+        Ok(Self { shared, bell: background.bell().clone() })
+    }
+}
+
+impl Drop for Schedule {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
+impl Shared {
+    fn change<T>(&self, change: impl FnOnce(&mut transport::Schedule) -> T) -> Option<T> {
+        let result = self.schedule.lock().as_mut().map(change);
+        self.changed.notify_all();
+        result
+    }
+
+    fn update(&self, device: &meetsync::Device) {
+        // A damaged store has no news, and announces its repair.
+        if let Ok(holdings) = device.holdings() {
+            self.change(|schedule| schedule.update(holdings));
+        }
+    }
+
+    fn stop(&self) {
+        self.schedule.lock().take();
+        self.changed.notify_all();
+    }
+}

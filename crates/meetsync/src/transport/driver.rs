@@ -1,0 +1,176 @@
+//! The loop that carries a meeting over a stream: when to write, when to read, and how much shares a commit.
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::time::Duration;
+
+use crate::device::Session;
+use crate::meeting::{Outcome, Report};
+
+/// All the facts in one read share one commit, so the larger the read, the faster a backlog goes. An honest peer
+/// has about this much in flight at most.
+const MAX_READ_BYTES: u64 = 256 << 10;
+/// What a peer that has proved nothing can make this device hold.
+const MAX_STRANGER_READ_BYTES: u64 = 16 << 10;
+
+/// Moves one session's bytes both ways, until it is over or the link goes.
+///
+/// The stream must not block: where it cannot go on, it gives [`ErrorKind::WouldBlock`]. It should queue little,
+/// since a revocation cannot overtake what it has taken.
+pub struct Driver {
+    session: Session,
+    deadline: Option<Duration>,
+    unsent: Vec<u8>,
+    // The two directions can fail apart: a peer that has hung up may have left bytes worth reading.
+    reading: bool,
+    writing: bool,
+    /// Whether the next step begins by looking at what has come.
+    looks: bool,
+    talks_until: Duration,
+}
+
+/// What to do after [`Driver::step`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// Step again at once.
+    Again,
+    /// Step again when the stream can be read or written, as far as each is asked for, or after `time`.
+    Wait { read: bool, write: bool, time: Duration },
+    /// Finish the session. If the meeting turns out cut, this is why.
+    Over(&'static str),
+}
+
+impl Driver {
+    /// The meeting is cut once `limit` has passed from now.
+    pub fn new(session: Session, limit: Option<Duration>) -> Self {
+        Self {
+            deadline: limit.map(|limit| session.now().saturating_add(limit)),
+            session,
+            unsent: Vec::new(),
+            reading: true,
+            writing: true,
+            looks: false,
+            talks_until: Duration::ZERO,
+        }
+    }
+
+    /// Runs the meeting to its end on this thread, over a socket that is set not to block. `watch` is called
+    /// after each step. To cut the meeting from another thread, shut the socket down.
+    ///
+    /// Closing a socket can destroy the last bytes sent, so afterwards wait a moment for the peer to close it.
+    #[cfg(unix)]
+    pub fn run<S>(self, mut socket: S, watch: impl FnMut(&Session)) -> Report
+    where
+        S: Read + Write + std::os::fd::AsFd,
+    {
+        use rustix::event::{PollFd, PollFlags, Timespec, poll};
+        /// Keeps a timeout within what `poll` takes on every system.
+        const LONGEST_WAIT: Duration = Duration::from_secs(3600);
+
+        self.run_with(&mut socket, watch, |socket, read, write, time| {
+            let mut interest = PollFlags::empty();
+            interest.set(PollFlags::IN, read);
+            interest.set(PollFlags::OUT, write);
+            let timeout = Timespec::try_from(time.min(LONGEST_WAIT)).unwrap_or_default();
+            // If it fails, the next step finds out what is wrong with the socket.
+            let _ = poll(&mut [PollFd::new(socket, interest)], Some(&timeout));
+        })
+    }
+
+    /// For a transport with its own way of waiting. It reads and writes at most once, and may wait for the disk.
+    pub fn step(&mut self, stream: &mut (impl Read + Write)) -> Step {
+        if self.looks {
+            let began = self.session.now();
+            self.receive(stream);
+            // Answering may take as long as reading did. With one answer for each read, a peer on a fast link
+            // would send one span's facts at a time, and small commits cost more for each fact.
+            let now = self.session.now();
+            self.talks_until = now + now.saturating_sub(began);
+        }
+        let said_all = self.send(stream);
+        let (now, patience) = (self.session.now(), self.session.patience());
+        let left = self.deadline.map_or(Duration::MAX, |deadline| deadline.saturating_sub(now));
+        if patience.is_zero() {
+            return Step::Over("the peer fell silent");
+        }
+        if said_all && (self.session.is_over() || !self.reading) {
+            return Step::Over("the link went down");
+        }
+        if left.is_zero() {
+            return Step::Over("its time was up");
+        }
+        // With more to say and room to say it, only look at what has come.
+        let waits = said_all || !self.unsent.is_empty();
+        self.looks = waits || now >= self.talks_until;
+        if waits {
+            Step::Wait { read: self.reading, write: !self.unsent.is_empty(), time: left.min(patience) }
+        } else {
+            Step::Again
+        }
+    }
+
+    pub fn session(&self) -> &Session {
+        &self.session
+    }
+
+    pub fn into_session(self) -> Session {
+        self.session
+    }
+
+    pub(super) fn run_with<S: Read + Write>(
+        mut self,
+        stream: &mut S,
+        mut watch: impl FnMut(&Session),
+        mut wait: impl FnMut(&S, bool, bool, Duration),
+    ) -> Report {
+        let why_ended = loop {
+            let step = self.step(stream);
+            watch(&self.session);
+            match step {
+                Step::Again => {}
+                Step::Wait { read, write, time } => wait(stream, read, write, time),
+                Step::Over(why) => break why,
+            }
+        };
+        let mut report = self.session.finish();
+        if report.outcome == Outcome::Cut {
+            report.reason.get_or_insert_with(|| why_ended.into());
+        }
+        report
+    }
+
+    /// Writes one piece, or what is left of it. Returns whether there is nothing to write for now.
+    fn send(&mut self, stream: &mut impl Write) -> bool {
+        if self.writing && self.unsent.is_empty() {
+            self.unsent = self.session.transmit().unwrap_or_default();
+        }
+        if self.unsent.is_empty() {
+            return true;
+        }
+        match stream.write(&self.unsent) {
+            Ok(written @ 1..) => drop(self.unsent.drain(..written)),
+            Err(error) if is_transient(&error) => {}
+            Ok(0) | Err(_) => (self.writing, self.unsent) = (false, Vec::new()),
+        }
+        false
+    }
+
+    /// Hands over all that has come, in one call.
+    fn receive(&mut self, stream: &mut impl Read) {
+        if !self.reading {
+            return;
+        }
+        let most = if self.session.is_admitted() { MAX_READ_BYTES } else { MAX_STRANGER_READ_BYTES };
+        let mut bytes = Vec::new();
+        self.reading = match stream.take(most).read_to_end(&mut bytes) {
+            Ok(read) => read as u64 == most,
+            Err(error) => is_transient(&error),
+        };
+        if !bytes.is_empty() {
+            self.session.receive(&bytes);
+        }
+    }
+}
+
+fn is_transient(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted)
+}

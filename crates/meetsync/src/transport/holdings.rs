@@ -1,0 +1,42 @@
+//! As much of a store as a schedule needs to know.
+
+use crate::fact::{FactId, MembersSecret};
+use crate::store::Position;
+use crate::store::address::Tier;
+use crate::store::sums::{Digest, Tally};
+use crate::{Device, Error};
+
+/// What a device holds, in brief, for [`Schedule::update`](super::Schedule::update). Reading it may wait for the
+/// disk, which is why the schedule does not do so itself.
+#[derive(Clone)]
+pub struct Holdings {
+    pub(super) end: Position,
+    /// Of an admin or a device.
+    pub(super) last_revocation: Option<FactId>,
+    pub(super) marks: Marks,
+    pub(super) members_secret: Option<MembersSecret>,
+}
+
+/// The revoked roots, admins and devices.
+#[derive(Clone, PartialEq)]
+pub(super) struct Marks {
+    pub count: u64,
+    pub digest: Digest,
+}
+
+impl Device {
+    /// It reads sums rather than facts, so a backlog cannot come between it and a revocation.
+    pub fn holdings(&self) -> Result<Holdings, Error> {
+        let trust = self.trust()?;
+        let (view, span) = (trust.view(), Tier::RevokedMembers.span());
+        Ok(Holdings {
+            end: view.end(),
+            last_revocation: view.latest_urgent()?.next().transpose()?.map(|record| record.fact.id()),
+            marks: Marks {
+                count: view.sum(&span, &Tally::default())?.count,
+                digest: view.sum(&span, &Digest::default())?,
+            },
+            members_secret: self.members_secret().cloned(),
+        })
+    }
+}

@@ -1,0 +1,131 @@
+//! What a schedule knows of one address. Times are the clock's uptime.
+
+use std::time::Duration;
+
+use super::Attempt;
+use crate::fact::Key;
+use crate::transport::Hint;
+use crate::transport::beacon::Beacon;
+
+/// A phone with its screen off scans about every ten seconds.
+const NEAR_FOR: Duration = Duration::from_secs(15);
+/// Not without end, or a thief's beacons could keep every other neighbour waiting.
+const HEAD_START_IF_REVOCATIONS_DIFFER: Duration = Duration::from_secs(10);
+const TIME_FOR_THE_CARRIER_TO_CALL: Duration = Duration::from_secs(1);
+const LONGEST_WAIT_IN_A_TIE: Duration = Duration::from_millis(500);
+
+pub struct Entry {
+    pub source: Source,
+    since: Duration,
+    /// `None` during a try, unless news has come since it began.
+    pub due: Option<Duration>,
+    pub pause: Duration,
+    pub last: Option<Attempt>,
+    /// The key that was admitted there. A key vouches for one address only, since a thief can have many.
+    pub key: Option<Key>,
+    /// Anyone can say goodbye in its name, so it is forgotten only when a try fails too.
+    pub said_goodbye: bool,
+}
+
+#[derive(PartialEq)]
+pub enum Source {
+    Listed,
+    /// With the name under which it was announced.
+    Found(String),
+    Heard(Sighting),
+}
+
+/// The last that was heard of a neighbour by radio.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Sighting {
+    pub at: Duration,
+    /// A meeting that brings a revocation makes the neighbour change its address. Dialing the old one would hold
+    /// a place until the radio gave up.
+    pub is_since_last_try: bool,
+    pub beacon: Option<Beacon>,
+    pub hint: Hint,
+}
+
+/// Each has its own places, so that neither false announcements nor peers that have left hold up a revocation.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Queue {
+    Present,
+    Absent,
+    Unproven,
+    HeardWithBeacon,
+    HeardWithout,
+}
+
+impl Queue {
+    pub fn places(self) -> usize {
+        match self {
+            Self::Present | Self::Absent | Self::Unproven => 16,
+            // A phone holds about seven connections, callers among them, and they share the air.
+            Self::HeardWithBeacon | Self::HeardWithout => 2,
+        }
+    }
+}
+
+impl Entry {
+    pub fn new(source: Source, now: Duration, due: Duration) -> Self {
+        let pause = Duration::ZERO;
+        Self { source, since: now, due: Some(due), pause, last: None, key: None, said_goodbye: false }
+    }
+
+    pub fn sighting(&self) -> Option<&Sighting> {
+        if let Source::Heard(sighting) = &self.source { Some(sighting) } else { None }
+    }
+
+    pub fn hint(&self) -> Hint {
+        self.sighting().map_or(Hint::Unknown, |sighting| sighting.hint)
+    }
+
+    pub fn has_failed(&self) -> bool {
+        matches!(self.last, Some(Attempt::Refused | Attempt::Unreachable))
+    }
+
+    pub fn queue(&self) -> Queue {
+        match self.source {
+            Source::Heard(Sighting { beacon: Some(_), .. }) => Queue::HeardWithBeacon,
+            Source::Heard(_) => Queue::HeardWithout,
+            Source::Found(_) if self.key.is_none() => Queue::Unproven,
+            _ if self.has_failed() => Queue::Absent,
+            _ => Queue::Present,
+        }
+    }
+
+    /// When there are too many, the one that is worth least is forgotten.
+    pub fn worth(&self) -> impl Ord + use<> {
+        (self.key.is_some(), self.sighting().map_or(self.since, |sighting| sighting.at))
+    }
+
+    /// How long after it is due others may still overtake it.
+    pub fn yields_for(&self) -> Duration {
+        if self.hint().shows_a_difference() { Duration::ZERO } else { HEAD_START_IF_REVOCATIONS_DIFFER }
+    }
+
+    pub fn bring_forward(&mut self, to: Duration) {
+        self.due = Some(self.due.map_or(to, |due| due.min(to)));
+    }
+}
+
+impl Default for Sighting {
+    fn default() -> Self {
+        Self { at: Duration::ZERO, is_since_last_try: false, beacon: None, hint: Hint::Unknown }
+    }
+}
+
+impl Sighting {
+    pub fn is_near(&self, now: Duration) -> bool {
+        self.is_since_last_try && now <= self.at + NEAR_FOR
+    }
+
+    /// How long to leave the dialing to the neighbour, so that the two do not dial each other at once.
+    pub fn courtesy(&self, luck: f64) -> Duration {
+        match self.hint {
+            Hint::Behind | Hint::Unknown => Duration::ZERO,
+            Hint::Ahead => TIME_FOR_THE_CARRIER_TO_CALL,
+            Hint::Same | Hint::Different => LONGEST_WAIT_IN_A_TIE.mul_f64(luck),
+        }
+    }
+}

@@ -1,0 +1,332 @@
+//! When to dial whom, and when to advertise anew. It has no sockets and never waits: a transport tells it what
+//! was heard and what happened.
+
+mod entry;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use itertools::Itertools;
+use rand_chacha::ChaCha8Rng;
+use rand_core::{Rng, SeedableRng};
+use serde::{Deserialize, Serialize};
+
+use super::beacon::BeaconKey;
+use super::{Hint, Holdings};
+use crate::meeting::{Outcome, Report};
+use crate::platform::Clock;
+use crate::{Device, Error};
+use entry::{Entry, Queue, Source};
+
+/// The pause after a meeting in which facts crossed. It doubles after each one in which none did.
+const SHORTEST_PAUSE: Duration = Duration::from_secs(2);
+/// Nothing announces that a listed peer is back in range, and a try that fails costs little.
+const LONGEST_PAUSE_IF_UNREACHABLE: Duration = Duration::from_secs(30);
+/// Bounds on the longest pause, whatever is asked for.
+const LONGEST_PAUSES: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(24 * 3600));
+/// Anyone can announce any number of addresses.
+const MAX_FOUND: usize = 256;
+/// The longest that one address and beacon are advertised. No system changes the address by itself so soon.
+const ADVERTISEMENT_LIFE: Duration = Duration::from_secs(300);
+
+/// Whom to meet and when, for all of a device's transports. An address is any text that they can dial.
+///
+/// Do what [`next_task`](Self::next_task) says, and ask it again after every other call. Call
+/// [`update`](Self::update) at the start and after each [`Device::on_change`].
+pub struct Schedule {
+    entries: BTreeMap<String, Entry>,
+    /// The tries under way. One may outlive its peer's entry.
+    dialing: BTreeMap<String, Queue>,
+    longest_pause: Duration,
+    holdings: Option<Holdings>,
+    beacon_key: Option<BeaconKey>,
+    advertising: Option<Advertising>,
+    clock: Arc<dyn Clock>,
+    random: ChaCha8Rng,
+}
+
+struct Advertising {
+    psm: Option<u8>,
+    due: Duration,
+}
+
+/// What a transport is to do next.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Next {
+    /// Meet this peer, and then call [`Schedule::ended`]. `psm` is that of its beacon.
+    Dial { address: String, psm: Option<u8> },
+    /// Stop advertising, and start again from a new address with this beacon, or with none.
+    Advertise { beacon: Option<Vec<u8>> },
+    /// Nothing for so long, or until the schedule is told something.
+    Wait { time: Option<Duration> },
+}
+
+/// An address that the device dials by itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Peer {
+    pub address: String,
+    /// Whether it comes from the config, rather than from the local network.
+    pub listed: bool,
+    /// How the last try went. `None` before the first has ended.
+    pub last: Option<Attempt>,
+    /// How long until the next try, unless there is news. `None` while one is under way.
+    pub next_in_ms: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum Attempt {
+    /// Facts crossed.
+    News,
+    /// The two devices held the same already.
+    NothingNew,
+    /// One side does not admit the other.
+    Refused,
+    /// There was no connection, or it broke before anything crossed.
+    Unreachable,
+}
+
+impl Attempt {
+    fn of(report: &Report) -> Self {
+        match report.outcome {
+            Outcome::Refused => Self::Refused,
+            _ if report.facts_received > 0 => Self::News,
+            // A peer that will not take what is sent, as when a subtree is full, must not keep the pauses short.
+            Outcome::Complete if report.facts_sent > 0 => Self::News,
+            Outcome::Complete | Outcome::Partial => Self::NothingNew,
+            Outcome::Cut => Self::Unreachable,
+        }
+    }
+}
+
+impl Device {
+    /// An empty schedule. When nothing is new it meets each peer about `every` so often.
+    pub fn schedule(&self, every: Duration) -> Result<Schedule, Error> {
+        // A device with a peer in range never goes stale, even if two tries in a row fail.
+        let longest_pause = every.min(self.stale_after() / 4).clamp(LONGEST_PAUSES.0, LONGEST_PAUSES.1);
+        Ok(Schedule::new(longest_pause, self.clock().clone(), self.seed()?))
+    }
+}
+
+impl Schedule {
+    fn new(longest_pause: Duration, clock: Arc<dyn Clock>, seed: [u8; 32]) -> Self {
+        Self {
+            entries: BTreeMap::new(),
+            dialing: BTreeMap::new(),
+            longest_pause,
+            holdings: None,
+            beacon_key: None,
+            advertising: None,
+            clock,
+            random: ChaCha8Rng::from_seed(seed),
+        }
+    }
+
+    /// An address that is tried for good, whether or not it answers.
+    pub fn listed(&mut self, address: String) {
+        self.add(address, Source::Listed);
+    }
+
+    /// An address was announced on a local network. It is dialed at once if it is new, or has a new `name`.
+    pub fn found(&mut self, address: String, name: String) {
+        self.add(address, Source::Found(name));
+    }
+
+    /// An announcement was withdrawn. A peer that has been met there is tried once more, to see if that is so.
+    pub fn lost(&mut self, name: &str) {
+        let (source, now) = (Source::Found(name.into()), self.clock.uptime());
+        self.entries.retain(|_, entry| entry.source != source || entry.key.is_some());
+        for entry in self.entries.values_mut().filter(|entry| entry.source == source) {
+            (entry.said_goodbye, entry.due) = (true, Some(now));
+        }
+    }
+
+    /// An advertisement was heard by radio. Report it again every few seconds: only a neighbour that has just
+    /// been heard is dialed. `None` means that it will not be, as when the beacon is of another network.
+    pub fn heard(&mut self, address: &str, beacon: Option<&[u8]>) -> Option<Hint> {
+        let (now, holdings) = (self.clock.uptime(), self.holdings.as_ref()?);
+        let earlier = self.entries.get(address).and_then(Entry::sighting).copied();
+        let mut sighting = earlier.unwrap_or_default();
+        if let Some((sealed, key)) = beacon.zip(self.beacon_key.as_ref()) {
+            let Some(beacon) = key.open(sealed) else {
+                // It may have been heard without its scan response before.
+                self.entries.retain(|at, entry| at != address || entry.sighting().is_none());
+                return None;
+            };
+            if sighting.beacon != Some(beacon) {
+                (sighting.beacon, sighting.hint) = (Some(beacon), key.compare(&beacon, &holdings.marks));
+            }
+        }
+        (sighting.at, sighting.is_since_last_try) = (now, true);
+        let due = now + sighting.courtesy(self.luck());
+        if !self.entries.contains_key(address) {
+            self.insert(address.into(), Entry::new(Source::Heard(sighting), now, due));
+        }
+        let entry = self.entries.get_mut(address).filter(|entry| entry.sighting().is_some())?;
+        entry.source = Source::Heard(sighting);
+        if earlier.is_some_and(|earlier| earlier.beacon != sighting.beacon) && sighting.hint != Hint::Same {
+            entry.bring_forward(due);
+        }
+        Some(sighting.hint)
+    }
+
+    /// From now on it says when to advertise, and what. `psm` is that of the device's L2CAP channel.
+    pub fn advertise(&mut self, psm: Option<u8>) {
+        self.advertising = Some(Advertising { psm, due: self.clock.uptime() });
+    }
+
+    /// After a revocation everyone who may lack it is due now, and again after any try that is under way. Other
+    /// facts wait a little, so that a run of them shares a meeting.
+    pub fn update(&mut self, holdings: Holdings) {
+        let (now, before) = (self.clock.uptime(), self.holdings.take());
+        let differs = |differs: fn(&Holdings, &Holdings) -> bool| {
+            before.as_ref().is_none_or(|before| differs(before, &holdings))
+        };
+        let has_revoked = differs(|a, b| a.last_revocation != b.last_revocation);
+        let has_grown = differs(|a, b| a.end != b.end);
+        let needs_new_beacon = differs(|a, b| a.marks != b.marks || a.members_secret != b.members_secret);
+        if needs_new_beacon {
+            self.beacon_key = holdings.members_secret.as_ref().map(BeaconKey::new);
+            if let Some(advertising) = &mut self.advertising {
+                advertising.due = now;
+            }
+        }
+        for entry in self.entries.values_mut() {
+            if let (true, Some(key), Source::Heard(sighting)) =
+                (needs_new_beacon, &self.beacon_key, &mut entry.source)
+                && let Some(beacon) = &sighting.beacon
+            {
+                sighting.hint = key.compare(beacon, &holdings.marks);
+            }
+            if has_revoked && entry.hint() != Hint::Same {
+                entry.bring_forward(now);
+            } else if has_grown && !entry.has_failed() {
+                entry.bring_forward(now + SHORTEST_PAUSE);
+            }
+        }
+        self.holdings = Some(holdings);
+    }
+
+    pub fn next_task(&mut self) -> Next {
+        let now = self.clock.uptime();
+        self.entries
+            .retain(|_, entry| entry.sighting().is_none_or(|last| now < last.at + ADVERTISEMENT_LIFE));
+        if let Some(next) = self.advertisement(now).or_else(|| self.dial(now)) {
+            return next;
+        }
+        let advertising = self.advertising.iter().filter(|_| self.holdings.is_some()).map(|own| own.due);
+        let due = self.waiting(now).map(|(due, ..)| due).chain(advertising).min();
+        Next::Wait { time: due.map(|due| due.saturating_sub(now)) }
+    }
+
+    /// A try has ended: with the meeting's report, or with none if there was no connection.
+    pub fn ended(&mut self, address: &str, report: Option<&Report>) {
+        let (attempt, luck) = (report.map_or(Attempt::Unreachable, Attempt::of), self.luck());
+        self.dialing.remove(address);
+        self.entries
+            .retain(|at, entry| !(at == address && entry.said_goodbye && attempt == Attempt::Unreachable));
+        // An address on the air is soon another, so no key vouches for it.
+        let is_lasting = self.entries.get(address).is_some_and(|entry| entry.sighting().is_none());
+        let was_met = matches!(attempt, Attempt::News | Attempt::NothingNew);
+        let mut admitted = report.and_then(|report| report.peer).filter(|_| was_met && is_lasting);
+        // A key stays with an address that still answers. Anyone can pass its meetings on from another.
+        for (_, other) in self.entries.iter_mut().filter(|(at, _)| *at != address) {
+            if other.key == admitted && other.queue() == Queue::Present {
+                admitted = None;
+            }
+            other.key.take_if(|key| Some(*key) == admitted);
+        }
+        let Some(entry) = self.entries.get_mut(address) else { return };
+        let doubled = entry.pause.saturating_mul(2).max(SHORTEST_PAUSE);
+        let pause = match attempt {
+            Attempt::News => SHORTEST_PAUSE,
+            // Its beacon will tell of a revocation, and it will call with other news.
+            Attempt::NothingNew if entry.hint() == Hint::Same => self.longest_pause,
+            Attempt::NothingNew | Attempt::Refused => doubled,
+            Attempt::Unreachable => doubled.min(LONGEST_PAUSE_IF_UNREACHABLE),
+        };
+        entry.pause = pause.min(self.longest_pause);
+        entry.bring_forward(self.clock.uptime() + shortened(entry.pause, luck));
+        entry.key = admitted.or(entry.key);
+        entry.last = Some(attempt);
+        if let Source::Heard(sighting) = &mut entry.source {
+            sighting.is_since_last_try = false;
+        }
+    }
+
+    pub fn peers(&self) -> Vec<Peer> {
+        let now = self.clock.uptime();
+        let describe = |(address, entry): (&String, &Entry)| Peer {
+            address: address.clone(),
+            listed: entry.source == Source::Listed,
+            last: entry.last,
+            next_in_ms: (entry.due.filter(|_| !self.dialing.contains_key(address)))
+                .map(|due| due.saturating_sub(now).as_millis() as u64),
+        };
+        self.entries.iter().map(describe).collect()
+    }
+
+    fn add(&mut self, address: String, source: Source) {
+        let now = self.clock.uptime();
+        let Some(entry) = self.entries.get_mut(&address) else {
+            return self.insert(address, Entry::new(source, now, now));
+        };
+        entry.said_goodbye = false;
+        if entry.source != source && entry.source != Source::Listed {
+            (entry.source, entry.due, entry.pause) = (source, Some(now), Duration::ZERO);
+        }
+    }
+
+    fn insert(&mut self, address: String, entry: Entry) {
+        let found = || self.entries.iter().filter(|(_, entry)| entry.source != Source::Listed);
+        if found().count() >= MAX_FOUND {
+            let least = found().min_by_key(|(_, entry)| entry.worth()).map(|(address, _)| address.clone());
+            self.entries.retain(|address, _| Some(address) != least.as_ref());
+        }
+        self.entries.insert(address, entry);
+    }
+
+    fn advertisement(&mut self, now: Duration) -> Option<Next> {
+        let psm = self.advertising.as_ref().filter(|advertising| advertising.due <= now)?.psm;
+        let ([a, b, c, _], luck) = (self.random.next_u32().to_le_bytes(), self.luck());
+        let marks = &self.holdings.as_ref()?.marks;
+        self.advertising = Some(Advertising { psm, due: now + shortened(ADVERTISEMENT_LIFE, luck) });
+        Some(Next::Advertise { beacon: self.beacon_key.as_ref().map(|key| key.seal(marks, psm, [a, b, c])) })
+    }
+
+    fn dial(&mut self, now: Duration) -> Option<Next> {
+        let due = self.waiting(now).filter(|(due, ..)| *due <= now);
+        let address = due.min_by_key(|(due, _, entry)| *due + entry.yields_for())?.1.clone();
+        let entry = self.entries.get_mut(&address)?;
+        entry.due = None;
+        self.dialing.insert(address.clone(), entry.queue());
+        let psm = entry.sighting().and_then(|sighting| sighting.beacon?.psm());
+        Some(Next::Dial { address, psm })
+    }
+
+    /// Those that have only to wait until they are due.
+    fn waiting(&self, now: Duration) -> impl Iterator<Item = (Duration, &String, &Entry)> {
+        let busy = self.dialing.values().counts();
+        self.entries.iter().filter_map(move |(address, entry)| {
+            let has_room = busy.get(&entry.queue()).is_none_or(|busy| *busy < entry.queue().places());
+            let is_near = entry.sighting().is_none_or(|sighting| sighting.is_near(now));
+            (has_room && is_near && !self.dialing.contains_key(address))
+                .then_some((entry.due?, address, entry))
+        })
+    }
+
+    /// From 0 to 1.
+    fn luck(&mut self) -> f64 {
+        f64::from(self.random.next_u32()) / f64::from(u32::MAX)
+    }
+}
+
+/// Takes up to a quarter off, so that a roomful of devices drifts apart.
+fn shortened(time: Duration, luck: f64) -> Duration {
+    time.mul_f64(1.0 - luck / 4.0)
+}

@@ -1,0 +1,102 @@
+//! The library's own loop, over real streams.
+
+use std::os::unix::net::UnixStream;
+use std::thread;
+use std::time::Duration;
+
+use meetsync::Device;
+use meetsync::fact::Role;
+use meetsync::meeting::{Outcome, Report, Side};
+use meetsync::transport::{Driver, Hint, Next};
+
+use crate::common::Member;
+use crate::support::{Phone, meet};
+
+const FACTS: usize = 300;
+
+/// A root, and a device that lacks `FACTS` of its facts.
+fn pair() -> (Phone, Phone) {
+    let root = Member::founder("root");
+    let tablet = root.enroll("tablet", Role::Device, "north");
+    let ahead = Phone::caught_up(&root).holding(&[tablet.enrollment()]).holding(&tablet.subkeys(FACTS));
+    (ahead, Phone::of(&tablet))
+}
+
+fn driver(device: &Device, side: Side) -> Driver {
+    Driver::new(device.meet(side).unwrap(), None)
+}
+
+fn sockets() -> [UnixStream; 2] {
+    let sockets = <[_; 2]>::from(UnixStream::pair().unwrap());
+    sockets.iter().for_each(|socket| socket.set_nonblocking(true).unwrap());
+    sockets
+}
+
+fn summary(report: &Report) -> (Outcome, usize) {
+    (report.outcome, report.facts_received as usize)
+}
+
+#[test]
+fn a_meeting_runs_over_a_socket() {
+    let ((ahead, behind), [near, far]) = (pair(), sockets());
+    let (dialer, listener) = (driver(&ahead, Side::Dialer), driver(&behind, Side::Listener));
+    let dialer = thread::spawn(move || dialer.run(near, |_| {}));
+    let mut seen = 0;
+    let report = listener.run(far, |session| seen = session.report().facts_received);
+    assert_eq!((summary(&report), seen), ((Outcome::Complete, FACTS), FACTS as u64));
+    assert_eq!(dialer.join().unwrap().outcome, Outcome::Complete);
+}
+
+#[test]
+fn a_cut_meeting_says_why() {
+    let ((device, _), [near, far]) = (pair(), sockets());
+    let limited = Driver::new(device.meet(Side::Dialer).unwrap(), Some(Duration::ZERO));
+    assert_eq!(limited.run(&near, |_| {}).reason.unwrap(), "its time was up");
+    drop(far);
+    assert_eq!(driver(&device, Side::Dialer).run(&near, |_| {}).reason.unwrap(), "the link went down");
+}
+
+#[tokio::test]
+async fn a_meeting_runs_over_a_narrow_stream_of_tokios() {
+    let ((ahead, behind), (near, far)) = (pair(), tokio::io::duplex(20));
+    // Each end closes when it is done. The other may still have something to say, and must not wait for room.
+    let run = async |driver: Driver, stream| driver.run_async(stream, |_| {}).await.unwrap().0;
+    let (sent, received) =
+        tokio::join!(run(driver(&ahead, Side::Dialer), near), run(driver(&behind, Side::Listener), far));
+    assert_eq!((summary(&sent), summary(&received)), ((Outcome::Complete, 0), (Outcome::Complete, FACTS)));
+}
+
+#[tokio::test]
+async fn dropping_the_future_ends_the_meeting_and_lets_go_of_the_stream() {
+    use tokio::io::AsyncReadExt;
+    let ((device, _), (near, mut far)) = (pair(), tokio::io::duplex(20));
+    tokio::select! {
+        _ = driver(&device, Side::Dialer).run_async(near, |_| {}) => panic!("nobody has answered"),
+        _ = far.read_u8() => {}
+    }
+    // The device's clock stands still, so nothing else would end it.
+    far.read_to_end(&mut Vec::new()).await.unwrap();
+}
+
+#[test]
+fn a_beacon_shows_a_revocation_until_the_two_have_met() {
+    let root = Member::founder("root");
+    let [phone, stolen] = ["phone", "stolen"].map(|name| root.enroll(name, Role::Device, "north"));
+    let admin = Phone::caught_up(&root).holding(&[phone.enrollment(), stolen.enrollment()]);
+    let phone = Phone::of(&phone);
+    let schedule = |device: &Device| {
+        let mut schedule = device.schedule(Duration::from_secs(300)).unwrap();
+        schedule.update(device.holdings().unwrap());
+        schedule.advertise(None);
+        schedule
+    };
+    let hint = |hearer: &Device, advertiser: &Device| {
+        let Next::Advertise { beacon } = schedule(advertiser).next_task() else { panic!("it is silent") };
+        schedule(hearer).heard("address", beacon.as_deref()).unwrap()
+    };
+    assert_eq!(hint(&phone, &admin), Hint::Same);
+    admin.add(&[root.revoke(&stolen)]);
+    assert_eq!([hint(&phone, &admin), hint(&admin, &phone)], [Hint::Ahead, Hint::Behind]);
+    meet(&phone, &admin);
+    assert_eq!(hint(&phone, &admin), Hint::Same);
+}
