@@ -12,8 +12,8 @@ trap 'rm -rf "$scratch"' EXIT
 # A package is optimised, unless a test asks with --debug for the build that it already has.
 read_profile() {
     case ${1:-} in
-        "") profile=release release=--release ;;
-        --debug) profile=dev release= ;;
+        "") profile=release folder=release release=--release ;;
+        --debug) profile=dev folder=debug release= ;;
         *) echo "usage: $0 [--debug]" >&2 && exit 2 ;;
     esac
 }
