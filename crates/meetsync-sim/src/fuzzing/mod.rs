@@ -1,6 +1,7 @@
 //! The bodies of the fuzz targets in `fuzz/`. They live here so that the ordinary tests run them too.
 //! Each takes any bytes, and panics if the library does or if it breaks a rule.
 
+mod datagram;
 mod decoders;
 mod fixture;
 mod meeting;
@@ -15,7 +16,7 @@ pub struct Target {
     pub seeds: fn() -> Vec<Vec<u8>>,
 }
 
-pub static TARGETS: [Target; 8] = [
+pub static TARGETS: [Target; 9] = [
     Target { name: "fact", run: decoders::fact, seeds: decoders::fact_seeds },
     Target { name: "message", run: decoders::message, seeds: meeting::message_seeds },
     Target { name: "sums", run: decoders::sums, seeds: decoders::sum_seeds },
@@ -30,6 +31,7 @@ pub static TARGETS: [Target; 8] = [
         run: |input| meeting::talk_to(Side::Listener, input),
         seeds: || meeting::seeds(Side::Listener),
     },
+    Target { name: "datagram", run: datagram::hear, seeds: datagram::seeds },
     Target { name: "store", run: store::open, seeds: store::seeds },
     Target { name: "snapshot", run: store::provision_from_outside, seeds: store::seeds },
 ];

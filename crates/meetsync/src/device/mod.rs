@@ -9,6 +9,7 @@ mod audit;
 mod budget;
 mod consenting;
 mod credentials;
+mod datagram;
 mod error;
 pub mod events;
 mod explain;
@@ -43,6 +44,8 @@ pub use audit::Audit;
 use budget::Budget;
 pub use consenting::ConsentRefusal;
 pub use credentials::{Credentials, CredentialsError};
+use datagram::Substitutes;
+pub use datagram::{Broadcast, Heard};
 pub use error::Error;
 pub use explain::{Authority, Chain, ChainLink, Explanation, RevocationDetails, TeamExplanation};
 pub use export::{ExportPart, UrgentChoice, UrgentExport};
@@ -86,6 +89,7 @@ struct Inner {
     /// Meetings that end together take turns, or one would undo what the other had confirmed.
     catching_up: Mutex<()>,
     budget: Arc<Budget>,
+    substitutes: Substitutes,
 }
 
 /// The facts that became durable and in force since a cursor, in the order in which they did.
@@ -154,6 +158,7 @@ impl Device {
             link_key,
 
             catching_up: Mutex::default(),
+            substitutes: Substitutes::default(),
         })))
     }
 

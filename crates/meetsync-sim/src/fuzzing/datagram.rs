@@ -1,0 +1,78 @@
+//! A device hears a datagram from a thief, who has the members' secret.
+
+use std::sync::LazyLock;
+
+use chacha20poly1305::aead::Aead;
+use chacha20poly1305::{ChaCha20Poly1305, KeyInit};
+use itertools::Itertools;
+use meetsync::Device;
+use meetsync::device::{Heard, Staleness};
+use meetsync::fact::Fact;
+use meetsync::platform::work;
+
+use super::fixture::{FIXTURE, OWNER, open};
+use crate::machine::Time;
+use crate::world::cast::{CAST, members_secret};
+
+const NONCE: [u8; 12] = [0; 12];
+
+/// By every member of every member, whether or not it has the right.
+static REVOCATIONS: LazyLock<Vec<Fact>> = LazyLock::new(|| {
+    let everyone = CAST.members.iter().collect_vec();
+    let pairs = everyone.iter().cartesian_product(&everyone);
+    FIXTURE.notary.registered(pairs.map(|(author, target)| author.revoke(0, target, &everyone)).collect())
+});
+
+fn cipher() -> ChaCha20Poly1305 {
+    ChaCha20Poly1305::new((&*members_secret().derive("meetsync 3 datagram")).into())
+}
+
+fn seal(packed: &[u8]) -> Vec<u8> {
+    [&NONCE[..], &cipher().encrypt(&NONCE.into(), packed).expect("it is short enough")].concat()
+}
+
+fn device() -> Device {
+    open(CAST.member(OWNER), FIXTURE.store.clone(), &Time::default()).expect("the store is sound")
+}
+
+/// The input is what the datagram says, once it is decrypted.
+pub fn hear(input: &[u8]) {
+    LazyLock::force(&REVOCATIONS);
+    let (device, datagram) = (device(), seal(input));
+    let (status, before) = (device.status().expect("it is sound"), work::so_far());
+    let heard = [input, &datagram].map(|bytes| device.hear_datagram(bytes).expect("the disk is sound"));
+    assert!(work::so_far().signatures - before.signatures <= 9);
+    assert_eq!(heard[0], Heard::Unreadable);
+
+    FIXTURE.assert_genuine(&device);
+    let is_own = heard[1] == Heard::Revoked { key: device.key() };
+    let stale = if is_own { Staleness::Excluded } else { Staleness::JustStarted };
+    assert_eq!(device.status().expect("it is sound").stale, Some(stale));
+    let new = device.arrivals(status.cursor, 2).expect("it is sound").facts;
+    let revoked: Vec<_> =
+        new.iter().map(|fact| fact.as_revocation().map(|revocation| revocation.key)).collect();
+    match heard[1] {
+        Heard::Revoked { key } => {
+            assert_eq!(revoked, [Some(key)]);
+            let passed_on = device.datagram(&key, datagram.len()).expect("it is revoked");
+            let passed_on = passed_on.expect("what came over a radio fits that radio");
+            assert_eq!(self::device().hear_datagram(&passed_on).expect("it is sound"), heard[1]);
+        }
+        _ => assert!(revoked.is_empty()),
+    }
+}
+
+/// Each valid revocation, whole and as a device packs it.
+pub fn seeds() -> Vec<Vec<u8>> {
+    let mut seeds = Vec::new();
+    for revocation in REVOCATIONS.iter() {
+        let (device, whole) = (device(), [&[0], revocation.bytes()].concat());
+        if let Ok(Heard::Revoked { key }) = device.hear_datagram(&seal(&whole))
+            && let Ok(Some(datagram)) = device.datagram(&key, usize::MAX)
+            && let Some((nonce, sealed)) = datagram.split_first_chunk::<12>()
+        {
+            seeds.extend([cipher().decrypt(nonce.into(), sealed).expect("it has the secret"), whole]);
+        }
+    }
+    seeds
+}

@@ -1,0 +1,154 @@
+//! What one radio sends, and when. Each revocation has a timer after Trickle (RFC 6206), and those that are due share
+//! the radio fairly down the tree. Time is counted in turns, whose length the app chooses to suit its radio.
+
+use std::collections::HashMap;
+
+use itertools::Itertools;
+use rand_chacha::ChaCha20Rng;
+use rand_core::{Rng, SeedableRng};
+
+use super::Heard;
+use crate::device::{Device, Error};
+use crate::fact::Key;
+use crate::store::{Subtree, View};
+
+/// A timer's interval begins at one turn and doubles so many times. Then it stops, about 3,000 turns after the news
+/// came, and leaves the rest to meetings.
+const DOUBLINGS: u32 = 11;
+/// A repeat is left out if others have sent that revocation so often since the last one.
+const ENOUGH_OVERHEARD: u32 = 2;
+
+/// The revocations of roots, admins and devices that a device passes on over one radio.
+///
+/// Call [`next_turn`](Self::next_turn) at a pace that the radio can afford, with some jitter, and send what it
+/// gives. Hand all that the radio receives to [`hear`](Self::hear).
+pub struct Broadcast {
+    device: Device,
+    max_bytes: usize,
+    turn: u64,
+    /// One for each of the [recently revoked](View::recently_revoked) keys. A key joins that list only once, so no
+    /// replay starts a timer, and no thief can push out another's.
+    timers: HashMap<Key, Timer>,
+    /// The last turn that went to each subtree with a timer in it.
+    served: HashMap<Subtree, u64>,
+    random: ChaCha20Rng,
+}
+
+struct Timer {
+    home: Subtree,
+    substitute: Option<Vec<u8>>,
+    doublings: u32,
+    /// `None` once it has stopped.
+    due: Option<u64>,
+    /// `None` until it has been sent, so that a replay cannot keep a device from passing it on.
+    overheard: Option<u32>,
+}
+
+impl Device {
+    /// Starts to broadcast on a radio whose datagrams have at most `max_bytes`. Longer ones are left out.
+    pub fn broadcast(&self, max_bytes: usize) -> Result<Broadcast, Error> {
+        Ok(Broadcast {
+            device: self.clone(),
+            max_bytes,
+            turn: 0,
+            timers: HashMap::new(),
+            served: HashMap::new(),
+            random: ChaCha20Rng::from_seed(self.seed()?),
+        })
+    }
+}
+
+impl Broadcast {
+    /// The datagram to send now, if any. A revocation that is new here is due at once, however it came.
+    pub fn next_turn(&mut self) -> Result<Option<Vec<u8>>, Error> {
+        if self.device.members_secret().is_none() {
+            return Ok(None);
+        }
+        let view = self.device.trust()?.view().clone();
+        let recent = view.recently_revoked()?;
+        self.follow(&view, &recent)?;
+        self.turn += 1;
+        while let Some(key) = self.most_deserving(&recent)
+            && let Some(timer) = self.timers.get_mut(&key)
+        {
+            if timer.overheard >= Some(ENOUGH_OVERHEARD) {
+                timer.back_off(self.turn, &mut self.random);
+            } else if view.is_enrolled(&key)?
+                && let Some(datagram) = self.device.datagram(&key, self.max_bytes)?
+            {
+                timer.back_off(self.turn, &mut self.random);
+                self.served.extend((1..=timer.home.len()).map(|depth| (timer.home.up_to(depth), self.turn)));
+                return Ok(Some(datagram));
+            } else {
+                timer.due = None;
+            }
+        }
+        Ok(None)
+    }
+
+    /// As [`Device::hear_datagram`]. It also repeats less of what others are sending.
+    pub fn hear(&mut self, datagram: &[u8]) -> Result<Heard, Error> {
+        let heard = self.device.hear_datagram(datagram)?;
+        if let Heard::AlreadyRevoked { key } = heard
+            && let Some(Timer { overheard: Some(times), .. }) = self.timers.get_mut(&key)
+        {
+            *times = times.saturating_add(1);
+        }
+        Ok(heard)
+    }
+
+    /// Starts a timer for each key that is new in `recent`, or has a new substitute, and drops those that have left.
+    fn follow(&mut self, view: &View, recent: &[Key]) -> Result<(), Error> {
+        for (place, key) in (0..).zip(recent) {
+            let substitute = self.device.0.substitutes.get(key);
+            if self.timers.get(key).is_some_and(|timer| timer.substitute == substitute) {
+                continue;
+            }
+            // Nothing says which were sent before a restart, but the older ones are the likelier.
+            let doublings = if self.turn == 0 { DOUBLINGS.min(place) } else { 0 };
+            let due = self.turn + wait(doublings, &mut self.random);
+            let home = view.home(key)?.unwrap_or_else(|| Subtree::from_iter([*key]));
+            self.timers.insert(*key, Timer { home, substitute, doublings, due: Some(due), overheard: None });
+        }
+        if self.timers.len() > recent.len() {
+            self.timers.retain(|key, _| recent.contains(key));
+            self.served.retain(|subtree, _| self.timers.values().any(|timer| subtree.holds(&timer.home)));
+        }
+        Ok(())
+    }
+
+    /// Of the keys that are due, it steps down into the subtree that has waited longest. A key goes before all that
+    /// lie below it, so a thief's flood never delays the thief's own revocation.
+    fn most_deserving(&self, recent: &[Key]) -> Option<Key> {
+        let is_due = |timer: &&Timer| timer.due.is_some_and(|due| due <= self.turn);
+        let mut homes = recent
+            .iter()
+            .filter_map(|key| self.timers.get(key))
+            .filter(is_due)
+            .map(|timer| &timer.home)
+            .collect_vec();
+        for depth in 1.. {
+            let children = homes.iter().map(|home| home.up_to(depth));
+            let child = children.min_by_key(|child| self.served.get(child))?;
+            if homes.contains(&&child) {
+                return child.last().copied();
+            }
+            homes.retain(|home| child.holds(home));
+        }
+        None
+    }
+}
+
+impl Timer {
+    fn back_off(&mut self, turn: u64, random: &mut ChaCha20Rng) {
+        self.doublings += 1;
+        self.due = (self.doublings <= DOUBLINGS).then(|| turn + wait(self.doublings, random));
+        self.overheard = Some(0);
+    }
+}
+
+/// A number of turns in the second half of the interval.
+fn wait(doublings: u32, random: &mut ChaCha20Rng) -> u64 {
+    let interval: u64 = 1 << doublings;
+    interval - random.next_u64() % interval.div_ceil(2)
+}

@@ -1,0 +1,191 @@
+//! A revocation without the keys and consents that its hearer has already. `docs/protocol.md` has the bytes.
+//!
+//! It names an enrollment, not a key: a thief can give its key any number of sponsors, and the hearer would have to
+//! try each one's consent. Nothing that is unpacked is believed until it has been verified.
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+
+use crate::fact::limits::MAX_CHAIN;
+use crate::fact::{
+    Body, Cosignature, Date, Fact, Key, PathConsent, Proof, Revocation, Role, Signature, Statement,
+};
+use crate::store::{Link, Position, Result, View, Wanted};
+
+const WHOLE: u8 = 0;
+const ON_CHAIN: u8 = 1;
+const BY_GUARDIANS: u8 = 2;
+const OF_ROOT: u8 = 3;
+
+/// To begin like a given enrollment, another would have to be signed 2^64 times.
+const ID_BYTES: usize = 8;
+/// A place in a list, and a signature.
+const COSIGNATURE_BYTES: usize = 1 + 64;
+
+pub struct Packed {
+    pub bytes: Vec<u8>,
+    /// Where the enrollment that it names lies in the log.
+    names: Position,
+}
+
+impl Packed {
+    /// The lower travels better. Hearers are likeliest to hold the oldest enrollment, and a thief's own are later.
+    pub fn rank(&self) -> (Position, usize) {
+        (self.names, self.bytes.len())
+    }
+}
+
+pub enum Unpacked {
+    /// With its key, and the form that it came in.
+    Revocation(Key, Fact, Packed),
+    UnknownEnrollment,
+    Malformed,
+}
+
+/// The best form that unpacks to the very same bytes here.
+pub fn pack(view: &View, fact: &Fact) -> Result<Packed> {
+    for bytes in short_forms(view, fact)? {
+        if let Unpacked::Revocation(_, rebuilt, packed) = unpack(view, &bytes)?
+            && rebuilt == *fact
+        {
+            return Ok(packed);
+        }
+    }
+    Ok(Packed { bytes: [&[WHOLE], fact.bytes()].concat(), names: Position::MAX })
+}
+
+/// The forms that `fact` may have, the best first.
+fn short_forms(view: &View, fact: &Fact) -> Result<Vec<Vec<u8>>> {
+    let Some(revocation) = fact.as_revocation() else { return Ok(Vec::new()) };
+    let packed = |form: u8, name: &[u8], by: &[u8]| {
+        [&[form][..], &fact.date().to_be_bytes(), &fact.signature().0, name, by].concat()
+    };
+    let signers = |list: &[Key]| pack_signers(list, fact.author(), revocation.cosignatures());
+    if let Some(root) = place(view.roots(), revocation.key) {
+        return Ok(Vec::from_iter(signers(view.roots()).map(|by| packed(OF_ROOT, &[root], &by))));
+    }
+    let (form, by) = match &revocation.proof {
+        Proof::Itself => (ON_CHAIN, Some(vec![0])),
+        Proof::Sponsor { path } => (ON_CHAIN, Some(vec![path.len() as u8])),
+        Proof::Guardians { guardians, .. } => (BY_GUARDIANS, signers(&guardians.keys)),
+        Proof::Roots { .. } => (OF_ROOT, None),
+    };
+    let Some(by) = by else { return Ok(Vec::new()) };
+    let links = oldest_enrollments(view, &revocation.key)?;
+    Ok(links.iter().map(|link| packed(form, &link.fact.id().0[..ID_BYTES], &by)).collect())
+}
+
+/// The first enrollment of `key`, and its first few live ones in each role. Those from before a theft are among them,
+/// however many the thief has added.
+fn oldest_enrollments(view: &View, key: &Key) -> Result<Vec<Arc<Link>>> {
+    let mut links = Vec::from_iter(view.first_enrollment(key)?);
+    for highest in [Role::Admin, Role::Device, Role::Subkey] {
+        let wanted = Wanted { name: [highest as u8; 32], highest, ..Wanted::ANY };
+        links.extend(view.live_enrollments(key, wanted, view.caps().further_enrollments)?);
+    }
+    Ok(links.into_iter().sorted_by_key(|link| link.at).dedup_by(|a, b| a.at == b.at).collect())
+}
+
+/// `None` if one of them is not in `list`.
+fn pack_signers(list: &[Key], author: Key, cosignatures: &[Cosignature]) -> Option<Vec<u8>> {
+    let mut bytes = vec![place(list, author)?];
+    for cosignature in cosignatures {
+        bytes.push(place(list, cosignature.signer)?);
+        bytes.extend(cosignature.signature.0);
+    }
+    Some(bytes)
+}
+
+fn place(list: &[Key], key: Key) -> Option<u8> {
+    list.iter().position(|listed| *listed == key)?.try_into().ok()
+}
+
+/// It reads one enrollment, and at most the seven above it.
+pub fn unpack(view: &View, bytes: &[u8]) -> Result<Unpacked> {
+    let unpacked =
+        |fact: Option<Fact>, names| match fact.as_ref().and_then(Fact::as_revocation).zip(fact.clone()) {
+            Some((revocation, fact)) => {
+                Unpacked::Revocation(revocation.key, fact, Packed { bytes: bytes.into(), names })
+            }
+            None => Unpacked::Malformed,
+        };
+    if let [WHOLE, fact @ ..] = bytes {
+        return Ok(unpacked(Fact::decode(fact).ok(), Position::MAX));
+    }
+    let Some((form, date, signature, fields)) = split(bytes) else { return Ok(Unpacked::Malformed) };
+    let (names, parts) = match (form, fields.split_first_chunk::<ID_BYTES>()) {
+        (OF_ROOT, _) => (0, of_root(view.roots(), fields)),
+        (ON_CHAIN | BY_GUARDIANS, Some((id, by))) => {
+            let Some(link) = enrollment(view, id)? else { return Ok(Unpacked::UnknownEnrollment) };
+            (link.at, if form == ON_CHAIN { on_chain(view, link, by)? } else { by_guardians(&link, by) })
+        }
+        _ => return Ok(Unpacked::Malformed),
+    };
+    let assemble = |(author, revocation)| {
+        let (network_tag, body) = (view.network().network_tag(), Body::Revocation(revocation));
+        Fact::assemble(Statement { network_tag, author, via: None, date, body }, &signature).ok()
+    };
+    Ok(unpacked(parts.and_then(assemble), names))
+}
+
+fn split(bytes: &[u8]) -> Option<(u8, Date, Signature, &[u8])> {
+    let (form, rest) = bytes.split_first()?;
+    let (date, rest) = rest.split_first_chunk()?;
+    let (signature, fields) = rest.split_first_chunk()?;
+    Some((*form, Date::from_be_bytes(*date), Signature(*signature), fields))
+}
+
+/// Of several facts that begin so it takes the one held longest, since a thief can only imitate one that exists.
+fn enrollment(view: &View, id: &[u8; ID_BYTES]) -> Result<Option<Arc<Link>>> {
+    view.with_id_prefix(id)?.next().transpose()?.map_or(Ok(None), |record| view.link_from(record))
+}
+
+/// A revocation's author, and its body.
+type Parts = (Key, Revocation);
+
+fn on_chain(view: &View, link: Arc<Link>, fields: &[u8]) -> Result<Option<Parts>> {
+    let key = link.enrollment().key;
+    let steps = match *fields {
+        [0] => return Ok(Some((key, Revocation { key, proof: Proof::Itself }))),
+        [steps] if usize::from(steps) <= MAX_CHAIN => usize::from(steps),
+        _ => return Ok(None),
+    };
+    let (mut path, mut next) = (Vec::new(), Some(link));
+    while let Some(link) = next {
+        path.extend(PathConsent::in_fact(&link.fact));
+        if path.len() == steps {
+            return Ok(Some((link.fact.author(), Revocation { key, proof: Proof::Sponsor { path } })));
+        }
+        next = view.link_above(&link.fact)?;
+    }
+    Ok(None)
+}
+
+fn by_guardians(link: &Link, fields: &[u8]) -> Option<Parts> {
+    let (sponsor, enrollment) = (link.fact.author(), link.enrollment());
+    let (author, cosignatures) = unpack_signers(&enrollment.guardians.keys, fields)?;
+    let (guardians, consent) = (enrollment.guardians.clone(), enrollment.consent);
+    let proof = Proof::Guardians { sponsor, guardians, consent, cosignatures };
+    Some((author, Revocation { key: enrollment.key, proof }))
+}
+
+fn of_root(roots: &[Key], fields: &[u8]) -> Option<Parts> {
+    let (root, by) = fields.split_first()?;
+    let (key, (author, cosignatures)) = (*roots.get(usize::from(*root))?, unpack_signers(roots, by)?);
+    let is_own = author == key && cosignatures.is_empty();
+    Some((
+        author,
+        Revocation { key, proof: if is_own { Proof::Itself } else { Proof::Roots { cosignatures } } },
+    ))
+}
+
+fn unpack_signers(list: &[Key], bytes: &[u8]) -> Option<(Key, Vec<Cosignature>)> {
+    let at = |place: u8| list.get(usize::from(place)).copied();
+    let (author, rest) = bytes.split_first()?;
+    let (cosignatures, []) = rest.as_chunks::<COSIGNATURE_BYTES>() else { return None };
+    let cosignature = |&[place, signature @ ..]: &[u8; COSIGNATURE_BYTES]| {
+        Some(Cosignature { signer: at(place)?, signature: Signature(signature) })
+    };
+    Some((at(*author)?, cosignatures.iter().map(cosignature).collect::<Option<_>>()?))
+}
