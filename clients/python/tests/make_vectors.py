@@ -21,6 +21,7 @@ from minisync.store import Store
 
 ORDER_EIGHT = bytes.fromhex("c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a")
 ONE = (1).to_bytes(32, "little")
+DATAGRAM_KEY = blake3(MEMBERS_SECRET, derive_key_context="meetsync 3 datagram").digest()
 NAMES = ["root-a", "root-b", "root-c", "admin", "tablet", "subkey"]
 
 
@@ -227,7 +228,34 @@ def vectors():
         },
         **set_and_messages(link.meeting_salt(handshake_hash)),
         "packed": packed_revocations(),
+        "datagrams": datagram_vectors(world, good, admin, subkey),
     }
+
+
+def datagram_vectors(world, good, admin, subkey):
+    """Each is of the valid fact with the same note."""
+    _, b, c = world.roots
+    roots, by_guardians, by_roots = keys(world.roots), good["revocation by guardians"], good["revocation by roots"]
+
+    def signers(fact, among):
+        cosigners = (bytes([among.index(key)]) + signature for key, signature in fact.body.proof.cosignatures())
+        return bytes([among.index(fact.author)]) + b"".join(cosigners)
+
+    forms = {
+        "revocation by the key itself": (1, subkey.via[:8] + bytes([0])),
+        "the usual revocation": (1, subkey.via[:8] + bytes([1])),
+        "revocation from further up": (1, subkey.via[:8] + bytes([3])),
+        "revocation by guardians": (2, admin.via[:8] + signers(by_guardians, keys([b, c]))),
+        "revocation by guardians, none of them the author": (0, None),
+        "revocation by roots": (3, bytes([roots.index(c.key)]) + signers(by_roots, roots)),
+    }
+    cases = []
+    for number, (note, (form, fields)) in enumerate(forms.items()):
+        fact, nonce = good[note], bytes(range(number, number + 12))
+        packed = bytes([form]) + (fact.date.to_bytes(4, "big") + fact.signature + fields if form else fact.encode())
+        sealed = sodium.crypto_aead_chacha20poly1305_ietf_encrypt(packed, b"", nonce, DATAGRAM_KEY)
+        cases.append({"note": note, "id": fact.id, "packed": packed, "datagram": nonce + sealed})
+    return {"key": DATAGRAM_KEY, "cases": cases}
 
 
 def empty_opening():

@@ -6,6 +6,7 @@ from pathlib import Path
 import make_vectors
 import pytest
 from device import listen_to
+from nacl import bindings as sodium
 from nacl.exceptions import BadSignatureError
 from nacl.signing import VerifyKey
 from world import signer
@@ -115,3 +116,14 @@ def test_a_device_has_the_items_and_the_sums_of_the_set(world, device, monkeypat
 
     monkeypatch.setattr(leader, "lead", lead)
     listen_to(device, signer("root-b"), store)
+
+
+@pytest.mark.parametrize("case", VECTORS["datagrams"]["cases"], ids=lambda case: case["note"])
+def test_a_device_hears_each_datagram_and_passes_on_the_same(device, case):
+    assert device.add(VALID[1:4]) == ["stored"] * 3
+    heard = device.post("datagram", datagram=case["datagram"])
+    assert heard["result"] == "revoked"
+    assert device.get(f"facts/{case['id']}")["body"]["key"] == heard["key"]
+    sent = bytes.fromhex(device.get("datagram", key=heard["key"], max_bytes=1300)["datagram"])
+    key = bytes.fromhex(VECTORS["datagrams"]["key"])
+    assert sodium.crypto_aead_chacha20poly1305_ietf_decrypt(sent[12:], b"", sent[:12], key).hex() == case["packed"]

@@ -8,6 +8,8 @@ use meetsync::Settings;
 use meetsync::ingest::Allowances;
 use serde::Deserialize;
 
+use crate::Callsign;
+
 /// The file's own comments, in [`Config::to_toml`], say what each setting does.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -29,6 +31,13 @@ pub struct Config {
     pub disk_reserve_bytes: u64,
     /// Zero is one for each core.
     pub verify_threads: usize,
+    /// Empty if there is no radio.
+    pub kiss_port: String,
+    pub kiss_baud: u32,
+    pub kiss_callsign: Callsign,
+    #[serde(with = "humantime_serde")]
+    pub kiss_every: Duration,
+    pub kiss_max_bytes: usize,
 }
 
 /// About what an ordinary meeting holds.
@@ -51,6 +60,11 @@ impl Default for Config {
             max_pending_facts: settings.max_pending_facts,
             disk_reserve_bytes: settings.disk_reserve_bytes,
             verify_threads: 0,
+            kiss_port: String::new(),
+            kiss_baud: 9600,
+            kiss_callsign: Callsign::default(),
+            kiss_every: Duration::from_secs(10),
+            kiss_max_bytes: 256,
         }
     }
 }
@@ -94,6 +108,9 @@ impl Config {
         let peers = toml::Value::from(self.peers.clone());
         let [meet_every, stale_after, meeting_patience] =
             [self.meet_every, self.stale_after, self.meeting_patience].map(humantime::format_duration);
+        let Self { kiss_baud, kiss_callsign, kiss_max_bytes, .. } = self;
+        let kiss_port = toml::Value::from(self.kiss_port.clone());
+        let kiss_every = humantime::format_duration(self.kiss_every);
         format!(
             r#"# This device's settings, read when it starts. None of them changes a verdict.
 # Delete a line to get its default. Times are written like "90s", "15m", "12h" or "2days".
@@ -137,6 +154,17 @@ disk_reserve_bytes = {disk_reserve_bytes}
 
 # How many threads may check one large batch of signatures. 0 is one for each core.
 verify_threads = {verify_threads}
+
+# A packet radio's modem, on which to send and hear revocations: a serial device such as "/dev/ttyUSB0",
+# with its speed, or a KISS port such as "127.0.0.1:8001". What is sent is encrypted, which the
+# amateur bands do not allow.
+kiss_port = {kiss_port}
+kiss_baud = {kiss_baud}
+kiss_callsign = "{kiss_callsign}"
+
+# The radio sends at most one datagram in about this time, of at most so many bytes.
+kiss_every = "{kiss_every}"
+kiss_max_bytes = {kiss_max_bytes}
 "#
         )
     }
@@ -162,6 +190,11 @@ mod tests {
             max_pending_facts: 4,
             disk_reserve_bytes: 5,
             verify_threads: 6,
+            kiss_port: "/dev/a\"b".into(),
+            kiss_baud: 7,
+            kiss_callsign: "N0CALL-8".to_owned().try_into().unwrap(),
+            kiss_every: Duration::from_secs(9),
+            kiss_max_bytes: 10,
         };
         assert_eq!(toml::from_str::<Config>(&config.to_toml()).unwrap(), config);
         assert_eq!(toml::from_str::<Config>("").unwrap(), Config::default());

@@ -11,11 +11,13 @@
 //! The daemon and the commands are in `src/program`.
 
 pub mod api;
+mod callsign;
 pub mod client;
 pub mod config;
 pub mod folder;
 pub mod labels;
 
+pub use callsign::Callsign;
 pub use client::{Client, ClientError};
 pub use config::Config;
 pub use folder::{Credentials, DeviceFolder, FolderError};

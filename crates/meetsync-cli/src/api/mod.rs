@@ -2,6 +2,7 @@
 
 mod browsing;
 mod bundles;
+mod datagrams;
 mod error;
 mod facts;
 mod listing;
@@ -19,6 +20,7 @@ use utoipa::{IntoParams, ToSchema};
 
 pub use browsing::{ConsoleLink, ConsoleRequest, Found, KeySummary, Nicknames, SearchQuery, TeamView};
 pub use bundles::{BundleEnd, CaughtUp, Vouched, VoucherBytes};
+pub use datagrams::{Datagram, DatagramQuery};
 pub use error::{ApiError, ErrorBody, ErrorCode};
 pub use facts::{Added, Arrivals, ArrivalsQuery, ExportQuery, FactList, FactResult, FactView, Fate};
 pub use listing::{

@@ -1,6 +1,7 @@
 //! A blocking client for the local API. It keeps its connection open, and makes a new one when that is gone.
 
 mod admin;
+mod datagrams;
 mod http;
 mod listing;
 

@@ -11,6 +11,7 @@ mod conflicts;
 mod console;
 mod crowding;
 mod daemon;
+mod datagrams;
 mod discovery;
 mod field_guide;
 mod fresh_keys;

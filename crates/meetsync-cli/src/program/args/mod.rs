@@ -1,6 +1,7 @@
 //! The command line. The comments here are the help text.
 
 mod admin;
+mod datagrams;
 mod fleet;
 
 use std::net::SocketAddr;
@@ -13,6 +14,7 @@ use tracing::level_filters::LevelFilter;
 
 use admin::new_path;
 pub use admin::{Carry, ChosenGuardians, Enroll, Export, Join, KeyName, Name, Revoke};
+pub use datagrams::Datagram;
 pub use fleet::{List, Listed};
 
 const AFTER_HELP: &str = "\
@@ -146,6 +148,9 @@ pub enum Command {
         #[arg(long, short)]
         yes: bool,
     },
+    /// Make or take a revocation that fits one packet of a radio
+    #[command(subcommand)]
+    Datagram(Datagram),
     /// Show or sign a team's list of members
     #[command(subcommand)]
     Roster(Roster),

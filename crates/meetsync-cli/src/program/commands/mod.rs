@@ -4,6 +4,7 @@ mod allowances;
 mod bundles;
 mod consequences;
 mod console;
+mod datagrams;
 mod describe;
 mod enrolling;
 mod explaining;
@@ -85,6 +86,7 @@ fn dispatch(context: &Context, command: Command) -> Result<Exit> {
         Command::Cosign { petition, yes, carry } => revoking::cosign(context, &petition, yes, &carry),
         Command::Export(args) => bundles::export(context, &args),
         Command::Import { bundle, yes } => bundles::import(context, &bundle, yes),
+        Command::Datagram(command) => datagrams::run(context, command),
         Command::Roster(Roster::Show { team, even_if_stale }) => rosters::show(context, &team, even_if_stale),
         Command::Roster(Roster::Sign { team, members, version, signing, empty: _ }) => {
             rosters::sign(context, &team, version, context.keys(&members)?, signing)

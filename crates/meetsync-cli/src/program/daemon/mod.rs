@@ -7,6 +7,7 @@
 mod console;
 mod directory;
 mod embedded;
+mod kiss;
 mod maintenance;
 mod meetings;
 mod memory;
@@ -65,6 +66,7 @@ pub fn serve(folder: &DeviceFolder, listen: Option<SocketAddr>, on_ready: impl F
 }
 
 async fn run(node: Arc<Node>, peers: TcpListener, clients: UnixListener, stop: impl Future<Output = ()>) {
+    kiss::start(node.clone());
     tokio::spawn(maintenance::run(node.clone()));
     tokio::spawn(memory::release_when_quiet(node.clone()));
     let accepting = tokio::spawn(meetings::accept(node.clone(), peers));

@@ -2,6 +2,7 @@
 
 mod admin;
 mod browsing;
+mod datagrams;
 mod facts;
 mod labelling;
 mod listing;
@@ -53,6 +54,7 @@ fn endpoints() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(facts::add))
         .routes(routes!(facts::get))
         .routes(routes!(facts::arrivals))
+        .routes(routes!(datagrams::make, datagrams::hear))
         .routes(routes!(signing::consent))
         .routes(routes!(signing::enroll))
         .routes(routes!(signing::raise_allowance))

@@ -1,0 +1,19 @@
+use clap::Subcommand;
+
+use super::KeyName;
+
+#[derive(Subcommand)]
+pub enum Datagram {
+    /// Print a key's revocation as one datagram, in hex
+    Make {
+        key: KeyName,
+        /// The most that the radio carries: 233 for Meshtastic, 124 for Bluetooth advertising
+        #[arg(long, value_name = "BYTES", default_value_t = 233)]
+        max_bytes: usize,
+    },
+    /// Verify and take a datagram. It does not count as a meeting
+    Hear {
+        #[arg(value_name = "HEX")]
+        datagram: String,
+    },
+}

@@ -1,0 +1,70 @@
+//! The link to a modem: TCP, or a serial device. Once it is open, neither ever blocks.
+
+use std::fs::File;
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::TcpStream;
+use std::os::fd::OwnedFd;
+use std::time::Duration;
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
+use rustix::termios::{ControlModes, InputModes, OptionalActions, tcgetattr, tcsetattr};
+use socket2::{SockRef, TcpKeepalive};
+
+/// A few datagrams, so that a flood cannot make the sender miss its turn.
+const READ_BYTES: usize = 512;
+
+pub struct Port(File);
+
+impl Port {
+    /// `name` is the whole path of a serial device, or else HOST:PORT.
+    pub fn open(name: &str, baud: u32) -> io::Result<Self> {
+        Ok(Self(if name.starts_with('/') { serial(name, baud) } else { tcp(name) }?.into()))
+    }
+
+    /// What has arrived, which is nothing if `patience` ran out.
+    pub fn receive(&mut self, patience: Duration) -> io::Result<Vec<u8>> {
+        let timeout = Timespec::try_from(patience).map_err(io::Error::other)?;
+        match poll(&mut [PollFd::new(&self.0, PollFlags::IN)], Some(&timeout)) {
+            Ok(0) | Err(Errno::INTR) => return Ok(Vec::new()),
+            ready => ready?,
+        };
+        let mut bytes = [0; READ_BYTES];
+        match self.0.read(&mut bytes) {
+            Ok(0) => Err(ErrorKind::UnexpectedEof.into()),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(Vec::new()),
+            read => Ok(bytes[..read?].to_vec()),
+        }
+    }
+
+    /// What a busy modem does not take is lost, as it might be on the air.
+    pub fn send(&mut self, frame: &[u8]) -> io::Result<()> {
+        match self.0.write_all(frame) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(()),
+            sent => sent,
+        }
+    }
+}
+
+fn tcp(address: &str) -> io::Result<OwnedFd> {
+    let stream = TcpStream::connect(address)?;
+    // A modem that has lost its power closes nothing, and the channel may be quiet for days.
+    SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(Duration::from_secs(60)))?;
+    stream.set_nonblocking(true)?;
+    Ok(stream.into())
+}
+
+/// Eight bits, no parity, one stop bit, and no flow control.
+fn serial(path: &str, baud: u32) -> io::Result<OwnedFd> {
+    let flags = OFlags::RDWR | OFlags::NOCTTY | OFlags::NONBLOCK | OFlags::CLOEXEC;
+    let device = rustix::fs::open(path, flags, Mode::empty())?;
+    let mut settings = tcgetattr(&device)?;
+    settings.make_raw();
+    settings.set_speed(baud)?;
+    settings.control_modes |= ControlModes::CLOCAL | ControlModes::CREAD;
+    settings.control_modes -= ControlModes::CSTOPB | ControlModes::CRTSCTS;
+    settings.input_modes -= InputModes::IXOFF;
+    tcsetattr(&device, OptionalActions::Now, &settings)?;
+    Ok(device)
+}
