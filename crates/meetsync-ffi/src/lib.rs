@@ -13,7 +13,7 @@ mod subscription;
 mod tickets;
 mod types;
 
-pub use device::{Device, EncodedFacts, Owner, Progress, provision, read_credentials};
+pub use device::{Broadcast, Device, EncodedFacts, Owner, Progress, provision, read_credentials};
 pub use error::{AppError, MeetsyncError};
 pub use meeting::Meeting;
 pub use schedule::{Schedule, TransportTask};

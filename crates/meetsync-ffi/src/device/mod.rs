@@ -2,6 +2,7 @@
 
 mod asking;
 mod credentials;
+mod datagrams;
 mod provision;
 mod second_sponsor;
 mod signing;
@@ -20,6 +21,7 @@ use crate::error::{MeetsyncError, Result};
 use crate::{EventListener, Invitation, Meeting, Schedule, Settings, Signer, Subscription};
 pub use asking::EncodedFacts;
 pub use credentials::read_credentials;
+pub use datagrams::Broadcast;
 pub use provision::{Progress, provision};
 pub use second_sponsor::Owner;
 
