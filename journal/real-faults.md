@@ -268,6 +268,23 @@ An app that embeds the library still gets `Disk` from a question in that state, 
 
 [The simulator's seeds](small-caps.md#200000-fresh-seeds) were played on the same commit, and one of them still fails.
 
+## Too few witnesses at the end
+
+The short run in the tests failed once: three devices did "not answer after their last meeting". In the last two seconds of load, three of the six trusted devices had lost their past, and the other three all lay under one root.
+The wiped ones caught up from that branch, so no meeting could confirm them. They were rightly no witnesses, and the others' last meetings were with them. The system kept its contract; the recorder had assumed that meetings always confirm.
+
+| option | |
+| --- | --- |
+| spare some devices from faults, or end the faults sooner | changes the workload |
+| excuse devices whose last peer was no witness | weaker: the fleet need no longer end up answering |
+| always provision from a snapshot | hides a device that wrongly stays unconfirmed |
+| **meet until a round confirms nobody, then provision one device, and have the judge work out that this was due** | chosen |
+
+At each provisioning, every unconfirmed device must have lost its past since it was last confirmed, and all the witnesses that it has met since or could meet now must lie in one branch, off its own chain.
+The ending is also stricter than it was: every trusted device must be confirmed, where one answer was enough. Faults, load and limits are unchanged.
+`checker/tests/test_endings.py` plays this ending on real daemons, and those with two branches, one witness and none left. Eight doctored histories show that a snapshot hides nothing.
+The limit was in no document, and is now in the promises and the field guide.
+
 ## Not covered
 
 Lying peers, and clocks that are set, are left to the tests and the simulator. So are allowances other than a team's, the airtime of a flood, the budget of memory, mixed releases, a revoked root, and catching up from a bundle.

@@ -1,6 +1,7 @@
-"""Once the faults have stopped, all devices that are neither revoked nor cut off hold the same accepted facts, and answer."""
+"""Once the faults have stopped, all devices that are neither revoked nor cut off hold the same accepted facts, are confirmed, and answer."""
 from collections import defaultdict
 
+from . import snapshots
 from .history import Run
 from .verdicts import AUDIT, check_counts
 
@@ -22,6 +23,7 @@ def check(history, findings):
     for device in final.keys() - honest:
         unaware = [each for each in honest if not trusts[each].finished(history.keys[device])]
         findings.require(not unaware, CONVERGENCE, device, f"is left out as revoked or cut off, but {unaware} do not know that")
+    snapshots.check(history, findings, honest)
     camps = defaultdict(list)
     for device, run in final.items():
         audit, accepted = run.answers("audit")[-1], trusts[device].accepted()
@@ -31,4 +33,5 @@ def check(history, findings):
             check_counts(history, findings, audit, trusts[device])
             asked = [call for call in run.calls if call.op == "trusted" and call.start > run.answers("meetings")[-1].end]
             findings.require(any(call.body for call in asked), CONVERGENCE, device, "does not answer after its last meeting")
+            findings.require(run.answers("status")[-1].body["confirmed"], CONVERGENCE, device, "ends unconfirmed")
     findings.require(len(camps) <= 1, CONVERGENCE, "the fleet", f"ended in camps: {list(camps.values())}")

@@ -170,5 +170,5 @@ def check_catching_up(findings, timeline):
         elif item["event"] == "emptied":
             findings.count("starts on an empty disk")
             behind_at = known_at = item["t"]
-        elif item.get("kind") in ("restore", "new disk"):
+        elif item.get("kind") in ("restore", "new disk") or item["event"] == "provisioned":
             behind_at = None

@@ -44,7 +44,7 @@ def follow_disk(history, timeline):
                 copies[call.args["path"].rsplit("/", 1)[1]] = PROVISIONED if is_signed else EMPTY
         elif item["event"] == "emptied":
             on_disk = EMPTY
-        elif item.get("kind") == "new disk":
+        elif item.get("kind") == "new disk" or item["event"] == "provisioned":
             on_disk = PROVISIONED
         elif item.get("kind") == "backup":
             copies[item["copy"]] = on_disk

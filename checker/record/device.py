@@ -223,6 +223,25 @@ class Device:
                 return self.note("snapshot refused", error=failure.stdout, free=min(free, self.daemon.free_bytes()))
             disk.copy(folder, copy)
 
+    def is_confirmed(self):
+        return self.api().get("status")["confirmed"]
+
+    def provision(self, witness):
+        """What a refusal advises if no meeting helps: from a witness's snapshot, or with none at hand from the founder's old one."""
+        with tempfile.TemporaryDirectory(dir=self.machine.scratch) as scratch:
+            snapshot = self.machine.kit_folder / kit.FOUNDERS_SNAPSHOT
+            if witness:
+                snapshot = Path(scratch, "snapshot").resolve()
+                witness.api().post("snapshots", path=str(snapshot))
+                witness.api().follow()
+                for id in set(witness.api().ids) - set(self.api().ids):  # cut-off facts, which the judge must know
+                    witness.api().get("fact", id=id)
+            self.api().follow()
+            self.stop(signal.SIGTERM)
+            self.note("provisioned", source=witness and witness.name)
+            kit.command(self.machine.program, self.folder, "provision", snapshot)
+        self.ensure_running()
+
     def pause(self):
         self.daemon.process.send_signal(signal.SIGSTOP)
         self.machine.load_over.wait(random.uniform(0.1, STALE_AFTER_SECONDS + 2))

@@ -11,6 +11,7 @@ SCOPE = "north"
 # An admin of this scope counts as a team's, and is the only kind whose allowance a run fills.
 SMALL_SCOPE = "north/small"
 TEAM_ALLOWANCE_BYTES = 100_000
+FOUNDERS_SNAPSHOT = "snapshot"
 
 # Each machine's devices: (part, role, sponsor, guardians). A sponsor of None is a root.
 CAST = (
@@ -56,7 +57,7 @@ def prepare(program, machines, kit):
         for name in ("root1", "root2"):
             run(name, "accept", founded["welcome"])
         facts = run("root0", "get", founded["network"])["facts"]
-        run("root0", "snapshot", str(Path(scratch, "snapshot")))
+        run("root0", "snapshot", str(kit / FOUNDERS_SNAPSHOT))
         keys, invitations = {}, {}
         for machine in range(machines):
             for place, (part, role, sponsor, guardians) in enumerate(CAST):
@@ -68,7 +69,7 @@ def prepare(program, machines, kit):
                 run(name, "accept", enrolled["welcome"])
                 facts.append(enrolled["enrollment"])
                 keys[name], invitations[name] = joined["key"], run(name, "invite")["invitation"]
-                run(name, "provision", str(Path(scratch, "snapshot")))  # or nobody in the fleet would have caught up
+                run(name, "provision", str(kit / FOUNDERS_SNAPSHOT))  # or nobody in the fleet would have caught up
                 shutil.copytree(Path(scratch, name, "store"), kit / name / "store")
                 for file in ("secret.key", "credentials"):
                     shutil.copy(Path(scratch, name, file), kit / name)

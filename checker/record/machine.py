@@ -1,5 +1,6 @@
 """One machine's share of a run: load and faults until a set time, then settling. Machines talk only by meetings."""
 import contextlib
+import itertools
 import os
 import random
 import shutil
@@ -95,13 +96,11 @@ class Machine:
             for device in locals_:
                 self.meet_to_the_end(device, hub.name)
             self.barrier(hub, hubs, stage)
-            if stage == "quiet":
-                self.get_confirmed(hub)
-                self.get_confirmed(self.parts["standby"])
         for peer in hubs:
             self.meet_to_the_end(hub, peer)
         for device in locals_:
             self.meet_to_the_end(device, hub.name)
+        self.get_confirmed(hub, hubs)
         hub.api().follow()
         for id in hub.api().ids:  # between them the machines read every fact, so none is unknown to the judge
             if int(id, 16) % self.kit["machines"] == self.index:
@@ -109,20 +108,41 @@ class Machine:
         for device in self.devices:
             self.last_words(device, self.parts["standby"] if device is hub else hub)
 
-    def barrier(self, hub, hubs, stage):
-        hub.api().post("rosters", team=f"{SCOPE}/{stage}-{self.index}", members=[], version=1, even_if_stale=True)
-        awaited = [f"{SCOPE}/{stage}-{machine}" for machine in range(self.kit["machines"])]
-        while awaited:
+    def barrier(self, hub, hubs, stage, keys=()):
+        """Waits until every machine has come to this stage, and returns all the keys that they brought to it."""
+        hub.api().post("rosters", team=f"{SCOPE}/{stage}-{self.index}", members=sorted(keys), version=1, even_if_stale=True)
+        teams = [f"{SCOPE}/{stage}-{machine}" for machine in range(self.kit["machines"])]
+        while True:
             with contextlib.suppress(NoAnswer):
                 self.meet(hub, random.choice(hubs))
-                awaited = [team for team in awaited if not hub.api().get("explain", key=hub.key, team=team)["team"]["roster"]]
+                rosters = [hub.api().get("explain", key=hub.key, team=team)["team"]["roster"] for team in teams]
+                if all(rosters):
+                    return {key for roster in rosters for key in roster["members"]}
             time.sleep(0.1)
 
-    def get_confirmed(self, device):
-        """It is to be the witness of the last questions. If it has been wiped, it needs peers of two branches for that."""
-        for peer in self.kit["keys"]:
-            if peer.endswith(("coordinator", "standby")) and peer != device.name and not device.api().get("status")["confirmed"]:
-                self.meet_to_the_end(device, peer)
+    def get_confirmed(self, hub, hubs):
+        """Each unconfirmed device meets every confirmed one. Only if a round of that helps none is one of them provisioned.
+
+        The machines go in step, so that nobody is being confirmed while that is decided. The judge checks the decision.
+        """
+        names, before, provisioned = self.kit["keys"], None, set()
+        trusted = [name for name, key in names.items() if hub.api().get("explain", key=key)["standing"] == "trusted"]
+        own = [device for device in self.devices if device.name in trusted]
+        for number in itertools.count():
+            unconfirmed = self.barrier(hub, hubs, f"unconfirmed-{number}", [device.key for device in own if not device.is_confirmed()])
+            witnesses = [name for name in trusted if names[name] not in unconfirmed]
+            if not (waiting := [name for name, key in names.items() if key in unconfirmed and name not in provisioned]):
+                return
+            if waiting == before:
+                provisioned.add(waiting[0])
+                for device in (device for device in own if device.name == waiting[0]):
+                    device.provision(next((device for device in own if device.name in witnesses), None))
+                self.barrier(hub, hubs, f"provisioned-{number}")
+            else:
+                for device, peer in itertools.product(own, witnesses):
+                    if not device.is_confirmed():
+                        self.meet_to_the_end(device, peer)
+            before = waiting
 
     def meet_to_the_end(self, device, peer):
         while True:

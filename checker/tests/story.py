@@ -267,6 +267,8 @@ class Story(Script):
         counts = {"a": {}, "b": {"facts": 10}, "c": THIEFS_COUNTS, "r": {"facts": 10}}
         for device in self.DEVICES:
             self.call(device, "meetings", {"outcome": "refused"} if device == "c" else COMPLETE, address="b" if device == "a" else "a")
+            if device == "b":
+                self.status("b", len(ACCEPTED), "last status of b")
             self.call(device, "trusted", stale("excluded") if device == "c" else {"answer": "trusted"}, f"last answer of {device}", key="A")
             if device == "b" and self.said("b keeps its own revocation to itself", False):
                 self.call("b", "revocations", revocation("rb", "B", "B"), key="B")

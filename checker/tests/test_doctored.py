@@ -130,6 +130,7 @@ LIES = (
     (AUDIT, "audit of a", audit(trusted_keys=4)),
     (CONVERGENCE, "audit of b", audit(facts=10, verdicts_digest="other")),
     (CONVERGENCE, "last answer of b", JUST_STARTED),
+    (CONVERGENCE, "last status of b", status(confirmed=False)),
     (CONVERGENCE, "b settles", False),
     (CONVERGENCE, "b keeps its own revocation to itself", True),
 )

@@ -1,0 +1,54 @@
+"""At the end the recorder provisions a device if meetings have not confirmed it. That must not hide a device that they should have.
+
+So the judge works out for itself that no meeting could have confirmed any device at that moment.
+"""
+import math
+
+from .freshness import meetings_with_witnesses
+from .history import Run
+from .readiness import branch
+
+BY_MEETINGS = "meetings confirm whoever they can"
+
+
+def check(history, findings, honest):
+    for event in (item for timeline in history.timelines.values() for item in timeline if not isinstance(item, Run) and item["event"] == "provisioned"):
+        findings.count("devices provisioned since no meeting could confirm them")
+        runs = {device: [run for run in history.runs_of[device] if run.start < event["t"]][-1] for device in honest}
+        witnesses = {device: run for device, run in runs.items() if statuses_until([run], event["t"])[-1]["confirmed"]}
+        findings.require(event["device"] in runs.keys() - witnesses.keys(), BY_MEETINGS, event["device"], "was provisioned, though it waited for no confirming")
+        findings.require(event["source"] in (None, *witnesses), BY_MEETINGS, event["device"], f"was provisioned from {event['source']}, which is no witness")
+        for device in runs.keys() - witnesses.keys():
+            check_unconfirmed(history, findings, device, event["t"], witnesses, honest)
+
+
+def check_unconfirmed(history, findings, device, time, witnesses, honest):
+    """It must have lost its past, and all the witnesses that it has met since or could meet now must lie in one branch, off its own chain."""
+    runs = runs_since_loss(history, device, time)
+    statuses = statuses_until(runs, time)
+    if not runs or any(status["confirmed"] for status in statuses):
+        return findings.require(False, BY_MEETINGS, device, "is unconfirmed, though it has lost nothing since it was confirmed")
+    # A compaction makes an unconfirmed device forget its first witness.
+    compacted_at = max((run.compacted_at for run in runs if run.compacted_at < math.inf), default=0)
+    runs = [run for run in runs if run.start > compacted_at]
+    met = [peer for run in runs for meeting, peer in meetings_with_witnesses(history, run) if meeting.body["outcome"] == "complete" and meeting.end < time]
+    branches = {branch(history, runs[-1], peer) for peer in [*witnesses.values(), *met] if peer.device in honest}
+    # Only the device knows who its first witness was if that one called. Its word can count against it.
+    if (doubt := statuses[-1]["partly_stale"]) and doubt["reason"] == "unconfirmed":
+        branches.add(doubt["branch"])
+    findings.require(None not in branches and len(branches) <= 1, BY_MEETINGS, device, f"stays unconfirmed, with witnesses in the branches {branches}")
+
+
+def runs_since_loss(history, device, time):
+    """Those since the last wipe, old copy or damage before `time`. There are none without such a loss."""
+    runs, has_lost = [], False
+    for item in history.timelines[device]:
+        if isinstance(item, Run):
+            runs += [item] if has_lost and item.start < time else []
+        elif item["t"] < time and (item["event"] in ("emptied", "examined") or item.get("kind") in ("wipe", "restore")):
+            runs, has_lost = [], True
+    return runs
+
+
+def statuses_until(runs, time):
+    return [call.body for run in runs for call in run.statuses() if call.end < time]
