@@ -285,6 +285,14 @@ The ending is also stricter than it was: every trusted device must be confirmed,
 `checker/tests/test_endings.py` plays this ending on real daemons, and those with two branches, one witness and none left. Eight doctored histories show that a snapshot hides nothing.
 The limit was in no document, and is now in the promises and the field guide.
 
+## Rare failures of the short run
+
+That run is random, so it was repeated with the same options, three at a time on four cores.
+
+| what failed | cause | now |
+| --- | --- | --- |
+| A refusal as `witness_untrusted` after a meeting with a sound witness | The judge's mistake. That meeting's agreement left out a full subtree, so a refusal was due. Another meeting had covered it, with a witness that was then revoked, so the reason was true. The judge allowed only `not_agreed` | It allows this reason for just the same questions, if that witness was met within the period and is no longer trusted. Five doctored histories still fail |
+
 ## Not covered
 
 Lying peers, and clocks that are set, are left to the tests and the simulator. So are allowances other than a team's, the airtime of a flood, the budget of memory, mixed releases, a revoked root, and catching up from a bundle.

@@ -87,10 +87,16 @@ def check_refusals(history, findings, run, is_as_provisioned):
                 is_plain_no = call.op in ("trusted", "allowed") and before.finished(call.args["key"]) and before.standing(call.args["key"]) != "unknown"
                 has_lost_witness = not after.trusted(history.keys[witness.device])
                 may_be_unconfirmed = reason == "unconfirmed" and call.start < confirmed_at and may_concern_first_branch(history, call)
-                may_be_unsettled = reason == "not_agreed" and may_rest_on_unsettled(history, meeting, call, before, after)
+                may_be_unsettled = (reason == "not_agreed" or names_fallen_witness(history, call, after)) and may_rest_on_unsettled(history, meeting, call, before, after)
                 # `reasons.py` judges whether a revocation can have been declined.
                 is_due = not is_plain_no and (has_lost_witness or may_be_unconfirmed or may_be_unsettled or reason == "revocation_declined")
                 findings.require(is_due, AVAILABLE, call, f"refused as {call.staleness} after {meeting}")
+
+
+def names_fallen_witness(history, call, after):
+    """What one meeting left open may have been agreed in another, with a witness that has since been revoked. The refusal then says so."""
+    witness = call.staleness["witness"] if call.staleness["reason"] == "witness_untrusted" else None
+    return any(history.keys[visit.peer.device] == witness for visit in recent_visits(history, call)) and not after.trusted(witness)
 
 
 def may_rest_on_unsettled(history, meeting, call, before, after):

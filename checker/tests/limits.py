@@ -27,7 +27,7 @@ class Limits(Witnesses):
         enrollment("ek2", "B", "eb", "K", "device"), enrollment("ef", "A", "ea", "F", "admin", "n/f"), enrollment("eg", "F", "ef", "G", "device", "n/f"),
         enrollment("en", "B", "eb", "N", "device"), enrollment("es", "T", "et", "S", "device"),
         revocation("rk", "A", "K", "T"), notice("nk", "A", "rk"), revocation("rt", "A", "T"),
-        revocation("rb", "B", "B"), revocation("rc", "A", "C"), revocation("rg", "F", "G"),
+        revocation("rb", "B", "B"), revocation("rc", "A", "C"), revocation("rg", "F", "G"), revocation("rd", "B", "D"),
         *({**roster(f"j{version}", "F", "n/f", version), "bytes": f"#j{version}:600"} for version in (1, 2)),
     ]
 
@@ -101,6 +101,13 @@ class Limits(Witnesses):
 
     def full_subtree(self):
         self.time += 20
+        fall = self.said("b meets d, which is revoked after so many seconds", None)
+        if fall is not None:
+            self.link("d")
+            self.call("b", "meetings", COMPLETE, address="d")
+            self.follow("b")
+            self.time += fall
+            self.hand_in("b", "rd")
         self.call("a", "facts", {"results": [{"id": id, "result": "stored"} for id in ("j1", "j2", "rg")]}, facts=["#j1:600", "#j2:600", "#rg"])
         self.follow("a", "j1", "j2", "rg")
         self.call("b", "meetings", partial("F"), address="a")
@@ -111,7 +118,7 @@ class Limits(Witnesses):
         self.ask("b", "trusted", UNTRUSTED, "a revoked key beside a full subtree", key="K")
         self.ask("b", "trusted", TRUSTED, "the key of a full subtree", key="F")
         self.ask("b", "roster", {"roster": None, "conflicts": []}, "another team", team="n/other")
-        self.start("b", *FIRST, "rt", "nk", "ek2", "j1")
+        self.start("b", *FIRST, "rt", "nk", "ek2", *["rd"] * (fall is not None), "j1")
         self.call("b", "meetings", CUT, address="a")
         self.follow("b", label="after a restart it brings")
         self.ask("b", "trusted", NOT_AGREED, "a stranger beside a full subtree", key="Z")

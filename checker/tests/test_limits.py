@@ -12,7 +12,7 @@ from ..judge.revocations import ALWAYS, DECLINED, RESERVE
 from ..judge.travel import ALLOWANCE, TAKEN
 from ..judge.verdicts import FINAL
 from .limits import ALL_CLEAR, FIRST, Limits, declined, refusal
-from .story import CUT, JUST_STARTED, NOT_AGREED, NOT_CAUGHT_UP, export, page, results, status
+from .story import CUT, JUST_STARTED, NOT_AGREED, NOT_CAUGHT_UP, export, page, results, stale, status
 from .test_witnesses import violations
 from .witnesses import TRUSTED, UNCONFIRMED, UNTRUSTED
 
@@ -65,6 +65,19 @@ class Doctored(unittest.TestCase):
         self.assertEqual(violations({"it is called, after this status": owing}, Limits), {})
         self.assertIn(AVAILABLE, violations({"it is called, after this status": ALL_CLEAR}, Limits))
         self.assertIn(AVAILABLE, violations({"it is called, after this status": owing, "room on the disk": 1 << 30}, Limits))
+
+    def test_a_refusal_names_a_revoked_witness_only_for_what_a_later_meeting_left_open(self):
+        label, fallen = "b meets d, which is revoked after so many seconds", stale("witness_untrusted", witness="D")
+        self.assertEqual(violations({label: 0, "a key in a full subtree": fallen}, Limits), {})
+        for lies in (
+            {label: 0, "the key of a full subtree": fallen},
+            {label: 0, "another team": fallen},
+            {label: 0, "a revoked key beside a full subtree": fallen},
+            {label: 0, "a key in a full subtree": stale("witness_untrusted", witness="A")},
+            {label: 20, "a key in a full subtree": fallen},
+        ):
+            with self.subTest(lies=lies):
+                self.assertIn(AVAILABLE, violations(lies, Limits))
 
     def test_each_lie_is_caught(self):
         for promise, label, lie in LIES:
