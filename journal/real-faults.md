@@ -266,7 +266,7 @@ A device that was wiped on a full disk could not take its revocations back from 
 The daemon now tries again at each request, and gives the true cause (`09ffcdd`, guarded by `a_request_says_why_the_second_copy_cannot_be_checked_and_succeeds_once_it_can`).
 An app that embeds the library still gets `Disk` from a question in that state, and the true cause only from `maintain`.
 
-[The simulator's seeds](small-caps.md#200000-fresh-seeds) were played on the same commit, and one of them still fails.
+[The simulator's seeds](small-caps.md#200000-fresh-seeds) were played on the same commit, and one of them failed. That has since been mended.
 
 ## Too few witnesses at the end
 

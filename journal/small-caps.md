@@ -62,13 +62,12 @@ Each round drew seeds that had never been played, on 24 virtual machines of 8 co
 | 7,000,000 | 18 | Pending facts were not tried again after a repair. A device hung up before it had checked its peer once more. A widened list of declined revocations was misread. A sweep was skipped after facts came from elsewhere. Released facts cost unpaid reads |
 | 8,000,000 | 5 | An agreement covered a subtree that had been left out since (8175787). A device vouched in the very exchange that confirmed it (8135613). A first witness was doubted by a chain that was not held (8034818) |
 | 10,000,000 | 1 | **A wrong yes.** A dialer that had only sent facts did not count as having joined in, and so was not told of a revoked key that was enrolled late (10035236) |
-| 30,000,000, on `bec78ec` | 4 | **Not mended:** beside a bad sector, each revocation costs two attempts to rewrite the second copy (30122500). No answer was wrong, and no fact lost |
+| 30,000,000, on `bec78ec` | 4 | Beside a bad sector, each revocation cost two attempts to rewrite the second copy (30122500). No answer was wrong, and no fact lost |
 
 The other failures were the simulator's own. Each change to a check had [an independent review](third-review.md).
 
-**Seed 30122500 still fails `Work`,** with 25,553 reads for 1,094 bytes. A second copy that is due to be rewritten is rewritten in the commit of the next revocation, which reads every revocation in it from the log.
-If one of those lies in an unreadable sector, that fails, is tried once more, and is still due at the next revocation. The new revocation is appended all the same.
-The cure is to leave a rewrite that has failed to maintenance. That touches what is durable before an acknowledgement, so it was not done after the last runs.
+A rewrite of the second copy looks up every key in it, so one that cannot read the store is now left to maintenance, which commits wake at most once a minute for it.
+Meanwhile each new revocation is appended to the file before it is acknowledged, as before. That seed passes, and `beside_a_bad_sector_new_revocations_are_copied_without_trying_the_rewrite_again` guards it.
 
 The simulator was changed for the other three seeds of that round, and for two of 50,400 that were played just before. All five now pass. [An independent review](third-review.md#the-changes-after-the-last-200000-seeds) narrowed two of the changes.
 

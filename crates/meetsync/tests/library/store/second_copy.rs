@@ -441,3 +441,42 @@ fn the_revocation_of_a_cut_off_key_is_copied_again_although_its_enrollment_is_go
         }
     }
 }
+
+/// A rewrite looks up every key in the copy, so a peer that could have it tried again and again would pay for none of it.
+#[test]
+fn beside_a_bad_sector_new_revocations_are_copied_without_trying_the_rewrite_again() {
+    let ([root, ..], copy) = (roots(), FailingDisk::over(empty()));
+    let (devices, facts) = revoked_devices(&root, 310);
+    let (old, new) = facts.split_at(600);
+    let disk = FailingDisk::over(empty());
+    let phone = Phone::with_copy(Arc::new(disk.clone()), Arc::new(copy.clone()), &root, Settings::default());
+    let phone = phone.holding(old);
+    phone.tidy();
+    let (segment, offset) = tamper::locate(&disk, &old[301]);
+    disk.spoil(&segment, offset);
+    // With a byte too many, the file is not as it was left, and is due to be rewritten.
+    let name = copy.list().unwrap().remove(0);
+    copy.open(&name).unwrap().write_at(&[0], size(&copy)).unwrap();
+
+    let mut phone = phone.holding(&new[..2]);
+    assert!(phone.needs_maintenance());
+    while phone.maintain().is_ok_and(|worked| worked) {}
+    for (n, news) in new.chunks(2).enumerate().skip(1) {
+        copy.recover();
+        phone = phone.holding(news);
+        assert!(copy.bytes_read() < 1000, "it read {} bytes of the copy", copy.bytes_read());
+        assert!(!phone.needs_maintenance());
+        assert!(survive_a_wipe(&copy, &devices[..=300 + n]));
+    }
+
+    disk.recover();
+    phone.wait(Duration::from_secs(60));
+    let phone = phone.holding(&root.subkeys(1));
+    assert!(phone.needs_maintenance());
+    maintain_if_asked(&phone);
+    assert!(survive_a_wipe(&copy, &devices));
+    let whole = size(&copy);
+    copy.recover();
+    phone.restart();
+    assert!(copy.bytes_read() < whole, "the copy was not rewritten, so a start read all of it");
+}
