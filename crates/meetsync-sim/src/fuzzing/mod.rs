@@ -5,6 +5,7 @@ mod datagram;
 mod decoders;
 mod fixture;
 mod meeting;
+mod request;
 mod store;
 
 use meetsync::meeting::Side;
@@ -16,7 +17,7 @@ pub struct Target {
     pub seeds: fn() -> Vec<Vec<u8>>,
 }
 
-pub static TARGETS: [Target; 9] = [
+pub static TARGETS: [Target; 10] = [
     Target { name: "fact", run: decoders::fact, seeds: decoders::fact_seeds },
     Target { name: "message", run: decoders::message, seeds: meeting::message_seeds },
     Target { name: "sums", run: decoders::sums, seeds: decoders::sum_seeds },
@@ -32,6 +33,7 @@ pub static TARGETS: [Target; 9] = [
         seeds: || meeting::seeds(Side::Listener),
     },
     Target { name: "datagram", run: datagram::hear, seeds: datagram::seeds },
+    Target { name: "request", run: request::verify, seeds: request::seeds },
     Target { name: "store", run: store::open, seeds: store::seeds },
     Target { name: "snapshot", run: store::provision_from_outside, seeds: store::seeds },
 ];

@@ -3,6 +3,7 @@
 //! Every method blocks, takes `&self`, and may be called from any thread. The device starts no threads
 //! that outlive a call: the app runs [`Device::maintain`] in the background and drives each [`Session`].
 
+mod access;
 mod agreements;
 mod answers;
 mod audit;
@@ -38,6 +39,8 @@ use crate::platform::{Clock, Disk, Platform};
 use crate::store::{Compaction, Position, Store, StoreError, StoreId};
 use crate::trust::{Conflict, ConflictCursor, Trust};
 
+use access::Challenges;
+pub use access::{Accepted, AccessError, Denial, Need};
 use agreements::Agreements;
 pub use answers::Answer;
 pub use audit::Audit;
@@ -86,6 +89,7 @@ struct Inner {
     knocker: Option<Knocker>,
     link_key: LinkKey,
     agreements: Mutex<Agreements>,
+    challenges: Mutex<Challenges>,
     /// Meetings that end together take turns, or one would undo what the other had confirmed.
     catching_up: Mutex<()>,
     budget: Arc<Budget>,
@@ -159,6 +163,7 @@ impl Device {
 
             catching_up: Mutex::default(),
             substitutes: Substitutes::default(),
+            challenges: Mutex::default(),
         })))
     }
 

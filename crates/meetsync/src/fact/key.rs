@@ -69,6 +69,10 @@ bytes_type!(
     /// An Ed25519 signature.
     Signature, 64
 );
+bytes_type!(
+    /// What a device gives out for a signed request to answer: see [`Device::challenge`](crate::Device::challenge).
+    Challenge, 32
+);
 
 /// A network is named by the id of its charter.
 pub type NetworkId = FactId;

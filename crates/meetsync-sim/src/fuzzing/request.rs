@@ -1,0 +1,79 @@
+//! Signed requests from anyone, to a device that answers and has one challenge out.
+
+use std::sync::LazyLock;
+
+use meetsync::Device;
+use meetsync::device::{AccessError, Denial, Need, WhenStale};
+use meetsync::fact::{Challenge, Key, Scope};
+use meetsync::meeting::Side;
+
+use super::fixture::{FIXTURE, OWNER, open};
+use super::meeting::meet;
+use crate::machine::{Image, Time};
+use crate::world::cast::{CAST, Member, scope};
+
+const BODY: &[u8] = b"release 20 blankets";
+
+/// Every key's request, with and without what it can carry.
+static GENUINE: LazyLock<Vec<(Key, Vec<u8>)>> = LazyLock::new(|| {
+    let (verifier, challenge) = verifier();
+    let admin = new_device(CAST.member("north"));
+    let members = CAST.members.iter().map(Member::key).collect();
+    let roster =
+        admin.sign_roster(team(), Some(1 << 62), members, WhenStale::SignAnyway).expect("it is an admin");
+    let mut requests = Vec::new();
+    for member in &CAST.members {
+        let signer = new_device(member);
+        signer
+            .add_facts(&[&CAST.member("north").chain[..], std::slice::from_ref(&roster)].concat())
+            .expect("the disk is sound");
+        for carry in [false, true] {
+            let request = signer.sign_request(verifier.key(), challenge, &team(), BODY, carry);
+            requests.push((member.key(), request.expect("the body is small")));
+        }
+    }
+    FIXTURE.notary.register([&roster]);
+    requests
+});
+
+pub fn verify(input: &[u8]) {
+    let (genuine, (device, _)) = (&*GENUINE, verifier());
+    match device.verify_request(input, &team(), Need::MemberOrAdmin) {
+        Ok(accepted) => {
+            // The signature comes last.
+            let is_it = |request: &[u8]| request.last_chunk::<64>() == input.last_chunk();
+            assert!(genuine.iter().any(|(signer, request)| *signer == accepted.signer && is_it(request)));
+            assert_eq!(accepted.body, BODY);
+            assert!(device.is_trusted(&accepted.signer).expect("it has just answered"));
+            let again = device.verify_request(input, &team(), Need::MemberOrAdmin);
+            assert!(matches!(again, Err(AccessError::Denied(Denial::Replayed))));
+        }
+        Err(AccessError::Denied(_)) => {}
+        Err(AccessError::NoAnswer(error)) => panic!("a request has silenced the device: {error}"),
+    }
+    FIXTURE.assert_genuine(&device);
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    let seeds: Vec<_> = GENUINE.iter().map(|(_, request)| request.clone()).collect();
+    let is_let_in = |seed: &Vec<u8>| verifier().0.verify_request(seed, &team(), Need::Member).is_ok();
+    assert!(seeds.iter().any(is_let_in), "the fuzzer would never see a yes");
+    seeds
+}
+
+/// Its randomness is seeded, so the challenge is the same each time.
+fn verifier() -> (Device, Challenge) {
+    let [device, witness] = [OWNER, "root-1"]
+        .map(|name| open(CAST.member(name), FIXTURE.store.clone(), &Time::default()).expect("it opens"));
+    meet(&device, Side::Dialer, &witness);
+    let challenge = device.challenge().expect("there is randomness");
+    (device, challenge)
+}
+
+fn new_device(member: &Member) -> Device {
+    open(member, Image::new(), &Time::default()).expect("an empty disk opens")
+}
+
+fn team() -> Scope {
+    scope("north/a")
+}
