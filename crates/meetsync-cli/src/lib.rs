@@ -6,6 +6,7 @@
 //! | [`client`] | a blocking client for that API |
 //! | [`config`] | the config file |
 //! | [`folder`] | a device's folder: its key, credentials, config and store |
+//! | [`keys`] | key files, passphrases and ssh-agent |
 //! | [`labels`] | showing, comparing and searching labels safely |
 //!
 //! The daemon and the commands are in `src/program`.
@@ -15,6 +16,7 @@ mod callsign;
 pub mod client;
 pub mod config;
 pub mod folder;
+pub mod keys;
 pub mod labels;
 
 pub use callsign::Callsign;

@@ -1,5 +1,6 @@
 //! The requests and responses of the local API. `docs/api.md` says what each promises.
 
+mod access;
 mod browsing;
 mod bundles;
 mod datagrams;
@@ -18,6 +19,7 @@ use meetsync::trust::{Conflict, InForce};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+pub use access::{AccessQuery, Decision, Hex, NewChallenge, SignedRequest, ToSign, ToVerify};
 pub use browsing::{ConsoleLink, ConsoleRequest, Found, KeySummary, Nicknames, SearchQuery, TeamView};
 pub use bundles::{BundleEnd, CaughtUp, Vouched, VoucherBytes};
 pub use datagrams::{Datagram, DatagramQuery};

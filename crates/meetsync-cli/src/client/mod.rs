@@ -1,5 +1,6 @@
 //! A blocking client for the local API. It keeps its connection open, and makes a new one when that is gone.
 
+mod access;
 mod admin;
 mod datagrams;
 mod http;

@@ -15,7 +15,7 @@ pub enum FolderError {
         "other users may read {0}; run `chmod 600` on it, and revoke the key if anyone may have copied it"
     )]
     ExposedKey(PathBuf),
-    #[error("{0} is not 64 hex digits; put a copy back, or join again in a new folder")]
+    #[error("{0} is not an Ed25519 key in OpenSSH's format; put a copy back, or join again in a new folder")]
     BadKey(PathBuf),
     #[error("{0} is damaged; put a copy back, or delete it and `meetsync accept` a new welcome")]
     BadCredentials(PathBuf),
@@ -33,6 +33,8 @@ pub enum FolderError {
     Io(PathBuf, #[source] io::Error),
     #[error(transparent)]
     Device(#[from] meetsync::Error),
+    #[error(transparent)]
+    Locked(#[from] crate::keys::KeyError),
 }
 
 fn remedy(error: &io::Error) -> &'static str {

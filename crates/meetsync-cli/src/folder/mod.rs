@@ -2,7 +2,7 @@
 //!
 //! | name | what it is |
 //! | --- | --- |
-//! | `secret.key` | the 32-byte seed, in hex |
+//! | `secret.key` | the key: see [`crate::keys`] |
 //! | `credentials` | the members' secret, the charter and the device's own chain: see [`Credentials::encode`] |
 //! | `config.toml` | see [`Config`]; it may be missing |
 //! | `names.toml` | see [`Names`]; it may be missing |
@@ -16,6 +16,7 @@
 
 mod error;
 mod names;
+mod secrets;
 mod socket;
 
 use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
@@ -25,13 +26,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use meetsync::device::{Provenance, provision};
-use meetsync::fact::{Key, SecretKey, Signer};
+use meetsync::fact::{NetworkId, SecretKey};
 use meetsync::platform::Folder;
 use meetsync::ticket::{Request, Ticket};
 use meetsync::{Device, Error, Identity, Platform, Settings};
 use zeroize::Zeroizing;
 
 use crate::Config;
+use crate::keys::KeyFile;
 pub use error::{AtPath, FolderError};
 pub use meetsync::device::{Credentials, CredentialsError};
 pub use names::Names;
@@ -54,6 +56,7 @@ type Result<T> = std::result::Result<T, FolderError>;
 #[derive(Clone, Debug)]
 pub struct DeviceFolder {
     path: PathBuf,
+    unlocked: secrets::Unlocked,
 }
 
 /// Keeps other processes out of a folder until it is dropped, or its process dies.
@@ -69,7 +72,7 @@ impl Drop for FolderLock {
 impl DeviceFolder {
     /// Names a folder, without looking at it.
     pub fn at(path: impl Into<PathBuf>) -> Self {
-        Self { path: path.into() }
+        Self { path: path.into(), unlocked: secrets::Unlocked::default() }
     }
 
     /// Lays out a whole device. A `snapshot` must have been taken on this machine: its files are shared
@@ -103,6 +106,11 @@ impl DeviceFolder {
 
     /// Lays out a device that is in no network yet. The folder must be missing or empty.
     pub fn create_unjoined(path: impl Into<PathBuf>, secret: &SecretKey, config: &Config) -> Result<Self> {
+        Self::create_with_key(path, &KeyFile::Plain(secret.clone()), config)
+    }
+
+    /// The same, with a key that may be encrypted, or in ssh-agent.
+    pub fn create_with_key(path: impl Into<PathBuf>, key: &KeyFile, config: &Config) -> Result<Self> {
         let folder = Self::at(path);
         let path = folder.path();
         DirBuilder::new().recursive(true).mode(0o700).create(path).at(path)?;
@@ -110,8 +118,7 @@ impl DeviceFolder {
             return Err(FolderError::NotEmpty(folder.path));
         }
         folder.keep_private()?;
-        let text = Zeroizing::new(hex::encode(secret.seed()));
-        let staged = folder.stage(text.as_bytes())?;
+        let staged = folder.stage(key.to_text().as_bytes())?;
         // Never over another key, not even in a race with a second process.
         staged.persist_noclobber(path.join(SECRET_KEY)).map_err(|failure| failure.error).at(path)?;
         folder.write_config(config)?;
@@ -162,7 +169,7 @@ impl DeviceFolder {
     /// Claims the folder for this process.
     pub fn lock(&self) -> Result<FolderLock> {
         // Nothing is made or changed in a folder that is not a device's.
-        self.secret()?;
+        self.key()?;
         self.keep_private()?;
         let path = self.path.join(LOCK);
         let file = File::options().create(true).append(true).mode(0o600).open(&path).at(&path)?;
@@ -173,20 +180,6 @@ impl DeviceFolder {
         }
     }
 
-    pub fn secret(&self) -> Result<SecretKey> {
-        self.read_secret(SECRET_KEY)?.ok_or_else(|| FolderError::NoKey(self.path.clone()))
-    }
-
-    /// Gives the device a new key. The old one is put aside, since it may still be someone's guardian.
-    pub fn replace_secret(&self, new: &SecretKey) -> Result<()> {
-        let old = self.secret()?;
-        let write = |name: &str, key: &SecretKey| {
-            self.replace(name, Zeroizing::new(hex::encode(key.seed())).as_bytes())
-        };
-        write(&retired_name(&old.key()), &old)?;
-        write(SECRET_KEY, new)
-    }
-
     /// `None` if there is none, or it cannot be understood.
     pub fn last_request(&self) -> Result<Option<Request>> {
         Ok(self.read(REQUEST)?.and_then(|text| Request::parse(&String::from_utf8_lossy(&text)).ok()))
@@ -194,20 +187,6 @@ impl DeviceFolder {
 
     pub fn write_request(&self, request: &Request) -> Result<()> {
         self.replace(REQUEST, request.to_text().as_bytes())
-    }
-
-    pub fn retired_secret(&self, key: &Key) -> Result<Option<SecretKey>> {
-        self.read_secret(&retired_name(key))
-    }
-
-    fn read_secret(&self, name: &str) -> Result<Option<SecretKey>> {
-        let path = self.path.join(name);
-        let Some(text) = self.read(name)?.map(Zeroizing::new) else { return Ok(None) };
-        if fs::metadata(&path).at(&path)?.permissions().mode() & 0o077 != 0 {
-            return Err(FolderError::ExposedKey(path));
-        }
-        let seed = hex::FromHex::from_hex(text.trim_ascii()).map_err(|_| FolderError::BadKey(path))?;
-        Ok(Some(SecretKey::from_seed(seed)))
     }
 
     /// `None` until the device has founded or joined a network.
@@ -226,10 +205,19 @@ impl DeviceFolder {
         self.replace(CREDENTIALS, &credentials.encode())
     }
 
+    /// It may ask for a passphrase, which [`key`](Self::key) and [`network`](Self::network) never do.
     pub fn identity(&self) -> Result<Identity> {
-        let secret = self.secret()?;
-        let credentials = self.credentials()?.ok_or_else(|| FolderError::NotJoined(self.path.clone()))?;
-        Ok(credentials.identity(Arc::new(secret)))
+        Ok(self.joined()?.identity(self.signer()?))
+    }
+
+    pub fn network(&self) -> Result<NetworkId> {
+        Ok(self.joined()?.charter.id())
+    }
+
+    /// The credentials of a device that must be in a network.
+    pub fn joined(&self) -> Result<Credentials> {
+        self.key()?;
+        self.credentials()?.ok_or_else(|| FolderError::NotJoined(self.path.clone()))
     }
 
     pub fn config(&self) -> Result<Config> {
@@ -295,8 +283,4 @@ impl DeviceFolder {
         file.write_all(bytes).and_then(|()| file.as_file().sync_all()).at(&self.path)?;
         Ok(file)
     }
-}
-
-fn retired_name(key: &Key) -> String {
-    format!("retired-{key}.key")
 }

@@ -67,6 +67,7 @@ impl Failure {
             Self::Declined => "declined",
             Self::Unconfirmed(_) => "unconfirmed",
             Self::Folder(FolderError::InUse(_)) => "in_use",
+            Self::Folder(FolderError::Locked(_)) => "key_locked",
             Self::Folder(_) => "bad_folder",
             Self::Listen(..) | Self::System(_) => "failed",
         };

@@ -5,7 +5,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 
-use meetsync::fact::{Author, Body, Consent, Enrollment, Fact, Guardians, Role, Roster, SecretKey, Signer};
+use meetsync::fact::{Author, Body, Consent, Enrollment, Fact, Guardians, Role, Roster, SecretKey};
 use meetsync_cli::api::Ready;
 use meetsync_cli::{Client, Config, DeviceFolder};
 use rustix::process::{Pid, Signal, kill_process};
@@ -59,6 +59,7 @@ impl Device {
     pub fn command(&self, args: &[&str]) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_meetsync"));
         command.arg("--dir").arg(&self.dir).args(args).stdin(Stdio::null()).env_remove("MEETSYNC_LOG");
+        command.env_remove("MEETSYNC_PASSPHRASE_FILE").env_remove("SSH_AUTH_SOCK");
         command
     }
 
@@ -90,7 +91,7 @@ impl Device {
     }
 
     pub fn key(&self) -> String {
-        self.folder().secret().unwrap().key().to_string()
+        self.folder().key().unwrap().to_string()
     }
 
     pub fn folder(&self) -> DeviceFolder {
@@ -185,7 +186,7 @@ impl Daemon {
 }
 
 /// Dropping it is a crash.
-struct Process(Child);
+pub struct Process(pub Child);
 
 impl Drop for Process {
     fn drop(&mut self) {

@@ -1,5 +1,6 @@
 //! The real program, driven as a user drives it.
 
+mod access;
 mod admin;
 mod advice;
 mod agreement;
@@ -17,6 +18,7 @@ mod field_guide;
 mod fresh_keys;
 mod harness;
 mod joining;
+mod keys_at_rest;
 mod labels;
 mod openapi;
 mod peers;
@@ -25,4 +27,5 @@ mod slips;
 mod stores;
 mod strangers;
 mod strays;
+mod tls;
 mod watching;

@@ -1,5 +1,6 @@
 //! The command line. The comments here are the help text.
 
+mod access;
 mod admin;
 mod datagrams;
 mod fleet;
@@ -12,6 +13,7 @@ use clap::{Parser, Subcommand, ValueHint};
 use meetsync::fact::{FactId, Scope};
 use tracing::level_filters::LevelFilter;
 
+pub use access::{OwnKey, Sign, Verify, Who};
 use admin::new_path;
 pub use admin::{Carry, ChosenGuardians, Enroll, Export, Join, KeyName, Name, Revoke};
 pub use datagrams::Datagram;
@@ -57,8 +59,8 @@ pub enum Command {
         #[command(flatten)]
         carry: Carry,
     },
-    /// Print this device's key, after making one if it has none
-    Key(Carry),
+    /// Print this device's key, after making one if it has none. It can be kept under a passphrase, or in ssh-agent
+    Key(OwnKey),
     /// Give a key a nickname on this device, or list the nicknames
     Name(Name),
     /// Print an invitation, which any number of devices can use to join under this one
@@ -113,6 +115,19 @@ pub enum Command {
     Check(Question),
     /// Say why a key is trusted or not. It works when stale, so it is for looking, not for deciding
     Explain(Question),
+    /// Signed requests, step 1: print a challenge, which is good once, for two minutes
+    Challenge,
+    /// Signed requests, step 2: sign one, in answer to another device's challenge
+    Sign(Sign),
+    /// Signed requests, step 3: was it signed by a key that may act for this team, for this device, just now?
+    Verify(Verify),
+    /// For sshd's AuthorizedKeysCommand: print the offered key if it may act for this team, and otherwise nothing
+    AuthorizedKeys {
+        #[command(flatten)]
+        who: Who,
+        /// The key in base64, which is sshd's %k
+        offered: String,
+    },
     /// Show this device's standing, freshness, allowance warnings and unsettled roster conflicts
     Status,
     /// List devices, teams or revocations, or search them by label. It works when stale, so it is for looking

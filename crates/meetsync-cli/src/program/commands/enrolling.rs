@@ -4,7 +4,7 @@ use std::io::{self, IsTerminal};
 
 use itertools::Itertools;
 use meetsync::device::{Chain, ChainLink, SuccessorRoster};
-use meetsync::fact::{Body, Key, Role, Scope, Signer};
+use meetsync::fact::{Body, Key, Role, Scope};
 use meetsync::ticket::{Nickname, Request};
 use meetsync::trust::Standing;
 use meetsync_cli::api::{AllowanceRequest, EnrollRequest, Enrolled, FactView, RosterRequest, SuccessorQuery};
@@ -110,8 +110,7 @@ pub fn raise_allowance(
 }
 
 fn check(context: &Context, request: &Request, args: &Enroll) -> Result<Option<OldKey>> {
-    let identity = context.folder.identity()?;
-    let Some(old) = request.check(identity.charter.id(), identity.signer.key())? else { return Ok(None) };
+    let Some(old) = request.check(context.folder.network()?, context.folder.key()?)? else { return Ok(None) };
     let explanation = context.client()?.explain(old, None)?;
     if explanation.standing == Standing::Revoked && !args.even_if_revoked {
         return Err(Failure::Usage(format!(
@@ -160,7 +159,7 @@ fn check_team(context: &Context, args: &Enroll, request: &Request, old: Option<&
 
 /// A live enrollment by this device that grants just what is asked for.
 fn already_enrolled(context: &Context, request: &EnrollRequest) -> Result<Option<Enrolled>> {
-    let (mut client, own) = (context.client()?, context.folder.secret()?.key());
+    let (mut client, own) = (context.client()?, context.folder.key()?);
     let EnrollRequest { consent, role, scope, label, .. } = request;
     let explanation = client.explain(consent.key, None)?;
     let is_the_same = |chain: &&Chain| {

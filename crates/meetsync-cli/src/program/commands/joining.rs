@@ -1,47 +1,39 @@
 //! Founding a network, inviting others to it, and welcomes.
 
-use std::sync::Arc;
-
 use itertools::Itertools;
-use meetsync::fact::{Charter, Guardians, MembersSecret, SecretKey, Signer};
+use meetsync::fact::{Charter, Guardians, MembersSecret};
 use meetsync::platform::{Clock, Entropy, SystemClock, SystemEntropy};
 use meetsync::ticket::{Invitation, Ticket, Welcome};
 use meetsync::trust::Standing;
 use meetsync::{Device, Platform};
+use meetsync_cli::Credentials;
 use meetsync_cli::folder::AtPath;
-use meetsync_cli::{Config, Credentials, DeviceFolder, FolderError};
 use serde_json::json;
 
-use super::{Context, describe};
+use super::{Context, describe, own_key};
 use crate::args::{Carry, ChosenGuardians, KeyName};
 use crate::failure::{Exit, Failure, Result};
 use crate::input;
 
-pub fn key(context: &Context, carry: &Carry) -> Result<Exit> {
-    let key = own_secret(&context.folder)?.key();
-    context.output.ticket(&json!({ "key": key }), &key.to_string(), carry)?;
-    Ok(Exit::Yes)
-}
-
 pub fn found(context: &Context, roots: &[KeyName], quorum: Option<u8>, carry: &Carry) -> Result<Exit> {
     let (Context { folder, output, .. }, roots) = (context, context.keys(roots)?);
-    let secret = own_secret(folder)?;
+    let key = own_key::made_if_missing(folder)?;
     let _lock = folder.lock()?;
     if folder.credentials()?.is_some() {
         return Err(Failure::usage("this device is in a network already; give --dir a new folder"));
     }
-    let key = secret.key();
+    let signer = folder.signer()?;
     let others = roots.into_iter().filter(|root| *root != key).unique().collect_vec();
     let members_secret = MembersSecret::from_bytes(SystemEntropy.seed().map_err(Failure::System)?);
     let quorum = quorum.unwrap_or(majority(others.len()));
     let charter = Charter::new(others.iter().copied().chain([key]), quorum, &members_secret)
-        .sign(&secret, SystemClock.date())?;
+        .sign(&*signer, SystemClock.date())?;
     let credentials = Credentials { charter, chain: Vec::new(), members_secret: Some(members_secret) };
     // The store first: credentials without it would make a founder who waits for ever to catch up.
     let platform = Platform::system(&folder.store()).at(&folder.store())?;
     Device::found(
         platform,
-        credentials.clone().identity(Arc::new(secret)),
+        credentials.clone().identity(signer),
         folder.config_despite_mistakes().settings(),
     )?;
     folder.unmark_fresh()?;
@@ -90,8 +82,8 @@ pub fn welcome(context: &Context, key: &KeyName, carry: &Carry) -> Result<Exit> 
 
 pub fn accept(context: &Context, welcome: &str) -> Result<Exit> {
     let folder = &context.folder;
-    let (welcome, secret) = (input::ticket::<Welcome>(welcome)?, folder.secret()?);
-    let credentials = welcome.credentials_for(Arc::new(secret))?;
+    let welcome = input::ticket::<Welcome>(welcome)?;
+    let credentials = welcome.credentials_for(folder.signer()?)?;
     match folder.credentials()? {
         Some(held) if held.charter != credentials.charter => return Err(in_another_network()),
         Some(_) => {}
@@ -113,27 +105,6 @@ pub fn accept(context: &Context, welcome: &str) -> Result<Exit> {
         context.output.advise("Next: run `meetsync serve`, and catch up with `meetsync meet HOST:PORT`.");
     }
     Ok(Exit::of(standing == Standing::Trusted))
-}
-
-/// The folder's key. If there is no device there yet, this makes one.
-pub fn own_secret(folder: &DeviceFolder) -> Result<SecretKey> {
-    match folder.secret() {
-        Err(FolderError::NoKey(_)) => {
-            let secret = new_secret()?;
-            DeviceFolder::create_unjoined(
-                folder.path(),
-                &secret,
-                &Config { find_peers: true, ..Config::default() },
-            )?
-            .mark_fresh()?;
-            Ok(secret)
-        }
-        secret => Ok(secret?),
-    }
-}
-
-pub fn new_secret() -> Result<SecretKey> {
-    Ok(SecretKey::from_seed(SystemEntropy.seed().map_err(Failure::System)?))
 }
 
 fn majority(of: usize) -> u8 {

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::HashMap;
 use std::time::Duration;
 
-use meetsync::fact::{Key, Signer};
+use meetsync::fact::Key;
 use meetsync_cli::Client;
 use meetsync_cli::folder::Names;
 
@@ -23,7 +23,7 @@ impl Context {
     /// For showing keys only, so a damaged file of names keeps nobody from revoking.
     pub fn names(&self) -> KeyNames<'_> {
         let names = self.folder.names().inspect_err(|error| tracing::warn!("{error}")).unwrap_or_default();
-        let nicknames = self.folder.secret().iter().fold(names, |names, own| names.with_own(own.key()));
+        let nicknames = self.folder.key().into_iter().fold(names, |names, own| names.with_own(own));
         KeyNames { context: self, nicknames, captions: RefCell::default() }
     }
 }

@@ -1,5 +1,6 @@
 //! The commands. Those that need the store reach it through a [`Client`], daemon or no daemon.
 
+mod access;
 mod allowances;
 mod bundles;
 mod consequences;
@@ -15,6 +16,7 @@ mod listing;
 mod looking;
 mod meeting;
 mod naming;
+mod own_key;
 mod requesting;
 mod revoking;
 mod rosters;
@@ -59,7 +61,7 @@ pub fn run(args: Args, output: Output) -> Result<Exit> {
 fn dispatch(context: &Context, command: Command) -> Result<Exit> {
     match command {
         Command::Found { roots, quorum, carry } => joining::found(context, &roots, quorum, &carry),
-        Command::Key(carry) => joining::key(context, &carry),
+        Command::Key(args) => own_key::key(context, &args),
         Command::Name(args) => naming::name(context, args),
         Command::Invite { guardians, carry } => joining::invite(context, &guardians, &carry),
         Command::Join { join, keep_key: false, .. } => requesting::join(context, &join),
@@ -77,6 +79,10 @@ fn dispatch(context: &Context, command: Command) -> Result<Exit> {
         Command::Meet { address, limit } => meeting::meet(context, &address, limit),
         Command::Check(question) => looking::check(context, &question),
         Command::Explain(question) => explaining::explain(context, &question),
+        Command::Challenge => access::challenge(context),
+        Command::Sign(args) => access::sign(context, args),
+        Command::Verify(args) => access::verify(context, args),
+        Command::AuthorizedKeys { who, offered } => access::authorized_keys(context, who, &offered),
         Command::Console { time, close } => {
             console::console(context, if close { Duration::ZERO } else { time })
         }

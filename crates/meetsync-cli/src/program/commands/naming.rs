@@ -3,13 +3,13 @@
 use std::path::Path;
 
 use itertools::Itertools;
-use meetsync::fact::{Key, Signer};
+use meetsync::fact::Key;
 use meetsync::ticket::{MIN_PREFIX_DIGITS, Nickname, OWN_NAME, is_key_prefix};
 use meetsync_cli::api::{KeySummary, ListQuery};
 use meetsync_cli::folder::Names;
 use serde_json::json;
 
-use super::{Context, describe, joining};
+use super::{Context, describe, own_key};
 use crate::args::{KeyName, Name};
 use crate::failure::{Exit, Failure, Result};
 use crate::input;
@@ -20,7 +20,7 @@ impl Context {
             return Ok(key);
         }
         if text == OWN_NAME {
-            return Ok(self.folder.secret()?.key());
+            return Ok(self.folder.key()?);
         }
         if is_key_prefix(text) {
             return self.key_beginning(text);
@@ -90,7 +90,7 @@ pub fn name(context: &Context, Name { nickname, key, forget }: Name) -> Result<E
             refuse_if_taken(&names, nickname, key)?;
             names.give(nickname.clone(), key);
             // Guardians and other roots are named before this device is in any network.
-            joining::own_secret(&context.folder)?;
+            own_key::made_if_missing(&context.folder)?;
             context.folder.write_names(&names)?;
         }
         (Some(nickname), None) => {

@@ -4,16 +4,17 @@
 //! fewer: `join` here, and `enroll` there. A consent lets the sponsor revoke the key for good, so each request is
 //! made with a fresh key. The store stays.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use meetsync::fact::{Consent, Fact, Guardians, Handover, Key, NetworkId, SecretKey, Signer};
+use meetsync::fact::{Consent, Fact, Guardians, Handover, Key, NetworkId, Signer};
 use meetsync::ticket::{Invitation, Request, Ticket};
 use meetsync::trust::Standing;
 use meetsync_cli::api::{ConsentRequest, ErrorCode};
 use meetsync_cli::{Client, ClientError, Credentials};
 use serde_json::json;
 
-use super::{Context, FOLDER_WAIT, describe, joining};
+use super::{Context, FOLDER_WAIT, describe, joining, own_key};
 use crate::args::Join;
 use crate::failure::{Exit, Failure, Result};
 use crate::input::{self, LabelledRequest};
@@ -34,7 +35,7 @@ pub fn join(context: &Context, args: &Join) -> Result<Exit> {
 /// As [`join`], but only for a device that has been enrolled.
 pub fn rescue(context: &Context, args: &Join) -> Result<Exit> {
     let invitation = input::ticket::<Invitation>(&args.invitation)?;
-    if context.client()?.status()?.device.standing == Standing::Unknown && replaced_secret(context)?.is_none()
+    if context.client()?.status()?.device.standing == Standing::Unknown && replaced_signer(context)?.is_none()
     {
         return Err(Failure::usage(
             "this device was never enrolled, so it needs no rescue; use `meetsync join`",
@@ -69,14 +70,15 @@ pub fn second_sponsor(context: &Context, args: &Join, even_if_stale: bool) -> Re
 /// For a device that has no store yet.
 fn first_request(context: &Context, args: &Join, invitation: &Invitation, charter: Fact) -> Result<Request> {
     let (folder, guardians) = (&context.folder, choose_guardians(context, args, invitation)?);
-    let current = joining::own_secret(folder)?;
+    own_key::made_if_missing(folder)?;
+    let current = folder.signer()?;
     let _lock = folder.lock()?;
-    let request = |secret: &SecretKey| request(secret, charter.id(), invitation, guardians.clone(), args);
+    let request = |secret: &dyn Signer| request(secret, charter.id(), invitation, guardians.clone(), args);
     // `meetsync key` may have made it, so that others could name it as a guardian.
     let is_unused = folder.is_fresh() && folder.credentials()?.is_none();
-    let mut made = request(&current)?;
+    let mut made = request(&*current)?;
     if !is_unused && !is_repeated(context, &made)? {
-        let new = joining::new_secret()?;
+        let new = own_key::new_secret()?;
         made = request(&new)?;
         folder.replace_secret(&new)?;
         folder.mark_fresh()?;
@@ -101,13 +103,13 @@ fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result
         )));
     }
     let guardians = choose_guardians(context, args, invitation)?;
-    let request = |secret: &SecretKey| request(secret, status.network, invitation, guardians.clone(), args);
+    let request = |secret: &dyn Signer| request(secret, status.network, invitation, guardians.clone(), args);
 
-    let current = context.folder.secret()?;
+    let current = context.folder.signer()?;
     let is_enrolled = status.standing != Standing::Unknown && status.key == current.key();
-    let enrolled = if is_enrolled { Some(current.clone()) } else { replaced_secret(context)? };
+    let enrolled = if is_enrolled { Some(current.clone()) } else { replaced_signer(context)? };
     // Before the key changes, since it fails on a bad choice of guardians.
-    let mut made = request(&current)?;
+    let mut made = request(&*current)?;
     if is_enrolled || !is_repeated(context, &made)? {
         if is_enrolled && !args.yes {
             context.output.confirm(&format!(
@@ -116,13 +118,13 @@ fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result
                 if status.standing == Standing::Trusted { "still trusted" } else { describe::standing(status.standing) }
             ))?;
         }
-        let new = joining::new_secret()?;
+        let new = own_key::new_secret()?;
         made = request(&new)?;
         context.folder.replace_secret(&new)?;
         tell_of_new_key(context, current.key());
     }
     let key = made.consent.key;
-    made.handover = enrolled.map(|old| Handover::sign(&old, status.network, key)).transpose()?;
+    made.handover = enrolled.map(|old| Handover::sign(&*old, status.network, key)).transpose()?;
     context.folder.write_request(&made)?;
     if status.key != key && context.embedded.get().is_none() {
         restart_daemon(context, key)?;
@@ -155,7 +157,7 @@ fn choose_guardians(context: &Context, args: &Join, invitation: &Invitation) -> 
 }
 
 fn request(
-    secret: &SecretKey,
+    secret: &dyn Signer,
     network: NetworkId,
     &Invitation { sponsor, .. }: &Invitation,
     guardians: Guardians,
@@ -182,12 +184,12 @@ fn show(context: &Context, request: Request, Join { label, carry, .. }: &Join) -
 }
 
 /// The key that the credentials are still for, if it has been replaced.
-fn replaced_secret(context: &Context) -> Result<Option<SecretKey>> {
-    let identity = context.folder.identity()?;
-    let enrolled = identity.chain.last().and_then(|fact| fact.as_enrollment()).map(|own| vec![own.key]);
-    let roots = || identity.charter.as_charter().map(|charter| charter.roots.clone());
+fn replaced_signer(context: &Context) -> Result<Option<Arc<dyn Signer>>> {
+    let credentials = context.folder.joined()?;
+    let enrolled = credentials.chain.last().and_then(|fact| fact.as_enrollment()).map(|own| vec![own.key]);
+    let roots = || credentials.charter.as_charter().map(|charter| charter.roots.clone());
     let keys = enrolled.or_else(roots).unwrap_or_default();
-    Ok(keys.iter().find_map(|key| context.folder.retired_secret(key).transpose()).transpose()?)
+    Ok(keys.iter().find_map(|key| context.folder.retired_signer(key).transpose()).transpose()?)
 }
 
 fn restart_daemon(context: &Context, key: Key) -> Result<()> {

@@ -22,7 +22,7 @@ pub fn revoke(context: &Context, args: &Revoke) -> Result<Exit> {
     }
     let cosigned: Vec<_> =
         args.cosignatures.iter().map(|text| input::ticket::<Cosigned>(text)).try_collect()?;
-    let author = context.folder.identity()?.signer.key();
+    let author = context.folder.key()?;
     let plan = match cosigned.first() {
         Some(first) => first.plan.clone(),
         None => context.client()?.plan_revocation(key).map_err(|error| say_who_may(context, key, error))?,
@@ -82,7 +82,7 @@ fn petition(context: &Context, plan: RevocationPlan, signed: &[Key], carry: &Car
     let needed = usize::from(plan.cosignatures_needed) - signed.len();
     let guardians = plan.guardians.keys.iter().filter(|key| **key != plan.author && !signed.contains(key));
     let (guardians, names) = (guardians.copied().collect_vec(), context.names());
-    let petition = Petition { network: context.folder.identity()?.charter.id(), plan }.to_text();
+    let petition = Petition { network: context.folder.network()?, plan }.to_text();
     context.output.advise(&format!(
         "Not revoked yet: {needed} more of these guardians must agree.\n  {}\n\
          Each runs `meetsync cosign` with the text below. Then run this command again, with --cosignature for \
@@ -112,7 +112,7 @@ fn say_who_may(context: &Context, key: Key, mut error: ClientError) -> Failure {
 }
 
 pub fn cosign(context: &Context, petition: &str, yes: bool, carry: &Carry) -> Result<Exit> {
-    let plan = input::ticket::<Petition>(petition)?.plan_in(context.folder.identity()?.charter.id())?;
+    let plan = input::ticket::<Petition>(petition)?.plan_in(context.folder.network()?)?;
     let (RevocationPlan { author, key, .. }, names) = (&plan, context.names());
     consequences::show(context, *key);
     let (asker, target) = (names.label(author), names.label(key));

@@ -1,5 +1,6 @@
 //! The local API. `docs/api.md` is its contract.
 
+mod access;
 mod admin;
 mod browsing;
 mod datagrams;
@@ -46,6 +47,10 @@ fn endpoints() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(looking::trusted))
         .routes(routes!(looking::allowed))
         .routes(routes!(looking::roster))
+        .routes(routes!(access::access))
+        .routes(routes!(access::challenge))
+        .routes(routes!(access::sign_request))
+        .routes(routes!(access::verify_request))
         .routes(routes!(looking::status))
         .routes(routes!(looking::activity))
         .routes(routes!(looking::conflicts))

@@ -1,0 +1,74 @@
+//! Letting a key act for a team, and signed requests.
+
+use meetsync::device::{Denial, Need};
+use meetsync::fact::{Challenge, Key, Scope};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::Agreed;
+
+/// Any bytes, in hex.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[schema(value_type = String, pattern = "^([0-9a-fA-F]{2})*$")]
+pub struct Hex(#[serde(with = "hex")] pub Vec<u8>);
+
+#[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct AccessQuery {
+    pub key: Key,
+    pub team: Scope,
+    #[serde(default)]
+    #[param(inline)]
+    pub need: Need,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct NewChallenge {
+    pub challenge: Challenge,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ToSign {
+    /// The device that the request is meant for. Do not take its key from whoever hands over the challenge.
+    pub verifier: Key,
+    pub challenge: Challenge,
+    pub team: Scope,
+    /// Up to 8 KiB.
+    pub body: Hex,
+    /// Adds this key's chain and the team's roster, for a verifier that may lack them.
+    #[serde(default)]
+    pub carry: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct SignedRequest {
+    pub request: Hex,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ToVerify {
+    pub request: Hex,
+    pub team: Scope,
+    #[serde(default)]
+    pub need: Need,
+}
+
+/// A yes or a no. Stale is an error, so that no caller can take it for either.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "answer", rename_all = "snake_case")]
+pub enum Decision {
+    Allowed {
+        key: Key,
+        /// That of a signed request.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        body: Option<Hex>,
+        #[serde(flatten)]
+        agreed: Agreed,
+    },
+    Denied {
+        why: Denial,
+    },
+}

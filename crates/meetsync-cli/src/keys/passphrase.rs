@@ -1,0 +1,62 @@
+//! Getting a passphrase: from a file that the environment names, or from a person. Never from an argument or a
+//! variable itself, which other processes may see.
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, IsTerminal, Write};
+use std::path::Path;
+
+use rustix::termios::{LocalModes, OptionalActions, tcgetattr, tcsetattr};
+use zeroize::Zeroizing;
+
+use super::KeyError;
+
+pub type Passphrase = Zeroizing<Vec<u8>>;
+
+const FILE: &str = "MEETSYNC_PASSPHRASE_FILE";
+const MAX_BYTES: usize = 1024;
+
+/// That of the key file at `path`.
+pub fn of(path: &Path) -> Result<Passphrase, KeyError> {
+    from_file().unwrap_or_else(|| ask(path, &format!("Passphrase for {}: ", path.display())))
+}
+
+/// A new one for the key file at `path`. To replace one, a person must type it: the file holds the old one.
+pub fn new_for(path: &Path, replaces_one: bool) -> Result<Passphrase, KeyError> {
+    let passphrase = match (!replaces_one).then(from_file).flatten() {
+        Some(given) => Some(given?),
+        None => {
+            let typed = ask(path, "New passphrase: ")?;
+            (typed == ask(path, "The same again: ")?).then_some(typed)
+        }
+    };
+    passphrase.filter(|passphrase| !passphrase.is_empty()).ok_or(KeyError::BadNewPassphrase)
+}
+
+fn from_file() -> Option<Result<Passphrase, KeyError>> {
+    let file = File::open(std::env::var_os(FILE)?);
+    Some(file.and_then(|file| first_line(BufReader::new(file))).map_err(KeyError::Unreadable))
+}
+
+fn ask(path: &Path, prompt: &str) -> Result<Passphrase, KeyError> {
+    let terminal = io::stdin();
+    if !terminal.is_terminal() {
+        return Err(KeyError::NoPassphrase(path.into()));
+    }
+    let unseen = || {
+        let usual = tcgetattr(&terminal)?;
+        let mut silent = usual.clone();
+        silent.local_modes = (usual.local_modes - LocalModes::ECHO) | LocalModes::ECHONL;
+        tcsetattr(&terminal, OptionalActions::Now, &silent)?;
+        let line = write!(io::stderr(), "{prompt}").and_then(|()| first_line(terminal.lock()));
+        tcsetattr(&terminal, OptionalActions::Now, &usual)?;
+        line
+    };
+    unseen().map_err(KeyError::Unreadable)
+}
+
+fn first_line(source: impl BufRead) -> io::Result<Passphrase> {
+    let mut line = Zeroizing::new(Vec::with_capacity(MAX_BYTES));
+    source.take(MAX_BYTES as u64).read_until(b'\n', &mut line)?;
+    while line.pop_if(|byte| b"\r\n".contains(byte)).is_some() {}
+    Ok(line)
+}

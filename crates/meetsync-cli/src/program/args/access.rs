@@ -1,0 +1,72 @@
+//! The arguments for signed requests, sshd and the device's key. The comments here are the help text.
+
+use std::path::PathBuf;
+
+use clap::Args;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use meetsync::device::Need;
+use meetsync::fact::{Challenge, Scope};
+
+use super::{Carry, KeyName, new_path};
+
+#[derive(Args)]
+pub struct Sign {
+    /// A file of up to 8 KiB, or - for standard input
+    pub body: PathBuf,
+    /// The device that is to verify it. No other can
+    #[arg(long = "for", value_name = "KEY")]
+    pub verifier: KeyName,
+    /// What `meetsync challenge` printed on that device
+    #[arg(long)]
+    pub challenge: Challenge,
+    /// The team on whose behalf it is made
+    #[arg(long)]
+    pub team: Scope,
+    /// Add this key's chain and the team's roster, for a verifier that may lack them
+    #[arg(long)]
+    pub carry: bool,
+}
+
+#[derive(Args)]
+pub struct Verify {
+    /// A file that holds what `meetsync sign` printed, or - for standard input
+    pub signed: String,
+    #[command(flatten)]
+    pub who: Who,
+    /// If the answer is yes, write the body to this new file
+    #[arg(long, value_name = "FILE", value_parser = new_path())]
+    pub out: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub struct Who {
+    /// A path such as north/team-17
+    #[arg(long)]
+    pub team: Scope,
+    /// What the key must be to that team
+    #[arg(long, default_value = "member", value_parser = need())]
+    pub need: Need,
+}
+
+#[derive(Args)]
+pub struct OwnKey {
+    /// Keep the key encrypted under a passphrase, or change that passphrase
+    #[arg(long)]
+    pub passphrase: bool,
+    /// In a new folder: use the key in ssh-agent that this .pub file names, and store no secret key
+    #[arg(long, value_name = "FILE", conflicts_with = "passphrase")]
+    pub agent: Option<PathBuf>,
+    /// No device has had that key before, so it cannot have forgotten a revocation
+    #[arg(long, requires = "agent")]
+    pub never_used: bool,
+    /// Print it as OpenSSH writes a public key
+    #[arg(long)]
+    pub ssh: bool,
+    #[command(flatten)]
+    pub carry: Carry,
+}
+
+fn need() -> impl TypedValueParser<Value = Need> {
+    PossibleValuesParser::new(["member", "admin", "member-or-admin"])
+        .try_map(|name| serde_json::from_value(name.replace('-', "_").into()))
+}

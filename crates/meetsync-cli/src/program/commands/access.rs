@@ -1,0 +1,90 @@
+//! Signed requests, and sshd's question.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::Path;
+use std::time::Duration;
+
+use meetsync::fact::limits::MAX_REQUEST_BODY_BYTES;
+use meetsync_cli::api::{AccessQuery, Decision, Hex, NewChallenge, ToSign, ToVerify};
+use meetsync_cli::folder::AtPath;
+use meetsync_cli::{Client, keys};
+
+use super::{Context, describe};
+use crate::args::{Sign, Verify, Who};
+use crate::failure::{Exit, Failure, Result};
+use crate::{input, output};
+
+/// A daemon that hangs must not keep sshd from trying other ways to log in.
+const SSHD_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub fn challenge(context: &Context) -> Result<Exit> {
+    let challenge = daemon(context).challenge()?;
+    context.output.result(&NewChallenge { challenge }, &challenge.to_string())?;
+    Ok(Exit::Yes)
+}
+
+pub fn sign(context: &Context, Sign { body, verifier, challenge, team, carry }: Sign) -> Result<Exit> {
+    let (verifier, body) = (context.key(&verifier)?, Hex(read_body(&body)?));
+    let signed = context.client()?.sign_request(&ToSign { verifier, challenge, team, body, carry })?;
+    context.output.result(&signed, &hex::encode(&signed.request.0))?;
+    Ok(Exit::Yes)
+}
+
+pub fn verify(context: &Context, Verify { signed, who: Who { team, need }, out }: Verify) -> Result<Exit> {
+    let not_hex = |_| Failure::usage("that is not a signed request; give what `meetsync sign` printed");
+    let request = Hex(hex::decode(input::text(&signed)?).map_err(not_hex)?);
+    let decision = context.client()?.verify_request(&ToVerify { request, team, need })?;
+    match &decision {
+        Decision::Allowed { key, body, agreed } => {
+            let (names, body) = (context.names(), body.as_ref().map_or(&[][..], |body| &body.0));
+            if let Some(path) = out {
+                output::write_new(&path, body)?;
+            }
+            let (signer, text) = (names.full_label(key), String::from_utf8_lossy(body));
+            context.output.result(&decision, &format!("allowed\nsigner  {signer}\nbody    {text:?}"))?;
+            context.output.advise(&describe::agreed(&names, *agreed));
+            Ok(Exit::Yes)
+        }
+        Decision::Denied { why } => {
+            context.output.result(&decision, &format!("denied: {why}")).map(|()| Exit::No)
+        }
+    }
+}
+
+/// sshd lets in whatever is printed, so only a yes prints anything.
+pub fn authorized_keys(context: &Context, Who { team, need }: Who, offered: &str) -> Result<Exit> {
+    let Some(key) = keys::from_ssh_public(&format!("ssh-ed25519 {offered}")) else {
+        context.output.advise("denied: that is not an Ed25519 key");
+        return Ok(Exit::No);
+    };
+    match daemon(context).with_timeout(SSHD_TIMEOUT).check_access(&AccessQuery { key, team, need })? {
+        yes @ Decision::Allowed { .. } => {
+            context.output.result(&yes, &keys::ssh_public(&key)).map(|()| Exit::Yes)
+        }
+        no @ Decision::Denied { why } => {
+            if context.output.json {
+                context.output.result(&no, "")?;
+            }
+            context.output.advise(&format!("denied: {why}"));
+            Ok(Exit::No)
+        }
+    }
+}
+
+/// For what is of no use without a daemon: a device that this command opened would be stale, and would forget its
+/// challenges. And no stranger at sshd's port should be able to take the folder's lock.
+fn daemon(context: &Context) -> Client {
+    Client::new(context.folder.path())
+}
+
+fn read_body(path: &Path) -> Result<Vec<u8>> {
+    let source: Box<dyn Read> =
+        if path == Path::new("-") { Box::new(io::stdin()) } else { Box::new(File::open(path).at(path)?) };
+    let mut body = Vec::new();
+    source.take(MAX_REQUEST_BODY_BYTES as u64 + 1).read_to_end(&mut body).at(path)?;
+    if body.len() > MAX_REQUEST_BODY_BYTES {
+        return Err(Failure::usage("a request's body holds at most 8 KiB; sign a hash of the file instead"));
+    }
+    Ok(body)
+}

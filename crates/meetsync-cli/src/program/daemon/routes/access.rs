@@ -1,0 +1,66 @@
+//! Letting a key act for a team, and signed requests.
+
+use axum::extract::State;
+use meetsync::device::{Accepted, AccessError};
+use meetsync_cli::api::{
+    AccessQuery, Agreed, ApiError, Decision, Hex, NewChallenge, SignedRequest, ToSign, ToVerify,
+};
+
+use super::Shared;
+use super::plumbing::{Json, Query, Reply, answer};
+
+/// May this key act for this team, as a member or as an admin? A no says why. Refused when stale.
+#[utoipa::path(get, path = "/v1/access", params(AccessQuery), responses((status = OK, body = Decision)))]
+pub async fn access(
+    State(node): Shared,
+    Query(AccessQuery { key, team, need }): Query<AccessQuery>,
+) -> Reply {
+    answer(node, move |node| match node.device.check_access(&key, &team, need) {
+        Ok(yes) => Ok(Decision::Allowed { key, body: None, agreed: Agreed::from(&yes) }),
+        Err(other) => no_or_error(other),
+    })
+    .await
+}
+
+/// A challenge for a signed request to answer. It is good for one yes, within two minutes.
+#[utoipa::path(post, path = "/v1/challenges", responses((status = OK, body = NewChallenge)))]
+pub async fn challenge(State(node): Shared) -> Reply {
+    answer(node, |node| Ok(NewChallenge { challenge: node.device.challenge()? })).await
+}
+
+/// Signs a request with this device's key. It works when stale.
+#[utoipa::path(
+    post, path = "/v1/signed-requests", request_body = ToSign,
+    responses((status = OK, body = SignedRequest))
+)]
+pub async fn sign_request(State(node): Shared, Json(asked): Json<ToSign>) -> Reply {
+    let ToSign { verifier, challenge: given, team, body, carry } = asked;
+    answer(node, move |node| {
+        Ok(SignedRequest { request: Hex(node.device.sign_request(verifier, given, &team, &body.0, carry)?) })
+    })
+    .await
+}
+
+/// Was this signed by a key that may act for this team, for this device, just now? Refused when stale.
+#[utoipa::path(
+    post, path = "/v1/verifications", request_body = ToVerify,
+    responses((status = OK, body = Decision))
+)]
+pub async fn verify_request(State(node): Shared, Json(asked): Json<ToVerify>) -> Reply {
+    answer(node, move |node| match node.device.verify_request(&asked.request.0, &asked.team, asked.need) {
+        Ok(Accepted { signer, body, witness, age_seconds }) => Ok(Decision::Allowed {
+            key: signer,
+            body: Some(Hex(body)),
+            agreed: Agreed { witness, age_seconds },
+        }),
+        Err(other) => no_or_error(other),
+    })
+    .await
+}
+
+fn no_or_error(error: AccessError) -> Result<Decision, ApiError> {
+    match error {
+        AccessError::Denied(why) => Ok(Decision::Denied { why }),
+        AccessError::NoAnswer(error) => Err(error.into()),
+    }
+}

@@ -1,0 +1,138 @@
+//! Passphrases and ssh-agent, against OpenSSH's own programs.
+
+use std::fs;
+use std::process::{Command, Stdio};
+
+use serde_json::Value;
+
+use crate::harness::{Daemon, Device, ERROR, Process, YES, answering, eventually, text};
+
+const PASSPHRASE_FILE: &str = "MEETSYNC_PASSPHRASE_FILE";
+const AGENT: &str = "SSH_AUTH_SOCK";
+
+/// Runs a command with one more variable in its environment.
+#[track_caller]
+fn with(device: &Device, (name, value): (&str, &str), exit: i32, args: &[&str]) -> Value {
+    let output = device.command(&[&["--json"], args].concat()).env(name, value).output().unwrap();
+    assert_eq!(output.status.code(), Some(exit), "{args:?}: {output:?}");
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+fn keygen(args: &[&str]) -> Option<String> {
+    let output = Command::new("ssh-keygen").args(args).stdin(Stdio::null()).output().unwrap();
+    output.status.success().then(|| String::from_utf8(output.stdout).unwrap().trim().to_owned())
+}
+
+/// The public key, if OpenSSH can open that file in the device's folder with this passphrase.
+fn opened(device: &Device, name: &str, passphrase: &str) -> Option<String> {
+    keygen(&["-y", "-P", passphrase, "-f", device.dir.join(name).to_str().unwrap()])
+}
+
+#[test]
+fn a_key_under_a_passphrase_is_openssh_s_and_signs_nothing_without_it() {
+    let root = Device::new();
+    let [right, wrong] = ["correct horse", "horse"].map(|words| root.file(words, format!("{words}\n")));
+    assert_eq!(root.error(&["key", "--passphrase"]), "key_locked");
+    assert!(!root.dir.exists());
+    let made = with(&root, (PASSPHRASE_FILE, &right), YES, &["key", "--passphrase"]);
+    assert_eq!(opened(&root, "secret.key", "correct horse"), Some(text(&made["ssh"])));
+    assert_eq!(opened(&root, "secret.key", ""), None);
+
+    assert_eq!(root.ok(&["key"]), made);
+    assert_eq!(root.error(&["found"]), "key_locked");
+    assert_eq!(with(&root, (PASSPHRASE_FILE, &wrong), ERROR, &["found"])["error"]["code"], "key_locked");
+    let (exit, asked) = answering(&root, &["found"], "correct horse\n");
+    assert_eq!((exit, asked.matches("Passphrase for").count()), (YES, 1));
+
+    // OpenSSH changes it. A daemon is then unlocked once, and revoking needs nothing more.
+    keygen(&[
+        "-p",
+        "-P",
+        "correct horse",
+        "-N",
+        "horse",
+        "-f",
+        root.dir.join("secret.key").to_str().unwrap(),
+    ])
+    .unwrap();
+    let mut serve = root.command(&["serve", "--json", "--listen", "127.0.0.1:0", "--log", "error"]);
+    serve.env(PASSPHRASE_FILE, &wrong);
+    let _daemon = Daemon::start(serve);
+    root.ok(&["revoke", "self", "--yes"]);
+}
+
+#[test]
+fn an_old_hex_key_is_read_and_no_key_is_left_in_the_clear_once_there_is_a_passphrase() {
+    let (root, moved) = (Device::founder(), ["join", "--yes"]);
+    let phone = root.member();
+    let first = phone.key();
+    fs::write(phone.dir.join("secret.key"), hex::encode(phone.folder().secret().unwrap().seed())).unwrap();
+    let invitation = || text(&root.ok(&["invite"])["invitation"]);
+    let second = text(&phone.ok(&[&moved[..], &[&invitation()]].concat())["key"]);
+
+    let before = fs::read(phone.dir.join("secret.key")).unwrap();
+    for slip in ["one\nother\n", "\n\n"] {
+        assert_eq!(answering(&phone, &["key", "--passphrase"], slip).0, ERROR);
+    }
+    assert_eq!(fs::read(phone.dir.join("secret.key")).unwrap(), before);
+    assert_eq!(answering(&phone, &["key", "--passphrase"], "one\none\n").0, YES);
+    assert_eq!(answering(&phone, &["key", "--passphrase"], "one\ntwo\ntwo\n").0, YES);
+
+    // Another consent, so another fresh key.
+    let again = [&moved[..], &[&invitation(), "--guardian", &root.key()]].concat().join(" ");
+    let again: Vec<_> = again.split(' ').collect();
+    let request = with(&phone, (PASSPHRASE_FILE, &phone.file("two", "two")), YES, &again);
+    assert!(![&first, &second].contains(&&phone.key()));
+    for name in ["secret.key".into(), format!("retired-{first}.key"), format!("retired-{second}.key")] {
+        assert!(opened(&phone, &name, "").is_none() && opened(&phone, &name, "two").is_some(), "{name}");
+    }
+    root.ok(&["enroll", &text(&request["request"]), "--even-if-stale", "--yes"]);
+}
+
+#[test]
+fn a_root_whose_key_is_only_in_ssh_agent_founds_enrolls_meets_and_revokes() {
+    let (root, phone) = (Device::new(), Device::new());
+    let (socket, private, public) = (root.path("agent"), root.path("made"), root.path("made.pub"));
+    let _agent =
+        Process(Command::new("ssh-agent").args(["-D", "-a", &socket]).stdout(Stdio::null()).spawn().unwrap());
+    eventually(|| std::os::unix::net::UnixStream::connect(&socket).is_ok());
+    let ssh_add = |arg: &str| {
+        assert!(Command::new("ssh-add").args(["-q", arg]).env(AGENT, &socket).status().unwrap().success())
+    };
+    let run = |exit, args: &[&str]| with(&root, (AGENT, &socket), exit, args);
+
+    keygen(&["-t", "ed25519", "-N", "", "-f", &root.path("another")]).unwrap();
+    ssh_add(&root.path("another"));
+    keygen(&["-t", "ed25519", "-N", "", "-f", &private]).unwrap();
+    assert_eq!(run(ERROR, &["key", "--agent", &public])["error"]["code"], "key_locked");
+    ssh_add(&private);
+    fs::remove_file(&private).unwrap();
+    let made = run(YES, &["key", "--agent", &public]);
+    assert!(!root.folder().is_fresh());
+    assert_eq!(fs::read_to_string(root.dir.join("secret.key")).unwrap(), text(&made["ssh"]) + "\n");
+    run(ERROR, &["key", "--agent", &public]);
+    run(ERROR, &["key", "--passphrase"]);
+
+    run(YES, &["found"]);
+    let request = phone.ok(&["join", &text(&run(YES, &["invite"])["invitation"])]);
+    run(YES, &["enroll", &text(&request["request"]), "--even-if-stale", "--yes"]);
+    assert_eq!(root.error(&["invite"]), "key_locked");
+
+    let mut serve = root.command(&["serve", "--json", "--listen", "127.0.0.1:0", "--log", "error"]);
+    serve.env(AGENT, &socket);
+    let (hub, _daemon) = (Daemon::start(serve), phone.serve());
+    phone.meet(&hub);
+    phone.ok(&["check", "self"]);
+    let no_fresh_key = run(ERROR, &["join", &text(&phone.ok(&["invite"])["invitation"]), "--yes"]);
+    assert_eq!((text(&no_fresh_key["error"]["code"]), root.key()), ("key_locked".into(), text(&made["key"])));
+
+    // Without the key the daemon goes on meeting, but signs nothing.
+    let paper = root.ok(&["revoke", &phone.key(), "--for-later", "--yes"]);
+    ssh_add("-D");
+    let refused = root.expect(ERROR, &["revoke", &phone.key(), "--yes"]);
+    assert!(text(&refused["error"]["message"]).contains("ssh-add"), "{refused}");
+    phone.meet(&hub);
+    root.ok(&["import", &text(&paper["paper"]), "--yes"]);
+    phone.plain(&["meet", &hub.address]);
+    assert_eq!(phone.ok(&["status"])["standing"], "revoked");
+}

@@ -1,0 +1,134 @@
+//! `meetsync-tls` over loopback, in an app that embeds a device and meets a daemon.
+
+use std::io::{self, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::Arc;
+
+use meetsync::Error;
+use meetsync::device::{AccessError, Denial, Need};
+use meetsync::fact::{Key, SecretKey, SignError, Signature, Signer};
+use meetsync::meeting::{Outcome, Side};
+use meetsync_cli::api::{AccessQuery, Decision};
+use meetsync_tls::{Verifier, peer_key};
+use rustls::{CertificateError, ClientConfig, ClientConnection, ServerConfig, ServerConnection, Stream};
+
+use crate::harness::{Daemon, Device};
+
+const TEAM: &str = "north/team-17";
+
+fn meet(device: &meetsync::Device, peer: &Daemon) {
+    let (mut link, mut session) =
+        (TcpStream::connect(&peer.address).unwrap(), device.meet(Side::Dialer).unwrap());
+    let mut buffer = [0; 4096];
+    loop {
+        while let Some(bytes) = session.transmit() {
+            link.write_all(&bytes).unwrap();
+        }
+        if session.is_over() {
+            return assert_eq!(session.finish().outcome, Outcome::Complete);
+        }
+        let read = link.read(&mut buffer).unwrap();
+        assert_ne!(read, 0);
+        session.receive(&buffer[..read]);
+    }
+}
+
+/// The key that each end sees once the server has echoed a byte, or why it failed there. The server's is first.
+fn connect(client: &Arc<ClientConfig>, server: &Arc<ServerConfig>) -> [io::Result<Key>; 2] {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut link = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let mut served = listener.accept().unwrap().0;
+    std::thread::scope(|scope| {
+        let at_server = scope.spawn(move || {
+            let (mut connection, mut byte) = (ServerConnection::new(server.clone()).unwrap(), [0]);
+            let mut stream = Stream::new(&mut connection, &mut served);
+            stream
+                .read_exact(&mut byte)
+                .and_then(|()| stream.write_all(&byte))
+                .and_then(|()| stream.flush())?;
+            Ok(peer_key(&connection).unwrap())
+        });
+        let mut connection = ClientConnection::new(client.clone(), "depot".try_into().unwrap()).unwrap();
+        let mut stream = Stream::new(&mut connection, &mut link);
+        let echoed = stream.write_all(b"?").and_then(|()| stream.read_exact(&mut [0]));
+        drop(link);
+        [at_server.join().unwrap(), echoed.map(|()| peer_key(&connection).unwrap())]
+    })
+}
+
+fn certificate_error(outcome: &io::Result<Key>) -> &CertificateError {
+    match outcome.as_ref().unwrap_err().get_ref().and_then(|error| error.downcast_ref()) {
+        Some(rustls::Error::InvalidCertificate(error)) => error,
+        _ => panic!("{outcome:?}"),
+    }
+}
+
+fn refusal<E: std::error::Error + 'static>(outcome: &io::Result<Key>) -> &E {
+    let CertificateError::Other(refusal) = certificate_error(outcome) else { panic!("{outcome:?}") };
+    refusal.0.downcast_ref().unwrap()
+}
+
+/// Shows a member's public key, and signs with its own.
+struct Impostor(Key);
+
+impl Signer for Impostor {
+    fn key(&self) -> Key {
+        self.0
+    }
+
+    fn sign(&self, message: &[u8]) -> Result<Signature, SignError> {
+        SecretKey::from_seed([1; 32]).sign(message)
+    }
+}
+
+#[test]
+fn tls_admits_the_team_until_a_revocation_arrives_and_nobody_when_stale() {
+    #[allow(deprecated, reason = "it lacks post-quantum key exchange, which this does not test")]
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let root = Device::founder();
+    let ana = root.sponsor(&[], &["--team", TEAM, "--new-team"]);
+    let [ben, depot] = [(); 2].map(|()| root.sponsor(&[], &["--team", TEAM]));
+    let (hub, _daemon) = (root.serve(), ben.serve());
+    ben.meet(&hub);
+
+    let signer = |device: &Device| device.folder().signer().unwrap();
+    let embedded = depot.folder().open_device(Default::default()).unwrap();
+    let team = Verifier::for_team(embedded.clone(), TEAM.parse().unwrap(), Need::Member);
+    let server = Arc::new(team.server_config(signer(&depot), provider.clone()).unwrap());
+    let client =
+        |verifier: Verifier, signer| Arc::new(verifier.client_config(signer, provider.clone()).unwrap());
+    let careless = |signer| {
+        // It would resume a session if the server let it.
+        let mut config = Arc::unwrap_or_clone(client(Verifier::new(|_| Ok(())), signer));
+        config.resumption = Default::default();
+        Arc::new(config)
+    };
+    let (of_ana, daemon) = (careless(signer(&ana)), ben.client());
+    let asking_a_daemon = Verifier::new(move |key| {
+        match daemon.clone().check_access(&AccessQuery { key, team: TEAM.parse()?, need: Need::Member })? {
+            Decision::Allowed { .. } => Ok(()),
+            Decision::Denied { why } => Err(why.into()),
+        }
+    });
+    let of_ben = client(asking_a_daemon, signer(&ben));
+
+    assert!(matches!(refusal(&connect(&of_ana, &server)[0]), AccessError::NoAnswer(Error::Stale(_))));
+    meet(&embedded, &hub);
+    assert_eq!(connect(&of_ana, &server).map(|key| key.unwrap().to_string()), [ana.key(), depot.key()]);
+    assert!(matches!(
+        refusal(&connect(&careless(signer(&root)), &server)[0]),
+        AccessError::Denied(Denial::NotOnRoster)
+    ));
+    let [at_server, _] = connect(&careless(Arc::new(Impostor(signer(&ana).key()))), &server);
+    assert_eq!(certificate_error(&at_server), &CertificateError::BadSignature);
+
+    root.ok(&["revoke", &ana.key(), "--yes"]);
+    meet(&embedded, &hub);
+    let [at_server, at_client] = connect(&of_ana, &server);
+    assert!(matches!(refusal(&at_server), AccessError::Denied(Denial::Revoked)) && at_client.is_err());
+    assert!(connect(&of_ben, &server).iter().all(Result::is_ok));
+
+    root.ok(&["revoke", &depot.key(), "--yes"]);
+    ben.meet(&hub);
+    assert_eq!(refusal::<Denial>(&connect(&of_ben, &server)[1]), &Denial::Revoked);
+}
