@@ -4,18 +4,21 @@ use std::fmt::Display;
 use std::io;
 
 use meetsync::Error;
-use meetsync::device::{ConsentRefusal, Staleness};
+use meetsync::device::{AccessError, ConsentRefusal, Denial, Staleness};
 use meetsync::fact::SignError;
 use meetsync::ticket::TicketError;
 
 pub type Result<T, E = MeetsyncError> = std::result::Result<T, E>;
 
-/// Why there is no answer. None of these means yes or no. `reason` says what happened and what to do next.
+/// Why there is no answer. Only `Denied` means no, and none means yes. `reason` says what happened and what to do next.
 #[derive(Debug, thiserror::Error, uniffi::Error)]
 pub enum MeetsyncError {
     /// The device may have missed a revocation, so it will not answer this until it has agreed with a trusted peer.
     #[error("{reason}")]
     Stale { why: Staleness, reason: String },
+    /// The no of `verify_request` and `check_access`. It is thrown, so that a caller who overlooks it lets nobody in.
+    #[error("{reason}")]
+    Denied { why: Denial, reason: String },
     /// The store is being mended. It answers again after that, and a meeting.
     #[error("{reason}")]
     Damaged { reason: String },
@@ -89,6 +92,15 @@ impl From<Error> for MeetsyncError {
             Error::Refused(refusal) => Self::Refused { code: refusal.code().into(), reason },
             Error::Sign(SignError::KeyStore(_)) => Self::Signing { reason },
             _ => Self::InvalidArgument { reason },
+        }
+    }
+}
+
+impl From<AccessError> for MeetsyncError {
+    fn from(error: AccessError) -> Self {
+        match error {
+            AccessError::Denied(why) => Self::Denied { why, reason: why.to_string() },
+            AccessError::NoAnswer(error) => error.into(),
         }
     }
 }

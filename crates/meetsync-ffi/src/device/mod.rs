@@ -1,5 +1,6 @@
 //! The device, as an app sees it.
 
+mod access;
 mod asking;
 mod credentials;
 mod datagrams;

@@ -16,7 +16,7 @@ const val GIVE_UP_SECONDS = 120L
 fun main() {
     val tests = listOf(
         Network::revocationCrosses, Network::subtreeFills, Network::guardiansRevoke, Network::ownerIsAsked,
-        Network::keyStoreSigns, Network::errorsAreTyped,
+        Network::keyStoreSigns, Network::errorsAreTyped, Network::requestIsGoodOnce,
     )
     for (test in tests) {
         Network().use(test)
@@ -95,6 +95,16 @@ fun Network.keyStoreSigns() {
     val roster = admin.signRoster("north/t1", listOf(admin.key()))
     meet(root, admin)
     check(root.roster("north/t1")?.id == roster.id)
+}
+
+fun Network.requestIsGoodOnce() {
+    val (depot, phone) = List(2) { join() }
+    root.signRoster("north/t1", listOf(phone.key()), evenIfStale = true)
+    val request = phone.signRequest(depot.key(), depot.challenge(), "north/t1", "20 blankets".toByteArray())
+    thrown<MeetsyncException.Stale> { depot.verifyRequest(request, "north/t1") }
+    meet(depot, root)
+    check(depot.verifyRequest(request, "north/t1").run { signer == phone.key() && String(body) == "20 blankets" })
+    check(thrown<MeetsyncException.Denied> { depot.verifyRequest(request, "north/t1") }.why == Denial.REPLAYED)
 }
 
 fun Network.errorsAreTyped() {

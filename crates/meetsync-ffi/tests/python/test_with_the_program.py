@@ -3,10 +3,11 @@
 import json
 import os
 import subprocess
+from pathlib import Path
 
 from example import join_by_invitation, meet_over_tcp
 from meetsync import (
-    Device, Guardians, Invitation, MeetsyncError, Outcome, Role, Standing,
+    Denial, Device, Guardians, Invitation, MeetsyncError, Need, Outcome, Role, Standing,
     read_bundle, read_cosignature, read_paper,
 )
 from support import GIVE_UP_SECONDS, NetworkTest, new_signer
@@ -65,6 +66,46 @@ class FoundedByTheProgram(NetworkTest):
         self.hq.meet(phone)
         self.assertFalse(phone.is_trusted(tablet.key()))
         self.assertEqual(meet_over_tcp(tablet, self.hq.address).outcome, Outcome.REFUSED)
+
+    def test_the_readme_s_ten_lines(self):
+        readme = (Path(__file__).parents[4] / "README.md").read_text()
+        code = readme.split("```python\n")[1].split("```")[0]
+        self.assertEqual(len(code.splitlines()), 10)
+        (phone, _, _), (depot, signer, _) = self.app("phone"), self.app("depot")
+        credentials = depot.credentials(depot.key())
+        depot.shut_down()
+
+        def run(meet=meet_over_tcp):
+            handed_out, shown = [], []
+            names = dict(
+                Device=Device, MeetsyncError=MeetsyncError, folder=self.folder("depot"), signer=signer,
+                credentials=credentials, meet_over_tcp=meet, neighbour=self.hq.address, phone=phone,
+                hand_out=handed_out.append, show=shown.append,
+            )
+            exec(code, names)
+            names["depot"].shut_down()
+            return handed_out, shown
+
+        self.assertEqual(run(), ([], [Denial.NOT_ON_ROSTER]))
+        self.hq("roster", "sign", "north/team-17", "phone", "--even-if-stale", "--yes")
+        self.assertEqual(run(), ([b"20 blankets"], []))
+        self.assertEqual(run(meet=lambda *_: None), ([], ["meet a trusted device first"]))
+        self.hq("revoke", "phone", "--yes")
+        self.assertEqual(run(), ([], [Denial.REVOKED]))
+
+    def test_an_app_and_the_program_verify_each_other_s_requests(self):
+        phone, _, _ = self.app("phone")
+        self.hq.meet(phone)  # Only now that it has caught up is it a witness.
+        request = phone.sign_request(self.hq.key(), self.hq("challenge")["challenge"], "north", b"in", carry=True)
+        (self.home / "signed").write_text(request.hex())
+        self.assertEqual(self.hq("verify", self.folder("signed"), "--team=north")["body"], b"in".hex())
+
+        (self.home / "body").write_bytes(b"out")
+        signed = self.hq("sign", self.folder("body"), "--team=north", "--for=phone", "--challenge", phone.challenge())
+        accepted = phone.verify_request(bytes.fromhex(signed["request"]), "north", Need.ADMIN)
+        self.assertEqual((accepted.signer, accepted.body), (self.hq.key(), b"out"))
+        with self.assertRaises(MeetsyncError.Denied):
+            phone.check_access(self.hq.key(), "north")
 
     def test_an_app_is_rescued_and_keeps_its_folder(self):
         (phone, old, _), new = self.app("phone"), new_signer()
