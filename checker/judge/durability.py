@@ -84,10 +84,12 @@ def check_run(history, findings, run, debt, following):
     if run.on_damage:
         mended = any(call.body["mended"] for call in run.statuses())
         findings.count("repairs", mended)
-        debt.visits += [visit for visit in run.visits if visit.may_catch_up() and visit.end > run.sound_until]
+        examined = isinstance(following, dict) and following["event"] == "examined"
+        # If a whole audit found nothing to mend, any repair was made by an earlier run that was cut short.
+        repaired_after = 0 if examined and not mended else run.sound_until
+        debt.visits += [visit for visit in run.visits if visit.may_catch_up() and visit.end > repaired_after]
         repaired = min((call.end for call in run.statuses() if call.body["mended"]), default=math.inf)
         debt.since_repair |= history.numbering.mask(id for call in run.all_calls if call.start > repaired for id in call.acknowledged())
-        examined = isinstance(following, dict) and following["event"] == "examined"
         if not debt.claims_no_loss and (mended or not examined):
             debt.may_have_mended, debt.excused_pending, debt.pending = True, debt.excused_pending | debt.pending, set()
 

@@ -10,8 +10,8 @@ from ..judge.meetings import OUTSIDERS, PARTIAL, SAME, SHUT_OUT, TOLD
 from ..judge.replays import HIDDEN, REPLAY
 from ..judge.second_copy import TWICE
 from ..judge.travel import SENT, TAKEN
-from .story import COMPLETE, error, in_force, page, status
-from .witnesses import FIRST, NOT_AGREED, TRUSTED, UNCONFIRMED, UNTRUSTED, Keeping, Repair, Witnesses, partial
+from .story import COMPLETE, CUT, error, in_force, page, status
+from .witnesses import FIRST, NOT_AGREED, TRUSTED, UNCONFIRMED, UNTRUSTED, Keeping, Repair, UnseenRepair, Witnesses, partial
 
 # (the promise, the label of a reply in the story, what is said instead)
 LIES = (
@@ -86,6 +86,12 @@ class Doctored(unittest.TestCase):
         self.assertIn(TAKEN, violations({"after a repair": page("et", "rt", "more junk")}, Repair))
         self.assertIn(TAKEN, violations({"a wipe comes first": True}, Repair))
         self.assertIn(TAKEN, violations({"after a repair": page("et", "rt"), "later": page("junk")}, Repair))
+
+    def test_a_meeting_makes_up_for_a_repair_that_an_earlier_run_made(self):
+        self.assertEqual(violations({}, UnseenRepair), {})
+        for lies in {"its meeting": CUT}, {"the witness has more": ["r2"]}, {"it mends only after the meeting": True}:
+            with self.subTest(lies=lies):
+                self.assertIn(DURABLE, violations(lies, UnseenRepair))
 
     def test_a_refused_peer_may_go_without_the_revocation_only_if_it_had_no_room(self):
         tight = {"room on the spare key's disk": 4 << 20}

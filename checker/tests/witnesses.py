@@ -160,6 +160,27 @@ class Repair(Witnesses):
         self.follow("r", label="later")
 
 
+class UnseenRepair(Witnesses):
+    def chapters(self):
+        return (self.repair,)
+
+    def repair(self):
+        """The power goes just after a repair that cost b a roster. The next run catches up from r, which never had that."""
+        self.start("r", *FIRST, *self.said("the witness has more", ()))
+        self.link("r")
+        self.start("b", *FIRST, "r1")
+        self.note("fault", device="b", kind="truncate")
+        self.note("start", run=len(self.events), device="b")
+        self.start("b", *FIRST, caught_up=False)
+        self.call("b", "meetings", COMPLETE, "its meeting", address="r")
+        self.follow("b")
+        self.status("b", len(FIRST))
+        if self.said("it mends only after the meeting", False):
+            self.status("b", len(FIRST), mended="a file")
+        self.note("examined", device="b")
+        self.start("b", *FIRST)
+
+
 class Keeping(Witnesses):
     """What a compaction, an old copy of the store and a snapshot may leave."""
 
