@@ -30,7 +30,8 @@ def work_out(history):
                 if is_shut_out(history, run, peer, meeting) or is_shut_out(history, peer, run, meeting):
                     continue
                 # A report can only count against the device that gives it.
-                add(history, run, meeting, peer, meeting.start, meeting.end, meeting.body and meeting.body["outcome"])
+                outcome = meeting.body and not was_refused_midway(history, run, peer, meeting) and meeting.body["outcome"]
+                add(history, run, meeting, peer, meeting.start, meeting.end, outcome or None)
                 # The called side's outcome is not on record, and it may end later than the caller's, the more so if paused.
                 awake = awake_by(peer, peer.listed_after(meeting.end + history.skew))
                 end = max(meeting.end + history.skew + history.boots[0]["patience"], awake)
@@ -44,6 +45,14 @@ def knows_finished(history, run, peer, time):
 
 def is_shut_out(history, run, peer, meeting):
     return run.sound_until > meeting.end + history.skew and knows_finished(history, run, peer, meeting.start - history.skew)
+
+
+def was_refused_midway(history, run, peer, meeting):
+    """A revocation that arrives at the last moment makes the outcome `refused`, which then does not say how much had been agreed."""
+    if meeting.body["outcome"] != "refused" or not meeting.body.get("witnessed"):
+        return False
+    listing = run.listed_after(meeting.end)
+    return not listing or any(run.trust(listing.length).finished(history.keys[each.device]) for each in (run, peer))
 
 
 def add(history, run, meeting, peer, start, end, outcome):

@@ -11,7 +11,7 @@ from ..judge.replays import HIDDEN, REPLAY
 from ..judge.second_copy import TWICE
 from ..judge.travel import SENT, TAKEN
 from .story import COMPLETE, CUT, error, in_force, page, status
-from .witnesses import FIRST, NOT_AGREED, TRUSTED, UNCONFIRMED, UNTRUSTED, Keeping, Repair, UnseenRepair, Witnesses, partial
+from .witnesses import FIRST, NOT_AGREED, TRUSTED, UNCONFIRMED, UNTRUSTED, Keeping, LateRefusal, Repair, UnseenRepair, Witnesses, partial
 
 # (the promise, the label of a reply in the story, what is said instead)
 LIES = (
@@ -92,6 +92,13 @@ class Doctored(unittest.TestCase):
         for lies in {"its meeting": CUT}, {"the witness has more": ["r2"]}, {"it mends only after the meeting": True}:
             with self.subTest(lies=lies):
                 self.assertIn(DURABLE, violations(lies, UnseenRepair))
+
+    def test_what_was_agreed_before_a_refusal_stands(self):
+        self.assertEqual(violations({}, LateRefusal), {})
+        for lies in {"its meeting": {"outcome": "refused"}}, {"its meeting": {**CUT, "witnessed": True}}, {"the witness has more": ["r2"]}, {"it is told": page()}:
+            with self.subTest(lies=lies):
+                self.assertIn(UNHEARD, violations(lies, LateRefusal))
+        self.assertIn(STALE, violations({"the witness has more": ["rt"], "the witness hears": page()}, LateRefusal))
 
     def test_a_refused_peer_may_go_without_the_revocation_only_if_it_had_no_room(self):
         tight = {"room on the spare key's disk": 4 << 20}

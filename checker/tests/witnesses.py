@@ -181,6 +181,21 @@ class UnseenRepair(Witnesses):
         self.start("b", *FIRST)
 
 
+class LateRefusal(Witnesses):
+    def chapters(self):
+        return (self.refusal,)
+
+    def refusal(self):
+        """a and u have agreed on everything when a hears that u's sponsor is revoked."""
+        self.start("a", *FIRST, *self.said("the witness has more", ()))
+        self.link("a")
+        self.start("u", *FIRST)
+        self.call("u", "meetings", {**REFUSED, "witnessed": True}, "its meeting", address="a")
+        self.follow("a", "rt", label="the witness hears")
+        self.follow("u", "rt", label="it is told")
+        self.ask("u", "trusted", UNTRUSTED, None, key="Z")
+
+
 class Keeping(Witnesses):
     """What a compaction, an old copy of the store and a snapshot may leave."""
 
