@@ -14,6 +14,8 @@ const MAINTAINERS: usize = 2;
 const RETRY_AFTER: Duration = Duration::from_secs(10);
 /// Nor does anything announce that the second copy of the revocations is due to be checked.
 const LOOK_EVERY: Duration = Duration::from_secs(60 * 60);
+/// So that following handovers takes a twentieth of one core at most.
+const REST_PER_WORK: u32 = 20;
 
 pub struct Background {
     bell: Arc<Bell>,
@@ -37,9 +39,9 @@ impl Background {
         let background = Self { bell: Arc::default(), threads: Mutex::default() };
         let bell = background.bell.clone();
         device.on_change(move || bell.ring());
-        for _ in 0..MAINTAINERS {
-            let device = device.clone();
-            background.spawn("meetsync-store", move |bell| maintain(&device, bell))?;
+        for number in 0..MAINTAINERS {
+            let (device, follower) = (device.clone(), (number == 0).then(Follower::default));
+            background.spawn("meetsync-store", move |bell| maintain(&device, bell, follower))?;
         }
         Ok(background)
     }
@@ -98,12 +100,40 @@ impl Bell {
     }
 }
 
-fn maintain(device: &meetsync::Device, bell: &Bell) {
+/// Follows handovers after each change. A peer can cause any number of those, so it rests in between.
+#[derive(Default)]
+struct Follower {
+    rings_seen: u64,
+    rests_until: Option<Instant>,
+}
+
+impl Follower {
+    /// Says when to come back, if it is still resting.
+    fn follow(&mut self, device: &meetsync::Device, rings: u64) -> Option<Instant> {
+        let started = Instant::now();
+        if rings == self.rings_seen {
+            return None;
+        }
+        if self.rests_until.is_some_and(|end| end > started) {
+            return self.rests_until;
+        }
+        if let Err(error) = device.follow_handovers() {
+            tracing::debug!(%error, "could not follow a handover, and will try again after the next change");
+        }
+        *self =
+            Self { rings_seen: rings, rests_until: Some(Instant::now() + started.elapsed() * REST_PER_WORK) };
+        None
+    }
+}
+
+fn maintain(device: &meetsync::Device, bell: &Bell, mut follower: Option<Follower>) {
     let mut retry_at: Option<Instant> = None;
     while let Some(rings) = bell.rings() {
         let is_retry = retry_at.take_if(|at| *at <= Instant::now()).is_some();
         if !is_retry && !device.needs_maintenance() {
-            let limit = retry_at.map_or(LOOK_EVERY, |at| at.saturating_duration_since(Instant::now()));
+            let follow_at = follower.as_mut().and_then(|follower| follower.follow(device, rings));
+            let wake_at = retry_at.into_iter().chain(follow_at).min();
+            let limit = wake_at.map_or(LOOK_EVERY, |at| at.saturating_duration_since(Instant::now()));
             bell.wait(rings, Some(limit));
         } else if let Err(error) = device.maintain() {
             tracing::warn!(%error, "maintenance failed, and will be tried again");

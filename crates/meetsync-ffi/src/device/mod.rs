@@ -4,6 +4,7 @@ mod access;
 mod asking;
 mod credentials;
 mod datagrams;
+mod handover;
 mod provision;
 mod second_sponsor;
 mod signing;

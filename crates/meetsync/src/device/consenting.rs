@@ -28,6 +28,10 @@ pub enum ConsentRefusal {
         "the sponsor could revoke this key for good, and its owner has not agreed to that; ask the owner"
     )]
     NotAgreed,
+    #[error(
+        "the successor must be known here as a trusted admin whose scope holds this key's, and who is not below the leaver; have it enrolled from above, and meet a device that knows of that"
+    )]
+    UnfitSuccessor,
 }
 
 impl Device {

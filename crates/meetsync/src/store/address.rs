@@ -119,6 +119,11 @@ pub fn rosters(signer: &Subtree, team: &Scope, lowest: u64) -> Span {
     roster_prefix(signer, team, u64::MAX)..successor(&roster_prefix(signer, team, lowest))
 }
 
+/// The notices, and the facts of unknown kinds, that the last key of `signer` signed.
+pub(crate) fn notices_and_unknown(signer: &Subtree) -> Span {
+    starting_with(Tier::Rest.class(signer, Class::Other))
+}
+
 /// What two spans have in common, if anything.
 pub fn overlap(a: &Span, b: &Span) -> Option<Span> {
     let (start, end) = ((&a.start).max(&b.start), (&a.end).min(&b.end));

@@ -20,6 +20,8 @@ const MAX_FACTS_READ: usize = 40_000;
 const MAX_FACTS_READ_PER_KEY: usize = 8_000;
 const MAX_TEAMS_READ: usize = 4096;
 const MAX_LISTED: usize = 32;
+/// Nobody waits to revoke a leaver, and its subtree may be a whole region with all its subkeys.
+const HANDOVER_READS_TIMES: usize = 50;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
@@ -63,9 +65,32 @@ pub struct RosterChange {
     pub shut_out: Vec<Key>,
 }
 
+/// How far the handover of a leaver's keys has come.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct HandoverProgress {
+    /// What revoking the leaver would change now.
+    pub preview: Preview,
+    /// The admins and devices directly below it that no successor has taken over.
+    pub to_take_over: BTreeSet<Key>,
+    /// The keys that would outlive it, but of which some enrollment or roster would not.
+    pub to_sign_again: BTreeSet<Key>,
+    /// Those of the falling subkeys that are the leaver's own.
+    pub own_subkeys: u64,
+}
+
 impl Trust<'_> {
     /// What would change if `key` were revoked now. Nothing is signed or stored.
     pub fn preview(&self, key: &Key) -> Result<Preview> {
+        Ok(self.look(key, 1)?.preview)
+    }
+
+    /// As [`Trust::preview`], but it reads far more, and says who has yet to act.
+    pub fn handover_progress(&self, leaver: &Key) -> Result<HandoverProgress> {
+        self.look(leaver, HANDOVER_READS_TIMES)
+    }
+
+    fn look(&self, key: &Key, reads_times: usize) -> Result<HandoverProgress> {
         let standing = self.standing(key)?;
         let preview = Preview {
             key: *key,
@@ -77,35 +102,38 @@ impl Trust<'_> {
             rosters: Vec::new(),
             exact: true,
         };
+        let (to_take_over, to_sign_again) = Default::default();
+        let found = HandoverProgress { preview, to_take_over, to_sign_again, own_subkeys: 0 };
         if standing != Standing::Trusted {
-            return Ok(preview);
+            return Ok(found);
         }
         // The device's own memos hold searches that took the key for trusted.
         let memos = Memos::default();
         let after = Trust { memos: &memos, supposed_revoked: Some(*key), ..self.clone() };
-        let mut look = Look { before: self, after, preview, seen: HashSet::from([*key]) };
+        let mut look = Look { before: self, after, found, reads_times, seen: HashSet::from([*key]) };
 
         let live = |grant: Result<Grant>| {
             grant.and_then(|grant| Ok(self.is_live(&grant.chain)?.then_some(grant))).transpose()
         };
         let grants: Vec<_> = self.all_grants(key)?.filter_map(live).take(MAX_LISTED + 1).try_collect()?;
-        look.preview.exact = grants.len() <= MAX_LISTED;
+        look.found.preview.exact = grants.len() <= MAX_LISTED;
         let chains = grants.iter().map(|grant| grant.chain.child(*key)).unique().collect_vec();
         for chain in &chains {
             for tier in [Tier::Members, Tier::Rest] {
-                look.preview.facts += self.view.sum(&tier.subtree(chain), &Tally::default())?.count;
+                look.found.preview.facts += self.view.sum(&tier.subtree(chain), &Tally::default())?.count;
             }
         }
         look.at_rosters(&grants)?;
         look.at_enrollments(chains)?;
-        Ok(look.preview)
+        Ok(look.found)
     }
 }
 
 struct Look<'a> {
     before: &'a Trust<'a>,
     after: Trust<'a>,
-    preview: Preview,
+    found: HandoverProgress,
+    reads_times: usize,
     seen: HashSet<Key>,
 }
 
@@ -117,7 +145,7 @@ impl Look<'_> {
                 self.before.view.teams_with_rosters_in(&grant.chain.child(grant.key), &grant.scope)?;
             signed.take(MAX_TEAMS_READ + 1).process_results(|signed| teams.extend(signed))?;
         }
-        self.preview.exact &= teams.len() <= MAX_TEAMS_READ;
+        self.found.preview.exact &= teams.len() <= MAX_TEAMS_READ;
         for team in teams.into_iter().take(MAX_TEAMS_READ) {
             let (before, after) = (self.before.apparent_roster(&team)?, self.after.apparent_roster(&team)?);
             if before.as_ref().map(|r| (r.version, &r.members))
@@ -125,11 +153,21 @@ impl Look<'_> {
             {
                 continue;
             }
-            self.preview.teams += 1;
-            if self.preview.rosters.len() < MAX_LISTED {
-                let (let_in, shut_out) = (self.only_in(&after, &before)?, self.only_in(&before, &after)?);
-                self.preview.rosters.push(RosterChange { team, before, after, let_in, shut_out });
+            self.found.preview.teams += 1;
+            if let Some(roster) = &before {
+                self.note_unless_falling(roster.signer)?;
             }
+            if self.found.preview.rosters.len() < MAX_LISTED {
+                let (let_in, shut_out) = (self.only_in(&after, &before)?, self.only_in(&before, &after)?);
+                self.found.preview.rosters.push(RosterChange { team, before, after, let_in, shut_out });
+            }
+        }
+        Ok(())
+    }
+
+    fn note_unless_falling(&mut self, signer: Key) -> Result<()> {
+        if self.after.looks_trusted(&signer)? {
+            self.found.to_sign_again.insert(signer);
         }
         Ok(())
     }
@@ -148,12 +186,12 @@ impl Look<'_> {
         let view = &self.before.view;
         let mut queued: HashSet<Subtree> = chains.iter().cloned().collect();
         let (mut admins, mut devices) = (VecDeque::from(chains), VecDeque::new());
-        let mut left = MAX_FACTS_READ;
+        let mut left = MAX_FACTS_READ * self.reads_times;
         while let Some(chain) = admins.pop_front().or_else(|| devices.pop_front()) {
-            let most = left.min(MAX_FACTS_READ_PER_KEY);
+            let most = left.min(MAX_FACTS_READ_PER_KEY * self.reads_times);
             let Some(sponsor) = chain.last() else { continue };
             let enrolled: Vec<Record> = view.enrollments_by(sponsor)?.take(most + 1).try_collect()?;
-            self.preview.exact &= enrolled.len() <= most;
+            self.found.preview.exact &= enrolled.len() <= most;
             if enrolled.len() > left {
                 (admins, devices) = Default::default();
             }
@@ -163,7 +201,7 @@ impl Look<'_> {
                 if self.before.is_revoked(&enrollment.key)? || view.chain_of(&fact)? != chain {
                     continue;
                 }
-                self.count(enrollment.key)?;
+                self.count(enrollment.key, sponsor)?;
                 let below = chain.child(enrollment.key);
                 match enrollment.role {
                     Role::Admin if queued.insert(below.clone()) => admins.push_back(below),
@@ -176,14 +214,21 @@ impl Look<'_> {
     }
 
     /// Counts a key that is trusted now, once, in its highest role.
-    fn count(&mut self, key: Key) -> Result<()> {
+    fn count(&mut self, key: Key, sponsor: &Key) -> Result<()> {
         if !self.seen.insert(key) {
             return Ok(());
         }
         if self.after.looks_trusted(&key)? {
-            self.preview.surviving += 1;
+            self.found.preview.surviving += 1;
         } else if let Some(grant) = self.before.best_grant(&key)? {
-            let falling = &mut self.preview.falling;
+            if *sponsor != self.found.preview.key {
+                self.note_unless_falling(*sponsor)?;
+            } else if grant.role == Role::Subkey {
+                self.found.own_subkeys += 1;
+            } else {
+                self.found.to_take_over.insert(key);
+            }
+            let falling = &mut self.found.preview.falling;
             *match grant.role {
                 Role::Admin => &mut falling.admins,
                 Role::Device => &mut falling.devices,

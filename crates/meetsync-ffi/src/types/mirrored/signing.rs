@@ -1,7 +1,7 @@
 //! Joining and revoking.
 
-use meetsync::device::{ConsentRefusal, RevocationPlan};
-use meetsync::fact::{Consent, Cosignature, FactId, Guardians, Key, Role, Signature};
+use meetsync::device::{ConsentRefusal, RevocationPlan, Takeover};
+use meetsync::fact::{Consent, Cosignature, FactId, Guardians, Key, Role, Scope, Signature};
 use meetsync::ticket::Cosigned;
 
 #[uniffi::remote(Enum)]
@@ -33,6 +33,13 @@ struct Consent {
     signature: Signature,
 }
 
+/// What a successor signs to take a leaver's keys over.
+#[uniffi::remote(Record)]
+pub struct Takeover {
+    pub keys: Vec<Key>,
+    pub teams: Vec<Scope>,
+}
+
 /// Why a device's key does not consent to a second sponsor.
 #[uniffi::remote(Enum)]
 enum ConsentRefusal {
@@ -46,6 +53,7 @@ enum ConsentRefusal {
     SponsorBelow,
     /// The owner said no, or could not be asked.
     NotAgreed,
+    UnfitSuccessor,
 }
 
 /// A revocation that is yet to be signed: what its cosigners agree to.

@@ -4,6 +4,7 @@ mod driving;
 mod explain;
 mod export;
 mod freshness;
+mod handover;
 mod joining;
 mod opening;
 mod rescue;

@@ -1,0 +1,40 @@
+//! Handing a leaving admin's keys over to a successor. The keys further down follow by themselves.
+
+use std::sync::Arc;
+
+use meetsync::device::Takeover;
+use meetsync::fact::{Guardians, Key};
+
+use super::signing::when_stale;
+use super::{Device, Owner};
+use crate::Invitation;
+use crate::error::Result;
+
+#[uniffi::export]
+impl Device {
+    /// Consents to the admin who signed `invitation` as the successor of this key's sponsor `leaver`. The consent
+    /// travels by meetings. The key keeps its guardians, so `owner` is told of none; tell it also that the leaver can
+    /// still revoke this key for ever.
+    #[uniffi::method(default(even_if_stale = false))]
+    pub fn consent_to_successor(
+        &self,
+        leaver: Key,
+        invitation: Arc<Invitation>,
+        owner: Arc<dyn Owner>,
+        even_if_stale: bool,
+    ) -> Result<()> {
+        let ask = || owner.agrees(invitation.sponsor(), Guardians::default()).unwrap_or(false);
+        self.inner()?.consent_to_successor(&leaver, &invitation.ticket, when_stale(even_if_stale), ask)?;
+        Ok(())
+    }
+
+    /// What `take_over` would sign for all the keys that have consented. Show it to a person.
+    pub fn plan_takeover(&self, leaver: Key) -> Result<Takeover> {
+        Ok(self.inner()?.plan_takeover(&leaver)?)
+    }
+
+    /// Enrolls those of `keys` that are directly below `leaver` and have consented, and signs its current rosters.
+    pub fn take_over(&self, leaver: Key, keys: Vec<Key>) -> Result<Takeover> {
+        Ok(self.inner()?.take_over(&leaver, &keys)?)
+    }
+}

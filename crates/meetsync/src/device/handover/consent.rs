@@ -1,0 +1,39 @@
+//! The fact by which a key consents to a successor. It travels like any other, so it needs no errand.
+//!
+//! It is of a kind that the trust rules do not know, so it changes no verdict, and earlier releases forward it.
+
+use crate::fact::{Body, Consent, Fact, Key, Signature};
+use crate::store::address::notices_and_unknown;
+use crate::store::{Result, Subtree};
+use crate::trust::Trust;
+
+const KIND: u8 = 5;
+/// An honest key's notices and consents are far fewer.
+const MAX_READ: usize = 4096;
+
+pub fn body(successor: Key, consent: &Consent) -> Body {
+    Body::Unknown { kind: KIND, bytes: [&successor.0[..], &consent.signature.0].concat() }
+}
+
+/// The successor, and the signature of the consent.
+fn parse(fact: &Fact) -> Option<(Key, Signature)> {
+    let Body::Unknown { kind: KIND, bytes } = fact.body() else { return None };
+    let (successor, signature) = bytes.split_first_chunk()?;
+    Some((Key(*successor), Signature(signature.try_into().ok()?)))
+}
+
+/// The good consent to `successor` that the last key of `signer` has published under that chain. It names the
+/// guardians of the enrollment under which it was published, so a handover cannot shed them.
+pub fn find(trust: &Trust, signer: &Subtree, successor: Key) -> Result<Option<Consent>> {
+    let view = trust.view();
+    for item in view.items(&notices_and_unknown(signer), MAX_READ)? {
+        let fact = view.read(item.at)?.fact;
+        let Some((_, signature)) = parse(&fact).filter(|(named, _)| *named == successor) else { continue };
+        let Some(link) = view.link_above(&fact)? else { continue };
+        let consent =
+            Consent { key: fact.author(), guardians: link.enrollment().guardians.clone(), signature };
+        // Only the first is checked, since a stolen key can publish any number of bad ones.
+        return Ok(consent.is_to(view.network(), successor).then_some(consent));
+    }
+    Ok(None)
+}

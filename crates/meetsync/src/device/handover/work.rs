@@ -1,0 +1,131 @@
+//! What a key has signed that should outlive its chain.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+
+use itertools::Itertools;
+
+use crate::Error;
+use crate::fact::{Body, Date, Enrollment, Fact, FactId, Key, Notice, Role, Roster, Scope};
+use crate::store::Subtree;
+use crate::store::address::notices_and_unknown;
+use crate::trust::{Grant, Trust};
+
+/// A fact to sign. It keeps the date of its original, so that a device which signs it twice makes one fact.
+pub struct Draft {
+    pub via: FactId,
+    pub date: Date,
+    pub body: Body,
+}
+
+#[derive(Default)]
+pub struct Work {
+    /// The distinct live enrollments of keys that are not revoked.
+    enrollments: BTreeMap<Key, Vec<(Enrollment, Date)>>,
+    /// The same, by the key's subtree under each.
+    held: HashMap<Subtree, Vec<Enrollment>>,
+    /// For each team, its latest live roster, and any others down to the version in force.
+    rosters: Vec<(Roster, Date)>,
+    /// The revocations that it has signed notices of, and those of the admins and devices that it has enrolled or
+    /// that those rosters list. A revoked key stays behind, so its revocation would stop travelling once the old
+    /// chain is cut. A thief could then have the key enrolled again, while a copied roster still lists it.
+    revocations: Vec<Fact>,
+    /// The keys that its notices revoke, by the chain of each notice.
+    noticed: HashSet<(Subtree, Key)>,
+}
+
+impl Work {
+    /// Rosters and notices are looked for only under `grants`.
+    pub fn of(trust: &Trust, author: &Key, grants: &[Grant]) -> Result<Self, Error> {
+        let (mut work, mut revoked) = (Self::default(), BTreeSet::new());
+        for record in trust.view().enrollments_by(author)? {
+            let fact = record?.fact;
+            let Some(enrollment) = fact.as_enrollment().filter(|_| fact.author() == *author) else {
+                continue;
+            };
+            let chain = trust.view().chain_of(&fact)?;
+            if trust.is_revoked(&enrollment.key)? {
+                revoked.extend((enrollment.role != Role::Subkey).then_some(enrollment.key));
+            } else if trust.is_live(&chain)? {
+                work.held.entry(chain.child(enrollment.key)).or_default().push(enrollment.clone());
+                let distinct = work.enrollments.entry(enrollment.key).or_default();
+                if distinct.iter().all(|(other, _)| other != enrollment) {
+                    distinct.push((enrollment.clone(), fact.date()));
+                }
+            }
+        }
+        work.rosters = current_rosters(trust, grants)?;
+        for chain in grants.iter().map(Grant::subtree).unique() {
+            for item in trust.view().items(&notices_and_unknown(&chain), usize::MAX)? {
+                work.noticed
+                    .extend(trust.view().read(item.at)?.fact.revoked_key().map(|key| (chain.clone(), key)));
+            }
+        }
+        revoked.extend(work.noticed.iter().map(|(_, key)| key));
+        revoked.extend(work.rosters.iter().flat_map(|(roster, _)| &roster.members));
+        work.revocations = revoked.iter().map(|key| trust.revocation(key)).flatten_ok().try_collect()?;
+        Ok(work)
+    }
+
+    /// The notices come first, so that no crash leaves the rest without them.
+    pub fn bodies(&self) -> impl Iterator<Item = (Body, Date)> {
+        let notices =
+            self.revocations.iter().map(|one| (Body::Notice(Notice { revocation: one.clone() }), one.date()));
+        let enrollments =
+            self.enrollments.values().flatten().map(|(one, date)| (Body::Enrollment(one.clone()), *date));
+        notices
+            .chain(enrollments)
+            .chain(self.rosters.iter().map(|(one, date)| (Body::Roster(one.clone()), *date)))
+    }
+
+    /// Whether it is signed already under the chain of `grant`.
+    pub fn has(&self, trust: &Trust, grant: &Grant, body: &Body) -> Result<bool, Error> {
+        match body {
+            Body::Enrollment(one) => {
+                Ok(self.held.get(&grant.subtree().child(one.key)).is_some_and(|held| held.contains(one)))
+            }
+            Body::Roster(roster) => {
+                let mut scan = trust.view().rosters_by(&roster.team, &grant.subtree())?;
+                scan.skip_down_to(roster.version)?;
+                while let Some(listing) = scan.next_listing()?.filter(|one| one.version == roster.version) {
+                    if listing.members == roster.members_hash() {
+                        return Ok(true);
+                    }
+                }
+                Ok(false)
+            }
+            Body::Notice(Notice { revocation }) => {
+                Ok(revocation.revoked_key().is_some_and(|key| self.noticed.contains(&(grant.subtree(), key))))
+            }
+            _ => Ok(false),
+        }
+    }
+}
+
+fn current_rosters(trust: &Trust, grants: &[Grant]) -> Result<Vec<(Roster, Date)>, Error> {
+    let mut chains_by_team = BTreeMap::<Scope, Vec<Subtree>>::new();
+    for grant in grants.iter().filter(|grant| grant.role == Role::Admin) {
+        for team in trust.view().teams_with_rosters_in(&grant.subtree(), &grant.scope)? {
+            chains_by_team.entry(team?).or_default().push(grant.subtree());
+        }
+    }
+    let mut rosters = Vec::new();
+    for (team, chains) in chains_by_team {
+        let mut scans: Vec<_> =
+            chains.iter().map(|chain| trust.view().rosters_by(&team, chain)).try_collect()?;
+        let latest: Vec<_> = scans.iter_mut().map(|scan| scan.next_listing()).try_collect()?;
+        let Some(highest) = latest.iter().flatten().map(|listing| listing.version).max() else { continue };
+        // The latest counts even below the version in force, which may be a thief's.
+        let lowest = highest.min(trust.apparent_roster(&team)?.map_or(0, |roster| roster.version));
+        let mut seen = HashSet::new();
+        for (scan, mut next) in scans.iter_mut().zip(latest) {
+            while let Some(listing) = next.filter(|listing| listing.version >= lowest) {
+                if seen.insert((listing.version, listing.members)) {
+                    let fact = trust.view().read(listing.at)?.fact;
+                    rosters.extend(fact.as_roster().map(|roster| (roster.clone(), fact.date())));
+                }
+                next = scan.next_listing()?;
+            }
+        }
+    }
+    Ok(rosters)
+}

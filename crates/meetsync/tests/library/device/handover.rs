@@ -1,0 +1,290 @@
+//! An admin leaves, and its keys go to a successor. The thieves here try to make devices sign by themselves.
+
+use meetsync::Error;
+use meetsync::device::{ConsentRefusal, WhenStale};
+use meetsync::fact::{Body, Consent, Fact, Guardians, Key, Role};
+use meetsync::ticket::Invitation;
+use meetsync::trust::Standing;
+
+use crate::support::{Member, Phone, key, meet, roots, scope, secret};
+
+const TEAM: &str = "n/t";
+
+/// The leaver coordinates `n`. Below it is a team's admin, with a tablet that has a subkey, and a stolen tablet.
+struct Region {
+    root: Member,
+    leaver: Member,
+    successor: Member,
+    admin: Member,
+    tablet: Member,
+    stolen: Member,
+    facts: Vec<Fact>,
+}
+
+impl Region {
+    fn new() -> Self {
+        let [root, ..] = roots();
+        let [leaver, successor] = ["leaver", "successor"].map(|name| root.enroll(name, Role::Admin, "n"));
+        let admin = leaver.enroll_guarded("admin", Role::Admin, TEAM, Guardians::new([key("tablet")], 1));
+        let [tablet, stolen] = ["tablet", "stolen"].map(|name| admin.enroll(name, Role::Device, TEAM));
+        let app = tablet.enroll("app", Role::Subkey, TEAM);
+        let mut facts = [&successor, &app, &stolen].map(|member| member.chain.clone()).concat();
+        facts.push(admin.roster(TEAM, 1, &[&admin]));
+        facts.push(admin.roster(TEAM, 2, &[&admin, &tablet, &stolen]));
+        facts.push(leaver.roster("n/office", 7, &[&admin]));
+        Self { root, leaver, successor, admin, tablet, stolen, facts }
+    }
+
+    fn phone(&self, owner: &Member) -> Phone {
+        Phone::caught_up(owner).holding(&self.facts)
+    }
+
+    fn consent(&self, phone: &Phone) -> Result<Fact, Error> {
+        phone.consent_to_successor(
+            &self.leaver.key(),
+            &invitation_of(&self.successor),
+            WhenStale::SignAnyway,
+            || true,
+        )
+    }
+
+    /// The phones of the successor and the admin, once the admin has heard that it was taken over.
+    fn taken_over(&self) -> (Phone, Phone) {
+        let (successor, admin) = (self.phone(&self.successor), self.phone(&self.admin));
+        self.consent(&admin).unwrap();
+        meet(&admin, &successor);
+        successor.take_over(&self.leaver.key(), &[admin.key()]).unwrap();
+        meet(&admin, &successor);
+        (successor, admin)
+    }
+}
+
+fn invitation_of(sponsor: &Member) -> Invitation {
+    Invitation::new(&sponsor.charter, &sponsor.secret, Guardians::default()).unwrap()
+}
+
+/// A meeting, and what each device then does by itself.
+fn meet_and_follow(dialer: &Phone, listener: &Phone) {
+    meet(dialer, listener);
+    dialer.follow_handovers().unwrap();
+    listener.follow_handovers().unwrap();
+}
+
+fn is_enrolled_below(phone: &Phone, key: Key, above: Key) -> bool {
+    phone.trust().unwrap().grants(&key).unwrap().iter().any(|grant| grant.chain.contains(&above))
+}
+
+#[test]
+fn nobody_is_locked_out_at_any_step_and_revoking_the_leaver_then_costs_nothing() {
+    let region = Region::new();
+    let phones =
+        [&region.root, &region.successor, &region.admin, &region.tablet].map(|one| region.phone(one));
+    let ([root, successor, admin, tablet], leaver) = (&phones, region.leaver.key());
+    for phone in [successor, admin, tablet] {
+        meet(phone, root);
+    }
+    let all_is_well = || {
+        for phone in &phones {
+            for name in ["admin", "tablet", "app"] {
+                assert!(phone.is_allowed(&key(name), &scope(TEAM)).unwrap(), "{name}");
+            }
+            assert!(phone.is_allowed(&key("admin"), &scope("n/office")).unwrap());
+            assert!(phone.conflicts(None, None, 1).unwrap().conflicts.is_empty());
+        }
+    };
+    let step = |dialer, listener| {
+        meet_and_follow(dialer, listener);
+        all_is_well();
+    };
+    let waits_for = || {
+        let progress = successor.trust().unwrap().handover_progress(&leaver).unwrap();
+        (Vec::from_iter(progress.to_take_over), Vec::from_iter(progress.to_sign_again))
+    };
+
+    assert_eq!(waits_for(), (vec![admin.key()], vec![]));
+    region.consent(admin).unwrap();
+    step(admin, root);
+    step(root, successor);
+    let plan = successor.plan_takeover(&leaver).unwrap();
+    assert_eq!((&plan.keys[..], &plan.teams[..]), (&[admin.key()][..], &[scope("n/office")][..]));
+    assert_eq!(successor.take_over(&leaver, &plan.keys).unwrap(), plan);
+    assert_eq!(successor.plan_takeover(&leaver).unwrap(), Default::default());
+    assert_eq!(waits_for(), (vec![], vec![admin.key()]));
+    step(admin, successor);
+    step(tablet, admin);
+    step(admin, successor);
+    assert_eq!(waits_for(), (vec![], vec![tablet.key()]));
+    step(tablet, successor);
+    step(successor, root);
+
+    let preview = root.preview(&leaver).unwrap();
+    assert_eq!((preview.falling, preview.teams, preview.exact), (Default::default(), 0, true));
+    root.revoke(&root.plan_revocation(leaver).unwrap(), Vec::new()).unwrap();
+    all_is_well();
+    for phone in [tablet, admin, successor] {
+        step(phone, root);
+        assert_eq!((phone.standing(leaver), phone.follow_handovers().unwrap()), (Standing::Revoked, 0));
+        phone.sound_audit();
+    }
+    let explained = tablet.explain(&admin.key(), None).unwrap();
+    assert_eq!(explained.chains[0].links[2].guardians, Guardians::new([key("tablet")], 1));
+}
+
+#[test]
+fn a_device_that_hears_of_the_revocation_first_still_gets_its_new_chain() {
+    let region = Region::new();
+    let (successor, admin) = region.taken_over();
+    admin.follow_handovers().unwrap();
+    meet(&admin, &successor);
+    let revocation = [region.root.revoke(&region.leaver)];
+    let (successor, admin) = (successor.holding(&revocation), admin.holding(&revocation));
+
+    // Neither has heard of the handover, and one holds that it is cut off itself.
+    let outsider = region.phone(&region.root.enroll("outsider", Role::Device, "s")).holding(&revocation);
+    let tablet = region.phone(&region.tablet).holding(&revocation);
+    for (phone, peer) in [(&outsider, &admin), (&tablet, &successor)] {
+        assert_eq!(phone.standing(tablet.key()), Standing::CutOff);
+        meet(phone, peer);
+        assert!(phone.is_allowed(&tablet.key(), &scope(TEAM)).unwrap());
+    }
+    // What was cut off stays so: its revocation may have been left behind.
+    assert_eq!((tablet.follow_handovers().unwrap(), tablet.standing(key("app"))), (0, Standing::CutOff));
+}
+
+#[test]
+fn no_revoked_key_comes_along_and_its_revocation_does() {
+    let mut region = Region::new();
+    let second = region.leaver.enroll("second admin", Role::Admin, "n/u");
+    region.facts.push(second.enrollment());
+    let its_consent = region.consent(&region.phone(&second)).unwrap();
+    // With no notices, which would fall with the leaver anyway.
+    region.facts.extend([its_consent, region.leaver.revoke(&second), region.leaver.revoke(&region.stolen)]);
+    let below = second.enroll("stolen with it", Role::Device, "n/u");
+    region.facts.push(region.leaver.notice(&region.leaver.revoke(&below)));
+    let (successor, admin) = region.taken_over();
+    assert_eq!(successor.take_over(&region.leaver.key(), &[second.key()]).unwrap(), Default::default());
+    admin.follow_handovers().unwrap();
+    meet(&admin, &successor);
+    for revoked in [second.key(), region.stolen.key()] {
+        assert!(!is_enrolled_below(&successor, revoked, successor.key()));
+    }
+
+    // The copied roster still lists the stolen tablet, and another stolen admin enrolls it anew.
+    let successor = successor.holding(&[region.root.revoke(&region.leaver)]);
+    let newcomer = Phone::caught_up(&region.root.enroll("newcomer", Role::Device, "n"));
+    meet(&newcomer, &successor);
+    let again = region.root.enroll("thief", Role::Admin, "n").enroll("stolen", Role::Device, TEAM);
+    let newcomer = newcomer.holding(&again.chain);
+    assert!(!newcomer.is_allowed(&again.key(), &scope(TEAM)).unwrap());
+    assert_eq!([second.key(), below.key()].map(|key| newcomer.standing(key)), [Standing::Revoked; 2]);
+}
+
+#[test]
+fn a_stale_device_waits_and_so_hears_of_a_theft_first() {
+    let region = Region::new();
+    let (successor, admin) = region.taken_over();
+    let (successor, admin) = (successor.restart(), admin.restart());
+    assert!(matches!(successor.plan_takeover(&region.leaver.key()), Err(Error::Stale(_))));
+    assert_eq!(admin.follow_handovers().unwrap(), 0);
+
+    meet_and_follow(&admin, &successor.holding(&[region.root.revoke(&region.stolen)]));
+    assert!(is_enrolled_below(&admin, key("tablet"), key("successor")));
+    assert!(!is_enrolled_below(&admin, key("stolen"), key("successor")));
+}
+
+#[test]
+fn the_keys_of_a_revoked_leaver_are_not_handed_over() {
+    let region = Region::new();
+    let (successor, admin) = (region.phone(&region.successor), region.phone(&region.admin));
+    region.consent(&admin).unwrap();
+    meet(&admin, &successor);
+    meet(&region.phone(&region.root), &successor);
+    let revocation = [region.root.revoke(&region.leaver)];
+    let (successor, admin) = (successor.holding(&revocation), admin.holding(&revocation));
+    assert!(matches!(successor.take_over(&region.leaver.key(), &[admin.key()]), Err(Error::NotEntitled)));
+    assert!(matches!(region.consent(&admin), Err(Error::NoConsent(ConsentRefusal::NotEnrolled))));
+}
+
+#[test]
+fn a_successor_that_would_fall_too_or_cannot_enroll_the_key_gets_no_consent() {
+    let region = Region::new();
+    let deputy = region.leaver.enroll("deputy", Role::Admin, "n");
+    let elsewhere = region.root.enroll("elsewhere", Role::Admin, "s");
+    let admin = region.phone(&region.admin).holding(&[deputy.enrollment(), elsewhere.enrollment()]);
+    for unfit in [&deputy, &elsewhere, &region.leaver] {
+        let ask_owner = || panic!("the owner was asked");
+        let refused = admin.consent_to_successor(
+            &key("leaver"),
+            &invitation_of(unfit),
+            WhenStale::SignAnyway,
+            ask_owner,
+        );
+        assert!(matches!(refused, Err(Error::NoConsent(ConsentRefusal::UnfitSuccessor))), "{refused:?}");
+    }
+}
+
+#[test]
+fn a_stolen_key_cannot_shed_its_guardians_and_nobody_is_taken_unasked() {
+    let region = Region::new();
+    let network = region.root.charter.id();
+    let unguarded = Consent::sign(&secret("admin"), network, key("successor"), Guardians::default()).unwrap();
+    let bytes = [&key("successor").0[..], &unguarded.signature.0].concat();
+    let successor =
+        region.phone(&region.successor).holding(&[region.admin.sign(Body::Unknown { kind: 5, bytes })]);
+    meet(&successor, &region.phone(&region.root));
+    assert_eq!(successor.take_over(&key("leaver"), &[key("admin")]).unwrap().keys, []);
+}
+
+#[test]
+fn neither_a_second_sponsor_nor_a_sponsors_repeats_make_a_device_sign() {
+    let region = Region::new();
+    let mut facts = vec![region.successor.enroll("tablet", Role::Device, TEAM).enrollment()];
+    facts.extend(
+        (0..40).map(|n| region.admin.enroll("tablet", Role::Device, &format!("{TEAM}/{n}")).enrollment()),
+    );
+    facts.push(region.admin.enroll("tablet", Role::Admin, TEAM).enrollment());
+    let tablet = region.phone(&region.tablet).holding(&facts);
+    meet(&tablet, &region.phone(&region.root));
+    assert_eq!(tablet.follow_handovers().unwrap(), 0);
+}
+
+#[test]
+fn two_stolen_admins_get_a_bounded_number_of_copies_and_compacting_ends_that() {
+    let region = Region::new();
+    let thief = region.root.enroll("thief", Role::Admin, "n");
+    let (tablet, root) = (region.phone(&region.tablet).holding(&thief.chain), region.phone(&region.root));
+    let give_chain = |above: &Member| {
+        tablet.add(&above.enroll("admin", Role::Admin, TEAM).enroll("tablet", Role::Device, TEAM).chain);
+        meet(&tablet, &root);
+        tablet.follow_handovers().unwrap()
+    };
+    let mut signed = 0;
+    for n in 0..40 {
+        let made_up = thief.enroll(&format!("made up {n}"), Role::Admin, "n");
+        signed += give_chain(&made_up);
+        // To make room for the next.
+        tablet.add(&[thief.revoke(&made_up)]);
+    }
+    assert_eq!(signed, 15);
+
+    tablet.add(&[region.root.revoke(&thief)]);
+    tablet.compact(&mut |_, _| {}).unwrap();
+    assert_eq!(give_chain(&region.successor), 1);
+}
+
+#[test]
+fn what_is_signed_meanwhile_follows_and_a_thiefs_roster_does_not() {
+    let region = Region::new();
+    let (successor, admin) = region.taken_over();
+    assert_eq!(admin.follow_handovers().unwrap(), 3, "two tablets, and the current roster alone");
+    let late = Consent::sign(&secret("late"), admin.network(), admin.key(), Guardians::default()).unwrap();
+    admin.enroll(late, Role::Device, None, WhenStale::Refuse).unwrap();
+    admin.sign_roster(scope(TEAM), None, vec![key("late")], WhenStale::Refuse).unwrap();
+    let thief = region.root.enroll("thief", Role::Admin, "n");
+    let successor = successor.holding(&[thief.enrollment(), thief.roster(TEAM, 9, &[&thief])]);
+    meet_and_follow(&admin, &successor);
+
+    let admin = admin.holding(&[region.root.revoke(&region.leaver), region.root.revoke(&thief)]);
+    assert_eq!(admin.roster(&scope(TEAM)).unwrap().unwrap().members, [key("late")]);
+    assert!(admin.is_allowed(&key("late"), &scope(TEAM)).unwrap());
+}
