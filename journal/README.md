@@ -34,6 +34,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 | [second-review](second-review.md) | whether each test that the second design changed is as strict as before, and what that design costs |
 | [third-review](third-review.md) | the same for the tests that changed with the revocation that proves itself |
 | [admin-tools](admin-tools.md), [peers-and-console](peers-and-console.md) | joining, rescue, bundles; finding peers, guarding the console |
+| [fleet-tools](fleet-tools.md), [handover](handover.md) | labels without an index, and batches that can be run again; what makes a device sign again by itself |
 
 ## The baseline
 

@@ -6,6 +6,7 @@ mod bundles;
 mod datagrams;
 mod error;
 mod facts;
+mod fleet;
 mod listing;
 mod signing;
 mod watching;
@@ -25,6 +26,7 @@ pub use bundles::{BundleEnd, CaughtUp, Vouched, VoucherBytes};
 pub use datagrams::{Datagram, DatagramQuery};
 pub use error::{ApiError, ErrorBody, ErrorCode};
 pub use facts::{Added, Arrivals, ArrivalsQuery, ExportQuery, FactList, FactResult, FactView, Fate};
+pub use fleet::{BatchEnrolled, BatchRequest, SuccessorConsentRequest, TakeoverRequest};
 pub use listing::{
     DeviceList, KeySummaries, ListQuery, ListedRevocation, ListedTeam, MAX_LISTED, RevocationList, TeamList,
 };

@@ -3,6 +3,7 @@
 mod access;
 mod admin;
 mod datagrams;
+mod fleet;
 mod http;
 mod listing;
 

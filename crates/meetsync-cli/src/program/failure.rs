@@ -7,7 +7,7 @@ use meetsync_cli::api::{ApiError, ErrorBody, ErrorCode};
 use meetsync_cli::{ClientError, FolderError};
 use serde_json::{Value, json};
 
-pub type Result<T> = std::result::Result<T, Failure>;
+pub type Result<T, E = Failure> = std::result::Result<T, E>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Exit {

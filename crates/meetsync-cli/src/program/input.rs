@@ -29,9 +29,12 @@ impl Ticket for LabelledRequest {
 
 /// A request, with or without a label.
 pub fn request(argument: &str) -> Result<LabelledRequest> {
-    let text = text(argument)?;
-    let unlabelled = |_| Request::parse(&text).map(|request| LabelledRequest { request, label: None });
-    Ok(LabelledRequest::parse(&text).or_else(unlabelled)?)
+    parse_request(&text(argument)?)
+}
+
+pub fn parse_request(text: &str) -> Result<LabelledRequest> {
+    let unlabelled = |_| Request::parse(text).map(|request| LabelledRequest { request, label: None });
+    Ok(LabelledRequest::parse(text).or_else(unlabelled)?)
 }
 
 pub fn ticket<T: Ticket>(argument: &str) -> Result<T> {

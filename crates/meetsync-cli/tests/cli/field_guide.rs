@@ -32,7 +32,7 @@ fn the_field_guide_works_as_written() {
     let path = format!("{}:{}", program.parent().unwrap().display(), std::env::var("PATH").unwrap());
     let script = PREAMBLE.to_owned() + &lines.iter().copied().map(checked).join("");
     // The guide is for a person, who agrees to whatever is asked.
-    let (terminal, _keyboard) = terminal(&"y\n".repeat(lines.len()));
+    let (terminal, _keyboard) = terminal(&"y\n".repeat(2 * lines.len()));
     let mut shell = Command::new("bash");
     let run = shell.args(["-c", &script]).current_dir(&folder).env("PATH", path).stdin(terminal);
     let output = run.output().unwrap();

@@ -1,7 +1,11 @@
 //! The arguments of the commands for a whole fleet. The comments here are the help text.
 
-use clap::{Args, ValueEnum};
+use std::path::PathBuf;
+
+use clap::{Args, Subcommand, ValueEnum, ValueHint};
 use meetsync::fact::Scope;
+
+use super::{Carry, KeyName};
 
 #[derive(Args)]
 pub struct List {
@@ -25,4 +29,69 @@ pub enum Listed {
     Teams,
     /// Of roots, admins and devices, the latest first
     Revocations,
+}
+
+#[derive(Args)]
+pub struct Batch {
+    /// A folder of files or images, each with what one device's `meetsync join` printed
+    pub requests: PathBuf,
+    /// A CSV file with the column `request`, which names a file there, and any of `label`, `team`, `role`, `scope`
+    /// and `key`
+    pub sheet: PathBuf,
+    /// Check everything and say what would be signed, but sign nothing
+    #[arg(long)]
+    pub dry_run: bool,
+    /// Some of the teams have no roster yet, and their names are not slips
+    #[arg(long)]
+    pub new_teams: bool,
+    /// Also write each device's welcome into this folder, for those that cannot meet this one
+    #[arg(long, value_name = "FOLDER")]
+    pub welcomes: Option<PathBuf>,
+    /// Sign although this device may have missed a revocation or a newer roster
+    #[arg(long)]
+    pub even_if_stale: bool,
+    /// Do not ask first
+    #[arg(long, short)]
+    pub yes: bool,
+}
+
+#[derive(Subcommand)]
+pub enum Handover {
+    /// Step 1, on each device directly below the leaver: consent to the successor who made this invitation
+    Consent(HandoverConsent),
+    /// Step 2, on the successor's device: take over the keys that have consented, and the leaver's rosters
+    Accept(HandoverAccept),
+    /// Step 3, on any device: who has yet to act, and does revoking the leaver cost nothing yet?
+    Status { leaver: KeyName },
+}
+
+#[derive(Args)]
+pub struct HandoverConsent {
+    #[arg(value_hint = ValueHint::FilePath)]
+    pub invitation: String,
+    /// The sponsor who leaves, if this device has several
+    #[arg(long, value_name = "KEY")]
+    pub from: Option<KeyName>,
+    /// Consent although this device may have missed the successor's revocation
+    #[arg(long)]
+    pub even_if_stale: bool,
+    /// Do not ask first
+    #[arg(long, short)]
+    pub yes: bool,
+    #[command(flatten)]
+    pub carry: Carry,
+}
+
+#[derive(Args)]
+pub struct HandoverAccept {
+    pub leaver: KeyName,
+    /// Leave this key out
+    #[arg(long, value_name = "KEY")]
+    pub except: Vec<KeyName>,
+    /// Say what would be signed, but sign nothing
+    #[arg(long)]
+    pub dry_run: bool,
+    /// Do not ask first
+    #[arg(long, short)]
+    pub yes: bool,
 }

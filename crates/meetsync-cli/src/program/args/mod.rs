@@ -17,7 +17,7 @@ pub use access::{OwnKey, Sign, Verify, Who};
 use admin::new_path;
 pub use admin::{Carry, ChosenGuardians, Enroll, Export, Join, KeyName, Name, Revoke};
 pub use datagrams::Datagram;
-pub use fleet::{List, Listed};
+pub use fleet::{Batch, Handover, HandoverAccept, HandoverConsent, List, Listed};
 
 const AFTER_HELP: &str = "\
 A KEY is a nickname, the first 6 or more digits of a key, or `self`.
@@ -83,6 +83,11 @@ pub enum Command {
     },
     /// Joining or rescue, step 2: enroll the device that made a request
     Enroll(Enroll),
+    /// Enroll a folder of requests against a spreadsheet, with one roster for each team. It can be run again
+    EnrollAll(Batch),
+    /// When an admin leaves on good terms: give its keys to a successor, with no new keys
+    #[command(subcommand)]
+    Handover(Handover),
     /// Rescue, step 1: give this cut-off device a fresh key, and turn an invitation into a request
     Rescue(Join),
     /// Take a welcome: on a further root, or on a device that cannot meet its sponsor

@@ -9,6 +9,9 @@ use super::{Context, KeyNames};
 use crate::failure::Result;
 use crate::output::Progress;
 
+pub const LET_IT_SPREAD: &str = "Unless it is stolen, wait until that has reached the other devices too. A revocation \
+    travels faster, and\na device that hears of it first denies those keys until a meeting brings it the rest.";
+
 pub fn of(context: &Context, key: Key) -> Result<(Preview, String)> {
     let (mut client, names) = (context.client()?, context.names());
     let _progress = Progress::start("Working out what would fall");
@@ -22,6 +25,17 @@ pub fn of(context: &Context, key: Key) -> Result<(Preview, String)> {
     if preview.standing == Standing::Trusted {
         lines.push("If it is revoked:".into());
         lines.extend(effects(&names, &preview).iter().map(|line| format!("  {line}")));
+        if preview.surviving > 0 && !preview.exact {
+            lines.push(
+                "After a handover, `meetsync handover status KEY` reads all that lies below it.".into(),
+            );
+        } else if preview.surviving > 0 && preview.falling == Falling::default() && preview.teams == 0 {
+            lines.push(
+                "So revoking it costs nothing here. Its key can still revoke the keys that were below it."
+                    .into(),
+            );
+            lines.push(LET_IT_SPREAD.into());
+        }
         let own = client.status()?.device.key;
         if falls_with(context, own, key)? {
             lines.push("  THIS DEVICE loses trust too, and will need `meetsync rescue`.".into());
@@ -58,7 +72,7 @@ fn falls_with(context: &Context, own: Key, revoked: Key) -> Result<bool> {
         && live.all(|chain| chain.links.iter().any(|link| link.key == revoked)))
 }
 
-fn effects(names: &KeyNames, preview: &Preview) -> Vec<String> {
+pub fn effects(names: &KeyNames, preview: &Preview) -> Vec<String> {
     let Falling { admins, devices, subkeys, keys } = &preview.falling;
     let at_least = if preview.exact { "" } else { "at least " };
     let counts = [(admins, "admin"), (devices, "device"), (subkeys, "subkey")];

@@ -2,6 +2,7 @@
 
 mod access;
 mod allowances;
+mod batch;
 mod bundles;
 mod consequences;
 mod console;
@@ -10,6 +11,7 @@ mod describe;
 mod enrolling;
 mod explaining;
 mod facts;
+mod handover;
 mod joining;
 mod key_names;
 mod listing;
@@ -72,6 +74,8 @@ fn dispatch(context: &Context, command: Command) -> Result<Exit> {
         Command::Allowance(Allowance::Raise { key, mb, even_if_stale }) => {
             enrolling::raise_allowance(context, &key, mb, even_if_stale)
         }
+        Command::EnrollAll(args) => batch::enroll_all(context, &args),
+        Command::Handover(step) => handover::handover(context, &step),
         Command::Rescue(args) => requesting::rescue(context, &args),
         Command::Accept { welcome } => joining::accept(context, &welcome),
         Command::Welcome { key, carry } => joining::welcome(context, &key, &carry),

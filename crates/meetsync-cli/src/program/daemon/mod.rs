@@ -7,6 +7,7 @@
 mod console;
 mod directory;
 mod embedded;
+mod following;
 mod kiss;
 mod maintenance;
 mod meetings;
@@ -68,6 +69,7 @@ pub fn serve(folder: &DeviceFolder, listen: Option<SocketAddr>, on_ready: impl F
 async fn run(node: Arc<Node>, peers: TcpListener, clients: UnixListener, stop: impl Future<Output = ()>) {
     kiss::start(node.clone());
     tokio::spawn(maintenance::run(node.clone()));
+    tokio::spawn(following::run(node.clone()));
     tokio::spawn(memory::release_when_quiet(node.clone()));
     let accepting = tokio::spawn(meetings::accept(node.clone(), peers));
     let dialing = tokio::spawn(peers::run(node.clone()));

@@ -5,6 +5,7 @@ mod admin;
 mod browsing;
 mod datagrams;
 mod facts;
+mod fleet;
 mod labelling;
 mod listing;
 mod looking;
@@ -86,6 +87,10 @@ fn endpoints() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(watching::events))
         .routes(routes!(watching::peers))
         .routes(routes!(watching::metrics))
+        .routes(routes!(fleet::enroll_all))
+        .routes(routes!(fleet::consent_to_successor))
+        .routes(routes!(fleet::plan_takeover, fleet::take_over))
+        .routes(routes!(fleet::handover_progress))
         .routes(routes!(listing::summaries))
         .routes(routes!(listing::devices))
         .routes(routes!(listing::teams))

@@ -143,6 +143,6 @@ fn checked_plan(device: &Device, request: &RevokeRequest) -> Result<RevocationPl
     Ok(plan)
 }
 
-fn when_stale(even_if_stale: bool) -> WhenStale {
+pub fn when_stale(even_if_stale: bool) -> WhenStale {
     if even_if_stale { WhenStale::SignAnyway } else { WhenStale::Refuse }
 }

@@ -1,0 +1,31 @@
+//! The requests for batches and handovers.
+
+use meetsync::device::Takeover;
+use meetsync::fact::Key;
+use meetsync::trust::HandoverProgress;
+
+use super::{Client, Result};
+use crate::api;
+
+impl Client {
+    /// Signs them all in one commit.
+    pub fn enroll_all(&mut self, enrollments: Vec<api::EnrollRequest>) -> Result<api::BatchEnrolled> {
+        self.post("/v1/enrollment-batches", api::BatchRequest { enrollments })
+    }
+
+    pub fn consent_to_successor(&mut self, request: &api::SuccessorConsentRequest) -> Result<api::FactView> {
+        self.post("/v1/handover/consent", request)
+    }
+
+    pub fn plan_takeover(&mut self, leaver: Key) -> Result<Takeover> {
+        self.get("/v1/handover/takeover", api::KeyQuery { key: leaver })
+    }
+
+    pub fn take_over(&mut self, leaver: Key, keys: Vec<Key>) -> Result<Takeover> {
+        self.post("/v1/handover/takeover", api::TakeoverRequest { leaver, keys })
+    }
+
+    pub fn handover_progress(&mut self, leaver: Key) -> Result<HandoverProgress> {
+        self.get("/v1/handover/progress", api::KeyQuery { key: leaver })
+    }
+}

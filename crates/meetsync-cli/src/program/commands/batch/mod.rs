@@ -1,0 +1,164 @@
+//! Enrolling a folder of requests against a spreadsheet.
+
+mod plan;
+mod sheet;
+
+use std::fs;
+use std::path::Path;
+
+use itertools::Itertools;
+use meetsync::fact::Role;
+use meetsync_cli::api::{EnrollRequest, RosterRequest};
+use meetsync_cli::folder::AtPath;
+use serde_json::json;
+
+use super::describe::{self, FEW};
+use super::{Context, rosters};
+use crate::args::Batch;
+use crate::failure::{Exit, Failure, Result};
+use crate::output::Progress;
+use plan::{Entry, LeftOut, NextRoster, Plan};
+
+const ENROLLMENTS_PER_COMMIT: usize = 500;
+
+pub fn enroll_all(context: &Context, args: &Batch) -> Result<Exit> {
+    let sheet = sheet::read(&args.sheet)?;
+    if !sheet.other_columns.is_empty() {
+        context.output.advise(&format!("These columns are not read: {}.", some(&sheet.other_columns)));
+    }
+    let plan = Plan::make(context, &args.requests, sheet.rows)?;
+    let new_teams =
+        plan.rosters.iter().filter(|next| next.is_new).map(|next| next.team.to_string()).collect_vec();
+    if !args.dry_run && !plan.new.is_empty() {
+        if !new_teams.is_empty() && !args.new_teams {
+            let teams = some(&new_teams);
+            return Err(Failure::Usage(format!(
+                "these teams have no roster here: {teams}; check their spelling, or add --new-teams to start them"
+            )));
+        }
+        if !args.yes {
+            context.output.confirm(&format!(
+                "{}\nWhoever could write to that folder could have put a request of their own there. Sign?",
+                account(&plan, "To sign", &new_teams)
+            ))?;
+        }
+        sign(context, &plan, args.even_if_stale)?;
+    }
+    if let Some(folder) = args.welcomes.as_ref().filter(|_| !args.dry_run) {
+        write_welcomes(context, &plan, folder)?;
+    }
+    let listed = |entries: &[Entry]| {
+        Vec::from_iter(
+            entries.iter().map(|one| json!({ "request": one.row.request, "key": one.consent.key })),
+        )
+    };
+    let value = json!({
+        "dry_run": args.dry_run,
+        "enrolled": listed(&plan.new),
+        "already_enrolled": listed(&plan.done),
+        "rosters": plan.rosters.iter().map(|next| &next.team).collect_vec(),
+        "left_out": plan.left_out,
+        "unlisted": plan.unlisted,
+    });
+    context
+        .output
+        .result(&value, &account(&plan, if args.dry_run { "Would sign" } else { "Signed" }, &new_teams))?;
+    Ok(Exit::of(plan.left_out.is_empty()))
+}
+
+/// The rosters come first. One that lists a key not yet enrolled grants nothing, and so a run that was cut short
+/// is finished by enrolling the keys that are still unknown. No run need guess why an enrolled key is in no roster.
+fn sign(context: &Context, plan: &Plan, even_if_stale: bool) -> Result<()> {
+    let (mut client, progress) = (context.client()?, Progress::start("Signing the rosters"));
+    for (done, NextRoster { team, follows, members, .. }) in plan.rosters.iter().enumerate() {
+        progress.set(done as u64, plan.rosters.len() as u64);
+        let now = client.team(team)?;
+        if now.roster.map(|roster| roster.version) != *follows
+            || now.conflicts.iter().any(|one| Some(one.version) > *follows)
+        {
+            return Err(Failure::Usage(format!(
+                "the roster of {team} has changed meanwhile; run this again"
+            )));
+        }
+        let request =
+            RosterRequest { team: team.clone(), version: None, members: members.clone(), even_if_stale };
+        rosters::signed(context, &request)?;
+    }
+    drop(progress);
+
+    let progress = Progress::start("Enrolling");
+    for (done, entries) in plan.new.chunks(ENROLLMENTS_PER_COMMIT).enumerate() {
+        progress.set((done * ENROLLMENTS_PER_COMMIT) as u64, plan.new.len() as u64);
+        let request = |Entry { row, consent, label }: &Entry| EnrollRequest {
+            consent: consent.clone(),
+            role: row.role,
+            scope: row.scope.clone(),
+            label: label.clone(),
+            allowance_mb: 0,
+            even_if_stale,
+        };
+        let signed = client.enroll_all(entries.iter().map(request).collect());
+        signed.map_err(|error| describe::offer_override(context, error))?;
+    }
+    Ok(())
+}
+
+fn write_welcomes(context: &Context, plan: &Plan, folder: &Path) -> Result<()> {
+    fs::create_dir_all(folder).at(folder)?;
+    let (mut client, progress) = (context.client()?, Progress::start("Writing the welcomes"));
+    for (done, entry) in plan.new.iter().chain(&plan.done).enumerate() {
+        progress.set(done as u64, (plan.new.len() + plan.done.len()) as u64);
+        // The name is that of a file in the folder of requests, so it leads nowhere else.
+        let path = folder.join(format!("{}.welcome", entry.row.request));
+        fs::write(&path, client.welcome(entry.consent.key)? + "\n").at(&path)?;
+    }
+    Ok(())
+}
+
+fn account(plan: &Plan, verb: &str, new_teams: &[String]) -> String {
+    let admins = plan.new.iter().filter(|entry| entry.row.role == Role::Admin).count();
+    let mut lines = vec![format!(
+        "{verb}: the enrollments of {} and {}, and {}.",
+        count(admins, "admin"),
+        count(plan.new.len() - admins, "device"),
+        count(plan.rosters.len(), "roster")
+    )];
+    if !new_teams.is_empty() {
+        lines.push(format!("New teams: {}.", some(new_teams)));
+    }
+    if !plan.done.is_empty() {
+        lines.push(format!("Enrolled already: {}.", count(plan.done.len(), "key")));
+    }
+    if !plan.unlisted.is_empty() {
+        lines.push(format!("Not in the sheet, and so not enrolled: {}.", some(&plan.unlisted)));
+    }
+    if !plan.left_out.is_empty() {
+        lines.push(format!("Left out: {}.", count(plan.left_out.len(), "row")));
+    }
+    // By reason, so that hundreds which have not come yet do not hide one with the wrong key.
+    for (why, rows) in plan
+        .left_out
+        .iter()
+        .into_group_map_by(|one| &one.why)
+        .into_iter()
+        .sorted_by_key(|(_, rows)| rows[0].row)
+    {
+        let rows =
+            rows.iter().map(|LeftOut { row, request, .. }| format!("{request} (row {row})")).collect_vec();
+        lines.push(format!("  {}: {why}", some(&rows)));
+    }
+    lines.join("\n")
+}
+
+fn count(number: usize, noun: &str) -> String {
+    describe::count(number as u64, noun)
+}
+
+/// The first few. A file's name can hold anything, so they are escaped.
+fn some(names: &[String]) -> String {
+    let first = names.iter().take(FEW).map(|name| name.escape_debug()).join(", ");
+    match names.len().saturating_sub(FEW) {
+        0 => first,
+        more => format!("{first} and {more} more"),
+    }
+}

@@ -1,0 +1,215 @@
+//! Matching a sheet's rows with a folder's requests and with the store, before anything is signed.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+use itertools::Itertools;
+use meetsync::fact::limits::MAX_MEMBERS;
+use meetsync::fact::{Consent, Key, Label, NetworkId, Role, Scope};
+use meetsync::trust::Standing;
+use meetsync_cli::api::{KeySummary, TeamView};
+use meetsync_cli::folder::AtPath;
+use serde::Serialize;
+
+use super::sheet::{self, Row};
+use crate::commands::{Context, describe};
+use crate::failure::{Failure, Result};
+use crate::input::{self, LabelledRequest};
+use crate::output::Progress;
+
+#[derive(Default)]
+pub struct Plan {
+    pub new: Vec<Entry>,
+    /// Enrolled by an earlier run.
+    pub done: Vec<Entry>,
+    pub left_out: Vec<LeftOut>,
+    /// The files that no row names. They are never enrolled.
+    pub unlisted: Vec<String>,
+    pub rosters: Vec<NextRoster>,
+}
+
+pub struct Entry {
+    pub row: Row,
+    pub consent: Consent,
+    /// The row's, or else the one in the request.
+    pub label: Option<Label>,
+}
+
+#[derive(Serialize)]
+pub struct LeftOut {
+    pub row: usize,
+    pub request: String,
+    pub why: String,
+}
+
+pub struct NextRoster {
+    pub team: Scope,
+    pub is_new: bool,
+    /// The version in force when the plan was made, and the members to follow it.
+    pub follows: Option<u64>,
+    pub members: Vec<Key>,
+}
+
+impl Plan {
+    pub fn make(context: &Context, folder: &Path, rows: Vec<Row>) -> Result<Self> {
+        let status = context.client()?.status()?.device;
+        check_reach(context, status.key, &rows)?;
+        let mut plan = Self::default();
+        let entries = plan.read_requests(folder, rows, status.network, status.key)?;
+        let known =
+            context.client()?.summaries(&entries.iter().map(|entry| entry.consent.key).collect_vec())?;
+        let teams = teams_of(context, &entries)?;
+        for (entry, known) in entries.into_iter().zip(known) {
+            if known.standing == Standing::Unknown {
+                plan.new.push(entry);
+            } else if let Some(why) = differs(&entry, &known, status.key, &teams) {
+                plan.leave_out(&entry.row, why);
+            } else {
+                plan.done.push(entry);
+            }
+        }
+        plan.rosters = next_rosters(&plan.new, &teams)?;
+        plan.left_out.sort_by_key(|left_out| left_out.row);
+        Ok(plan)
+    }
+
+    fn read_requests(
+        &mut self,
+        folder: &Path,
+        rows: Vec<Row>,
+        network: NetworkId,
+        own: Key,
+    ) -> Result<Vec<Entry>> {
+        let files: Vec<PathBuf> = fs::read_dir(folder)
+            .and_then(|files| files.map_ok(|file| file.path()).try_collect())
+            .at(folder)?;
+        let names = |path: &PathBuf| {
+            [path.file_name(), path.file_stem()].map(|name| Some(name?.to_str()?.to_owned()))
+        };
+        let by_name = files
+            .iter()
+            .flat_map(|path| names(path).into_iter().flatten().dedup().map(move |name| (name, path)));
+        let (by_name, mut unlisted) = (by_name.into_group_map(), BTreeSet::from_iter(&files));
+
+        let (progress, total, mut entries) =
+            (Progress::start("Reading the requests"), rows.len(), Vec::new());
+        for (done, row) in rows.into_iter().enumerate() {
+            progress.set(done as u64, total as u64);
+            let paths = by_name.get(&row.request).map_or(&[][..], Vec::as_slice);
+            paths.iter().for_each(|path| _ = unlisted.remove(path));
+            let read = match paths {
+                [] => Err(Failure::usage("its request has not come yet")),
+                [path] => read_request(path, &row, network, own),
+                _ => Err(Failure::usage("several files have that name")),
+            };
+            match read {
+                Ok(LabelledRequest { request, label }) => {
+                    entries.push(Entry { consent: request.consent, label: row.label.clone().or(label), row });
+                }
+                Err(why) => self.leave_out(&row, why.to_string()),
+            }
+        }
+        self.unlisted =
+            unlisted.iter().filter_map(|path| Some(path.file_name()?.to_string_lossy().into())).collect();
+
+        // Which of them is the copy cannot be told.
+        let uses = entries.iter().map(|entry| entry.consent.key).counts();
+        let (single, repeated): (Vec<_>, Vec<_>) =
+            entries.into_iter().partition(|entry| uses[&entry.consent.key] == 1);
+        for entry in repeated {
+            self.leave_out(
+                &entry.row,
+                "another row's request has the same key, as when a device is cloned".into(),
+            );
+        }
+        Ok(single)
+    }
+
+    fn leave_out(&mut self, row: &Row, why: String) {
+        self.left_out.push(LeftOut { row: row.number, request: row.request.clone(), why });
+    }
+}
+
+fn read_request(path: &Path, row: &Row, network: NetworkId, own: Key) -> Result<LabelledRequest> {
+    let labelled = input::parse_request(&input::text_in(File::open(path).at(path)?, path)?)?;
+    let request = &labelled.request;
+    if request.check(network, own)?.is_some() {
+        Err(Failure::usage(
+            "it is from a device that had another key; do that in person, with `meetsync enroll`",
+        ))
+    } else if !request.consent.is_to(network, own) {
+        Err(Failure::usage("its consent is forged"))
+    } else if !request.consent.key.to_string().starts_with(&row.digits) {
+        Err(Failure::Usage(format!("its key {:.16} is NOT the one in the sheet", request.consent.key)))
+    } else {
+        Ok(labelled)
+    }
+}
+
+/// Every scope and team must lie within this admin's own.
+fn check_reach(context: &Context, own: Key, rows: &[Row]) -> Result<()> {
+    let chains = context.client()?.explain(own, None)?.chains;
+    let grants = chains.iter().filter(|chain| chain.live).filter_map(|chain| chain.links.last());
+    let scopes = grants.filter(|own| own.role == Role::Admin).map(|own| &own.scope).collect_vec();
+    if scopes.is_empty() {
+        return Err(meetsync::Error::NotEntitled.into());
+    }
+    let mistake = |row: &Row| {
+        let outside =
+            row.scope.iter().chain(&row.team).find(|path| !scopes.iter().any(|own| own.holds(path)))?;
+        Some((row.number, format!("this device is no admin of {outside}")))
+    };
+    sheet::refuse(&rows.iter().filter_map(mistake).collect_vec())
+}
+
+fn teams_of(context: &Context, entries: &[Entry]) -> Result<HashMap<Scope, TeamView>> {
+    let mut client = context.client()?;
+    let teams = entries.iter().filter_map(|entry| entry.row.team.as_ref()).unique();
+    teams.map(|team| Ok((team.clone(), client.team(team)?))).collect()
+}
+
+/// How a key that is known already differs from its row. A batch never changes such a key, so running it again
+/// cannot undo what an admin has done since.
+fn differs(entry: &Entry, known: &KeySummary, own: Key, teams: &HashMap<Scope, TeamView>) -> Option<String> {
+    let Entry { row, label, .. } = entry;
+    let lists_it =
+        |team: &&Scope| teams[*team].roster.as_ref().is_some_and(|roster| roster.lists(&known.key));
+    if known.standing != Standing::Trusted {
+        Some(format!("its key is {}", describe::standing(known.standing)))
+    } else if known.sponsor != Some(own) {
+        Some("another sponsor has enrolled its key".into())
+    } else if (known.role, &known.label) != (Some(row.role), label)
+        || (row.scope.is_some() && row.scope != known.scope)
+    {
+        Some("it is enrolled already, with another role, scope or label".into())
+    } else {
+        let team = row.team.as_ref().filter(|team| !lists_it(team))?;
+        Some(format!("it is enrolled, but not in {team}; if it should be, use `meetsync roster add`"))
+    }
+}
+
+fn next_rosters(new: &[Entry], teams: &HashMap<Scope, TeamView>) -> Result<Vec<NextRoster>> {
+    let joining = new.iter().filter_map(|entry| Some((entry.row.team.as_ref()?, entry))).into_group_map();
+    let (mut rosters, mut mistakes) = (Vec::new(), Vec::new());
+    for (team, entries) in BTreeMap::from_iter(joining) {
+        let TeamView { roster, conflicts, .. } = &teams[team];
+        let (follows, listed) =
+            (roster.as_ref().map(|roster| roster.version), roster.iter().flat_map(|roster| &roster.members));
+        let members = listed
+            .copied()
+            .chain(entries.iter().map(|entry| entry.consent.key))
+            .sorted()
+            .dedup()
+            .collect_vec();
+        let mut mistake = |why: String| mistakes.push((entries[0].row.number, why));
+        if conflicts.iter().any(|conflict| Some(conflict.version) > follows) {
+            mistake(format!("the roster of {team} is in conflict; settle that with `meetsync roster sign`"));
+        } else if members.len() > MAX_MEMBERS {
+            mistake(format!("{team} would have more than {MAX_MEMBERS} members"));
+        } else if roster.as_ref().is_none_or(|roster| roster.members != members) {
+            rosters.push(NextRoster { team: team.clone(), is_new: roster.is_none(), follows, members });
+        }
+    }
+    sheet::refuse(&mistakes).map(|()| rosters)
+}

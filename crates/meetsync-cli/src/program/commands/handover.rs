@@ -1,0 +1,188 @@
+//! When an admin leaves on good terms: its keys consent to a successor, who takes them over.
+
+use itertools::Itertools;
+use meetsync::device::Takeover;
+use meetsync::fact::{Key, Role, bundle};
+use meetsync::ticket::{Bundle, Invitation, Ticket};
+use meetsync::trust::{HandoverProgress, Standing};
+use meetsync_cli::ClientError;
+use meetsync_cli::api::{ErrorCode, KeySummary, SuccessorConsentRequest};
+use serde_json::json;
+
+use super::describe::{self, FEW, count};
+use super::{Context, KeyNames, consequences};
+use crate::args::{Handover, HandoverAccept, HandoverConsent, KeyName};
+use crate::failure::{Exit, Failure, Result};
+use crate::input;
+use crate::output::Progress;
+
+const RESCUE_INSTEAD: &str =
+    "revoke the leaver and give its devices fresh keys instead: `meetsync rescue` on each, in person";
+
+pub fn handover(context: &Context, step: &Handover) -> Result<Exit> {
+    match step {
+        Handover::Consent(args) => consent(context, args),
+        Handover::Accept(args) => accept(context, args),
+        Handover::Status { leaver } => status(context, leaver),
+    }
+}
+
+fn consent(context: &Context, args: &HandoverConsent) -> Result<Exit> {
+    let invitation = input::ticket::<Invitation>(&args.invitation)?;
+    let (successor, mut client, names) = (invitation.sponsor, context.client()?, context.names());
+    let leaver = choose_leaver(context, args.from.as_ref(), successor)?;
+    let (invitation, even_if_stale) = (invitation.to_text(), args.even_if_stale);
+    let asked = SuccessorConsentRequest { leaver, invitation, owner_agrees: args.yes, even_if_stale };
+    let fact = match client.consent_to_successor(&asked) {
+        Err(ClientError::Api(error)) if error.code == ErrorCode::AskOwner => {
+            context.output.confirm(&format!(
+                "Hand this device, and all the keys below it, over\n  from {}\n  to   {}\n\
+                 The successor, and every admin above it, will be able to revoke them for good. {}\nAgree to that?",
+                names.label(&leaver),
+                names.full_label(&successor),
+                what_the_leaver_keeps()
+            ))?;
+            client.consent_to_successor(&SuccessorConsentRequest { owner_agrees: true, ..asked })
+        }
+        fact => fact,
+    };
+    let fact = fact.map_err(|error| describe::offer_override(context, error))?;
+    let ticket = Bundle { bytes: bundle::encode(&[fact.bytes]).map_err(Failure::System)? }.to_text();
+    context.output.advise(&format!(
+        "The consent reaches the successor as devices meet. If that is too slow, give the text below to `meetsync import` there.\n\
+         Then it runs `meetsync handover accept {leaver:.16}`. Keep this device running: it does the rest by itself."
+    ));
+    let value = json!({ "leaver": leaver, "successor": successor, "consent": ticket });
+    context.output.ticket(&value, &ticket, &args.carry)?;
+    Ok(Exit::Yes)
+}
+
+fn choose_leaver(context: &Context, named: Option<&KeyName>, successor: Key) -> Result<Key> {
+    let mut client = context.client()?;
+    let own = client.status()?.device.key;
+    let own = client.explain(own, None)?;
+    require_trusted("this device's key", own.standing)?;
+    let live = own.chains.iter().filter(|chain| chain.live);
+    let sponsors = live.filter_map(|chain| chain.links.last_chunk()).map(|[sponsor, _]| sponsor.key);
+    let sponsors = sponsors.filter(|sponsor| *sponsor != successor).unique().collect_vec();
+    match (named.map(|name| context.key(name)).transpose()?, &sponsors[..]) {
+        (Some(named), _) if sponsors.contains(&named) => Ok(named),
+        (None, [only]) => Ok(*only),
+        (_, []) => Err(Failure::usage(
+            "this device has no other sponsor than that, so there is nothing to hand over",
+        )),
+        _ => Err(Failure::Usage(format!(
+            "say with --from which sponsor leaves: {}",
+            describe::some(&context.names(), &sponsors, FEW)
+        ))),
+    }
+}
+
+fn require_trusted(what: &str, standing: Standing) -> Result<()> {
+    let way_out = match standing {
+        Standing::Trusted => return Ok(()),
+        Standing::Unknown => "meet a device that knows it",
+        _ => "only fresh keys bring those devices back: run `meetsync rescue` on each",
+    };
+    Err(Failure::Usage(format!(
+        "{what} is {}, so there is no handover; {way_out}",
+        describe::standing(standing)
+    )))
+}
+
+fn what_the_leaver_keeps() -> String {
+    format!(
+        "So can the leaver's key, FOR EVER, even once it is revoked itself.\n\
+         If the leaver is not trusted, or may have lost its device, answer no: {RESCUE_INSTEAD}."
+    )
+}
+
+fn accept(context: &Context, args: &HandoverAccept) -> Result<Exit> {
+    let (leaver, except) = (context.key(&args.leaver)?, context.keys(&args.except)?);
+    let (mut client, names) = (context.client()?, context.names());
+    require_trusted(&names.label(&leaver), client.explain(leaver, None)?.standing)?;
+    let mut plan = client.plan_takeover(leaver).map_err(say_who_may)?;
+    plan.keys.retain(|key| !except.contains(key));
+    let listing = listing(&names, &plan, &client.summaries(&plan.keys)?);
+    if args.dry_run {
+        context.output.result(&plan, &format!("This would sign:{listing}"))?;
+        return Ok(Exit::Yes);
+    }
+    if !args.yes && plan != Takeover::default() {
+        context.output.confirm(&format!(
+            "Take over from {}:{listing}\nThat vouches for these keys and all below them. Leave out any that you do \
+             not know, with --except.\nThis device will be able to revoke them. {}\nGo on?",
+            names.label(&leaver),
+            what_the_leaver_keeps()
+        ))?;
+    }
+    let done = client.take_over(leaver, plan.keys)?;
+    let [keys, rosters] =
+        [(done.keys.len(), "key"), (done.teams.len(), "roster")].map(|(n, noun)| count(n as u64, noun));
+    context.output.result(&done, &format!("Took over {keys} and {rosters}."))?;
+    context.output.advise(&format!(
+        "The devices below follow by themselves as they meet. Do not revoke the leaver until\n\
+         `meetsync handover status {leaver:.16}` says that it costs nothing. Its key can revoke these keys for ever."
+    ));
+    Ok(Exit::Yes)
+}
+
+fn say_who_may(mut error: ClientError) -> ClientError {
+    if let ClientError::Api(error) = &mut error
+        && error.code == ErrorCode::NotEntitled
+    {
+        error.message =
+            "a successor must be an admin that is not below the leaver; have it enrolled from above".into();
+    }
+    error
+}
+
+fn listing(names: &KeyNames, plan: &Takeover, keys: &[KeySummary]) -> String {
+    names.look_up(&plan.keys);
+    let key = |one: &KeySummary| {
+        let position = one.role.unwrap_or(Role::Device).in_words_of(&one.scope.clone().unwrap_or_default());
+        format!("\n  {position}: {}", names.label(&one.key))
+    };
+    let lines = keys
+        .iter()
+        .map(key)
+        .chain(plan.teams.iter().map(|team| format!("\n  the roster of {team}")))
+        .join("");
+    if lines.is_empty() { "\n  nothing".into() } else { lines }
+}
+
+fn status(context: &Context, leaver: &KeyName) -> Result<Exit> {
+    let (leaver, mut client, names) = (context.key(leaver)?, context.client()?, context.names());
+    let progress = {
+        let _progress = Progress::start("Reading all that lies below it");
+        client.handover_progress(leaver)?
+    };
+    let HandoverProgress { preview, to_take_over, to_sign_again, own_subkeys } = &progress;
+    require_trusted(&names.label(&leaver), preview.standing)?;
+    let falling = preview.falling.admins + preview.falling.devices + preview.falling.subkeys;
+    let is_done = preview.exact && falling == *own_subkeys && preview.teams == 0;
+
+    let mut lines = vec![format!("If {} were revoked now:", names.label(&leaver))];
+    lines.extend(consequences::effects(&names, preview).iter().map(|line| format!("  {line}")));
+    for (what, keys) in [
+        ("Yet to run `meetsync handover consent`, or to be accepted by the successor:", to_take_over),
+        (
+            "Yet to meet a device that has heard of the handover, and then to pass on what they sign:",
+            to_sign_again,
+        ),
+    ] {
+        lines.extend((!keys.is_empty()).then(|| what.into()));
+        names.look_up(&Vec::from_iter(keys.iter().copied()));
+        lines.extend(keys.iter().map(|key| format!("  {}", names.label(key))));
+    }
+    lines.push(match (is_done, own_subkeys) {
+        (true, 0) => "The handover is complete here: revoking it costs nothing.".into(),
+        (true, _) => "The handover is complete here: revoking it costs nothing but its own subkeys.".into(),
+        (false, _) => "The handover is NOT complete, as far as this device has heard.".into(),
+    });
+    context.output.result(&progress, &lines.join("\n"))?;
+    if is_done {
+        context.output.advise(consequences::LET_IT_SPREAD);
+    }
+    Ok(Exit::of(is_done))
+}

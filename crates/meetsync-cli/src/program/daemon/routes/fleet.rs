@@ -1,0 +1,86 @@
+//! Enrolling many keys at once, and handing a leaver's keys over.
+
+use axum::extract::State;
+use meetsync::Error;
+use meetsync::device::{Takeover, Terms};
+use meetsync::fact::Fact;
+use meetsync::ticket::{Invitation, Ticket};
+use meetsync::trust::HandoverProgress;
+use meetsync_cli::api::{
+    BatchEnrolled, BatchRequest, EnrollRequest, FactView, KeyQuery, MAX_FACTS, SuccessorConsentRequest,
+    TakeoverRequest,
+};
+
+use super::Shared;
+use super::plumbing::{Json, Query, Reply, answer, bad_request, too_large};
+use super::signing::when_stale;
+
+/// Signs many enrollments in one commit. After an error some of them may be in force.
+#[utoipa::path(
+    post, path = "/v1/enrollment-batches", request_body = BatchRequest,
+    responses((status = OK, body = BatchEnrolled))
+)]
+pub async fn enroll_all(
+    State(node): Shared,
+    Json(BatchRequest { enrollments }): Json<BatchRequest>,
+) -> Reply {
+    if enrollments.len() > MAX_FACTS {
+        return Err(too_large().into());
+    }
+    let when_stale = when_stale(enrollments.iter().all(|one| one.even_if_stale));
+    let split = |EnrollRequest { consent, role, scope, label, allowance_mb, .. }| {
+        (consent, Terms { role, scope, label, allowance_mb })
+    };
+    answer(node, move |node| {
+        let facts = node.device.enroll_all(enrollments.into_iter().map(split).collect(), when_stale)?;
+        Ok(BatchEnrolled { ids: facts.iter().map(Fact::id).collect() })
+    })
+    .await
+}
+
+/// Consents to a successor of this key's sponsor, in a fact that travels.
+#[utoipa::path(
+    post, path = "/v1/handover/consent", request_body = SuccessorConsentRequest,
+    responses((status = OK, body = FactView))
+)]
+pub async fn consent_to_successor(
+    State(node): Shared,
+    Json(request): Json<SuccessorConsentRequest>,
+) -> Reply {
+    let SuccessorConsentRequest { leaver, invitation, owner_agrees, even_if_stale } = request;
+    let invitation = Invitation::parse(&invitation).map_err(|error| bad_request("body", error))?;
+    answer(node, move |node| {
+        let consent =
+            node.device
+                .consent_to_successor(&leaver, &invitation, when_stale(even_if_stale), || owner_agrees);
+        Ok(FactView::from(consent?))
+    })
+    .await
+}
+
+/// What this device would sign to take over from the leaver `key`. Refused when stale.
+#[utoipa::path(get, path = "/v1/handover/takeover", params(KeyQuery), responses((status = OK, body = Takeover)))]
+pub async fn plan_takeover(State(node): Shared, Query(KeyQuery { key }): Query<KeyQuery>) -> Reply {
+    answer(node, move |node| Ok(node.device.plan_takeover(&key)?)).await
+}
+
+/// Enrolls keys of the leaver's that have consented, and signs its current rosters. Refused when stale.
+#[utoipa::path(
+    post, path = "/v1/handover/takeover", request_body = TakeoverRequest,
+    responses((status = OK, body = Takeover))
+)]
+pub async fn take_over(
+    State(node): Shared,
+    Json(TakeoverRequest { leaver, keys }): Json<TakeoverRequest>,
+) -> Reply {
+    answer(node, move |node| Ok(node.device.take_over(&leaver, &keys)?)).await
+}
+
+/// What revoking the leaver `key` would still cost, and who has yet to act.
+#[utoipa::path(
+    get, path = "/v1/handover/progress", params(KeyQuery),
+    responses((status = OK, body = HandoverProgress))
+)]
+pub async fn handover_progress(State(node): Shared, Query(KeyQuery { key }): Query<KeyQuery>) -> Reply {
+    answer(node, move |node| Ok(node.device.trust()?.handover_progress(&key).map_err(Error::from)?)).await
+}

@@ -1,0 +1,23 @@
+# Labels, lists and batches
+
+**Problem.** A coordinator saw 14 rows of hex and had to revoke one for good. There was no batch enrollment, and no list.
+
+## Labels
+
+**No index.** A search reads the enrollments of admins and devices from the roots down, and skips the subkeys, which are nearly all of a store. An index would be quicker, but would fix Unicode's tables in the store's format.
+A sponsor gets 1,024 enrollments a turn, and fallen admins come last, so that a thief's do not crowd out the others. After 200,000 the list says that it is not complete.
+
+**A label never picks a key.** The alternative was to accept a label that only one key has. But cut-off keys do not travel, so on some devices the only "Ana Pérez" is the thief's, and `roster add` would let it in. A label lists keys, and a person gives the digits.
+
+**Look-alikes** are compared by the skeleton of UTS #39, from the crate `unicode-security`. Refusing them at signing would not bind a thief. Warning of all equal labels would mark every team's "Tablet 3", so only those in one scope are marked.
+
+## Batches
+
+**Rosters are signed before enrollments.** In the other order, a second run that finds an enrolled key in no roster cannot tell a crash from an admin who has dropped it, and would put it back.
+In this order it only ever enrolls unknown keys. A roster that lists a key not yet enrolled grants nothing.
+
+40,000 requests in 2,500 teams, on three shared cores, in the tests' build and with no daemon (`forty_thousand` in `cli/batches.rs`; one run):
+
+| dry run | run | second run | `list devices` | `list teams` | a search |
+| --- | --- | --- | --- | --- | --- |
+| 3.9 s | 13.7 s | 8.4 s | 2.7 s | 0.2 s | 0.6 s |
