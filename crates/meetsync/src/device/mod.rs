@@ -19,6 +19,7 @@ mod freshness;
 mod handover;
 mod knock;
 mod provision;
+mod reach;
 mod rescue;
 mod session;
 mod settings;
@@ -92,6 +93,7 @@ struct Inner {
     link_key: LinkKey,
     agreements: Mutex<Agreements>,
     challenges: Mutex<Challenges>,
+    reach: Mutex<reach::Reach>,
     /// Meetings that end together take turns, or one would undo what the other had confirmed.
     catching_up: Mutex<()>,
     budget: Arc<Budget>,
@@ -155,6 +157,7 @@ impl Device {
         Ok(Self(Arc::new(Inner {
             budget: Arc::new(Budget::new(&settings, platform.clock.clone())),
             agreements: Agreements::new(settings.caps).into(),
+            reach: Mutex::default(),
             identity,
             platform,
             settings,

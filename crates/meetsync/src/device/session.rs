@@ -115,6 +115,10 @@ impl Session {
         self.work(0, Meeting::wind_up);
         let meeting = self.seat.meeting.lock().id;
         self.device.0.agreements.lock().conclude(meeting);
+        let shared = self.seat.meeting.lock().take_shared();
+        if let Some(shared) = shared {
+            self.device.0.reach.lock().record(shared);
+        }
         // A watcher may be waiting for the meeting to end.
         self.device.store().notify();
         self.report()
