@@ -11,6 +11,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use itertools::Itertools;
+use maud::Markup;
 use serde::{Deserialize, Serialize};
 
 use crate::history::{FloodBytes, MeetingRecord, Record, Seen};
@@ -101,12 +102,13 @@ impl Report {
 
     pub fn write(&self, history: &[Record], folder: &Path) -> Result<()> {
         let json = serde_json::to_string_pretty(self)? + "\n";
-        for (name, text) in [("report.json", json), ("report.html", page::render(self, &meetings(history))?)]
-        {
-            let path = folder.join(name);
-            fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))?;
-        }
-        Ok(())
+        write(&folder.join("report.json"), &json)?;
+        self.write_page(history, None, folder)
+    }
+
+    /// A `story` comes before all the figures.
+    pub fn write_page(&self, history: &[Record], story: Option<Markup>, folder: &Path) -> Result<()> {
+        write(&folder.join("report.html"), &page::render(self, &meetings(history), story)?)
     }
 
     pub fn verdict(&self) -> String {
@@ -140,6 +142,10 @@ impl Report {
         lines.push(self.verdict());
         lines.join("\n")
     }
+}
+
+fn write(path: &Path, text: &str) -> Result<()> {
+    fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
 }
 
 fn meetings(history: &[Record]) -> Vec<&MeetingRecord> {

@@ -16,10 +16,23 @@ table { border-collapse: collapse; width: 100%; margin-top: .5em; font-variant-n
 th, td { text-align: left; padding: .3em 0; border-top: 1px solid #e3e6ea } th { font-weight: normal; color: #57606a; width: 17em }
 .grid { margin-top: 1.2em } .grid th { width: auto } .grid td { padding-right: 1em } .held + .held, .held + .broken, .broken + * { margin-top: -.6em }
 svg { max-width: 100%; height: auto }
+.lead { font-size: 1.1em }
+.story { list-style: none; padding: 0; margin: 1.5em 0 2.5em; counter-reset: step }
+.story li { position: relative; padding: 0 0 1.2em 2.6em } .story h2 { margin: 0 } .story p { color: inherit }
+.story li::before { counter-increment: step; content: counter(step); position: absolute; left: 0; width: 1.8em; line-height: 1.8em; border-radius: 50%; text-align: center; font-weight: bold; color: #fff; background: #1f5fa8 }
+.story .alarm::before { background: #c4392a }
+.moment { display: grid; grid-template-columns: 3.2em 1fr 4.2em; gap: .4em; align-items: center; max-width: 32em; font-size: .9em; text-align: right; white-space: nowrap }
+.dots { display: flex; gap: 2px } .dots i { flex: 1; height: 1em; border-radius: 2px; background: #d5dae0 } .dots .knows { background: #1f5fa8 }
+@media (max-width: 40em) {
+  body { margin-top: 0 } h1 { line-height: 1.2 }
+  table:not(.grid) :is(th, td) { display: block; width: auto; padding-bottom: 0 } table:not(.grid) td { border: 0; padding: 0 0 .4em }
+  .grid { display: block; overflow-x: auto }
+}
 ";
 
-pub fn render(report: &Report, meetings: &[&MeetingRecord]) -> Result<String> {
+pub fn render(report: &Report, meetings: &[&MeetingRecord], story: Option<Markup>) -> Result<String> {
     let page = html! {
+        @if let Some(story) = story { (story) h1 { "The run in figures" } } @else { h1 { (report.scenario) } }
         (heading(report))
         (figure(
             "Revocations spreading",
@@ -60,7 +73,6 @@ pub fn document(title: &str, body: Markup) -> String {
 
 fn heading(report: &Report) -> Markup {
     html! {
-        h1 { (report.scenario) }
         p {
             (report.events) " events on " (report.nodes) " nodes in " (format!("{:.1}", report.seconds)) " s. "
             "Each node began with " (indicatif::HumanCount(report.world.facts.into())) " facts of "

@@ -19,10 +19,22 @@ pub type Chart<'a, 'b> = ChartContext<'a, SVGBackend<'b>, Cartesian2d<RangedCoor
 /// What an axis measures, and its largest value.
 pub type Axis = (&'static str, f64);
 
+/// A run's own pictures are this narrow, so that their words can be read on a phone.
+const NARROW: (u32, u32) = (440, 320);
+
 pub fn plot(x: Axis, y: Axis, draw: impl for<'a> FnOnce(&mut Chart<'a, 'a>) -> Result<()>) -> Result<String> {
+    plot_of_size((860, 360), x, y, draw)
+}
+
+fn plot_of_size(
+    size: (u32, u32),
+    x: Axis,
+    y: Axis,
+    draw: impl for<'a> FnOnce(&mut Chart<'a, 'a>) -> Result<()>,
+) -> Result<String> {
     let mut svg = String::new();
     {
-        let area = SVGBackend::with_string(&mut svg, (860, 360)).into_drawing_area();
+        let area = SVGBackend::with_string(&mut svg, size).into_drawing_area();
         area.fill(&WHITE)?;
         let mut chart = ChartBuilder::on(&area)
             .margin(12)
@@ -31,6 +43,7 @@ pub fn plot(x: Axis, y: Axis, draw: impl for<'a> FnOnce(&mut Chart<'a, 'a>) -> R
             .build_cartesian_2d(0.0..x.1.max(0.001) * 1.04, 0.0..y.1.max(0.001) * 1.04)?;
         let number = |value: &f64| format!("{}", (value * 1e4).round() / 1e4);
         (chart.configure_mesh().x_desc(x.0).y_desc(y.0).label_style(FONT).axis_desc_style(FONT))
+            .x_labels(size.0 as usize / 80)
             .x_label_formatter(&number)
             .y_label_formatter(&number)
             .max_light_lines(0)
@@ -85,14 +98,21 @@ pub fn spreading(spreads: &[Spread], nodes: usize, run_seconds: f64) -> Result<O
     let Some(longest) = largest(curves.iter().flatten().copied()) else { return Ok(None) };
     let end = longest.max(0.1) * 1.04;
     let style = INK.mix((2.0 / curves.len() as f64).clamp(0.25, 1.0)).stroke_width(2);
-    let picture = plot(("seconds since the first node held it", end), ("% of the nodes", 100.0), |chart| {
-        for (curve, spread) in curves.iter().zip(spreads) {
-            let watched = run_seconds - spread.reached_ms.first().unwrap_or(&0.0) / 1e3;
-            chart
-                .draw_series(LineSeries::new(stairs(curve, 100.0 / nodes as f64, end.min(watched)), style))?;
-        }
-        Ok(())
-    });
+    let picture = plot_of_size(
+        NARROW,
+        ("seconds since the first node held it", end),
+        ("% of the nodes", 100.0),
+        |chart| {
+            for (curve, spread) in curves.iter().zip(spreads) {
+                let watched = run_seconds - spread.reached_ms.first().unwrap_or(&0.0) / 1e3;
+                chart.draw_series(LineSeries::new(
+                    stairs(curve, 100.0 / nodes as f64, end.min(watched)),
+                    style,
+                ))?;
+            }
+            Ok(())
+        },
+    );
     picture.map(Some)
 }
 
@@ -103,12 +123,13 @@ pub fn time_to_revocation(meetings: &[&MeetingRecord]) -> Result<Option<String>>
     }
     let hits = samples.iter().flatten().copied().sorted_by(f64::total_cmp).collect_vec();
     let end = hits.last().map_or(0.0, |slowest| slowest * 1.04).max(5.0);
-    let picture = plot(("round trips since link-up", end), ("% of the meetings", 100.0), |chart| {
-        chart.draw_series(DashedLineSeries::new([(2.0, 0.0), (2.0, 100.0)], 6, 5, GUIDE.into()))?;
-        let curve = stairs(&hits, 100.0 / samples.len() as f64, end);
-        chart.draw_series(LineSeries::new(curve, INK.stroke_width(2)))?;
-        Ok(())
-    });
+    let picture =
+        plot_of_size(NARROW, ("round trips since link-up", end), ("% of the meetings", 100.0), |chart| {
+            chart.draw_series(DashedLineSeries::new([(2.0, 0.0), (2.0, 100.0)], 6, 5, GUIDE.into()))?;
+            let curve = stairs(&hits, 100.0 / samples.len() as f64, end);
+            chart.draw_series(LineSeries::new(curve, INK.stroke_width(2)))?;
+            Ok(())
+        });
     picture.map(Some)
 }
 
@@ -125,19 +146,20 @@ pub fn time_to_sync(meetings: &[&MeetingRecord]) -> Result<Option<String>> {
     let Some((width, height)) = largest(points().map(|p| p.0)).zip(largest(points().map(|p| p.1))) else {
         return Ok(None);
     };
-    let picture = plot(("the floor, in seconds", width), ("seconds to sync", height), |chart| {
-        for factor in [1.0, 2.0] {
-            let reach = width.min(height / factor);
-            chart.draw_series(DashedLineSeries::new(
-                [(0.0, 0.0), (reach, reach * factor)],
-                6,
-                5,
-                GUIDE.into(),
-            ))?;
-        }
-        chart.draw_series(synced.iter().map(|&point| Circle::new(point, 3, INK.mix(0.6).filled())))?;
-        chart.draw_series(missed.iter().map(|&point| Cross::new(point, 4, MISS.stroke_width(2))))?;
-        Ok(())
-    });
+    let picture =
+        plot_of_size(NARROW, ("the floor, in seconds", width), ("seconds to sync", height), |chart| {
+            for factor in [1.0, 2.0] {
+                let reach = width.min(height / factor);
+                chart.draw_series(DashedLineSeries::new(
+                    [(0.0, 0.0), (reach, reach * factor)],
+                    6,
+                    5,
+                    GUIDE.into(),
+                ))?;
+            }
+            chart.draw_series(synced.iter().map(|&point| Circle::new(point, 3, INK.mix(0.6).filled())))?;
+            chart.draw_series(missed.iter().map(|&point| Cross::new(point, 4, MISS.stroke_width(2))))?;
+            Ok(())
+        });
     picture.map(Some)
 }

@@ -1,5 +1,7 @@
 //! The story of a stolen tablet, told while `scenarios/demo.jsonl` runs.
 
+mod story;
+
 use std::collections::HashSet;
 
 use anyhow::Result;
@@ -9,7 +11,7 @@ use crate::report::Report;
 use crate::run::Options;
 use crate::scenario::{Outcome, Scenario};
 
-const SCENARIO: &str = include_str!("../../../scenarios/demo.jsonl");
+const SCENARIO: &str = include_str!("../../../../scenarios/demo.jsonl");
 /// The key that the scenario revokes.
 const STOLEN: &str = "d13";
 
@@ -21,23 +23,26 @@ pub fn run(options: &Options) -> Result<Report> {
         "There is no server. They meet in pairs, over links of {}.\n",
         scenario.header.link.unwrap_or_default()
     );
-    let mut story = Story { honest: nodes - 1, informed: HashSet::new() };
+    let (mut commentary, mut history) =
+        (Commentary { honest: nodes - 1, informed: HashSet::new() }, Vec::new());
     let report = crate::run::run(&scenario, options, &mut |record| {
-        if let Some(line) = story.tell(record) {
+        history.push(record.clone());
+        if let Some(line) = commentary.tell(record) {
             println!("{:5.1} s  {line}", (record.start_ms + record.ms) / 1000.0);
         }
     })?;
+    report.write_page(&history, Some(story::tell(&history, nodes - 1)), &options.out)?;
     println!();
     Ok(report)
 }
 
-struct Story {
+struct Commentary {
     honest: usize,
     /// The honest devices that hold the revocation.
     informed: HashSet<String>,
 }
 
-impl Story {
+impl Commentary {
     fn tell(&mut self, record: &Record) -> Option<String> {
         let learner = record.learnt.iter().map(|learnt| &learnt.node).find(|node| *node != STOLEN);
         self.informed.extend(learner.cloned());
