@@ -1,6 +1,7 @@
 //! Looking around, for people: none of it is refused when stale, so none of it is for deciding.
 
 use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
 
 use meetsync::device::Staleness;
 use meetsync::fact::{Key, Label, Role, Scope};
@@ -8,6 +9,7 @@ use meetsync::trust::{Conflict, InForce, Standing};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use super::Agreed;
 use crate::labels::LabelWarning;
 
 #[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
@@ -51,6 +53,8 @@ pub struct TeamView {
     pub team: Scope,
     /// Set if the device would refuse to say which roster is in force. All the rest may then be out of date.
     pub stale: Option<Staleness>,
+    /// Otherwise, what its answer would rest on.
+    pub agreed: Option<Agreed>,
     pub roster: Option<InForce>,
     /// One for each member of the roster.
     pub members: Vec<KeySummary>,
@@ -63,10 +67,16 @@ pub struct TeamView {
 pub struct ConsoleRequest {
     /// How long the console stays open. Zero closes it.
     pub for_seconds: u32,
+    /// Opens it for one phone, over TLS, at this address of the device's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub phone: Option<Ipv4Addr>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ConsoleLink {
     /// It holds the secret that lets a browser in. `None` if the console is closed.
     pub url: Option<String>,
+    /// For a phone: the SHA-256 of the certificate, which a person must compare with what the phone shows.
+    pub fingerprint: Option<String>,
 }

@@ -8,6 +8,7 @@ mod error;
 mod facts;
 mod fleet;
 mod listing;
+mod outlook;
 mod signing;
 mod watching;
 
@@ -30,6 +31,7 @@ pub use fleet::{BatchEnrolled, BatchRequest, SuccessorConsentRequest, TakeoverRe
 pub use listing::{
     DeviceList, KeySummaries, ListQuery, ListedRevocation, ListedTeam, MAX_LISTED, RevocationList, TeamList,
 };
+pub use outlook::{Coverage, Reach, ReachQuery, Reached, Reaches, TeamCoverage};
 pub use signing::{
     AllowanceRequest, ConsentRequest, CosignRequest, EnrollRequest, Enrolled, RevokeRequest, RosterRequest,
     SuccessorQuery, WelcomeTicket,

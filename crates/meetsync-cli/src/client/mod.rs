@@ -8,6 +8,7 @@ mod http;
 mod listing;
 
 use std::io;
+use std::net::Ipv4Addr;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::Arc;
@@ -95,9 +96,17 @@ impl Client {
     }
 
     /// Opens the console for that long, or closes it if the time is zero.
-    pub fn console(&mut self, time: Duration) -> Result<api::ConsoleLink> {
+    pub fn console(&mut self, time: Duration, phone: Option<Ipv4Addr>) -> Result<api::ConsoleLink> {
         let for_seconds = millis(time).div_ceil(1000).try_into().unwrap_or(u32::MAX);
-        self.post("/v1/console", api::ConsoleRequest { for_seconds })
+        self.post("/v1/console", api::ConsoleRequest { for_seconds, phone })
+    }
+
+    pub fn reach(&mut self, key: Option<Key>) -> Result<Vec<api::Reach>> {
+        self.get("/v1/reach", api::ReachQuery { key }).map(|api::Reaches { revocations }| revocations)
+    }
+
+    pub fn coverage(&mut self) -> Result<api::Coverage> {
+        self.get("/v1/coverage", ())
     }
 
     /// The API's OpenAPI description.

@@ -10,7 +10,7 @@ use qrcode::{EcLevel, QrCode};
 use crate::failure::{Failure, Result};
 
 const PIXELS_PER_MODULE: u32 = 6;
-/// A photo is halved until a code is found in it, but not below this many pixels across.
+/// A photo is turned and shrunk until a code is found in it, but not below this many pixels across.
 const MIN_PIXELS: u32 = 300;
 
 pub struct Qr(QrCode);
@@ -27,6 +27,12 @@ impl Qr {
     pub fn to_text(&self, colors: bool) -> String {
         let (start, end) = if colors { ("\x1b[30;107m", "\x1b[0m") } else { ("", "") };
         self.0.render::<Dense1x2>().build().lines().map(|line| format!("{start}{line}{end}\n")).collect()
+    }
+
+    /// Without the white border. A dark module is `#`.
+    pub fn to_rows(&self) -> Vec<String> {
+        let text = self.0.render().quiet_zone(false).dark_color('#').light_color(' ').build();
+        text.lines().map(String::from).collect()
     }
 
     pub fn to_png(&self) -> Vec<u8> {
@@ -50,16 +56,22 @@ pub fn read(bytes: &[u8]) -> Result<String> {
         match &codes_in(&image)[..] {
             [text] => return Ok(text.clone()),
             [_, ..] => return Err(Failure::usage("the image has several QR codes; crop it to one")),
-            [] if image.width().min(image.height()) < 2 * MIN_PIXELS => {
+            [] if shrunk(image.width().min(image.height())) < MIN_PIXELS => {
                 return Err(Failure::usage(
                     "no QR code can be read in the image; take it again, flat and sharp, with its white border",
                 ));
             }
             [] => {
-                image = imageops::resize(&image, image.width() / 2, image.height() / 2, FilterType::Triangle)
+                let (width, height) = (shrunk(image.width()), shrunk(image.height()));
+                image = imageops::rotate90(&imageops::resize(&image, width, height, FilterType::Triangle));
             }
         }
     }
+}
+
+/// The decoder misses some codes at one size and angle that it finds at the next, so the steps are small.
+fn shrunk(pixels: u32) -> u32 {
+    pixels - pixels / 6
 }
 
 fn codes_in(image: &GrayImage) -> Vec<String> {

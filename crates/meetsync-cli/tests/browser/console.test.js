@@ -1,92 +1,37 @@
-// The console in Chromium, against real daemons. Run it with scripts/test-console.
-// The tests share one network and run in order. With SCREENSHOTS set to a folder, they leave pictures there.
+// Looking around in the console, in Chromium, against real daemons. Run it with scripts/test-console.
+// The tests share one network and run in order.
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { after, before, test } from "node:test";
 
-import Ajv from "ajv/dist/2020.js";
-import axe from "axe-core";
-import { chromium } from "playwright-core";
-
+import { goTo, inspect, launch, section, sees, visit, waitsForTick } from "./browser.js";
 import { badDay, Device, tearDown } from "./network.js";
-
-const SCREENS = { phone: { width: 360, height: 740 }, desktop: { width: 1200, height: 760 } };
-const description = JSON.parse(readFileSync(new URL("../../../../docs/openapi.json", import.meta.url)));
-const ajv = new Ajv({ strict: false, validateFormats: false });
 
 let browser, day;
 
 before(async () => {
-  browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
+  browser = await launch();
   day = await badDay();
 });
 
 after(() => Promise.all([browser?.close(), tearDown()]));
 
-// Runs `body` on a new link to a device's console. Script errors, breaches of the page's policy, requests to
-// anywhere else, and responses that do not match docs/openapi.json all fail the test.
+// Runs `body` on a new link to a device's console, from the page about the device itself.
 async function withConsole(device, body) {
   const { url } = device.run("console");
-  const page = await browser.newPage({ viewport: SCREENS.desktop, deviceScaleFactor: 2 });
-  const [faults, answers] = [[], []];
-  page.on("pageerror", (error) => faults.push(error.message));
-  page.on("console", (message) => /Content.Security|Trusted/i.test(message.text()) && faults.push(message.text()));
-  page.on("request", (request) => new URL(request.url()).host === new URL(url).host || faults.push(request.url()));
-  page.on("requestfinished", (request) => answers.push(answerTo(request).catch(() => {})));
-  await page.goto(url);
+  const page = await visit(browser, url);
+  await goTo(page, "This device");
   await body(page, url);
-  const checked = (await Promise.all(answers)).filter(Boolean);
-  await page.close();
-  assert.ok(checked.length > 0);
-  for (const { path, schema, value } of checked) {
-    assert.ok(ajv.validate({ ...schema, components: description.components }, value), `${path}: ${ajv.errorsText()}`);
-  }
-  assert.deepEqual(faults, []);
+  await page.finish();
 }
-
-async function answerTo(request) {
-  const path = new URL(request.url()).pathname.replace(/[0-9a-f]{64}/, "{id}");
-  if (!path.startsWith("/v1/")) return;
-  const response = await request.response();
-  const value = await response.json();
-  const responses = description.paths[path]?.[request.method().toLowerCase()]?.responses;
-  const schema = responses?.[response.ok() ? 200 : "default"].content["application/json"].schema ?? { not: {} };
-  return { path, schema, value };
-}
-
-// At each size, light and dark: nothing sticks out sideways, and axe finds nothing wrong.
-async function inspect(page, name) {
-  await page.evaluate(axe.source);
-  for (const [screen, size] of Object.entries(SCREENS)) {
-    await page.setViewportSize(size);
-    for (const colorScheme of ["dark", "light"]) {
-      await page.emulateMedia({ colorScheme });
-      if (process.env.SCREENSHOTS)
-        await page.screenshot({ path: `${process.env.SCREENSHOTS}/${name}-${screen}-${colorScheme}.png` });
-      const { violations } = await page.evaluate(() => window.axe.run({ preload: false }));
-      assert.deepEqual(
-        violations.map(({ id, nodes }) => `${id}: ${nodes[0].html}`),
-        [],
-        `${name}, ${screen}, ${colorScheme}`,
-      );
-    }
-    const overflows = await page.$$eval("html, dialog", (boxes) =>
-      boxes.some((box) => box.scrollWidth > box.clientWidth),
-    );
-    assert.ok(!overflows, `${name} is too wide for a ${screen}`);
-  }
-}
-
-const sees = (within, text) => within.getByText(text).first().waitFor();
-const section = (page, title) => page.locator("section", { has: page.getByRole("heading", { name: title }) }).first();
 
 async function open(page, text, link = text) {
+  await goTo(page, "Find");
   await page.getByRole("searchbox").fill(text);
   await sees(page, `Results for “${text}”`);
-  await page.getByRole("link", { name: link }).click();
+  await page.getByRole("link", { name: link, exact: !/^[0-9a-f]{8}$/.test(link) }).click();
 }
 
 async function askToRevoke(page, { short }) {
@@ -102,7 +47,7 @@ test("the overview shows freshness, meetings, a conflict and an allowance", () =
     await sees(section(page, "Roster conflicts"), "north/water, version 3");
     const allowances = section(page, "Allowances");
     await sees(allowances, /holds 3[\d.]+\skB of the 400\skB allowed, and has grown by [1-9]/);
-    await sees(allowances, `Its sponsor north-lead ${day.coordinator.short} can raise it`);
+    await sees(allowances, `Its sponsor north-lead ${day.coordinator.short} · admin of north can raise it`);
     await sees(allowances, `meetsync allowance raise ${day.busy.key} 1`);
     assert.equal(await allowances.getByRole("button").count(), 0);
     assert.doesNotMatch(await page.locator("main").innerText(), /flood|stolen|revoke/i);
@@ -134,18 +79,19 @@ test("a key is found by its start or its nickname, and its chain is drawn", () =
     await sees(page, "Chain of trust");
     const drawn = await page.locator(".chain .title a").allTextContents();
     assert.deepEqual(drawn, [
-      `hq ${root.short}`,
-      `north-lead ${coordinator.short}`,
-      `eli ${admin.short}`,
-      `ana ${member.short}`,
+      `hq ${root.short} · admin of the whole network`,
+      `north-lead ${coordinator.short} · admin of north`,
+      `eli Water lead ${admin.short} · admin of north/water`,
+      `ana Tablet 1 ${member.short} · device of north/water`,
     ]);
     await page.goBack();
-    await sees(page, "Device of north/water, labelled Tablet 1");
+    await sees(section(page, "Devices"), `Tablet 1 ${member.short} · device of north/water`);
     await inspect(page, "search");
     await open(page, "shelter-t", day.busy.short);
-    await sees(section(page, day.busy.short), "Admin of north/shelter, labelled Registration desk");
+    await sees(section(page, day.busy.short), `Registration desk ${day.busy.short} · admin of north/shelter`);
     await sees(section(page, "Allowance"), "400 kB allowed");
     await inspect(page, "busy-key");
+    await goTo(page, "Find");
     await page.getByRole("searchbox").fill("<img src=x onerror=alert(1)>");
     await sees(page, "Results for “<img src=x onerror=alert(1)>”");
   }));
@@ -153,8 +99,8 @@ test("a key is found by its start or its nickname, and its chain is drawn", () =
 test("a team shows its roster, and what its conflict is about", () =>
   withConsole(day.root, async (page) => {
     await open(page, "wat", "north/water");
-    await sees(section(page, "Roster in force: version 2"), "5 members");
-    await sees(section(page, "Version 3 is in conflict"), `Not on every list: ben ${day.members[1].short}`);
+    await sees(section(page, "5 members"), "Roster in force: version 2");
+    await sees(section(page, "Version 3 is in conflict"), `Not on every list: ben Tablet 2 ${day.members[1].short}`);
     await inspect(page, "team");
     day.root.signRoster("north/far", 2n ** 64n - 1n, [day.root]);
     await open(page, "north/far");
@@ -168,7 +114,7 @@ test("a label can neither become markup nor disguise its key", async () => {
   await root.serve();
   await withConsole(root, async (page) => {
     await open(page, tablet.short);
-    await sees(section(page, tablet.short), "Device of camp, labelled <b>Zoë</b>\\u{201d}\\u{202e}\\u{a}");
+    await sees(section(page, tablet.short), `<b>Zoë</b>\\u{201d}\\u{202e}\\n ${tablet.short} · device of camp`);
   });
 });
 
@@ -191,8 +137,12 @@ test("a partial meeting names its subtree, and a team says when it is not settle
     phone.run("meet", root.address);
     await sees(page, `No recent meeting has settled the subtree of ${admin.short}`);
     await inspect(page, "unsettled-team");
-    await page.evaluate(() => (location.hash = "#/"));
-    await sees(page, "Partly stale");
+    await goTo(page, "All teams");
+    await sees(page.getByRole("listitem").filter({ hasText: "camp/store" }).last(), "Cannot answer");
+    await sees(page.getByRole("listitem").first(), "Last synced just now");
+    await inspect(page, "some-teams");
+    await goTo(page, "This device");
+    await page.getByRole("heading", { name: "Partly stale" }).waitFor();
     await sees(section(page, "Recent meetings"), `Subtrees not reconciled: ${admin.short}`);
     assert.equal(await page.getByText("not confirmed yet").count(), 0);
     await inspect(page, "partial");
@@ -220,7 +170,7 @@ test("a device that may not revoke alone is told what to do", async () => {
   await withConsole(day.standby, async (page) => {
     const dialog = await askToRevoke(page, day.admin);
     await sees(dialog, "1 more guardian must agree");
-    await sees(dialog, `meetsync revoke ${day.admin.key}`);
+    await dialog.getByRole("button", { name: "Ask the guardians" }).waitFor();
     assert.equal(await dialog.getByText("This device would fall too").count(), 0);
     await page.keyboard.press("Escape");
     // As when more keys fall than a preview lists.
@@ -238,10 +188,11 @@ test("revoking shows what would fall, and signs only when told twice", () =>
   withConsole(day.root, async (page) => {
     const revoked = async () => (await day.root.post("audit")).revoked_keys;
     const dialog = await askToRevoke(page, day.admin);
-    await sees(dialog, "Admin of north/water, labelled Water lead");
+    await sees(dialog, `Water lead ${day.admin.short} · admin of north/water`);
     await sees(dialog, "3 other keys would lose trust");
+    await dialog.getByText("1 roster would change").click();
     await sees(dialog, "Version 2 goes. Version 3 comes into force.");
-    assert.ok(await dialog.getByRole("button", { name: "Revoke for good" }).isDisabled());
+    assert.ok(await waitsForTick(page, "Revoke for good"));
     await dialog.getByRole("checkbox").check();
     await inspect(page, "revoke");
     await dialog.getByRole("button", { name: "Cancel" }).click();
@@ -250,7 +201,8 @@ test("revoking shows what would fall, and signs only when told twice", () =>
     await page.getByRole("button", { name: "Revoke…" }).click();
     await dialog.getByRole("checkbox").check();
     await dialog.getByRole("button", { name: "Revoke for good" }).click();
-    await dialog.getByRole("button", { name: "Done" }).click();
+    await sees(dialog, "It is revoked");
+    await page.keyboard.press("Escape");
     assert.equal(await revoked(), 1);
     await sees(page, `Revoked from above, by hq ${day.root.short}`);
 
@@ -278,7 +230,7 @@ test("another site can neither frame the console nor call it, even with the secr
   await once(site.listen(0, "127.0.0.1").unref(), "listening");
   const page = await browser.newPage();
   await page.goto(`http://127.0.0.1:${site.address().port}/`);
-  assert.equal(await page.frames()[1].getByRole("searchbox").count(), 0);
+  assert.equal(await page.frames()[1].getByRole("navigation").count(), 0);
 
   const outcome = await page.evaluate(
     ([link, key]) => {

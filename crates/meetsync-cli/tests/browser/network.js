@@ -10,7 +10,7 @@ import { createInterface } from "node:readline";
 import { json } from "node:stream/consumers";
 
 const PROGRAM = process.env.MEETSYNC;
-const scratch = mkdtempSync(join(tmpdir(), "meetsync-"));
+export const scratch = mkdtempSync(join(tmpdir(), "meetsync-"));
 const daemons = [];
 
 export async function tearDown() {
@@ -29,8 +29,7 @@ export class Device {
     return JSON.parse(execFileSync(PROGRAM, ["--json", "--dir", this.dir, ...args]));
   }
 
-  sponsor(role, scope, { guardians = [], label } = {}) {
-    const device = new Device();
+  sponsor(role, scope, { guardians = [], label, device = new Device() } = {}) {
     const { request } = device.run(
       "join",
       this.run("invite").invitation,

@@ -23,6 +23,7 @@ mod joining;
 mod keys_at_rest;
 mod labels;
 mod openapi;
+mod outlook;
 mod peers;
 mod revoking;
 mod slips;

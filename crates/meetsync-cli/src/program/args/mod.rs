@@ -133,17 +133,20 @@ pub enum Command {
         /// The key in base64, which is sshd's %k
         offered: String,
     },
-    /// Show this device's standing, freshness, allowance warnings and unsettled roster conflicts
+    /// Show this device's standing, the teams it can answer for, whom revocations have reached, and any warnings
     Status,
     /// List devices, teams or revocations, or search them by label. It works when stale, so it is for looking
     List(List),
-    /// Print a link to the running device's console, for a browser on this machine
+    /// Print a link to the running device's console, for a browser on this machine or on a phone
     Console {
         /// How long the link works
         #[arg(long = "for", value_name = "TIME", default_value = "1h", value_parser = humantime::parse_duration)]
         time: Duration,
+        /// Show a QR code that lets one phone on the same Wi-Fi in. Give this device's address if it has several
+        #[arg(long, value_name = "ADDRESS")]
+        phone: Option<Option<std::net::Ipv4Addr>>,
         /// Close the console now
-        #[arg(long, conflicts_with = "time")]
+        #[arg(long, conflicts_with_all = ["time", "phone"])]
         close: bool,
     },
     /// Show what would fall with a key, and revoke it for good or petition its guardians to

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use indicatif::HumanDuration;
 use meetsync::trust::Standing;
-use meetsync_cli::api::{Answer, Status, Verdict};
+use meetsync_cli::api::{Answer, Coverage, Reach, Status, Verdict};
+use serde::Serialize;
 
-use super::{Context, KeyNames, allowances, describe};
+use super::{Context, KeyNames, allowances, describe, outlook};
 use crate::args::Question;
 use crate::failure::{Exit, Result};
 
@@ -27,20 +28,32 @@ pub fn check(context: &Context, Question { key, team }: &Question) -> Result<Exi
     Ok(Exit::of(answer.is_yes()))
 }
 
+#[derive(Serialize)]
+struct FullStatus {
+    #[serde(flatten)]
+    status: Status,
+    coverage: Coverage,
+    revocations: Vec<Reach>,
+}
+
 pub fn status(context: &Context) -> Result<Exit> {
     let (mut client, names) = (context.client()?, context.names());
     let status = client.status()?;
     let warnings =
         status.device.allowances.iter().map(|warning| allowances::warn(&mut client, &names, warning));
-    let warnings = warnings.collect::<Result<_>>()?;
-    context.output.result(&status, &status_text(&names, &status, warnings))?;
+    let warnings: Vec<_> = warnings.collect::<Result<_>>()?;
+    let (coverage, revocations) = (client.coverage()?, client.reach(None)?);
+    let notes = revocations.iter().map(|reach| outlook::reach(&names, reach)).chain(warnings).collect();
+    let text = status_text(&names, &status, &outlook::coverage(&names, &coverage), notes);
+    context.output.result(&FullStatus { status, coverage, revocations }, &text)?;
     Ok(Exit::Yes)
 }
 
 fn status_text(
     names: &KeyNames,
     Status { device, listen, conflicts, .. }: &Status,
-    warnings: Vec<String>,
+    teams: &str,
+    notes: Vec<String>,
 ) -> String {
     let pending = if device.pending_facts > 0 {
         format!(", and {} pending", device.pending_facts)
@@ -70,6 +83,7 @@ fn status_text(
         format!("standing   {}", describe::standing(device.standing)),
         format!("holds      {}{pending}", describe::count(device.facts, "fact")),
         format!("answers    {answers}"),
+        format!("for teams  {teams}"),
         format!("confirmed  {confirmed}"),
         format!("daemon     {daemon}"),
         String::new(),
@@ -99,7 +113,7 @@ fn status_text(
     lines.extend(
         device.mended.iter().map(|damage| format!("The store was damaged ({damage}) and has been mended.")),
     );
-    lines.extend(warnings);
+    lines.extend(notes);
     lines.push(describe::conflicts(names, conflicts, None, true, |_| false));
     if !conflicts.conflicts.is_empty() {
         lines.push(

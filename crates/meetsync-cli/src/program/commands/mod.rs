@@ -18,6 +18,7 @@ mod listing;
 mod looking;
 mod meeting;
 mod naming;
+mod outlook;
 mod own_key;
 mod requesting;
 mod revoking;
@@ -87,7 +88,8 @@ fn dispatch(context: &Context, command: Command) -> Result<Exit> {
         Command::Sign(args) => access::sign(context, args),
         Command::Verify(args) => access::verify(context, args),
         Command::AuthorizedKeys { who, offered } => access::authorized_keys(context, who, &offered),
-        Command::Console { time, close } => {
+        Command::Console { time, phone: Some(address), .. } => console::for_phone(context, time, address),
+        Command::Console { time, close, .. } => {
             console::console(context, if close { Duration::ZERO } else { time })
         }
         Command::List(args) => listing::list(context, &args),

@@ -33,6 +33,7 @@ use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::failure::{Failure, Result};
+pub use console::local_addresses;
 pub use embedded::Embedded;
 use node::Node;
 
@@ -55,12 +56,19 @@ pub fn serve(folder: &DeviceFolder, listen: Option<SocketAddr>, on_ready: impl F
             clients.set_nonblocking(true).and_then(|()| UnixListener::from_std(clients)).at(&socket)?;
         node.listen = Some(listen);
         let node = Arc::new(node);
+        if let Err(error) = node.console.take_over(node.clone()) {
+            tracing::warn!(%error, "could not open the console again");
+        }
 
         let (network, key) = (node.device.network(), node.device.key());
         on_ready(Ready { listen, socket: socket.clone(), network, key, pid: std::process::id() });
         run(node.clone(), peers, clients, stop).await;
         std::fs::remove_file(&socket).at(&socket)?;
-        if node.restarts.load(Ordering::SeqCst) { Err(Failure::System(start_again(listen))) } else { Ok(()) }
+        if node.restarts.load(Ordering::SeqCst) {
+            Err(Failure::System(start_again(&node, listen)))
+        } else {
+            Ok(())
+        }
     });
     runtime.shutdown_background();
     result
@@ -90,9 +98,10 @@ async fn run(node: Arc<Node>, peers: TcpListener, clients: UnixListener, stop: i
 
 /// Becomes a new daemon with the same process id and address, so that whoever started this one keeps it.
 /// It returns only if that fails.
-fn start_again(listen: SocketAddr) -> io::Error {
+fn start_again(node: &Node, listen: SocketAddr) -> io::Error {
     let mut arguments = std::env::args_os();
     let mut command = Command::new(arguments.next().unwrap_or_default());
+    node.console.hand_over(&mut command);
     command.args(arguments).arg(format!("--listen={listen}")).exec()
 }
 

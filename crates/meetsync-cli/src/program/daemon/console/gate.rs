@@ -1,30 +1,36 @@
-//! Who may ask the console what. Unlike the API's socket, a port on loopback is open to every user of the
-//! machine, and to every web page that one of them visits.
+//! Who may ask the console what. Unlike the API's socket, its port is open to every user of the machine,
+//! to every web page that one of them visits, and for a phone, to everyone on the hotspot.
 
 use std::net::SocketAddr;
 
 use axum::http::header::{self, HeaderName};
 use axum::http::{HeaderMap, HeaderValue, Method};
 use meetsync_cli::api::{ApiError, ErrorCode};
+use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 
-/// All of the API that the page needs. A leaked link cannot enroll, sign rosters, dial out or write files.
+/// All of the API that the page needs. A leaked link cannot dial out, write files or export the store.
 const READS: &[&str] = &[
     "activity",
     "conflicts",
+    "coverage",
+    "devices",
     "events",
     "explain",
     "facts",
     "meetings",
     "names",
     "peers",
+    "reach",
     "revocation-plan",
     "revocation-preview",
     "search",
     "status",
     "team",
 ];
-const WRITE: &str = "/v1/revocations";
+const POSTS: &[&str] = &["/v1/revocations", "/v1/rosters", "/v1/summaries"];
+
+const WRONG_SECRET: &str = "the console's secret is missing or wrong; run `meetsync console` for a new link";
 
 /// The page may load only its own files, call only its own origin, and never turn text into markup.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
@@ -41,28 +47,43 @@ const PROTECTIONS: [(HeaderName, &str); 7] = [
     (HeaderName::from_static("cross-origin-resource-policy"), "same-origin"),
 ];
 
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Gate {
     host: String,
+    origin: String,
     token: String,
+    /// Only for a phone. Its link is on a screen that others can photograph, so it holds no token, but a code
+    /// that gives the token once.
+    code: Option<String>,
+    is_code_used: bool,
 }
 
 impl Gate {
-    pub fn new(address: SocketAddr) -> Result<Self, getrandom::Error> {
-        let mut secret = [0; 16];
-        getrandom::fill(&mut secret)?;
-        Ok(Self { host: address.to_string(), token: hex::encode(secret) })
+    pub fn for_this_machine(address: SocketAddr) -> Result<Self, getrandom::Error> {
+        let (host, origin) = (address.to_string(), format!("http://{address}"));
+        Ok(Self { host, origin, token: secret()?, code: None, is_code_used: false })
     }
 
-    /// A browser sends a fragment to nobody. A cookie would go to every other port on loopback.
+    pub fn for_phone(address: SocketAddr) -> Result<Self, getrandom::Error> {
+        Ok(Self {
+            origin: format!("https://{address}"),
+            code: Some(secret()?),
+            ..Self::for_this_machine(address)?
+        })
+    }
+
+    /// A browser sends a fragment to nobody. A cookie would go to every other port of the address.
     pub fn link(&self) -> String {
-        format!("http://{}/#token={}", self.host, self.token)
+        match &self.code {
+            Some(code) => format!("{}/#code={code}", self.origin),
+            None => format!("{}/#token={}", self.origin, self.token),
+        }
     }
 
-    /// For every request. `Host` gives away a page that has pointed its own name at loopback.
+    /// For every request. `Host` gives away a page that has pointed its own name at this address.
     pub fn check_origin(&self, headers: &HeaderMap) -> Result<(), ApiError> {
         let is_own_host = headers.get(header::HOST).is_some_and(|host| *host == self.host);
-        let is_own_origin =
-            headers.get(header::ORIGIN).is_none_or(|origin| *origin == format!("http://{}", self.host));
+        let is_own_origin = headers.get(header::ORIGIN).is_none_or(|origin| *origin == self.origin);
         require(
             is_own_host && is_own_origin,
             "the console answers only its own page; open the link that `meetsync console` prints",
@@ -71,19 +92,38 @@ impl Gate {
 
     /// For every request but those for the page's files, which hold nothing of this device.
     pub fn check_token(&self, headers: &HeaderMap) -> Result<(), ApiError> {
-        let given =
-            headers.get(header::AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
-        let is_right = given.is_some_and(|given| given.ct_eq(self.token.as_bytes()).into());
-        require(is_right, "the console's secret is missing or wrong; run `meetsync console` for a new link")
+        require(bears(headers, &self.token), WRONG_SECRET)
     }
+
+    /// Gives the token for the code, or `None` if the code has been used. Then one of the two who had it is a
+    /// stranger, and nothing says which, so the token is void too.
+    pub fn trade_code(&mut self, headers: &HeaderMap) -> Result<Option<String>, ApiError> {
+        require(self.code.as_ref().is_some_and(|code| bears(headers, code)), WRONG_SECRET)?;
+        if std::mem::replace(&mut self.is_code_used, true) {
+            self.token.clear();
+            return Ok(None);
+        }
+        Ok(Some(self.token.clone()))
+    }
+}
+
+fn secret() -> Result<String, getrandom::Error> {
+    let mut secret = [0; 16];
+    getrandom::fill(&mut secret).map(|()| hex::encode(secret))
+}
+
+fn bears(headers: &HeaderMap, secret: &str) -> bool {
+    let given =
+        headers.get(header::AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
+    !secret.is_empty() && given.is_some_and(|given| given.ct_eq(secret.as_bytes()).into())
 }
 
 pub fn check_endpoint(method: &Method, path: &str) -> Result<(), ApiError> {
     let name = path.strip_prefix("/v1/").and_then(|rest| rest.split('/').next());
     let is_read = method == Method::GET && name.is_some_and(|name| READS.contains(&name));
     require(
-        is_read || (method == Method::POST && path == WRITE),
-        "the console can only look and revoke; use the API's socket",
+        is_read || (method == Method::POST && POSTS.contains(&path)) || path.starts_with("/console/"),
+        "the console has no use for this; use the API's socket",
     )
 }
 

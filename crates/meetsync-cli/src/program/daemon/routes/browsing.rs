@@ -1,18 +1,19 @@
 //! What the console is made of, and the request that opens it.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use axum::extract::State;
 use itertools::Itertools;
 use meetsync::Error;
 use meetsync::fact::{Enrollment, Scope};
 use meetsync_cli::api::{
-    ApiError, ConsoleLink, ConsoleRequest, ErrorCode, Found, Nicknames, SearchQuery, TeamQuery, TeamView,
+    ApiError, ConsoleLink, ConsoleRequest, ErrorCode, Found, Nicknames, SearchQuery, TeamCoverage, TeamQuery,
+    TeamView,
 };
 use meetsync_cli::labels::LabelSearch;
 
-use super::Shared;
 use super::plumbing::{Json, Query, Reply, answer, respond};
+use super::{Shared, outlook};
 use crate::daemon::{Node, directory};
 
 const MAX_FOUND: usize = 20;
@@ -57,32 +58,26 @@ fn nicknames(node: &Node) -> Result<Nicknames, ApiError> {
 #[utoipa::path(get, path = "/v1/team", params(TeamQuery), responses((status = OK, body = TeamView)))]
 pub async fn team(State(node): Shared, Query(TeamQuery { team }): Query<TeamQuery>) -> Reply {
     answer(node, move |node| {
-        let stale = match node.device.roster(&team) {
-            Err(Error::Stale(why)) => Some(why),
-            answer => answer.map(|_| None)?,
-        };
+        let TeamCoverage { team, stale, agreed } = outlook::team_coverage(&node.device, team)?;
         let trust = node.device.trust()?;
         let roster = trust.apparent_roster(&team).map_err(Error::from)?;
         let members = directory::summaries(&trust, roster.as_ref().map_or(&[], |roster| &roster.members))?;
         let conflicts = trust.conflicts(Some(&team), None, CONFLICTS_IN_TEAM).map_err(Error::from)?;
-        Ok(TeamView { team, stale, roster, members, conflicts })
+        Ok(TeamView { team, stale, agreed, roster, members, conflicts })
     })
     .await
 }
 
-/// Opens the console on loopback for a time, or closes it. Any earlier link stops working.
+/// Opens the console for a time, for this machine or for a phone, or closes it for both.
 #[utoipa::path(
     post, path = "/v1/console", request_body = ConsoleRequest,
     responses((status = OK, body = ConsoleLink))
 )]
 pub async fn console(State(node): Shared, Json(request): Json<ConsoleRequest>) -> Reply {
-    node.console.close();
     if request.for_seconds == 0 {
-        return respond(&ConsoleLink { url: None });
+        node.console.close();
+        return respond(&ConsoleLink { url: None, fingerprint: None });
     }
-    let opened = node.console.open(node.clone(), Duration::from_secs(request.for_seconds.into())).await;
-    let url = opened.map_err(|error| {
-        ErrorCode::Failed.because(format!("cannot open the console: {error}; see that 127.0.0.1 is up"))
-    })?;
-    respond(&ConsoleLink { url: Some(url) })
+    let closing = SystemTime::now() + Duration::from_secs(request.for_seconds.into());
+    respond(&node.console.open(node.clone(), request.phone, closing)?)
 }

@@ -10,7 +10,8 @@ mod labelling;
 mod listing;
 mod looking;
 mod openapi;
-mod plumbing;
+mod outlook;
+pub mod plumbing;
 mod signing;
 mod watching;
 mod welcomes;
@@ -94,6 +95,8 @@ fn endpoints() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(listing::summaries))
         .routes(routes!(listing::devices))
         .routes(routes!(listing::teams))
+        .routes(routes!(outlook::reach))
+        .routes(routes!(outlook::coverage))
         .routes(routes!(browsing::search))
         .routes(routes!(browsing::names))
         .routes(routes!(browsing::team))

@@ -1,7 +1,7 @@
 // A subtree that nears its allowance. It is a figure, and says nothing of whose doing that is.
 
 import { get } from "./api.js";
-import { bytes, date, el, keyLink, keyLinks, position } from "./parts.js";
+import { bytes, date, el, keyLink, keyLinks } from "./parts.js";
 
 export async function allowanceRow({ key, used_bytes, allowance_bytes, grown_bytes, since }) {
   const chains = (await get("explain", { key })).chains.filter(({ live, links }) => live && links.length > 1);
@@ -11,7 +11,7 @@ export async function allowanceRow({ key, used_bytes, allowance_bytes, grown_byt
     "li",
     el(
       "div.allowance",
-      el("div", keyLink(key), chains[0] && el("small", position(chains[0].links.at(-1)))),
+      el("div", keyLink(key)),
       el("progress", { max: allowance_bytes, value: used_bytes, ariaLabel: "Share of the allowance in use" }),
       el(
         "p",

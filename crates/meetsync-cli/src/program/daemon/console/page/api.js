@@ -1,22 +1,35 @@
 // Calls to the device. The secret comes in the link's fragment, and is kept for this tab alone.
 
-const GONE = "The device does not answer. See that `meetsync serve` runs, then run `meetsync console` for a new link.";
+export const isOnPhone = location.protocol === "https:";
 
+const GONE = isOnPhone
+  ? "The device does not answer. See that this phone is on its Wi-Fi. If the link has ended, scan a new code on the device."
+  : "The device does not answer. See that `meetsync serve` runs, then run `meetsync console` for a new link.";
+
+let entered;
+
+// A phone's link holds a code, which gives the token once. Calls wait for that, and fail if it does.
 export function takeToken() {
-  const token = location.hash.match(/^#token=([0-9a-f]+)$/)?.[1];
-  if (!token) return;
-  sessionStorage.setItem("token", token);
+  const [, kind, secret] = location.hash.match(/^#(token|code)=([0-9a-f]+)$/) ?? [];
+  if (!kind) return;
   history.replaceState(null, "", "#/");
+  const given = kind === "token" ? { token: secret } : json(send("/console/enter", { method: "POST" }, secret));
+  entered = Promise.resolve(given).then(({ token }) => sessionStorage.setItem("token", token));
 }
 
-async function call(path, options) {
-  const headers = { authorization: `Bearer ${sessionStorage.getItem("token")}` };
-  const response = await fetch(`/v1/${path}`, { ...options, headers }).catch(() => {
-    throw new Error(GONE);
+async function send(path, options, secret) {
+  const response = await fetch(path, { ...options, headers: { authorization: `Bearer ${secret}` } }).catch(() => {
+    throw Object.assign(new Error(GONE), { code: "gone" });
   });
   if (response.ok) return response;
   const { error } = await response.json();
-  throw Object.assign(new Error(error.message), { code: error.code });
+  throw Object.assign(new Error(error.message), { code: error.code, stale: error.stale });
+}
+
+// A path is one of the API's, unless it begins with a slash.
+async function call(path, options) {
+  await entered;
+  return send(path.startsWith("/") ? path : `/v1/${path}`, options, sessionStorage.getItem("token"));
 }
 
 // A thief can sign a version so high that a JavaScript number would round it.
@@ -28,7 +41,12 @@ async function json(response) {
 
 export const get = (path, query = {}) => json(call(`${path}?${new URLSearchParams(query)}`));
 
-export const post = (path, body) => json(call(path, { method: "POST", body: JSON.stringify(body) }));
+export const upload = (path, body) => json(call(path, { method: "POST", body }));
+
+export const post = (path, body) => upload(path, JSON.stringify(body));
+
+// Has the device run one of its commands.
+export const run = (action, details) => post("/console/run", { action, ...details });
 
 // Calls `onChange` when events come, until the stream ends. `EventSource` cannot send the secret.
 export async function follow(onChange) {

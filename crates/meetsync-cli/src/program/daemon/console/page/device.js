@@ -1,12 +1,13 @@
-// The first page: may this device be relied on, what needs a person, and whom it has met.
+// This device: may it be relied on, what needs a person, and whom it has met.
 
 import { allowanceRow } from "./allowance.js";
-import { get } from "./api.js";
+import { get, isOnPhone } from "./api.js";
 import {
   HOW_TO_CONFIRM,
   ago,
   badge,
   banner,
+  button,
   card,
   columns,
   count,
@@ -22,8 +23,12 @@ import {
   sentence,
   short,
   teamLink,
+  who,
+  wholeKey,
   whyStale,
 } from "./parts.js";
+import { openOnPhone } from "./phone.js";
+import { untrusted } from "./rescue.js";
 
 const MEETINGS_SHOWN = 6;
 
@@ -34,19 +39,21 @@ const OUTCOMES = {
   refused: ["bad", "Refused"],
 };
 
-export async function overview(_, status) {
+export async function deviceView(_, status) {
   const [past, activity, peers] = await Promise.all([get("meetings"), get("activity"), get("peers")]);
   return [
     freshness(status),
+    await untrusted(status),
     troubles(status),
     el(
       "section.card",
+      el("div.subject", who(status.key), wholeKey(status.key)),
       figures({
-        "This device": keyLink(status.key),
         Network: el("span.key", { title: status.network }, short(status.network)),
         "Facts held": number(status.facts),
         "Peers in reach": peersInReach(peers),
       }),
+      !isOnPhone && button("link", "Open on a phone…", openOnPhone),
     ),
     columns([await allowances(status.allowances), conflicts(status)], meetings(activity.meetings, past.meetings)),
   ];
@@ -71,13 +78,16 @@ function freshness({ stale, partly_stale, answers_own_team, fresh_for_seconds })
   return headline("warn", "Stale", what, whyStale(stale));
 }
 
-function troubles({ standing, key, caught_up, confirmed, has_members_secret, disk_full, mended }) {
+export function troubles({ caught_up, confirmed, has_members_secret, disk_full, mended }) {
   return [
-    standing !== "trusted" &&
-      banner("bad", "This device is not trusted", "Its key's page says why, and what to do: ", keyLink(key), "."),
     caught_up &&
       !confirmed &&
-      banner("warn", "This device is not confirmed yet", "It has caught up on the word of one branch. ", HOW_TO_CONFIRM),
+      banner(
+        "warn",
+        "This device is not confirmed yet",
+        "It has caught up on the word of one branch. ",
+        HOW_TO_CONFIRM,
+      ),
     !has_members_secret &&
       banner(
         "warn",
@@ -140,8 +150,8 @@ function meetingRow({ report, ended }) {
       : "Nothing crossed";
   const left = unsettled.length > 0 && [" Subtrees not reconciled: ", keyLinks(unsettled), "."];
   return row(
-    [keyLink(peer), ended && el("span.quiet", ` · ${ago(ended)}`)],
-    [`${crossed}. `, reason && sentence(reason), left],
+    keyLink(peer),
+    [`${crossed}${ended ? `, ${ago(ended)}` : ""}. `, reason && sentence(reason), left],
     ended ? badge(...OUTCOMES[outcome]) : badge("plain", "Under way"),
   );
 }

@@ -4,40 +4,49 @@ import { allowanceRow } from "./allowance.js";
 import { get } from "./api.js";
 import {
   STANDINGS,
+  button,
   card,
   columns,
   date,
   el,
   keyLink,
   keyLinks,
-  label,
-  position,
   rows,
   short,
   standingBadge,
   teamLink,
+  who,
   wholeKey,
 } from "./parts.js";
-import { revokeButton } from "./revoke.js";
+import { reachCard } from "./reach.js";
+import { askToRevoke } from "./revoke.js";
 
 export async function keyView(key, status) {
   const { standing, summary, chains } = await get("explain", { key });
   const own = chains[0]?.links.at(-1);
   const warning = status.allowances.find((warning) => warning.key === key);
+  const { revocations } = await get("reach", { key });
   const about = el(
     "section.card",
-    el("div.title", el("h1", label(key)), standingBadge(standing)),
+    el("div.title", el("h1", who(key)), standingBadge(standing)),
     key === status.key && el("strong", "This is the device that you are using."),
-    own && el("p", position(own), "."),
     wholeKey(key),
-    el("p", summary),
+    el("p", withNames(summary, chains)),
     own?.scope && el("p", "Its scope is ", teamLink(own.scope), "."),
-    own && standing !== "revoked" && revokeButton(key),
+    own && standing !== "revoked" && button("bad", "Revoke…", () => askToRevoke(key)),
   );
   return columns(
-    [about, warning && card("Allowance", rows([await allowanceRow(warning)]))],
+    [about, revocations.map(reachCard), warning && card("Allowance", rows([await allowanceRow(warning)]))],
     chains.map((chain, index) => card(index ? "Another chain" : "Chain of trust", drawChain(chain))),
   );
+}
+
+// The device's summary gives keys by their first digits.
+function withNames(summary, chains) {
+  const links = chains.flatMap(({ links }) => links);
+  const signers = links.flatMap(({ revocation }) => (revocation ? [revocation.author, ...revocation.cosigners] : []));
+  const keys = new Map([...links.slice(0, -1).map(({ key }) => key), ...signers].map((key) => [short(key), key]));
+  return summary.split(/\b([0-9a-f]{8})\b/).map((part) => (keys.has(part) ? keyLink(keys.get(part)) : part));
 }
 
 export function drawChain({ links }) {
@@ -50,13 +59,8 @@ export function drawChain({ links }) {
       const { keys, quorum } = link.guardians;
       return el(
         `li.${tone}`,
-        el(
-          "div.title",
-          keyLink(link.key),
-          el("strong", index ? position(link) : "Root"),
-          tone !== "good" && el("span.badge", word),
-        ),
-        el("small", `${index ? "Enrolled" : "Network founded"} ${date(link.date)}`),
+        el("div.title", keyLink(link.key), tone !== "good" && el("span.badge", word)),
+        el("small", `${index ? "Enrolled" : "A root. Network founded"} ${date(link.date)}`),
         keys.length > 0 && el("small", `Guardians (any ${quorum}): `, keyLinks(keys)),
         link.revocation && el("p.cut", revocation(link.revocation)),
       );

@@ -1,13 +1,15 @@
 // Shows the view that the address names (`#/key/…`), and keeps it current.
 
 import { follow, get, takeToken } from "./api.js";
+import { allConflicts, deviceView } from "./device.js";
+import { home } from "./home.js";
 import { keyView } from "./key.js";
-import { allConflicts, overview } from "./overview.js";
-import { badge, headline, present, sentence, useNicknames } from "./parts.js";
+import { nameKeys } from "./names.js";
+import { badge, headline, present, sentence } from "./parts.js";
 import { search } from "./search.js";
-import { teamView } from "./team.js";
+import { allTeams, teamView } from "./team.js";
 
-const VIEWS = { key: keyView, team: teamView, search, conflicts: allConflicts };
+const VIEWS = { key: keyView, team: teamView, teams: allTeams, device: deviceView, search, conflicts: allConflicts };
 // Meetings and the passing of time cause no events.
 const REFRESH_MS = 5000;
 // However thickly events come, the page asks no more often than this.
@@ -19,7 +21,7 @@ const [main, input, dialog, freshness] = ["main", "input", "dialog", "#freshness
 
 function route() {
   const [, name, argument] = location.hash.match(/^#\/(\w+)\/(.*)$/) ?? [];
-  return Object.hasOwn(VIEWS, name) ? [VIEWS[name], decodeURIComponent(argument)] : [overview];
+  return Object.hasOwn(VIEWS, name) ? [VIEWS[name], decodeURIComponent(argument)] : [home];
 }
 
 let latest;
@@ -31,12 +33,10 @@ async function render() {
   let state = badge("bad", "No answer");
   isLoading = true;
   try {
-    // A slip in the file of nicknames must not stand between an admin and a revocation.
-    const [status, { names }] = await Promise.all([get("status"), get("names").catch(() => ({ names: {} }))]);
-    useNicknames(names);
-    state = status.stale ? badge("warn", "Stale") : badge("good", "Fresh");
+    const status = await get("status");
+    state = stateBadge(status);
     const [view, argument] = route();
-    content = await view(argument, status);
+    content = await nameKeys(present([await view(argument, status)]));
   } catch (error) {
     content = headline("bad", "This cannot be shown", sentence(error.message));
   }
@@ -44,6 +44,11 @@ async function render() {
   isLoading = false;
   update(freshness, [state]);
   update(main, present([content]));
+}
+
+function stateBadge({ standing, stale, partly_stale }) {
+  if (standing !== "trusted") return badge("bad", "Not trusted");
+  return stale || partly_stale ? badge("warn", stale ? "Stale" : "Partly stale") : badge("good", "Fresh");
 }
 
 // Leaves alone what has not changed, so that focus and selected text survive a refresh.
@@ -67,18 +72,19 @@ function navigate() {
   takeToken();
   const [view, argument] = route();
   input.value = view === search ? argument : "";
+  input.form.hidden = view !== search;
+  if (view === search) input.focus();
+  for (const tab of document.querySelectorAll("nav a")) {
+    const isCurrent = tab.hash === "#/" ? view === home : location.hash.startsWith(tab.hash);
+    tab.ariaCurrent = isCurrent ? "page" : null;
+  }
   dialog.close();
   render().then(() => scrollTo(0, 0));
 }
 
 function onTyping() {
-  const text = input.value.trim();
   // A whole search is one step back, however many letters it has.
-  history[route()[0] === search ? "replaceState" : "pushState"](
-    null,
-    "",
-    text ? `#/search/${encodeURIComponent(text)}` : "#/",
-  );
+  history.replaceState(null, "", `#/search/${encodeURIComponent(input.value.trim())}`);
   render();
 }
 
@@ -89,6 +95,7 @@ input.form.addEventListener("submit", (event) => {
 });
 addEventListener("hashchange", navigate);
 document.addEventListener("visibilitychange", refreshSoon);
+dialog.addEventListener("close", refreshSoon);
 setInterval(refreshSoon, REFRESH_MS);
 navigate();
 // When the stream ends, a refresh says why.

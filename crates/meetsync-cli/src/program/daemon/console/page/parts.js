@@ -39,21 +39,16 @@ export const figures = (pairs) =>
 
 export const short = (key) => key.slice(0, 8);
 
-let nicknames = new Map();
+// See names.js.
+export const who = (key) => el("span.who", { title: key }, el("span.key", short(key)));
 
-export function useNicknames(names) {
-  nicknames = new Map(Object.entries(names).map(([name, key]) => [key, name]));
-}
-
-// The digits stay, since two devices may use one name for different keys.
-export const label = (key) =>
-  nicknames.has(key) ? [`${nicknames.get(key)} `, el("span.key.aside", short(key))] : el("span.key", short(key));
-
-export const keyLink = (key) => el("a.name", { href: `#/key/${key}`, title: key }, label(key));
+export const keyLink = (key) => el("a.name", { href: `#/key/${key}` }, who(key));
 
 export const keyLinks = (keys) => keys.map((key, index) => [index > 0 && ", ", keyLink(key)]);
 
-export const teamLink = (team) => el("a", { href: `#/team/${team}` }, team || "the whole network");
+export const keyList = (keys) => rows(keys.map((key) => row(who(key))));
+
+export const teamLink = (team) => el("a", { href: `#/team/${team}` }, scopeName(team));
 
 // In groups, for comparing with another screen. Copied, it is still one word.
 export const wholeKey = (key) =>
@@ -88,7 +83,7 @@ export function whyStale({ reason, seconds, subtree, branch, witness, key }) {
       return [
         "No recent meeting has settled ",
         subtree ? ["the subtree of ", keyLink(subtree)] : "all that this rests on",
-        ". Keep it near a trusted device for longer, and look for an allowance warning on the first page.",
+        ". Keep it near a trusted device for longer, and look for an allowance warning under “This device”.",
       ];
   }
 }
@@ -107,17 +102,21 @@ export const STANDINGS = {
 
 export const standingBadge = (standing) => badge(...STANDINGS[standing]);
 
-// Anyone can copy a label, so it is shown only here: after the scope, and always beside the key's digits.
-export const position = ({ role, scope, label }) => [
-  role ? `${capital(role)} of ${scope || "the whole network"}` : "Not enrolled",
-  label && [", labelled ", el("q", el("bdi", harmless(label)))],
-];
+export const scopeName = (scope) => scope || "the whole network";
 
-// Spells out what is invisible, or could end the quotes or turn the text around. Some scripts need the two joiners.
-const harmless = (text) =>
-  text.replace(/(?![\u200c\u200d])[\p{C}\p{Zl}\p{Zp}"“”\\]/gu, (found) => `\\u{${found.codePointAt(0).toString(16)}}`);
+// Whether `path` is `scope` or lies below it.
+export const holds = (scope, path) => !scope || path === scope || path.startsWith(`${scope}/`);
 
-export const keyRow = (summary) => row(keyLink(summary.key), position(summary), standingBadge(summary.standing));
+// Those without a label come last.
+export const byLabel = (devices) =>
+  [...devices].sort((a, b) => !a.label - !b.label || (a.label ?? "").localeCompare(b.label ?? ""));
+
+export const keyRow = ({ key, standing }, detail) =>
+  row(keyLink(key), detail, standing !== "trusted" && standingBadge(standing));
+
+export const button = (kind, text, onclick) => el(`button.${kind}`, { type: "button", onclick }, text);
+
+export const steps = (...texts) => el("ol.steps", present([texts.map((text) => text && el("li", text))]));
 
 export const capital = (text) => text[0].toUpperCase() + text.slice(1);
 
@@ -149,7 +148,6 @@ export function duration(seconds) {
   return count(Math.floor(seconds / size), unit);
 }
 
-export function ago(time) {
-  const seconds = Date.now() / 1000 - time;
-  return seconds < 120 ? "just now" : `${duration(seconds)} ago`;
-}
+export const age = (seconds) => (seconds < 120 ? "just now" : `${duration(seconds)} ago`);
+
+export const ago = (time) => age(Date.now() / 1000 - time);

@@ -1,58 +1,101 @@
-// Revoking: first what would fall, then the question.
+// Revoking: which device, then what would fall, then the question.
 
 import { get, post } from "./api.js";
+import { actions, cancel, confirmation, failure, step } from "./flow.js";
+import { offerPetition } from "./guardians.js";
+import { nameKeys } from "./names.js";
 import {
   banner,
+  button,
+  byLabel,
   count,
   el,
   figures,
-  keyLinks,
-  label,
+  keyList,
   number,
-  position,
   present,
   row,
   rows,
-  sentence,
-  teamLink,
+  who,
   wholeKey,
 } from "./parts.js";
+import { showRevoked } from "./reach.js";
+import { devicesOf, ownPlace } from "./search.js";
 
 const KEYS_SHOWN = 9;
 
-const dialog = document.querySelector("dialog");
+export const chooseStolen = () =>
+  step("Which device was stolen?", async () => {
+    const own = await ownPlace();
+    const team = own.scope ? [(await get("team", { team: own.scope })).members, await devicesOf(own.scope)].flat() : [];
+    const choices = (devices, ifNone) => {
+      const keys = byLabel(devices)
+        .filter(({ role, standing }) => role && standing !== "revoked")
+        .map(({ key }) => key);
+      const choice = (key) =>
+        el(
+          "li",
+          button("choice", who(key), () => askToRevoke(key)),
+        );
+      return rows([...new Set(keys)].filter((key) => key !== own.key).map(choice), ifNone);
+    };
+    const teammates = () => choices(team, "Type its name, or the first digits of its key.");
+    const list = el("div", teammates());
+    const field = el("input", {
+      type: "search",
+      placeholder: "Search all teams",
+      ariaLabel: "Search all teams",
+      oninput,
+    });
+    async function oninput() {
+      const text = field.value.trim();
+      const found = text
+        ? get("search", { text }).then(({ keys }) => choices(keys, "Nothing is called that."))
+        : teammates();
+      const nodes = await nameKeys([
+        await Promise.resolve(found).catch((error) => failure("The search failed", error)),
+      ]);
+      if (text === field.value.trim()) list.replaceChildren(...nodes);
+    }
+    return [el("p", "Tap it. Nothing happens until you confirm."), field, list, actions(cancel())];
+  });
 
-export const revokeButton = (key) => el("button.bad", { onclick: () => ask(key) }, "Revoke…");
+export const askToRevoke = (key) =>
+  step("Revoke it for good?", async () => {
+    const [about, plan] = await Promise.all([
+      whatFalls(key),
+      get("revocation-plan", { key }).catch((error) => ({ error })),
+    ]);
+    if (plan.error) return [about, await cannotRevoke(key, plan.error), actions(cancel("Close"))];
+    return [about, plan.cosignatures_needed > 0 ? offerPetition(plan) : confirmRevocation(plan, [])];
+  });
 
-const closeButton = (text) => el("button", { onclick: () => dialog.close() }, text);
+export const confirmRevocation = (plan, cosignatures) =>
+  confirmation({
+    statements: ["This is the right device, and I know that this cannot be undone."],
+    tone: "bad",
+    verb: "Revoke for good",
+    work: () => post("revocations", { key: plan.key, plan, cosignatures }).then(() => showRevoked(plan.key)),
+  });
 
-// An answer that comes late must not fill the dialog for another key.
-let question;
-
-async function ask(key) {
-  const own = (question = {});
-  const show = (title, ...content) => {
-    if (own === question)
-      dialog.replaceChildren(el("h2", { id: "dialog-title" }, title), wholeKey(key), ...present(content));
-  };
-  const title = ["Revoke ", label(key), "?"];
-  show(title, el("p.quiet", "Working out what would fall…"), el("div.actions", closeButton("Cancel")));
-  dialog.showModal();
-  try {
-    const plan = get("revocation-plan", { key }).catch((error) => ({ error }));
-    const [preview, status] = await Promise.all([get("revocation-preview", { key }), get("status")]);
-    const [self, { chains }] = await Promise.all([get("explain", { key: status.key }), get("explain", { key })]);
-    const what = chains[0] && el("p", position(chains[0].links.at(-1)), ".");
-    show(title, what, warnings(preview, status, self), consequences(preview), decision(await plan, show));
-  } catch (error) {
-    show(title, failure("There is no preview", error));
-  }
+async function cannotRevoke(key, error) {
+  if (error.code !== "not_entitled") return failure("This device cannot revoke it", error);
+  const { chains } = await get("explain", { key });
+  const above = (chains[0]?.links ?? []).slice(0, -1).map((link) => link.key);
+  const advice = above.length ? "Tell one of these at once. Each of them can:" : "Only its own key or its paper can.";
+  return [banner("bad", "This device cannot revoke it", advice), keyList(above.reverse())];
 }
 
-const failure = (title, error) => [
-  banner("bad", title, sentence(error.message)),
-  el("div.actions", closeButton("Close")),
-];
+const subject = (key) => el("div.subject", who(key), wholeKey(key));
+
+export async function whatFalls(key) {
+  const [preview, status] = await Promise.all([get("revocation-preview", { key }), get("status")]);
+  const self = await get("explain", { key: status.key });
+  if (preview.standing === "revoked") throw new Error("this device is revoked already");
+  return present([subject(key), warnings(preview, status, self), consequences(preview)]);
+}
+
+const inLine = (keys) => keys.map((key, index) => [index > 0 && ", ", who(key)]);
 
 // By its chains, since a preview lists only a few of the keys that fall.
 const fallsWith = (revoked, { standing, chains }) =>
@@ -60,7 +103,7 @@ const fallsWith = (revoked, { standing, chains }) =>
 
 function warnings({ key, facts, exact }, status, self) {
   return [
-    fallsWith(key, self) && banner("bad", "This device would fall too", "It would need a new key."),
+    fallsWith(key, self) && banner("bad", "This device would fall too", "An admin can rescue it afterwards."),
     status.stale && banner("warn", "This device is stale", "It can still revoke, but more may fall than it knows of."),
     !exact && banner("warn", "More may fall than is shown", `Its ${count(facts, "fact")} are too many to read.`),
   ];
@@ -70,63 +113,38 @@ function consequences({ falling, surviving, teams, rosters, exact }) {
   const { admins, devices, subkeys } = falling;
   const keys = falling.keys.slice(0, KEYS_SHOWN);
   const total = admins + devices + subkeys;
-  const [atLeast, none] = exact ? ["", "No"] : ["At least ", "As far as was read, no"];
+  const atLeast = exact ? "" : "At least ";
   const andMore = (all, listed) => all > listed && ` and ${number(all - listed)} more`;
+  if (exact && !total && !teams && !surviving) return el("p", "No other device is affected.");
+  const folded = (open, title, ...content) => el("details.consequence", { open }, el("summary", title), content);
   return [
-    el("h3", total ? `${atLeast}${count(total, "other key")} would lose trust` : `${none} other key would lose trust`),
-    total > 0 && figures({ Admins: number(admins), Devices: number(devices), Subkeys: number(subkeys) }),
-    keys.length > 0 && el("p", keyLinks(keys), andMore(admins + devices, keys.length)),
+    total > 0 &&
+      folded(
+        false,
+        `${atLeast}${count(total, "other key")} would lose trust`,
+        el("p.quiet", "Each device among them will need a rescue, in person."),
+        total > keys.length && figures({ Admins: number(admins), Devices: number(devices), Subkeys: number(subkeys) }),
+        keyList(keys),
+        admins + devices > keys.length && el("p.quiet", "…", andMore(admins + devices, keys.length)),
+      ),
     surviving > 0 && el("p.quiet", `${count(surviving, "key")} below it would stay trusted through another sponsor.`),
-    el("h3", teams ? `${atLeast}${count(teams, "roster")} would change` : `${none} roster would change`),
-    rows(rosters.map(rosterChange)),
-    teams > rosters.length && el("p.quiet", "…", andMore(teams, rosters.length)),
+    teams > 0 &&
+      folded(
+        // An older roster can let in someone who was taken off. That must be seen.
+        rosters.some(({ let_in }) => let_in.length > 0),
+        `${atLeast}${count(teams, "roster")} would change`,
+        rows(rosters.map(rosterChange)),
+        teams > rosters.length && el("p.quiet", "…", andMore(teams, rosters.length)),
+      ),
   ];
 }
 
 function rosterChange({ team, before, after, let_in, shut_out }) {
   const goes = before ? `Version ${before.version} goes. ` : "";
   const comes = after ? `Version ${after.version} comes into force. ` : "No roster is left. ";
-  return row(teamLink(team), [
+  return row(team, [
     goes + comes,
-    let_in.length > 0 && ["Let in: ", keyLinks(let_in), ". "],
-    shut_out.length > 0 && ["Shut out: ", keyLinks(shut_out), "."],
+    let_in.length > 0 && ["Let in: ", inLine(let_in), ". "],
+    shut_out.length > 0 && ["Shut out: ", inLine(shut_out), "."],
   ]);
-}
-
-function decision(plan, show) {
-  if (plan.error) return failure("This device cannot revoke it", plan.error);
-  if (plan.cosignatures_needed > 0) {
-    const title = `${count(plan.cosignatures_needed, "more guardian")} must agree`;
-    return [
-      banner(
-        "warn",
-        title,
-        "This command makes a petition to take to ",
-        keyLinks(plan.guardians.keys.filter((key) => key !== plan.author)),
-        ".",
-      ),
-      el("code.command", `meetsync revoke ${plan.key}`),
-      el("div.actions", closeButton("Close")),
-    ];
-  }
-  const agreed = el("input", { type: "checkbox", onchange: () => (confirm.disabled = !agreed.checked) });
-  const confirm = el("button.bad.solid", { disabled: true, onclick: revoke }, "Revoke for good");
-  async function revoke() {
-    confirm.disabled = agreed.disabled = true;
-    try {
-      await post("revocations", { key: plan.key, plan });
-      const next = "Now bring this device near others: each one that it meets carries the revocation on.";
-      show(
-        [label(plan.key), " is revoked"],
-        banner("good", "It is in force here", next),
-        el("div.actions", closeButton("Done")),
-      );
-    } catch (error) {
-      show(["Revoke ", label(plan.key), "?"], failure("The revocation was not confirmed", error));
-    }
-  }
-  return [
-    el("label.consent", agreed, "I understand that this cannot be undone."),
-    el("div.actions", closeButton("Cancel"), confirm),
-  ];
 }

@@ -1,34 +1,110 @@
-// One team: the roster in force, who signed it, and what its conflicts are about.
+// Teams: which of them this device answers for, and for one, its roster, who signed it and what its conflicts are about.
 
 import { get } from "./api.js";
 import { drawChain } from "./key.js";
-import { banner, card, columns, count, el, keyLink, keyLinks, keyRow, row, rows, staleNote } from "./parts.js";
+import {
+  age,
+  badge,
+  banner,
+  button,
+  byLabel,
+  card,
+  columns,
+  count,
+  el,
+  headline,
+  keyLink,
+  keyLinks,
+  keyRow,
+  row,
+  rows,
+  staleNote,
+  teamLink,
+  whyStale,
+} from "./parts.js";
+import { editRoster } from "./roster.js";
+import { devicesOf, isAdmin, maySign, ownPlace } from "./search.js";
 
-export async function teamView(team) {
-  const { stale, roster, members, conflicts } = await get("team", { team });
+export async function teamView(team, status) {
+  const [view, own] = await Promise.all([get("team", { team }), ownPlace(status)]);
   const [signer, disputes] = await Promise.all([
-    roster && get("explain", { key: roster.signer }),
-    Promise.all(conflicts.map((conflict) => dispute(conflict, roster))),
+    view.roster && get("explain", { key: view.roster.signer }),
+    Promise.all(view.conflicts.map((conflict) => dispute(conflict, view.roster))),
   ]);
   return [
     el("h1", `Team ${team}`),
-    staleNote({ stale }),
-    columns(
-      roster
-        ? card(
-            `Roster in force: version ${roster.version}`,
-            el("p.quiet", count(members.length, "member")),
-            rows(members.map(keyRow)),
-          )
-        : card(
-            "No roster is in force",
-            el(
-              "p",
-              "Nobody may act for this team until one of its admins signs a roster. ",
-              el("a", { href: `#/search/${team}` }, "Look for teams below it."),
-            ),
+    knowledge(view),
+    columns(await memberCards(view, own), [
+      disputes,
+      signer?.chains[0] && card("Signed by the last key of this chain", drawChain(signer.chains[0])),
+    ]),
+  ];
+}
+
+export const knowledge = ({ stale, agreed }) =>
+  agreed
+    ? el("p.quiet", `This device can answer for this team. Last synced ${age(agreed.age_seconds)}.`)
+    : staleNote({ stale });
+
+export async function memberCards({ team, roster, members }, own) {
+  const enrolled = await devicesOf(team);
+  const unlisted = enrolled.filter(({ key, standing }) => standing === "trusted" && !roster?.members.includes(key));
+  // No fact ties a rescued device to its old key, but it keeps its name.
+  const hasSuccessor = ({ label }) =>
+    label && enrolled.some((other) => other.standing === "trusted" && other.label === label);
+  const cutOff = enrolled.filter(({ standing }) => standing === "cut_off");
+  const list = (devices) =>
+    rows(byLabel(devices).map((device) => keyRow(device, device.key === own.key && "This device")));
+  return [
+    isAdmin(own) &&
+      cutOff.some((device) => !hasSuccessor(device)) &&
+      card(
+        "Cut off",
+        el("p.quiet", "These fell with an admin. Rescue each one in person, if you know its owner."),
+        rows(
+          cutOff.map((device) =>
+            row(keyLink(device.key), hasSuccessor(device) && "A trusted device has this name now"),
           ),
-      [disputes, signer?.chains[0] && card("Signed by the last key of this chain", drawChain(signer.chains[0]))],
+        ),
+      ),
+    card(
+      roster ? count(members.length, "member") : "No roster is in force",
+      roster
+        ? [el("p.quiet", `Roster in force: version ${roster.version}`), list(members)]
+        : el("p", "Nobody may act for this team until one of its admins signs a roster."),
+      maySign(own, team) && button("link", "Edit the roster…", () => editRoster(team)),
+    ),
+    unlisted.length > 0 && card("Enrolled, but not on the roster", list(unlisted)),
+  ];
+}
+
+export function teamRow({ team, agreed }) {
+  return agreed
+    ? row(teamLink(team), `Last synced ${age(agreed.age_seconds)}`, badge("good", "Can answer"))
+    : row(teamLink(team), undefined, badge("warn", "Cannot answer"));
+}
+
+export async function allTeams(_, { stale, partly_stale }) {
+  const { all_teams, teams, more_teams } = await get("coverage");
+  const why = stale ?? partly_stale;
+  return [
+    all_teams
+      ? headline(
+          "good",
+          "This device can answer for every team",
+          "It synced everything with ",
+          keyLink(all_teams.witness),
+          ` ${age(all_teams.age_seconds)}. It may not know of what was signed since.`,
+        )
+      : headline(
+          "warn",
+          stale ? "This device cannot answer for any team" : "Some teams may get no answer here",
+          why && whyStale(why),
+        ),
+    card(
+      "Teams",
+      rows(teams.map(teamRow), "No team has a roster yet."),
+      more_teams && el("a", { href: "#/search/" }, "Find another team"),
     ),
   ];
 }

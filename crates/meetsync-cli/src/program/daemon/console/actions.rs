@@ -1,0 +1,152 @@
+//! What the page needs besides the API. None of it is promised to other clients.
+//!
+//! To enroll, rescue or cosign, the console runs the command that does so. So each check and refusal is written
+//! once, and the page only has to ask its questions first.
+
+use std::io::{self, Write};
+use std::net::Ipv4Addr;
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+
+use axum::extract::{DefaultBodyLimit, State};
+use axum::http::StatusCode;
+use axum::response::IntoResponse;
+use axum::routing::{get, post};
+use axum::{Extension, Router};
+use meetsync::fact::{Key, Label, Role, Scope};
+use meetsync_cli::api::{self, ErrorCode};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::door::Door;
+use super::{local_addresses, restart, tickets};
+use crate::daemon::Node;
+use crate::daemon::routes::plumbing::{Json, Reply, blocking, respond};
+
+pub fn router(node: Arc<Node>) -> Router {
+    Router::new()
+        .route("/console/invitation", get(tickets::invitation))
+        .route("/console/phone", get(addresses).post(open_for_phone))
+        .route("/console/qr", post(tickets::draw))
+        .route("/console/request", get(tickets::own_request))
+        .route("/console/run", post(run))
+        .route("/console/scan", post(tickets::scan))
+        .layer(DefaultBodyLimit::max(api::MAX_BODY_BYTES))
+        .with_state(node)
+}
+
+async fn addresses() -> Reply {
+    respond(&json!({ "addresses": local_addresses() }))
+}
+
+#[derive(Deserialize)]
+struct PhoneRequest {
+    address: Ipv4Addr,
+}
+
+/// No link can make one that outlasts it, and a phone cannot let in another.
+async fn open_for_phone(
+    State(node): State<Arc<Node>>,
+    Extension(door): Extension<Arc<Door>>,
+    Json(PhoneRequest { address }): Json<PhoneRequest>,
+) -> Reply {
+    let terms = door.terms.lock().clone();
+    if terms.certificate.is_some() {
+        return Err(ErrorCode::Forbidden.because("only the device itself can let a phone in").into());
+    }
+    respond(&node.console.open(node.clone(), Some(address), terms.closing)?)
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "action", rename_all = "snake_case", deny_unknown_fields)]
+enum Action {
+    Enroll {
+        ticket: String,
+        role: Role,
+        label: Option<Label>,
+        team: Option<Scope>,
+        new_team: bool,
+        even_if_stale: bool,
+        even_if_revoked: bool,
+    },
+    Rescue {
+        ticket: String,
+    },
+    Petition {
+        key: Key,
+    },
+    Cosign {
+        ticket: String,
+    },
+    Export {
+        key: Key,
+    },
+    Import {
+        ticket: String,
+    },
+}
+
+impl Action {
+    /// The command's arguments, and its input. A ticket is never an argument: that could name a file, and other
+    /// users could read it.
+    fn command(self) -> (Vec<String>, String) {
+        let words = |line: &str| line.split(' ').map(String::from).collect::<Vec<_>>();
+        match self {
+            Self::Enroll { ticket, role, label, team, new_team, even_if_stale, even_if_revoked } => {
+                let mut line = words("enroll - --yes");
+                line.extend(json!(role).as_str().map(|role| format!("--role={role}")));
+                line.extend(label.map(|label| format!("--label={}", label.as_str())));
+                line.extend(
+                    team.iter().flat_map(|team| [format!("--scope={team}"), format!("--team={team}")]),
+                );
+                let flags = [
+                    (new_team, "--new-team"),
+                    (even_if_stale, "--even-if-stale"),
+                    (even_if_revoked, "--even-if-revoked"),
+                ];
+                line.extend(flags.into_iter().filter(|(is_set, _)| *is_set).map(|(_, flag)| flag.into()));
+                (line, ticket)
+            }
+            Self::Rescue { ticket } => (words("rescue - --yes"), ticket),
+            // Without --yes, this can only petition.
+            Self::Petition { key } => (words(&format!("revoke {key}")), String::new()),
+            Self::Cosign { ticket } => (words("cosign - --yes"), ticket),
+            Self::Export { key } => (words(&format!("export --urgent --key {key}")), String::new()),
+            Self::Import { ticket } => (words("import - --yes"), ticket),
+        }
+    }
+}
+
+/// Responds with what the command prints with `--json`.
+async fn run(
+    State(node): State<Arc<Node>>,
+    Extension(door): Extension<Arc<Door>>,
+    Json(action): Json<Action>,
+) -> Reply {
+    let printed = blocking(node, move |node| {
+        let printed = match action {
+            Action::Rescue { .. } => node.console.keeping(&door, || execute(node, action)),
+            _ => execute(node, action),
+        };
+        printed.map_err(|error| ErrorCode::Failed.because(format!("the command could not be run: {error}")))
+    });
+    let printed = printed.await?;
+    let status = if printed.get("error").is_some() { StatusCode::BAD_REQUEST } else { StatusCode::OK };
+    Ok((status, axum::Json(printed)).into_response())
+}
+
+fn execute(node: &Node, action: Action) -> io::Result<Value> {
+    let (arguments, input) = action.command();
+    // As a restart finds the program: after an upgrade, the file of this process is gone.
+    let mut child = Command::new(std::env::args_os().next().unwrap_or_default())
+        .args(["--json", "--dir"])
+        .arg(node.folder.path())
+        .args(arguments)
+        .env_remove(restart::VARIABLE)
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .spawn()?;
+    // A command that has stopped reading says why.
+    let _ = child.stdin.take().map(|mut stdin| stdin.write_all(input.as_bytes()));
+    Ok(serde_json::from_slice(&child.wait_with_output()?.stdout)?)
+}

@@ -1,0 +1,189 @@
+//! One port of the console, with its connections.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, SystemTime};
+
+use axum::Router;
+use axum::http::{HeaderMap, Method, Request};
+use axum::response::{IntoResponse, Response};
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
+use meetsync_cli::api::ErrorCode;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Notify;
+use tokio::task::AbortHandle;
+use tokio_rustls::TlsAcceptor;
+
+use super::gate::{self, Gate};
+use super::phone::Certificate;
+use super::{actions, files};
+use crate::daemon::Node;
+use crate::daemon::routes::plumbing::{Reply, respond};
+use crate::daemon::routes::{self, Rejection};
+
+const MAX_CONNECTIONS: usize = 64;
+const MAX_HEAD_BYTES: usize = 64 << 10;
+/// Timers stand still while the machine sleeps, so the closing time is checked against the clock.
+const CLOSING_CHECK: Duration = Duration::from_secs(10);
+/// Time to say why, before a door closes whose code was used twice.
+const LAST_WORDS: Duration = Duration::from_secs(1);
+
+/// Dropping it ends the task.
+pub struct Task(AbortHandle);
+
+impl Task {
+    fn spawn(work: impl Future<Output = ()> + Send + 'static) -> Self {
+        Self(tokio::spawn(work).abort_handle())
+    }
+}
+
+impl Drop for Task {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+/// All that there is to know about a door, besides its socket.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Terms {
+    pub gate: Gate,
+    /// Only for a phone.
+    pub certificate: Option<Certificate>,
+    pub closing: SystemTime,
+}
+
+pub struct Door {
+    pub terms: Mutex<Terms>,
+    pub listener: TcpListener,
+    tls: Option<TlsAcceptor>,
+    api: Router,
+    code_used_twice: Notify,
+}
+
+struct Connection {
+    task: Task,
+    has_shown_token: Arc<AtomicBool>,
+}
+
+impl Door {
+    pub fn open(node: Arc<Node>, listener: std::net::TcpListener, terms: Terms) -> io::Result<Task> {
+        listener.set_nonblocking(true)?;
+        let closing = terms.closing;
+        let door = Arc::new(Self {
+            listener: TcpListener::from_std(listener)?,
+            tls: terms.certificate.as_ref().map(Certificate::acceptor).transpose()?,
+            terms: terms.into(),
+            api: routes::router(node.clone()).merge(actions::router(node)),
+            code_used_twice: Notify::new(),
+        });
+        Ok(Task::spawn(async move {
+            let used_twice = async {
+                door.code_used_twice.notified().await;
+                tokio::time::sleep(LAST_WORDS).await;
+            };
+            tokio::select! {
+                () = door.accept() => {}
+                () = wait_until(closing) => tracing::info!("the console's time is up"),
+                () = used_twice => tracing::warn!("the phone's link was used twice, so it has ended"),
+            }
+        }))
+    }
+
+    /// When the places are full, the oldest connection without the secret goes. So a stranger can neither
+    /// use up the daemon's files nor keep the owner out by holding connections open.
+    async fn accept(self: &Arc<Self>) {
+        let mut connections = VecDeque::<Connection>::new();
+        loop {
+            let Ok((stream, _)) = self.listener.accept().await else {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+                continue;
+            };
+            connections.retain(|connection| !connection.task.0.is_finished());
+            if connections.len() >= MAX_CONNECTIONS {
+                let stranger =
+                    connections.iter().position(|connection| !connection.has_shown_token.load(Relaxed));
+                connections.remove(stranger.unwrap_or(0));
+            }
+            let has_shown_token = Arc::<AtomicBool>::default();
+            let task = Task::spawn(self.clone().take(stream, has_shown_token.clone()));
+            connections.push_back(Connection { task, has_shown_token });
+        }
+    }
+
+    async fn take(self: Arc<Self>, stream: TcpStream, has_shown_token: Arc<AtomicBool>) {
+        let served = async {
+            match &self.tls {
+                Some(tls) => self.serve(tls.accept(stream).await?, &has_shown_token).await,
+                None => self.serve(stream, &has_shown_token).await,
+            }
+        };
+        if let Err(error) = served.await {
+            tracing::debug!(%error, "a connection to the console broke");
+        }
+    }
+
+    async fn serve(
+        self: &Arc<Self>,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
+        has_shown_token: &AtomicBool,
+    ) -> io::Result<()> {
+        let service = service_fn(|request| async {
+            let mut response = self.respond(request, has_shown_token).await.into_response();
+            gate::protect(response.headers_mut());
+            Ok::<Response, Infallible>(response)
+        });
+        let served = http1::Builder::new()
+            .max_buf_size(MAX_HEAD_BYTES)
+            .serve_connection(TokioIo::new(stream), service);
+        served.await.map_err(io::Error::other)
+    }
+
+    async fn respond(
+        self: &Arc<Self>,
+        mut request: Request<Incoming>,
+        has_shown_token: &AtomicBool,
+    ) -> Reply {
+        let (method, path, headers) = (request.method(), request.uri().path(), request.headers());
+        self.terms.lock().gate.check_origin(headers)?;
+        if let Some(file) = files::get(path).filter(|_| method == Method::GET) {
+            return Ok(file);
+        }
+        if (method, path) == (&Method::POST, "/console/enter") {
+            return self.enter(headers);
+        }
+        self.terms.lock().gate.check_token(headers)?;
+        has_shown_token.store(true, Relaxed);
+        gate::check_endpoint(method, path)?;
+        request.extensions_mut().insert(self.clone());
+        let Ok(response) = TowerToHyperService::new(self.api.clone()).call(request).await;
+        Ok(response)
+    }
+
+    fn enter(&self, headers: &HeaderMap) -> Reply {
+        let Some(token) = self.terms.lock().gate.trade_code(headers)? else {
+            self.code_used_twice.notify_one();
+            return Err(Rejection::from(ErrorCode::Forbidden.because(
+                "this code has been used already, so the console is now closed to all phones. If that was not you, \
+                 look on the device for changes that you did not make. Then make a new code there",
+            )));
+        };
+        tracing::info!("a phone has entered the console");
+        respond(&serde_json::json!({ "token": token }))
+    }
+}
+
+async fn wait_until(time: SystemTime) {
+    while let Ok(left) = time.duration_since(SystemTime::now()) {
+        tokio::time::sleep(left.min(CLOSING_CHECK)).await;
+    }
+}

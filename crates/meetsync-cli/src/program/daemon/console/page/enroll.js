@@ -1,0 +1,124 @@
+// The admin's side of adding a device, and of rescuing one. Both begin with the same invitation.
+
+import { get, run } from "./api.js";
+import { actions, cancel, checkbox, confirmation, step } from "./flow.js";
+import { summaries } from "./names.js";
+import { banner, button, el, holds, keyList, row, rows, standingBadge, steps, who, wholeKey } from "./parts.js";
+import { showTicket } from "./qr.js";
+import { isInConflict } from "./roster.js";
+import { scan } from "./scan.js";
+import { isAdmin, ownPlace } from "./search.js";
+
+const MAX_LABEL_BYTES = 64;
+
+const scanRequest = () => scan("Scan its answer", "The other device shows a code once it has scanned the invitation.");
+
+export const addDevice = () =>
+  step("Add or rescue a device", async () => [
+    steps("Scan this invitation with the other device.", "It answers with a code of its own. Scan that here."),
+    await showTicket((await get("/console/invitation")).ticket),
+    actions(cancel(), button("link.solid", "Scan its answer", scanRequest)),
+  ]);
+
+const field = (text, input) => el("label.field", text, input);
+
+export const askToEnroll = ({ key, guardians, name, label: asked, old, ticket }) =>
+  step(old ? "Rescue it?" : "Add it to the team?", async () => {
+    const [own, [known, was]] = await Promise.all([ownPlace(), summaries(old ? [key, old] : [key])]);
+    if (!isAdmin(own)) throw new Error("only a trusted admin can add a device");
+    if (known.standing !== "unknown")
+      return [
+        el("p", "This key has been enrolled before."),
+        rows([row(who(key), undefined, standingBadge(known.standing))]),
+        actions(cancel("Close")),
+      ];
+    const label = el("input", {
+      value: was?.label ?? asked ?? name ?? "",
+      placeholder: "Such as: Ana's tablet",
+      dir: "auto",
+    });
+    const scope = was?.role && holds(own.scope, was.scope) ? was.scope : own.scope;
+    const team = el("input", { value: scope, autocapitalize: "none", spellcheck: false });
+    // The old enrollment may be a thief's work, so it never makes anyone an admin.
+    const role = el(
+      "select",
+      el("option", { value: "device" }, "Member"),
+      el("option", { value: "admin" }, "Admin: can add and revoke"),
+    );
+    const newTeam = Object.assign(checkbox("Start a new team of this name"), { hidden: true });
+
+    async function work({ even_if_stale }) {
+      const terms = {
+        label: label.value.trim() || null,
+        team: team.value.trim(),
+        role: role.value,
+      };
+      if (new TextEncoder().encode(terms.label ?? "").length > MAX_LABEL_BYTES) throw new Error("the name is too long");
+      const new_team = await checkTeam(terms.team, own, was, newTeam);
+      const even_if_revoked = was?.standing === "revoked";
+      showEnrolled(
+        key,
+        terms.team,
+        was,
+        await run("enroll", { ticket, ...terms, new_team, even_if_stale, even_if_revoked }),
+      );
+    }
+    return [
+      was && formerKey(was),
+      el("div.subject", el("strong", "Its new key"), wholeKey(key)),
+      field("Name, which everyone will see", label),
+      field("Team", team),
+      newTeam,
+      field("Role", role),
+      guardians.keys.length > 0 && [
+        el("h3", `Any ${guardians.quorum} of these will be able to revoke it`),
+        keyList(guardians.keys),
+      ],
+      confirmation({
+        statements: [
+          "The other device shows this same key.",
+          was && "I know its owner, who is here with me.",
+          was?.standing === "revoked" && "The device is back in safe hands.",
+        ],
+        verb: old ? "Rescue it" : "Add it",
+        work,
+      }),
+    ];
+  });
+
+const formerKey = ({ key, standing }) => [
+  standing === "revoked"
+    ? banner("bad", "Its old key was revoked", "Whoever shows you this may be the thief.")
+    : banner("warn", "Only in person", "A thief can make up devices and ask for their rescue."),
+  rows([row(who(key), "Its old key", standingBadge(standing))]),
+];
+
+// Says whether the team's first roster is to be signed. A slip in typing must not start a team.
+async function checkTeam(team, own, was, newTeam) {
+  if (!/^[a-z0-9-]+(\/[a-z0-9-]+)*$/.test(team)) throw new Error("give a team's name, such as north/team-17");
+  if (!holds(own.scope, team)) throw new Error(`this device can add only to ${own.scope} and the teams below it`);
+  const view = await get("team", { team });
+  if (isInConflict(view))
+    throw new Error("two admins changed this team's roster at once. Settle that first, under “My team”");
+  if (view.roster) return false;
+  if (team === own.scope || team === was?.scope || newTeam.control.checked) return true;
+  newTeam.hidden = false;
+  throw new Error(`there is no team ${team}. Check the spelling, or tick “Start a new team”`);
+}
+
+const showEnrolled = (key, team, was, { successor }) =>
+  step(was ? "It is rescued" : "It is added", () => [
+    keyList([key]),
+    banner(
+      "good",
+      `It is on the roster of ${team}`,
+      "It learns that when the two devices meet, so keep them on the same Wi-Fi or hotspot.",
+    ),
+    was?.standing === "trusted" &&
+      el("p", "Its old key is still trusted. Revoke that, unless an admin above it is about to be revoked."),
+    successor?.not_carried_over.length > 0 && [
+      el("p", "The roster that fell also listed these. If they belong, edit the roster:"),
+      keyList(successor.not_carried_over),
+    ],
+    actions(cancel("Done"), button("link.solid", "Scan the next one", scanRequest)),
+  ]);

@@ -1,0 +1,65 @@
+// The first page: this device's team, and what its admin does on a bad day.
+
+import { get } from "./api.js";
+import { troubles } from "./device.js";
+import { addDevice } from "./enroll.js";
+import { banner, button, card, columns, el, holds, rows, scopeName, staleNote, teamLink } from "./parts.js";
+import { reachCard } from "./reach.js";
+import { untrusted } from "./rescue.js";
+import { chooseStolen } from "./revoke.js";
+import { editRoster } from "./roster.js";
+import { scanAnything } from "./scan.js";
+import { isAdmin, maySign, ownPlace } from "./search.js";
+import { knowledge, memberCards, teamRow } from "./team.js";
+
+export async function home(_, status) {
+  const [own, { revocations }, coverage] = await Promise.all([ownPlace(status), get("reach"), get("coverage")]);
+  const team = own.scope ? await get("team", { team: own.scope }) : undefined;
+  const below = coverage.teams.filter((other) => own.role && other.team !== own.scope && holds(own.scope, other.team));
+  // A coordinator's scope is a region, which needs no roster.
+  const isTeam = team && (team.roster || !below.length);
+  const isTrusted = own.standing === "trusted";
+  return [
+    el("h1", own.role ? [el("small", "My team"), scopeName(own.scope)] : "This device is in no team"),
+    await untrusted(status),
+    el(
+      "div.tasks",
+      button("bad.solid", "A device was stolen", chooseStolen),
+      button("link", "Scan a code", scanAnything),
+      isAdmin(own) && button("link", "Add or rescue a device", addDevice),
+    ),
+    isTrusted && (isTeam ? knowledge(team) : staleNote(status)),
+    troubles(status),
+    status.conflicts
+      .map(({ team }) => team)
+      .filter((team, index, all) => all.indexOf(team) === index && holds(own.scope ?? "", team))
+      .map((team) => conflict(team, own)),
+    status.allowances.length > 0 &&
+      el("p.quiet", el("a", { href: "#/device/" }, "Someone is near their allowance of storage.")),
+    columns(
+      // Those that have reached every teammate are on their keys' pages.
+      isTrusted && revocations.filter((reach, index) => index === 0 || reach.yet_to_meet.length).map(reachCard),
+      [
+        isTeam && (await memberCards(team, own)),
+        below.length > 0 &&
+          card(
+            "Its teams",
+            rows(below.map(teamRow)),
+            coverage.more_teams && el("a", { href: "#/search/" }, "Find another team"),
+          ),
+      ],
+    ),
+  ];
+}
+
+function conflict(team, own) {
+  const note = banner(
+    "warn",
+    "Two admins changed a roster at once",
+    "Neither change counts yet for ",
+    teamLink(team),
+    ".",
+  );
+  if (maySign(own, team)) note.append(button("warn", "Settle it…", () => editRoster(team)));
+  return note;
+}

@@ -1,0 +1,114 @@
+// After a revocation: whom it has reached, and carrying it on as a QR code.
+
+import { get, run } from "./api.js";
+import { actions, cancel, close, confirmation, step } from "./flow.js";
+import { summaries } from "./names.js";
+import { age, badge, banner, button, count, el, keyLink, keyList, number, row, rows, steps, who } from "./parts.js";
+import { showTicket } from "./qr.js";
+import { whatFalls } from "./revoke.js";
+
+const PEERS_SHOWN = 30;
+
+const firstOf = (peers, toRow) => [
+  rows(peers.slice(0, PEERS_SHOWN).map(toRow)),
+  peers.length > PEERS_SHOWN && el("p.quiet", `… and ${number(peers.length - PEERS_SHOWN)} more`),
+];
+
+export function reachCard({ key, reached, yet_to_meet, cut_off }) {
+  const hasIt = ({ key, age_seconds }) => row(keyLink(key), `Met ${age(age_seconds)}`, badge("good", "Knows"));
+  return el(
+    "section.card.reach",
+    el("div.title", el("h2", "Revoked: ", keyLink(key))),
+    yet_to_meet.length
+      ? [
+          el("h3", `${count(yet_to_meet.length, "teammate")} yet to meet`),
+          el("p.quiet", "They may still trust the revoked device. Get on the same hotspot as them."),
+          firstOf(yet_to_meet, (key) => row(keyLink(key), undefined, badge("warn", "Not met"))),
+        ]
+      : !cut_off.length && el("p", "No teammate is left to meet."),
+    cut_off.length > 0 && [
+      el("h3", `${count(cut_off.length, "teammate")} cut off with it`),
+      el(
+        "p.quiet",
+        "Each trusts the revoked device until it hears the news, and then needs a rescue. This page cannot tell which have heard.",
+      ),
+    ],
+    el(
+      "h3",
+      reached.length
+        ? `It has reached ${count(reached.length, "device")}`
+        : "Nobody else is known to have the news yet",
+    ),
+    firstOf(reached, hasIt),
+    el("small", "This counts only this device's own meetings since it started. Others pass the news on too."),
+    button("link", "Show it as a QR code", () => showBundle(key)),
+  );
+}
+
+export const showRevoked = (key) =>
+  step("It is revoked", async () => {
+    const { revocations } = await get("reach", { key });
+    const done = () => {
+      close();
+      // The first page lists no subkeys, and only the revocations that concern this device.
+      location.hash = revocations.length ? "#/" : `#/key/${key}`;
+    };
+    return [
+      keyList([key]),
+      banner("good", "This device no longer trusts it", "The others do, until the news reaches them."),
+      el("h3", "What to do now"),
+      steps(
+        "Bring this device onto the same Wi-Fi or hotspot as your teammates'. Each one that it meets passes the news on.",
+        "For anyone out of reach, show or send the QR code.",
+      ),
+      actions(
+        button("link", "QR code", () => showBundle(key)),
+        button("link.solid", "See who knows", done),
+      ),
+    ];
+  });
+
+const showBundle = (key) =>
+  step("Pass the revocation on", async () => [
+    keyList([key]),
+    el("p", "On any other device, tap “Scan a code”. It is no secret, so a photo of it can go by any messenger."),
+    await showTicket((await run("export", { key })).bundle),
+    actions(cancel("Done")),
+  ]);
+
+export const askToImport = ({ kind, revokes, ticket }) =>
+  step(kind === "paper" ? "Revoke it for good?" : "Take this revocation?", async () => {
+    const known = await summaries(revokes);
+    const news = known.filter(({ standing }) => standing !== "revoked");
+    if (revokes.length && !news.length)
+      return [el("p", "This device knows of it already."), keyList(revokes), actions(cancel("Close"))];
+    const preview = ({ key, role }) => (role ? whatFalls(key) : keyList([key]));
+    const work = async () => showImported(revokes, await run("import", { ticket }));
+    // Unlike any other revocation, one on paper is not in force anywhere yet.
+    return kind === "paper"
+      ? [
+          await Promise.all(news.map(preview)),
+          confirmation({
+            statements: ["I understand that this cannot be undone."],
+            tone: "bad",
+            verb: "Revoke for good",
+            work,
+          }),
+        ]
+      : [
+          el("p", "The code says that these are revoked. This device checks the signatures."),
+          keyList(revokes),
+          confirmation({ verb: "Take it", work }),
+        ];
+  });
+
+const showImported = (keys, { refusals }) =>
+  step(refusals.length ? "Not all of it was taken" : "The revocation is in force here", async () => [
+    refusals.length > 0 && banner("bad", "It may be forged or damaged", refusals[0].message),
+    rows(
+      (await summaries(keys)).map(({ key, standing }) =>
+        row(who(key), undefined, standing === "revoked" ? badge("bad", "Revoked") : badge("plain", "Not revoked")),
+      ),
+    ),
+    actions(cancel("Done")),
+  ]);

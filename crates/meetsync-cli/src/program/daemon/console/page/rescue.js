@@ -1,0 +1,88 @@
+// The side of the device that is rescued: it takes a new key, and shows a request to the admin.
+
+import { get, run } from "./api.js";
+import { actions, cancel, confirmation, step } from "./flow.js";
+import { summaries } from "./names.js";
+import { banner, button, el, keyList, steps, wholeKey } from "./parts.js";
+import { showTicket } from "./qr.js";
+import { scan } from "./scan.js";
+
+const scanInvitation = () =>
+  scan(
+    "Scan the admin's invitation",
+    "Go to a trusted admin in person. They tap “Add or rescue a device”, and show you a code.",
+  );
+
+const TROUBLES = {
+  revoked: "Its key has been revoked. If the device is in safe hands, a trusted admin can rescue it.",
+  cut_off:
+    "An admin above it was revoked, so nobody will meet it. A trusted admin can rescue it, and nothing on it is lost.",
+  unknown: "No admin has enrolled its key, as far as it knows.",
+};
+
+// The banner for a device that is not trusted, with the way back.
+export async function untrusted({ standing }) {
+  if (standing === "trusted") return;
+  const isWaiting = standing === "unknown" && (await get("/console/request"));
+  const note = isWaiting
+    ? banner(
+        "warn",
+        "This device waits for an admin",
+        "Once they have scanned its code, keep the two devices on the same Wi-Fi or hotspot.",
+      )
+    : banner("bad", "This device is not trusted", TROUBLES[standing]);
+  note.append(
+    isWaiting ? button("warn", "Show its code", showRequest) : button("bad", "Get it rescued…", scanInvitation),
+  );
+  return note;
+}
+
+export const askToBeRescued = ({ sponsor, guardians, ticket }) =>
+  step("Ask this admin for a rescue?", async () => {
+    const status = await get("status");
+    if (sponsor === status.key) throw new Error("this is this device's own invitation. Scan it with the other one");
+    const [{ standing }] = await summaries([sponsor]);
+    if (standing === "revoked" || standing === "cut_off")
+      throw new Error("that admin is no longer trusted. Go to another");
+    return [
+      keyList([sponsor]),
+      standing === "unknown" &&
+        banner("warn", "This device has not heard of that admin", "Go on only if you know them."),
+      status.standing === "trusted" &&
+        banner("warn", "This device still seems to be trusted", "Go on only if your admin tells you to."),
+      el("p", "This device takes a new key and keeps its facts. It can do nothing until the admin has added that key."),
+      guardians.keys.length > 0 && [
+        el("h3", `Any ${guardians.quorum} of these will be able to revoke it`),
+        keyList(guardians.keys),
+      ],
+      confirmation({
+        statements: ["I know this admin, who is here with me."],
+        verb: "Take a new key",
+        work: () => rescue(ticket),
+      }),
+    ];
+  });
+
+// The device restarts with its new key, which cuts the call. Asking again gives the same request.
+async function rescue(ticket) {
+  await run("rescue", { ticket }).catch((error) =>
+    error.code === "gone" ? run("rescue", { ticket }) : Promise.reject(error),
+  );
+  showRequest();
+}
+
+const showRequest = () =>
+  step("Show this to the admin", async () => {
+    const [{ key }, { ticket }] = await Promise.all([get("status"), get("/console/request")]);
+    const [picture, asText] = await showTicket(ticket);
+    return [
+      steps(
+        "They scan it, and compare the key below.",
+        "Keep both devices on the same Wi-Fi or hotspot until this one is trusted.",
+      ),
+      picture,
+      el("div.subject", el("strong", "This device's new key"), wholeKey(key)),
+      asText,
+      actions(cancel("Done")),
+    ];
+  });

@@ -1,0 +1,94 @@
+//! QR codes for the page. The device draws and reads them, since most browsers can do neither.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use axum::extract::State;
+use itertools::Itertools;
+use meetsync::fact::{Fact, Guardians, Key, bundle, file};
+use meetsync::ticket::{self, Bundle, Cosigned, Invitation, Paper, Petition, Request, Ticket};
+use meetsync::{Device, Error};
+use meetsync_cli::api::{ApiError, ErrorCode};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::daemon::Node;
+use crate::daemon::routes::plumbing::{Body, Json, Reply, answer, respond};
+use crate::failure::{Failure, Result};
+use crate::input::{self, LabelledRequest};
+use crate::qr::Qr;
+
+#[derive(Deserialize)]
+pub struct Text {
+    text: String,
+}
+
+pub async fn draw(Json(Text { text }): Json<Text>) -> Reply {
+    respond(&json!({ "rows": Qr::of(&text).map_err(refusal)?.to_rows() }))
+}
+
+/// Takes a picture of a ticket, or its text, and says what it asks for. Nothing is signed or stored.
+pub async fn scan(State(node): State<Arc<Node>>, Body(bytes): Body) -> Reply {
+    answer(node, move |node| {
+        let unreadable = |failure| ErrorCode::NotFound.because(failure);
+        let text = input::text_in(&bytes[..], Path::new("the picture")).map_err(unreadable)?;
+        let mut contents = contents(&node.device, &text).map_err(refusal)?;
+        (contents["kind"], contents["ticket"]) = (ticket::kind(&text).into(), text.as_str().into());
+        Ok(contents)
+    })
+    .await
+}
+
+fn contents(device: &Device, text: &str) -> Result<Value> {
+    Ok(match ticket::kind(text).unwrap_or_default() {
+        Invitation::KIND => {
+            let invitation = Invitation::parse(text)?;
+            if invitation.charter()? != *device.charter() {
+                return Err(Failure::usage("this invitation is from another network"));
+            }
+            json!({ "sponsor": invitation.sponsor, "guardians": invitation.guardians })
+        }
+        Request::KIND => {
+            let LabelledRequest { request, label } = input::request(text)?;
+            let old = request.check(device.network(), device.key())?;
+            json!({ "key": request.consent.key, "guardians": request.consent.guardians, "name": request.name, "label": label, "old": old })
+        }
+        Petition::KIND => json!({ "plan": Petition::parse(text)?.plan_in(device.network())? }),
+        Cosigned::KIND => json!(Cosigned::parse(text)?),
+        Bundle::KIND => json!({ "revokes": revoked_by(&Bundle::parse(text)?.bytes)? }),
+        Paper::KIND => json!({ "revokes": revoked_by(&Paper::parse(text)?.bundle)? }),
+        _ => return Err(Failure::usage("this is not a code that the console can use")),
+    })
+}
+
+/// What a bundle claims. Only adding it checks that.
+fn revoked_by(bundle: &[u8]) -> Result<Vec<Key>> {
+    let reader =
+        bundle::Reader::new(bundle).map_err(|_| Failure::usage("the code is damaged; scan it again"))?;
+    let parts = reader.flatten().collect_vec();
+    let facts = parts.iter().flat_map(|part| file::entries(part)).flat_map(|entry| Fact::decode(entry?));
+    Ok(facts.filter_map(|fact| fact.revoked_key()).unique().collect())
+}
+
+/// It proposes no guardians.
+pub async fn invitation(State(node): State<Arc<Node>>) -> Reply {
+    answer(node, |node| {
+        let invitation = Invitation::new(node.device.charter(), &*node.signer, Guardians::default());
+        Ok(json!({ "ticket": invitation.map_err(Error::from)?.to_text() }))
+    })
+    .await
+}
+
+/// The request that this device's present key has made, if it has made one.
+pub async fn own_request(State(node): State<Arc<Node>>) -> Reply {
+    answer(node, |node| {
+        let request = node.folder.last_request().map_err(|error| ErrorCode::Failed.because(error))?;
+        let request = request.filter(|request| request.consent.key == node.device.key());
+        Ok(request.map(|request| json!({ "ticket": request.to_text(), "sponsor": request.sponsor })))
+    })
+    .await
+}
+
+fn refusal(failure: Failure) -> ApiError {
+    ErrorCode::BadRequest.because(failure)
+}

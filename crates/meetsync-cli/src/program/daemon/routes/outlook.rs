@@ -1,0 +1,119 @@
+//! Whom revocations have reached, and which teams the device can answer for. Both work when stale.
+
+use axum::extract::State;
+use itertools::Itertools;
+use meetsync::device::UrgentChoice;
+use meetsync::fact::{Key, Role, Scope};
+use meetsync::trust::{Standing, Trust};
+use meetsync::{Device, Error};
+use meetsync_cli::api::{Agreed, Coverage, Reach, ReachQuery, Reached, Reaches, TeamCoverage};
+
+use super::Shared;
+use super::plumbing::{Query, Reply, answer};
+use crate::daemon::directory;
+
+const REVOCATIONS_LISTED: usize = 3;
+/// The latest few hundred revocations are searched for those that concern this device.
+const REVOCATION_BYTES_READ: usize = 64 << 10;
+const TEAMS_LISTED: usize = 24;
+
+/// Whom revocations have reached, as far as this device's meetings prove.
+#[utoipa::path(get, path = "/v1/reach", params(ReachQuery), responses((status = OK, body = Reaches)))]
+pub async fn reach(State(node): Shared, Query(ReachQuery { key }): Query<ReachQuery>) -> Reply {
+    answer(node, move |node| {
+        let device = &node.device;
+        let keys = key.map_or_else(|| revoked_nearby(device), |key| Ok(vec![key]))?;
+        let found = keys.into_iter().filter_map(|key| reach_of(device, key).transpose());
+        Ok(Reaches { revocations: found.take(REVOCATIONS_LISTED).try_collect()? })
+    })
+    .await
+}
+
+fn revoked_nearby(device: &Device) -> Result<Vec<Key>, Error> {
+    let latest =
+        device.export_urgent(&UrgentChoice { keys: Vec::new(), max_bytes: REVOCATION_BYTES_READ })?;
+    let (trust, mut keys) = (device.trust()?, Vec::new());
+    let own = scope_of(&trust, &device.key())?;
+    for (revocation, key) in latest.facts.iter().zip(latest.revoked) {
+        let scopes = own.as_ref().zip(scope_of(&trust, &key)?);
+        if revocation.author() == device.key()
+            || scopes.is_some_and(|(own, theirs)| own.holds(&theirs) || theirs.holds(own))
+        {
+            keys.push(key);
+        }
+    }
+    Ok(keys)
+}
+
+fn reach_of(device: &Device, key: Key) -> Result<Option<Reach>, Error> {
+    let Some(peers) = device.reached_by_revocation(&key)? else { return Ok(None) };
+    let reached =
+        peers.into_iter().map(|(key, age)| Reached { key, age_seconds: age.as_secs() }).collect_vec();
+    let (trust, mut mates) = (device.trust()?, Vec::new());
+    for team in [scope_of(&trust, &device.key())?, scope_of(&trust, &key)?].into_iter().flatten().dedup() {
+        mates.extend(teammates(device, &trust, &team)?);
+    }
+    let (mut yet_to_meet, mut cut_off) = (Vec::new(), Vec::new());
+    for mate in mates.into_iter().unique().filter(|mate| *mate != device.key()) {
+        let Some(grant) = trust.best_grant(&mate)?.filter(|grant| grant.role != Role::Subkey) else {
+            continue;
+        };
+        match trust.standing(&mate)? {
+            Standing::Trusted if reached.iter().all(|peer| peer.key != mate) => yet_to_meet.push(mate),
+            Standing::CutOff if grant.chain.contains(&key) => cut_off.push(mate),
+            _ => {}
+        }
+    }
+    Ok(Some(Reach { key, reached, yet_to_meet, cut_off }))
+}
+
+/// Those on a team's roster or enrolled in it. The roster may have fallen with the revoked key.
+fn teammates(device: &Device, trust: &Trust, team: &Scope) -> Result<Vec<Key>, Error> {
+    let enrolled = match team {
+        team if *team == Scope::ALL => directory::roots(device).to_vec(),
+        team => directory::members(device, trust, team, |enrollment| enrollment.scope == *team)?.keys,
+    };
+    Ok(trust.apparent_roster(team)?.into_iter().flat_map(|roster| roster.members).chain(enrolled).collect())
+}
+
+fn scope_of(trust: &Trust, key: &Key) -> Result<Option<Scope>, Error> {
+    Ok(trust.best_grant(key)?.map(|grant| grant.scope))
+}
+
+/// Which teams the device can answer for, and how old that knowledge is.
+#[utoipa::path(get, path = "/v1/coverage", responses((status = OK, body = Coverage)))]
+pub async fn coverage(State(node): Shared) -> Reply {
+    answer(node, |node| Ok(coverage_of(&node.device)?)).await
+}
+
+fn coverage_of(device: &Device) -> Result<Coverage, Error> {
+    let trust = device.trust()?;
+    let own = scope_of(&trust, &device.key())?.unwrap_or_default();
+    let (near, _) = trust.search_teams(own.as_str(), TEAMS_LISTED)?;
+    let (any, is_all) = trust.search_teams("", TEAMS_LISTED)?;
+    let near = near.into_iter().filter(|team| own.holds(team));
+    // A team whose first roster is yet to come is still this device's own.
+    let own = (own != Scope::ALL).then(|| own.clone());
+    let names = own.into_iter().chain(near).chain(any).unique().collect_vec();
+    let more_teams = !is_all || names.len() > TEAMS_LISTED;
+    let teams = names.into_iter().take(TEAMS_LISTED).map(|team| team_coverage(device, team)).try_collect()?;
+    Ok(Coverage { all_teams: agreed_on_everything(device)?, teams, more_teams })
+}
+
+pub fn team_coverage(device: &Device, team: Scope) -> Result<TeamCoverage, Error> {
+    Ok(match device.roster_in_force(&team) {
+        Err(Error::Stale(why)) => TeamCoverage { team, agreed: None, stale: Some(why) },
+        answer => TeamCoverage { team, agreed: Some(Agreed::from(&answer?)), stale: None },
+    })
+}
+
+fn agreed_on_everything(device: &Device) -> Result<Option<Agreed>, Error> {
+    if device.status()?.partly_stale.is_some() {
+        return Ok(None);
+    }
+    // The no for a key that nobody can have rests on the last complete meeting.
+    match device.verdict(&Key([0; 32]), None) {
+        Err(Error::Stale(_)) => Ok(None),
+        answer => Ok(Some(Agreed::from(&answer?))),
+    }
+}
