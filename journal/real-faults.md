@@ -287,11 +287,12 @@ The limit was in no document, and is now in the promises and the field guide.
 
 ## Rare failures of the short run
 
-That run is random, so it was repeated with the same options, three at a time on four cores.
+That run is random, so it was made 227 times with the same options, three at a time on four cores. Six failed, for three causes, and their histories were judged again after each change.
+The last 71 came after all three changes, and none failed. Nor did 47 with faults twice or three times as dense. Nine of all these runs needed a snapshot at the end.
 
 | what failed | cause | now |
 | --- | --- | --- |
-| A refusal as `witness_untrusted` after a meeting with a sound witness | The judge's mistake. That meeting's agreement left out a full subtree, so a refusal was due. Another meeting had covered it, with a witness that was then revoked, so the reason was true. The judge allowed only `not_agreed` | It allows this reason for just the same questions, if that witness was met within the period and is no longer trusted. Five doctored histories still fail |
+| Four times, a refusal as `witness_untrusted` after a meeting with a sound witness | The judge's mistake. That meeting's agreement left out a full subtree, so a refusal was due. Another meeting had covered it, with a witness that was then revoked, so the reason was true. The judge allowed only `not_agreed` | It allows this reason for just the same questions, if that witness was met within the period and is no longer trusted. Five doctored histories still fail |
 | Facts "lost in silence" after a repair | The judge's mistake. The recorder was killed just after the repair, so no status showed it. The next run rightly said that it had not caught up, and then did so by a meeting. The judge took that meeting to precede the repair, and so the later "caught up" for a claim that nothing was lost | If a whole audit finds nothing to mend, that run's meetings count as after the repair. Three doctored histories still fail |
 | A no for an unknown key, after a meeting that was reported as refused | The judge's mistake. The two had agreed on every span when the witness learnt that the caller was cut off. What was agreed stands | Such a meeting may have been complete if it counted, one side was revoked or cut off during it, and the caller holds all that the witness held. Five doctored histories still fail |
 
