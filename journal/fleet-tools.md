@@ -21,3 +21,6 @@ In this order it only ever enrolls unknown keys. A roster that lists a key not y
 | dry run | run | second run | `list devices` | `list teams` | a search |
 | --- | --- | --- | --- | --- | --- |
 | 3.9 s | 13.7 s | 8.4 s | 2.7 s | 0.2 s | 0.6 s |
+
+In a store of 3 million facts with 40,028 admins and devices, `list devices` took 2.4 s, and a search that read them all 0.3 s. For a coordinator with 1,600 devices and 80,062 subkeys, the usual preview stops short after 2.5 s,
+so `handover status` reads 50 times as far: it was exact in 4.6 s.

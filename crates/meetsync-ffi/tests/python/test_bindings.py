@@ -135,6 +135,20 @@ class Signing(NetworkTest):
         self.assertEqual(willing.asked, [(standby.key(), [other.key()])])
         self.assertEqual(standby.enroll(request.consent, Role.DEVICE, even_if_stale=True).content.key, phone.key())
 
+    def test_a_device_follows_a_handover_by_itself(self):
+        leaver, successor, signer, app = self.join(role=Role.ADMIN), self.join(role=Role.ADMIN), new_signer(), new_signer()
+        leaver.enroll(signer.consent(leaver.network(), leaver.key()), Role.DEVICE, even_if_stale=True)
+        phone = self.keep(Device.join(self.folder("phone"), signer, leaver.credentials(signer.key()), None))
+        phone.enroll(app.consent(phone.network(), phone.key()), Role.SUBKEY, even_if_stale=True)
+        self.meet(successor, self.root)
+        self.meet(phone, successor)
+        phone.consent_to_successor(leaver.key(), Invitation.read(successor.invite()), Person(lambda: True))
+        self.meet(phone, successor)
+        plan = successor.plan_takeover(leaver.key())
+        self.assertEqual(successor.take_over(leaver.key(), plan.keys).keys, [phone.key()])
+        self.assertEqual(len(successor.explain(app.key(), None).chains), 1)
+        self.eventually(lambda: self.meet(phone, successor) and len(successor.explain(app.key(), None).chains) == 2)
+
     def test_a_key_store_signs_facts_but_not_meetings(self):
         store = OpenSslKey(self.folder("key.pem"))
         admin = self.join(Signer.from_key_store(store), Role.ADMIN)
