@@ -10,7 +10,7 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use meetsync_lab::distributed::{Loaded, Pace, Part, Timetable, read_hosts, unix_time};
-use meetsync_lab::forecast::{Outturn, Question};
+use meetsync_lab::forecast::{DatagramQuestion, Outturn, Question};
 use meetsync_lab::review::{Partition, Review};
 use meetsync_lab::scenario::Scenario;
 use meetsync_lab::schedule::{Story, read_trace};
@@ -89,6 +89,17 @@ pub enum FleetCommand {
         #[arg(long, value_name = "PATH")]
         out: PathBuf,
     },
+    /// Forecast how much sooner revocations go round if they are also broadcast
+    Datagrams {
+        /// The `report.json` of a real run, for the costs of a meeting
+        #[arg(long, value_name = "FILE")]
+        costs: PathBuf,
+        #[command(flatten)]
+        question: DatagramQuestion,
+        /// Gets `.json` and `.svg` added
+        #[arg(long, value_name = "PATH")]
+        out: PathBuf,
+    },
     /// Hold the simulation's forecast for a scenario against a real run of it
     Calibrate {
         scenario: PathBuf,
@@ -132,6 +143,12 @@ pub fn execute(command: FleetCommand) -> Result<ExitCode> {
             println!("{}", Timetable::new(&script.steps, script.nodes.len(), machines, pace)?);
         }
         FleetCommand::Simulate { costs, question, out } => {
+            let forecast = question.answer(&Review::read(&costs)?.meetings.by_link)?;
+            serde_json::to_writer(create(&out.with_added_extension("json"))?, &forecast)?;
+            create(&out.with_added_extension("svg"))?.write_all(forecast.plot()?.as_bytes())?;
+            print!("{}", forecast.summary());
+        }
+        FleetCommand::Datagrams { costs, question, out } => {
             let forecast = question.answer(&Review::read(&costs)?.meetings.by_link)?;
             serde_json::to_writer(create(&out.with_added_extension("json"))?, &forecast)?;
             create(&out.with_added_extension("svg"))?.write_all(forecast.plot()?.as_bytes())?;

@@ -1,5 +1,6 @@
 //! Weeks, and fleets, too large to run: the generator's contacts, with a real run's costs for a meeting.
 
+mod datagrams;
 mod model;
 mod replay;
 mod revocations;
@@ -13,6 +14,7 @@ use crate::progress;
 use crate::report::plots::lines;
 use crate::review::LinkCosts;
 use crate::schedule::{Camps, Contact, HOUR_S, Radio};
+pub use datagrams::DatagramQuestion;
 use model::{Capacity, Holdings};
 pub use replay::Outturn;
 use revocations::{Reach, Revocations};

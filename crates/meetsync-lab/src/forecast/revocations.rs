@@ -4,11 +4,11 @@ use serde::Serialize;
 
 use super::model::Capacity;
 use crate::report::Distribution;
-use crate::schedule::{Camps, Contact, HOUR_S};
+use crate::schedule::{Camps, Contact, DeviceNumber, HOUR_S};
 use crate::world::DAY_S;
 
 /// One for each bit of a word, signed at even steps over the first day.
-const REVOCATIONS: usize = 64;
+pub const REVOCATIONS: usize = 64;
 
 pub struct Revocations {
     held: Vec<u64>,
@@ -53,7 +53,12 @@ impl Revocations {
         }
     }
 
-    fn learn(&mut self, device: usize, revocations: u64, at_s: f64) {
+    /// A bit for each revocation.
+    pub fn held_by(&self, device: DeviceNumber) -> u64 {
+        self.held[device as usize]
+    }
+
+    pub fn learn(&mut self, device: usize, revocations: u64, at_s: f64) {
         let mut new = revocations & !self.held[device];
         self.held[device] |= new;
         while new != 0 {

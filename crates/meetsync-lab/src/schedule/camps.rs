@@ -77,7 +77,7 @@ impl Camps {
         self.days_off[device as usize].1 > 0.0
     }
 
-    fn is_on(&self, device: DeviceNumber, at_s: f64) -> bool {
+    pub fn is_on(&self, device: DeviceNumber, at_s: f64) -> bool {
         let (phase_s, off_s) = self.days_off[device as usize];
         off_s == 0.0 || (at_s + phase_s).rem_euclid(DAYS_OFF_CYCLE_S) >= off_s
     }
@@ -132,6 +132,6 @@ impl Camps {
     }
 }
 
-fn is_driver(device: DeviceNumber) -> bool {
+pub fn is_driver(device: DeviceNumber) -> bool {
     device % DEVICES_PER_DRIVER == DEVICES_PER_DRIVER - 1
 }
