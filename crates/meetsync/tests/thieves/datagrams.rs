@@ -224,6 +224,22 @@ fn a_flood_of_revocations_takes_only_its_share_of_the_radio() {
     assert!(flood_and_send(3).contains(&Heard::Revoked { key: thieves[0].key() }));
 }
 
+/// An accomplice has enrolled the thief's keys too, so their revocations still travel once the thief is revoked.
+#[test]
+fn a_thiefs_revocation_goes_before_those_of_the_keys_below_it() {
+    let net = Network::new();
+    let (thief, accomplice) = (&net.teams[0][0], &net.teams[1][0]);
+    let (relay, neighbour) = net.pair(&[]);
+    let mut radio = radio_of(&relay);
+    let minted = (0..20).map(|_| net.enroll(thief, Role::Device)).collect_vec();
+    let again = minted.iter().map(|key| net.enroll_again(accomplice, key, Role::Device)).collect_vec();
+    give(&relay, &minted.iter().chain(&again).map(Member::enrollment).collect_vec());
+    give(&relay, &[net.revoke(&net.coordinators[0], thief)]);
+    give(&relay, &again.iter().map(|key| net.revoke(accomplice, key)).collect_vec());
+    let first = radio.next_turn().unwrap().unwrap();
+    assert_eq!(neighbour.hear_datagram(&first).unwrap(), Heard::Revoked { key: thief.key() });
+}
+
 #[test]
 fn a_revocation_that_the_disk_cannot_hold_is_not_acknowledged_and_ends_the_yes() {
     let (net, disk) = (Network::new(), Arc::<SpyDisk>::default());
