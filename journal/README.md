@@ -14,6 +14,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 | [revocations](revocations.md) | a revocation carries its own proof, and so needs no room |
 | [caps](caps.md), [small-caps](small-caps.md) | no full list changes an answer, and all work is paid for; what an attack found, and the simulator with small caps |
 | [announcements](announcements.md) | a revocation crosses before the handshake, and ahead of any flood; IX against XX; links of 1,200 baud |
+| [datagrams](datagrams.md) | a revocation in 106 bytes with no connection, and what a relay sends beside a thief |
 | [sketches](sketches.md) | guessing that the peer lacks the latest facts, and streaming the sketch |
 | [one-reconciler](one-reconciler.md) | one way to find the difference, and one fair scheduler |
 | [scheduler](scheduler.md) | searching a backlog only as fast as it moves, following a flood down, and what each special rule gains |
