@@ -23,6 +23,21 @@ fn keygen(args: &[&str]) -> Option<String> {
     output.status.success().then(|| String::from_utf8(output.stdout).unwrap().trim().to_owned())
 }
 
+fn start_agent(socket: &str) -> Process {
+    let agent = Command::new("ssh-agent")
+        .args(["-D", "-a", socket])
+        .stdout(Stdio::null())
+        .spawn()
+        .map(Process)
+        .unwrap();
+    eventually(|| std::os::unix::net::UnixStream::connect(socket).is_ok());
+    agent
+}
+
+fn ssh_add(socket: &str, argument: &str) {
+    assert!(Command::new("ssh-add").args(["-q", argument]).env(AGENT, socket).status().unwrap().success());
+}
+
 /// The public key, if OpenSSH can open that file in the device's folder with this passphrase.
 fn opened(device: &Device, name: &str, passphrase: &str) -> Option<String> {
     keygen(&["-y", "-P", passphrase, "-f", device.dir.join(name).to_str().unwrap()])
@@ -93,19 +108,14 @@ fn an_old_hex_key_is_read_and_no_key_is_left_in_the_clear_once_there_is_a_passph
 fn a_root_whose_key_is_only_in_ssh_agent_founds_enrolls_meets_and_revokes() {
     let (root, phone) = (Device::new(), Device::new());
     let (socket, private, public) = (root.path("agent"), root.path("made"), root.path("made.pub"));
-    let _agent =
-        Process(Command::new("ssh-agent").args(["-D", "-a", &socket]).stdout(Stdio::null()).spawn().unwrap());
-    eventually(|| std::os::unix::net::UnixStream::connect(&socket).is_ok());
-    let ssh_add = |arg: &str| {
-        assert!(Command::new("ssh-add").args(["-q", arg]).env(AGENT, &socket).status().unwrap().success())
-    };
+    let _agent = start_agent(&socket);
     let run = |exit, args: &[&str]| with(&root, (AGENT, &socket), exit, args);
 
     keygen(&["-t", "ed25519", "-N", "", "-f", &root.path("another")]).unwrap();
-    ssh_add(&root.path("another"));
+    ssh_add(&socket, &root.path("another"));
     keygen(&["-t", "ed25519", "-N", "", "-f", &private]).unwrap();
     assert_eq!(run(ERROR, &["key", "--agent", &public])["error"]["code"], "key_locked");
-    ssh_add(&private);
+    ssh_add(&socket, &private);
     fs::remove_file(&private).unwrap();
     let made = run(YES, &["key", "--agent", &public]);
     assert!(!root.folder().is_fresh());
@@ -128,11 +138,37 @@ fn a_root_whose_key_is_only_in_ssh_agent_founds_enrolls_meets_and_revokes() {
 
     // Without the key the daemon goes on meeting, but signs nothing.
     let paper = root.ok(&["revoke", &phone.key(), "--for-later", "--yes"]);
-    ssh_add("-D");
+    ssh_add(&socket, "-D");
     let refused = root.expect(ERROR, &["revoke", &phone.key(), "--yes"]);
     assert!(text(&refused["error"]["message"]).contains("ssh-add"), "{refused}");
     phone.meet(&hub);
     root.ok(&["import", &text(&paper["paper"]), "--yes"]);
     phone.plain(&["meet", &hub.address]);
     assert_eq!(phone.ok(&["status"])["standing"], "revoked");
+}
+
+#[test]
+fn a_further_root_and_a_member_can_keep_their_keys_in_ssh_agent() {
+    let (founder, further, member) = (Device::new(), Device::new(), Device::new());
+    let socket = founder.path("agent");
+    let _agent = start_agent(&socket);
+    let run = |device, args: &[&str]| with(device, (AGENT, &socket), YES, args);
+    for device in [&further, &member] {
+        keygen(&["-t", "ed25519", "-N", "", "-f", &device.path("made")]).unwrap();
+        ssh_add(&socket, &device.path("made"));
+        run(device, &["key", "--agent", &device.path("made.pub"), "--never-used"]);
+    }
+    let welcome = founder.ok(&["found", "--root", &further.key()]);
+    run(&further, &["accept", &text(&welcome["welcome"])]);
+    let request = run(&member, &["join", &text(&founder.ok(&["invite"])["invitation"])]);
+    founder.ok(&["enroll", &text(&request["request"]), "--even-if-stale", "--yes"]);
+
+    // An agent cannot open a welcome's sealed part, so a meeting brings the members' secret.
+    let hub = founder.serve();
+    for device in [&further, &member] {
+        assert_eq!(run(device, &["status"])["has_members_secret"], false);
+        run(device, &["meet", &hub.address]);
+        let status = run(device, &["status"]);
+        assert_eq!([&status["has_members_secret"], &status["confirmed"]], [true, true]);
+    }
 }
