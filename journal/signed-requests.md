@@ -28,5 +28,5 @@ Demanding that the witness had *held* the carried facts would make carrying usel
 ## Keys at rest
 
 OpenSSH's key format was chosen over age and PKCS #8. It has the public key in the clear, so commands that sign nothing ask for nothing, and the same file works with `ssh -i`, `ssh-add` and `ssh-keygen -p`.
-Its bcrypt is not memory-hard, so we use 96 rounds where `ssh-keygen` uses 24 or fewer. The agent's two requests are written out in 80 lines.
+Its bcrypt is not memory-hard, so we use 96 rounds where `ssh-keygen` uses 24 or fewer. The agent's two requests are written out in under 100 lines.
 An agent cannot decrypt, so such a device gets the members' secret in a meeting. And meetsync cannot make a key in an agent, so `join` and `rescue` refuse to replace one, and never fall back to a key on disk.

@@ -21,7 +21,7 @@ use zeroize::Zeroizing;
 
 pub use agent::AgentKey;
 
-/// Four times the rounds that `ssh-keygen` chooses: about half a second for each guess.
+/// At least four times the rounds that `ssh-keygen` chooses: nearly a second for each guess.
 const BCRYPT_ROUNDS: u32 = 96;
 
 #[derive(Debug, thiserror::Error)]
