@@ -1,0 +1,59 @@
+// A meeting over any reliable byte stream. Nothing here needs Android.
+package org.meetsync.bluetooth
+
+import java.io.Closeable
+import java.io.IOException
+import java.util.concurrent.ScheduledThreadPoolExecutor
+import java.util.concurrent.TimeUnit
+import kotlin.concurrent.thread
+import org.meetsync.Device
+import org.meetsync.Report
+import org.meetsync.Side
+
+internal const val GIVE_UP_SECONDS = 30L
+private const val LINGER_MILLIS = 1000L
+private const val WRITE_BYTES = 2048u
+
+/** Reading and writing block, and throw IOException once the link has gone. Closing it makes them do so. */
+internal interface Link : Closeable {
+    fun read(): ByteArray
+    fun write(bytes: ByteArray)
+}
+
+internal val timer = ScheduledThreadPoolExecutor(1) { task -> thread(start = false, isDaemon = true) { task.run() } }
+    .apply { removeOnCancelPolicy = true }
+
+/** Holds one meeting, and closes the link. */
+internal fun Device.meetOver(link: Link, side: Side): Report = link.use {
+    val meeting = meet(side, WRITE_BYTES)
+    val reader = thread {
+        untilClosed { while (true) meeting.receive(link.read()) }
+        meeting.linkClosed()
+    }
+    untilClosed {
+        while (true) {
+            val bytes = meeting.nextPacket() ?: break
+            link.withDeadline { link.write(bytes) }
+        }
+    }
+    // Closing at once could destroy what the system has yet to send.
+    reader.join(LINGER_MILLIS)
+    meeting.finish()
+}
+
+/** A peer that stops answering must not hold a thread for good. */
+internal fun Closeable.withDeadline(wait: () -> Unit) {
+    val deadline = timer.schedule(Runnable { close() }, GIVE_UP_SECONDS, TimeUnit.SECONDS)
+    try {
+        wait()
+    } finally {
+        deadline.cancel(false)
+    }
+}
+
+/** A radio link that goes is no error. */
+internal inline fun <T> untilClosed(work: () -> T): T? = try {
+    work()
+} catch (_: IOException) {
+    null
+}
