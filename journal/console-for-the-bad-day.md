@@ -32,6 +32,8 @@ Of 100 made-up photos (tilted, blurred, grey and noisy), it missed 27 when it ha
 
 The records are not written down. A position in the log means nothing after a wipe or a restored disk, and a wrong "has reached" is worse than meeting someone twice.
 
+With 3 million facts, `status` took 60 to 72 ms on a coordinator and a team's admin, and their first page 0.3 s (single runs of a build that was partly unoptimised).
+
 The first version said "No teammate is left to meet" after an admin was revoked, since all her devices were cut off. They are the ones who still trust the thief. A screenshot showed it, and they now have a line of their own.
 
 ## The console runs commands

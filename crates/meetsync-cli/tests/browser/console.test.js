@@ -55,6 +55,9 @@ test("the overview shows freshness, meetings, a conflict and an allowance", () =
     await inspect(page, "overview");
     await page.reload();
     await sees(page, "Recent meetings");
+    await goTo(page, "My team");
+    await sees(section(page, "Its teams"), "north/shelter");
+    await sees(page, "Two admins changed a roster at once");
   }));
 
 test("a stale device says so, and the page follows when it meets a peer", async () => {

@@ -85,6 +85,16 @@ test("the console opens on my team, and says how old its knowledge is", async ()
   await goTo(page, "My team");
 });
 
+test("a coordinator sees her teams, and can pick their admins", async () => {
+  cora.run("meet", alma.address);
+  const page = await screenOf(cora);
+  await sees(section(page, "Its teams"), TEAM);
+  await tap(page, "A device was stolen");
+  await tap(page, "Sam, standby");
+  await page.getByRole("button", { name: "Revoke for good" }).waitFor();
+  await tap(page, "Cancel");
+});
+
 test("a stolen tablet is revoked, and the page follows whom that reaches", async () => {
   const page = await screenOf(alma);
   await tap(page, "A device was stolen");

@@ -27,7 +27,9 @@ const KEYS_SHOWN = 9;
 export const chooseStolen = () =>
   step("Which device was stolen?", async () => {
     const own = await ownPlace();
-    const team = own.scope ? [(await get("team", { team: own.scope })).members, await devicesOf(own.scope)].flat() : [];
+    const team = own.scope
+      ? [(await get("team", { team: own.scope })).members, await devicesOf(own.scope, own.key)].flat()
+      : [];
     const choices = (devices, ifNone) => {
       const keys = byLabel(devices)
         .filter(({ role, standing }) => role && standing !== "revoked")
@@ -57,7 +59,7 @@ export const chooseStolen = () =>
       ]);
       if (text === field.value.trim()) list.replaceChildren(...nodes);
     }
-    return [el("p", "Tap it. Nothing happens until you confirm."), field, list, actions(cancel())];
+    return [el("p", "Find it and tap it. Nothing happens until you confirm."), field, list, actions(cancel())];
   });
 
 export const askToRevoke = (key) =>

@@ -14,10 +14,11 @@ export const maySign = (own, team) => isAdmin(own) && holds(own.scope, team);
 // A stolen admin can make up any number. Admins come first, and a search finds the rest.
 const MAX_DEVICES = 200;
 
-// The admins and devices whose scope is this team, on its roster or not.
-export async function devicesOf(team) {
+// The admins and devices whose scope is this team, on its roster or not. With a sponsor, also those that it
+// has enrolled further down, as a coordinator does the admins of its teams.
+export async function devicesOf(team, sponsor) {
   const { devices } = await get("devices", { scope: team });
-  return devices.filter(({ scope }) => scope === team).slice(0, MAX_DEVICES);
+  return devices.filter((device) => device.scope === team || device.sponsor === sponsor).slice(0, MAX_DEVICES);
 }
 
 export async function search(text, status) {
