@@ -395,7 +395,7 @@ fn open_ledger(platform: &Platform, charter: &Fact, settings: &Settings) -> Resu
     let roots = charter.as_charter().map(|charter| charter.roots[..].into()).unwrap_or_default();
     let options = settings.store(roots, new_store_id(platform)?);
     Ok(Ledger::new(
-        Store::open(platform.disk.clone(), charter.id(), options)?,
+        Store::open(platform.disk.clone(), charter.id(), options, &mut |_, _| {})?,
         charter,
         settings.ledger(platform),
     ))

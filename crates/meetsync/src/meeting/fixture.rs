@@ -63,7 +63,7 @@ impl Fixture {
         let charter = Charter::new([root.key()], 0, &members_secret()).sign(&root, 0).unwrap();
         let (roots, caps) = ([root.key()].into(), Caps::default());
         let options = store::Options { roots, new_id: 1, seal_after_facts: 100, reserve_bytes: 0, caps };
-        let store = Store::open(platform.disk, charter.id(), options).unwrap();
+        let store = Store::open(platform.disk, charter.id(), options, &mut |_, _| {}).unwrap();
         let options = ingest::Options {
             allowances: Default::default(),
             clock: platform.clock,

@@ -46,7 +46,12 @@ impl Drop for Folder {
 
 impl Disk for Folder {
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(OpenOptions::new().read(true).write(self.writable).open(self.path.join(name))?))
+        let file = OpenOptions::new().read(true).write(self.writable).open(self.path.join(name))?;
+        // The store reads a few hundred bytes here and there, and asks for long stretches where it wants them.
+        // Reading ahead would fetch several times as much. It is only advice, so it may fail.
+        #[cfg(any(target_os = "linux", target_os = "android"))]
+        let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
+        Ok(Arc::new(file))
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {

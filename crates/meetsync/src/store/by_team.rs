@@ -29,9 +29,22 @@ pub struct RosterScan<'a> {
 #[derive(Clone, Copy)]
 pub struct Listing {
     pub version: u64,
-    /// A hash of the members. Zero in a scan of contested versions.
-    pub members: [u8; 32],
+    /// Two rosters of one team and version have the same if, and only if, they list the same members. It begins as
+    /// their hash does. Zero in a scan of contested versions.
+    pub members: [u8; 1 + 32],
     pub at: Position,
+}
+
+impl Listing {
+    pub const HASH_PREFIX_BYTES: usize = 3;
+
+    /// Nearly every roster is the first of its version. Those that list the same as that one need no whole hash to be
+    /// told from the others.
+    pub(super) fn members_of(roster: &Roster, is_like_first: bool) -> Vec<u8> {
+        let hash = roster.members_hash();
+        let (prefix, rest) = hash.split_at(Self::HASH_PREFIX_BYTES);
+        if is_like_first { [prefix, &[0]].concat() } else { [prefix, &[1], rest].concat() }
+    }
 }
 
 impl View {
@@ -54,11 +67,12 @@ impl View {
         self.roster_scan(Table::Contested, team)
     }
 
-    /// The first valid roster that came with the team and version of `roster`, unless a hash was ground to hide it.
+    /// The first valid roster that came with the team and version of `roster`.
     pub fn first_of_version(&self, roster: &Roster) -> Result<Option<Record>> {
         let is_same = |first: &Roster| (&first.team, first.version) == (&roster.team, roster.version);
-        let first = self.listed(version_entry(roster))?.next().transpose()?;
-        Ok(first.filter(|first| first.fact.as_roster().is_some_and(is_same)))
+        let confirm =
+            |at| Ok(Some(self.read(at)?).filter(|first| first.fact.as_roster().is_some_and(is_same)));
+        self.index.find(&version_entry(roster), confirm)
     }
 
     /// The teams that have contested rosters, by name, from `first` on.
@@ -138,7 +152,7 @@ impl<'a> RosterScan<'a> {
         let (chain, own_path) =
             self.health.watch(own_chain(fields).ok_or_else(|| damaged("an index entry is malformed")))?;
         self.chain.0.truncate(self.team_len);
-        self.chain.0.extend(own_path);
+        self.chain.0.extend_from_slice(own_path);
         self.read_next();
         Ok(Some(chain))
     }
@@ -200,7 +214,7 @@ impl<'a> RosterScan<'a> {
             let (fields, at) = entry::split(entry);
             let (version, members) =
                 fields.strip_prefix(&*self.chain)?.split_first_chunk::<VERSION_BYTES>()?;
-            let members = members.try_into().unwrap_or_default();
+            let members = std::array::from_fn(|place| members.get(place).copied().unwrap_or(0));
             Some(Listing { version: !u64::from_be_bytes(*version), members, at })
         });
     }

@@ -9,20 +9,17 @@ use std::sync::Arc;
 use super::error::Result;
 use super::filing::lookups;
 use super::health::Generation;
-use super::index::Absent;
 use super::view::{Link, View};
 use crate::fact::{FactId, Verified};
 
 pub struct Lookahead {
     pub(super) generation: Generation,
-    pub(super) absent: Arc<Absent>,
     pub(super) links: Arc<HashMap<FactId, Arc<Link>>>,
 }
 
 impl Lookahead {
     /// Adds what was found in the same view.
     pub fn merge(mut self, other: Self) -> Self {
-        Arc::make_mut(&mut self.absent).extend(Arc::unwrap_or_clone(other.absent));
         Arc::make_mut(&mut self.links).extend(Arc::unwrap_or_clone(other.links));
         self
     }
@@ -30,15 +27,15 @@ impl Lookahead {
 
 impl View {
     pub fn look_ahead<'a>(&self, facts: impl IntoIterator<Item = &'a Verified>) -> Result<Lookahead> {
-        let (mut absent, mut links) = (Absent::about(&self.index), HashMap::new());
+        let mut links = HashMap::new();
         for fact in facts {
             for entry in lookups(fact) {
-                absent.try_add(&self.index, &entry)?;
+                self.index.look_ahead(&entry)?;
             }
             if let Some(id) = fact.via().filter(|id| *id != self.network) {
                 links.extend(self.link(&id)?.map(|link| (id, link)));
             }
         }
-        Ok(Lookahead { generation: self.generation(), absent: absent.into(), links: links.into() })
+        Ok(Lookahead { generation: self.generation(), links: links.into() })
     }
 }

@@ -82,7 +82,7 @@ impl Store {
     fn run(&self, job: Job) -> Result<()> {
         let was_damaged = self.view().is_err();
         let result = match &job {
-            Job::Repair => self.repair(),
+            Job::Repair => self.repair(&mut |_, _| {}),
             Job::Seal => self.view().and_then(|view| self.seal(&view)),
             Job::Backlog => self.work_off_backlog(),
             Job::Merge(runs) => self.view().and_then(|view| self.merge(&view, runs)),

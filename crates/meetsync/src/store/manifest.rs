@@ -9,8 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use super::backlog::Backlog;
 use super::error::{Result, StoreError, damaged};
+use super::health::Health;
 use super::index::{RUNS, Run};
-use super::log::{Extent, Position, SEGMENTS, history_at};
+use super::log::{Extent, Log, Position, SEGMENTS, history_at};
 use super::maintenance::numbers;
 use super::recent::RecentlyRevoked;
 use super::subtree::Subtree;
@@ -20,6 +21,7 @@ use crate::fact::{Date, Key, NetworkId};
 use crate::platform::Disk;
 
 const MANIFEST: &str = "manifest";
+const FIRST_FORMAT: u32 = 12;
 
 #[derive(Clone, Debug)]
 pub struct Manifest {
@@ -67,6 +69,9 @@ pub struct Indexing {
     pub(super) recently_revoked: Arc<RecentlyRevoked>,
     /// The subtrees that have neared their allowances. Only a hint, which saves searching the tree for them.
     pub watched: Vec<Watched>,
+    /// The index is of an earlier format, or half replaced.
+    pub awaits_conversion: bool,
+    pub has_unconverted_records: bool,
 }
 
 /// A subtree that neared its allowance, what it cost then, and when that was.
@@ -75,6 +80,12 @@ pub struct Watched {
     pub subtree: Subtree,
     pub cost: u64,
     pub since: Date,
+}
+
+impl Indexing {
+    fn to_convert() -> Self {
+        Self { awaits_conversion: true, ..Self::default() }
+    }
 }
 
 impl Header {
@@ -131,7 +142,8 @@ impl Manifest {
         let bytes = files::read_whole(disk, MANIFEST)?;
         let (format, rest) = postcard::take_from_bytes::<u32>(&bytes).map_err(|_| malformed())?;
         let parts = match format {
-            ..STORE_FORMAT => return Err(StoreError::TooOld(format)),
+            ..FIRST_FORMAT => return Err(StoreError::TooOld(format)),
+            FIRST_FORMAT => postcard::from_bytes(rest).map(|header| (header, Indexing::to_convert())),
             STORE_FORMAT => postcard::from_bytes(rest),
             _ => return Err(StoreError::TooNew(format)),
         };
@@ -175,6 +187,10 @@ impl Manifest {
 
     pub fn extents(&self) -> Vec<Extent> {
         self.closed.iter().copied().chain([Extent::open_ended(self.segment)]).collect()
+    }
+
+    pub fn open_log(&self, disk: &dyn Disk, health: Arc<Health>) -> Result<Log> {
+        Log::open(disk, &self.extents(), self.network, health)
     }
 
     /// Sums up the log before `end` by the last checksum of each extent.

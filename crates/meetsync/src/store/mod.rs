@@ -1,6 +1,6 @@
 //! The grow-only set on disk, and its indexes.
 //!
-//! Facts are appended to a checksummed log and never moved. The index over them is a few immutable sorted
+//! Facts are packed, appended to a checksummed log and never moved. The index over them is a few immutable sorted
 //! runs, plus the log's newest records in memory; a manifest says which files are in force. Readers work on
 //! an immutable [`View`], and the one writer on a [`Draft`]. `journal/storage.md` has the reasons.
 
@@ -13,6 +13,7 @@ mod by_scope;
 mod by_team;
 mod cache;
 mod compaction;
+mod conversion;
 mod draft;
 mod error;
 mod files;
@@ -25,7 +26,6 @@ mod log;
 mod lookahead;
 mod maintenance;
 mod manifest;
-
 mod opening;
 mod pending;
 mod queue;
@@ -34,6 +34,7 @@ mod repair;
 mod reserve;
 mod second_copy;
 mod snapshot;
+mod staging;
 mod subtree;
 mod subtrees;
 pub mod sums;
@@ -71,9 +72,9 @@ pub use subtrees::{Subtrees, crowded, in_fair_order};
 pub use usage::{Entitlement, Usage, cost_of};
 pub use view::{Link, View};
 
-/// Goes up with every change to the index or to the manifest. From this one on, a release must convert
+/// Goes up with every change to the log, the index or the manifest. From 12 on, a release must convert
 /// the stores of those before it, and each format leaves a fixture in `tests/library/frozen`.
-pub const STORE_FORMAT: u32 = 12;
+pub const STORE_FORMAT: u32 = 13;
 
 /// Drawn when a store is made. It tells the files of one life of a folder from those of a life before a wipe.
 pub type StoreId = u64;

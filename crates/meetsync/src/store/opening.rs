@@ -10,13 +10,19 @@ use super::index::RUNS;
 use super::log::{Log, Position, SEGMENTS};
 use super::manifest::Manifest;
 use super::view::View;
-use super::{Notes, Options, Store};
+use super::{Notes, Options, Store, files};
 use crate::fact::NetworkId;
 use crate::platform::Disk;
 
 impl Store {
     /// Opens the store on `disk`, or makes an empty one. A damaged store opens, in order to be mended.
-    pub fn open(disk: Arc<dyn Disk>, network: NetworkId, options: Options) -> Result<Self> {
+    /// `progress` is called only if it has to be converted.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        network: NetworkId,
+        options: Options,
+        progress: &mut dyn FnMut(u64, u64),
+    ) -> Result<Self> {
         let health = Arc::<Health>::default();
         let empty = Manifest::empty(network, options.new_id);
         let mut manifest = match Manifest::read(&*disk) {
@@ -27,7 +33,7 @@ impl Store {
             Err(error) => return Err(error),
         };
         let last_run = RUNS.list(&*disk)?.into_iter().chain(manifest.indexing.runs.iter().copied()).max();
-        let no_log = Log::open(&*disk, &[], health.clone())?;
+        let no_log = Log::open(&*disk, &[], network, health.clone())?;
         let store = Self {
             current: View::empty(network, &options, no_log, health.clone()).into(),
             disk,
@@ -40,10 +46,13 @@ impl Store {
             jobs: Default::default(),
             next_run: last_run.map_or(0, |last| last.saturating_add(1)).into(),
         };
-        if let Some((view, appender)) = unless_damaged(health.watch(store.start(&mut manifest, &health)))? {
+        if !manifest.indexing.awaits_conversion
+            && let Some((view, appender)) = unless_damaged(health.watch(store.start(&mut manifest, &health)))?
+        {
             (*store.current.write(), *store.appender.lock()) = (view, Some(appender));
         }
         *store.manifest.lock() = manifest;
+        store.convert(progress)?;
         store.keep_reserve();
         Ok(store)
     }
@@ -116,13 +125,11 @@ pub(super) fn load(
 /// Commits that reached the log but not the head. Keeping them makes an old copy of the head harmless.
 fn whole_commits_after(disk: &dyn Disk, manifest: &Manifest, appender: &Appender) -> Result<Vec<u8>> {
     // A torn record is expected here, so this reader reports to nobody.
-    let log = Log::open(disk, &manifest.extents(), Health::silent())?;
-    let (mut history, mut bytes, mut whole) = (appender.history()?, Vec::new(), 0);
+    let (log, mut whole) = (manifest.open_log(disk, Health::silent())?, appender.end());
     for record in log.records(appender.end(), Position::MAX) {
         let Some(record) = unless_damaged(record)? else { break };
-        record.write(&mut history, &mut bytes);
-        whole = if record.ends_commit { bytes.len() } else { whole };
+        whole = if record.ends_commit { record.end() } else { whole };
     }
-    bytes.truncate(whole);
-    Ok(bytes)
+    let segment = files::open(disk, &SEGMENTS.name(manifest.segment))?;
+    files::read(&*segment, appender.end() - manifest.segment, (whole - appender.end()) as usize)
 }

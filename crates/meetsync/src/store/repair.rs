@@ -11,17 +11,18 @@ use super::error::{Result, unless_damaged};
 use super::head::Head;
 use super::health::Health;
 use super::index::{Index, RUNS};
-use super::log::{Extent, History, Log, Position, Record, SEGMENTS};
+use super::log::{Extent, Form, History, Log, Packed, Position, Record, SEGMENTS, Staged};
 use super::maintenance::{due_to_merge, numbers};
 use super::manifest::Manifest;
 use super::view::View;
 use super::{Notes, Store, files, opening};
+use crate::fact::NetworkId;
 
 /// Whoever rebuilds the index is in a hurry, and can spare more memory than a device at rest.
 const SEAL_FACTOR: usize = 8;
 
 impl Store {
-    pub(super) fn repair(&self) -> Result<()> {
+    pub(super) fn repair(&self, progress: &mut dyn FnMut(u64, u64)) -> Result<()> {
         let disk = &*self.disk;
         let _no_compaction = self.reshaping.lock();
         let mut manifest = self.manifest.lock();
@@ -47,7 +48,7 @@ impl Store {
 
         let written = head.map_or(0, |head| head.end.max(appender.as_ref().map_or(0, Appender::end)));
         let acknowledged = written.max(manifest.indexed);
-        let segments = self.segments(acknowledged)?;
+        let segments = self.segments(manifest.network, acknowledged)?;
         for segment in segments.iter().filter(|segment| segment.end > acknowledged) {
             self.make_durable(segment, acknowledged)?;
         }
@@ -55,7 +56,7 @@ impl Store {
         let is_same_store = head.is_some_and(|head| head.store == manifest.id);
         let mut mended =
             Manifest::empty(manifest.network, if is_same_store { manifest.id } else { self.options.new_id });
-        let view = self.reindex(&segments, &mut mended)?;
+        let view = self.reindex(&segments, &mut mended, progress)?;
         let is_whole = manifest.extents().iter().all(|old| covers(&mended.closed, old, acknowledged));
         // Records beyond the head may be half of a commit, such as an enrollment without its revocation.
         let has_fragments = mended.closed.last().is_some_and(|last| last.end > acknowledged);
@@ -85,7 +86,7 @@ impl Store {
     }
 
     /// Every segment file that has anything in it, whatever the manifest says.
-    fn segments(&self, acknowledged: Position) -> Result<Vec<Extent>> {
+    fn segments(&self, network: NetworkId, acknowledged: Position) -> Result<Vec<Extent>> {
         let mut segments: Vec<Extent> = Vec::new();
         for segment in SEGMENTS.list(&*self.disk)? {
             let name = SEGMENTS.name(segment);
@@ -96,29 +97,42 @@ impl Store {
             }
             segments.push(Extent { segment, start: segment, end: segment + size });
         }
-        while let Some(index) = segments.array_windows().position(|[a, b]| b.start < a.end) {
+        if let Some(index) = segments.array_windows().position(|[a, b]| b.start < a.end) {
             let end = segments.iter().map(|segment| segment.end).fold(acknowledged, Position::max);
-            let moved = self.move_segment(segments.remove(index + 1), end + 1)?;
-            segments.push(moved);
+            let moved = self.move_segments(network, &segments, index + 1, end + 1)?;
+            segments.splice(index + 1.., [moved]);
         }
         Ok(segments)
     }
 
-    /// Segments overlap if one is from an old copy with another history. There is no telling which, so the
-    /// later one's records get new positions from `start` on.
-    fn move_segment(&self, old: Extent, start: Position) -> Result<Extent> {
-        let mut records = Log::open(&*self.disk, &[old], Health::silent())?.records(old.start, old.end);
+    /// Segments overlap if one is from an old copy with another history. There is no telling which, so the records
+    /// from the `first` that overlaps on, which may refer to each other, get new positions from `start` on.
+    fn move_segments(
+        &self,
+        network: NetworkId,
+        all: &[Extent],
+        first: usize,
+        start: Position,
+    ) -> Result<Extent> {
         let file = self.disk.create(&SEGMENTS.name(start))?;
         let (mut end, mut history) = (start, History::default());
-        while let Some(record) = records.salvage()? {
-            let mut bytes = Vec::new();
-            Record { at: end, ..record }.write(&mut history, &mut bytes);
-            file.write_at(&bytes, end - start)?;
-            end += bytes.len() as u64;
+        for (index, old) in all.iter().enumerate().skip(first) {
+            let cut = |[one, next]: &[Extent; 2]| Extent { end: one.end.min(next.start), ..*one };
+            let extents: Vec<_> = all[..=index].array_windows().map(cut).chain([*old]).collect();
+            let mut records =
+                Log::open(&*self.disk, &extents, network, Health::silent())?.records(old.start, old.end);
+            while let Some(record) = records.salvage()? {
+                let (fact, mut bytes) = (record.fact.clone(), Vec::new());
+                let mut staged = Staged::new(Record { at: end, ..record }, &Packed::whole(&fact));
+                staged.end_commit();
+                staged.write(&mut history, &mut bytes);
+                file.write_at(&bytes, end - start)?;
+                end += bytes.len() as u64;
+            }
         }
         file.sync()?;
         self.disk.sync_names()?;
-        self.disk.remove(&SEGMENTS.name(old.segment))?;
+        all[first..].iter().rev().try_for_each(|old| self.disk.remove(&SEGMENTS.name(old.segment)))?;
         Ok(Extent { segment: start, start, end })
     }
 
@@ -134,15 +148,23 @@ impl Store {
     }
 
     /// Indexes every intact record, and notes in `mended` where they are.
-    fn reindex(&self, segments: &[Extent], mended: &mut Manifest) -> Result<View> {
+    fn reindex(
+        &self,
+        segments: &[Extent],
+        mended: &mut Manifest,
+        progress: &mut dyn FnMut(u64, u64),
+    ) -> Result<View> {
         let health = Arc::new(Default::default());
         let mut view = View::empty(
             mended.network,
             &self.options,
-            Log::open(&*self.disk, segments, Arc::clone(&health))?,
+            Log::open(&*self.disk, segments, mended.network, Arc::clone(&health))?,
             health,
         );
+        let all = view.log.bytes_before(Position::MAX);
         for segment in segments {
+            // Even with no intact record, it may have a card that others need.
+            mended.closed.push(Extent { end: segment.start, ..*segment });
             let mut records = view.log.records(segment.start, segment.end);
             while let Some(record) = records.salvage()? {
                 match mended.closed.last_mut() {
@@ -151,7 +173,11 @@ impl Store {
                     }
                     _ => mended.closed.push(Extent { start: record.at, end: record.end(), ..*segment }),
                 }
+                mended.indexing.has_unconverted_records |= record.form == Form::Unconverted;
                 self.index_privately(&mut view, &record)?;
+                if view.unsealed == 1 {
+                    progress(view.log.bytes_before(record.at), all);
+                }
             }
         }
         self.seal_privately(&mut view)?;

@@ -59,7 +59,7 @@ impl Store {
         changed.segment = end;
         Appender::create_segment(disk, end)?;
         let new = Appender::open(disk, changed.id, end, end)?;
-        view.log = Log::open(disk, &changed.extents(), self.health())?;
+        view.log = changed.open_log(disk, self.health())?;
         changed.write(disk)?;
         (*manifest, *appender, *self.current.write()) = (changed, Some(new), view.clone());
         Ok(view)
@@ -112,7 +112,8 @@ impl Snapshot {
     }
 
     pub fn records(&self) -> Result<Records> {
-        Ok(Log::open(&*self.disk, &self.manifest.closed, Health::silent())?.records(0, self.end()))
+        Ok(Log::open(&*self.disk, &self.manifest.closed, self.manifest.network, Health::silent())?
+            .records(0, self.end()))
     }
 
     /// Makes a store of it on an empty disk, sharing its files. That has not caught up, whatever the manifest says.

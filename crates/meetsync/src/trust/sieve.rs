@@ -95,7 +95,7 @@ mod tests {
         ) {
             let (mut sieve, mut lists) = (Sieve::new(size), BTreeMap::<u64, BTreeSet<u8>>::new());
             for (at, &(version, list)) in (0..).zip(&rosters) {
-                sieve.add(&Listing { version, members: [list; 32], at });
+                sieve.add(&Listing { version, members: [list; _], at });
                 lists.entry(version).or_default().insert(list);
             }
             let (agreed, dropped_from) = sieve.finish();

@@ -1,52 +1,114 @@
 //! A block: sorted keys with values, each key stored as what it does not share with the one before.
+//!
+//! Most neighbours have the same length and no value, and also agree in a few bytes just before the last four: a
+//! state, a cost, the top of a position. Such an entry takes the **short form**, which has one byte besides what is
+//! new. It takes the bytes that it leaves out from the last entry in the long form, so that a search can pass entries
+//! without putting them together.
 
 use std::sync::Arc;
 
+use super::entry::Bytes;
 use crate::store::error::{Result, StoreError, damaged};
+
+pub type Block = Arc<[u8]>;
+
+/// The two high bits of an entry's first byte say how many bytes it leaves out. None is the long form.
+const LEFT_OUT: [usize; 4] = [0, 1, 2, 4];
+const LOW_BITS: u8 = 0x3f;
+/// A short entry always has these last bytes of its key.
+const LAST_BYTES: usize = 4;
+/// A long one with no value has these, for the short ones after it.
+const TAIL_BYTES: usize = 8;
+const HAS_VALUE: u8 = 0x20;
+/// In a long entry's first byte: the length of its suffix follows, since it does not fit here.
+const LONG_SUFFIX: u8 = HAS_VALUE - 1;
+
+/// The last entry in the long form.
+#[derive(Clone, Copy, Default)]
+struct Pattern {
+    len: usize,
+    tail: [u8; TAIL_BYTES],
+}
+
+impl Pattern {
+    fn bytes(&self, left_out: usize) -> &[u8] {
+        &self.tail[TAIL_BYTES - LAST_BYTES - left_out..TAIL_BYTES - LAST_BYTES]
+    }
+}
 
 #[derive(Default)]
 pub struct BlockWriter {
     pub bytes: Vec<u8>,
     pub last_key: Vec<u8>,
     pub entries: usize,
+    pattern: Pattern,
 }
 
 impl BlockWriter {
     pub fn push(&mut self, key: &[u8], value: &[u8]) {
         let shared = shared_len(key, &self.last_key);
-        // Most entries have no value, and spend only a bit on saying so.
-        let suffix_and_flag = (key.len() - shared) << 1 | usize::from(!value.is_empty());
-        for len in [shared, suffix_and_flag].into_iter().chain((!value.is_empty()).then_some(value.len())) {
+        if !value.is_empty() || self.push_short(key, shared).is_none() {
+            self.push_long(key, value, shared);
+        }
+        self.last_key.truncate(shared);
+        self.last_key.extend(&key[shared..]);
+        self.entries += 1;
+    }
+
+    fn push_short(&mut self, key: &[u8], shared: usize) -> Option<()> {
+        let (start, last) = key.split_last_chunk::<LAST_BYTES>().filter(|_| key.len() == self.pattern.len)?;
+        let form = (1..LEFT_OUT.len()).rfind(|form| start.ends_with(self.pattern.bytes(LEFT_OUT[*form])))?;
+        let new = start[..start.len() - LEFT_OUT[form]].get(shared..).unwrap_or_default();
+        let count = u8::try_from(new.len()).ok().filter(|count| *count <= LOW_BITS)?;
+        self.bytes.push((form as u8) << 6 | count);
+        self.bytes.extend(new);
+        self.bytes.extend(last);
+        Some(())
+    }
+
+    fn push_long(&mut self, key: &[u8], value: &[u8], shared: usize) {
+        let shared = if value.is_empty() { shared.min(key.len().saturating_sub(TAIL_BYTES)) } else { shared };
+        let suffix = &key[shared..];
+        let in_first_byte = suffix.len().min(LONG_SUFFIX.into()) as u8;
+        self.bytes.push(in_first_byte | if value.is_empty() { 0 } else { HAS_VALUE });
+        let lengths =
+            [(shared, true), (suffix.len(), in_first_byte == LONG_SUFFIX), (value.len(), !value.is_empty())];
+        for (len, _) in lengths.into_iter().filter(|(_, is_written)| *is_written) {
             // Lengths are below 2^15, and nearly always below 2^7.
             match u8::try_from(len) {
                 Ok(byte @ ..0x80) => self.bytes.push(byte),
                 _ => self.bytes.extend((len as u16 | 0x8000).to_be_bytes()),
             }
         }
-        self.bytes.extend(&key[shared..]);
+        self.bytes.extend(suffix);
         self.bytes.extend(value);
-        self.last_key.truncate(shared);
-        self.last_key.extend(&key[shared..]);
-        self.entries += 1;
+        self.pattern = pattern_of(shared, suffix);
     }
 }
 
-fn shared_len(a: &[u8], b: &[u8]) -> usize {
+fn pattern_of(shared: usize, suffix: &[u8]) -> Pattern {
+    suffix
+        .last_chunk()
+        .map_or_else(Pattern::default, |tail| Pattern { len: shared + suffix.len(), tail: *tail })
+}
+
+pub fn shared_len(a: &[u8], b: &[u8]) -> usize {
     a.iter().zip(b).take_while(|(a, b)| a == b).count()
 }
 
 pub struct BlockReader {
-    block: Arc<Vec<u8>>,
+    block: Block,
     /// Where the current entry ends, with its value.
     offset: usize,
-    key: Vec<u8>,
+    key: Bytes,
     value_len: usize,
+    pattern: Pattern,
 }
 
 impl BlockReader {
     /// It stands before the first entry.
-    pub fn new(block: Arc<Vec<u8>>) -> Self {
-        Self { block, offset: 0, key: Vec::new(), value_len: 0 }
+    pub fn new(block: Block) -> Self {
+        Self { block, offset: 0, key: Bytes::new(), value_len: 0, pattern: Pattern::default() }
     }
 
     pub fn key(&self) -> &[u8] {
@@ -63,10 +125,10 @@ impl BlockReader {
         if rest.is_empty() {
             return Ok(false);
         }
-        let Stored { shared, suffix, value } = Stored::take(&mut rest).ok_or_else(malformed)?;
-        self.key.truncate(shared);
-        self.key.extend_from_slice(suffix);
-        (self.offset, self.value_len) = (self.block.len() - rest.len(), value.len());
+        let entry = Stored::take(&mut rest, &mut self.pattern).ok_or_else(malformed)?;
+        self.key.truncate(entry.shared);
+        entry.complete(&mut self.key, &self.pattern);
+        (self.offset, self.value_len) = (self.block.len() - rest.len(), entry.value_len);
         Ok(true)
     }
 
@@ -76,21 +138,25 @@ impl BlockReader {
             return self.advance();
         }
         // While keys are below the target, only how much they share with it matters: most are passed over
-        // without being compared, and none is put together.
+        // without being compared, and few are put together.
         let mut matched = shared_len(&self.key, target);
         let mut rest = &self.block[self.offset..];
         while !rest.is_empty() {
-            let Stored { shared, suffix, value } = Stored::take(&mut rest).ok_or_else(malformed)?;
-            if shared > matched {
+            let entry = Stored::take(&mut rest, &mut self.pattern).ok_or_else(malformed)?;
+            if entry.shared > matched {
                 continue;
             }
-            matched = shared + shared_len(suffix, &target[shared..]);
-            if suffix.get(matched - shared) >= target.get(matched) {
-                self.key.clear();
-                self.key.reserve(shared + suffix.len());
-                self.key.extend_from_slice(&target[..shared]);
-                self.key.extend_from_slice(suffix);
-                (self.offset, self.value_len) = (self.block.len() - rest.len(), value.len());
+            let alike = shared_len(entry.new, &target[entry.shared..]);
+            matched = entry.shared + alike;
+            if entry.new.get(alike).is_some_and(|byte| Some(byte) < target.get(matched)) {
+                continue;
+            }
+            self.key.clear();
+            self.key.extend_from_slice(&target[..entry.shared]);
+            entry.complete(&mut self.key, &self.pattern);
+            matched += shared_len(&self.key[matched..], &target[matched..]);
+            if self.key.get(matched) >= target.get(matched) {
+                (self.offset, self.value_len) = (self.block.len() - rest.len(), entry.value_len);
                 return Ok(true);
             }
         }
@@ -103,28 +169,53 @@ fn malformed() -> StoreError {
     damaged("an index block is malformed")
 }
 
-/// An entry as it lies in a block.
+/// An entry as it lies in a block. Its key is these parts, in order.
 struct Stored<'a> {
-    /// How much of its key is that of the entry before.
+    /// How much of the key before.
     shared: usize,
-    suffix: &'a [u8],
-    value: &'a [u8],
+    new: &'a [u8],
+    /// How much of the pattern.
+    left_out: usize,
+    last: &'a [u8],
+    value_len: usize,
 }
 
 impl<'a> Stored<'a> {
-    #[inline]
-    fn take(bytes: &mut &'a [u8]) -> Option<Self> {
-        let (shared, suffix_and_flag) = (take_length(bytes)?, take_length(bytes)?);
-        let value_len = if suffix_and_flag & 1 == 1 { take_length(bytes)? } else { 0 };
-        Some(Self {
-            shared,
-            suffix: bytes.split_off(..suffix_and_flag >> 1)?,
-            value: bytes.split_off(..value_len)?,
-        })
+    #[inline(always)]
+    fn take(bytes: &mut &'a [u8], pattern: &mut Pattern) -> Option<Self> {
+        let first = *bytes.split_off_first()?;
+        let left_out = LEFT_OUT[usize::from(first >> 6)];
+        if left_out > 0 {
+            let (new, last) =
+                (bytes.split_off(..usize::from(first & LOW_BITS))?, bytes.split_off(..LAST_BYTES)?);
+            let shared = pattern.len.checked_sub(new.len() + left_out + LAST_BYTES)?;
+            return Some(Self { shared, new, left_out, last, value_len: 0 });
+        }
+        let shared = take_length(bytes)?;
+        let new_len = if first & LONG_SUFFIX == LONG_SUFFIX {
+            take_length(bytes)?
+        } else {
+            (first & LONG_SUFFIX).into()
+        };
+        let value_len = if first & HAS_VALUE != 0 { take_length(bytes)? } else { 0 };
+        let new = bytes.split_off(..new_len)?;
+        bytes.split_off(..value_len)?;
+        *pattern = pattern_of(shared, new);
+        Some(Self { shared, new, left_out, last: &[], value_len })
+    }
+
+    /// Appends all but the shared part.
+    #[inline(always)]
+    fn complete(&self, key: &mut Bytes, pattern: &Pattern) {
+        key.extend_from_slice(self.new);
+        if self.left_out > 0 {
+            key.extend_from_slice(pattern.bytes(self.left_out));
+            key.extend_from_slice(self.last);
+        }
     }
 }
 
-#[inline]
+#[inline(always)]
 fn take_length(bytes: &mut &[u8]) -> Option<usize> {
     let first = usize::from(*bytes.split_off_first()?);
     if first < 0x80 {

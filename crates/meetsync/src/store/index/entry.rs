@@ -3,6 +3,8 @@
 //! Entries say where facts are and how they relate. No verdict is written in one, and none ever changes.
 //! A field of 6 or 8 bytes is a prefix, which can be ground to collide: a hit is confirmed against the fact.
 
+use smallvec::SmallVec;
+
 use crate::fact::{FactId, Key, Scope};
 use crate::store::address::SLOT_BYTES;
 use crate::store::log::Position;
@@ -14,19 +16,25 @@ pub const POSITION_BYTES: usize = 5;
 pub const ID_BYTES: usize = 6;
 pub const SHORT_BYTES: usize = 8;
 
-#[derive(Clone, Copy)]
+/// Most entries that are looked up are short, and then take no allocation.
+pub type Bytes = SmallVec<[u8; 48]>;
+
+#[derive(Clone, Copy, PartialEq, Eq, strum::EnumCount, strum::EnumIter, strum::FromRepr)]
+#[repr(u8)]
 pub enum Table {
     /// Every valid fact of the tree and every mark: its address, and a [`Posting`]. The sums are kept over this table.
     Items,
     /// Every valid fact: id (6). Every mark: id (6), and a zero.
     Ids,
+    /// Enrollments of admins and devices: id (6). Nearly every fact names one, and they are few.
+    Signers,
     /// Enrollments: key (8), role.
     Keys,
     /// The first revocation or notice of each revoked key: the whole key.
     Revocations,
-    /// Team, subtree, version (highest first), hash of the members.
+    /// Team, subtree, version (highest first), and what [`Listing::members`](crate::store::Listing) says.
     Rosters,
-    /// Rosters: hash of team and version (6).
+    /// The first roster of each version: hash of team and version (6).
     Versions,
     /// Rosters that were not the first of their version, and so may be in conflict: team, subtree, version.
     Contested,
@@ -53,15 +61,20 @@ pub enum Table {
     ToRetire,
 }
 
+impl Table {
+    /// Whether its entries begin with a hash or a key, by which they are looked up.
+    pub fn is_hashed(self) -> bool {
+        matches!(self, Self::Ids | Self::Signers | Self::Keys | Self::Revocations | Self::Versions)
+    }
+}
+
 /// An entry, or the prefix of some, as it is put together.
 #[derive(Clone)]
-pub struct Entry(pub Vec<u8>);
+pub struct Entry(pub Bytes);
 
 impl Entry {
     pub fn of(table: Table) -> Self {
-        let mut bytes = Vec::with_capacity(160);
-        bytes.push(table as u8);
-        Self(bytes)
+        Self(Bytes::from_slice(&[table as u8]))
     }
 
     pub fn item(address: &[u8]) -> Self {
@@ -82,7 +95,7 @@ impl Entry {
     }
 
     pub fn bytes(mut self, bytes: &[u8]) -> Self {
-        self.0.extend(bytes);
+        self.0.extend_from_slice(bytes);
         self
     }
 

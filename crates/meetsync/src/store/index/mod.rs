@@ -2,41 +2,41 @@
 //!
 //! It holds nothing that cannot be rebuilt from the log. Cloning it is cheap, and a clone never changes.
 
-mod absent;
 mod block;
+mod blocks;
 pub(super) mod entry;
 mod filter;
 mod recent;
 mod run;
 mod scan;
+mod table;
 #[cfg(test)]
 mod tests;
 mod tree;
 
 use std::sync::Arc;
 
+use strum::IntoEnumIterator;
+
 use super::address::Span;
 use super::error::Result;
 use super::log::Position;
 use super::sums::{Sum, Tally};
 use crate::platform::{Disk, work};
-pub(super) use absent::Absent;
+pub(super) use blocks::Shared;
 use entry::{Entry, Posting, Table};
-use filter::Filter;
+use filter::Hash;
 use recent::Recent;
 use run::RunWriter;
 pub(super) use run::{RUNS, Run};
 pub(super) use scan::Scan;
 use tree::Cursor;
-pub(super) use tree::Shared;
 
 #[derive(Clone, Default)]
 pub(super) struct Index {
     /// Oldest first.
     pub runs: Arc<[Arc<Run>]>,
     recent: Recent,
-    /// In a draft, what has been looked up already.
-    pub absent: Option<Arc<Absent>>,
 }
 
 impl Index {
@@ -85,13 +85,13 @@ impl Index {
 
     /// A cursor at `start` in each run that may have entries that begin with `prefix`, oldest first.
     fn seek_each<'a>(&'a self, prefix: &[u8], start: &[u8]) -> impl Iterator<Item = Result<Cursor<'a>>> {
-        let passed_over = self.absent.as_ref().map_or(&[][..], |absent| absent.runs_without(prefix));
-        let seek = |run: &'a Arc<Run>| run.may_hold(prefix)?.then(|| run.seek(start)).transpose();
-        self.runs
-            .iter()
-            .filter(|run| !passed_over.contains(&run.number))
-            .map(seek)
-            .filter_map(Result::transpose)
+        let hash = Hash::of(prefix);
+        self.runs.iter().filter_map(move |run| run.seek(hash, start).transpose())
+    }
+
+    /// Searches the runs for `prefix`, so that they remember if they lack it.
+    pub fn look_ahead(&self, prefix: &[u8]) -> Result<()> {
+        self.seek_each(prefix, prefix).try_for_each(|cursor| cursor.map(drop))
     }
 
     /// Takes the entries of `span` into `sum`.
@@ -137,14 +137,15 @@ impl Index {
     /// Writes every entry into one new run. Sealing and merging are both this.
     pub fn write_run(&self, disk: &dyn Disk, number: u64, shared: Arc<Shared>) -> Result<Arc<Run>> {
         let write = || {
-            let mut filter = Filter::default();
-            self.recent.starting_at(&[]).for_each(|entry| filter.count(entry));
-            self.runs.iter().for_each(|run| filter.add(run.filter()));
-            let mut writer = RunWriter::create(disk, number, filter)?;
-            let mut scan = self.scan(&[])?;
-            while let Some(entry) = scan.entry() {
-                writer.push(entry)?;
-                scan.advance()?;
+            let runs = self.runs.iter().map(|run| Arc::new(run.in_order())).collect();
+            let (all, mut writer) = (Self { runs, ..self.unsealed() }, RunWriter::create(disk, number)?);
+            for table in Table::iter() {
+                let in_memory = self.recent.with_prefix(&[table as u8]).count() as u64;
+                let entries =
+                    self.runs.iter().map(|run| run.entries_in(table)).fold(in_memory, u64::saturating_add);
+                if entries > 0 {
+                    writer.push_table(table, entries, all.scan(&[table as u8])?)?;
+                }
             }
             writer.finish()?;
             Run::open(disk, number, shared).map(Arc::new)

@@ -6,9 +6,14 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::entry::{self, Posting};
-use super::filter::{Filter, FilterReader, FilterWriter};
-use super::tree::{BlockSink, BlockSource, Cursor, Place, Root, Shared, TreeWriter};
+use strum::{EnumCount, IntoEnumIterator};
+
+use super::blocks::{BlockSink, BlockSource, Place, Shared};
+use super::entry::{self, Posting, Table};
+use super::filter::Hash;
+use super::scan::Scan;
+use super::table::{Layout, TableReader, TableWriter};
+use super::tree::{Cursor, Root, Tree, TreeWriter};
 use crate::platform::Disk;
 use crate::store::error::{Result, damaged};
 use crate::store::files::{self, Series};
@@ -21,11 +26,11 @@ pub const RUNS: Series = Series("index");
 const END: &[u8] = &[u8::MAX];
 /// Each tier begins with running totals, since a start adds up every tier, unless no more than this lies before it.
 const UNMARKED_TIER_ENTRIES: u64 = 256;
+const TOTALS_LEAF_BYTES: usize = 2048;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Footer {
-    filter: Filter,
-    entries: Root,
+    tables: [Option<Layout>; Table::COUNT],
     totals: [Root; 3],
     usage: Place,
     fingerprint: u64,
@@ -35,7 +40,9 @@ pub struct Run {
     pub number: u64,
     pub bytes: u64,
     source: BlockSource,
-    filter: FilterReader,
+    /// Those that have entries.
+    tables: [Option<TableReader>; Table::COUNT],
+    totals: [Tree; 3],
     footer: Footer,
 }
 
@@ -43,16 +50,22 @@ impl Run {
     pub fn open(disk: &dyn Disk, number: u64, shared: Arc<Shared>) -> Result<Self> {
         let file = files::open(disk, &RUNS.name(number))?;
         let bytes = file.size()?;
-        let source = BlockSource::new(file.clone(), salt(number), shared);
+        let source = BlockSource::new(file, salt(number), shared);
         let footer: Footer =
             postcard::from_bytes(&source.footer()?).map_err(|_| damaged("an index has no footer"))?;
-        Ok(Self {
-            number,
-            bytes,
-            source,
-            filter: FilterReader::new(footer.filter, file, salt(number)),
-            footer,
-        })
+        Ok(Self::new(number, bytes, source, footer))
+    }
+
+    fn new(number: u64, bytes: u64, source: BlockSource, footer: Footer) -> Self {
+        let table =
+            |index: usize| Some(TableReader::new(Table::from_repr(index as u8)?, footer.tables[index]?));
+        let totals = footer.totals.map(|root| Tree::new(root, false));
+        Self { number, bytes, source, tables: std::array::from_fn(table), totals, footer }
+    }
+
+    /// The same run for one pass over it, which reads every block from the disk.
+    pub fn in_order(&self) -> Self {
+        Self::new(self.number, self.bytes, self.source.in_order(), self.footer.clone())
     }
 
     /// Tells these runs from others of the same names, as in an old copy. It is a sum over their entries, so
@@ -61,32 +74,35 @@ impl Run {
         runs.iter().fold(0, |sum, run| sum.wrapping_add(run.footer.fingerprint))
     }
 
-    pub fn filter(&self) -> &Filter {
-        &self.footer.filter
+    pub fn entries_in(&self, table: Table) -> u64 {
+        self.footer.tables[table as usize].map_or(0, |layout| layout.entries)
     }
 
-    /// False only if no entry begins with `prefix`.
-    pub fn may_hold(&self, prefix: &[u8]) -> Result<bool> {
-        self.source.shared.health.watch(self.filter.may_hold(prefix))
-    }
-
-    pub fn seek(&self, target: &[u8]) -> Result<Cursor<'_>> {
-        Cursor::seek(&self.source, self.footer.entries, target)
+    /// A cursor at `start` in its table, unless that is empty, or plainly has no entry that begins with `hash`.
+    #[inline]
+    pub fn seek(&self, hash: Option<Hash>, start: &[u8]) -> Result<Option<Cursor<'_>>> {
+        let table = start.first().and_then(|table| self.tables.get(usize::from(*table))?.as_ref());
+        table.map_or(Ok(None), |table| table.seek(&self.source, hash, start))
     }
 
     /// Reads every block from the disk, which checks its checksum, and takes in the items that it lists.
     pub fn read_whole(&self, listed: &mut Tally) -> Result<()> {
-        let source = self.source.uncached();
-        source.shared.health.watch(source.footer())?;
-        source.shared.health.watch(self.filter.check())?;
-        source.shared.health.watch(self.usage())?;
-        let mut entries = Cursor::seek(&source, self.footer.entries, &[])?;
-        while let Some(entry) = entries.key() {
-            Posting::parse(entry).inspect(|(_, posting)| listed.post(posting));
-            entries.advance()?;
+        let run = self.in_order();
+        run.source.shared.health.watch(run.source.footer())?;
+        run.source.shared.health.watch(run.usage())?;
+        let mut cursors = Vec::new();
+        for (table, reader) in Table::iter().zip(&run.tables) {
+            reader.as_ref().map(|reader| reader.filter(&run.source, true)).transpose()?;
+            cursors.extend(run.seek(None, &[table as u8])?);
         }
-        for root in self.footer.totals {
-            let mut marks = Cursor::seek(&source, root, &[])?;
+        for mut entries in cursors {
+            while let Some(entry) = entries.key() {
+                Posting::parse(entry).inspect(|(_, posting)| listed.post(posting));
+                entries.advance()?;
+            }
+        }
+        for tree in &run.totals {
+            let mut marks = Cursor::seek(&run.source, tree, &[])?;
             while marks.key().is_some() {
                 marks.advance()?;
             }
@@ -131,9 +147,9 @@ impl Run {
             sum.subtract(&edge);
             return Ok(sum);
         }
-        let earlier = Cursor::key_before(&self.source, self.footer.totals[S::TREE], key);
+        let earlier = self.totals[S::TREE].key_before(&self.source, key);
         let earlier = self.source.shared.health.watch(earlier)?;
-        self.insert_range(&mut edge, earlier.as_deref().unwrap_or_default(), key)?;
+        self.insert_range(&mut edge, earlier.as_deref().unwrap_or(&[Table::Items as u8]), key)?;
         if let Some(earlier) = earlier {
             edge.add(&self.mark::<S>(&earlier)?.1);
         }
@@ -142,7 +158,7 @@ impl Run {
 
     /// The first mark at or after `target`: a key, and the sum of all the entries before that key.
     fn mark<S: Sum>(&self, target: &[u8]) -> Result<(Vec<u8>, S)> {
-        let cursor = Cursor::seek(&self.source, self.footer.totals[S::TREE], target)?;
+        let cursor = Cursor::seek(&self.source, &self.totals[S::TREE], target)?;
         let mark = cursor.entry().and_then(|(key, value)| Some((key.to_vec(), S::from_bytes(value)?)));
         self.source.shared.health.watch(mark.ok_or_else(|| damaged("an index lacks its totals")))
     }
@@ -156,8 +172,9 @@ impl Run {
         start: &[u8],
         end: &'a [u8],
     ) -> Result<impl Iterator<Item = Result<Posting>> + use<'a>> {
-        let mut cursor = self.seek(start)?;
+        let mut cursor = self.seek(None, start)?;
         Ok(std::iter::from_fn(move || {
+            let cursor = cursor.as_mut()?;
             let (_, posting) = cursor.key().filter(|key| *key < end).and_then(Posting::parse)?;
             Some(cursor.advance().map(|()| posting))
         }))
@@ -176,11 +193,10 @@ fn salt(number: u64) -> u64 {
     number.rotate_right(24)
 }
 
-/// Takes entries in ascending order, in constant memory.
+/// Takes one table after another, each in ascending order, in bounded memory.
 pub struct RunWriter {
-    filter: FilterWriter,
     sink: BlockSink,
-    entries: TreeWriter,
+    tables: [Option<Layout>; Table::COUNT],
     marks: [TreeWriter; 3],
     totals: Totals,
     usage: Usage,
@@ -189,15 +205,11 @@ pub struct RunWriter {
 }
 
 impl RunWriter {
-    pub fn create(disk: &dyn Disk, number: u64, filter: Filter) -> Result<Self> {
-        let file = disk.create(&RUNS.name(number))?;
-        let sink = BlockSink::new(file.clone(), salt(number), filter.bytes());
-        let filter = FilterWriter::new(filter, file, salt(number));
+    pub fn create(disk: &dyn Disk, number: u64) -> Result<Self> {
         Ok(Self {
-            filter,
-            sink,
-            entries: TreeWriter::default(),
-            marks: Default::default(),
+            sink: BlockSink::new(disk.create(&RUNS.name(number))?, salt(number)),
+            tables: [None; _],
+            marks: [TOTALS_LEAF_BYTES; _].map(TreeWriter::new),
             totals: Totals::default(),
             usage: Usage::default(),
             tier: 0,
@@ -205,7 +217,19 @@ impl RunWriter {
         })
     }
 
-    pub fn push(&mut self, entry: &[u8]) -> Result<()> {
+    /// `scan` is over so many `entries`.
+    pub fn push_table(&mut self, table: Table, entries: u64, mut scan: Scan) -> Result<()> {
+        let mut writer = TableWriter::new(table, entries);
+        while let Some(entry) = scan.entry() {
+            self.count(entry)?;
+            writer.push(&mut self.sink, entry)?;
+            scan.advance()?;
+        }
+        self.tables[table as usize] = Some(writer.finish(&mut self.sink)?);
+        Ok(())
+    }
+
+    fn count(&mut self, entry: &[u8]) -> Result<()> {
         if let Some((address, posting)) = Posting::parse(entry) {
             let count = self.totals.tally.entries;
             let is_new_tier = std::mem::replace(&mut self.tier, address[0]) != address[0];
@@ -216,18 +240,15 @@ impl RunWriter {
         }
         self.usage.facts += u64::from(entry::is_id_of_fact(entry));
         self.fingerprint = self.fingerprint.wrapping_add(crc32fast::hash(entry).into());
-        self.filter.push(entry)?;
-        self.entries.push(&mut self.sink, entry, &[])
+        Ok(())
     }
 
     pub fn finish(mut self) -> Result<()> {
         self.mark_if(END, |_| true)?;
-        self.filter.finish()?;
-        let Self { filter, mut sink, entries, marks: [a, b, c], usage, fingerprint, .. } = self;
+        let Self { mut sink, tables, marks: [a, b, c], usage, fingerprint, .. } = self;
         let usage = sink.push(&postcard::to_stdvec(&usage).map_err(std::io::Error::other)?)?;
         let totals = [a.finish(&mut sink)?, b.finish(&mut sink)?, c.finish(&mut sink)?];
-        let footer =
-            Footer { filter: filter.filter, entries: entries.finish(&mut sink)?, totals, usage, fingerprint };
+        let footer = Footer { tables, totals, usage, fingerprint };
         sink.finish(&postcard::to_stdvec(&footer).map_err(std::io::Error::other)?)
     }
 

@@ -1,5 +1,5 @@
 use super::Index;
-use super::entry::{self, successor};
+use super::entry::{self, Bytes, successor};
 use super::recent::RecentIter;
 use super::tree::Cursor;
 use crate::platform::work;
@@ -9,7 +9,7 @@ use crate::store::log::Position;
 /// Moves forward through the entries that share a prefix, over all the runs and the part in memory.
 pub struct Scan<'a> {
     index: &'a Index,
-    prefix: Vec<u8>,
+    prefix: Bytes,
     /// Those that still have entries, the one with the least last.
     sources: Vec<Source<'a>>,
 }
@@ -36,7 +36,7 @@ impl<'a> Source<'a> {
 impl<'a> Scan<'a> {
     pub(super) fn new(index: &'a Index, prefix: &[u8], start: &[u8]) -> Result<Self> {
         work::note_read();
-        let mut scan = Self { index, prefix: prefix.to_vec(), sources: Vec::new() };
+        let mut scan = Self { index, prefix: prefix.into(), sources: Vec::new() };
         if index.recent.has_prefix(prefix) {
             scan.keep(Source::recent(index, start));
         }
@@ -104,9 +104,7 @@ impl<'a> Scan<'a> {
     }
 
     fn keep(&mut self, source: Source<'a>) {
-        // A merge scans with no prefix, and on some processors `memcmp` is at its slowest on an empty vector.
-        let is_within = |entry: &&[u8]| self.prefix.is_empty() || entry.starts_with(&self.prefix);
-        if let Some(entry) = source.entry().filter(is_within) {
+        if let Some(entry) = source.entry().filter(|entry| entry.starts_with(&self.prefix)) {
             let place = self.sources.iter().rposition(|other| other.entry() > Some(entry));
             self.sources.insert(place.map_or(0, |place| place + 1), source);
         }

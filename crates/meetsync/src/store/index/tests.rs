@@ -7,8 +7,9 @@ use proptest::collection::{btree_map, vec};
 use proptest::prelude::*;
 
 use super::block::{BlockReader, BlockWriter};
+use super::blocks::{BlockSink, BlockSource};
 use super::entry::{Entry, Table};
-use super::tree::{BlockSink, BlockSource, Cursor, TreeWriter};
+use super::tree::{Cursor, Tree, TreeWriter};
 use super::{Index, Shared};
 use crate::platform::{Disk, MemoryDisk};
 
@@ -25,8 +26,15 @@ fn key() -> impl Strategy<Value = Vec<u8>> {
     (bytes(6), padding, bytes(6)).prop_map(|(start, padding, end)| [start, vec![1; padding], end].concat())
 }
 
+/// Either all have values, as running totals do, or none, or they are mixed. Keys of one length take the short form.
 fn map(most: usize) -> impl Strategy<Value = Map> {
-    btree_map(key(), (any::<u8>(), 0..200usize).prop_map(|(byte, len)| vec![byte; len]), 0..most)
+    let value = |len| (any::<u8>(), len).prop_map(|(byte, len)| vec![byte; len]);
+    let alike = vec(prop::sample::select(&[0, 0, 0, 1, 0xff][..]), 12);
+    prop_oneof![
+        btree_map(key(), value(1..200usize), 0..most),
+        btree_map(key(), value(0..3usize), 0..most),
+        btree_map(prop_oneof![9 => alike, 1 => key()], Just(Vec::new()), 0..most),
+    ]
 }
 
 /// Mostly ascending, with steps of one entry between them, and some that lie behind.
@@ -50,7 +58,7 @@ proptest! {
     fn a_block_stops_where_a_map_would(map in map(60), targets in targets()) {
         let mut writer = BlockWriter::default();
         map.iter().for_each(|(key, value)| writer.push(key, value));
-        let mut reader = BlockReader::new(Arc::new(writer.bytes));
+        let mut reader = BlockReader::new(writer.bytes.into());
         for (target, expected) in targets.iter().zip(stops(&map, &targets)) {
             let found = reader.advance_to(target).unwrap();
             prop_assert_eq!(found.then(|| (reader.key(), reader.value())), expected);
@@ -59,7 +67,7 @@ proptest! {
 
     #[test]
     fn no_bytes_make_a_block_panic(bytes in vec(prop_oneof![0..4u8, any::<u8>()], 0..100), targets in targets()) {
-        let mut reader = BlockReader::new(Arc::new(bytes));
+        let mut reader = BlockReader::new(bytes.into());
         for target in &targets {
             if reader.advance_to(target).is_ok_and(|found| found) {
                 let _ = (reader.key(), reader.value());
@@ -71,19 +79,19 @@ proptest! {
     #[test]
     fn a_tree_stops_where_a_map_would(map in prop_oneof![map(30), map(3000)], targets in targets()) {
         let file = MemoryDisk::default().create("tree").unwrap();
-        let (mut sink, mut writer) = (BlockSink::new(file.clone(), 7, 0), TreeWriter::default());
+        let (mut sink, mut writer) = (BlockSink::new(file.clone(), 7), TreeWriter::new(2048));
         map.iter().for_each(|(key, value)| writer.push(&mut sink, key, value).unwrap());
-        let root = writer.finish(&mut sink).unwrap();
+        let tree = Tree::new(writer.finish(&mut sink).unwrap(), false);
         sink.finish(&[]).unwrap();
         let source = BlockSource::new(file, 7, Shared::new(Arc::default()));
 
-        for target in &targets {
+        for target in targets.iter().filter(|_| map.values().all(|value| !value.is_empty())) {
             let before = map.range(..target.clone()).next_back().map(|(key, _)| key.clone());
-            prop_assert_eq!(Cursor::key_before(&source, root, target).unwrap(), before);
+            prop_assert_eq!(tree.key_before(&source, target).unwrap(), before);
         }
         for targets in [targets, vec![Vec::new(); map.len() + 1]] {
             let mut expected = stops(&map, &targets);
-            let mut cursor = Cursor::seek(&source, root, &targets[0]).unwrap();
+            let mut cursor = Cursor::seek(&source, &tree, &targets[0]).unwrap();
             prop_assert_eq!(Some(cursor.entry()), expected.next());
             for (target, expected) in targets[1..].iter().zip(expected) {
                 cursor.advance_to(target).unwrap();
@@ -105,7 +113,7 @@ proptest! {
             index.seal(index.unsealed().write_run(&disk, number, shared.clone()).unwrap(), &index.clone());
             for (at, key) in (at..).zip(batch) {
                 index.insert(Entry::of(Table::Ids).bytes(key), at);
-                all.insert(Entry::of(Table::Ids).bytes(key).position(at).0);
+                all.insert(Entry::of(Table::Ids).bytes(key).position(at).to_vec());
             }
         }
         let prefix = Entry::of(Table::Ids).bytes(&prefix);

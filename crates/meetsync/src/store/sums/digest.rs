@@ -26,7 +26,7 @@ impl Default for Digest {
 }
 
 impl Sum for Digest {
-    const STRIDE: u64 = 512;
+    const STRIDE: u64 = 1024;
     const TREE: usize = 2;
 
     fn insert(&mut self, id: &FactId) {

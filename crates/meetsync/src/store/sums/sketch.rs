@@ -108,7 +108,7 @@ impl Default for Sketch {
 }
 
 impl Sum for Sketch {
-    const STRIDE: u64 = 4096;
+    const STRIDE: u64 = 8192;
     const TREE: usize = 1;
 
     fn insert(&mut self, id: &FactId) {

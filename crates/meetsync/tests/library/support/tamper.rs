@@ -43,24 +43,32 @@ pub fn remove_index(disk: &dyn Disk) {
     }
 }
 
-/// The log segment that holds `fact`, and where its bytes start.
+/// The log segment that holds `fact`, and where its bytes start, or its signature if it is packed.
 pub fn locate(disk: &dyn Disk, fact: &Fact) -> (String, usize) {
     let find = |(name, bytes): (String, Vec<u8>)| {
-        Some((name, bytes.windows(fact.bytes().len()).position(|window| window == fact.bytes())?))
+        let start_of = |part: &[u8]| bytes.windows(part.len()).position(|window| window == part);
+        Some((name, start_of(fact.bytes()).or_else(|| start_of(&fact.signature().0))?))
     };
     contents(disk).into_iter().filter(|(name, _)| name.starts_with("facts-")).find_map(find).unwrap()
 }
 
-/// Puts other bytes in the place of `fact`, under a good checksum, as an attacker who knows the format would.
+/// Puts other bytes in the place of a fact that is stored whole and has no card, under a good checksum, as an
+/// attacker who knows the format would.
 pub fn substitute(disk: &dyn Disk, fact: &Fact, other: &[u8]) {
-    const HEADER_BYTES: usize = 7;
+    const HEADER_BYTES: usize = 4;
+    const ENDS_COMMIT: u8 = 2;
     assert_eq!(other.len(), fact.bytes().len());
     let (name, offset) = locate(disk, fact);
-    let start = offset - HEADER_BYTES;
+    let (segment, start, end) = (&contents(disk)[&name], offset - HEADER_BYTES, offset + other.len());
+    assert_eq!(segment[start + 1], 0, "it is not stored whole");
+    let history = &segment[end..end + if segment[start] & ENDS_COMMIT == 0 { 0 } else { 4 }];
     let position = u64::from_str_radix(&name["facts-".len()..], 16).unwrap() + start as u64;
     let checksum =
-        crc32fast::hash(&[&position.to_le_bytes(), &contents(disk)[&name][start..offset], other].concat());
-    disk.open(&name).unwrap().write_at(&[other, &checksum.to_le_bytes()].concat(), offset as u64).unwrap();
+        crc32fast::hash(&[&position.to_le_bytes(), &segment[start..offset], other, history, other].concat());
+    disk.open(&name)
+        .unwrap()
+        .write_at(&[other, history, &checksum.to_le_bytes()].concat(), offset as u64)
+        .unwrap();
 }
 
 /// The fact's bytes with its author's signature spoilt.

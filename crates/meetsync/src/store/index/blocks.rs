@@ -1,0 +1,178 @@
+//! A file of checksummed blocks, which is written once, front to back.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use quick_cache::sync::Cache;
+use serde::{Deserialize, Serialize};
+
+use super::block::Block;
+use crate::platform::File;
+use crate::store::cache;
+use crate::store::error::{Result, damaged};
+use crate::store::files::{self, CHECKSUM_BYTES};
+use crate::store::health::Health;
+
+/// Where a block is. Its length leaves out the checksum.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Place {
+    offset: u64,
+    len: u32,
+}
+
+impl Place {
+    const BYTES: usize = 7;
+    const MAX_LEN: u32 = 1 << 20;
+
+    /// For a block of under 64 KiB, as all are but a filter.
+    pub fn to_bytes(self) -> [u8; Self::BYTES] {
+        let [bytes @ .., _] = (self.offset << 16 | u64::from(self.len)).to_le_bytes();
+        bytes
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
+        let &[a, b, c, d, e, f, g] = bytes else { return Err(damaged("an index is cut short")) };
+        Ok(Self {
+            offset: u64::from_le_bytes([c, d, e, f, g, 0, 0, 0]),
+            len: u16::from_le_bytes([a, b]).into(),
+        })
+    }
+}
+
+pub struct BlockSink {
+    file: Arc<dyn File>,
+    salt: u64,
+    buffer: Vec<u8>,
+    written: u64,
+}
+
+impl BlockSink {
+    pub fn new(file: Arc<dyn File>, salt: u64) -> Self {
+        Self { file, salt, buffer: Vec::new(), written: 0 }
+    }
+
+    pub fn push(&mut self, block: &[u8]) -> Result<Place> {
+        const WRITE_BYTES: usize = 256 << 10;
+        // Syncing as it goes keeps a merge from piling up writes that a commit's sync would wait behind.
+        const SYNC_BYTES: u64 = 4 << 20;
+        let (start, offset) = (self.buffer.len(), self.written + self.buffer.len() as u64);
+        self.buffer.extend(block);
+        files::stamp(self.salt ^ offset, &mut self.buffer, start);
+        if self.buffer.len() >= WRITE_BYTES {
+            let before = self.written;
+            self.flush()?;
+            if before / SYNC_BYTES != self.written / SYNC_BYTES {
+                self.file.sync()?;
+            }
+        }
+        Ok(Place { offset, len: block.len() as u32 })
+    }
+
+    /// Ends the file with the place of its last block.
+    pub fn finish(mut self, footer: &[u8]) -> Result<()> {
+        let place = self.push(footer)?;
+        self.buffer.extend(place.to_bytes());
+        self.flush()?;
+        Ok(self.file.sync()?)
+    }
+
+    fn flush(&mut self) -> Result<()> {
+        self.file.write_at(&self.buffer, self.written)?;
+        self.written += self.buffer.len() as u64;
+        self.buffer.clear();
+        Ok(())
+    }
+}
+
+#[derive(Clone)]
+struct ByLength;
+
+impl<K> quick_cache::Weighter<K, Block> for ByLength {
+    fn weight(&self, _: &K, block: &Block) -> u64 {
+        block.len() as u64 + 128
+    }
+}
+
+/// What all the runs of a store share.
+pub struct Shared {
+    pub health: Arc<Health>,
+    /// By file and offset. Most leaves are left to the page cache, which processes share.
+    blocks: Cache<(u64, u64), Block, ByLength>,
+}
+
+impl Shared {
+    pub fn new(health: Arc<Health>) -> Arc<Self> {
+        const CACHE_BYTES: u64 = 3 << 20;
+        Arc::new(Self { health, blocks: cache::new(128, CACHE_BYTES, ByLength) })
+    }
+
+    pub fn drop_cache(&self) {
+        self.blocks.clear();
+    }
+}
+
+pub struct BlockSource {
+    file: Arc<dyn File>,
+    salt: u64,
+    pub shared: Arc<Shared>,
+    reading: Reading,
+}
+
+enum Reading {
+    /// With the file's number in the cache.
+    AtRandom(u64),
+    /// With the stretch of the file that was read last, and where that begins.
+    InOrder(Mutex<(u64, Vec<u8>)>),
+}
+
+impl BlockSource {
+    pub fn new(file: Arc<dyn File>, salt: u64, shared: Arc<Shared>) -> Self {
+        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+        Self { file, salt, shared, reading: Reading::AtRandom(NEXT_ID.fetch_add(1, Ordering::Relaxed)) }
+    }
+
+    /// The same file, for one pass over its leaves. It reads them in long stretches, and has no part in the cache.
+    pub fn in_order(&self) -> Self {
+        let reading = Reading::InOrder(Mutex::default());
+        Self { file: self.file.clone(), salt: self.salt, shared: self.shared.clone(), reading }
+    }
+
+    pub fn footer(&self) -> Result<Block> {
+        let start = self.file.size()?.saturating_sub(Place::BYTES as u64);
+        self.read(Place::from_bytes(&files::read(&*self.file, start, Place::BYTES)?)?)
+    }
+
+    pub fn read(&self, place: Place) -> Result<Block> {
+        /// Nearly every block fits.
+        const ON_STACK: usize = 2304;
+        let len = place.len.min(Place::MAX_LEN) as usize + CHECKSUM_BYTES;
+        match [0; ON_STACK].get_mut(..len) {
+            Some(buffer) => self.checked(place, files::read_into(&*self.file, place.offset, buffer)?),
+            None => self.checked(place, &files::read(&*self.file, place.offset, len)?),
+        }
+    }
+
+    pub fn read_and_keep(&self, place: Place) -> Result<Block> {
+        let Reading::AtRandom(id) = self.reading else { return self.read(place) };
+        let keep = |block: &Block| self.shared.blocks.insert((id, place.offset), block.clone());
+        self.shared.blocks.get(&(id, place.offset)).map_or_else(|| self.read(place).inspect(keep), Ok)
+    }
+
+    pub fn read_leaf(&self, place: Place) -> Result<Block> {
+        const STRETCH_BYTES: usize = 128 << 10;
+        let Reading::InOrder(stretch) = &self.reading else { return self.read(place) };
+        let (start, bytes) = &mut *stretch.lock();
+        let len = place.len as usize + CHECKSUM_BYTES;
+        if place.offset < *start || place.offset + len as u64 > *start + bytes.len() as u64 {
+            (*start, *bytes) = (place.offset, files::read(&*self.file, place.offset, STRETCH_BYTES)?);
+        }
+        self.checked(place, bytes[(place.offset - *start) as usize..].get(..len).unwrap_or_default())
+    }
+
+    fn checked(&self, place: Place, stamped: &[u8]) -> Result<Block> {
+        let block = files::unstamp(self.salt ^ place.offset, stamped)
+            .filter(|block| block.len() == place.len as usize);
+        block.map(Block::from).ok_or_else(|| damaged("an index block fails its checksum"))
+    }
+}

@@ -1,0 +1,105 @@
+//! One table of one run: a tree, and what spares a search of it.
+
+use std::sync::OnceLock;
+
+use serde::{Deserialize, Serialize};
+
+use super::blocks::{BlockSink, BlockSource, Place};
+use super::entry::Table;
+use super::filter::{Filter, Hash, Lacking};
+use super::tree::{Cursor, Root, Tree, TreeWriter};
+use crate::store::error::Result;
+
+/// What a run's footer says of a table.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Layout {
+    pub entries: u64,
+    root: Root,
+    filter: Option<Place>,
+}
+
+pub struct TableWriter {
+    tree: TreeWriter,
+    filter: Option<Filter>,
+    entries: u64,
+}
+
+impl TableWriter {
+    pub fn new(table: Table, entries: u64) -> Self {
+        // Each leaf spells out its first key, and an item's is long. Other leaves are read for one entry.
+        let leaf_bytes = if table == Table::Items { 4096 } else { 1024 };
+        Self { tree: TreeWriter::new(leaf_bytes), filter: Filter::for_table(table, entries), entries }
+    }
+
+    pub fn push(&mut self, sink: &mut BlockSink, entry: &[u8]) -> Result<()> {
+        if let Some((filter, hash)) = self.filter.as_mut().and_then(|filter| Some((filter, Hash::of(entry)?)))
+        {
+            filter.insert(hash);
+        }
+        self.tree.push(sink, entry, &[])
+    }
+
+    pub fn finish(self, sink: &mut BlockSink) -> Result<Layout> {
+        let filter = self.filter.map(|filter| sink.push(&filter.0)).transpose()?;
+        Ok(Layout { entries: self.entries, root: self.tree.finish(sink)?, filter })
+    }
+}
+
+pub struct TableReader {
+    pub layout: Layout,
+    tree: Tree,
+    filter: OnceLock<Filter>,
+    /// For want of a filter.
+    lacking: OnceLock<Lacking>,
+}
+
+impl TableReader {
+    pub fn new(table: Table, layout: Layout) -> Self {
+        let tree = Tree::new(layout.root, table == Table::Signers);
+        Self { layout, tree, filter: OnceLock::new(), lacking: OnceLock::new() }
+    }
+
+    /// A cursor at `start`, unless it is plain that no entry begins with `hash`, as `start` then does.
+    #[inline]
+    pub fn seek<'a>(
+        &'a self,
+        source: &'a BlockSource,
+        hash: Option<Hash>,
+        start: &[u8],
+    ) -> Result<Option<Cursor<'a>>> {
+        match (hash, self.filter(source, hash.is_some())?) {
+            (Some(hash), Some(filter)) if !filter.may_hold(hash) => Ok(None),
+            (Some(hash), None) => self.seek_unless_lacking(source, hash, start),
+            _ => Cursor::seek(source, &self.tree, start).map(Some),
+        }
+    }
+
+    fn seek_unless_lacking<'a>(
+        &'a self,
+        source: &'a BlockSource,
+        hash: Hash,
+        start: &[u8],
+    ) -> Result<Option<Cursor<'a>>> {
+        let (lacking, prefix) = (self.lacking.get_or_init(Lacking::default), &start[..Hash::PREFIX_BYTES]);
+        if lacking.contains(hash) {
+            return Ok(None);
+        }
+        let mut cursor = Cursor::seek(source, &self.tree, prefix)?;
+        match cursor.key().filter(|key| key.starts_with(prefix)) {
+            None => lacking.insert(hash),
+            Some(key) if key < start => cursor.advance_to(start)?,
+            Some(_) => {}
+        }
+        Ok(Some(cursor))
+    }
+
+    /// It is read if it `is_needed`.
+    #[inline]
+    pub fn filter(&self, source: &BlockSource, is_needed: bool) -> Result<Option<&Filter>> {
+        if let Some(place) = self.layout.filter.filter(|_| is_needed && self.filter.get().is_none()) {
+            let bits = source.shared.health.watch(source.read(place))?;
+            self.filter.get_or_init(|| Filter(bits.to_vec()));
+        }
+        Ok(self.filter.get())
+    }
+}

@@ -1,0 +1,215 @@
+//! The log: every fact, in the order of arrival, written once and moved only by a compaction.
+//!
+//! A record's **position** is its offset in the log, which runs on from one segment file to the next. A segment ends
+//! only when a snapshot shares it, or at a repair.
+
+mod format_12;
+mod packing;
+mod record;
+mod records;
+mod unpacking;
+
+use std::sync::Arc;
+
+use quick_cache::sync::Cache;
+use quick_cache::{UnitWeighter, Weighter};
+use serde::{Deserialize, Serialize};
+
+use super::cache;
+use super::error::{Result, damaged, unless_damaged};
+use super::files::{self, CHECKSUM_BYTES, Series};
+use super::health::Health;
+use crate::fact::{Key, NetworkId};
+use crate::platform::{Disk, File};
+pub(super) use packing::{Earlier, Packed};
+pub use record::Record;
+pub(super) use record::{Form, History, Staged};
+use record::{MAX_RECORD_BYTES, Misshapen, Unchecked};
+pub use records::Records;
+use unpacking::{Failure, Source, Unpacker};
+
+/// Where a fact is in this device's log. Later arrivals have higher positions.
+pub type Position = u64;
+
+/// Each is numbered by the position of its first byte.
+pub(super) const SEGMENTS: Series = Series("facts");
+
+/// A meeting reads a fact to tell that it differs, and again to send it. This holds those of an ordinary one.
+const CACHED_RECORDS_BYTES: u64 = 512 << 10;
+/// The members of the rosters that a meeting has under way.
+const CACHED_CARDS: usize = 4096;
+
+/// A stretch of one segment that is all records. Damage leaves gaps between extents.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Extent {
+    pub segment: Position,
+    pub start: Position,
+    pub end: Position,
+}
+
+impl Extent {
+    /// A segment that is still being written.
+    pub fn open_ended(segment: Position) -> Self {
+        Self { segment, start: segment, end: Position::MAX }
+    }
+}
+
+/// The log, for reading. Extents are in ascending order.
+#[derive(Clone)]
+pub(super) struct Log {
+    extents: Arc<[(Extent, Arc<dyn File>)]>,
+    network: NetworkId,
+    health: Arc<Health>,
+    records: Arc<Cache<Position, Record, BySize>>,
+    /// Where the cards of some keys are. A new roster lists nearly the same as one that has just been read.
+    pub cards: Arc<Cache<Key, Position>>,
+}
+
+#[derive(Clone)]
+struct BySize;
+
+impl Weighter<Position, Record> for BySize {
+    fn weight(&self, _: &Position, record: &Record) -> u64 {
+        2 * record.fact.bytes().len() as u64 + 256
+    }
+}
+
+/// An intact record, and the cards that its members were read from.
+struct Found {
+    record: Record,
+    members: Vec<(Key, Position)>,
+}
+
+impl Log {
+    pub fn open(
+        disk: &dyn Disk,
+        extents: &[Extent],
+        network: NetworkId,
+        health: Arc<Health>,
+    ) -> Result<Self> {
+        let mut opened: Vec<(Extent, Arc<dyn File>)> = Vec::new();
+        for &extent in extents {
+            let name = SEGMENTS.name(extent.segment);
+            let file = match opened.last() {
+                Some((last, file)) if last.segment == extent.segment => file.clone(),
+                _ => files::open(disk, &name)?,
+            };
+            let in_order = opened.last().is_none_or(|(last, _)| last.end <= extent.start);
+            if !in_order || !(extent.segment..=extent.end).contains(&extent.start) {
+                return Err(damaged("the manifest's extents are out of order"));
+            }
+            if extent.end != Position::MAX && file.size()? < extent.end - extent.segment {
+                return Err(damaged(format!("{name} is cut short")));
+            }
+            opened.push((extent, file));
+        }
+        let records = Arc::new(cache::new(0, CACHED_RECORDS_BYTES, BySize));
+        let cards = Arc::new(cache::new(0, CACHED_CARDS as u64, UnitWeighter));
+        Ok(Self { extents: opened.into(), network, health, records, cards })
+    }
+
+    /// A record that has been committed.
+    pub fn read(&self, at: Position) -> Result<Record> {
+        if let Some(record) = self.records.get(&at) {
+            return Ok(record);
+        }
+        let Found { record, members } = self.health.watch(self.probe(at))?;
+        members.into_iter().for_each(|(key, card)| self.cards.insert(key, card));
+        self.records.insert(at, record.clone());
+        Ok(record)
+    }
+
+    pub fn drop_caches(&self) {
+        self.records.clear();
+        self.cards.clear();
+    }
+
+    pub fn bytes_before(&self, end: Position) -> u64 {
+        self.extents.iter().map(|(extent, _)| extent.end.min(end).saturating_sub(extent.start)).sum()
+    }
+
+    /// Whether reading can start at a position that came from outside. If not, that is no sign of damage.
+    pub fn is_boundary(&self, at: Position) -> Result<bool> {
+        Ok(self.extents.iter().any(|(extent, _)| extent.end == at)
+            || unless_damaged(self.probe(at))?.is_some())
+    }
+
+    /// The checksum of the record that ends at `end`, which speaks for all before it in its segment.
+    pub fn history_before(&self, end: Position) -> Result<History> {
+        match self.extent_from(end.saturating_sub(1)).filter(|(extent, _)| extent.start < end) {
+            Some((extent, file)) => history_at(&**file, end - extent.segment),
+            None => Ok(History::default()),
+        }
+    }
+
+    fn probe(&self, at: Position) -> Result<Found> {
+        // Most records fit, so one read is usually enough.
+        const FIRST_READ: usize = 512;
+        let (extent, file) =
+            self.extent_from(at).filter(|(extent, _)| extent.start <= at).ok_or_else(|| lost(at))?;
+        let parse =
+            |buffer: &mut [u8]| self.parse(at, files::read_into(&**file, at - extent.segment, buffer)?);
+        match parse(&mut [0; FIRST_READ])? {
+            Err(Misshapen::TooShort) => parse(&mut vec![0; MAX_RECORD_BYTES])?,
+            found => found,
+        }
+        .map_err(|_| lost(at))
+    }
+
+    /// The record at the start of `bytes`, if it is intact, and so is one copy of all that it refers to.
+    fn parse(&self, at: Position, bytes: &[u8]) -> Result<Result<Found, Misshapen>> {
+        let unchecked = Unchecked::parse(at, bytes);
+        for (unchecked, source) in unchecked.iter().flat_map(|it| [(it, Source::Cards), (it, Source::Facts)])
+        {
+            let mut unpacker = Unpacker { log: self, source, members: Vec::new() };
+            let fact = match unpacker.unpack(unchecked) {
+                Ok(fact) if fact.as_charter().is_none() => fact,
+                Err(Failure::Unreadable(error)) => return Err(error),
+                _ => continue,
+            };
+            if let Some(record) = unchecked.confirm(fact) {
+                return Ok(Ok(Found { record, members: unpacker.members }));
+            }
+        }
+        Ok(match format_12::parse(at, bytes) {
+            Ok(record) if record.fact.as_charter().is_none() => Ok(Found { record, members: Vec::new() }),
+            Err(Misshapen::TooShort) => Err(Misshapen::TooShort),
+            _ => Err(unchecked.err().unwrap_or(Misshapen::Wrong)),
+        })
+    }
+
+    /// What lies at a position, up to the end of its segment. That may be in a damaged record, between two extents.
+    fn bytes_at<'a>(&self, at: Position, buffer: &'a mut [u8]) -> Result<&'a [u8]> {
+        self.last_segment_from(at)
+            .map_or(Ok(&[]), |(extent, file)| files::read_into(&**file, at - extent.segment, buffer))
+    }
+
+    fn segment_of(&self, at: Position) -> Position {
+        self.last_segment_from(at).map_or(0, |(extent, _)| extent.segment)
+    }
+
+    fn last_segment_from(&self, at: Position) -> Option<&(Extent, Arc<dyn File>)> {
+        self.extents[..self.extents.partition_point(|(extent, _)| extent.segment <= at)].last()
+    }
+
+    /// The records from `start` up to `end`. It stops at the first that is damaged or cannot be read, with an error.
+    pub fn records(&self, start: Position, end: Position) -> Records {
+        Records::new(self.clone(), start, end)
+    }
+
+    /// The extent that holds `at`, or else the next.
+    fn extent_from(&self, at: Position) -> Option<&(Extent, Arc<dyn File>)> {
+        let later = &self.extents[self.extents.partition_point(|(extent, _)| extent.end <= at)..];
+        later.iter().find(|(extent, _)| extent.start < extent.end)
+    }
+}
+
+/// The checksum of the record that ends at `offset` in a segment, or zero at its start.
+pub(super) fn history_at(segment: &dyn File, offset: u64) -> Result<History> {
+    let Some(start) = offset.checked_sub(CHECKSUM_BYTES as u64) else { return Ok(History::default()) };
+    Ok(files::read(segment, start, CHECKSUM_BYTES)?.try_into().unwrap_or_default())
+}
+
+fn lost(at: Position) -> super::StoreError {
+    damaged(format!("the fact at position {at} is corrupt"))
+}

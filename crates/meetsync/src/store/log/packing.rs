@@ -1,0 +1,189 @@
+//! Facts on disk: their new keys and signatures, and references to what earlier records hold.
+//!
+//! Thousands of facts can rest on one enrollment of an admin or a device. So its record has a **card** besides the
+//! fact, with all that they take from it, and they are lost only if both are damaged. The only other reference is
+//! from a subkey's first revocation to its enrollment. `journal/packing.md` has the reasons.
+
+use std::borrow::Cow;
+
+use serde::{Deserialize, Serialize};
+
+use super::Position;
+use super::record::{Form, Record};
+use crate::fact::limits::MAX_SCOPE_BYTES;
+use crate::fact::{
+    Body, Date, Enrollment, Fact, Guardians, Key, Label, PathConsent, Proof, Role, Scope, Signature,
+};
+
+/// How far before a record's own position something lies.
+pub type Distance = u64;
+
+/// A reader fetches the card of each member, and a peer pays only a few bytes to have a roster read.
+pub const MAX_PACKED_MEMBERS: usize = 64;
+
+#[derive(Serialize, Deserialize)]
+pub enum Packed<'a> {
+    Whole(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// The enrollment of an admin or a device.
+    Signer {
+        #[serde(with = "serde_bytes")]
+        fact: &'a [u8],
+        card: Card<'a>,
+    },
+    /// On the usual terms: its sponsor's scope, and no guardians, label or allowance.
+    Subkey {
+        signed: Signed,
+        key: [u8; 32],
+        consent: Halves,
+        terms: Option<Box<Terms>>,
+    },
+    /// Without a team, it is for its author's scope.
+    Roster {
+        signed: Signed,
+        team: Option<Cow<'a, Scope>>,
+        version: u64,
+        /// The members that have cards, nearest first: each is so much further back than the one before.
+        cards: Vec<Distance>,
+        others: Vec<[u8; 32]>,
+    },
+    /// By the sponsor of the subkey that `signed` refers to, with the consent there.
+    Revocation(Signed),
+}
+
+/// A signature in a shape that is encoded without its length.
+pub type Halves = [[u8; 32]; 2];
+
+/// What every packed fact has. Unless it is a revocation, it rests on the card of its `via`.
+#[derive(Serialize, Deserialize)]
+pub struct Signed {
+    pub rests_on: Distance,
+    #[serde(with = "postcard::fixint::le")]
+    pub date: Date,
+    pub signature: Halves,
+}
+
+/// Those of a subkey that differ from the usual.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Terms {
+    pub scope: Option<Scope>,
+    pub guardians: Guardians,
+    pub label: Option<Label>,
+    pub allowance_mb: u32,
+}
+
+/// It comes straight after its fact. One of a fixed length could not hold a long scope.
+#[derive(Serialize, Deserialize)]
+pub struct Card<'a> {
+    /// Where to find the fact if the rest of the card is damaged.
+    #[serde(with = "postcard::fixint::le")]
+    pub fact_len: u16,
+    pub key: [u8; 32],
+    pub id: [u8; 32],
+    pub scope: &'a str,
+}
+
+impl Card<'_> {
+    pub const KEY_OFFSET: usize = size_of::<u16>();
+    const FIXED_BYTES: usize = Self::KEY_OFFSET + 64;
+    pub const MAX_BYTES: usize = Self::FIXED_BYTES + 2 + MAX_SCOPE_BYTES;
+
+    pub fn len(&self) -> usize {
+        Self::FIXED_BYTES + if self.scope.len() < 0x80 { 1 } else { 2 } + self.scope.len()
+    }
+}
+
+/// What the log has that a fact can refer to.
+pub trait Earlier {
+    type Error;
+
+    /// The record of the fact's `via`, if that is an enrollment.
+    fn via(&self, fact: &Fact) -> Result<Option<Record>, Self::Error>;
+    /// The position of a card of `key`.
+    fn card_of(&self, key: &Key) -> Result<Option<Position>, Self::Error>;
+    /// The first enrollment of a key that is not revoked yet.
+    fn unrevoked(&self, key: &Key) -> Result<Option<Record>, Self::Error>;
+}
+
+impl<'a> Packed<'a> {
+    pub fn whole(fact: &'a Fact) -> Self {
+        match fact.as_enrollment().filter(|body| body.role != Role::Subkey) {
+            Some(body) => {
+                let (bytes, scope) = (fact.bytes(), body.scope.as_str());
+                let card = Card { fact_len: bytes.len() as u16, key: body.key.0, id: fact.id().0, scope };
+                Self::Signer { fact: bytes, card }
+            }
+            None => Self::Whole(fact.bytes()),
+        }
+    }
+
+    /// A valid fact that is to lie at `at`.
+    pub fn of<E: Earlier>(fact: &'a Fact, at: Position, earlier: &E) -> Result<Self, E::Error> {
+        let signed = |rests_on: Position| Signed {
+            rests_on: at - rests_on,
+            date: fact.date(),
+            signature: halves(fact.signature()),
+        };
+        let via = earlier.via(fact)?;
+        let signer = via.as_ref().and_then(|via| match (via.form, via.fact.as_enrollment()?) {
+            (Form::Signer(card), enrollment) if enrollment.key == fact.author() => {
+                Some((card, &enrollment.scope))
+            }
+            _ => None,
+        });
+        Ok(match (fact.body(), signer) {
+            (Body::Enrollment(body), Some((card, scope))) if body.role == Role::Subkey => {
+                let (key, consent) = (body.key.0, halves(body.consent));
+                Self::Subkey { signed: signed(card), key, consent, terms: Terms::of(body, scope) }
+            }
+            (Body::Roster(body), Some((card, scope))) if body.members.len() <= MAX_PACKED_MEMBERS => {
+                let (mut cards, mut others) = (Vec::with_capacity(body.members.len()), Vec::new());
+                for key in &body.members {
+                    match earlier.card_of(key)? {
+                        Some(card) => cards.push(at - card),
+                        None => others.push(key.0),
+                    }
+                }
+                cards.sort_unstable();
+                (1..cards.len()).rev().for_each(|place| cards[place] -= cards[place - 1]);
+                let team = (body.team != *scope).then_some(Cow::Borrowed(&body.team));
+                Self::Roster { signed: signed(card), team, version: body.version, cards, others }
+            }
+            (Body::Revocation(body), _) => match earlier.unrevoked(&body.key)? {
+                Some(subkey)
+                    if subkey.form == Form::Subkey
+                        && sponsors_proof(&subkey.fact).as_ref() == Some(&body.proof) =>
+                {
+                    Self::Revocation(signed(subkey.at))
+                }
+                _ => Self::whole(fact),
+            },
+            _ => Self::whole(fact),
+        })
+    }
+}
+
+impl Terms {
+    pub fn usual() -> Self {
+        Self { scope: None, guardians: Guardians::default(), label: None, allowance_mb: 0 }
+    }
+
+    fn of(body: &Enrollment, sponsors: &Scope) -> Option<Box<Self>> {
+        let scope = (body.scope != *sponsors).then(|| body.scope.clone());
+        let (guardians, label) = (body.guardians.clone(), body.label.clone());
+        Some(Self { scope, guardians, label, allowance_mb: body.allowance_mb })
+            .filter(|terms| *terms != Self::usual())
+            .map(Box::new)
+    }
+}
+
+pub fn sponsors_proof(enrollment: &Fact) -> Option<Proof> {
+    Some(Proof::Sponsor { path: vec![PathConsent::in_fact(enrollment)?] })
+}
+
+fn halves(signature: Signature) -> Halves {
+    std::array::from_fn(|half| signature.0.as_chunks().0[half])
+}
+
+pub fn joined(halves: &Halves) -> Signature {
+    Signature(std::array::from_fn(|i| halves[i / 32][i % 32]))
+}

@@ -1,0 +1,70 @@
+//! Reading the log in order.
+
+use super::record::{MAX_RECORD_BYTES, Record};
+use super::{Log, Position, lost};
+use crate::store::error::Result;
+use crate::store::files;
+
+pub struct Records {
+    log: Log,
+    position: Position,
+    end: Position,
+    buffer: Vec<u8>,
+    buffer_start: Position,
+}
+
+impl Records {
+    pub(super) fn new(log: Log, start: Position, end: Position) -> Self {
+        Self { log, position: start, end, buffer: Vec::new(), buffer_start: start }
+    }
+
+    /// Where the next record is looked for.
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    /// The next intact record, stepping only over bytes that were read and are not one.
+    pub(in crate::store) fn salvage(&mut self) -> Result<Option<Record>> {
+        while self.skip_gap() {
+            match self.parse_here()? {
+                Some(record) => return Ok(Some(record)),
+                None => self.position += 1,
+            }
+        }
+        Ok(None)
+    }
+
+    /// Moves over a gap between extents, and says whether anything is left.
+    fn skip_gap(&mut self) -> bool {
+        let start = self.log.extent_from(self.position).map_or(self.end, |(extent, _)| extent.start);
+        self.position = self.position.max(start.min(self.end));
+        self.position < self.end
+    }
+
+    fn parse_here(&mut self) -> Result<Option<Record>> {
+        const READ_AHEAD: u64 = 4 * MAX_RECORD_BYTES as u64;
+        let Some((extent, file)) = self.log.extent_from(self.position) else { return Ok(None) };
+        let left = extent.end.min(self.end) - self.position;
+        let buffer_end = self.buffer_start + self.buffer.len() as u64;
+        if buffer_end < self.position + left.min(MAX_RECORD_BYTES as u64) {
+            self.buffer =
+                files::read(&**file, self.position - extent.segment, left.min(READ_AHEAD) as usize)?;
+            self.buffer_start = self.position;
+        }
+        let bytes = &self.buffer[(self.position - self.buffer_start) as usize..];
+        let record = self.log.parse(self.position, bytes)?.ok().map(|found| found.record);
+        self.position = record.as_ref().map_or(self.position, Record::end);
+        Ok(record)
+    }
+}
+
+impl Iterator for Records {
+    type Item = Result<Record>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.skip_gap().then(|| {
+            let record = self.parse_here().and_then(|record| record.ok_or_else(|| lost(self.position)));
+            self.log.health.watch(record).inspect_err(|_| self.end = self.position)
+        })
+    }
+}

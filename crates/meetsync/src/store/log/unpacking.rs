@@ -1,0 +1,143 @@
+//! Rebuilding a packed fact. Only its record's checksum says whether that has come out right.
+
+use super::packing::{Card, Packed, Signed, Terms, joined, sponsors_proof};
+use super::record::Unchecked;
+use super::{Log, Position};
+use crate::fact::limits::MAX_ENROLLMENT_BYTES;
+use crate::fact::{Body, Enrollment, Fact, FactId, Key, Revocation, Role, Roster, Scope, Statement};
+use crate::store::error::StoreError;
+
+/// Cards that lie within so many bytes are fetched by one read. A team is often enrolled in one go.
+const NEARBY_CARDS_BYTES: u64 = 8 << 10;
+
+/// Which of an enrollment's two copies to go by.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Source {
+    Cards,
+    Facts,
+}
+
+pub enum Failure {
+    /// The record, or something that it refers to, is not what was written.
+    Garbled,
+    Unreadable(StoreError),
+}
+
+impl From<StoreError> for Failure {
+    fn from(error: StoreError) -> Self {
+        Self::Unreadable(error)
+    }
+}
+
+type Result<T> = std::result::Result<T, Failure>;
+
+struct Signer {
+    key: Key,
+    id: FactId,
+    scope: Scope,
+}
+
+pub struct Unpacker<'a> {
+    pub log: &'a Log,
+    pub source: Source,
+    /// The members that were found on cards.
+    pub members: Vec<(Key, Position)>,
+}
+
+impl Unpacker<'_> {
+    pub fn unpack(&mut self, Unchecked { at, packed, .. }: &Unchecked) -> Result<Fact> {
+        let before =
+            |distance: u64| at.checked_sub(distance).filter(|_| distance > 0).ok_or(Failure::Garbled);
+        match packed {
+            Packed::Whole(fact) | Packed::Signer { fact, .. } => {
+                Fact::decode(fact).map_err(|_| Failure::Garbled)
+            }
+            Packed::Subkey { signed, key, consent, terms } => {
+                let signer = self.signer(before(signed.rests_on)?)?;
+                let Terms { scope, guardians, label, allowance_mb } =
+                    terms.as_deref().cloned().unwrap_or_else(Terms::usual);
+                let (key, role, scope, consent) =
+                    (Key(*key), Role::Subkey, scope.unwrap_or(signer.scope), joined(consent));
+                let body = Enrollment { key, role, scope, guardians, label, allowance_mb, consent };
+                self.assemble(signer.key, Some(signer.id), signed, Body::Enrollment(body))
+            }
+            Packed::Roster { signed, team, version, cards, others } => {
+                let signer = self.signer(before(signed.rests_on)?)?;
+                let distances = cards.iter().scan(0, |sum: &mut u64, step| {
+                    *sum = sum.saturating_add(*step);
+                    Some(*sum)
+                });
+                self.read_members(&distances.map(before).collect::<Result<Vec<_>>>()?)?;
+                let keys = self.members.iter().map(|(key, _)| *key).chain(others.iter().copied().map(Key));
+                let roster = Roster::new(team.as_deref().cloned().unwrap_or(signer.scope), *version, keys);
+                self.assemble(signer.key, Some(signer.id), signed, Body::Roster(roster))
+            }
+            Packed::Revocation(signed) => {
+                let subkey = self.subkey(before(signed.rests_on)?)?;
+                let (key, proof) = subkey.subject().zip(sponsors_proof(&subkey)).ok_or(Failure::Garbled)?;
+                self.assemble(subkey.author(), None, signed, Body::Revocation(Revocation { key, proof }))
+            }
+        }
+    }
+
+    fn assemble(&self, author: Key, via: Option<FactId>, signed: &Signed, body: Body) -> Result<Fact> {
+        let statement =
+            Statement { network_tag: self.log.network.network_tag(), author, via, date: signed.date, body };
+        Fact::assemble(statement, &joined(&signed.signature)).map_err(|_| Failure::Garbled)
+    }
+
+    fn subkey(&mut self, at: Position) -> Result<Fact> {
+        let mut buffer = [0; MAX_ENROLLMENT_BYTES];
+        let record =
+            Unchecked::parse(at, self.log.bytes_at(at, &mut buffer)?).map_err(|_| Failure::Garbled)?;
+        if matches!(record.packed, Packed::Subkey { .. }) {
+            self.unpack(&record)
+        } else {
+            Err(Failure::Garbled)
+        }
+    }
+
+    fn signer(&self, card: Position) -> Result<Signer> {
+        let mut buffer = [0; Card::MAX_BYTES];
+        let bytes = self.log.bytes_at(card, &mut buffer)?;
+        if self.source == Source::Cards {
+            let Card { key, id, scope, .. } = postcard::from_bytes(bytes).map_err(|_| Failure::Garbled)?;
+            return Ok(Signer {
+                key: Key(key),
+                id: FactId(id),
+                scope: scope.parse().map_err(|_| Failure::Garbled)?,
+            });
+        }
+        let len = u16::from_le_bytes(*bytes.first_chunk().ok_or(Failure::Garbled)?);
+        let (start, mut buffer) =
+            (card.checked_sub(len.into()).ok_or(Failure::Garbled)?, vec![0; len.into()]);
+        let fact = Fact::decode(self.log.bytes_at(start, &mut buffer)?).map_err(|_| Failure::Garbled)?;
+        let Enrollment { key, scope, .. } = fact.as_enrollment().ok_or(Failure::Garbled)?.clone();
+        Ok(Signer { key, id: fact.id(), scope })
+    }
+
+    /// `cards` are in descending order.
+    fn read_members(&mut self, mut cards: &[Position]) -> Result<()> {
+        const KEY_END: usize = Card::KEY_OFFSET + size_of::<Key>();
+        if self.source == Source::Facts {
+            self.members =
+                cards.iter().map(|card| Ok((self.signer(*card)?.key, *card))).collect::<Result<_>>()?;
+            return Ok(());
+        }
+        let mut buffer = Vec::new();
+        while let Some(&last) = cards.first() {
+            let lowest = last.saturating_sub(NEARBY_CARDS_BYTES).max(self.log.segment_of(last));
+            let (nearby, rest) = cards.split_at(cards.partition_point(|card| *card >= lowest).max(1));
+            let first = nearby[nearby.len() - 1];
+            buffer.resize((last - first) as usize + KEY_END, 0);
+            let bytes = self.log.bytes_at(first, &mut buffer)?;
+            for card in nearby {
+                let key =
+                    bytes.get((card - first) as usize + Card::KEY_OFFSET..).and_then(<[u8]>::first_chunk);
+                self.members.push((Key(*key.ok_or(Failure::Garbled)?), *card));
+            }
+            cards = rest;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,61 @@
+//! Giving a record its place at the end of the log, packed against what the view holds.
+
+use super::error::{Result, StoreError};
+use super::log::{Earlier, Form, History, Packed, Position, Record, Staged};
+use super::view::View;
+use crate::fact::{Fact, Key};
+
+impl View {
+    /// Packs the record that comes next, and makes it readable. It is neither filed nor written yet.
+    pub(super) fn stage(&mut self, record: Record, may_pack: bool) -> Result<Record> {
+        let (fact, at) = (record.fact.clone(), self.end);
+        let packed =
+            if may_pack && !record.pending { Packed::of(&fact, at, self)? } else { Packed::whole(&fact) };
+        let staged = Staged::new(Record { at, ..record }, &packed);
+        let record = staged.record.clone();
+        self.staged.push(staged);
+        Ok(record)
+    }
+
+    /// The bytes of all that is staged, as one commit. They must be written before any of it is read again.
+    pub(super) fn take_staged(&mut self, history: &mut History) -> Vec<u8> {
+        self.end = self.staged.last_mut().map_or(self.end, Staged::end_commit);
+        let mut bytes = Vec::new();
+        std::mem::take(&mut self.staged).iter().for_each(|staged| staged.write(history, &mut bytes));
+        bytes
+    }
+
+    /// Whether a position is in the log already. A draft may yet fail, and the caches outlive it.
+    pub(super) fn is_written(&self, at: Position) -> bool {
+        self.staged.first().is_none_or(|first| at < first.record.at)
+    }
+}
+
+impl Earlier for View {
+    type Error = StoreError;
+
+    fn via(&self, fact: &Fact) -> Result<Option<Record>> {
+        let via = fact.via().filter(|via| *via != self.network);
+        Ok(via.map(|via| self.link(&via)).transpose()?.flatten().map(|link| link.record()))
+    }
+
+    fn card_of(&self, key: &Key) -> Result<Option<Position>> {
+        if let Some(card) = self.log.cards.get(key) {
+            return Ok(Some(card));
+        }
+        let Some(Form::Signer(card)) = self.first_as_member(key)?.map(|record| record.form) else {
+            return Ok(None);
+        };
+        if self.is_written(card) {
+            self.log.cards.insert(*key, card);
+        }
+        Ok(Some(card))
+    }
+
+    fn unrevoked(&self, key: &Key) -> Result<Option<Record>> {
+        if self.is_revoked(key)? {
+            return Ok(None);
+        }
+        Ok(self.enrollments(key)?.next().transpose()?.map(|link| link.record()))
+    }
+}
