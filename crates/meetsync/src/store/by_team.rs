@@ -67,12 +67,12 @@ impl View {
         self.roster_scan(Table::Contested, team)
     }
 
-    /// The first valid roster that came with the team and version of `roster`.
-    pub fn first_of_version(&self, roster: &Roster) -> Result<Option<Record>> {
-        let is_same = |first: &Roster| (&first.team, first.version) == (&roster.team, roster.version);
+    /// The first valid roster that came with that team and version. It takes one search, where a scan takes one of every run.
+    pub fn first_of_version(&self, team: &Scope, version: u64) -> Result<Option<Record>> {
+        let is_same = |first: &Roster| (&first.team, first.version) == (team, version);
         let confirm =
             |at| Ok(Some(self.read(at)?).filter(|first| first.fact.as_roster().is_some_and(is_same)));
-        self.index.find(&version_entry(roster), confirm)
+        self.index.find(&version_entry(team, version), confirm)
     }
 
     /// The teams that have contested rosters, by name, from `first` on.

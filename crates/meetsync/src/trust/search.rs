@@ -133,7 +133,7 @@ impl Trust<'_> {
                 _ = search.candidates.remove(&roster.version)
             }
             Some(_) => {}
-            None => match self.view.first_of_version(roster)? {
+            None => match self.view.first_of_version(&roster.team, roster.version)? {
                 Some(first) if first.at == new.at => {
                     _ = search.candidates.insert(roster.version, Some(new.at))
                 }

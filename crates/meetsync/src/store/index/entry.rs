@@ -56,6 +56,8 @@ pub enum Table {
     Entitlements,
     /// Enrollments that are cut off: key (4), role. Maintenance adds them, and until then it only takes longer to tell.
     DeadEnrollments,
+    /// The facts that subkeys have signed, which few do: the author (8).
+    BySubkeys,
     /// The backlog's two queues: a number, and what is to be done.
     ToMark,
     ToRetire,
@@ -64,7 +66,10 @@ pub enum Table {
 impl Table {
     /// Whether its entries begin with a hash or a key, by which they are looked up.
     pub fn is_hashed(self) -> bool {
-        matches!(self, Self::Ids | Self::Signers | Self::Keys | Self::Revocations | Self::Versions)
+        matches!(
+            self,
+            Self::Ids | Self::Signers | Self::Keys | Self::Revocations | Self::Versions | Self::BySubkeys
+        )
     }
 }
 

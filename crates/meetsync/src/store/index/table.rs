@@ -27,7 +27,7 @@ pub struct TableWriter {
 impl TableWriter {
     pub fn new(table: Table, entries: u64) -> Self {
         // Each leaf spells out its first key, and an item's is long. Other leaves are read for one entry.
-        let leaf_bytes = if table == Table::Items { 4096 } else { 1024 };
+        let leaf_bytes = if table == Table::Items { 4096 } else { 960 };
         Self { tree: TreeWriter::new(leaf_bytes), filter: Filter::for_table(table, entries), entries }
     }
 

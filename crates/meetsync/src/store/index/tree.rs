@@ -11,7 +11,7 @@ use super::block::{Block, BlockReader, BlockWriter, shared_len};
 use super::blocks::{BlockSink, BlockSource, Place};
 use crate::store::error::Result;
 
-const BRANCH_BYTES: usize = 1024;
+const BRANCH_BYTES: usize = 960;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Root {
