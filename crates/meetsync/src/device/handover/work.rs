@@ -87,7 +87,7 @@ impl Work {
                 let mut scan = trust.view().rosters_by(&roster.team, &grant.subtree())?;
                 scan.skip_down_to(roster.version)?;
                 while let Some(listing) = scan.next_listing()?.filter(|one| one.version == roster.version) {
-                    if listing.members == roster.members_hash() {
+                    if trust.view().read(listing.at)?.fact.as_roster() == Some(roster) {
                         return Ok(true);
                     }
                 }
