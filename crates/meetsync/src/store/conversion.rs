@@ -1,28 +1,60 @@
 //! Converting the store of an earlier release, in two steps that are each safe against a crash.
 //!
-//! First a repair replaces the index, and the store is of this format. Then the log is written again, packed, as by a
-//! compaction that drops nothing. That step only saves room, so it waits for a later start if there is too little.
+//! First the index is replaced, and the store is of this format. The log and the head are left as they are, so the
+//! start that follows deals with a torn commit, or with damage, as any other does. Then the log is written again,
+//! packed, as by a compaction that drops nothing. That only saves room, so it waits for a later start if it fails.
 
 use super::Store;
 use super::compaction::Keep;
 use super::error::{Result, StoreError};
+use super::health::Health;
+use super::manifest::Manifest;
+use super::view::View;
 
 /// The packed log and its index are written beside the old ones, and take this share of the old log at most: a
 /// store of admins and devices alone gains nothing.
 const USUAL_ROOM_PERCENT: u64 = 85;
+const RECORDS_PER_REPORT: usize = 1024;
 
 impl Store {
-    /// `progress` gets the bytes of the log done and the bytes in all, which count once for each step.
-    pub(super) fn convert(&self, progress: &mut dyn FnMut(u64, u64)) -> Result<()> {
-        if self.manifest.lock().indexing.awaits_conversion {
-            self.repair(&mut |done, all| progress(done, 2 * all))?;
-            self.jobs.lock().mended = None;
-        }
-        let Some(view) = self.view().ok().filter(|_| self.manifest.lock().indexing.has_unconverted_records)
-        else {
+    /// The first step, if it is due, and the first half of `progress`. The new runs cover what the old ones did.
+    pub(super) fn index_afresh(
+        &self,
+        manifest: &mut Manifest,
+        progress: &mut dyn FnMut(u64, u64),
+    ) -> Result<()> {
+        // A repair indexes a damaged store anyway.
+        if !manifest.indexing.awaits_conversion || manifest.damage.is_some() {
             return Ok(());
+        }
+        let disk = &*self.disk;
+        let log = manifest.open_log(disk, Health::silent())?;
+        let mut view = View::empty(manifest.network, &self.options, log, Health::silent());
+        let all = view.log.bytes_before(manifest.indexed);
+        // The old index goes first, to make room for the new.
+        manifest.remove_other_runs(disk)?;
+        for (count, record) in view.log.records(0, manifest.indexed).enumerate() {
+            let record = record?;
+            if count % RECORDS_PER_REPORT == 0 {
+                progress(view.log.bytes_before(record.at), 2 * all);
+            }
+            self.index_privately(&mut view, &record)?;
+        }
+        self.seal_privately(&mut view)?;
+        manifest.update(disk, |manifest| {
+            manifest.take_index_of(&view);
+            manifest.indexing.awaits_conversion = false;
+        })
+    }
+
+    /// The second step, if it is due, and the second half of `progress`.
+    pub(super) fn pack_log(&self, progress: &mut dyn FnMut(u64, u64)) {
+        let is_due = self.manifest.lock().indexing.has_unconverted_records;
+        let Some(old_bytes) = self.view().ok().filter(|_| is_due).map(|view| view.log.bytes_before(view.end))
+        else {
+            return;
         };
-        let packed = if self.has_room_for(view.log.bytes_before(view.end) / 100 * USUAL_ROOM_PERCENT) {
+        let packed = if self.has_room_for(old_bytes / 100 * USUAL_ROOM_PERCENT) {
             self.rewrite_log(Keep::All, &mut |done, all| progress(all + done, 2 * all)).map(drop)
         } else {
             Err(StoreError::Full)
@@ -30,6 +62,5 @@ impl Store {
         if let Err(error) = packed {
             tracing::warn!(%error, "the store works, but its facts are not packed yet; the next start tries again");
         }
-        Ok(())
     }
 }

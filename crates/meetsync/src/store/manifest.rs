@@ -84,7 +84,7 @@ pub struct Watched {
 
 impl Indexing {
     fn to_convert() -> Self {
-        Self { awaits_conversion: true, ..Self::default() }
+        Self { awaits_conversion: true, has_unconverted_records: true, ..Self::default() }
     }
 }
 

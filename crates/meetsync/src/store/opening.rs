@@ -46,13 +46,13 @@ impl Store {
             jobs: Default::default(),
             next_run: last_run.map_or(0, |last| last.saturating_add(1)).into(),
         };
-        if !manifest.indexing.awaits_conversion
-            && let Some((view, appender)) = unless_damaged(health.watch(store.start(&mut manifest, &health)))?
-        {
+        let started =
+            store.index_afresh(&mut manifest, progress).and_then(|()| store.start(&mut manifest, &health));
+        if let Some((view, appender)) = unless_damaged(health.watch(started))? {
             (*store.current.write(), *store.appender.lock()) = (view, Some(appender));
         }
         *store.manifest.lock() = manifest;
-        store.convert(progress)?;
+        store.pack_log(progress);
         store.keep_reserve();
         Ok(store)
     }

@@ -6,6 +6,8 @@
 
 use std::sync::Arc;
 
+use itertools::Itertools;
+
 use super::appender::Appender;
 use super::error::{Result, unless_damaged};
 use super::head::Head;
@@ -117,11 +119,14 @@ impl Store {
         let file = self.disk.create(&SEGMENTS.name(start))?;
         let (mut end, mut history) = (start, History::default());
         for (index, old) in all.iter().enumerate().skip(first) {
-            let cut = |[one, next]: &[Extent; 2]| Extent { end: one.end.min(next.start), ..*one };
-            let extents: Vec<_> = all[..=index].array_windows().map(cut).chain([*old]).collect();
-            let mut records =
-                Log::open(&*self.disk, &extents, network, Health::silent())?.records(old.start, old.end);
-            while let Some(record) = records.salvage()? {
+            let readings = self.readings(network, &all[..index], *old)?.into_iter().map(|log| {
+                let mut records = log.records(old.start, old.end);
+                std::iter::from_fn(move || records.salvage().transpose())
+            });
+            let position = |record: &Result<Record>| record.as_ref().ok().map(|record| record.at);
+            let merged = readings.kmerge_by(|a, b| position(a) < position(b));
+            for record in merged.dedup_by(|a, b| position(a) == position(b)) {
+                let record = record?;
                 let (fact, mut bytes) = (record.fact.clone(), Vec::new());
                 let mut staged = Staged::new(Record { at: end, ..record }, &Packed::whole(&fact));
                 staged.end_commit();
@@ -134,6 +139,19 @@ impl Store {
         self.disk.sync_names()?;
         all[first..].iter().rev().try_for_each(|old| self.disk.remove(&SEGMENTS.name(old.segment)))?;
         Ok(Extent { segment: start, start, end })
+    }
+
+    /// The logs that `last` may be the end of: with all the `earlier` segments, or without one that overlaps another.
+    /// Where two overlap, the later hides what the records of `last` may refer to in the other.
+    fn readings(&self, network: NetworkId, earlier: &[Extent], last: Extent) -> Result<Vec<Log>> {
+        let hides =
+            |one: &&Extent| earlier.iter().any(|other| other.start < one.start && one.start < other.end);
+        let open = |left_out: Option<&Extent>| {
+            let kept = earlier.iter().filter(|one| Some(*one) != left_out).chain([&last]).tuple_windows();
+            let cut = kept.map(|(one, next)| Extent { end: one.end.min(next.start), ..*one });
+            Log::open(&*self.disk, &cut.chain([last]).collect_vec(), network, Health::silent())
+        };
+        earlier.iter().filter(hides).map(Some).chain([None]).map(open).collect()
     }
 
     /// Records beyond the head are kept too, and they may be in the page cache alone, even marked clean.
@@ -198,6 +216,10 @@ impl Store {
 
     /// Seals and merges a view that no manifest names yet.
     pub(super) fn seal_privately(&self, view: &mut View) -> Result<()> {
+        // Even an empty run takes 27 KB.
+        if view.index.entries_in_memory() == 0 {
+            return Ok(());
+        }
         let write = |index: Index| index.write_run(&*self.disk, self.new_run_number(), view.shared.clone());
         let sealed = write(view.index.unsealed())?;
         let mut index = Index::of(view.index.runs.iter().cloned().chain([sealed]));

@@ -114,7 +114,9 @@ impl Log {
             return Ok(record);
         }
         let Found { record, members } = self.health.watch(self.probe(at))?;
-        members.into_iter().for_each(|(key, card)| self.cards.insert(key, card));
+        // A card in a record that a repair gave up is one copy short, so nothing new may rest on it.
+        let sound = members.into_iter().filter(|(_, card)| self.extent_of(*card).is_some());
+        sound.for_each(|(key, card)| self.cards.insert(key, card));
         self.records.insert(at, record.clone());
         Ok(record)
     }
@@ -145,8 +147,7 @@ impl Log {
     fn probe(&self, at: Position) -> Result<Found> {
         // Most records fit, so one read is usually enough.
         const FIRST_READ: usize = 512;
-        let (extent, file) =
-            self.extent_from(at).filter(|(extent, _)| extent.start <= at).ok_or_else(|| lost(at))?;
+        let (extent, file) = self.extent_of(at).ok_or_else(|| lost(at))?;
         let parse =
             |buffer: &mut [u8]| self.parse(at, files::read_into(&**file, at - extent.segment, buffer)?);
         match parse(&mut [0; FIRST_READ])? {
@@ -159,7 +160,8 @@ impl Log {
     /// The record at the start of `bytes`, if it is intact, and so is one copy of all that it refers to.
     fn parse(&self, at: Position, bytes: &[u8]) -> Result<Result<Found, Misshapen>> {
         let unchecked = Unchecked::parse(at, bytes);
-        for (unchecked, source) in unchecked.iter().flat_map(|it| [(it, Source::Cards), (it, Source::Facts)])
+        for (unchecked, source) in
+            unchecked.iter().flat_map(|it| [(it, Source::Cards), (it, Source::FactsOrCards)])
         {
             let mut unpacker = Unpacker { log: self, source, members: Vec::new() };
             let fact = match unpacker.unpack(unchecked) {
@@ -195,6 +197,10 @@ impl Log {
     /// The records from `start` up to `end`. It stops at the first that is damaged or cannot be read, with an error.
     pub fn records(&self, start: Position, end: Position) -> Records {
         Records::new(self.clone(), start, end)
+    }
+
+    fn extent_of(&self, at: Position) -> Option<&(Extent, Arc<dyn File>)> {
+        self.extent_from(at).filter(|(extent, _)| extent.start <= at)
     }
 
     /// The extent that holds `at`, or else the next.

@@ -74,7 +74,7 @@ pub struct Terms {
 /// It comes straight after its fact. One of a fixed length could not hold a long scope.
 #[derive(Serialize, Deserialize)]
 pub struct Card<'a> {
-    /// Where to find the fact if the rest of the card is damaged.
+    /// Where to look first for the fact, if the rest of the card is damaged.
     #[serde(with = "postcard::fixint::le")]
     pub fact_len: u16,
     pub key: [u8; 32],

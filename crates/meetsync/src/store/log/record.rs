@@ -44,6 +44,8 @@ pub enum Form {
     Signer(Position),
     /// Its key's revocation can refer to it.
     Subkey,
+    /// It rests on no other record.
+    Whole,
     /// As format 12 wrote every fact.
     Unconverted,
     Other,
@@ -157,6 +159,7 @@ fn form_of(packed: &Packed, at: Position, packed_len: usize) -> Form {
     match packed {
         Packed::Signer { card, .. } => Form::Signer(at + (1 + packed_len - card.len()) as u64),
         Packed::Subkey { .. } => Form::Subkey,
+        Packed::Whole(_) => Form::Whole,
         _ => Form::Other,
     }
 }

@@ -4,7 +4,7 @@ use super::packing::{Card, Packed, Signed, Terms, joined, sponsors_proof};
 use super::record::Unchecked;
 use super::{Log, Position};
 use crate::fact::limits::MAX_ENROLLMENT_BYTES;
-use crate::fact::{Body, Enrollment, Fact, FactId, Key, Revocation, Role, Roster, Scope, Statement};
+use crate::fact::{Body, Enrollment, Fact, FactId, Key, Revocation, Role, Roster, Scope, Statement, verify};
 use crate::store::error::StoreError;
 
 /// Cards that lie within so many bytes are fetched by one read. A team is often enrolled in one go.
@@ -14,7 +14,8 @@ const NEARBY_CARDS_BYTES: u64 = 8 << 10;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Source {
     Cards,
-    Facts,
+    /// The fact where that is intact, and else the card. Each member of a roster may have lost either.
+    FactsOrCards,
 }
 
 pub enum Failure {
@@ -97,29 +98,37 @@ impl Unpacker<'_> {
         }
     }
 
-    fn signer(&self, card: Position) -> Result<Signer> {
+    fn signer(&self, at: Position) -> Result<Signer> {
         let mut buffer = [0; Card::MAX_BYTES];
-        let bytes = self.log.bytes_at(card, &mut buffer)?;
-        if self.source == Source::Cards {
-            let Card { key, id, scope, .. } = postcard::from_bytes(bytes).map_err(|_| Failure::Garbled)?;
-            return Ok(Signer {
-                key: Key(key),
-                id: FactId(id),
-                scope: scope.parse().map_err(|_| Failure::Garbled)?,
-            });
+        let card: Option<Card> = postcard::from_bytes(self.log.bytes_at(at, &mut buffer)?).ok();
+        if self.source == Source::FactsOrCards
+            && let Some(fact) = self.fact_before(at, card.as_ref())?
+            && let Some(Enrollment { key, scope, .. }) = fact.as_enrollment()
+        {
+            return Ok(Signer { key: *key, id: fact.id(), scope: scope.clone() });
         }
-        let len = u16::from_le_bytes(*bytes.first_chunk().ok_or(Failure::Garbled)?);
-        let (start, mut buffer) =
-            (card.checked_sub(len.into()).ok_or(Failure::Garbled)?, vec![0; len.into()]);
-        let fact = Fact::decode(self.log.bytes_at(start, &mut buffer)?).map_err(|_| Failure::Garbled)?;
-        let Enrollment { key, scope, .. } = fact.as_enrollment().ok_or(Failure::Garbled)?.clone();
-        Ok(Signer { key, id: fact.id(), scope })
+        let Card { key, id, scope, .. } = card.ok_or(Failure::Garbled)?;
+        Ok(Signer { key: Key(key), id: FactId(id), scope: scope.parse().map_err(|_| Failure::Garbled)? })
+    }
+
+    /// The intact fact that ends at `end`. Any of its card may be wrong, so its signatures have the last word.
+    fn fact_before(&self, end: Position, card: Option<&Card>) -> Result<Option<Fact>> {
+        let start = end.saturating_sub(MAX_ENROLLMENT_BYTES as u64).max(self.log.segment_of(end));
+        let mut buffer = vec![0; (end - start) as usize];
+        let bytes = self.log.bytes_at(start, &mut buffer)?;
+        let is_intact = |fact: &Fact| {
+            card.is_some_and(|card| card.id == fact.id().0)
+                || verify(self.log.network, std::slice::from_ref(fact)).iter().all(|checked| checked.is_ok())
+        };
+        let lengths = card.map(|card| card.fact_len.into()).into_iter().chain(1..=bytes.len());
+        let starts = lengths.filter_map(|len| bytes.len().checked_sub(len));
+        Ok(starts.filter_map(|start| Fact::decode(&bytes[start..]).ok()).find(is_intact))
     }
 
     /// `cards` are in descending order.
     fn read_members(&mut self, mut cards: &[Position]) -> Result<()> {
         const KEY_END: usize = Card::KEY_OFFSET + size_of::<Key>();
-        if self.source == Source::Facts {
+        if self.source == Source::FactsOrCards {
             self.members =
                 cards.iter().map(|card| Ok((self.signer(*card)?.key, *card))).collect::<Result<_>>()?;
             return Ok(());
