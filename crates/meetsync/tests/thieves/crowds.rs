@@ -105,6 +105,7 @@ fn a_meeting_that_takes_the_last_turn_works_in_small_pieces() {
     // The other of the two turns is held by a meeting whose read does not return.
     let mut slow = Call::new(&net, &net.teams[6][0], Side::Listener, &victim);
     let ((has_begun, begun), (may_end, end)) = (mpsc::channel(), mpsc::channel::<()>());
+    victim.release_memory().unwrap();
     disk.after_reads(0, move || _ = (has_begun.send(()), end.recv()));
     let beside = std::thread::scope(|scope| {
         let _until_measured = may_end;

@@ -49,6 +49,8 @@ fn assert_sharing_costs_nothing(history: fn(&Network) -> Vec<Fact>, outcome: Out
             let meet = || _ = net.meet(dialer, listener, 10.0).assert_both(outcome);
             meet();
             give(&other, &net.filler_in(2..20, 20));
+            // The cache of records would hide more of a small flood's reads than of a large one's.
+            holder.release_memory().unwrap();
             let before = disk.log_bytes_read();
             (disk.reads_during(meet), disk.log_bytes_read() - before)
         };
@@ -59,7 +61,7 @@ fn assert_sharing_costs_nothing(history: fn(&Network) -> Vec<Fact>, outcome: Out
             });
         assert!(many_shared < apart + many / 10, "{many_shared} reads, and {apart} with no key shared");
         assert!(larger < shared + 3 * KEYS / 2, "{shared} reads, and {larger} with four times the keys");
-        // Each further key puts over 600 bytes in the log.
+        // Each further key puts over 400 bytes in the log.
         assert!(
             more_log_bytes < log_bytes + 3 * KEYS * 60,
             "{log_bytes} bytes of the log, and then {more_log_bytes}"

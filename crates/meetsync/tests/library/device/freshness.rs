@@ -148,6 +148,8 @@ fn a_device_that_lost_a_revocation_answers_nothing_until_a_peer_has_brought_it_b
     meet(&phone, &peer);
     let (segment, offset) = tamper::locate(&*phone.disk, &revocation);
     tamper::flip_bit(&*phone.disk, &segment, offset + 50);
+    // The meeting has left the intact record in the cache.
+    phone.release_memory().unwrap();
 
     // The index still knows of it, so the damage is found only when the fact is read.
     assert!(!phone.is_trusted(&tablet.key()).unwrap());
