@@ -24,7 +24,7 @@ pub use work::Bill;
 /// Each belongs to one of the five promises, or to the limits on a liar. `docs/testing.md` has the list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Check {
-    /// An acknowledged fact is held, unless its bytes were destroyed.
+    /// An acknowledged fact is held, unless its record was destroyed, or all copies of what that rests on.
     Durable,
     /// Every fact held was signed, byte for byte, and is valid. No valid one is refused as bad.
     OnlyValid,

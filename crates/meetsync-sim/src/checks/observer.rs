@@ -12,9 +12,10 @@ use meetsync::{Caps, Device, Error, Settings};
 use super::allowances::{Accounts, Overflow};
 use super::lapses::Given;
 use super::{CatchUp, Checked, Contact, Facts, Model, Question, demand, proved_key};
+use crate::machine::log::Position;
 use crate::machine::{Injury, Time};
-use crate::world::Notary;
 use crate::world::cast::CAST;
+use crate::world::{Destroyed, Notary};
 
 #[derive(Clone)]
 pub struct Observer {
@@ -62,8 +63,10 @@ pub struct Observer {
     /// Owed and intact, but a read failed as a repair was to put them back in force. They are due when maintenance
     /// next succeeds, or the device has caught up.
     overdue: BTreeSet<FactId>,
-    /// Their bytes were destroyed on this disk. They may be lost, and with them all below them.
+    /// Their records were destroyed on this disk. They may be lost, and with them all below them.
     pub doomed: BTreeSet<FactId>,
+    /// The positions by which other records refer to those.
+    pub doomed_anchors: BTreeSet<Position>,
     /// An old head is in place, which knows nothing of these. That is harmless unless the log is damaged as
     /// well: then nothing can tell the damage from a write that was torn before it was acknowledged.
     pub exposed: BTreeSet<FactId>,
@@ -130,6 +133,7 @@ impl Observer {
             has_failed_read: false,
             overdue: BTreeSet::new(),
             doomed: BTreeSet::new(),
+            doomed_anchors: BTreeSet::new(),
             exposed: BTreeSet::new(),
             droppable: BTreeSet::new(),
             kept_twice: BTreeSet::new(),
@@ -173,6 +177,7 @@ impl Observer {
         (self.doomed, self.exposed, self.injuries) = source.map_or_else(Default::default, |source| {
             (source.doomed.clone(), source.exposed.clone(), source.injuries.clone())
         });
+        self.doomed_anchors = source.map_or_else(Default::default, |source| source.doomed_anchors.clone());
         let is_vouched_for = source.is_some_and(Self::is_confirmed);
         self.catch_up = if is_vouched_for { CatchUp::Unseen } else { CatchUp::Not };
     }
@@ -195,8 +200,9 @@ impl Observer {
         self.model.valid.keys().chain(self.owed.keys()).copied().collect()
     }
 
-    pub fn injured(&mut self, injury: Injury, destroyed: BTreeSet<FactId>) {
-        self.doomed.extend(destroyed);
+    pub fn injured(&mut self, injury: Injury, destroyed: Destroyed) {
+        self.doomed.extend(destroyed.facts);
+        self.doomed_anchors.extend(destroyed.anchors);
         self.injuries.push(injury);
         if matches!(injury, Injury::OldFile | Injury::OldDisk) {
             self.cursor = None;
@@ -367,7 +373,7 @@ impl Observer {
             self.doomed.extend(exposed);
         }
         self.owed.retain(|id, _| !self.doomed.contains(id) && !droppable.contains(id));
-        self.doomed.clear();
+        (self.doomed, self.doomed_anchors) = Default::default();
         let injuries = std::mem::take(&mut self.injuries);
         if lost.is_empty() {
             return Ok(());

@@ -3,7 +3,7 @@
 use std::sync::{Arc, LazyLock};
 
 use fastrand::Rng;
-use meetsync::fact::Fact;
+use meetsync::fact::{Fact, Guardians, Role};
 use meetsync::{Device, Error, Platform, Settings};
 
 use crate::machine::{DeviceClock, Image, LyingDisk, SeededEntropy, Time};
@@ -38,6 +38,10 @@ impl Fixture {
         let device = device.expect("an empty disk opens");
         let mut held = [scribe.facts.clone(), TWINS[0].chain.clone()].concat();
         held.extend(scribe.revocation(CAST.member("admin-c"), Some(CAST.member("south"))));
+        let sponsor = CAST.member("phone-b1");
+        let spent =
+            sponsor.enroll(&Member::named("spent"), Role::Subkey, sponsor.scope(), Guardians::default());
+        held.extend(notary.registered([&spent.chain[..], &[sponsor.revoke(0, &spent, &[])]].concat()));
         for round in 0..4 {
             held.extend((0..6).flat_map(|_| scribe.anything()));
             // Without its chain, so that some are pending.

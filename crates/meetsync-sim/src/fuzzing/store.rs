@@ -13,6 +13,7 @@ use meetsync::trust::Standing;
 
 use super::fixture::{self, FIXTURE, OWNER};
 use super::meeting::meet;
+use crate::machine::log::{Log, Stored, segment_named};
 use crate::machine::{Image, Time};
 use crate::world::cast::{CAST, TEAMS, scope};
 
@@ -63,8 +64,8 @@ pub fn provision_from_outside(input: &[u8]) {
 
 pub fn seeds() -> Vec<Vec<u8>> {
     (0..2)
-        .cartesian_product(0..STORE.len() as u8)
-        .map(|(forges, block)| vec![forges, block, 3, 0, 0, 1])
+        .cartesian_product(0..STORE.len())
+        .map(|(forges, block)| vec![forges, block as u8, 3, 0, 0, 1])
         .collect()
 }
 
@@ -112,54 +113,98 @@ fn edit(blocks: &[Block], input: &[u8]) -> (Image, bool) {
     }
     let mut image = Image::new();
     for Block { file, bytes, checksum } in blocks {
-        let contents = image.entry(file.clone()).or_default();
-        let mut hasher = hasher_at(&file, contents.len());
-        hasher.update(&bytes);
-        contents.extend(bytes);
-        contents.extend(if forges && !checksum.is_empty() {
-            hasher.finalize().to_le_bytes().into()
-        } else {
-            checksum
+        let offset = image.get(&file).map_or(0, Vec::len);
+        let forged = (forges && !checksum.is_empty()).then(|| match segment_named(&file) {
+            Some(segment) => Log::of(&image, None).forge(segment + offset as u64, &bytes),
+            None => {
+                let mut hasher = hasher_at(&file, offset);
+                hasher.update(&bytes);
+                Some(hasher.finalize().to_le_bytes())
+            }
         });
+        image.entry(file).or_default().extend([bytes, forged.flatten().map_or(checksum, Vec::from)].concat());
     }
     (image, forges)
 }
 
-/// Finds the blocks by their checksums, so that little else need be known of the formats.
 fn blocks_of(image: &Image) -> Vec<Block> {
-    let mut blocks: Vec<Block> = Vec::new();
+    let records = Log::of(image, Some(&FIXTURE.notary)).records();
+    let mut blocks = Vec::new();
     for (file, bytes) in image {
-        let (mut start, first) = (0, blocks.len());
-        while start < bytes.len() {
-            let mut hasher = hasher_at(file, start);
-            let is_padding = bytes[start..].starts_with(&[0; 64]);
-            let end = (start + 1..bytes.len()).take_while(|_| !is_padding).find(|end| {
-                hasher.update(&bytes[end - 1..*end]);
-                bytes[*end..].starts_with(&hasher.clone().finalize().to_le_bytes())
-            });
-            let (end, checksum) =
-                end.map_or((start + 1, Vec::new()), |end| (end, bytes[end..end + 4].to_vec()));
-            let block = Block { file: file.clone(), bytes: bytes[start..end].to_vec(), checksum };
-            start = end + block.checksum.len();
-            match blocks[first..].last_mut() {
-                Some(last) if last.checksum.is_empty() && block.checksum.is_empty() => {
-                    last.bytes.extend(block.bytes)
-                }
-                _ => blocks.push(block),
-            }
-        }
-        let is_known = blocks[first..].iter().any(|block| !block.checksum.is_empty());
-        assert!(bytes.is_empty() || is_known, "the checksums of {file} have changed; teach `hasher_at`");
+        let Some(segment) = segment_named(file) else {
+            blocks.extend(stamped_blocks(file, bytes));
+            continue;
+        };
+        let block = |Stored { bytes: range, .. }: &Stored| Block {
+            file: file.clone(),
+            bytes: bytes[range.clone()].to_vec(),
+            checksum: bytes[range.end..][..4].to_vec(),
+        };
+        let own = records.iter().filter(|record| record.segment == segment).map(block).collect_vec();
+        let known: usize = own.iter().map(|block| block.bytes.len() + block.checksum.len()).sum();
+        assert_eq!(known, bytes.len(), "the records of {file} have changed; teach `machine::log`");
+        blocks.extend(own);
     }
+    assert!(blocks.len() <= 256, "an edit cannot reach every block");
+    blocks
+}
+
+/// Finds the blocks by their checksums, so that little else need be known of the formats.
+fn stamped_blocks(file: &str, bytes: &[u8]) -> Vec<Block> {
+    let (mut start, mut blocks) = (0, Vec::<Block>::new());
+    while start < bytes.len() {
+        let mut hasher = hasher_at(file, start);
+        let is_padding = bytes[start..].starts_with(&[0; 64]);
+        let end = (start + 1..bytes.len()).take_while(|_| !is_padding).find(|end| {
+            hasher.update(&bytes[end - 1..*end]);
+            bytes[*end..].starts_with(&hasher.clone().finalize().to_le_bytes())
+        });
+        let (end, checksum) = end.map_or((start + 1, Vec::new()), |end| (end, bytes[end..end + 4].to_vec()));
+        let block = Block { file: file.to_owned(), bytes: bytes[start..end].to_vec(), checksum };
+        start = end + block.checksum.len();
+        match blocks.last_mut() {
+            Some(last) if last.checksum.is_empty() && block.checksum.is_empty() => {
+                last.bytes.extend(block.bytes)
+            }
+            _ => blocks.push(block),
+        }
+    }
+    let is_known = blocks.iter().any(|block| !block.checksum.is_empty());
+    assert!(bytes.is_empty() || is_known, "the checksums of {file} have changed; teach `hasher_at`");
     blocks
 }
 
 /// A checksum covers the place of its block.
 fn hasher_at(file: &str, offset: usize) -> crc32fast::Hasher {
-    let (kind, number) = file.split_once('-').unwrap_or_default();
-    let (number, offset) = (u64::from_str_radix(number, 16).unwrap_or(0), offset as u64);
-    let place = if kind == "index" { number.rotate_right(24) ^ offset } else { number + offset };
+    let number = file.strip_prefix("index-").and_then(|number| u64::from_str_radix(number, 16).ok());
+    let place = number.unwrap_or(0).rotate_right(24) ^ offset as u64;
     let mut hasher = crc32fast::Hasher::new();
     hasher.update(&place.to_le_bytes());
     hasher
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Else the forger would only ever reach the repair.
+    #[test]
+    fn records_of_every_form_are_forged_under_checksums_that_the_library_takes() {
+        const FORGES: u8 = 1;
+        const XOR: u8 = 0;
+        assert!(edit(&STORE, &[FORGES]).0 == edit(&STORE, &[]).0);
+        let mut forms = std::collections::BTreeSet::new();
+        for (index, block) in SNAPSHOT.iter().enumerate().filter(|(_, it)| segment_named(&it.file).is_some())
+        {
+            let is_tail = |bytes: &[u8]| FIXTURE.notary.ending_in(bytes).is_some();
+            let in_signature = block.bytes.windows(8).rposition(is_tail).expect("it has a signature");
+            let [low, high] = (in_signature as u16).to_le_bytes();
+            let image = edit(&SNAPSHOT, &[FORGES, index as u8, low, high, XOR, 1]).0;
+            let snapshot = meetsync::store::Snapshot::open(Arc::new(fixture::disk_with(image))).unwrap();
+            let facts: Vec<_> = snapshot.records().unwrap().map(|record| record.unwrap().fact).collect();
+            assert!(facts.iter().any(|fact| FIXTURE.notary.find(fact.bytes()).is_none()));
+            forms.insert(block.bytes[1]);
+        }
+        assert_eq!(forms, (0..5).collect());
+    }
 }

@@ -3,6 +3,7 @@
 mod disk;
 mod file;
 mod injury;
+pub mod log;
 mod reads;
 
 use std::io;

@@ -26,11 +26,19 @@ impl Node {
                 Injury::OldFile if place.starts_with("head") => {
                     self.observer
                         .exposed
-                        .extend(since.into_iter().chain(self.stage.notary.destroyed(&before, backup)));
+                        .extend(since.into_iter().chain(self.stage.notary.destroyed(&before, backup).facts));
                 }
                 _ => {}
             }
             self.is_injured = true;
+        }
+    }
+
+    /// What it wrote after an injury is lost too, if it rests on a record that the injury destroyed.
+    pub(super) fn doom_orphans(&mut self) {
+        if !self.observer.doomed_anchors.is_empty() {
+            let orphans = self.stage.notary.orphans(&self.disk.image(), &self.observer.doomed_anchors);
+            self.observer.doomed.extend(orphans.facts);
         }
     }
 

@@ -174,6 +174,7 @@ impl Node {
         if !self.is_untroubled_since(troubles) {
             self.observer.maybe_declined.extend(offered);
         }
+        self.doom_orphans();
         let Some(device) = &self.device else { return Ok(false) };
         let (was_blind, losses) = (self.observer.is_blind, self.observer.losses);
         self.observer.has_failed_read = self.failed_reads_seen < self.disk.failed_reads();

@@ -6,5 +6,5 @@ pub mod pools;
 mod schemes;
 mod scribe;
 
-pub use notary::Notary;
+pub use notary::{Destroyed, Notary};
 pub use scribe::Scribe;

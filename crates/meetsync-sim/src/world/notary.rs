@@ -7,14 +7,19 @@ use meetsync::fact::{Fact, FactId, Key, SignError, Signature, Signer};
 use parking_lot::Mutex;
 
 use crate::machine::Image;
-
-/// How much of a record lies before its fact, and after it.
-const HEADER_BYTES: usize = 7;
-const CHECKSUM_BYTES: usize = 4;
+use crate::machine::log::{Log, Position, Stored};
 
 /// Facts by their last eight bytes. Clones share it.
 #[derive(Clone, Default)]
 pub struct Notary(Arc<Mutex<HashMap<[u8; 8], Fact>>>);
+
+/// What an injury has taken from a log.
+#[derive(Default)]
+pub struct Destroyed {
+    pub facts: BTreeSet<FactId>,
+    /// The positions by which other records refer to theirs.
+    pub anchors: BTreeSet<Position>,
+}
 
 struct Watched(Arc<dyn Signer>, Notary);
 
@@ -31,7 +36,12 @@ impl Notary {
 
     /// The fact that was signed with exactly these bytes.
     pub fn find(&self, bytes: &[u8]) -> Option<Fact> {
-        self.0.lock().get(bytes.last_chunk()?).filter(|fact| fact.bytes() == bytes).cloned()
+        self.ending_in(bytes).filter(|fact| fact.bytes() == bytes)
+    }
+
+    /// The fact whose signature ends as `bytes` do.
+    pub fn ending_in(&self, bytes: &[u8]) -> Option<Fact> {
+        self.0.lock().get(bytes.last_chunk()?).cloned()
     }
 
     /// The facts whose signatures end somewhere in `bytes`, however the rest of them is packed.
@@ -45,23 +55,28 @@ impl Notary {
         Arc::new(Watched(signer, self.clone()))
     }
 
-    /// The facts of which a copy that was in `before` is not intact in `after`.
-    pub fn destroyed(&self, before: &Image, after: &Image) -> BTreeSet<FactId> {
-        let facts = self.0.lock();
-        let mut destroyed = BTreeSet::new();
-        for (name, old) in before.iter().filter(|(name, old)| after.get(*name) != Some(old)) {
-            for (at, tail) in old.array_windows().enumerate() {
-                if let Some(fact) = facts.get(tail) {
-                    let end = at + tail.len();
-                    let start = end.saturating_sub(fact.bytes().len() + HEADER_BYTES);
-                    let record = start..old.len().min(end + CHECKSUM_BYTES);
-                    let is_intact =
-                        after.get(name).and_then(|new| new.get(record.clone())) == old.get(record);
-                    destroyed.extend((!is_intact).then(|| fact.id()));
-                }
+    /// The records that could be read in `before` and cannot in `after`: their own bytes are damaged, or both copies
+    /// of an enrollment that they rest on, or the record of the subkey that they revoke.
+    pub fn destroyed(&self, before: &Image, after: &Image) -> Destroyed {
+        let readable =
+            |image| Log::of(image, Some(self)).records().into_iter().filter(|record| record.is_readable);
+        let place = |record: &Stored| (record.segment, record.bytes.start, record.fact.id());
+        let left: BTreeSet<_> = readable(after).map(|record| place(&record)).collect();
+        let gone = readable(before).filter(|record| !left.contains(&place(record)));
+        let (facts, anchors) = gone.map(|record| (record.fact.id(), record.anchor)).unzip();
+        Destroyed { facts, anchors }
+    }
+
+    /// The records that cannot be read for want of those at `anchors`. A device may write one before it finds the damage.
+    pub fn orphans(&self, image: &Image, anchors: &BTreeSet<Position>) -> Destroyed {
+        let mut orphans = Destroyed::default();
+        for record in Log::of(image, Some(self)).records().iter().filter(|record| !record.is_readable) {
+            if record.rests_on.iter().any(|at| anchors.contains(at) || orphans.anchors.contains(at)) {
+                orphans.facts.insert(record.fact.id());
+                orphans.anchors.insert(record.anchor);
             }
         }
-        destroyed
+        orphans
     }
 }
 

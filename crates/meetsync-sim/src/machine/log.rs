@@ -1,0 +1,241 @@
+//! The store's log, read by other code than the library's: to say what an injury has cost, and to forge records.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use meetsync::fact::{
+    Body, Enrollment, Fact, FactId, Guardians, Key, Label, PathConsent, Proof, Revocation, Role, Roster,
+    Scope, Signature, Statement,
+};
+use serde::Deserialize;
+
+use super::Image;
+use crate::world::Notary;
+use crate::world::cast::CAST;
+
+pub type Position = u64;
+type Halves = [[u8; 32]; 2];
+
+const MARKER: u8 = 0xa;
+const ENDS_COMMIT: u8 = 2;
+const HISTORY_BYTES: usize = 4;
+const CHECKSUM_BYTES: usize = 4;
+
+#[derive(Deserialize)]
+enum Packed<'a> {
+    Whole(&'a [u8]),
+    /// A card follows.
+    Signer(&'a [u8]),
+    Subkey(Signed, [u8; 32], Halves, Option<Terms>),
+    /// With its team, its version, the steps back from card to card, and the members that have none.
+    Roster(Signed, Option<Scope>, u64, Vec<u64>, Vec<[u8; 32]>),
+    Revocation(Signed),
+}
+
+#[derive(Deserialize)]
+struct Signed {
+    rests_on: u64,
+    date: [u8; 4],
+    signature: Halves,
+}
+
+#[derive(Clone, Default, Deserialize)]
+struct Terms {
+    scope: Option<Scope>,
+    guardians: Guardians,
+    label: Option<Label>,
+    allowance_mb: u32,
+}
+
+#[derive(Deserialize)]
+struct Card<'a> {
+    _fact_len: [u8; 2],
+    key: [u8; 32],
+    id: [u8; 32],
+    scope: &'a str,
+}
+
+/// Bytes that have the shape of a record.
+struct Shape<'a> {
+    at: Position,
+    packed: Packed<'a>,
+    /// The position by which others refer to it.
+    anchor: Position,
+    /// Up to its checksum.
+    bytes: &'a [u8],
+}
+
+/// A record whose own bytes are intact.
+pub struct Stored {
+    pub segment: Position,
+    /// In its file, up to its checksum.
+    pub bytes: Range<usize>,
+    pub fact: Fact,
+    pub anchor: Position,
+    pub rests_on: Vec<Position>,
+    /// The log has a copy of each enrollment that it rests on.
+    pub is_readable: bool,
+}
+
+pub struct Log<'a> {
+    segments: BTreeMap<Position, &'a [u8]>,
+    /// Tells an intact enrollment from a damaged one. Without it, only cards are read.
+    notary: Option<&'a Notary>,
+}
+
+/// Where the segment of that name begins.
+pub fn segment_named(name: &str) -> Option<Position> {
+    Position::from_str_radix(name.strip_prefix("facts-")?, 16).ok()
+}
+
+impl<'a> Log<'a> {
+    pub fn of(image: &'a Image, notary: Option<&'a Notary>) -> Self {
+        let segments = image.iter().filter_map(|(name, bytes)| Some((segment_named(name)?, &bytes[..])));
+        Self { segments: segments.collect(), notary }
+    }
+
+    /// In the order of their positions, segment by segment.
+    pub fn records(&self) -> Vec<Stored> {
+        let mut records = Vec::new();
+        for (&segment, file) in &self.segments {
+            let mut offset = 0;
+            while offset < file.len() {
+                let record = self.record(segment, offset);
+                offset = record.as_ref().map_or(offset + 1, |record| record.bytes.end + CHECKSUM_BYTES);
+                records.extend(record);
+            }
+        }
+        records
+    }
+
+    /// The checksum under which the library would take `bytes` for a record at `at`, if there is one.
+    pub fn forge(&self, at: Position, bytes: &[u8]) -> Option<[u8; CHECKSUM_BYTES]> {
+        let shape = Shape::parse(at, bytes)?;
+        Some(shape.checksum(&self.unpack(&shape, at)?))
+    }
+
+    fn record(&self, segment: Position, offset: usize) -> Option<Stored> {
+        let file = self.segments[&segment].get(offset..)?;
+        let shape = Shape::parse(segment + offset as u64, file)?;
+        let fact = self.notary?.ending_in(shape.signed_bytes())?;
+        file[shape.bytes.len()..].starts_with(&shape.checksum(&fact)).then(|| Stored {
+            segment,
+            bytes: offset..offset + shape.bytes.len(),
+            is_readable: self.unpack(&shape, segment).is_some_and(|it| it.bytes() == fact.bytes()),
+            fact,
+            anchor: shape.anchor,
+            rests_on: shape.rests_on(),
+        })
+    }
+
+    /// It may refer to the segments that begin at `last` or before.
+    fn unpack(&self, shape: &Shape, last: Position) -> Option<Fact> {
+        let rests_on = shape.rests_on();
+        let (signed, author, via, body) = match &shape.packed {
+            Packed::Whole(fact) | Packed::Signer(fact) => return Fact::decode(fact).ok(),
+            Packed::Subkey(signed, key, consent, terms) => {
+                let (author, via, sponsors) = self.signer(rests_on[0], last)?;
+                let Terms { scope, guardians, label, allowance_mb } = terms.clone().unwrap_or_default();
+                let (key, role, scope, consent) =
+                    (Key(*key), Role::Subkey, scope.unwrap_or(sponsors), joined(consent));
+                let body = Enrollment { key, role, scope, guardians, label, allowance_mb, consent };
+                (signed, author, Some(via), Body::Enrollment(body))
+            }
+            Packed::Roster(signed, team, version, _, others) => {
+                let (author, via, scope) = self.signer(rests_on[0], last)?;
+                let with_cards = rests_on[1..].iter().map(|card| Some(self.signer(*card, last)?.0));
+                let members: Option<Vec<Key>> =
+                    with_cards.chain(others.iter().map(|key| Some(Key(*key)))).collect();
+                let roster = Roster::new(team.clone().unwrap_or(scope), *version, members?);
+                (signed, author, Some(via), Body::Roster(roster))
+            }
+            Packed::Revocation(signed) => {
+                let subkey = self.subkey(rests_on[0], last)?;
+                let proof = Proof::Sponsor { path: vec![PathConsent::in_fact(&subkey)?] };
+                (
+                    signed,
+                    subkey.author(),
+                    None,
+                    Body::Revocation(Revocation { key: subkey.subject()?, proof }),
+                )
+            }
+        };
+        let (network_tag, date) = (CAST.charter.id().network_tag(), u32::from_le_bytes(signed.date));
+        Fact::assemble(Statement { network_tag, author, via, date, body }, &joined(&signed.signature)).ok()
+    }
+
+    fn signer(&self, card: Position, last: Position) -> Option<(Key, FactId, Scope)> {
+        let from_fact = |(segment, offset): (Position, usize)| {
+            let before = &self.segments[&segment][..offset];
+            let fact = self.notary?.ending_in(before).filter(|fact| before.ends_with(fact.bytes()))?;
+            fact.as_enrollment().map(|body| (body.key, fact.id(), body.scope.clone()))
+        };
+        let from_card = |(segment, offset): (Position, usize)| {
+            let Card { key, id, scope, .. } =
+                postcard::from_bytes(&self.segments[&segment][offset..]).ok()?;
+            Some((Key(key), FactId(id), scope.parse().ok()?))
+        };
+        self.places(card, last).find_map(from_fact).or_else(|| self.places(card, last).find_map(from_card))
+    }
+
+    fn subkey(&self, at: Position, last: Position) -> Option<Fact> {
+        self.places(at, last).find_map(|(segment, offset)| {
+            let shape = Shape::parse(at, &self.segments[&segment][offset..])?;
+            let is_intact = || self.notary.is_none() || self.record(segment, offset).is_some();
+            (matches!(shape.packed, Packed::Subkey(..)) && is_intact())
+                .then(|| self.unpack(&shape, segment))?
+        })
+    }
+
+    /// The segments that reach to `at`, and the offset in each. There are several if one is from an old copy.
+    fn places(&self, at: Position, last: Position) -> impl Iterator<Item = (Position, usize)> {
+        let places =
+            self.segments.range(..=at.min(last)).map(move |(start, _)| (*start, (at - start) as usize));
+        places.filter(|(segment, offset)| *offset <= self.segments[segment].len())
+    }
+}
+
+impl<'a> Shape<'a> {
+    fn parse(at: Position, bytes: &'a [u8]) -> Option<Self> {
+        let (first, body) = bytes.split_first().filter(|(first, _)| *first >> 4 == MARKER)?;
+        let (packed, mut rest) = postcard::take_from_bytes(body).ok()?;
+        let mut anchor = at;
+        if let Packed::Signer(_) = packed {
+            anchor += (bytes.len() - rest.len()) as u64;
+            rest = postcard::take_from_bytes::<Card>(rest).ok()?.1;
+        }
+        let history = if first & ENDS_COMMIT == 0 { 0 } else { HISTORY_BYTES };
+        Some(Self { at, packed, anchor, bytes: bytes.get(..bytes.len() - rest.len() + history)? })
+    }
+
+    /// They end as its fact does.
+    fn signed_bytes(&self) -> &[u8] {
+        match &self.packed {
+            Packed::Whole(fact) | Packed::Signer(fact) => fact,
+            Packed::Subkey(signed, ..) | Packed::Roster(signed, ..) | Packed::Revocation(signed) => {
+                signed.signature.as_flattened()
+            }
+        }
+    }
+
+    fn rests_on(&self) -> Vec<Position> {
+        let (signed, steps) = match &self.packed {
+            Packed::Whole(_) | Packed::Signer(_) => return Vec::new(),
+            Packed::Subkey(signed, ..) | Packed::Revocation(signed) => (signed, &[][..]),
+            Packed::Roster(signed, _, _, steps, _) => (signed, &steps[..]),
+        };
+        let cards = steps.iter().scan(self.at, |card, step| {
+            *card = card.saturating_sub(*step);
+            Some(*card)
+        });
+        [self.at.saturating_sub(signed.rests_on)].into_iter().chain(cards).collect()
+    }
+
+    fn checksum(&self, fact: &Fact) -> [u8; CHECKSUM_BYTES] {
+        crc32fast::hash(&[&self.at.to_le_bytes(), self.bytes, fact.bytes()].concat()).to_le_bytes()
+    }
+}
+
+fn joined(halves: &Halves) -> Signature {
+    Signature(std::array::from_fn(|i| halves[i / 32][i % 32]))
+}
