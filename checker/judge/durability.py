@@ -1,6 +1,7 @@
 """What a device acknowledged it keeps. Only a wipe, an old copy or damage loses it, and damage is never silent."""
 import math
 from dataclasses import dataclass, field
+from itertools import islice
 
 from .history import DAMAGE, FULL_DISK_BYTES, TIGHT_DISK_BYTES, Run
 
@@ -116,12 +117,39 @@ def check_start(history, findings, run, debt):
         findings.require(not lost, DURABLE, run, f"lost {len(lost)} acknowledged facts in silence, such as {sorted(lost)[:3]}")
     elif set(debt.damage) == {"flip"}:
         findings.count("repairs of flipped bits, with their losses counted")
-        hit = [id for id in lost if id in history.views and not history.catalog.names(id) & lost]
-        findings.require(len(hit) <= len(debt.damage), REPAIR, run, f"{len(debt.damage)} flipped bits cost {len(hit)} facts: {hit[:3]}")
+        needed = flips_needed(history.catalog, lost)
+        findings.require(needed <= len(debt.damage), REPAIR, run, f"{len(debt.damage)} flipped bits cost what takes {needed}: {sorted(lost)[:3]}")
     if not run.on_damage:
         lost = set(history.numbering.members(debt.since_repair & ~run.listings[0].mask)) - {history.catalog.charter}
         findings.require(not lost, DURABLE, run, f"lost {len(lost)} facts that it acknowledged after its repair, such as {sorted(lost)[:3]}")
         vars(debt).update(vars(Debt(pending=debt.pending)))
+
+
+def flips_needed(catalog, lost):
+    """One for each fact that still has what it names. But a flip in a subkey's record also takes its sponsor's revocation of it,
+    and a second one in the record of an admin or a device takes all that rests on that."""
+    enrollments = [id for id in lost if id in catalog.views and catalog.kind(id) == "enrollment"]
+    subkeys = [id for id in enrollments if catalog.body(id)["role"] == "subkey"]
+    hit = {id for id in lost if id in catalog.views and not catalog.names(id) & lost}
+
+    def revocation_of(subkey):
+        by_sponsor = (id for id in catalog.revocations.get(catalog.body(subkey)["key"], ()) if id in hit and catalog.kind(id) == "revocation"
+                      and catalog.views[id]["author"] == catalog.views[subkey]["author"] and len(catalog.body(id)["proof"].get("path", ())) == 1)
+        return set(islice(by_sponsor, 1))
+
+    def resting_on(member):
+        rosters = {id for id in hit if catalog.kind(id) == "roster" and catalog.body(member)["key"] in catalog.body(id)["members"]}
+        return rosters.union(*(revocation_of(id) for id in subkeys if member in catalog.names(id)))
+
+    for subkey in hit.intersection(subkeys):
+        hit -= revocation_of(subkey)
+    second_flips = 0
+    for member in sorted(set(enrollments) - set(subkeys), key=lambda id: (-len(resting_on(id)), id)):
+        # One that is lost with its `via` has had no flip counted yet.
+        flips, resting = 1 if member in hit else 2, resting_on(member)
+        if len(resting) > flips:
+            hit, second_flips = hit - resting, second_flips + flips
+    return len(hit) + second_flips
 
 
 def droppable(history, run, ids):
