@@ -454,6 +454,7 @@ fn beside_a_bad_sector_new_revocations_are_copied_without_trying_the_rewrite_aga
     phone.tidy();
     let (segment, offset) = tamper::locate(&disk, &old[301]);
     disk.spoil(&segment, offset);
+    phone.release_memory().unwrap();
     // With a byte too many, the file is not as it was left, and is due to be rewritten.
     let name = copy.list().unwrap().remove(0);
     copy.open(&name).unwrap().write_at(&[0], size(&copy)).unwrap();
