@@ -47,6 +47,11 @@ impl Estimator {
             .min(self.count() + capped(mine.count))
     }
 
+    /// How many of those items only this side has: half of the difference, and half of the surplus.
+    pub fn only_mine(&self, mine: &Tally) -> u64 {
+        (self.difference(mine) + capped(mine.count)).saturating_sub(self.count()) / 2
+    }
+
     /// How many of `ids`, from the first on, the other side seems to lack: those without which the sets differ least.
     pub fn lacks_first(&self, mine: &Tally, ids: &[FactId]) -> usize {
         let mut without = mine.clone();

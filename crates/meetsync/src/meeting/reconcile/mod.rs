@@ -6,6 +6,7 @@
 //! all go back into the fair queue. The usual meeting is this step once for each tier.
 
 mod difference;
+mod drift;
 mod follower;
 mod leader;
 mod lookahead;
@@ -82,6 +83,8 @@ pub enum Action {
 pub struct Crossing {
     /// They are so many that a sketch would hold them up.
     pub are_many: bool,
+    /// Some of the peer's have yet to come.
+    pub are_awaited: bool,
     /// The subtrees that this side's cut off.
     pub cut_off: Vec<Subtree>,
 }

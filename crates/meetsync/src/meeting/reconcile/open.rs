@@ -6,6 +6,7 @@
 use itertools::Itertools;
 
 use super::difference::{self, Difference};
+use super::drift::Drift;
 use super::task::Task;
 use super::{Action, Context};
 use crate::meeting::codec::{List, Short, in_only_one, short};
@@ -24,6 +25,8 @@ pub struct Open {
     pub state: State,
     /// What the follower will send unless it is told otherwise.
     hints: Vec<Short>,
+    /// Until the difference is known.
+    pub drift: Option<Drift>,
 }
 
 pub enum State {
@@ -84,7 +87,13 @@ pub enum End {
 
 impl Open {
     pub fn new(task: Task) -> Self {
-        Self { expected_bytes: task.expected_bytes(), task, state: State::Asked, hints: Vec::new() }
+        Self {
+            expected_bytes: task.expected_bytes(),
+            task,
+            state: State::Asked,
+            hints: Vec::new(),
+            drift: None,
+        }
     }
 
     pub fn room(&self) -> usize {
@@ -100,7 +109,7 @@ impl Open {
             }
             State::Moving(moving) => moving.awaited.capacity() * size_of::<Short>(),
         };
-        state + size_of_val(&self.hints[..])
+        state + size_of_val(&self.hints[..]) + self.drift.as_ref().map_or(0, Drift::room)
     }
 
     pub fn is_unanswered(&self) -> bool {
@@ -128,7 +137,13 @@ impl Open {
             },
             Items::Sketched(cells) => {
                 let theirs = Sketch::from_bytes(cells).ok_or(Failure::Protocol("a sketch is malformed"))?;
-                let guess = [&contents.hints.0[..], &own_guess(&view, span, &contents, &theirs)?].concat();
+                let changes =
+                    self.drift.as_ref().map(|drift| drift.changes(context, &view, span)).transpose()?;
+                let own = match changes.filter(|changes| !changes.is_empty()) {
+                    Some(changes) => changes,
+                    None => own_guess(&view, span, &contents, &theirs)?,
+                };
+                let guess = contents.hints.0.iter().copied().chain(own).unique().collect_vec();
                 Difference::from_sketch(&view, span, &theirs, &guess)?
             }
         };
@@ -149,7 +164,7 @@ impl Open {
                     };
                     (difference.mine, difference.in_doubt) = (mine, listed.0);
                 }
-                self.expected_bytes = difference.len() as u64 * BYTES_PER_ITEM;
+                (self.expected_bytes, self.drift) = (difference.len() as u64 * BYTES_PER_ITEM, None);
                 self.state = State::Found(
                     difference,
                     Equation {

@@ -77,8 +77,7 @@ impl Portions {
 
 /// The latest facts of `span`, as far back as the leader seems to lack them. They are taken out of `mine`.
 pub fn hints(view: &View, span: &Span, theirs: &Estimator, mine: &mut Tally) -> Result<Vec<Short>> {
-    // What only this side has: half of the difference, and half of the surplus.
-    let own = (theirs.difference(mine) + mine.count).saturating_sub(theirs.count()) / 2;
+    let own = theirs.only_mine(mine);
     // A rough estimate can be fitted by a wrong guess.
     if own < LEAST_GUESSED || theirs.counters() < Estimator::FINE {
         return Ok(Vec::new());

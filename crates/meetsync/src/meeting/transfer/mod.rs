@@ -54,6 +54,10 @@ impl<T: Eq + Hash> Recent<T> {
         self.0.iter().map(room_of).sum()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.iter().all(HashSet::is_empty)
+    }
+
     pub fn contains(&self, item: &T) -> bool {
         self.0.iter().any(|half| half.contains(item))
     }

@@ -45,6 +45,11 @@ impl Sketch {
         self.0.len()
     }
 
+    /// In memory.
+    pub fn room(&self) -> usize {
+        size_of_val(&self.0[..])
+    }
+
     /// How many cells nearly always decode a difference of this size.
     pub fn cells_for(difference: u64) -> usize {
         let difference = difference.min(1 << 20) as f64;

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 
+use super::drift::Drift;
 use super::lookahead::Lookahead;
 use super::open::{End, Next, Open, State};
 use super::own_teams::OwnTeams;
@@ -282,7 +283,9 @@ impl Leader {
     }
 
     fn ask(&mut self, context: &Context, task: Task) -> Result<()> {
-        let mine = context.view()?.sum(&task.span, &Tally::default())?;
+        let view = context.view()?;
+        let (mine, drift) =
+            (view.sum(&task.span, &Tally::default())?, Drift::from_now(context, &view, &task.span)?);
         let id = (0..MAX_OPEN_SPANS).find(|id| !self.open.contains_key(id)).expect("the caller saw room");
         let is_first = task.level == 0;
         let is_fine = task.size.difference > 0 || (is_first && task.tier() > Tier::Members);
@@ -302,7 +305,9 @@ impl Leader {
             divide: task.must_divide(),
         }));
         self.urgent_asks += usize::from(task.is_urgent() && task.size.difference > 0);
-        self.open.insert(id, Open::new(task));
+        let mut open = Open::new(task);
+        open.drift = drift;
+        self.open.insert(id, open);
         Ok(())
     }
 
