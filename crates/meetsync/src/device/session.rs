@@ -82,6 +82,11 @@ impl Session {
         self.work(0, Meeting::transmit).flatten()
     }
 
+    /// Fewer bytes than this would be of no use yet.
+    pub(crate) fn bytes_awaited(&self) -> usize {
+        self.seat.meeting.lock().bytes_awaited()
+    }
+
     /// How long to wait for the link before giving up. Once it is zero, the meeting is over.
     pub fn patience(&self) -> Duration {
         self.seat.meeting.lock().patience(&self.host())

@@ -241,6 +241,12 @@ impl Channel {
         Ok(())
     }
 
+    /// How many more bytes the frame that has begun needs before any of it can be read.
+    pub fn bytes_awaited(&self) -> usize {
+        let frame = self.ciphertext.split_first_chunk();
+        frame.map_or(0, |(len, so_far)| usize::from(u16::from_be_bytes(*len)).saturating_sub(so_far.len()))
+    }
+
     /// The bytes to send: whatever the handshake needs, and then `messages`. If the first of the first call's is an
     /// announcement, it is sent as this side's. Otherwise that is empty.
     pub fn write(&mut self, messages: impl Iterator<Item = Message>) -> Result<Vec<u8>> {

@@ -17,12 +17,12 @@ impl View {
         Ok(record)
     }
 
-    /// The bytes of all that is staged, as one commit. They must be written before any of it is read again.
-    pub(super) fn take_staged(&mut self, history: &mut History) -> Vec<u8> {
+    /// All that is staged, and its bytes as one commit. They must be written before any of it is read again.
+    pub(super) fn take_staged(&mut self, history: &mut History) -> (Vec<Record>, Vec<u8>) {
         self.end = self.staged.last_mut().map_or(self.end, Staged::end_commit);
         let mut bytes = Vec::new();
-        std::mem::take(&mut self.staged).iter().for_each(|staged| staged.write(history, &mut bytes));
-        bytes
+        self.staged.iter().for_each(|staged| staged.write(history, &mut bytes));
+        (std::mem::take(&mut self.staged).into_iter().map(|staged| staged.record).collect(), bytes)
     }
 
     /// Whether a position is in the log already. A draft may yet fail, and the caches outlive it.

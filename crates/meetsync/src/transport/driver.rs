@@ -9,6 +9,8 @@ use crate::meeting::{Outcome, Report};
 /// All the facts in one read share one commit, so the larger the read, the faster a backlog goes. An honest peer
 /// has about this much in flight at most.
 const MAX_READ_BYTES: u64 = 256 << 10;
+/// Reading into an empty buffer would begin with several tiny reads.
+const LEAST_READ_BYTES: usize = 4 << 10;
 /// What a peer that has proved nothing can make this device hold.
 const MAX_STRANGER_READ_BYTES: u64 = 16 << 10;
 
@@ -20,6 +22,9 @@ pub struct Driver {
     session: Session,
     deadline: Option<Duration>,
     unsent: Vec<u8>,
+    /// The start of a frame. A radio brings one in many packets, and the session can do nothing until the last.
+    received: Vec<u8>,
+    has_said_all: bool,
     // The two directions can fail apart: a peer that has hung up may have left bytes worth reading.
     reading: bool,
     writing: bool,
@@ -46,6 +51,8 @@ impl Driver {
             deadline: limit.map(|limit| session.now().saturating_add(limit)),
             session,
             unsent: Vec::new(),
+            received: Vec::new(),
+            has_said_all: false,
             reading: true,
             writing: true,
             looks: false,
@@ -78,15 +85,17 @@ impl Driver {
 
     /// For a transport with its own way of waiting. It reads and writes at most once, and may wait for the disk.
     pub fn step(&mut self, stream: &mut (impl Read + Write)) -> Step {
+        let mut is_mid_frame = false;
         if self.looks {
             let began = self.session.now();
-            self.receive(stream);
+            is_mid_frame = self.receive(stream);
             // Answering may take as long as reading did. With one answer for each read, a peer on a fast link
             // would send one span's facts at a time, and small commits cost more for each fact.
             let now = self.session.now();
             self.talks_until = now + now.saturating_sub(began);
         }
-        let said_all = self.send(stream);
+        let said_all = (is_mid_frame && self.has_said_all) || self.send(stream);
+        self.has_said_all = said_all;
         let (now, patience) = (self.session.now(), self.session.patience());
         let left = self.deadline.map_or(Duration::MAX, |deadline| deadline.saturating_sub(now));
         if patience.is_zero() {
@@ -154,20 +163,25 @@ impl Driver {
         false
     }
 
-    /// Hands over all that has come, in one call.
-    fn receive(&mut self, stream: &mut impl Read) {
+    /// Hands over all that has come, in one call, unless that still leaves a frame unfinished. Says whether it does.
+    fn receive(&mut self, stream: &mut impl Read) -> bool {
         if !self.reading {
-            return;
+            return false;
         }
         let most = if self.session.is_admitted() { MAX_READ_BYTES } else { MAX_STRANGER_READ_BYTES };
-        let mut bytes = Vec::new();
-        self.reading = match stream.take(most).read_to_end(&mut bytes) {
+        let before = self.received.len();
+        self.received.reserve(LEAST_READ_BYTES);
+        self.reading = match stream.take(most).read_to_end(&mut self.received) {
             Ok(read) => read as u64 == most,
             Err(error) => is_transient(&error),
         };
-        if !bytes.is_empty() {
-            self.session.receive(&bytes);
+        if self.reading && self.received.len() < self.session.bytes_awaited() {
+            return self.received.len() > before;
         }
+        if !self.received.is_empty() {
+            self.session.receive(&std::mem::take(&mut self.received));
+        }
+        false
     }
 }
 

@@ -121,6 +121,15 @@ impl Log {
         Ok(record)
     }
 
+    /// The records of a commit that has just been made. They are the ones that the next peers will lack.
+    pub fn keep_at_hand(&self, records: Vec<Record>) {
+        /// A larger commit is part of a backlog, and would only push out its own records.
+        const MOST: usize = 320;
+        if records.len() <= MOST {
+            records.into_iter().for_each(|record| self.records.insert(record.at, record));
+        }
+    }
+
     pub fn drop_caches(&self) {
         self.records.clear();
         self.cards.clear();
