@@ -6,6 +6,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use aes_gcm_siv::Aes256GcmSiv;
+use aes_gcm_siv::aead::{Aead, KeyInit};
+
 use super::Denial;
 use crate::device::Error;
 use crate::fact::Challenge;
@@ -61,24 +64,20 @@ impl Challenges {
     }
 }
 
-/// The SIV construction: a tag of the contents, and the contents masked by a hash of that tag. In the clear, a
-/// counter and an uptime would let a stranger recognise the device.
+/// In the clear, a counter and an uptime would let a stranger recognise the device. No two challenges have the same
+/// serial, so a cipher that needs no nonce will do.
 fn seal(secret: &[u8; 32], serial: u64, deadline: u64) -> Challenge {
-    let contents = u128::from(serial) << 64 | u128::from(deadline);
-    let tag = hash(secret, b"tag", contents);
-    let halves = [tag, contents ^ hash(secret, b"mask", tag)].map(u128::to_be_bytes);
-    Challenge(std::array::from_fn(|i| halves.as_flattened()[i]))
+    let contents = [serial, deadline].map(u64::to_be_bytes);
+    let sealed = Aes256GcmSiv::new(secret.into()).encrypt(&Default::default(), contents.as_flattened());
+    Challenge(
+        sealed.ok().and_then(|sealed| sealed.try_into().ok()).expect("16 bytes and a tag fill a challenge"),
+    )
 }
 
 fn open(secret: &[u8; 32], challenge: &Challenge) -> Option<(u64, u64)> {
-    let [tag, masked] = [0, 1].map(|half| u128::from_be_bytes(challenge.0.as_chunks().0[half]));
-    let contents = masked ^ hash(secret, b"mask", tag);
-    (hash(secret, b"tag", contents) == tag).then_some(((contents >> 64) as u64, contents as u64))
-}
-
-fn hash(secret: &[u8; 32], purpose: &[u8], input: u128) -> u128 {
-    let hash = blake3::Hasher::new_keyed(secret).update(purpose).update(&input.to_be_bytes()).finalize();
-    u128::from_be_bytes(hash.as_bytes().as_chunks().0[0])
+    let contents = Aes256GcmSiv::new(secret.into()).decrypt(&Default::default(), &challenge.0[..]).ok()?;
+    let &[serial, deadline] = contents.as_chunks().0 else { return None };
+    Some((u64::from_be_bytes(serial), u64::from_be_bytes(deadline)))
 }
 
 #[cfg(test)]
