@@ -61,7 +61,11 @@ def check_refused_snapshot(history, findings, refusal):
 
 def check_run(history, findings, run, debt, following):
     check_health(findings, run)
-    if claims_no_loss(history, run, debt):
+    mended = any(call.body["mended"] for call in run.statuses())
+    examined = isinstance(following, dict) and following["event"] == "examined"
+    # If a whole audit found nothing to mend, any repair was made by an earlier run that was cut short.
+    may_mend = run.on_damage and (mended or not examined)
+    if claims_no_loss(history, run, debt, may_mend):
         debt.claims_no_loss = True
         debt.pending |= debt.excused_pending
     if run.listings:
@@ -83,23 +87,20 @@ def check_run(history, findings, run, debt, following):
         debt.may_have_compacted = True
         debt.facts |= history.numbering.mask({id for call in run.all_calls for id in call.acknowledged()} - {history.catalog.charter})
     if run.on_damage:
-        mended = any(call.body["mended"] for call in run.statuses())
         findings.count("repairs", mended)
-        examined = isinstance(following, dict) and following["event"] == "examined"
-        # If a whole audit found nothing to mend, any repair was made by an earlier run that was cut short.
-        repaired_after = 0 if examined and not mended else run.sound_until
+        repaired_after = run.sound_until if may_mend else 0
         debt.visits += [visit for visit in run.visits if visit.may_catch_up() and visit.end > repaired_after]
         repaired = min((call.end for call in run.statuses() if call.body["mended"]), default=math.inf)
         debt.since_repair |= history.numbering.mask(id for call in run.all_calls if call.start > repaired for id in call.acknowledged())
-        if not debt.claims_no_loss and (mended or not examined):
+        if not debt.claims_no_loss and may_mend:
             debt.may_have_mended, debt.excused_pending, debt.pending = True, debt.excused_pending | debt.pending, set()
 
 
-def claims_no_loss(history, run, debt):
+def claims_no_loss(history, run, debt, may_mend):
     """Whether it says, after a repair, that it has caught up, though no meeting can have made up for a loss."""
     met_at = min((visit.caught_up_from for visit in run.visits), default=math.inf)
     alone = [call.body for call in run.statuses() if call.end < met_at]
-    if run.on_damage:
+    if may_mend:
         return any(status["mended"] and status["caught_up"] for status in alone)
     made_up = any(not run.listings or not visit.owed.outside(history.items.fillable).lacking(history.items.of(run, run.listings[0])) for visit in debt.visits)
     return debt.may_have_mended and not made_up and any(status["caught_up"] for status in alone)

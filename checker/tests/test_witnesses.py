@@ -89,7 +89,7 @@ class Doctored(unittest.TestCase):
 
     def test_a_meeting_makes_up_for_a_repair_that_an_earlier_run_made(self):
         self.assertEqual(violations({}, UnseenRepair), {})
-        for lies in {"its meeting": CUT}, {"the witness has more": ["r2"]}, {"it mends only after the meeting": True}:
+        for lies in {"its meeting": CUT}, {"the witness has more": ["r2"]}, {"it mends only after the meeting": True}, {"it owns up to no loss": True}:
             with self.subTest(lies=lies):
                 self.assertIn(DURABLE, violations(lies, UnseenRepair))
 

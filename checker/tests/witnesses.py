@@ -171,7 +171,7 @@ class UnseenRepair(Witnesses):
         self.start("b", *FIRST, "r1")
         self.note("fault", device="b", kind="truncate")
         self.note("start", run=len(self.events), device="b")
-        self.start("b", *FIRST, caught_up=False)
+        self.start("b", *FIRST, caught_up=self.said("it owns up to no loss", False))
         self.call("b", "meetings", COMPLETE, "its meeting", address="r")
         self.follow("b")
         self.status("b", len(FIRST))
