@@ -178,7 +178,7 @@ impl Session {
     fn act_on(&self, meeting: &mut Meeting) {
         let (Findings { full, retracted, agreement }, agreements) =
             (meeting.take_findings(), &self.device.0.agreements);
-        full.iter().for_each(|subtree| agreements.lock().withdraw(subtree, |_| true));
+        full.iter().for_each(|subtree| agreements.lock().note_full(subtree, Some(meeting.id)));
         retracted
             .iter()
             .for_each(|subtree| agreements.lock().withdraw(subtree, |one| one.meeting == meeting.id));

@@ -251,3 +251,30 @@ fn a_revocation_that_the_disk_cannot_hold_is_not_acknowledged_and_ends_the_yes()
     assert!(matches!(heard, Err(Error::DiskFull)), "{heard:?}");
     assert!(!says_yes(&victim, thief));
 }
+
+/// A valid datagram is packed again each time, to see whether it travels better.
+#[test]
+fn a_replay_costs_the_same_however_many_dead_sponsors_and_revocations_there_are() {
+    let [few, many] = [300, 1500].map(|count| {
+        let net = Network::new();
+        let (thief, accomplice) = (&net.teams[0][4], &net.teams[1][0]);
+        let puppet = net.enroll(accomplice, Role::Admin);
+        let mut history = vec![puppet.enrollment()];
+        for _ in 0..count {
+            let minted = net.enroll(accomplice, Role::Device);
+            history.extend(
+                [&puppet, accomplice].map(|by| net.enroll_again(by, thief, Role::Admin).enrollment()),
+            );
+            history.extend([minted.enrollment(), net.revoke(accomplice, &minted)]);
+        }
+        let last = net.enroll_again(accomplice, thief, Role::Admin);
+        history.extend([last.enrollment(), net.revoke(accomplice, &puppet), net.revoke(accomplice, &last)]);
+        let relay = net.device(&net.teams[20][4], &history);
+        let replay = seal(&on_chain(&net.revoke(accomplice, &last), &last, 1));
+        let hear =
+            || assert_eq!(relay.hear_datagram(&replay).unwrap(), Heard::AlreadyRevoked { key: thief.key() });
+        hear();
+        work_of(hear)
+    });
+    assert!(many <= 2 * few, "{few} reads, and then {many}");
+}

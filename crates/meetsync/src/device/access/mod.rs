@@ -165,7 +165,7 @@ impl Device {
             for delivery in self.0.ledger.deliver(std::slice::from_ref(group), || ())? {
                 // As in a meeting: the device now knows that it lacks facts there.
                 if let Some(Obstacle::OverAllowance(subtree)) = &delivery.obstacle {
-                    self.0.agreements.lock().withdraw(subtree, |_| true);
+                    self.0.agreements.lock().note_full(subtree, None);
                 }
                 chain_is_valid &= !is_chain || delivery.obstacle.is_none();
             }
