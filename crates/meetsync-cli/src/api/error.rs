@@ -86,6 +86,7 @@ impl From<Error> for ApiError {
             Error::NoConsent(ConsentRefusal::BadInvitation) => ErrorCode::BadRequest,
             Error::NoConsent(ConsentRefusal::NotAgreed) => ErrorCode::AskOwner,
             Error::NotEntitled | Error::NoConsent(_) => ErrorCode::NotEntitled,
+            Error::TooMuchToTakeOver => ErrorCode::BadRequest,
             Error::NoNextVersion | Error::Sign(meetsync::fact::SignError::Format(_)) => ErrorCode::BadRequest,
             _ => ErrorCode::Failed,
         };

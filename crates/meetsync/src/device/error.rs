@@ -44,6 +44,10 @@ pub enum Error {
         "a live roster of that team has the last version there is; revoke its signer if that key is stolen, or name a version"
     )]
     NoNextVersion,
+    #[error(
+        "the leaver has signed thousands of notices, repeated enrollments or contested rosters, as a stolen key would; revoke it, and rescue its keys"
+    )]
+    TooMuchToTakeOver,
     #[error("the fact was refused, and nothing changed ({0}); check what was given, and sign again")]
     Refused(#[from] Refusal),
     #[error(transparent)]

@@ -21,7 +21,8 @@ use crate::trust::{Grant, Trust};
 use work::{Draft, Work};
 
 /// A device follows only the first so many chains that it is enrolled under, cut-off ones included. Two stolen
-/// admins can make up any number of chains, and each would have it sign everything once more.
+/// admins can make up any number of chains, and each would have it sign everything once more. Chains as an admin
+/// come first, so they can use that number up twice for a device, by promoting it.
 const MAX_CHAINS_FOLLOWED: usize = 16;
 /// A stolen sponsor can enroll a key any number of times.
 const MAX_GRANTS_READ: usize = 256;
@@ -96,7 +97,7 @@ impl Device {
         }
         let Some(grounds) = unless_stale(self.grounds())? else { return Ok(0) };
         let trust = &grounds.trust;
-        let work = Work::of(trust, &own, &live_chains(trust, &own)?.concat())?;
+        let work = Work::own(trust, &own, &live_chains(trust, &own)?.concat())?;
         let mut signed = 0;
         for grants in handed_chains(trust, &own)? {
             let mut drafts = Vec::new();
@@ -127,7 +128,8 @@ impl Device {
             return Err(Error::NotEntitled);
         }
         let leavers_grants = trust.live_grants(leaver)?;
-        let (theirs, ours) = (Work::of(trust, leaver, &leavers_grants)?, Work::of(trust, &own, &grants)?);
+        let (theirs, ours) =
+            (Work::of_leaver(trust, leaver, &leavers_grants)?, Work::own(trust, &own, &grants)?);
         let mut drafts = Vec::new();
         for (mut body, date) in theirs.bodies() {
             if let Body::Enrollment(enrollment) = &mut body {

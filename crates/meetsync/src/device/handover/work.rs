@@ -10,6 +10,12 @@ use crate::store::Subtree;
 use crate::store::address::notices_and_unknown;
 use crate::trust::{Grant, Trust};
 
+/// A successor is shown each key and team once. This many further facts may come with them: notices, more enrollments
+/// of a key, more rosters of a team. A stolen leaver could otherwise have its flood copied, and so outlast it.
+const MAX_UNLISTED: usize = 4096;
+/// So many members of a roster take the room of a usual fact.
+const MEMBERS_PER_FACT: usize = 8;
+
 /// A fact to sign. It keeps the date of its original, so that a device which signs it twice makes one fact.
 pub struct Draft {
     pub via: FactId,
@@ -34,9 +40,20 @@ pub struct Work {
 }
 
 impl Work {
-    /// Rosters and notices are looked for only under `grants`.
-    pub fn of(trust: &Trust, author: &Key, grants: &[Grant]) -> Result<Self, Error> {
+    /// This device's own. Rosters and notices are looked for only under `grants`.
+    pub fn own(trust: &Trust, author: &Key, grants: &[Grant]) -> Result<Self, Error> {
+        Self::of(trust, author, grants, usize::MAX)
+    }
+
+    /// The same for a leaver, whose key may have been stolen.
+    pub fn of_leaver(trust: &Trust, leaver: &Key, grants: &[Grant]) -> Result<Self, Error> {
+        Self::of(trust, leaver, grants, MAX_UNLISTED)
+    }
+
+    fn of(trust: &Trust, author: &Key, grants: &[Grant], mut room: usize) -> Result<Self, Error> {
         let (mut work, mut revoked) = (Self::default(), BTreeSet::new());
+        let mut count_unlisted =
+            |facts: usize| room.checked_sub(facts).map(|left| room = left).ok_or(Error::TooMuchToTakeOver);
         for record in trust.view().enrollments_by(author)? {
             let fact = record?.fact;
             let Some(enrollment) = fact.as_enrollment().filter(|_| fact.author() == *author) else {
@@ -49,11 +66,17 @@ impl Work {
                 work.held.entry(chain.child(enrollment.key)).or_default().push(enrollment.clone());
                 let distinct = work.enrollments.entry(enrollment.key).or_default();
                 if distinct.iter().all(|(other, _)| other != enrollment) {
+                    count_unlisted(usize::from(!distinct.is_empty()))?;
                     distinct.push((enrollment.clone(), fact.date()));
                 }
             }
         }
         work.rosters = current_rosters(trust, grants)?;
+        for ((one, _), (next, _)) in work.rosters.iter().tuple_windows() {
+            if one.team == next.team {
+                count_unlisted(1 + next.members.len() / MEMBERS_PER_FACT)?;
+            }
+        }
         for chain in grants.iter().map(Grant::subtree).unique() {
             for item in trust.view().items(&notices_and_unknown(&chain), usize::MAX)? {
                 work.noticed
@@ -63,6 +86,7 @@ impl Work {
         revoked.extend(work.noticed.iter().map(|(_, key)| key));
         revoked.extend(work.rosters.iter().flat_map(|(roster, _)| &roster.members));
         work.revocations = revoked.iter().map(|key| trust.revocation(key)).flatten_ok().try_collect()?;
+        count_unlisted(work.revocations.len())?;
         Ok(work)
     }
 

@@ -288,3 +288,66 @@ fn what_is_signed_meanwhile_follows_and_a_thiefs_roster_does_not() {
     assert_eq!(admin.roster(&scope(TEAM)).unwrap().unwrap().members, [key("late")]);
     assert!(admin.is_allowed(&key("late"), &scope(TEAM)).unwrap());
 }
+
+/// A key's admin enrollments are read before the others, so each role has chains of its own to use up.
+#[test]
+fn promoting_the_device_gets_two_stolen_admins_one_more_round_of_copies_and_no_third() {
+    let region = Region::new();
+    let thief = region.root.enroll("thief", Role::Admin, "n");
+    let (tablet, root) = (region.phone(&region.tablet).holding(&thief.chain), region.phone(&region.root));
+    let mut signed = 0;
+    for (n, role) in [Role::Device, Role::Admin].repeat(2).into_iter().flat_map(|role| [role; 20]).enumerate()
+    {
+        let made_up = thief.enroll(&format!("made up {n}"), Role::Admin, "n");
+        tablet.add(&made_up.enroll("admin", Role::Admin, TEAM).enroll("tablet", role, TEAM).chain);
+        meet(&tablet, &root);
+        signed += tablet.follow_handovers().unwrap();
+    }
+    assert_eq!(signed, 31);
+}
+
+#[test]
+fn nothing_that_a_thief_below_has_signed_is_copied_by_the_key_above_it() {
+    let mut region = Region::new();
+    let thief = region.admin.enroll("thief", Role::Admin, TEAM);
+    let puppet = thief.enroll("puppet", Role::Device, TEAM);
+    region.facts.extend([thief.enrollment(), puppet.enrollment(), thief.notice(&thief.revoke(&puppet))]);
+    region.facts.extend([TEAM, "n/t/made-up"].map(|team| thief.roster(team, 9, &[&thief])));
+    let (_, admin) = region.taken_over();
+    assert_eq!(admin.follow_handovers().unwrap(), 4, "three enrollments, and her own roster");
+
+    let admin = admin.holding(&[region.root.revoke(&region.leaver)]);
+    assert_eq!(admin.roster(&scope(TEAM)).unwrap().unwrap().version, 2);
+    assert_eq!(admin.roster(&scope("n/t/made-up")).unwrap(), None);
+}
+
+/// The plan names each key and team once, and no notice. The copies would outlast the leaver's revocation.
+#[test]
+fn a_stolen_leaver_cannot_hide_a_flood_behind_the_plan() {
+    let floods: [fn(&Region, u64) -> Vec<Fact>; 3] = [
+        |region, n| vec![region.leaver.enroll("admin", Role::Admin, &format!("n/{n}")).enrollment()],
+        |region, n| [&region.admin, &region.stolen].map(|one| region.leaver.roster("n/x", n, &[one])).into(),
+        |region, n| {
+            let puppet = region.leaver.enroll(&format!("puppet {n}"), Role::Device, "n");
+            vec![region.leaver.notice(&region.leaver.revoke(&puppet))]
+        },
+    ];
+    for flood in floods {
+        let mut region = Region::new();
+        // The first flood reuses her consent, so it must name the same guardians: none.
+        let admin = region.leaver.enroll("admin", Role::Admin, TEAM);
+        region.facts = [&region.successor.chain[..], &admin.chain].concat();
+        let consent = region.consent(&region.phone(&admin)).unwrap();
+        let flood: Vec<_> = (1..=4200).flat_map(|n| flood(&region, n)).collect();
+        region.facts.extend(flood.into_iter().chain([consent]));
+        let successor = region.phone(&region.successor);
+        meet(&successor, &region.phone(&region.root));
+
+        let before = successor.status().unwrap().facts;
+        let outcome = successor.take_over(&key("leaver"), &[admin.key()]);
+        assert_eq!(successor.status().unwrap().facts - before, 0, "{outcome:?}");
+        for outcome in [outcome, successor.plan_takeover(&key("leaver"))] {
+            assert!(matches!(outcome, Err(Error::TooMuchToTakeOver)));
+        }
+    }
+}
