@@ -25,6 +25,7 @@ A copy has the body and the date of its original. So it changes no verdict until
 | a revoked key stays behind, so its revocation stops travelling, while the copied roster still lists it | the copies come with notices: of the revoked keys that the signer enrolled or lists, and of those that it had signed notices for |
 | a stolen key consents without its guardians | the consent is checked against the guardians of the enrollment under which it is published |
 | a thief's higher roster hides the admin's own | her latest is copied even when it is not in force |
+| a stolen leaver signs a flood of notices, of enrollments of one key, or of rosters in conflict | the plan lists none of those, so [over 4,096 are refused](fourth-review.md) |
 | the leaver has made up devices | no rule can know. The successor is shown the keys directly below, and an untrusted leaver's keys go to rescue |
 
 **What failed.** The first test on running devices revoked the leaver as soon as the root held every copy. In 5 runs of 6 another device then denied an honest subkey, since the revocation crossed ahead of the copies, as revocations must.
