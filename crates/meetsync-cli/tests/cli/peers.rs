@@ -84,3 +84,15 @@ fn a_device_with_no_peers_goes_to_sleep() {
     };
     assert!((0..10).any(|_| sleeps_through()));
 }
+
+#[test]
+fn without_an_adapter_it_says_so_and_goes_on_over_the_network() {
+    let root = Device::founder();
+    let (tablet, log) = (root.member(), root.path("log"));
+    let mut serve = root.command(&["serve", "--json", "--listen", "127.0.0.1:0", "--bluetooth"]);
+    serve.env("DBUS_SYSTEM_BUS_ADDRESS", format!("unix:path={}", root.path("no-bus")));
+    serve.stderr(std::fs::File::create(&log).unwrap());
+    let daemon = Daemon::start(serve);
+    eventually(|| std::fs::read_to_string(&log).unwrap().contains("going on over the network"));
+    tablet.meet(&daemon);
+}

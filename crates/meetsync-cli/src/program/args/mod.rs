@@ -106,6 +106,9 @@ pub enum Command {
         /// Where to wait for peers, instead of the address in config.toml. Port 0 takes any free port
         #[arg(long, value_name = "IP:PORT", overrides_with = "listen")]
         listen: Option<SocketAddr>,
+        /// Also find and meet peers over Bluetooth LE. It needs Linux with BlueZ
+        #[arg(long)]
+        bluetooth: bool,
     },
     /// Meet another device and swap facts
     Meet {

@@ -15,8 +15,12 @@ use crate::daemon;
 use crate::failure::{Exit, Result};
 use crate::output::Progress;
 
-pub fn serve(Context { folder, output, .. }: &Context, listen: Option<SocketAddr>) -> Result<Exit> {
-    daemon::serve(folder, listen, |ready| {
+pub fn serve(
+    Context { folder, output, .. }: &Context,
+    listen: Option<SocketAddr>,
+    bluetooth: bool,
+) -> Result<Exit> {
+    daemon::serve(folder, listen, bluetooth, |ready| {
         let text = format!(
             "Device {:.8} is waiting for peers on {}. Its local API is on {}",
             ready.key,

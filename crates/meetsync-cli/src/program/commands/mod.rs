@@ -80,7 +80,7 @@ fn dispatch(context: &Context, command: Command) -> Result<Exit> {
         Command::Rescue(args) => requesting::rescue(context, &args),
         Command::Accept { welcome } => joining::accept(context, &welcome),
         Command::Welcome { key, carry } => joining::welcome(context, &key, &carry),
-        Command::Serve { listen } => meeting::serve(context, listen),
+        Command::Serve { listen, bluetooth } => meeting::serve(context, listen, bluetooth),
         Command::Meet { address, limit } => meeting::meet(context, &address, limit),
         Command::Check(question) => looking::check(context, &question),
         Command::Explain(question) => explaining::explain(context, &question),

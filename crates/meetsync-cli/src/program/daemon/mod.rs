@@ -41,7 +41,12 @@ use node::Node;
 const GRACE: Duration = Duration::from_secs(2);
 
 /// Runs the device until SIGTERM or SIGINT.
-pub fn serve(folder: &DeviceFolder, listen: Option<SocketAddr>, on_ready: impl FnOnce(Ready)) -> Result<()> {
+pub fn serve(
+    folder: &DeviceFolder,
+    listen: Option<SocketAddr>,
+    bluetooth: bool,
+    on_ready: impl FnOnce(Ready),
+) -> Result<()> {
     memory::keep_little();
     let mut node = Node::open(folder, folder.config()?)?;
     let runtime = runtime()?;
@@ -62,7 +67,7 @@ pub fn serve(folder: &DeviceFolder, listen: Option<SocketAddr>, on_ready: impl F
 
         let (network, key) = (node.device.network(), node.device.key());
         on_ready(Ready { listen, socket: socket.clone(), network, key, pid: std::process::id() });
-        run(node.clone(), peers, clients, stop).await;
+        run(node.clone(), peers, bluetooth, clients, stop).await;
         std::fs::remove_file(&socket).at(&socket)?;
         if node.restarts.load(Ordering::SeqCst) {
             Err(Failure::System(start_again(&node, listen)))
@@ -74,13 +79,19 @@ pub fn serve(folder: &DeviceFolder, listen: Option<SocketAddr>, on_ready: impl F
     result
 }
 
-async fn run(node: Arc<Node>, peers: TcpListener, clients: UnixListener, stop: impl Future<Output = ()>) {
+async fn run(
+    node: Arc<Node>,
+    peers: TcpListener,
+    bluetooth: bool,
+    clients: UnixListener,
+    stop: impl Future<Output = ()>,
+) {
     kiss::start(node.clone());
     tokio::spawn(maintenance::run(node.clone()));
     tokio::spawn(following::run(node.clone()));
     tokio::spawn(memory::release_when_quiet(node.clone()));
     let accepting = tokio::spawn(meetings::accept(node.clone(), peers));
-    let dialing = tokio::spawn(peers::run(node.clone()));
+    let dialing = tokio::spawn(peers::run(node.clone(), bluetooth));
     let api = axum::serve(clients, routes::router(node.clone())).with_graceful_shutdown(node.stopped());
     let api = tokio::spawn(api.into_future());
 

@@ -1,7 +1,7 @@
 //! One meeting's connection, as the rest of the daemon sees it.
 
-use std::io::{self, ErrorKind, Read};
-use std::net::{Shutdown, TcpStream};
+use std::io::{ErrorKind, Read};
+use std::net::Shutdown;
 use std::time::{Duration, Instant};
 
 use meetsync::device::Session;
@@ -11,13 +11,14 @@ use meetsync::transport::Driver;
 use meetsync_cli::api::OpenMeeting;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use socket2::Socket;
 
 /// How long to wait for the peer's own hang-up.
 const LINGER: Duration = Duration::from_secs(2);
 
 pub struct Link {
     /// Non-blocking.
-    stream: TcpStream,
+    stream: Socket,
     address: String,
     side: Side,
     up_since: Instant,
@@ -31,10 +32,7 @@ impl PartialEq for Link {
 }
 
 impl Link {
-    pub fn new(stream: TcpStream, address: String, side: Side) -> Self {
-        if let Err(error) = tune(&stream) {
-            tracing::debug!(address, %error, "could not tune a connection");
-        }
+    pub fn new(stream: Socket, address: String, side: Side) -> Self {
         Self { stream, address, side, up_since: Instant::now(), so_far: Mutex::default() }
     }
 
@@ -93,11 +91,4 @@ impl Link {
             }
         }
     }
-}
-
-fn tune(stream: &TcpStream) -> io::Result<()> {
-    // What waits in the kernel can no longer be overtaken by a revocation, so little may wait there.
-    #[cfg(any(target_os = "linux", target_os = "android"))]
-    socket2::SockRef::from(stream).set_tcp_notsent_lowat(16 << 10)?;
-    stream.set_nodelay(true)
 }

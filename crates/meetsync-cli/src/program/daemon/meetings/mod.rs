@@ -1,11 +1,11 @@
-//! Meetings over TCP, each on a thread of its own. The library shares out the memory and the processor.
+//! Meetings over sockets, each on a thread of its own. The library shares out the memory and the processor.
 
 mod link;
 mod room;
 
 use std::collections::VecDeque;
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
@@ -15,6 +15,7 @@ use meetsync::meeting::{Report, Side};
 use meetsync::store::Subtree;
 use meetsync_cli::api::{ApiError, ErrorCode, MeetRequest, OpenMeeting, PastMeeting};
 use parking_lot::Mutex;
+use socket2::Socket;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, oneshot};
 
@@ -31,7 +32,8 @@ const MEETINGS_REMEMBERED: usize = 100;
 /// Callers who have proved no key are kept apart, so however many come, they end no meeting under way and
 /// stop none that this device dials.
 pub struct Meetings {
-    strangers: Mutex<Room<IpAddr, Arc<Link>>>,
+    /// By their IP address. Those who have none can make up any other, so they count as one.
+    strangers: Mutex<Room<Option<IpAddr>, Arc<Link>>>,
     admitted: Mutex<Room<Key, Arc<Link>>>,
     dialed: Mutex<Vec<Arc<Link>>>,
     dial_turns: Semaphore,
@@ -104,7 +106,10 @@ impl Drop for Seat {
 /// Meets whoever calls.
 pub async fn accept(node: Arc<Node>, listener: TcpListener) {
     loop {
-        if let Err(error) = listener.accept().await.and_then(|(stream, from)| answer(&node, stream, from)) {
+        let call = listener.accept().await;
+        let answered =
+            call.and_then(|(stream, from)| answer(&node, tuned(stream)?, from.to_string(), Some(from.ip())));
+        if let Err(error) = answered {
             // The usual cause, too many open files, would come straight back.
             tracing::warn!(%error, "could not take a call");
             tokio::time::sleep(Duration::from_millis(50)).await;
@@ -112,13 +117,21 @@ pub async fn accept(node: Arc<Node>, listener: TcpListener) {
     }
 }
 
-fn answer(node: &Arc<Node>, stream: TcpStream, from: SocketAddr) -> io::Result<()> {
-    let link = Arc::new(Link::new(stream.into_std()?, from.to_string(), Side::Listener));
-    if let Some(displaced) = node.meetings.strangers.lock().enter(vec![from.ip()], link.clone()) {
+/// Meets a caller on a socket that does not block. What it returns is closed when the meeting has ended.
+pub fn answer(
+    node: &Arc<Node>,
+    socket: Socket,
+    from: String,
+    ip: Option<IpAddr>,
+) -> io::Result<oneshot::Receiver<()>> {
+    let link = Arc::new(Link::new(socket, from, Side::Listener));
+    if let Some(displaced) = node.meetings.strangers.lock().enter(vec![ip], link.clone()) {
         displaced.cut();
     }
     let seat = Seat { node: node.clone(), link };
+    let (ended, has_ended) = oneshot::channel();
     spawn(move || {
+        let _ended = ended;
         let Seat { node, link } = &seat;
         let admit = |key| {
             let grant = node.device.trust().ok().and_then(|trust| trust.best_grant(&key).ok().flatten());
@@ -126,38 +139,82 @@ fn answer(node: &Arc<Node>, stream: TcpStream, from: SocketAddr) -> io::Result<(
             node.meetings.admit(link, &sponsors, key);
         };
         if let Err(error) = hold(node, link, None, admit) {
-            tracing::warn!(%from, %error, "could not meet a caller");
+            tracing::warn!(from = link.address(), %error, "could not meet a caller");
         }
-    })
+    })?;
+    Ok(has_ended)
 }
 
 /// Dials a peer and waits for the meeting's end. If the caller stops waiting, the meeting is cut.
 pub async fn dial(node: Arc<Node>, request: MeetRequest) -> Result<Report, ApiError> {
-    let failed =
-        |error: &dyn std::error::Error| ErrorCode::Failed.because(format!("the meeting failed: {error}"));
     let _turn = node.meetings.dial_turns.acquire().await.map_err(|error| failed(&error))?;
-    let link = Arc::new(Link::new(connect(&request.address).await?, request.address, Side::Dialer));
+    dial_over(&node, connect(&request.address).await?, request, IfMeetingAlready::GoOn).await
+}
+
+/// What a dialer does if its peer proves a key with which another meeting is under way.
+#[derive(Clone, Copy, PartialEq)]
+pub enum IfMeetingAlready {
+    GoOn,
+    /// Both meetings would send the same facts, and a radio has no time for that.
+    #[cfg_attr(not(target_os = "linux"), expect(dead_code))]
+    HangUp,
+}
+
+/// As [`dial`], on a socket that is connected already and does not block.
+pub async fn dial_over(
+    node: &Arc<Node>,
+    socket: Socket,
+    request: MeetRequest,
+    if_meeting: IfMeetingAlready,
+) -> Result<Report, ApiError> {
+    let link = Arc::new(Link::new(socket, request.address, Side::Dialer));
     node.meetings.dialed.lock().push(link.clone());
     let _seat = Seat { node: node.clone(), link: link.clone() };
 
     let limit = request.limit_ms.map(Duration::from_millis);
     let (ended, report) = oneshot::channel();
     let meeting = node.clone();
-    spawn(move || drop(ended.send(hold(&meeting, &link, limit, |_| {})))).map_err(|error| failed(&error))?;
+    spawn(move || {
+        let admit = |key| {
+            let is_with_key = |other: &OpenMeeting| other.report.peer == Some(key);
+            // This one may be listed too, if the key was proved a step before it was admitted.
+            let is_another = |other: &&OpenMeeting| other.address != link.address() || !other.dialed;
+            if if_meeting == IfMeetingAlready::HangUp
+                && meeting.meetings.open().iter().filter(is_another).any(is_with_key)
+            {
+                link.cut();
+            }
+        };
+        drop(ended.send(hold(&meeting, &link, limit, admit)));
+    })
+    .map_err(|error| failed(&error))?;
     Ok(report.await.map_err(|error| failed(&error))??)
 }
 
-async fn connect(address: &str) -> Result<std::net::TcpStream, ApiError> {
+fn failed(error: &dyn std::error::Error) -> ApiError {
+    ErrorCode::Failed.because(format!("the meeting failed: {error}"))
+}
+
+fn tuned(stream: TcpStream) -> io::Result<Socket> {
+    let socket = Socket::from(stream.into_std()?);
+    let tuned = socket.set_tcp_nodelay(true);
+    // What waits in the kernel can no longer be overtaken by a revocation, so little may wait there.
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    let tuned = tuned.and_then(|()| socket.set_tcp_notsent_lowat(16 << 10));
+    if let Err(error) = tuned {
+        tracing::debug!(%error, "could not tune a connection");
+    }
+    Ok(socket)
+}
+
+async fn connect(address: &str) -> Result<Socket, ApiError> {
     let connected = tokio::time::timeout(CONNECT_TIME, TcpStream::connect(address)).await;
-    connected.map_err(io::Error::from).flatten().and_then(TcpStream::into_std).map_err(|error| {
-        match error.kind() {
-            io::ErrorKind::InvalidInput => {
-                ErrorCode::BadRequest.because(format!("{address:?} is not an address; write it as HOST:PORT"))
-            }
-            _ => ErrorCode::Unreachable.because(format!(
-                "cannot reach {address}: {error}; see that the peer is in range and serving"
-            )),
+    connected.map_err(io::Error::from).flatten().and_then(tuned).map_err(|error| match error.kind() {
+        io::ErrorKind::InvalidInput => {
+            ErrorCode::BadRequest.because(format!("{address:?} is not an address; write it as HOST:PORT"))
         }
+        _ => ErrorCode::Unreachable
+            .because(format!("cannot reach {address}: {error}; see that the peer is in range and serving")),
     })
 }
 

@@ -1,5 +1,8 @@
-//! Meeting peers without being asked: those listed in the config, and those found on the local network.
+//! Meeting peers without being asked: those listed in the config, those found on the local network, and
+//! those heard over Bluetooth.
 
+#[cfg_attr(not(target_os = "linux"), path = "no_bluetooth.rs")]
+mod bluetooth;
 mod discovery;
 
 use std::sync::Arc;
@@ -12,6 +15,7 @@ use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use super::{Node, meetings};
+use bluetooth::Bluetooth;
 
 pub struct Peers {
     schedule: Mutex<Schedule>,
@@ -38,12 +42,12 @@ impl Peers {
     }
 }
 
-/// Runs until the node stops. With no list and no finding it returns at once, and nothing is left to wake.
-pub async fn run(node: Arc<Node>) {
+/// Runs until the node stops. With nobody to look for it returns at once, and nothing is left to wake.
+pub async fn run(node: Arc<Node>, uses_bluetooth: bool) {
     let Some(listen) = node.listen else { return };
     // Nobody else could reach a device on loopback, and it should not be reaching out either.
     let finds = node.config.find_peers && !listen.ip().to_canonical().is_loopback();
-    if !finds && node.config.peers.is_empty() {
+    if !finds && !uses_bluetooth && node.config.peers.is_empty() {
         return;
     }
     for address in &node.config.peers {
@@ -55,8 +59,10 @@ pub async fn run(node: Arc<Node>) {
         }
     };
     let meeting = async {
+        let bluetooth = Arc::new(Bluetooth::default());
         tokio::select! {
-            () = dial_when_due(&node) => {}
+            () = bluetooth.run(&node), if uses_bluetooth => {}
+            () = dial_when_due(&node, &bluetooth) => {}
             () = watch_for_news(&node) => {}
             () = node.stopped() => {}
         }
@@ -64,12 +70,14 @@ pub async fn run(node: Arc<Node>) {
     tokio::join!(finding, meeting);
 }
 
-async fn dial_when_due(node: &Arc<Node>) {
+async fn dial_when_due(node: &Arc<Node>, bluetooth: &Arc<Bluetooth>) {
     loop {
         let next = node.peers.schedule.lock().next_task();
         match next {
-            Next::Dial { address, .. } => drop(tokio::spawn(dial(node.clone(), address))),
-            Next::Advertise { .. } => {}
+            Next::Dial { address, psm } => {
+                drop(tokio::spawn(dial(node.clone(), bluetooth.clone(), address, psm)))
+            }
+            Next::Advertise { beacon } => bluetooth.advertise(beacon),
             Next::Wait { time } => tokio::select! {
                 () = node.peers.rescheduled.notified() => {}
                 () = sleep(time.unwrap_or_default()), if time.is_some() => {}
@@ -78,8 +86,11 @@ async fn dial_when_due(node: &Arc<Node>) {
     }
 }
 
-async fn dial(node: Arc<Node>, address: String) {
-    let report = meetings::dial(node.clone(), MeetRequest { address: address.clone(), limit_ms: None }).await;
+async fn dial(node: Arc<Node>, bluetooth: Arc<Bluetooth>, address: String, psm: Option<u8>) {
+    let report = match bluetooth.dial(&node, &address, psm).await {
+        Some(report) => report,
+        None => meetings::dial(node.clone(), MeetRequest { address: address.clone(), limit_ms: None }).await,
+    };
     let report = report.inspect_err(|error| tracing::debug!(address, %error, "could not meet a peer")).ok();
     node.peers.reschedule(|schedule| schedule.ended(&address, report.as_ref()));
 }

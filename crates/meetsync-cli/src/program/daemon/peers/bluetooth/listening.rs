@@ -1,0 +1,137 @@
+//! The peripheral's part: an L2CAP channel and a GATT service, and a meeting with whoever calls on either.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::Arc;
+
+use bluer::gatt::CharacteristicWriter;
+use bluer::gatt::local::{
+    Application, ApplicationHandle, Characteristic, CharacteristicControl, CharacteristicControlEvent,
+    CharacteristicNotify, CharacteristicNotifyMethod, CharacteristicRead, CharacteristicWrite,
+    CharacteristicWriteMethod, Service, characteristic_control,
+};
+use bluer::l2cap::SeqPacketListener;
+use bluer::{Adapter, Address};
+use futures_util::StreamExt;
+use tokio::sync::mpsc;
+
+use super::channel::{Channel, Packets, l2cap_socket};
+use super::{Error, PSM, Result, SERVICE, TO_DIALER, TO_LISTENER, name_of};
+use crate::daemon::{Node, meetings};
+
+const BACKLOG: u32 = 8;
+/// Far more than a caller's credit allows, in packets of the smallest MTU.
+const MAX_WAITING_PACKETS: usize = 1024;
+
+pub struct Listener {
+    pub psm: Option<u8>,
+    l2cap: SeqPacketListener,
+    to_listener: mpsc::UnboundedReceiver<(Address, Vec<u8>)>,
+    to_dialer: CharacteristicControl,
+    _registered: ApplicationHandle,
+}
+
+impl Listener {
+    pub async fn start(adapter: &Adapter) -> Result<Self> {
+        let l2cap = l2cap_socket(adapter).await?.listen(BACKLOG)?;
+        let psm = l2cap.as_ref().local_addr()?.psm;
+        let read = CharacteristicRead {
+            read: true,
+            fun: Box::new(move |_| Box::pin(async move { Ok(psm.to_le_bytes().into()) })),
+            ..Default::default()
+        };
+        // Not by a socket from BlueZ, which loses the writes that come while that is being set up.
+        let (written, to_listener) = mpsc::unbounded_channel();
+        let write = CharacteristicWrite {
+            write_without_response: true,
+            method: CharacteristicWriteMethod::Fun(Box::new(move |packet, request| {
+                let _ = written.send((request.device_address, packet));
+                Box::pin(async { Ok(()) })
+            })),
+            ..Default::default()
+        };
+        let notify = CharacteristicNotify {
+            notify: true,
+            method: CharacteristicNotifyMethod::Io,
+            ..Default::default()
+        };
+        let (to_dialer, subscribed) = characteristic_control();
+        let characteristics = vec![
+            Characteristic { uuid: PSM, read: Some(read), ..Default::default() },
+            Characteristic { uuid: TO_LISTENER, write: Some(write), ..Default::default() },
+            Characteristic {
+                uuid: TO_DIALER,
+                notify: Some(notify),
+                control_handle: subscribed,
+                ..Default::default()
+            },
+        ];
+        let services = vec![Service { uuid: SERVICE, primary: true, characteristics, ..Default::default() }];
+        let _registered =
+            adapter.serve_gatt_application(Application { services, ..Default::default() }).await?;
+        Ok(Self { psm: psm.try_into().ok(), l2cap, to_listener, to_dialer, _registered })
+    }
+
+    pub async fn take_calls(mut self, node: &Arc<Node>) -> Result<Infallible> {
+        let (mut to_dialer, mut callers) = (pin!(self.to_dialer), GattCallers::default());
+        loop {
+            tokio::select! {
+                // A caller subscribes before it writes.
+                biased;
+                event = to_dialer.next() => {
+                    if let CharacteristicControlEvent::Notify(writer) = event.ok_or(Error::Dropped)? {
+                        callers.subscribe(writer);
+                    }
+                }
+                call = self.l2cap.accept() => {
+                    let (socket, from) = call?;
+                    answer(node, Channel::l2cap(socket)?, from.addr);
+                }
+                written = self.to_listener.recv() => {
+                    let (from, packet) = written.ok_or(Error::Dropped)?;
+                    if let Some(channel) = callers.write(from, packet) {
+                        answer(node, channel, from);
+                    }
+                }
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+struct GattCallers {
+    yet_to_write: HashMap<Address, CharacteristicWriter>,
+    meeting: HashMap<Address, mpsc::Sender<Vec<u8>>>,
+}
+
+impl GattCallers {
+    fn subscribe(&mut self, writer: CharacteristicWriter) {
+        self.yet_to_write.retain(|_, writer| writer.is_closed().is_ok_and(|is_closed| !is_closed));
+        self.meeting.retain(|_, packets| !packets.is_closed());
+        self.yet_to_write.insert(writer.device_address(), writer);
+    }
+
+    /// A caller's first packet gives its channel.
+    fn write(&mut self, from: Address, packet: Vec<u8>) -> Option<Channel> {
+        let channel = self.yet_to_write.remove(&from).map(|writer| {
+            let (sender, packets) = mpsc::channel(MAX_WAITING_PACKETS);
+            self.meeting.insert(from, sender);
+            Channel::Gatt { packets: Packets::Written(packets), writer }
+        });
+        if self.meeting.get(&from)?.try_send(packet).is_err() {
+            self.meeting.remove(&from);
+        }
+        channel
+    }
+}
+
+fn answer(node: &Arc<Node>, channel: Channel, from: Address) {
+    let node = node.clone();
+    tokio::spawn(async move {
+        if let Err(error) = channel.carry(|socket| meetings::answer(&node, socket, name_of(from), None)).await
+        {
+            tracing::warn!(%from, %error, "could not take a call");
+        }
+    });
+}
