@@ -8,6 +8,7 @@ import kotlin.concurrent.withLock
 private const val WINDOW_BYTES = 8192
 private const val CREDIT_UNIT_BYTES = 64
 private const val MAX_OWED_BYTES = 2048
+private const val END = 255.toByte()
 internal const val DEFAULT_MTU = 23
 
 /** `send` makes one write or notification, and waits until the system has taken it. */
@@ -26,6 +27,7 @@ internal class GattLink(mtu: Int, private val send: (ByteArray) -> Unit, private
     /** Takes a write or a notification from the peer. It never waits. */
     fun onPacket(packet: ByteArray) {
         if (packet.isEmpty()) return
+        if (packet[0] == END) return close()
         val data = packet.copyOfRange(1, packet.size)
         val isBeyondCredit = lock.withLock {
             credit = minOf(WINDOW_BYTES, credit + packet[0].toUByte().toInt() * CREDIT_UNIT_BYTES)
@@ -57,6 +59,10 @@ internal class GattLink(mtu: Int, private val send: (ByteArray) -> Unit, private
             sendPacket(bytes.copyOfRange(sent, sent + size))
             sent += size
         }
+    }
+
+    override fun end() {
+        if (!lock.withLock { isClosed }) synchronized(sending) { send(byteArrayOf(END)) }
     }
 
     override fun close() {

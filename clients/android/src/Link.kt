@@ -3,10 +3,12 @@ package org.meetsync.bluetooth
 
 import java.io.Closeable
 import java.io.IOException
+import java.util.concurrent.ConcurrentHashMap
 import java.util.concurrent.ScheduledThreadPoolExecutor
 import java.util.concurrent.TimeUnit
 import kotlin.concurrent.thread
 import org.meetsync.Device
+import org.meetsync.Meeting
 import org.meetsync.Report
 import org.meetsync.Side
 
@@ -18,10 +20,15 @@ private const val WRITE_BYTES = 2048u
 internal interface Link : Closeable {
     fun read(): ByteArray
     fun write(bytes: ByteArray)
+
+    /** Tells the peer that the meeting is over, where closing the link would not. */
+    fun end() {}
 }
 
 internal val timer = ScheduledThreadPoolExecutor(1) { task -> thread(start = false, isDaemon = true) { task.run() } }
     .apply { removeOnCancelPolicy = true }
+
+private val underWay = ConcurrentHashMap<Meeting, Device>()
 
 /** Holds one meeting, and closes the link. */
 internal fun Device.meetOver(link: Link, side: Side): Report = link.use {
@@ -30,16 +37,28 @@ internal fun Device.meetOver(link: Link, side: Side): Report = link.use {
         untilClosed { while (true) meeting.receive(link.read()) }
         meeting.linkClosed()
     }
+    underWay[meeting] = this
     untilClosed {
+        var peer: String? = null
         while (true) {
             val bytes = meeting.nextPacket() ?: break
+            if (peer == null && side == Side.DIALER) {
+                peer = meeting.progress().peer
+                if (peer != null && hasAnotherMeeting(meeting, peer)) break
+            }
             link.withDeadline { link.write(bytes) }
         }
+        link.withDeadline { link.end() }
     }
+    underWay.remove(meeting)
     // Closing at once could destroy what the system has yet to send.
     reader.join(LINGER_MILLIS)
     meeting.finish()
 }
+
+/** Two meetings with one peer would send the same facts. */
+private fun Device.hasAnotherMeeting(meeting: Meeting, peer: String) =
+    underWay.any { (other, device) -> device === this && other !== meeting && other.progress().peer == peer }
 
 /** A peer that stops answering must not hold a thread for good. */
 internal fun Closeable.withDeadline(wait: () -> Unit) {

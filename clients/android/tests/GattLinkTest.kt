@@ -12,7 +12,8 @@ fun main() {
     aDroppedLinkKeepsWhatCrossed()
     creditFollowsTheProfile()
     aPeerBeyondItsCreditIsDisconnected()
-    println("android: 6 passed, 0 failed")
+    theEndStopsAWaitForCredit()
+    println("android: 7 passed, 0 failed")
 }
 
 fun factsAndARevocationCross(mtu: Int) = Network().use {
@@ -50,6 +51,13 @@ fun aPeerBeyondItsCreditIsDisconnected() {
     check(isConnected)
     link.onPacket(ByteArray(1 + 1))
     check(!isConnected)
+}
+
+fun theEndStopsAWaitForCredit() {
+    val link = GattLink(517, {}, {})
+    link.write(ByteArray(8192))
+    GattLink(517, link::onPacket, {}).end()
+    check(untilClosed { link.write(ByteArray(1)) } == null)
 }
 
 /** An admin that holds 300 rosters and a revocation, and a phone that lacks them. */
