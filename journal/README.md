@@ -15,6 +15,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 | [caps](caps.md), [small-caps](small-caps.md) | no full list changes an answer, and all work is paid for; what an attack found, and the simulator with small caps |
 | [announcements](announcements.md) | a revocation crosses before the handshake, and ahead of any flood; IX against XX; links of 1,200 baud |
 | [datagrams](datagrams.md) | a revocation in 106 bytes with no connection, and what a relay sends beside a thief |
+| [bluetooth](bluetooth.md) | a beacon of 13 bytes, one schedule and one loop for every link, and what a real BlueZ broke |
 | [sketches](sketches.md) | guessing that the peer lacks the latest facts, and streaming the sketch |
 | [one-reconciler](one-reconciler.md) | one way to find the difference, and one fair scheduler |
 | [scheduler](scheduler.md) | searching a backlog only as fast as it moves, following a flood down, and what each special rule gains |

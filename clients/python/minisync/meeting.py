@@ -26,17 +26,22 @@ log = logging.getLogger(__name__)
 
 def dial(address, signer, members_secret, store, vouches=False):
     """Meets (host, port), adds what it learns to the store, and returns the finished Meeting."""
-    return _meet(socket.create_connection(address), signer, members_secret, store, vouches, is_dialer=True)
+    return meet(_without_delay(socket.create_connection(address)), signer, members_secret, store, vouches, is_dialer=True)
 
 
 def listen(server, signer, members_secret, store, vouches=False):
     """The same with the next caller on a listening socket."""
-    return _meet(server.accept()[0], signer, members_secret, store, vouches, is_dialer=False)
+    return meet(_without_delay(server.accept()[0]), signer, members_secret, store, vouches, is_dialer=False)
 
 
-def _meet(connection, signer, members_secret, store, vouches, is_dialer):
-    connection.settimeout(120)
+def _without_delay(connection):
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    return connection
+
+
+def meet(connection, signer, members_secret, store, vouches, is_dialer):
+    """The same over any socket that is connected."""
+    connection.settimeout(120)
     with connection, connection.makefile("rwb") as stream:
         link = Link(stream, signer, store.network, members_secret, is_dialer, MESSAGE.write(announcement(store)))
         meeting = Meeting(link, signer.key, store, vouches)

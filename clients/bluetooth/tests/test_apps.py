@@ -1,0 +1,113 @@
+"""Two apps, each with the bindings and a Bumble stack, which know nothing of each other but what is on the air."""
+
+import asyncio
+import contextlib
+
+from air import Air
+from app import App
+from meetsync import Device, Hint, Outcome, Standing
+from support import GIVE_UP_SECONDS, NetworkTest, new_signer
+
+FACTS = 300
+
+
+class Watched(App):
+    def __init__(self, device, air, has_l2cap):
+        self.hints, self.sightings, self.meetings = [], set(), []
+        remember = lambda report, stream: self.meetings.append((report, stream.kind))
+        super().__init__(device, air.new_device(), remember, has_l2cap)
+
+    def heard(self, address, beacon):
+        self.hints.append(super().heard(address, beacon))
+        self.sightings.add((address, beacon))
+
+    def outcomes(self):
+        return [report.outcome for report, _ in self.meetings]
+
+
+async def eventually(condition):
+    async with asyncio.timeout(GIVE_UP_SECONDS):
+        while not condition():
+            await asyncio.sleep(0.02)
+
+
+@contextlib.asynccontextmanager
+async def running(*apps):
+    async with asyncio.TaskGroup() as tasks:
+        for app in apps:
+            tasks.create_task(app.run())
+        try:
+            yield
+        finally:
+            for app in apps:
+                app.schedule.stop()
+
+
+class OverL2cap(NetworkTest):
+    """The root holds a revocation and 300 facts that the phone lacks."""
+
+    kind, phone_has_l2cap = "L2CAP", True
+
+    def setUp(self):
+        super().setUp()
+        self.signer, self.stolen = new_signer(), new_signer()
+        self.enroll(self.stolen)
+        self.phone = self.join(self.signer)
+        self.meet(self.phone, self.root)
+        for _ in range(FACTS):
+            self.enroll(new_signer())
+        self.root.revoke(self.root.plan_revocation(self.stolen.key()))
+        self.assertTrue(self.phone.is_trusted(self.stolen.key()))
+
+    def apps(self, air):
+        return Watched(self.root, air, True), Watched(self.phone, air, self.phone_has_l2cap)
+
+    def lacking(self):
+        return self.root.status().facts - self.phone.status().facts
+
+    def test_they_find_each_other_and_everything_crosses(self):
+        async def play():
+            root, phone = self.apps(Air())
+            async with running(root, phone):
+                await eventually(lambda: Outcome.COMPLETE in phone.outcomes() and Hint.SAME in root.hints)
+            return root, phone
+
+        self.assertGreater(self.lacking(), FACTS)
+        root, phone = asyncio.run(play())
+        self.assertEqual(self.lacking(), 0)
+        self.assertFalse(self.phone.is_trusted(self.stolen.key()))
+        self.assertEqual({kind for _, kind in root.meetings + phone.meetings}, {self.kind})
+        # Whichever heard first did so before they had met.
+        self.assertTrue(Hint.BEHIND in root.hints or Hint.AHEAD in phone.hints)
+        self.assertFalse(Hint.AHEAD in root.hints or Hint.BEHIND in phone.hints)
+        addresses, beacons = map(set, zip(*root.sightings))
+        self.assertEqual(len(addresses), len(beacons), "the address and the beacon change together")
+
+    def test_a_link_that_drops_midway_keeps_what_crossed(self):
+        async def meet_once(air):
+            root, phone = self.apps(air)
+            # Only the root dials, so that there is one meeting to account for.
+            phone.radio.on_heard = lambda *_: None
+            async with running(root, phone):
+                await eventually(lambda: phone.meetings and root.meetings)
+            return phone.meetings[0][0]
+
+        before = self.lacking()
+        # A root's facts travel unpacked, so the whole meeting is about 90 KB.
+        cut = asyncio.run(meet_once(Air(bytes_left=45_000)))
+        self.assertEqual(cut.outcome, Outcome.CUT)
+
+        credentials = self.root.credentials(self.signer.key())
+        self.phone.shut_down()
+        self.phone = self.keep(Device.open(self.folder(self.signer.key()), self.signer, credentials))
+        left = self.lacking()
+        self.assertTrue(0 < left < before - 50, f"{left} of {before} are left")
+        self.assertEqual(before - left, cut.facts_received)
+        self.assertEqual(self.phone.explain(self.stolen.key()).standing, Standing.REVOKED)
+
+        rest = asyncio.run(meet_once(Air()))
+        self.assertEqual((rest.outcome, rest.facts_received, self.lacking()), (Outcome.COMPLETE, left, 0))
+
+
+class OverGatt(OverL2cap):
+    kind, phone_has_l2cap = "GATT", False
