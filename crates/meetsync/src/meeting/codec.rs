@@ -67,7 +67,7 @@ impl WireSpan {
     }
 }
 
-/// A list that is refused as soon as it proves longer than [`MAX_LIST`].
+/// A list that is refused as soon as it proves longer than `MAX_LIST`.
 #[derive(Clone, Debug, Serialize)]
 pub struct List<T>(pub Vec<T>);
 
