@@ -9,6 +9,7 @@ mod record;
 mod records;
 mod unpacking;
 
+use std::hash::{BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
 use quick_cache::sync::Cache;
@@ -60,7 +61,8 @@ pub(super) struct Log {
     extents: Arc<[(Extent, Arc<dyn File>)]>,
     network: NetworkId,
     health: Arc<Health>,
-    records: Arc<Cache<Position, Record, BySize>>,
+    /// With fixed hashes, so that the same reads reach the disk in every run of a test. It is too small to be flooded.
+    records: Arc<Cache<Position, Record, BySize, BuildHasherDefault<DefaultHasher>>>,
     /// Where the cards of some keys are. A new roster lists nearly the same as one that has just been read.
     pub cards: Arc<Cache<Key, Position>>,
 }
