@@ -143,15 +143,15 @@ impl DeviceFolder {
         self.path.join(FRESH).exists()
     }
 
-    /// Opens the store, or makes it. The caller holds the [lock](Self::lock).
-    pub fn open_device(&self, settings: Settings) -> Result<Device> {
+    /// Opens the store, or makes it. The caller holds the [lock](Self::lock). `progress` hears of a conversion.
+    pub fn open_device(&self, settings: Settings, progress: &mut dyn FnMut(u64, u64)) -> Result<Device> {
         let (platform, identity) = (Platform::system(&self.store()).at(&self.store())?, self.identity()?);
         if !self.is_fresh() {
-            return Ok(Device::open(platform, identity, settings)?);
+            return Ok(Device::open_with_progress(platform, identity, settings, progress)?);
         }
         let device = match Device::join(platform.clone(), identity.clone(), settings.clone()) {
             // The power failed last time, before the record was removed.
-            Err(Error::NotEmpty) => Device::open(platform, identity, settings),
+            Err(Error::NotEmpty) => Device::open_with_progress(platform, identity, settings, progress),
             joined => joined,
         }?;
         self.unmark_fresh().map(|()| device)

@@ -118,6 +118,12 @@ impl Progress {
         Self(bar)
     }
 
+    /// For the opening of a store. The bar appears only if that has to be converted.
+    pub fn of_conversion() -> impl FnMut(u64, u64) {
+        let mut bar = None;
+        move |done, total| bar.get_or_insert_with(|| Self::start("Converting the store")).set(done, total)
+    }
+
     pub fn is_shown(&self) -> bool {
         !self.0.is_hidden()
     }

@@ -92,7 +92,7 @@ fn tls_admits_the_team_until_a_revocation_arrives_and_nobody_when_stale() {
     ben.meet(&hub);
 
     let signer = |device: &Device| device.folder().signer().unwrap();
-    let embedded = depot.folder().open_device(Default::default()).unwrap();
+    let embedded = depot.folder().open_device(Default::default(), &mut |_, _| {}).unwrap();
     let team = Verifier::for_team(embedded.clone(), TEAM.parse().unwrap(), Need::Member);
     let server = Arc::new(team.server_config(signer(&depot), provider.clone()).unwrap());
     let client =

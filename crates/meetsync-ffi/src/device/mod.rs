@@ -41,15 +41,19 @@ pub struct Device {
 impl Device {
     /// Opens the store in `folder`, or makes an empty one. The device is stale until it has met a peer.
     /// `credentials` are what `Device.credentials` gave for this key, on the sponsor's device or the founder's.
-    #[uniffi::constructor(default(settings = None))]
+    /// The store of an earlier release is converted first. That can take minutes, and only then is `progress` called.
+    #[uniffi::constructor(default(settings = None, progress = None))]
     pub fn open(
         folder: String,
         signer: Arc<Signer>,
         credentials: Vec<u8>,
         settings: Option<Settings>,
+        progress: Option<Arc<dyn Progress>>,
     ) -> Result<Self> {
-        let identity = credentials::identity(&signer, &credentials)?;
-        Self::start(meetsync::Device::open(platform(&folder)?, identity, Settings::resolve(settings))?)
+        let (identity, settings) =
+            (credentials::identity(&signer, &credentials)?, Settings::resolve(settings));
+        let report = &mut provision::reporting_to(progress);
+        Self::start(meetsync::Device::open_with_progress(platform(&folder)?, identity, settings, report)?)
     }
 
     /// As `open`, for the first start of a fresh key, in an empty folder. Such a device cannot have forgotten a

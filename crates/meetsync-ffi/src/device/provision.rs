@@ -12,10 +12,18 @@ use super::{Device, platform};
 use crate::Settings;
 use crate::error::{AppError, MeetsyncError, Result};
 
-/// Hears how far `provision` has come, on the calling thread.
+/// Hears how far `provision` or the conversion of a store has come, on the calling thread.
 #[uniffi::export(with_foreign)]
 pub trait Progress: Send + Sync {
     fn on_progress(&self, bytes_done: u64, bytes_in_all: u64) -> Result<(), AppError>;
+}
+
+pub(super) fn reporting_to(progress: Option<Arc<dyn Progress>>) -> impl FnMut(u64, u64) {
+    move |done, in_all| {
+        if let Some(Err(error)) = progress.as_ref().map(|progress| progress.on_progress(done, in_all)) {
+            tracing::warn!(%error, "a progress listener failed");
+        }
+    }
 }
 
 /// Fills the empty `folder` from a snapshot of `network`, verifying every fact. Then open a device on it.
@@ -34,13 +42,14 @@ pub fn provision(
     if Snapshot::open(source.clone()).map_err(meetsync::Error::from)?.charter().id() != network {
         return Err(MeetsyncError::invalid("the snapshot is of another network; take one from this network"));
     }
-    let mut report = |done, in_all| {
-        if let Some(Err(error)) = progress.as_ref().map(|progress| progress.on_progress(done, in_all)) {
-            tracing::warn!(%error, "a progress listener failed");
-        }
-    };
     let (platform, settings) = (platform(&folder)?, Settings::resolve(settings));
-    meetsync::device::provision(&platform, source, Provenance::Outside, &settings, &mut report)?;
+    meetsync::device::provision(
+        &platform,
+        source,
+        Provenance::Outside,
+        &settings,
+        &mut reporting_to(progress),
+    )?;
     Ok(())
 }
 

@@ -119,8 +119,19 @@ impl Device {
     /// and takes it that the key has lost its past: a key's first store is made by [`Device::join`].
     ///
     /// A damaged store opens too: it gives [`Error::Damaged`] until [`Device::maintain`] has mended it.
+    /// That of an earlier release is converted first, which can take minutes.
     pub fn open(platform: Platform, identity: Identity, settings: Settings) -> Result<Self, Error> {
-        let device = Self::assemble(platform, identity, settings)?;
+        Self::open_with_progress(platform, identity, settings, &mut |_, _| {})
+    }
+
+    /// As [`Device::open`]. Only if the store has to be converted, `progress` gets the work done and the work in all.
+    pub fn open_with_progress(
+        platform: Platform,
+        identity: Identity,
+        settings: Settings,
+        progress: &mut dyn FnMut(u64, u64),
+    ) -> Result<Self, Error> {
+        let device = Self::assemble(platform, identity, settings, progress)?;
         device.fill_gaps();
         Ok(device)
     }
@@ -133,21 +144,26 @@ impl Device {
         if !platform.disk.list().map_err(StoreError::from)?.is_empty() {
             return Err(Error::NotEmpty);
         }
-        let device = Self::assemble(platform, identity, settings)?;
+        let device = Self::assemble(platform, identity, settings, &mut |_, _| {})?;
         // First, so that a second copy which shows an earlier life takes it back.
         device.store().mark_made_with(device.key())?;
         device.fill_gaps();
         Ok(device)
     }
 
-    fn assemble(platform: Platform, identity: Identity, settings: Settings) -> Result<Self, Error> {
+    fn assemble(
+        platform: Platform,
+        identity: Identity,
+        settings: Settings,
+        progress: &mut dyn FnMut(u64, u64),
+    ) -> Result<Self, Error> {
         let network = identity.charter.id();
         let is_foreign =
             |secret: &MembersSecret| MembersSecret::checked(secret.expose(), &identity.charter).is_none();
         if identity.members_secret.as_ref().is_some_and(is_foreign) {
             return Err(Error::BadCharter);
         }
-        let ledger = open_ledger(&platform, &identity.charter, &settings)?;
+        let ledger = open_ledger(&platform, &identity.charter, &settings, progress)?;
         let seed = || platform.entropy.seed().map_err(Error::Entropy);
         let link_key = LinkKey::new(&*identity.signer, network, seed()?)?;
         let (members_secret, knocker) = match &identity.members_secret {
@@ -389,13 +405,18 @@ impl Device {
 }
 
 /// The charter is checked first, since a new store is bound to its id for good.
-fn open_ledger(platform: &Platform, charter: &Fact, settings: &Settings) -> Result<Ledger, Error> {
+fn open_ledger(
+    platform: &Platform,
+    charter: &Fact,
+    settings: &Settings,
+    progress: &mut dyn FnMut(u64, u64),
+) -> Result<Ledger, Error> {
     let verified = fact::verify(charter.id(), std::slice::from_ref(charter)).into_iter().flatten().next();
     let charter = verified.filter(|fact| fact.as_charter().is_some()).ok_or(Error::BadCharter)?;
     let roots = charter.as_charter().map(|charter| charter.roots[..].into()).unwrap_or_default();
     let options = settings.store(roots, new_store_id(platform)?);
     Ok(Ledger::new(
-        Store::open(platform.disk.clone(), charter.id(), options, &mut |_, _| {})?,
+        Store::open(platform.disk.clone(), charter.id(), options, progress)?,
         charter,
         settings.ledger(platform),
     ))

@@ -12,7 +12,8 @@ const BATCH_FACTS: usize = 16 * 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Provenance {
-    /// Taken by a device on this machine, which verified it. Its files are shared, at no cost.
+    /// Taken by a device on this machine, which verified it. Its files are shared, at no cost, unless an
+    /// earlier release took it.
     ThisMachine,
     /// Anything else. Only its facts are read, and each is verified as if a stranger had sent it.
     Outside,
@@ -37,9 +38,13 @@ pub fn provision(
     if provenance == Provenance::ThisMachine {
         snapshot.share_with(&*platform.disk, new_store_id(platform)?)?;
     }
-    let ledger = open_ledger(platform, snapshot.charter(), settings)?;
+    let ledger = open_ledger(platform, snapshot.charter(), settings, progress)?;
     if provenance == Provenance::Outside {
         verify_into(&ledger, &snapshot, progress)?;
+    }
+    // The snapshot of an earlier release has been indexed afresh, and its voucher is for exact sums.
+    while !ledger.store().view()?.has_exact_sums() {
+        ledger.store().work_off_backlog()?;
     }
     let as_given = ledger.store().view()?;
     // A thief leaves its own revocation out of its snapshot, but the second copy may hold it.

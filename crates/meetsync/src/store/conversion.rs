@@ -27,6 +27,7 @@ impl Store {
         if !manifest.indexing.awaits_conversion || manifest.damage.is_some() {
             return Ok(());
         }
+        tracing::info!("converting the store of an earlier release; it is safe to stop this at any point");
         let disk = &*self.disk;
         let log = manifest.open_log(disk, Health::silent())?;
         let mut view = View::empty(manifest.network, &self.options, log, Health::silent());
@@ -54,13 +55,20 @@ impl Store {
         else {
             return;
         };
-        let packed = if self.has_room_for(old_bytes / 100 * USUAL_ROOM_PERCENT) {
-            self.rewrite_log(Keep::All, &mut |done, all| progress(all + done, 2 * all)).map(drop)
+        let needs_bytes = old_bytes / 100 * USUAL_ROOM_PERCENT;
+        let packed = if self.has_room_for(needs_bytes) {
+            tracing::info!(needs_bytes, "packing the store's facts");
+            self.rewrite_log(Keep::All, &mut |done, all| progress(all + done, 2 * all))
         } else {
             Err(StoreError::Full)
         };
-        if let Err(error) = packed {
-            tracing::warn!(%error, "the store works, but its facts are not packed yet; the next start tries again");
+        match packed {
+            Ok(packed) => tracing::info!(facts = packed.kept_facts, "the store is converted"),
+            Err(error) => tracing::warn!(
+                %error,
+                needs_bytes,
+                "the store works, but its facts are not packed yet; the next start tries again"
+            ),
         }
     }
 }

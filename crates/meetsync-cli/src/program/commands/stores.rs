@@ -71,7 +71,7 @@ fn build(context: &Context, snapshot: &Path, provenance: Provenance, path: &Path
         (context.folder.identity()?, context.folder.config_despite_mistakes().settings());
     // The device's pending facts were acknowledged, so those of the snapshot must not keep them out.
     let uncapped = Settings { max_pending_facts: usize::MAX, ..settings.clone() };
-    let old = context.folder.open_device(uncapped.clone())?;
+    let old = context.folder.open_device(uncapped.clone(), &mut Progress::of_conversion())?;
     while old.maintain()? {}
 
     let source = Arc::new(Folder::read_only(snapshot).at(snapshot)?);

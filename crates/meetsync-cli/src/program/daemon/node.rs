@@ -15,6 +15,7 @@ use super::console::Console;
 use super::meetings::Meetings;
 use super::metrics::Metrics;
 use super::peers::Peers;
+use crate::output;
 
 /// An open device, with all that the daemon keeps beside it.
 pub struct Node {
@@ -49,7 +50,7 @@ impl Node {
         let lock = folder.lock()?;
         let Identity { signer, charter, chain, members_secret } = folder.identity()?;
         let credentials = Credentials { charter, chain, members_secret };
-        let device = folder.open_device(config.settings())?;
+        let device = folder.open_device(config.settings(), &mut output::Progress::of_conversion())?;
 
         let changes = watch::Sender::new(());
         let announcer = changes.clone();
