@@ -16,12 +16,12 @@ use super::path_of;
 use crate::support::tamper::{self, Image};
 use crate::support::{Member, Phone, key, roots, settings};
 
-const FIRST_FORMAT: u32 = 12;
+pub const FIRST_FORMAT: u32 = 12;
 /// So many of the story's facts lie in a closed segment.
-const CLOSED_FACTS: usize = 12;
+pub const CLOSED_FACTS: usize = 12;
 /// In the order of the forms of their revocations: by a sponsor, from further up, by the key, by guardians, by
 /// roots, and in a notice. The last has lost its enrollment to a compaction.
-const REVOKED: [&str; 7] = ["stolen", "tablet", "retired", "guarded", "root2", "junk", "gone"];
+pub const REVOKED: [&str; 7] = ["stolen", "tablet", "retired", "guarded", "root2", "junk", "gone"];
 
 /// The first three facts of the story, and an enrollment that a compaction has dropped from among them.
 fn prologue() -> ([Fact; 3], Fact) {
@@ -32,7 +32,7 @@ fn prologue() -> ([Fact; 3], Fact) {
 }
 
 /// The valid facts of every frozen store, and then the one that is pending there with what it waits for.
-fn story() -> (Vec<Fact>, [Fact; 2]) {
+pub fn story() -> (Vec<Fact>, [Fact; 2]) {
     let [root, other, third] = roots();
     let [admin, stolen] = ["admin", "stolen"].map(|name| root.enroll(name, Role::Admin, "n"));
     let [phone, tablet, retired, courier, late] =
@@ -98,11 +98,11 @@ pub fn image_in(folder: &str) -> Image {
     tamper::contents(&Folder::read_only(&path_of(folder)).expect("every format has a fixture"))
 }
 
-fn frozen(format: u32) -> Image {
+pub fn frozen(format: u32) -> Image {
     image_in(&format!("store-{format}"))
 }
 
-fn frozen_copy(format: u32) -> Arc<dyn Disk> {
+pub fn frozen_copy(format: u32) -> Arc<dyn Disk> {
     tamper::disk_with(image_in(&format!("second-copy-{format}")))
 }
 
@@ -182,11 +182,19 @@ fn an_old_store_with_a_damaged_fact_is_repaired_and_has_not_caught_up() {
 }
 
 /// A snapshot is a store's closed files and a charter.
+pub fn old_snapshot() -> Image {
+    let mut image = frozen(FIRST_FORMAT);
+    image.insert("charter".into(), stamped(roots()[0].charter.bytes()));
+    image
+}
+
+pub fn stamped(bytes: &[u8]) -> Vec<u8> {
+    [bytes, &crc32fast::hash(&[&[0; 8], bytes].concat()).to_le_bytes()].concat()
+}
+
 #[test]
 fn the_facts_of_an_old_snapshot_can_be_taken() {
-    let (mut image, charter) = (frozen(FIRST_FORMAT), roots()[0].charter.clone());
-    let checksum = crc32fast::hash(&[&[0; 8], charter.bytes()].concat());
-    image.insert("charter".into(), [charter.bytes(), &checksum.to_le_bytes()].concat());
+    let image = old_snapshot();
     let platform = Platform::on(Arc::new(MemoryDisk::default()));
     provision(&platform, tamper::disk_with(image), Provenance::Outside, &settings(), &mut |_, _| {}).unwrap();
     assert_eq!(

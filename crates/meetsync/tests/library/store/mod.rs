@@ -5,6 +5,7 @@ mod failed_reads;
 mod keeping;
 mod live;
 mod notices;
+mod packing;
 mod pending;
 mod second_copy;
 mod snapshots;

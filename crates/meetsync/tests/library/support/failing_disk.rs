@@ -1,4 +1,4 @@
-//! A disk whose bytes are all intact, but whose reads fail when a test says so.
+//! A disk whose bytes are all intact, but whose reads or writes fail when a test says so.
 
 use std::io::{self, ErrorKind};
 use std::ops::Range;
@@ -20,12 +20,20 @@ struct Faults {
     bytes_read: u64,
     timeouts: Range<usize>,
     bad_byte: Option<(String, u64)>,
+    writes: usize,
+    most_writes: Option<usize>,
 }
 
 struct Handle {
     name: String,
     inner: Arc<dyn File>,
     faults: Arc<Mutex<Faults>>,
+}
+
+impl Faults {
+    fn is_full(&self) -> bool {
+        self.most_writes.is_some_and(|most| self.writes > most)
+    }
 }
 
 impl FailingDisk {
@@ -43,10 +51,15 @@ impl FailingDisk {
         self.faults.lock().bad_byte = Some((name.to_owned(), offset as u64));
     }
 
-    /// Ends all faults, and says whether any read had timed out.
+    /// Lets so many writes through, and has no room for any more.
+    pub fn fill_up_after(&self, writes: usize) {
+        *self.faults.lock() = Faults { most_writes: Some(writes), ..Faults::default() };
+    }
+
+    /// Ends all faults, and says whether any read had timed out, or any write found no room.
     pub fn recover(&self) -> bool {
         let faults = std::mem::take(&mut *self.faults.lock());
-        !faults.timeouts.is_empty() && faults.reads > faults.timeouts.start
+        (!faults.timeouts.is_empty() && faults.reads > faults.timeouts.start) || faults.is_full()
     }
 
     /// Since it last recovered.
@@ -105,6 +118,11 @@ impl File for Handle {
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        let mut faults = self.faults.lock();
+        faults.writes += 1;
+        if faults.is_full() {
+            return Err(ErrorKind::StorageFull.into());
+        }
         self.inner.write_at(bytes, offset)
     }
 

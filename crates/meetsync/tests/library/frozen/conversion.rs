@@ -1,0 +1,229 @@
+//! Converting the store of format 12 loses nothing, whatever happens meanwhile.
+
+use std::sync::Arc;
+
+use meetsync::device::{Provenance, provision};
+use meetsync::fact::{Fact, FactId, Role};
+use meetsync::platform::{Disk, MemoryDisk};
+use meetsync::trust::Standing;
+use meetsync::{Device, Error, Platform, Settings};
+
+use super::stores::{CLOSED_FACTS, FIRST_FORMAT, REVOKED, frozen, frozen_copy, old_snapshot, stamped, story};
+use crate::support::tamper::{self, Image};
+use crate::support::{CrashingDisk, FailingDisk, Phone, key, roots};
+
+const LAST_SEGMENT: u64 = 0x1000_133f;
+
+/// Even the story's few facts then take several runs, and a merge.
+fn settings() -> Settings {
+    Settings { seal_after_facts: 1, ..crate::support::settings() }
+}
+
+fn old_store() -> Arc<dyn Disk> {
+    tamper::disk_with(frozen(FIRST_FORMAT))
+}
+
+fn open(disk: Arc<dyn Disk>) -> Phone {
+    Phone::on(disk, &roots()[0], settings())
+}
+
+/// The enrollment of a subkey is stored whole until then, and no packed log has any of format 12 beside it.
+fn is_packed(disk: &dyn Disk) -> bool {
+    let subkey =
+        story().0.into_iter().find(|fact| fact.as_enrollment().is_some_and(|it| it.role == Role::Subkey));
+    let subkey = subkey.unwrap();
+    !tamper::contents(disk)
+        .values()
+        .any(|file| file.windows(subkey.bytes().len()).any(|it| it == subkey.bytes()))
+}
+
+/// With no maintenance, so that a repair cannot cover for the conversion.
+fn assert_unharmed(phone: &Phone, facts: &[Fact]) {
+    let status = phone.status().unwrap();
+    assert!(status.caught_up && status.confirmed && status.mended.is_none());
+    assert_eq!(phone.arrivals(0, usize::MAX).unwrap().facts, facts);
+    assert_eq!(phone.sound_audit().pending_facts, 1);
+    assert_eq!(REVOKED.map(|name| phone.standing(key(name))), [Standing::Revoked; 7]);
+}
+
+#[test]
+fn it_tells_its_progress_and_happens_once() {
+    let disk = old_store();
+    let shares = || {
+        let (mut shares, platform) = (Vec::new(), Platform::on(disk.clone()));
+        let mut note = |done, all| shares.push(100 * done / all);
+        Device::open_with_progress(platform, roots()[0].identity(), settings(), &mut note).unwrap();
+        shares
+    };
+    assert!(!is_packed(&*disk));
+    assert_eq!(shares(), [0, 50]);
+    assert!(is_packed(&*disk) && shares().is_empty());
+}
+
+#[test]
+fn a_crash_or_a_power_loss_at_any_write_loses_nothing() {
+    let (facts, disk) = (story().0, CrashingDisk::holding(frozen(FIRST_FORMAT)));
+    let with_copy = |disk| Phone::with_copy(disk, frozen_copy(FIRST_FORMAT), &roots()[0], settings());
+    with_copy(Arc::new(disk.clone()));
+    let crashes = disk.crashes();
+    assert!(crashes.len() > 50);
+    for crashed in crashes {
+        let phone = with_copy(crashed);
+        assert_unharmed(&phone, &facts);
+        assert!(is_packed(&*phone.disk));
+    }
+}
+
+#[test]
+fn a_crash_of_the_second_copy_meanwhile_loses_no_revocation() {
+    let copy = CrashingDisk::holding(tamper::contents(&*frozen_copy(FIRST_FORMAT)));
+    Phone::with_copy(old_store(), Arc::new(copy.clone()), &roots()[0], settings()).tidy();
+    for crashed in copy.crashes().into_iter().chain([copy.durable()]) {
+        let wiped = Phone::with_copy(Arc::new(MemoryDisk::default()), crashed, &roots()[0], settings());
+        assert_eq!(REVOKED.map(|name| wiped.standing(key(name))), [Standing::Revoked; 7]);
+    }
+}
+
+/// Appends a record of format 12 beyond the head.
+fn append(image: &mut Image, fact: &Fact, ends_commit: bool) {
+    let log = image.get_mut(&format!("facts-{LAST_SEGMENT:012x}")).unwrap();
+    let (len, flags) = ((fact.bytes().len() as u16).to_le_bytes(), [2 * u8::from(ends_commit)]);
+    let record = [&len[..], &flags, &log[log.len() - 4..], fact.bytes()].concat();
+    let checksum = crc32fast::hash(&[&(LAST_SEGMENT + log.len() as u64).to_le_bytes(), &record[..]].concat());
+    log.extend([record, checksum.to_le_bytes().into()].concat());
+}
+
+#[test]
+fn the_old_release_may_have_been_killed_in_a_commit() {
+    let (mut image, [whole, torn]) = (frozen(FIRST_FORMAT), roots()[0].subkeys(2).try_into().unwrap());
+    append(&mut image, &whole, true);
+    append(&mut image, &torn, false);
+    assert_unharmed(&open(tamper::disk_with(image)), &[story().0, vec![whole]].concat());
+}
+
+#[test]
+fn reads_that_fail_from_any_point_on_lose_nothing() {
+    let facts = story().0;
+    // Few enough that what follows works, and so many that nothing does.
+    for bad in [3, usize::MAX] {
+        for good in 0.. {
+            let disk = FailingDisk::over(old_store());
+            disk.time_out(good, bad);
+            let opened =
+                Device::open(Platform::on(Arc::new(disk.clone())), roots()[0].identity(), settings());
+            assert!(matches!(opened, Ok(_) | Err(Error::Disk(_))), "after {good} reads");
+            if !disk.recover() {
+                break;
+            }
+            let phone = open(Arc::new(disk));
+            assert_unharmed(&phone, &facts);
+            assert!(is_packed(&*phone.disk));
+        }
+    }
+}
+
+#[test]
+fn a_disk_that_fills_up_at_any_write_loses_nothing() {
+    let (facts, mut worked_unpacked) = (story().0, false);
+    for writes in 0.. {
+        let disk = FailingDisk::over(old_store());
+        disk.fill_up_after(writes);
+        let opened = Device::open(Platform::on(Arc::new(disk.clone())), roots()[0].identity(), settings());
+        assert!(matches!(opened, Ok(_) | Err(Error::DiskFull)), "after {writes} writes");
+        worked_unpacked |= opened.is_ok_and(|device| device.status().is_ok()) && !is_packed(&disk);
+        if !disk.recover() {
+            break;
+        }
+        let phone = open(Arc::new(disk));
+        assert_unharmed(&phone, &facts);
+        assert!(is_packed(&*phone.disk));
+    }
+    assert!(worked_unpacked);
+}
+
+#[test]
+fn with_too_little_room_it_works_unpacked_and_packs_at_a_later_start() {
+    let (root, mut facts) = (&roots()[0], story().0);
+    let admin = root.enroll("admin", Role::Admin, "n");
+    let newcomer = admin.enroll("newcomer", Role::Device, "n");
+    let news = [newcomer.enrollment(), newcomer.subkeys(1).remove(0), admin.roster("n", 3, &[&newcomer])];
+    let disk_reserve_bytes = MemoryDisk::default().free_bytes().unwrap() - 3000;
+    let phone = Phone::on(old_store(), root, Settings { disk_reserve_bytes, ..settings() });
+    assert_unharmed(&phone, &facts);
+
+    let phone = phone.holding(&news).restart();
+    facts.extend(news);
+    assert_unharmed(&phone, &facts);
+    assert!(!is_packed(&*phone.disk));
+
+    // A repair does not forget that it is still to be packed.
+    tamper::remove_index(&*phone.disk);
+    let phone = phone.restart();
+    phone.tidy();
+    let phone = open(phone.disk.clone());
+    assert_unharmed(&phone, &facts);
+    assert!(is_packed(&*phone.disk));
+}
+
+#[test]
+fn damage_to_any_old_file_is_mended_and_no_loss_is_hidden() {
+    let facts = story().0;
+    for (name, bytes) in frozen(FIRST_FORMAT) {
+        let flips = (0..bytes.len()).step_by(bytes.len() / 12).map(Some);
+        for flip in flips.chain([None]) {
+            let disk = old_store();
+            match flip {
+                Some(offset) => tamper::flip_bit(&*disk, &name, offset),
+                None => disk.remove(&name).unwrap(),
+            }
+            let phone = Phone::with_copy(disk, frozen_copy(FIRST_FORMAT), &roots()[0], settings());
+            phone.tidy();
+            let (status, audit) = (phone.status().unwrap(), phone.sound_audit());
+            let records = audit.facts - 1 + audit.pending_facts;
+            assert_eq!(REVOKED.map(|name| phone.standing(key(name))), [Standing::Revoked; 7]);
+            if name.starts_with("facts-") {
+                assert!(!status.caught_up && status.mended.is_some(), "{flip:?} in {name}");
+                assert!(flip.is_none() || records >= facts.len() as u64, "{flip:?} in {name}");
+            } else {
+                assert_eq!(records, facts.len() as u64 + 1, "{flip:?} in {name}");
+                assert!(status.caught_up || !name.starts_with("index-"));
+            }
+            let phone = phone.holding(&facts).restart();
+            assert!(is_packed(&*phone.disk), "{flip:?} in {name}");
+            assert!(facts.iter().all(|fact| phone.fact(&fact.id()).unwrap().is_some()), "{flip:?} in {name}");
+        }
+    }
+}
+
+/// A real snapshot's index ends with its last closed segment, and its manifest says so.
+fn indexed_up_to_the_closed_end(mut image: Image) -> Image {
+    type Start = (u32, FactId, u64, Vec<[u64; 3]>, u64, Vec<u64>);
+    let manifest = &image["manifest"];
+    let ((start, _indexed, _history), rest) =
+        postcard::take_from_bytes::<(Start, u64, u32)>(&manifest[..manifest.len() - 4]).unwrap();
+    let last_checksum = |[segment, ..]: &[u64; 3]| {
+        u32::from_le_bytes(*image[&format!("facts-{segment:012x}")].last_chunk().unwrap())
+    };
+    let history = start.3.iter().map(last_checksum).fold(0, u32::wrapping_add);
+    let manifest = [&postcard::to_stdvec(&(start, LAST_SEGMENT, history)).unwrap(), rest].concat();
+    image.insert("manifest".into(), stamped(&manifest));
+    image
+}
+
+#[test]
+fn an_old_snapshot_of_either_provenance_catches_a_device_up() {
+    let (root, facts) = (&roots()[0], &story().0[..CLOSED_FACTS]);
+    // A voucher is for the facts, however they are stored.
+    let (mut image, today) = (indexed_up_to_the_closed_end(old_snapshot()), MemoryDisk::default());
+    Phone::caught_up(root).holding(facts).snapshot(&today).unwrap();
+    image.insert("voucher".into(), tamper::contents(&today).remove("voucher").unwrap());
+    for provenance in [Provenance::ThisMachine, Provenance::Outside] {
+        let (platform, snapshot) =
+            (Platform::on(Arc::new(MemoryDisk::default())), tamper::disk_with(image.clone()));
+        provision(&platform, snapshot.clone(), provenance, &settings(), &mut |_, _| {}).unwrap();
+        let phone = open(platform.disk);
+        assert_eq!(phone.arrivals(0, usize::MAX).unwrap().facts, facts, "{provenance:?}");
+        assert!(phone.status().unwrap().caught_up && is_packed(&*phone.disk), "{provenance:?}");
+        assert!(tamper::contents(&*snapshot) == image);
+    }
+}
