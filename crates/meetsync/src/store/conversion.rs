@@ -11,8 +11,9 @@ use super::health::Health;
 use super::manifest::Manifest;
 use super::view::View;
 
-/// The packed log and its index are written beside the old ones, and take this share of the old log at most: a
-/// store of admins and devices alone gains nothing.
+/// The room that packing asks for, as a share of the old log. In the lab's world the packed log takes 39% and its
+/// index 22%, or twice that while all of it is merged. A store of small facts, or of admins and devices alone, can
+/// take more. Packing then stops when the room runs out, and removes what it has written.
 const USUAL_ROOM_PERCENT: u64 = 85;
 const RECORDS_PER_REPORT: usize = 1024;
 
