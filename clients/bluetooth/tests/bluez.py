@@ -81,7 +81,7 @@ class Peer:
 
     async def meet(self, stream, is_dialer):
         def run(connection):
-            with contextlib.suppress(MeetingFailed):
+            with contextlib.suppress(MeetingFailed, BrokenPipeError, ConnectionResetError):
                 return meet(connection, self.signer, MEMBERS_SECRET, self.store, True, is_dialer).outcome
             return "cut"
 
@@ -187,6 +187,7 @@ async def play(guest, peer, bundles):
         may_end.set()
         await stalled
     assert met == ("cut", "L2CAP"), met
+    await guest.says('"the link went down"')
     print("passed: the daemon hangs up on a key that it is meeting already")
 
     addresses, beacons = (set(column) for column in zip(*(one for one in peer.sightings if one[1])))
