@@ -28,6 +28,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 | [budget](budget.md) | memory, CPU and disk on a phone's budget |
 | [processor](processor.md) | where the processor's time went in the second design, and why idle memory stayed high |
 | [packages](packages.md) | type hints for the wheel, a user's service, and compiling for Android without its SDK |
+| [dependencies](dependencies.md) | summing the digest ourselves, what a phone links, and the checks that keep it so |
 | [fleet](fleet.md) | running a whole fleet with no master |
 | [faults](faults.md), [real-faults](real-faults.md), [attacks](attacks.md) | every bug that the simulator, real power losses and a thief found |
 | [small-caps](small-caps.md) | making the simulator overflow every list and count its work, and the 15 bugs that it then found |
