@@ -22,6 +22,14 @@ An iPhone sends no beacon, because it cannot change its address when the beacon 
 The daemon's loop moved as it was, cut into steps so that the bindings can hand out one packet at a time. For tokio it runs on the blocking pool, since a step waits for the disk.
 The daemon joins a Bluetooth channel to a socket pair, so such a meeting has the same caps and records as any other.
 
+Just before and after the move (`84c6130`), by `scripts/compare targets`, as median and slowest 1%. The machine was busy, so both miss their targets, and a change of under about 5% would not show.
+
+| | before | after |
+| --- | --- | --- |
+| `uneven-traffic`: sync, times the floor | 1.27, 1.96 | 1.28, 1.53 |
+| the first half of `meetings`: the same, in two runs | 1.94, 3.16; 1.65, 2.18 | 2.01, 3.27; 1.65, 2.30 |
+| the same runs: round trips until a revocation is in force | 1.59, 3.87; 1.32, 2.50 | 1.55, 2.90; 1.37, 2.61 |
+
 ## What only a real BlueZ showed
 
 | what happened | why | now |
