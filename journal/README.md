@@ -9,6 +9,8 @@ One entry for each key decision: the problem, the options with their numbers, th
 | [signatures](signatures.md) | one rule for single and batch checks |
 | [formats](formats.md) | frozen facts and tickets with room to grow, and how the members' secret reaches a new device |
 | [storage](storage.md) | one log, and an index that can add up any subtree |
+| [packing](packing.md) | half the disk: records that refer to earlier ones, what a flipped bit then costs, and the miss on the processor |
+| [depot](depot.md) | why a busy device's meetings collapsed, and guessing what has changed since the question |
 | [keeping](keeping.md) | a second copy of the revocations, compaction, converting old stores, and catching up from a bundle |
 | [accepted-facts](accepted-facts.md) | only accepted facts travel, and a revocation is filed beside its key's enrollment |
 | [revocations](revocations.md) | a revocation carries its own proof, and so needs no room |

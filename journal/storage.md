@@ -1,6 +1,6 @@
 # Storage: one log, and an index that can add up ranges
 
-> **Partly superseded.** The log and the index remain, and a "lane" is now called a subtree. For what the sums cover in the second design, see [accepted-facts](accepted-facts.md).
+> **Partly superseded.** The log and the index remain, and a "lane" is now called a subtree. For what the sums cover in the second design, see [accepted-facts](accepted-facts.md). Records are now [packed](packing.md), and large tables have no filter.
 
 ## The problem
 

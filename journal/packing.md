@@ -1,0 +1,67 @@
+# Half the disk: packed records, and a leaner index
+
+## The problem
+
+Three million facts took 497 bytes each: 382 in the log and 115 in the index. Only 122 of those are new keys and signatures, which nothing can compress. The aim was 240, and less work for each fact.
+
+## The log
+
+A fact repeats its author's key, the id of its `via` and a scope. A roster repeats 16 keys, and a revocation repeats its key's consent. The wire leaves all that out, and counts on the receiver's store. On disk the same trick has a price: whatever a record refers to can be damaged.
+
+| option | bytes a fact | one flipped bit costs | |
+| --- | --- | --- | --- |
+| every fact whole (`db50def`) | WHOLE_LOG | 1 fact | Built, measured below, and removed |
+| the facts inside the index, a subtree side by side | | a block | Not built. Every merge would copy the facts, and arrival order is what cursors, snapshots and repair rest on |
+| refer to the `via`'s record | about 149 | all that a key signed: up to 17,000 | Not built |
+| a whole record after every 16 by one author, and changes against that | 146, but over 160 if rosters change | 17 to 32 | Not built. Each write must also search for the author's last record |
+| **refer to a card beside the enrollment, and fall back on the enrollment itself** | 151; 156 if rosters change | 2 | Chosen |
+
+The figures of options that were not built are arithmetic on the world's mix.
+
+- **A card** has the key, id and scope of an admin or a device. There are only 42,500 of those, so keeping them twice costs a byte a fact. A roster is a list of distances to its members' cards, so it costs the same however it has changed.
+- **The checksum covers the fact as it unpacks.** So a reference needs no check of its own, and a wrong one (from an old copy of another segment, say) can never yield a wrong fact.
+- **The 2** is a subkey's enrollment and its revocation. Revocations of admins and devices are stored whole, and so is what a device signs itself, since no peer could bring that back.
+- **What it costs:** a whole lost sector or segment can take both copies, and then the facts that rest on them. Before, those waited for their `via`. Now they come back from peers.
+- Each record had the checksum of the one before, which is 4 bytes. Our first version read those from the neighbour instead, but then one flipped bit cost two records. Now only a commit's last record has them.
+
+## The index
+
+The full id of every item (32 bytes) has to stay: the digest of part of a range is summed from it, and reading the facts instead would make every sum and merge a walk through the log. The rest went down from 115 to 82 bytes.
+
+| change | bytes a fact, about |
+| --- | --- |
+| an entry leaves out its lengths, and the bytes before its position that its neighbours have too | 13 |
+| the first roster of a version needs no whole hash of its members: only those that differ from it do | 8 |
+| running totals of the sketch and the digest half as often | 5 |
+| no Bloom filter for a large table: reading a line of it from the disk cost as much as reading the leaf | 3 |
+| larger leaves for items, and short keys in branches | 4 |
+
+## The processor: a miss
+
+The aim for a 300-fact meeting was 3 times its signatures. We expected to get there by searching less:
+
+- each table has a tree of its own, so an empty one costs nothing;
+- admins and devices have a small table, whose leaves stay cached;
+- a roster's base is found by its version in one search, where a scan took one of every run;
+- a subkey's revocation no longer searches every run for facts below it;
+- a link keeps its chain, and the last commit's records stay at hand;
+- a frame that comes in many packets is worked on once.
+
+Searches of the index fell from 25% of the profile to about 15%. But reading a record rose from 3% to 8%, since it now takes two or three reads. Our estimate of each search was also three times too low:
+with a store of 700 MB nearly every step misses the processor's caches, and finding one roster takes 24 µs. What is left is flat: signatures 23%, filing 14%, unpacking 12%, sending 9%, syncs 8%, finding the difference 8%, with the allocator a tenth of it all.
+
+Catching up is bound by one thread on each side, at 50 to 60 µs a fact, where half the rate of signatures on four cores leaves 14. A path that streams the log would free the sender. We did not build it: the receiver's unpacking and filing alone take 27 µs,
+and a stream in the order of arrival breaks the contracts on order and fair shares.
+
+## Packed against whole
+
+PACKED_TABLE
+
+## A cold start
+
+The first meeting asked for under 10 MiB, and the kernel fetched 81, because it reads ahead. The store now tells it not to (`fadvise`), and merges and scans ask for long stretches themselves.
+
+## Converting
+
+A store of format 12 is converted by two paths that were already safe against a crash: a repair, which replaces the index, and then a compaction that drops nothing. That indexes every fact twice, where a path of its own would do so once. But it is 60 lines,
+and a device without room for the second step still works.
