@@ -63,5 +63,9 @@ The first meeting asked for under 10 MiB, and the kernel fetched 81, because it 
 
 ## Converting
 
-A store of format 12 is converted by two paths that were already safe against a crash: a repair, which replaces the index, and then a compaction that drops nothing. That indexes every fact twice, where a path of its own would do so once. But it is 60 lines,
-and a device without room for the second step still works.
+A store of format 12 is converted in two steps. The first replaces the index, and the second is a compaction that drops nothing. That indexes every fact twice, but a device without room for the second step still works.
+The first step began as a repair. An independent check found that a store whose old release had been killed in mid-commit then counted as having lost facts, so it now leaves the log's end to the usual start.
+
+Three million facts took 9 minutes of the processor (with debug assertions on), 29 MiB of memory and 616 MB of free room. The device does not meet meanwhile.
+
+The same check found three ways in which damage cost more than it had to: a roster with one member's card and another's fact damaged, new rosters resting on a card that had lost its spare, and a segment from another history hiding the cards of others.
