@@ -12,6 +12,9 @@ use crate::failure::{Failure, Result};
 const PIXELS_PER_MODULE: u32 = 6;
 /// A photo is turned and shrunk until a code is found in it, but not below this many pixels across.
 const MIN_PIXELS: u32 = 300;
+/// The decoder misses codes whose modules are only three or four pixels wide, as in a screenshot. So a small image
+/// gets a second search, enlarged to at most this.
+const ENLARGED_PIXELS: u32 = 1500;
 
 pub struct Qr(QrCode);
 
@@ -51,16 +54,27 @@ pub fn is_image(bytes: &[u8]) -> bool {
 /// The text of the one QR code in a PNG or JPEG image.
 pub fn read(bytes: &[u8]) -> Result<String> {
     let unreadable = |error| Failure::Usage(format!("the image cannot be read ({error}); copy it again"));
-    let mut image = image::load_from_memory(bytes).map_err(unreadable)?.into_luma8();
+    let image = image::load_from_memory(bytes).map_err(unreadable)?.into_luma8();
+    let (width, height) = image.dimensions();
+    let times = ENLARGED_PIXELS / width.max(height).max(1);
+    let enlarged = || imageops::resize(&image, width * times, height * times, FilterType::Triangle);
+    let found = match search(image.clone())? {
+        None if times > 1 => search(enlarged())?,
+        found => found,
+    };
+    found.ok_or_else(|| {
+        Failure::usage(
+            "no QR code can be read in the image; take it again, flat and sharp, with its white border",
+        )
+    })
+}
+
+fn search(mut image: GrayImage) -> Result<Option<String>> {
     loop {
         match &codes_in(&image)[..] {
-            [text] => return Ok(text.clone()),
+            [text] => return Ok(Some(text.clone())),
             [_, ..] => return Err(Failure::usage("the image has several QR codes; crop it to one")),
-            [] if shrunk(image.width().min(image.height())) < MIN_PIXELS => {
-                return Err(Failure::usage(
-                    "no QR code can be read in the image; take it again, flat and sharp, with its white border",
-                ));
-            }
+            [] if shrunk(image.width().min(image.height())) < MIN_PIXELS => return Ok(None),
             [] => {
                 let (width, height) = (shrunk(image.width()), shrunk(image.height()));
                 image = imageops::rotate90(&imageops::resize(&image, width, height, FilterType::Triangle));
@@ -88,12 +102,30 @@ mod tests {
 
     use super::*;
 
+    fn noise(ids: u8, seed: u8) -> String {
+        let noise: Vec<u8> = (0..ids).flat_map(|n| FactId::of(&[seed, n]).0).collect();
+        base64::engine::general_purpose::URL_SAFE_NO_PAD.encode(noise)
+    }
+
     #[test]
     fn images_of_all_sizes_are_read_back() {
-        for ids in (1u8..=60).step_by(4) {
-            let noise: Vec<u8> = (0..ids).flat_map(|n| FactId::of(&[ids, n]).0).collect();
-            let text = base64::engine::general_purpose::URL_SAFE_NO_PAD.encode(noise);
+        for text in (1..=60).step_by(4).map(|ids| noise(ids, ids)) {
             assert_eq!(read(&Qr::of(&text).unwrap().to_png()).unwrap(), text);
         }
+    }
+
+    /// The console draws a code 328 pixels wide on a small screen, so its modules are of uneven width.
+    #[test]
+    fn screenshots_of_the_console_are_read() {
+        let is_missed = |text: &String| {
+            let drawn = Qr::of(text).unwrap().0.render::<Luma<u8>>().module_dimensions(1, 1).build();
+            let mut png = Cursor::new(Vec::new());
+            imageops::resize(&drawn, 328, 328, FilterType::Nearest)
+                .write_to(&mut png, ImageFormat::Png)
+                .unwrap();
+            read(png.get_ref()).ok().as_ref() != Some(text)
+        };
+        let tickets = (4..=13).flat_map(|ids| (0..10).map(move |seed| noise(ids, seed)));
+        assert_eq!(tickets.filter(is_missed).count(), 0);
     }
 }
