@@ -26,7 +26,7 @@ pub struct Reach {
     pub key: Key,
     /// The peers that a meeting has shown to hold it, the latest first.
     pub reached: Vec<Reached>,
-    /// The trusted admins and devices of this device's team and the key's, of which no meeting has shown that.
+    /// The trusted admins and devices of this device's team and the key's team or region, of which no meeting has shown that.
     /// They may have it from someone else.
     pub yet_to_meet: Vec<Key>,
     /// Those of the same teams that it has cut off. They get no meeting, so nothing shows whether they have heard.

@@ -51,3 +51,19 @@ fn status_says_which_teams_it_answers_for_and_since_when() {
             .contains(&format!("for teams  all, as agreed with {:.8}", root.key()))
     );
 }
+
+#[test]
+fn a_revoked_coordinator_concerns_every_team_of_its_region() {
+    let root = Device::founder();
+    let [fallen, other] = [(); 2].map(|()| root.sponsor(&[], &["--role", "admin", "--scope", "north"]));
+    let [below, beside] = [&fallen, &other].map(|admin| admin.sponsor(&[], &["--scope", "north/water"]));
+    root.sponsor(&[], &["--scope", "south"]);
+    let hub = root.serve();
+    fallen.meet(&hub);
+    other.meet(&hub);
+    root.ok(&["revoke", &fallen.key(), "--yes"]);
+
+    let reach = root.ok(&["status"])["revocations"][0].clone();
+    assert_eq!(reach["yet_to_meet"], json!([other.key(), beside.key()]));
+    assert_eq!(reach["cut_off"], json!([below.key()]));
+}

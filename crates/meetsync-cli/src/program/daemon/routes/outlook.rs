@@ -53,6 +53,7 @@ fn reach_of(device: &Device, key: Key) -> Result<Option<Reach>, Error> {
     for team in [scope_of(&trust, &device.key())?, scope_of(&trust, &key)?].into_iter().flatten().dedup() {
         mates.extend(teammates(device, &trust, &team)?);
     }
+    mates.extend(members_of_region(device, &trust, &key)?);
     let (mut yet_to_meet, mut cut_off) = (Vec::new(), Vec::new());
     for mate in mates.into_iter().unique().filter(|mate| *mate != device.key()) {
         let Some(grant) = trust.best_grant(&mate)?.filter(|grant| grant.role != Role::Subkey) else {
@@ -74,6 +75,16 @@ fn teammates(device: &Device, trust: &Trust, team: &Scope) -> Result<Vec<Key>, E
         team => directory::members(device, trust, team, |enrollment| enrollment.scope == *team)?.keys,
     };
     Ok(trust.apparent_roster(team)?.into_iter().flat_map(|roster| roster.members).chain(enrolled).collect())
+}
+
+/// An admin could act for every team within its scope, so all of those need the news. A root's are too many to list.
+fn members_of_region(device: &Device, trust: &Trust, revoked: &Key) -> Result<Vec<Key>, Error> {
+    match trust.best_grant(revoked)? {
+        Some(grant) if grant.role == Role::Admin && grant.scope != Scope::ALL => {
+            Ok(directory::members(device, trust, &grant.scope, |_| true)?.keys)
+        }
+        _ => Ok(Vec::new()),
+    }
 }
 
 fn scope_of(trust: &Trust, key: &Key) -> Result<Option<Scope>, Error> {
