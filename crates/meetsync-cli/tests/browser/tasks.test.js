@@ -332,3 +332,24 @@ test("a stale admin is warned before it signs, and may go on", async () => {
   await tap(page, "Done");
   await sees(page, "Roster in force: version 1");
 });
+
+test("a team's admin hands her team over to a new coordinator, and keeps her key", async () => {
+  const root = new Device();
+  root.run("found");
+  const [leaver, successor] = ["Dana", "Omar"].map((label) => root.sponsor("admin", "south", { label }));
+  const admin = leaver.sponsor("admin", "south/food");
+  await Promise.all([root, successor, admin].map((device) => device.serve()));
+  for (const device of [admin, successor, admin]) device.run("meet", root.address);
+  const [page, other] = [await screenOf(admin), await screenOf(successor)];
+  await tap(other, "Add or rescue a device");
+  await scan(page, "Scan a code", await photograph(other));
+  await sees(page, "you need no rescue");
+  await inspect(page, "handover-offer");
+  await tap(page, "This admin is leaving…");
+  await sees(rowOf(page, "Leaves"), "Dana");
+  await inspect(page, "handover-confirm");
+  await confirm(page, "Hand it over", "I trust both");
+  await sees(page, "This device has agreed");
+  admin.run("meet", successor.address);
+  assert.deepEqual(successor.run("handover", "accept", leaver.key, "--yes").keys, [admin.key]);
+});

@@ -1,6 +1,6 @@
 //! What the page needs besides the API. None of it is promised to other clients.
 //!
-//! To enroll, rescue or cosign, the console runs the command that does so. So each check and refusal is written
+//! To enroll, rescue, hand over or cosign, the console runs the command that does so. So each check and refusal is written
 //! once, and the page only has to ask its questions first.
 
 use std::io::{self, Write};
@@ -72,6 +72,11 @@ enum Action {
     Rescue {
         ticket: String,
     },
+    HandOver {
+        ticket: String,
+        leaver: Key,
+        even_if_stale: bool,
+    },
     Petition {
         key: Key,
     },
@@ -108,6 +113,11 @@ impl Action {
                 (line, ticket)
             }
             Self::Rescue { ticket } => (words("rescue - --yes"), ticket),
+            Self::HandOver { ticket, leaver, even_if_stale } => {
+                let mut line = words(&format!("handover consent - --from {leaver} --yes"));
+                line.extend(even_if_stale.then(|| "--even-if-stale".into()));
+                (line, ticket)
+            }
             // Without --yes, this can only petition.
             Self::Petition { key } => (words(&format!("revoke {key}")), String::new()),
             Self::Cosign { ticket } => (words("cosign - --yes"), ticket),

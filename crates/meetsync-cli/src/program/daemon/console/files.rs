@@ -17,6 +17,7 @@ const FILES: &[(&str, &str)] = &files![
     "enroll.js",
     "flow.js",
     "guardians.js",
+    "handover.js",
     "home.js",
     "key.js",
     "main.js",

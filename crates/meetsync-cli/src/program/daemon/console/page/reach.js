@@ -60,6 +60,7 @@ export const showRevoked = (key) =>
       steps(
         "Bring this device onto the same Wi-Fi or hotspot as your teammates'. Each one that it meets passes the news on.",
         "For anyone out of reach, show or send the QR code.",
+        ...(revocations[0]?.cut_off.length ? ["The devices that it had added are cut off. Rescue each, in person."] : []),
       ),
       actions(
         button("link", "QR code", () => showBundle(key)),

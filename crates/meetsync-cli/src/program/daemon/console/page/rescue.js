@@ -2,6 +2,7 @@
 
 import { get, run } from "./api.js";
 import { actions, cancel, confirmation, step } from "./flow.js";
+import { offerHandover } from "./handover.js";
 import { summaries } from "./names.js";
 import { banner, button, el, keyList, steps, wholeKey } from "./parts.js";
 import { showTicket } from "./qr.js";
@@ -50,7 +51,8 @@ export const askToBeRescued = ({ sponsor, guardians, ticket }) =>
         banner("warn", "This device has not heard of that admin", "Go on only if you know them."),
       status.standing === "trusted" &&
         banner("warn", "This device still seems to be trusted", "Go on only if your admin tells you to."),
-      el("p", "This device takes a new key and keeps its facts. It can do nothing until the admin has added that key."),
+      status.standing === "trusted" && standing === "trusted" && (await offerHandover(status.key, sponsor, ticket)),
+      el("p", "In a rescue, this device takes a new key and keeps its facts. It can do nothing until the admin has added that key."),
       guardians.keys.length > 0 && [
         el("h3", `Any ${guardians.quorum} of these will be able to revoke it`),
         keyList(guardians.keys),
