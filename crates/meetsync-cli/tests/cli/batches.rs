@@ -78,8 +78,10 @@ fn a_batch_signs_one_roster_for_each_team_and_only_once() {
         (&json!(["north/food", "north/water"]), &json!(["stranger.txt"]))
     );
     assert_eq!(office.run(ERROR, SHEET, &["--yes", "--even-if-stale"])["error"]["code"], "usage");
-    assert_eq!(office.run(ERROR, SHEET, &["--new-teams"])["error"]["code"], "unconfirmed");
+    assert_eq!(office.run(ERROR, SHEET, &["--new-teams", "--even-if-stale"])["error"]["code"], "unconfirmed");
     office.run(STALE, SHEET, &["--yes", "--new-teams"]);
+    // Nobody is asked about what would then be refused.
+    office.run(STALE, SHEET, &["--new-teams"]);
     assert_eq!(office.facts(), before);
 
     assert_eq!(office.run(YES, SHEET, SIGN)["enrolled"], dry["enrolled"]);
@@ -176,4 +178,39 @@ fn forty_thousand() {
     timed("list devices", &|| office.admin.ok(&["list", "devices"]), "devices", 40_002);
     timed("list teams", &|| office.admin.ok(&["list", "teams"]), "teams", 2_500);
     timed("search", &|| office.admin.ok(&["list", "devices", "--search", "n° 39999"]), "devices", 1);
+}
+
+#[test]
+fn a_dry_run_says_what_the_real_one_will_need() {
+    let office = Office::new();
+    office.receive(&["a"]);
+    let dry_run = |label: &str| {
+        let sheet = office.admin.file("sheet.csv", format!("request,label,team\na,{label},north/t\n"));
+        office.admin.plain(&["enroll-all", &office.admin.path("requests"), &sheet, "--dry-run"]).stderr
+    };
+    let advice = dry_run("Ana");
+    assert!(advice.contains("--new-teams") && advice.contains("--even-if-stale"), "{advice}");
+    assert!(!advice.contains("members' secret"), "{advice}");
+    assert!(dry_run(&"प".repeat(30)).contains("21 of its 30 characters fit"));
+}
+
+#[test]
+fn an_admin_that_its_new_devices_cannot_meet_is_told_the_way_out() {
+    let (root, admin, tablet) = (Device::founder(), Device::new(), Device::new());
+    let request_of = |device: &Device, sponsor: &Device| {
+        text(&device.ok(&["join", &text(&sponsor.ok(&["invite"])["invitation"])])["request"])
+    };
+    // The root stays offline, and its bundle does not hold the members' secret.
+    let enrolled =
+        root.ok(&["enroll", &request_of(&admin, &root), "--role=admin", "--even-if-stale", "--yes"]);
+    root.ok(&["export", &root.path("facts")]);
+    admin.ok(&["import", &root.path("facts")]);
+    let advice = admin.plain(&["enroll", &request_of(&tablet, &admin), "--even-if-stale", "--yes"]).stderr;
+    assert!(advice.contains("a new device cannot meet it yet"), "{advice}");
+    let daemon = admin.serve();
+    let refused = tablet.plain(&["meet", &daemon.address]).stdout;
+    assert!(refused.contains("a welcome from its own sponsor"), "{refused}");
+
+    admin.ok(&["accept", &text(&enrolled["welcome"])]);
+    tablet.meet(&daemon);
 }

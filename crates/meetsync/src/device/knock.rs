@@ -30,7 +30,8 @@ const MAX_FIRST_FLIGHT_BYTES: usize = 64 * 1024;
 
 const NOT_GIVEN: &str = "this device does not have the members' secret yet, and the peer did not give it: the peer \
     does not know this device's key as trusted, or has no secret itself, or is in another network; meet the device \
-    that enrolled this key, or accept a welcome from it";
+    that enrolled this key, or accept a welcome from it. If this was that device, see whether its status says that it \
+    lacks the secret too: it then needs a welcome from its own sponsor";
 const NOT_KNOWN: &str = "the peer does not have the members' secret yet, and this device does not know the peer's \
     key as trusted; let the peer meet the device that enrolled it, or accept a welcome from that";
 

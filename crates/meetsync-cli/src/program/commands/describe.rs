@@ -126,6 +126,17 @@ pub fn conflicts(
     text
 }
 
+/// Two devices that both lack the members' secret meet only if each knows the other's key, and a new one knows none.
+pub fn warn_if_new_devices_cannot_meet(context: &Context) {
+    let status = context.client().ok().and_then(|mut client| client.status().ok());
+    if status.is_some_and(|status| !status.device.has_members_secret) {
+        context.output.advise(
+            "WARNING: this device does not have the members' secret, so a new device cannot meet it yet. Meet any \
+             device that has it, or run `meetsync welcome` on this one's sponsor and `meetsync accept` here.",
+        );
+    }
+}
+
 /// Adds to a refusal to sign the one way past it.
 pub fn offer_override(context: &Context, mut error: ClientError) -> Failure {
     if let ClientError::Api(error) = &mut error

@@ -83,6 +83,7 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
         output.advise("A subkey meets nobody, so run `meetsync accept` on its device with this:");
     } else {
         output.advise("The device learns of it when it meets this one.");
+        describe::warn_if_new_devices_cannot_meet(context);
         if is_on_screen && !args.carry.is_qr() {
             output.advise(&format!("If it cannot, run `meetsync welcome {}`.", spelling(&names, &key)));
             return Ok(Exit::Yes);

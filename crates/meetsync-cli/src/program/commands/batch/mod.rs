@@ -29,12 +29,20 @@ pub fn enroll_all(context: &Context, args: &Batch) -> Result<Exit> {
     let plan = Plan::make(context, &args.requests, sheet.rows)?;
     let new_teams =
         plan.rosters.iter().filter(|next| next.is_new).map(|next| next.team.to_string()).collect_vec();
+    let status = context.client()?.status()?.device;
+    let needs_override = status.stale.is_some() && !args.even_if_stale;
+    let needs_new_teams = !new_teams.is_empty() && !args.new_teams;
     if !args.dry_run && !plan.new.is_empty() {
-        if !new_teams.is_empty() && !args.new_teams {
+        if needs_new_teams {
             let teams = some(&new_teams);
             return Err(Failure::Usage(format!(
                 "these teams have no roster here: {teams}; check their spelling, or add --new-teams to start them"
             )));
+        }
+        if needs_override {
+            // Fails as signing would, before anyone is asked.
+            let answer = context.client()?.check(status.key, None);
+            answer.map_err(|error| describe::offer_override(context, error))?;
         }
         if !args.yes {
             context.output.confirm(&format!(
@@ -63,6 +71,15 @@ pub fn enroll_all(context: &Context, args: &Batch) -> Result<Exit> {
     context
         .output
         .result(&value, &account(&plan, if args.dry_run { "Would sign" } else { "Signed" }, &new_teams))?;
+    if args.dry_run && needs_new_teams {
+        context.output.advise("If those teams are spelt right, the real run needs --new-teams.");
+    }
+    if args.dry_run && needs_override && !plan.new.is_empty() {
+        context.output.advise(
+            "This device is stale: meet a trusted one before the real run. If there is nobody to meet, add --even-if-stale.",
+        );
+    }
+    describe::warn_if_new_devices_cannot_meet(context);
     Ok(Exit::of(plan.left_out.is_empty()))
 }
 
@@ -112,17 +129,23 @@ fn write_welcomes(context: &Context, plan: &Plan, folder: &Path) -> Result<()> {
         let path = folder.join(format!("{}.welcome", entry.row.request));
         fs::write(&path, client.welcome(entry.consent.key)? + "\n").at(&path)?;
     }
+    drop(progress);
+    let welcomes = count(plan.new.len() + plan.done.len(), "welcome");
+    context.output.advise(&format!("Wrote {welcomes} to {}.", folder.display()));
     Ok(())
 }
 
 fn account(plan: &Plan, verb: &str, new_teams: &[String]) -> String {
     let admins = plan.new.iter().filter(|entry| entry.row.role == Role::Admin).count();
-    let mut lines = vec![format!(
-        "{verb}: the enrollments of {} and {}, and {}.",
-        count(admins, "admin"),
-        count(plan.new.len() - admins, "device"),
-        count(plan.rosters.len(), "roster")
-    )];
+    let mut lines = vec![match plan.new.len() {
+        0 => "There is nothing new to sign.".into(),
+        all => format!(
+            "{verb}: the enrollments of {} and {}, and {}.",
+            count(admins, "admin"),
+            count(all - admins, "device"),
+            count(plan.rosters.len(), "roster")
+        ),
+    }];
     if !new_teams.is_empty() {
         lines.push(format!("New teams: {}.", some(new_teams)));
     }

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::str::FromStr;
 
 use itertools::Itertools;
+use meetsync::fact::limits::MAX_LABEL_BYTES;
 use meetsync::fact::{Label, Role, Scope};
 use meetsync::ticket::is_key_prefix;
 use meetsync_cli::folder::AtPath;
@@ -94,6 +95,13 @@ fn parse(number: usize, cells: &HashMap<&str, &str>) -> Result<Row, String> {
     let digits = cells.get("key").map(|digits| digits.to_lowercase()).unwrap_or_default();
     if !digits.is_empty() && !is_key_prefix(&digits) {
         return Err("the key must be 6 or more hex digits, or empty".into());
+    }
+    if let Some(label) = cells.get("label").filter(|label| label.len() > MAX_LABEL_BYTES) {
+        let fitting = label[..label.floor_char_boundary(MAX_LABEL_BYTES)].chars().count();
+        let all = label.chars().count();
+        return Err(format!(
+            "the label is too long: {fitting} of its {all} characters fit in {MAX_LABEL_BYTES} bytes"
+        ));
     }
     let (label, team) = (cell(cells, "label")?, cell::<Scope>(cells, "team")?);
     let scope = cell(cells, "scope")?.or(team.clone());
