@@ -13,7 +13,9 @@ mod subscription;
 mod tickets;
 mod types;
 
-pub use device::{Broadcast, Device, EncodedFacts, Owner, Progress, provision, read_credentials};
+pub use device::{
+    Broadcast, Device, EncodedFacts, HandoverStatus, Owner, Progress, provision, read_credentials,
+};
 pub use error::{AppError, MeetsyncError};
 pub use meeting::Meeting;
 pub use schedule::{Schedule, TransportTask};

@@ -4,11 +4,23 @@ use std::sync::Arc;
 
 use meetsync::device::Takeover;
 use meetsync::fact::{Guardians, Key};
+use meetsync::trust::Standing;
 
 use super::signing::when_stale;
 use super::{Device, Owner};
 use crate::Invitation;
 use crate::error::Result;
+
+/// How far a handover has come, as far as this device has heard.
+#[derive(uniffi::Record)]
+pub struct HandoverStatus {
+    /// Revoking the leaver would cost nothing but its own subkeys. False too if it is not trusted here.
+    pub complete: bool,
+    /// The keys directly below the leaver that have yet to consent, or to be taken over.
+    pub to_take_over: Vec<Key>,
+    /// The keys that have yet to hear of the handover, and to pass on what they then sign.
+    pub to_sign_again: Vec<Key>,
+}
 
 #[uniffi::export]
 impl Device {
@@ -36,5 +48,15 @@ impl Device {
     /// Enrolls those of `keys` that are directly below `leaver` and have consented, and signs its current rosters.
     pub fn take_over(&self, leaver: Key, keys: Vec<Key>) -> Result<Takeover> {
         Ok(self.inner()?.take_over(&leaver, &keys)?)
+    }
+
+    /// Revoke the leaver only once this is complete. It works when stale, and reads all that lies below the leaver.
+    pub fn handover_status(&self, leaver: Key) -> Result<HandoverStatus> {
+        let progress = self.inner()?.trust()?.handover_progress(&leaver).map_err(meetsync::Error::from)?;
+        Ok(HandoverStatus {
+            complete: progress.preview.standing == Standing::Trusted && progress.is_complete(),
+            to_take_over: progress.to_take_over.into_iter().collect(),
+            to_sign_again: progress.to_sign_again.into_iter().collect(),
+        })
     }
 }

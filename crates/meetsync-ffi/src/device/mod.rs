@@ -24,6 +24,7 @@ use crate::{EventListener, Invitation, Meeting, Schedule, Settings, Signer, Subs
 pub use asking::EncodedFacts;
 pub use credentials::read_credentials;
 pub use datagrams::Broadcast;
+pub use handover::HandoverStatus;
 pub use provision::{Progress, provision};
 pub use second_sponsor::Owner;
 

@@ -144,10 +144,14 @@ class Signing(NetworkTest):
         self.meet(phone, successor)
         phone.consent_to_successor(leaver.key(), Invitation.read(successor.invite()), Person(lambda: True))
         self.meet(phone, successor)
+        status = successor.handover_status(leaver.key())
+        self.assertEqual((status.complete, status.to_take_over), (False, [phone.key()]))
         plan = successor.plan_takeover(leaver.key())
         self.assertEqual(successor.take_over(leaver.key(), plan.keys).keys, [phone.key()])
         self.assertEqual(len(successor.explain(app.key(), None).chains), 1)
         self.eventually(lambda: self.meet(phone, successor) and len(successor.explain(app.key(), None).chains) == 2)
+        self.assertTrue(successor.handover_status(leaver.key()).complete)
+        self.assertFalse(successor.handover_status(new_signer().key()).complete, "a mistyped key")
 
     def test_a_key_store_signs_facts_but_not_meetings(self):
         store = OpenSslKey(self.folder("key.pem"))

@@ -79,6 +79,14 @@ pub struct HandoverProgress {
     pub own_subkeys: u64,
 }
 
+impl HandoverProgress {
+    /// Whether revoking the leaver would cost nothing but its own subkeys.
+    pub fn is_complete(&self) -> bool {
+        let Preview { falling, teams, exact, .. } = &self.preview;
+        *exact && falling.admins + falling.devices + falling.subkeys == self.own_subkeys && *teams == 0
+    }
+}
+
 impl Trust<'_> {
     /// What would change if `key` were revoked now. Nothing is signed or stored.
     pub fn preview(&self, key: &Key) -> Result<Preview> {

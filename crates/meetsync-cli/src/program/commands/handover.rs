@@ -159,8 +159,7 @@ fn status(context: &Context, leaver: &KeyName) -> Result<Exit> {
     };
     let HandoverProgress { preview, to_take_over, to_sign_again, own_subkeys } = &progress;
     require_trusted(&names.label(&leaver), preview.standing)?;
-    let falling = preview.falling.admins + preview.falling.devices + preview.falling.subkeys;
-    let is_done = preview.exact && falling == *own_subkeys && preview.teams == 0;
+    let is_done = progress.is_complete();
 
     let mut lines = vec![format!("If {} were revoked now:", names.label(&leaver))];
     lines.extend(consequences::effects(&names, preview).iter().map(|line| format!("  {line}")));
@@ -178,7 +177,11 @@ fn status(context: &Context, leaver: &KeyName) -> Result<Exit> {
     lines.push(match (is_done, own_subkeys) {
         (true, 0) => "The handover is complete here: revoking it costs nothing.".into(),
         (true, _) => "The handover is complete here: revoking it costs nothing but its own subkeys.".into(),
-        (false, _) => "The handover is NOT complete, as far as this device has heard.".into(),
+        (false, _) => format!(
+            "The handover is NOT complete, as far as this device has heard: {} yet to be taken over, and {} to sign again.",
+            count(to_take_over.len() as u64, "key"),
+            to_sign_again.len()
+        ),
     });
     context.output.result(&progress, &lines.join("\n"))?;
     if is_done {
