@@ -24,7 +24,8 @@ impl Table {
     }
 
     pub fn to_csv(&self) -> io::Result<String> {
-        let mut writer = csv::Writer::from_writer(Vec::new());
+        // Without a byte order mark, Excel takes the file for a local code page, and garbles the labels.
+        let mut writer = csv::Writer::from_writer(Vec::from("\u{feff}"));
         for row in &self.0 {
             writer.write_record(row.iter().map(|cell| never_a_formula(cell)))?;
         }

@@ -73,8 +73,9 @@ fn no_list_lets_a_label_act_on_a_terminal_or_a_spreadsheet() {
     let (root, _, [hostile, _]) = coordinator_and(["=cmd()\u{1b}[2J\n\u{202e}\",x;@y", "Ben"]);
     root.ok(&["revoke", &hostile.key(), "--yes"]);
     for (what, rows) in [("devices", 4), ("teams", 1), ("revocations", 1)] {
-        for format in [&[][..], &["--csv"]] {
+        for (format, byte_order_mark) in [(&[][..], ""), (&["--csv"], "\u{feff}")] {
             let shown = root.plain(&[&["list", what], format].concat()).stdout;
+            let shown = shown.strip_prefix(byte_order_mark).unwrap();
             assert!(shown.is_ascii() && !shown.contains('\u{1b}'), "{shown}");
             assert_eq!(shown.lines().count(), 1 + rows, "{shown}");
         }
@@ -111,4 +112,14 @@ fn a_list_has_the_cut_off_and_a_rescued_device_keeps_its_label() {
     };
     assert_eq!(standings("north/water"), [r#""cut_off" "Tablet 3""#, r#""trusted" "Tablet 3""#]);
     assert_eq!(standings("north").len(), 3);
+}
+
+#[test]
+fn a_revocation_is_shown_with_the_labels_of_its_key_and_its_signer() {
+    let admin = Device::founder().sponsor(&[], &["--role", "admin", "--scope", "north", "--label", "Cora"]);
+    let tablet = admin.sponsor(&[], &["--label", "Tablet 3"]).key();
+    let revoked = admin.ok(&["revoke", &tablet, "--yes"]);
+    let shown = admin.plain(&["get", revoked["revocation"]["id"].as_str().unwrap()]).stdout;
+    assert!(shown.contains(&format!("{tablet} [\"Tablet 3\" in north] is revoked")), "{shown}");
+    assert!(shown.contains(&format!("author  {} [\"Cora\" in north]", admin.key())), "{shown}");
 }

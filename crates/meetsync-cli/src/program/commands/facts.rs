@@ -8,14 +8,14 @@ use std::time::{Duration, SystemTime};
 
 use indicatif::HumanCount;
 use itertools::Itertools;
-use meetsync::fact::{Fact, FactId, FormatError, Key, file};
+use meetsync::fact::{Body, Fact, FactId, FormatError, Key, file};
 use meetsync_cli::Client;
 use meetsync_cli::api::{FactResult, FactView, Fate};
 use meetsync_cli::folder::AtPath;
 use serde::Serialize;
 use serde_json::json;
 
-use super::{Context, describe};
+use super::{Context, KeyNames, describe};
 use crate::failure::{Exit, Result};
 use crate::output::{self, Progress};
 
@@ -168,15 +168,24 @@ pub fn get(context: &Context, ids: &[FactId], out: Option<&Path>) -> Result<Exit
         output::write_new(out, &file::encode(facts.iter().map(|fact| &fact.bytes)))?;
     }
     let not_held = missing.iter().map(|id| format!("No valid fact {id} is held.\n"));
-    let text = facts.iter().map(fact_text).chain(not_held).join("\n");
+    let text = facts.iter().map(|fact| fact_text(&context.names(), fact)).chain(not_held).join("\n");
     context.output.result(&json!({ "facts": facts, "missing": missing }), &text)?;
     Ok(Exit::of(missing.is_empty()))
 }
 
-fn fact_text(FactView { id, author, via, date, body, bytes }: &FactView) -> String {
+fn fact_text(names: &KeyNames, FactView { id, author, via, date, body, bytes }: &FactView) -> String {
     let date =
         humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_secs((*date).into()));
-    let (says, bytes) = (describe::body(body), hex::encode(bytes));
+    let (says, author, bytes) = (says(names, body), names.key_with_caption(author), hex::encode(bytes));
     let via = via.map(|via| format!("via     {via}\n")).unwrap_or_default();
     format!("fact    {id}\nsays    {says}\nauthor  {author}\n{via}dated   {date}\nbytes   {bytes}\n")
+}
+
+/// An enrollment has its key's label in it. A revocation's is looked up.
+fn says(names: &KeyNames, body: &Body) -> String {
+    match body {
+        Body::Revocation(revocation) => format!("{} is revoked", names.key_with_caption(&revocation.key)),
+        Body::Notice(notice) => format!("a notice that {}", says(names, notice.revocation.body())),
+        _ => describe::body(body),
+    }
 }
