@@ -51,6 +51,12 @@ pub fn text(argument: &str) -> Result<String> {
     }
 }
 
+/// Takes the hex itself, or as [`text`] does. None if what was given is not hex.
+pub fn hex_bytes(argument: &str) -> Result<Option<Vec<u8>>> {
+    let is_file = argument == "-" || Path::new(argument).exists();
+    Ok(hex::decode(if is_file { text(argument)? } else { argument.trim().into() }).ok())
+}
+
 pub fn text_in(source: impl Read, path: &Path) -> Result<String> {
     let mut bytes = Vec::new();
     source.take(MAX_BYTES).read_to_end(&mut bytes).at(path)?;

@@ -19,6 +19,7 @@ mod field_guide;
 mod fresh_keys;
 mod handover;
 mod harness;
+mod inputs;
 mod joining;
 mod keys_at_rest;
 mod labels;

@@ -29,7 +29,7 @@ pub struct Sign {
 
 #[derive(Args)]
 pub struct Verify {
-    /// A file that holds what `meetsync sign` printed, or - for standard input
+    /// What `meetsync sign` printed, a file that holds it, or - for standard input
     pub signed: String,
     #[command(flatten)]
     pub who: Who,

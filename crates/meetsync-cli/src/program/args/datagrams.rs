@@ -13,6 +13,7 @@ pub enum Datagram {
     },
     /// Verify and take a datagram. It does not count as a meeting
     Hear {
+        /// What `meetsync datagram make` printed, a file that holds it, or - for standard input
         #[arg(value_name = "HEX")]
         datagram: String,
     },

@@ -166,10 +166,11 @@ pub enum Command {
     },
     /// Make a bundle: all facts for a USB stick, or the urgent revocations for a radio or a QR code
     Export(Export),
-    /// Verify and take a bundle, or a revocation that was kept on paper. It does not count as a meeting
+    /// Verify and take bundles, or a revocation that was kept on paper. It does not count as a meeting
     Import {
-        #[arg(value_hint = ValueHint::FilePath)]
-        bundle: String,
+        /// One or more, such as the consents to a handover
+        #[arg(value_name = "BUNDLE", required = true, value_hint = ValueHint::FilePath)]
+        bundles: Vec<String>,
         /// Do not ask before a paper revocation, or before storing many revocations of unknown keys
         #[arg(long, short)]
         yes: bool,

@@ -32,8 +32,9 @@ pub fn sign(context: &Context, Sign { body, verifier, challenge, team, carry }: 
 }
 
 pub fn verify(context: &Context, Verify { signed, who: Who { team, need }, out }: Verify) -> Result<Exit> {
-    let not_hex = |_| Failure::usage("that is not a signed request; give what `meetsync sign` printed");
-    let request = Hex(hex::decode(input::text(&signed)?).map_err(not_hex)?);
+    let not_hex =
+        || Failure::usage("that is not a signed request; give what `meetsync sign` printed, or its file");
+    let request = Hex(input::hex_bytes(&signed)?.ok_or_else(not_hex)?);
     let decision = context.client()?.verify_request(&ToVerify { request, team, need })?;
     match &decision {
         Decision::Allowed { key, body, agreed } => {
@@ -54,6 +55,8 @@ pub fn verify(context: &Context, Verify { signed, who: Who { team, need }, out }
 
 /// sshd lets in whatever is printed, so only a yes prints anything.
 pub fn authorized_keys(context: &Context, Who { team, need }: Who, offered: &str) -> Result<Exit> {
+    // sshd gives the key alone. A person who asks why a login failed gives the line of `meetsync key --ssh`.
+    let offered = offered.strip_prefix("ssh-ed25519 ").unwrap_or(offered);
     let Some(key) = keys::from_ssh_public(&format!("ssh-ed25519 {offered}")) else {
         context.output.advise("denied: that is not an Ed25519 key");
         return Ok(Exit::No);

@@ -136,9 +136,57 @@ fn export_urgent(context: &Context, args: &Export) -> Result<Exit> {
     Ok(Exit::Yes)
 }
 
-pub fn import(context: &Context, argument: &str, yes: bool) -> Result<Exit> {
-    let (source, size) = open(context, argument, yes)?;
+pub fn import(context: &Context, arguments: &[String], yes: bool) -> Result<Exit> {
     let mut importer = Importer::new(context.client()?, context.output, yes);
+    let mut vouchers = Vec::new();
+    for (place, argument) in (1..).zip(arguments) {
+        let taken = import_one(context, &mut importer, argument, yes).inspect_err(|_| {
+            if arguments.len() > 1 {
+                context
+                    .output
+                    .advise(&format!("Stopped at bundle {place}, {argument:.60}. Those before it are kept."));
+            }
+        });
+        vouchers.extend(taken?);
+    }
+    let Importer { mut client, tally, .. } = importer;
+    let mut text = tally.to_text();
+    if !tally.revoked.is_empty() {
+        let revoked = tally.revoked.iter().copied().collect_vec();
+        text += &format!("Now revoked: {}.", describe::some(&context.names(), &revoked, FEW));
+    }
+    if vouchers.contains(&Voucher::Counted) {
+        text = format!(
+            "{}\nA trusted device vouches for this bundle, so this one has caught up.",
+            text.trim_end()
+        );
+    }
+    context.output.result(&tally, &text)?;
+    if vouchers.contains(&Voucher::Doubted) {
+        context.output.advise("The signature at the end of this bundle does not count: its signer is not trusted here, or it was changed.");
+    }
+    if client.status()?.device.stale.is_some() {
+        context
+            .output
+            .advise("This device is still stale: a bundle can be any age, so only a meeting counts.");
+    }
+    Ok(tally.exit())
+}
+
+/// What became of the signature at the end of a whole bundle.
+#[derive(PartialEq)]
+enum Voucher {
+    Counted,
+    Doubted,
+}
+
+fn import_one(
+    context: &Context,
+    importer: &mut Importer,
+    argument: &str,
+    yes: bool,
+) -> Result<Option<Voucher>> {
+    let (source, size) = open(context, argument, yes)?;
     let progress = Progress::start("Importing");
     let mut done = 0;
     let mut reader = bundle::Reader::new(source).map_err(|_| not_a_bundle())?;
@@ -153,36 +201,14 @@ pub fn import(context: &Context, argument: &str, yes: bool) -> Result<Exit> {
         done += part.len() as u64;
         progress.set(done, size.max(done));
     }
-    drop(progress);
-    let Importer { mut client, tally, .. } = importer;
-    let mut text = tally.to_text();
-    if !tally.revoked.is_empty() {
-        let revoked = tally.revoked.iter().copied().collect_vec();
-        text += &format!("Now revoked: {}.", describe::some(&context.names(), &revoked, FEW));
-    }
-    let mut doubted = false;
-    if let (Some(start), Some((contents, voucher)), 0) =
-        (start, reader.voucher(), tally.refused + tally.pending)
-    {
-        let end = BundleEnd { start, contents, voucher: Some(VoucherBytes(voucher)) };
-        doubted = !client.catch_up_from_bundle(&end)?.caught_up;
-        if !doubted {
-            text = format!(
-                "{}\nA trusted device vouches for this bundle, so this one has caught up.",
-                text.trim_end()
-            );
-        }
-    }
-    context.output.result(&tally, &text)?;
-    if doubted {
-        context.output.advise("The signature at the end of this bundle does not count: its signer is not trusted here, or it was changed.");
-    }
-    if client.status()?.device.stale.is_some() {
-        context
-            .output
-            .advise("This device is still stale: a bundle can be any age, so only a meeting counts.");
-    }
-    Ok(tally.exit())
+    let (Some(start), Some((contents, voucher)), 0) =
+        (start, reader.voucher(), importer.tally.refused + importer.tally.pending)
+    else {
+        return Ok(None);
+    };
+    let end = BundleEnd { start, contents, voucher: Some(VoucherBytes(voucher)) };
+    let caught_up = importer.client.catch_up_from_bundle(&end)?.caught_up;
+    Ok(Some(if caught_up { Voucher::Counted } else { Voucher::Doubted }))
 }
 
 /// The bundle's bytes, and their number if it is known.

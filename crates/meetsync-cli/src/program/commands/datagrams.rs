@@ -4,6 +4,7 @@ use meetsync_cli::api;
 use super::Context;
 use crate::args::Datagram;
 use crate::failure::{Exit, Failure, Result};
+use crate::input;
 
 pub fn run(context: &Context, command: Datagram) -> Result<Exit> {
     match command {
@@ -16,8 +17,9 @@ pub fn run(context: &Context, command: Datagram) -> Result<Exit> {
 }
 
 fn hear(context: &Context, digits: &str) -> Result<Exit> {
-    let not_hex = |_| Failure::usage("a datagram is given in hex, as `meetsync datagram make` prints it");
-    let datagram = hex::decode(digits.trim()).map_err(not_hex)?;
+    let not_hex =
+        || Failure::usage("a datagram is given in hex, as `meetsync datagram make` prints it, or in a file");
+    let datagram = input::hex_bytes(digits)?.ok_or_else(not_hex)?;
     let heard = context.client()?.hear_datagram(&api::Datagram { datagram })?;
     let text = match heard {
         Heard::Revoked { key } => format!("Now revoked: {}.", context.names().label(&key)),

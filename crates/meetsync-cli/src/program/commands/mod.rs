@@ -97,7 +97,7 @@ fn dispatch(context: &Context, command: Command) -> Result<Exit> {
         Command::Revoke(args) => revoking::revoke(context, &args),
         Command::Cosign { petition, yes, carry } => revoking::cosign(context, &petition, yes, &carry),
         Command::Export(args) => bundles::export(context, &args),
-        Command::Import { bundle, yes } => bundles::import(context, &bundle, yes),
+        Command::Import { bundles, yes } => bundles::import(context, &bundles, yes),
         Command::Datagram(command) => datagrams::run(context, command),
         Command::Roster(Roster::Show { team, even_if_stale }) => rosters::show(context, &team, even_if_stale),
         Command::Roster(Roster::Sign { team, members, version, signing, empty: _ }) => {
