@@ -43,6 +43,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 | [admin-tools](admin-tools.md), [peers-and-console](peers-and-console.md) | joining, rescue, bundles; finding peers, guarding the console |
 | [fleet-tools](fleet-tools.md), [handover](handover.md) | labels without an index, and batches that can be run again; what makes a device sign again by itself |
 | [console-for-the-bad-day](console-for-the-bad-day.md) | letting a phone in; whom a revocation has reached; why the console runs commands |
+| [three-days](three-days.md) | where three new users stumbled, and what was changed |
 
 ## The baseline
 
