@@ -43,6 +43,11 @@ impl Host<'_> {
         self.ledger.deliver(groups, || _ = self.share.give_way())
     }
 
+    /// How many threads may share a long list of lookups.
+    pub(super) fn threads(&self) -> usize {
+        if self.share.is_crowded() { 1 } else { self.ledger.threads() }
+    }
+
     pub(super) fn view(&self) -> store::Result<View> {
         self.ledger.store().view()
     }

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 pub use memory::MemoryDisk;
 pub use system::{Folder, SystemClock, SystemEntropy};
-pub(crate) use threads::{MIN_ITEMS_PER_THREAD, as_they_come, in_parallel};
+pub(crate) use threads::{MIN_ITEMS_PER_THREAD, as_they_come, in_parallel, look_up_each};
 
 #[derive(Clone)]
 pub struct Platform {

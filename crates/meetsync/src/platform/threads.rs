@@ -5,6 +5,8 @@ use std::sync::mpsc;
 use itertools::Itertools;
 use parking_lot::Mutex;
 
+use super::work;
+
 /// A thread is not worth starting for fewer facts than this.
 pub(crate) const MIN_ITEMS_PER_THREAD: usize = 128;
 
@@ -19,6 +21,18 @@ pub(crate) fn in_parallel<T: Sync, R: Send>(
         return vec![work(items)];
     }
     as_they_come(threads, items.chunks(items.len().div_ceil(threads)), work)
+}
+
+/// Looks each of `names` up, in the same way.
+pub(crate) fn look_up_each<T: Sync, R: Send, E: Send>(
+    threads: usize,
+    names: &[T],
+    look_up: impl Fn(&T) -> Result<R, E> + Sync,
+) -> Result<Vec<R>, E> {
+    let shares =
+        in_parallel(threads, names, |share| work::uncounted(|| share.iter().map(&look_up).collect_vec()));
+    work::note_reads(shares.iter().map(|(_, reads)| reads).sum());
+    shares.into_iter().flat_map(|(found, _)| found).collect()
 }
 
 /// Other threads begin on the first `jobs` while this one makes the rest, and then it joins in. Each takes the next

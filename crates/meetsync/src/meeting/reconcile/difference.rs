@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 
 use crate::meeting::codec::{Short, in_only_one, short};
+use crate::platform::look_up_each;
 use crate::store::address::{self, Span};
 use crate::store::sums::{Sketch, Sum};
 use crate::store::{Item, Result, View};
@@ -21,7 +22,13 @@ pub struct Difference {
 impl Difference {
     /// `None` if `theirs` has too few cells. They need only hold what is wrong or left out in `guess`, which are
     /// items that seem to differ. Without cells, the guess is taken as it is.
-    pub fn from_sketch(view: &View, span: &Span, theirs: &Sketch, guess: &[Short]) -> Result<Option<Self>> {
+    pub fn from_sketch(
+        view: &View,
+        span: &Span,
+        theirs: &Sketch,
+        guess: &[Short],
+        threads: usize,
+    ) -> Result<Option<Self>> {
         let (mut difference, mut corrections) = (Self::default(), Vec::new());
         if theirs.cells() > 0 {
             let mut sketch = view.sum(span, &Sketch::empty(theirs.cells()))?;
@@ -30,11 +37,15 @@ impl Difference {
             let Some(shorts) = sketch.decode() else { return Ok(None) };
             corrections.extend(shorts.into_iter().map(u64::to_be_bytes));
         }
-        for short in in_only_one(guess, &corrections) {
-            match held(view, span, &short)?.pop() {
-                None => difference.missing.push(short),
-                Some(item) if is_live(view, &item)? => difference.mine.push(item),
-                Some(_) => difference.cut_off.push(short),
+        let shorts = in_only_one(guess, &corrections);
+        let find = |short: &Short| {
+            held(view, span, short)?.pop().map(|item| is_live(view, &item).map(|is| (item, is))).transpose()
+        };
+        for (short, found) in shorts.iter().zip(look_up_each(threads, &shorts, find)?) {
+            match found {
+                None => difference.missing.push(*short),
+                Some((item, true)) => difference.mine.push(item),
+                Some((_, false)) => difference.cut_off.push(*short),
             }
         }
         Ok(Some(difference))

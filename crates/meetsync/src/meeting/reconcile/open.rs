@@ -144,7 +144,7 @@ impl Open {
                     None => own_guess(&view, span, &contents, &theirs)?,
                 };
                 let guess = contents.hints.0.iter().copied().chain(own).unique().collect_vec();
-                Difference::from_sketch(&view, span, &theirs, &guess)?
+                Difference::from_sketch(&view, span, &theirs, &guess, context.host.threads())?
             }
         };
         let was_listed = matches!(contents.items, Items::Listed(_));

@@ -78,7 +78,7 @@ impl Default for Lacking {
 
 impl Lacking {
     /// The facts of the largest commit, with room for few collisions.
-    const SLOTS: u32 = 16 << 10;
+    const SLOTS: u32 = 32 << 10;
 
     pub fn contains(&self, hash: Hash) -> bool {
         self.slot(hash).load(Relaxed) == hash.hash
