@@ -10,7 +10,7 @@ A fact repeats its author's key, the id of its `via` and a scope. A roster repea
 
 | option | bytes a fact | one flipped bit costs | |
 | --- | --- | --- | --- |
-| every fact whole (`db50def`) | WHOLE_LOG | 1 fact | Built, measured below, and removed |
+| every fact whole (`db50def`) | 381 | 1 fact | Built, measured below, and removed |
 | the facts inside the index, a subtree side by side | | a block | Not built. Every merge would copy the facts, and arrival order is what cursors, snapshots and repair rest on |
 | refer to the `via`'s record | about 149 | all that a key signed: up to 17,000 | Not built |
 | a whole record after every 16 by one author, and changes against that | 146, but over 160 if rosters change | 17 to 32 | Not built. Each write must also search for the author's last record |
@@ -58,11 +58,22 @@ and a stream in the order of arrival breaks the contracts on order and fair shar
 
 ## Packed against whole
 
-PACKED_TABLE
+Both have the new index. Medians of three runs in turn, at 3 million facts ([every run](../results/costs.md)):
+
+| | whole (`db50def`) | packed (`c14ba37`) |
+| --- | --- | --- |
+| bytes a fact: as generated; if rosters change | 463; 463 | 233; 238 |
+| a meeting, in times its signatures: unshaped; standard link | 5.17; 7.90 | 5.36; 7.57 |
+| catching up, % of the rate of signatures: 140,000 behind; empty | 12.0; 18.2 | 11.8; 18.6 |
+| MiB read from a cold disk | 16.6 | 15.2 |
+| a question, µs | 42.0 | 40.9 |
+
+We expected packing to cost speed, and it costs none that these runs can show, so it stays. One case that they leave out does pay. Facts handed in by the million, in order of time, take twice as long as before.
+Probably that is the cards of each roster's members, which are then seldom in the cache; it was not profiled.
 
 ## A cold start
 
-The first meeting asked for under 10 MiB, and the kernel fetched 81, because it reads ahead. The store now tells it not to (`fadvise`), and merges and scans ask for long stretches themselves.
+The first meeting asked for under 10 MiB, and the kernel fetched 81, because it reads ahead. The store now tells it not to (`fadvise`), and merges and scans ask for long stretches themselves. That makes it 15 MiB at 3 million facts, but 33 at 10 million, which we have not broken down.
 
 ## Converting
 
