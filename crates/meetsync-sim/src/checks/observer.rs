@@ -17,6 +17,9 @@ use crate::machine::{Injury, Time};
 use crate::world::cast::CAST;
 use crate::world::{Destroyed, Notary};
 
+/// A subkey's enrollment, and the revocation that rests on it.
+const MAX_FACTS_LOST_TO_A_FLIP: usize = 2;
+
 #[derive(Clone)]
 pub struct Observer {
     pub(super) key: Key,
@@ -367,6 +370,13 @@ impl Observer {
             Durable,
             !is_whole || forgotten.is_none(),
             "a compaction dropped the revocation of {forgotten:?}"
+        );
+        // What is doomed follows from the log's format, so the format itself is held to the promised bound.
+        demand!(
+            Durable,
+            self.injuries != [Injury::FlippedBit] || self.doomed_anchors.len() <= MAX_FACTS_LOST_TO_A_FLIP,
+            "one flipped bit destroyed the records at {:?}",
+            self.doomed_anchors
         );
         let exposed = std::mem::take(&mut self.exposed);
         if !self.doomed.is_empty() {

@@ -39,6 +39,7 @@ impl Node {
         if !self.observer.doomed_anchors.is_empty() {
             let orphans = self.stage.notary.orphans(&self.disk.image(), &self.observer.doomed_anchors);
             self.observer.doomed.extend(orphans.facts);
+            self.observer.doomed_anchors.extend(orphans.anchors);
         }
     }
 
