@@ -3,7 +3,7 @@ import math
 from dataclasses import dataclass, field
 from itertools import islice
 
-from .history import DAMAGE, FULL_DISK_BYTES, TIGHT_DISK_BYTES, Run
+from .history import DAMAGE, FULL_DISK_BYTES, SIGNING, TIGHT_DISK_BYTES, Run
 
 DURABLE, PENDING, REPAIR, RUNNING = "acknowledged is durable", "pending facts", "self-repair", "keeps running"
 
@@ -21,6 +21,7 @@ class Debt:
     excused_pending: set = field(default_factory=set)  # owed again if it claims no loss
     since_repair: int = 0  # no repair excuses what was acknowledged after it
     may_have_compacted: bool = False
+    signed: set = field(default_factory=set)  # by this device since its last repair: those rest on no other record
 
 
 def check(history, findings):
@@ -81,6 +82,8 @@ def check_run(history, findings, run, debt, following):
             findings.require(not held, DURABLE, call, "acknowledged, but not found")
     check_pending(history, findings, run, debt)
     debt.facts |= run.acks[-1].mask
+    for call in (call for op in SIGNING for call in run.answers(op)):
+        debt.signed.update(history.numbering.members(history.numbering.mask(call.acknowledged()) & ~run.acknowledged_before(call.start).mask))
     if run.compacted_at < math.inf:
         findings.count("compactions")
         findings.count("compactions cut short", any(call.op == "compaction" and not call.body and not call.error for call in run.all_calls))
@@ -118,28 +121,28 @@ def check_start(history, findings, run, debt):
         findings.require(not lost, DURABLE, run, f"lost {len(lost)} acknowledged facts in silence, such as {sorted(lost)[:3]}")
     elif set(debt.damage) == {"flip"}:
         findings.count("repairs of flipped bits, with their losses counted")
-        needed = flips_needed(history.catalog, lost)
+        needed = flips_needed(history.catalog, lost, debt.signed)
         findings.require(needed <= len(debt.damage), REPAIR, run, f"{len(debt.damage)} flipped bits cost what takes {needed}: {sorted(lost)[:3]}")
     if not run.on_damage:
         lost = set(history.numbering.members(debt.since_repair & ~run.listings[0].mask)) - {history.catalog.charter}
         findings.require(not lost, DURABLE, run, f"lost {len(lost)} facts that it acknowledged after its repair, such as {sorted(lost)[:3]}")
-        vars(debt).update(vars(Debt(pending=debt.pending)))
+        vars(debt).update(vars(Debt(pending=debt.pending, signed=set() if debt.damage else debt.signed)))
 
 
-def flips_needed(catalog, lost):
+def flips_needed(catalog, lost, signed_here=frozenset()):
     """One for each fact that still has what it names. But a flip in a subkey's record also takes its sponsor's revocation of it,
-    and a second one in the record of an admin or a device takes all that rests on that."""
+    and a second one in the record of an admin or a device takes all that rests on that. Neither takes what was signed here."""
     enrollments = [id for id in lost if id in catalog.views and catalog.kind(id) == "enrollment"]
     subkeys = [id for id in enrollments if catalog.body(id)["role"] == "subkey"]
     hit = {id for id in lost if id in catalog.views and not catalog.names(id) & lost}
 
     def revocation_of(subkey):
-        by_sponsor = (id for id in catalog.revocations.get(catalog.body(subkey)["key"], ()) if id in hit and catalog.kind(id) == "revocation"
+        by_sponsor = (id for id in catalog.revocations.get(catalog.body(subkey)["key"], ()) if id in hit - signed_here and catalog.kind(id) == "revocation"
                       and catalog.views[id]["author"] == catalog.views[subkey]["author"] and len(catalog.body(id)["proof"].get("path", ())) == 1)
         return set(islice(by_sponsor, 1))
 
     def resting_on(member):
-        rosters = {id for id in hit if catalog.kind(id) == "roster" and catalog.body(member)["key"] in catalog.body(id)["members"]}
+        rosters = {id for id in hit - signed_here if catalog.kind(id) == "roster" and catalog.body(member)["key"] in catalog.body(id)["members"]}
         return rosters.union(*(revocation_of(id) for id in subkeys if member in catalog.names(id)))
 
     for subkey in hit.intersection(subkeys):

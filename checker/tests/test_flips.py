@@ -48,3 +48,7 @@ class Flips(unittest.TestCase):
         ]:
             with self.subTest(lost):
                 self.assertEqual(flips_needed(CATALOG, set(lost)), flips)
+
+    def test_what_the_device_signed_itself_rests_on_nothing(self):
+        self.assertEqual(flips_needed(CATALOG, {"subkey", "subkey revoked"}, {"subkey revoked"}), 2)
+        self.assertEqual(flips_needed(CATALOG, {"device", "roster 1", "roster 2"}, {"roster 1", "roster 2"}), 3)
