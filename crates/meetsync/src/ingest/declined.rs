@@ -59,12 +59,8 @@ impl Declined {
         if self.crowded_in.is_some_and(|generation| generation != trust.view().generation()) {
             return Ok(trust.view().roots().first().copied());
         }
-        for crowd in self.crowds.iter() {
-            if trust.is_live(crowd)? {
-                return Ok(crowd.last().or(trust.view().roots().first()).copied());
-            }
-        }
-        Ok(None)
+        // Even if a crowd is cut off, a key whose home is in it may be trusted under another sponsor.
+        Ok(self.crowds.iter().next().and_then(|crowd| crowd.last().or(trust.view().roots().first()).copied()))
     }
 
     /// Whether a key on `chain` is among them for certain.

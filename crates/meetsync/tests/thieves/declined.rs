@@ -161,6 +161,7 @@ fn a_compaction_does_not_make_a_device_forget_a_crowd_of_declined_revocations() 
     disk.fill_up();
     decline(&victim, &crowd.iter().map(|key| net.revoke(&top, key)).collect::<Vec<_>>());
     assert_refuses(&victim, &stolen);
+    assert!(matches!(victim.status().unwrap().partly_stale, Some(Staleness::RevocationDeclined { .. })));
 
     disk.leave_free(u64::MAX / 2);
     victim.compact(&mut |_, _| {}).unwrap();
