@@ -125,7 +125,8 @@ impl Store {
             });
             let position = |record: &Result<Record>| record.as_ref().ok().map(|record| record.at);
             let merged = readings.kmerge_by(|a, b| position(a) < position(b));
-            for record in merged.dedup_by(|a, b| position(a) == position(b)) {
+            // Failures are no duplicates of each other: a read that keeps failing gives them without end.
+            for record in merged.dedup_by(|a, b| a.is_ok() && position(a) == position(b)) {
                 let record = record?;
                 let (fact, mut bytes) = (record.fact.clone(), Vec::new());
                 let mut staged = Staged::new(Record { at: end, ..record }, &Packed::whole(&fact));

@@ -1,6 +1,7 @@
 //! Packed records give every fact back byte for byte, and damage to one costs no more than what rests on it alone.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 
 use itertools::Itertools;
 use meetsync::Error;
@@ -12,7 +13,7 @@ use proptest::prelude::*;
 
 use super::assert_holds;
 use crate::support::tamper::{self, copy_of};
-use crate::support::{Member, Phone, key, roots, scope, secret, settings};
+use crate::support::{FailingDisk, Member, Phone, key, roots, scope, secret, settings};
 
 /// A card is the length of the fact before it, then the key, the id and the scope.
 const CARD_KEY: usize = 2;
@@ -200,18 +201,22 @@ fn nothing_new_rests_on_a_record_that_a_repair_gave_up() {
 }
 
 #[test]
-fn a_segment_from_another_history_hides_no_card() {
+fn a_segment_from_another_history_hides_no_card_and_a_bad_sector_in_it_ends_the_repair() {
     let scene = Scene::new();
     let astray = Phone::caught_up(&scene.root).holding(&scene.facts[..1]);
     astray.snapshot(&MemoryDisk::default()).unwrap();
     let foreign = scene.members[0].subkeys(3);
     let astray = astray.holding(&foreign);
-    let (name, _) = tamper::locate(&*astray.disk, &foreign[0]);
+    let (name, offset) = tamper::locate(&*astray.disk, &foreign[0]);
 
     let disk = copy_of(&*scene.phone.disk);
     disk.create(&name).unwrap().write_at(&tamper::contents(&*astray.disk)[&name], 0).unwrap();
     tamper::remove_index(&*disk);
-    let phone = Phone::on(disk, &scene.root, settings());
+    let disk = Arc::new(FailingDisk::over(disk));
+    let phone = Phone::on(disk.clone(), &scene.root, settings());
+    disk.spoil(&name, offset);
+    assert!(matches!(phone.maintain(), Err(Error::Disk(_))));
+    disk.recover();
     phone.tidy();
     assert_holds(&phone.restart(), &[scene.facts, foreign].concat());
 }
