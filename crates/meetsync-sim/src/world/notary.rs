@@ -55,14 +55,16 @@ impl Notary {
         Arc::new(Watched(signer, self.clone()))
     }
 
-    /// The records that could be read in `before` and cannot in `after`: their own bytes are damaged, or both copies
+    /// The records of `before` that cannot be read in `after` any more: their own bytes are damaged, or both copies
     /// of an enrollment that they rest on, or the record of the subkey that they revoke.
     pub fn destroyed(&self, before: &Image, after: &Image) -> Destroyed {
-        let readable =
-            |image| Log::of(image, Some(self)).records().into_iter().filter(|record| record.is_readable);
+        let records = |image| Log::of(image, Some(self)).records().into_iter();
         let place = |record: &Stored| (record.segment, record.bytes.start, record.fact.id());
-        let left: BTreeSet<_> = readable(after).map(|record| place(&record)).collect();
-        let gone = readable(before).filter(|record| !left.contains(&place(record)));
+        let left: HashMap<_, _> = records(after).map(|record| (place(&record), record.is_readable)).collect();
+        // The library may still read a revocation from what is left of its subkey's record, until its own bytes go too.
+        let gone = records(before).filter(|record| {
+            left.get(&place(record)).is_none_or(|is_readable| record.is_readable && !is_readable)
+        });
         let (facts, anchors) = gone.map(|record| (record.fact.id(), record.anchor)).unzip();
         Destroyed { facts, anchors }
     }
