@@ -37,9 +37,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 | [checking-agreement](checking-agreement.md) | judging from requests and replies alone whether a yes was agreed, and the bugs planted to test that |
 | [blind-spots](blind-spots.md) | ten ways to break the first meeting, why every check missed them, and the rules for the next tests |
 | [flood-search](flood-search.md) | searching for the worst flood instead of replaying ours, and what that found in the first meeting and the second |
-| [second-review](second-review.md) | whether each test that the second design changed is as strict as before, and what that design costs |
-| [third-review](third-review.md) | the same for the tests that changed with the revocation that proves itself |
-| [fourth-review](fourth-review.md) | the same for four changes to the history checker and one to the handover's test; attacks on handovers, signed requests and datagrams |
+| [replaced-tests](replaced-tests.md) | which fault tests were replaced, why, and what the independent check said |
 | [admin-tools](admin-tools.md), [peers-and-console](peers-and-console.md) | joining, rescue, bundles; finding peers, guarding the console |
 | [fleet-tools](fleet-tools.md), [handover](handover.md) | labels without an index, and batches that can be run again; what makes a device sign again by itself |
 | [console-for-the-bad-day](console-for-the-bad-day.md) | letting a phone in; whom a revocation has reached; why the console runs commands |

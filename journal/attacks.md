@@ -1,13 +1,16 @@
-# Attacks
+# Attacks: what got in, and what held
 
-> **Partly superseded.** These attacks were on the first design. Its defences against floods and false accusations have given way to [accepted-facts](accepted-facts.md), [allowances](allowances.md) and [agreement](agreement.md).
+The simulator finds only what its authors thought of. So each design was also attacked by an independent check that read the documents and the source as a thief would:
+with a stolen device key, an admin's and a coordinator's, before and after revocation; as a stranger on the same network; as another user of the machine; and as a web page in the admin's browser.
 
-An independent reading of the source, as a thief would read it: with a stolen device key, an admin's and a coordinator's, before and after
-revocation; as a stranger on the same network; as another user of the machine; and as a web page in the admin's browser.
 Each finding has a test that failed before its fix, in `crates/meetsync/tests/thieves/` or `crates/meetsync-cli/tests/cli/crowding.rs`.
-Work is counted in reads of the disk. Sizes beyond those of the tests are arithmetic, not measurements.
+Work is counted in reads of the disk. Sizes beyond those of the tests are arithmetic, not measurements. [The promises](../docs/promises.md#what-a-thief-can-still-do) list what a thief can still do.
 
-## What got in
+**The lesson:** we answered the first two rounds case by case, each with a cap or a special rule, and a later check [got round those caps](blind-spots.md). What lasted were the changes of design.
+
+## The first design, by reading
+
+> **Partly superseded.** The defences against floods and false accusations in this table have given way to [accepted-facts](accepted-facts.md), [allowances](allowances.md) and [agreement](agreement.md). A "lane" is now called a subtree.
 
 | who | the attack | before | what was done |
 | --- | --- | --- | --- |
@@ -25,12 +28,7 @@ Work is counted in reads of the disk. Sizes beyond those of the tests are arithm
 | any trusted key | Grind an enrollment whose id begins like an honest one's. With 40,000 targets, one try in 200,000 makes a twin that sorts first | that key's revocation took 2.83 round trips, not 1.66 | A short reference means the enrollment held longest |
 | any admitted key | Send a megabyte of empty groups, which no cap counted | half a million were held for one commit | They are malformed |
 
-The first bound in the test of shared keys was a guess: under 1,000 reads for the whole meeting. After the fix it took 1,129 and 2,042, and tracing
-the reads showed the range sums that any flood costs. The test was changed to allow those 1,000 over a meeting with the same floods and no key shared, which fails on the old code.
-An independent review found that weaker: a planted walk over every key of a flood (25,540 reads) was in the control too, and passed. The test now allows 200 over the control
-(43 at most were measured), and half a read for each further key when the floods are four times as large (0.16 at most). The planted walk fails it.
-
-## What was read, and held
+### What was read, and held
 
 None of these was run as an attack. The simulator, the fuzzers and `cli/console.rs` cover some.
 
@@ -41,7 +39,7 @@ None of these was run as an attack. The simulator, the fuzzers and `cli/console.
 - **A web page.** The console checks `Host` and `Origin`, takes its secret in a header, and makes no markup from text. The API is not on a port.
 - **Another user.** The folder, the key and the socket are the owner's alone, and the console's port gives only the page's files without the secret.
 
-## A second round, against running daemons
+## The first design, against running daemons
 
 Another independent check drew up its attacks from the documents, and ran them with the Python client against release builds, on loopback and in a network namespace.
 The machine was busy, so times are rough. "One core" is a daemon pinned to one, and "slowest" is of 20 honest meetings beside the attack. Attacks marked † were run only as tests.
@@ -60,9 +58,9 @@ The machine was busy, so times are rough. "One core" is a daemon pinned to one, 
 | any admitted key | Stop reading, and send messages of 1 MB in 8 meetings. There can be 64 | 480 MiB | 68 MiB. At most 5 MiB wait in a meeting, counted as decoded |
 | a stolen device | Send invalid facts in 60 meetings at once | on one core, an honest meeting was cut after 10 s | The slowest took 4 ms. One key's meetings take turns. **An admin's many keys still made it 7 s** |
 
-The tests are in `thieves/{full_disk,decoys,memory,signatures}.rs`, and beside the daemon's `schedule.rs`. The turns have since moved into the library ([budget.md](budget.md#sixty-four-hostile-peers)). [A review](#can-the-second-rounds-tests-fail) tightened them.
+The tests are in `thieves/{full_disk,decoys,memory,signatures}.rs`, and beside the daemon's `schedule.rs`. The turns have since moved into the library ([budget.md](budget.md#sixty-four-hostile-peers)).
 
-These failed:
+These attacks failed:
 
 - **Split verdicts.** In 25 networks, two stolen admins signed 300 random facts: shared keys, guardians, revocations, conflicting and highest versions. Three daemons were each handed other parts, out of order.
   After they had met, their audits agreed, and so did the Python client on the accepted facts.
@@ -78,31 +76,19 @@ So what a fact takes is a debt of every key on its chain, and it fits while more
 The first version locked honest revocations out of a disk that another program had filled, since it took the log's ordinary tail for debts. Now debts shrink with the room, and none is older than the last roster.
 The second chose facts before it knew them to be valid. An invalid revocation of the thief itself had the thief's debts forgiven, and the junk that it named stayed: 3 bytes of 64 KiB were left.
 Now a peer's fact is taken only in one group with the revocation that it was chosen for. Facts added locally come in no groups, so each such file can still bring 16 KiB for each key that it falsely revokes.
-A thief can still fill all but the reserve. That needs a cap on a lane's facts that outlasts meetings and restarts, and nothing yet tells a large honest lane from a slow thief.
+A thief could then still fill all but the reserve. [Allowances](allowances.md) later bounded that.
 
-### Can the tests of shared keys fail?
+### Can these tests fail?
 
-Eleven bugs were planted in `trust/accepted.rs`, and seven were caught. One that passed, a search of live lanes that is then kept, costs only a first meeting. Three mattered:
+Bugs were planted to find out, and several passed. The tests now catch them.
 
-- A scan of the whole log in every round passed, since a read brings hundreds of facts. The bytes read from the log are now bounded too.
-- A kept search that forgot its keys passed, and so did one that missed new enrollments: a revocation also travels with its key's enrollment. A new test gives both sides the enrollment first.
-
-All three now fail, and no assertion was removed or loosened.
-
-### Can the second round's tests fail?
-
-Someone who wrote none of them planted bugs. No bug was found in the product.
-
-| planted | before | now |
+| planted bug | why it passed | the test now |
 | --- | --- | --- |
-| Debts count for only four fifths, so a team's admin takes 29% of the reserve and a device 24% | All of `full_disk.rs` passed. Its one bound was a quarter, for a share of a fifth, and nothing measured the promised quarter | A new test holds an admin's keys to a quarter (32,480 of 131,072 bytes), and a device is held to a fifth (26,187) |
-| A peer's new name is ignored | `only_a_new_name_makes_an_announcement_news` passed, since a goodbye now makes a peer due too | It fails |
-| The daemon receives out of turn, sends out of turn, or joins no line | No test used the turns through a link | Each fails in `daemon/meetings/tests.rs` |
-
-## What is left
-
-[The promises](../docs/promises.md#what-a-thief-can-still-do) list it. The largest is that a stolen admin's spare keys still get meetings.
-Nothing tells them from its honest team, which needs those meetings to hear of the theft and to be rescued.
+| A walk over every key of a flood (25,540 reads) | The bound was relative to a control, which had the same walk | allows 200 reads over the control, and half a read for each further key when the floods are four times as large |
+| A scan of the whole log in every round | One read brings hundreds of facts | also bounds the bytes read |
+| A remembered search that forgets keys or misses new enrollments | The revocation also travelled with its key's enrollment | gives both sides the enrollment first |
+| A team's admin takes 29% of the reserve | Nothing measured the promised quarter | holds an admin's keys to a quarter, and a device to a fifth |
+| The daemon sends or receives out of turn | No test used the turns through a link | does |
 
 ## The second design
 
@@ -112,3 +98,35 @@ Its scripts for the last wrong answer and the endless meeting were run again aft
 
 These held: false claims of a full subtree, crowding out honest agreements or the second copy, raising an allowance through a second sponsor, telling devices apart by replays, and 7,600 fuzzed meetings.
 It did not try large stores, slow links, full disks or knocking.
+
+## The third design
+
+Attacks on the revocation that proves itself, and on their fixes, found 45 faults, and [caps](caps.md#the-attack) has them. Later rounds aimed at each new feature.
+
+### Hints and streamed sketches
+
+No wrong yes, false agreement, stall or panic came of 5,000 new seeds, 108,000 flights of random lies, or 7,500 honest meetings with up to 700 revocations on a side. A thief can still do these:
+
+| attack | cost |
+| --- | --- |
+| Send a sketch one cell at a time, with 4,096 hints | 23 µs for each byte, against 0.9 without, since each cell is decoded anew. Left, since false empty lists cost as much |
+| Send one cell that confirms the leader's guess, again and again | 22 reads and 20 µs for each byte |
+| Send cells that must be combined | 1 ms at the worst that was found, for 528 bytes |
+| Give junk revocations a late date | They keep their subtree's places in an announcement. An honest one with three newer beside it then takes 1.8 round trips instead of 0.8 |
+| Send 178 bytes that look like a knock, slowly | They hold a stranger's place for 41 s instead of 14 |
+
+### Handovers, signed requests and datagrams
+
+| on | attack | result |
+| --- | --- | --- |
+| handover | A stolen leaver hides a flood behind the plan | **It worked.** The plan showed one key, and the successor signed 4,201 facts, which outlast the leaver. Now over 4,096 unlisted facts are refused. Copying only some could drop a notice or change a verdict |
+| | Two stolen admins promote the device, whose chains as an admin are read first | **31 copies, where 15 were promised.** It is bounded, so the promise was corrected |
+| | A thief below the signer plants rosters and notices | None is copied |
+| requests | A revoked key that is still listed carries a new sponsor, or a subkey; an admin of another team signs | Denied |
+| | A signer has 1,000 enrollments, half of them cut off | At most twice the reads of one with 100 |
+| datagrams | A valid one is replayed, of a key with 600 or 3,000 enrollments, beside 300 or 1,500 revocations | 211 reads for both |
+| agreement | A device declines a fact in one meeting, while another meeting has already agreed on that subtree | **The withdrawn agreement came back**, when the other meeting recorded its spans again. That broke promise 5.4, though the yes was one that the witness would have given. A running meeting now loses what is found full elsewhere (`thieves/found_full.rs`) |
+
+For the last, comparing times was rejected: it would also keep a meeting from agreeing again on a subtree that it has itself made room in.
+
+What is left: a successor copies the leaver's current rosters whatever they list, since the plan names only the teams. And an honest leaver with over 4,096 revoked admins and devices cannot be taken over.

@@ -1,8 +1,12 @@
 # Handover
 
-**Problem.** A fact lives only while its whole chain does, so an admin who left was treated as a thief: replacing a coordinator meant rescuing 1,500 devices in person. Facts and trust rules are frozen.
+## The problem
 
-**Choice.** Each key directly below the leaver consents to the successor. The successor copies the leaver's enrollments of those keys, and its current rosters. Each device further down copies its own under the new chain.
+A fact lives only while its whole chain does, so an admin who left was treated as a thief: replacing a coordinator meant rescuing 1,500 devices in person. Facts and trust rules are frozen.
+
+## The choice
+
+Each key directly below the leaver consents to the successor. The successor copies the leaver's enrollments of those keys, and its current rosters. Each device further down copies its own under the new chain.
 A copy has the body and the date of its original. So it changes no verdict until the leaver is revoked, a copied roster is no conflict, and signing it twice makes one fact.
 
 ## What makes a device sign by itself
@@ -25,11 +29,16 @@ A copy has the body and the date of its original. So it changes no verdict until
 | a revoked key stays behind, so its revocation stops travelling, while the copied roster still lists it | the copies come with notices: of the revoked keys that the signer enrolled or lists, and of those that it had signed notices for |
 | a stolen key consents without its guardians | the consent is checked against the guardians of the enrollment under which it is published |
 | a thief's higher roster hides the admin's own | her latest is copied even when it is not in force |
-| a stolen leaver signs a flood of notices, of enrollments of one key, or of rosters in conflict | the plan lists none of those, so [over 4,096 are refused](fourth-review.md) |
+| a stolen leaver signs a flood of notices, of enrollments of one key, or of rosters in conflict | the plan lists none of those, so [over 4,096 are refused](attacks.md#handovers-signed-requests-and-datagrams) |
 | the leaver has made up devices | no rule can know. The successor is shown the keys directly below, and an untrusted leaver's keys go to rescue |
 
-**What failed.** The first test on running devices revoked the leaver as soon as the root held every copy. In 5 runs of 6 another device then denied an honest subkey, since the revocation crossed ahead of the copies, as revocations must.
-Nothing in the frozen protocol can hold it back. So the tools and the guide now say to wait until the copies have spread, and the test waits for `handover status` on each device. A library test shows the lockout, and that one meeting ends it.
+## What failed
 
-**What is left.** Two stolen admins can use up a device's 16 chains, and a stolen sponsor can bury the new chain under 256 enrollments. The device then does not follow, and `handover status` names it.
+The first test on running devices revoked the leaver as soon as the root held every copy. In 5 runs of 6 another device then denied an honest subkey, since the revocation crossed ahead of the copies, as revocations must.
+Nothing in the frozen protocol can hold it back. So the tools and the guide now say to wait until the copies have spread, and the test waits for `handover status` on each device. A library test shows the lockout, and that one meeting ends it.
+So "nobody is locked out" holds only until the leaver is revoked, and "revoking it costs nothing" is true only of the device that says it.
+
+## What is left
+
+Two stolen admins can use up a device's 16 chains, and a stolen sponsor can bury the new chain under 256 enrollments. The device then does not follow, and `handover status` names it.
 What a device signs under the old chain just before the leaver is revoked is lost if it was stale until then. The leaver's key can revoke the keys for ever, since a consent cannot be withdrawn.

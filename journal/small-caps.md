@@ -64,21 +64,10 @@ Each round drew seeds that had never been played, on 24 virtual machines of 8 co
 | 10,000,000 | 1 | **A wrong yes.** A dialer that had only sent facts did not count as having joined in, and so was not told of a revoked key that was enrolled late (10035236) |
 | 30,000,000, on `bec78ec` | 4 | Beside a bad sector, each revocation cost two attempts to rewrite the second copy (30122500). No answer was wrong, and no fact lost |
 
-The other failures were the simulator's own. Each change to a check had [an independent review](third-review.md).
+The other failures were the simulator's own. Each change to a check had [an independent check](replaced-tests.md#the-simulator).
 
-A rewrite of the second copy looks up every key in it, so one that cannot read the store is now left to maintenance, which commits wake at most once a minute for it.
-Meanwhile each new revocation is appended to the file before it is acknowledged, as before. That seed passes, and `beside_a_bad_sector_new_revocations_are_copied_without_trying_the_rewrite_again` guards it.
-
-The simulator was changed for the other three seeds of that round, and for two of 50,400 that were played just before. All five now pass. [An independent review](third-review.md#the-changes-after-the-last-200000-seeds) narrowed two of the changes.
-
-| seeds | the simulator's mistake | now |
-| --- | --- | --- |
-| 29005781, 29048280 | After the faults had ended, it killed a device in every sweep, between finding damage and mending it | The repair comes first |
-| 30088051 | A device caught up beside a full subtree, and died in that call. By its restart the simulator had forgotten what was full | Each meeting keeps that list |
-| 30033145 | A liar's forged enrollment counted as a question only if its key was revoked when it was sent. This one was revoked on the way | The key is looked for in the liar's bytes when the answer is judged |
-| 30140610 | It panicked on signing a revocation with over eight consents | Such a key revokes itself |
-
-The first change is in `bec78ec`. After the others, the first 20,000 seeds of the round passed again, and three planted bugs that aim at those checks were each caught within 500 seeds.
+The last of those is guarded by `beside_a_bad_sector_new_revocations_are_copied_without_trying_the_rewrite_again`. A rewrite that cannot read the store is now left to maintenance, and each new revocation is still appended before it is acknowledged.
+After the last changes to the simulator, the first 20,000 seeds of that round passed again. The whole round was not repeated.
 
 ## Planted bugs
 
@@ -101,17 +90,3 @@ Two more went with their mechanisms: evidence, and the reserve within an allowan
 
 Two wrong yeses that an attack found meanwhile were beyond the simulator at first. One, a revocation that cuts off marks while they cross, needs more marks than a meeting has in flight, and is caught since there is a pool of 250.
 The other is a revoked key whose slots are not all marked yet. Planted again, it was not caught in 1,500 seeds, although a thief's scheme aims at it. It is not among the planted bugs, and only the library's own tests guard it.
-
-## The seeds that failed at `eb24927`
-
-A new format changes what a seed plays, so they were replayed on that commit. Only the first two rows were reduced; the rest is read from each failure's message.
-
-| seeds | what failed | now |
-| --- | --- | --- |
-| 5026258, 6041503, 5056513 | W2: a revocation was declined with an enrollment that it did not need | a script, and a planted bug |
-| 6014495 | a loan took a subtree to 820 bytes of 727 | a script; there are no loans |
-| 6040600 | the revocation of a trusted key stayed out of a full subtree, as in W2 | the same check, with no excuse |
-| 111863, 5012697, 6007560, 6049704 | beside a full subtree, a fact outside it did not cross | only the subtrees that were found full are excused, and nothing travels with a revocation any more |
-| 5007808, 5016087, 6071167, 5013325, 5022438 | a device refused a question with no reason that the simulator knew | no answer was wrong; refusals are now held to the exact accounts |
-| 6011008, 6040123, 6012454 | the simulator's own errors, about evidence, an enrollment that may have been pending, and a first witness | those checks are rewritten, or know more |
-| 6025997 | a pending fact came into force late | `Durable` is unchanged, and no seed has shown it since |

@@ -52,6 +52,9 @@ Four evaluations, which share no rule's code: the library, the audit, a model in
 The tests found no wrong verdict. They found one fault nearby: a pending fact that turns out to be unauthorised stays in the log, and
 provisioning from outside then refused the whole of that honest snapshot.
 
+Two laws were at first tested only against a restatement of themselves. "Compaction is safe" now calls the real `compact`. "Agreement is enough" now asks two real devices every question after every message,
+and compares with the plain rules on the union of their facts. Of four bugs planted in what an answer rests on, that caught two, and a test of meetings the third. The fourth seems to change no answer between honest peers.
+
 ## The audit
 
 It numbers ids and keys, and keeps 20 bytes of numbers for each fact beside them. A fact is numbered after those that it names, so one sweep forwards

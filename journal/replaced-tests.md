@@ -1,0 +1,87 @@
+# Fault tests that were replaced, and why
+
+## The rule
+
+When a fault test fails, the system is mended. The test's limits, timing, workload and seed stay as they are. If the test itself is wrong, it is replaced by one as strict,
+and someone who did not write the change checks it. This page is the record of those replacements.
+
+The independent check reads the change against [the promises](../docs/promises.md), and then tries to get a violation past it, with a doctored history or a planted bug.
+**That was worth doing: about half of the replacements let something through, and were narrowed.** An excuse written for one failure tends to cover its whole neighbourhood.
+Three of the narrowed tests then showed real bugs.
+
+The full minutes of each check are in the history: `git show af4eb1e:journal/NAME.md`, for `second-review`, `third-review`, `fourth-review` and `real-faults`.
+
+## The history checker
+
+| the test demanded | why that was wrong | the independent check said |
+| --- | --- | --- |
+| A repaired device has not caught up | It has, if every acknowledged fact is intact. Now it must hold them all | **Weaker, twice.** A false "caught up" passed after a power loss or a cut meeting. Narrowed; seven doctored histories now fail |
+| Damage excuses a device, even after its machine was replaced | The judge crashed on it | Stricter |
+| An event for each fact | A roster in conflict is told as the conflict, and a key that is revoked twice may be told once | **Weaker.** A made-up conflict, a false id or one `burst` hid facts, and silence passed. Narrowed |
+| A revocation dates from the request that was answered | An earlier request, whose reply was lost, had signed the same bytes | **Weaker.** An answer could use a fact before the fact's date. Narrowed |
+| A flood is known by a device's warning (first design) | 2,400 rosters of a revoked key stayed behind with no warning | **Weaker.** Narrowed, and later [dropped](checking-agreement.md) with all flood detection |
+| An export revokes each revoked key that it enrolls | Revoking a key above it is enough | Right, but that revocation could have stayed pending. Each part must now be importable |
+| Only a peer brings a lost fact back | A repair keeps the facts below a lost enrollment, and they return with it | **Too wide:** it held for facts from before a wipe. Narrowed |
+| A snapshot is always accepted | Not if its signer is revoked, or the disk is full | **Too wide:** any error passed. Narrowed, which showed a bug in `provision` |
+| No maintenance is due straight after an audit | An audit always starts some | As strict |
+| All devices converge | Cut-off devices get no meetings | Right, but a device could leave itself out by a revocation that only it held. Narrowed |
+| The second copy survives damage and then a wipe | We held that to be two faults, and had the recorder audit in between | Not checked. **Taken back:** the product now checks that copy itself, and the audit is gone |
+| An event's id is among the arrivals | A revocation inside a notice is in force, but is not listed | As narrow as its case |
+| A no for a cut-off key that the device has never heard of | That needs a complete meeting | As narrow as its case |
+| Answers about a full subtree, once its key is revoked | Finding it full had ended the agreement | As narrow as its case |
+| The second copy is mended, and a refused peer keeps its revocation, on a disk with no room | Stated limits. Excused only while the recorder measures under 1 MiB free, or the peer's chain did not fit | As narrow as their cases |
+| Answers after meeting a device whose disk had declined a revocation | That device is no witness for the key | **Left weaker:** every refusal after such a meeting is excused |
+| Answers after meeting a wiped coordinator | It was rightly no witness. The recorder now has it meet other admins first | As narrow as its case; the judge is unchanged |
+| The hand-written honest history passes | Its thief was never told why it was refused, against the promise | Stricter |
+| Meetings confirm every device at the end | [Not if the witnesses all lie in one branch](real-faults.md#how-a-run-ends) | As strict. The history that failed still fails |
+| A refusal in a full subtree says `not_agreed` | `witness_untrusted` was also true | As strict: the same questions may be refused |
+| A meeting that no status shows to follow a repair came before it | The recorder had been killed just after the repair | **Weaker.** A false "caught up" before that meeting passed. Narrowed |
+| A refused meeting agrees on nothing | What was agreed before the refusal stands | As strict |
+
+## The simulator
+
+| the test demanded | why that was wrong | the independent check said |
+| --- | --- | --- |
+| A key with no chain to show is let in; a disk that fills and is freed within a meeting is no fault; bytes of a failed commit count as intact | The simulator's own mistakes | Within the promises |
+| An old head together with a damaged log is noticed | Nothing on the disk tells that from a torn write | A real limit. The promises now state it |
+| A peer's chain is stored in a call that the simulator sees | The call that ends the meeting can store it | **Too wide:** it covered peers known to be revoked. Narrowed |
+| In 500 seeds some meeting ends beside a flood | Only one seed had, by accident. It is now a script | Stricter, but blind to three of seven planted bugs. All seven now fail |
+| No cut-off fact is taken (seeds 40824, 41349) | A record that a repair left pending took effect later | **Too wide, and taken back** |
+| Excuses that came with the second design: half a snapshot, a revocation kept out, damage after a failed read | They followed the new design | **All three too wide.** Narrowed |
+| Limits that came with the third design: replays, restarts, jobs of maintenance, reads for each fact | They followed the new design | **All four looser without cause.** Put back; 28,000 seeds pass |
+| Seven checks, after 18 of 200,000 seeds failed (`c237194`, `8b2acc7`, `b7e884f`, `2b6a288`, `17c2870`, `2d99695`, `863c1a5`) | Each demanded what the promises do not, beside full subtrees, failing disks or repairs | None touches the checks of a yes, or excuses a lost fact. Three are right, and four a little wider than their cases or weaker in time. All 45 planted bugs were still caught |
+| A witness that has told a doubt still confirms (`bcad31a`); only stored facts are sent (`cc19fbe`) | The simulator could not see the cause | The old checks were wrong, but **both new ones were too wide.** Narrowed |
+| Five seeds of the last 200,000 (`2ac4e78`, `03833e4`) | It killed a device before every repair, forgot what was full, misread a liar, and panicked on a typed error | The old checks were wrong. **Two of four changes were too wide.** Narrowed |
+| The flood search: no revocation of a cut-off key crosses | A device must send one [when asked about that key](flood-search.md#answers-about-cut-off-keys) | The old check was wrong, but **the new one missed 97 of 564 planted leaks.** Narrowed |
+
+## The lab and the library's tests
+
+| the test demanded | why that was wrong | the independent check said |
+| --- | --- | --- |
+| A fleet's meeting is judged on what its sides held at its start | A flooder's revocation can arrive midway from another meeting | **Weaker, twice:** a coordinator's revocation excused its whole region. Narrowed. The runs on many machines were not judged again |
+| Under 1,000 reads beside floods that share keys | The bound was a guess. It became relative to a control | **Weaker:** a planted walk over every key passed. [Narrowed](attacks.md#can-these-tests-fail) |
+| Dozens of revocations take no more turns than one | Untrue for a carrier that listens. It became 3.2 round trips | **Too loose** for a carrier that dials. Now 2.3 |
+| Tests that the second design changed | Flood detection was gone | **Six were looser than they had to be.** Tightened. Three limits rose for good: an idle meeting from 2.0 round trips to 2.3, a revocation from 1.75 to 1.76, answers beside a small flood from 0.65 s to 1.5 |
+| Tests that the third design changed | Revocations and announcements were new | **Eight were looser, three of them unable to fail.** Tightened. Putting two strict tests back **showed two bugs**: 30 bytes cost 25,583 reads, and a stranger had 15 facts verified where 3 are allowed |
+| Tests that changed with hints and streamed sketches | The protocol changed | Two were too wide. Narrowed |
+| A full queue, and a revoked admin's last words | [Mutation testing](../results/mutants.md) showed that three tests no longer reached their cases | Stricter: they catch seven planted bugs, of which the old ones caught none |
+| After a handover nobody is locked out when the leaver is revoked | A revocation [overtakes the copies](handover.md#what-failed), as it must | Not as strict alone, but a test of the library has the dropped case |
+
+## What was left weaker
+
+These were found by those checks and not narrowed. They are as they stood at each check.
+
+- The test of the saved floods pins their known misses. It catches a step back, but passing it does not mean that [the targets](flood-search.md#what-is-still-broken) are met.
+- Keys that two live floods share could cost a meeting 200 more reads. They now cost up to 2,900 with 32,000 keys, and the test allows 3,200. It still rules out work for every key.
+- The lab and the history checker hold a partial meeting to the subtrees that it names, but not to naming narrow ones. Only the tests of meetings do.
+- The simulator's meeting that is cut inside a flood no longer demands that the flooder alone is named. The flood of `bench budget` shows how much was taken, but sets no limit on it.
+- A device with a full disk keeps neither the enrollment nor the revocation of a key that it had not heard of, and then meets that key. It used to refuse it.
+- A key's revocation is read from the index alone, so a flipped bit in the fact gives the right no, where it gave "damaged".
+- The simulator excuses:
+  - catching up although a subtree was skipped that is full only at the witness (2 of 8,000 seeds);
+  - a no for an unknown key although the disk declined a revocation in that meeting (1 of 28,000). No revocation can make that a yes;
+  - in a subtree that is left out, any revocation below a sponsor of over 256 keys, also of the oldest 256, which are asked about;
+  - any refusal after a meeting with a witness that may have declined a revocation;
+  - a revocation that is sent while the store cannot be read, for as long as that lasts;
+  - a revocation in answer to a forged roster or revocation that names its key, as if that were a question.
+- A device forgets at a restart the damage that it has not yet mended, and finds it again when it next reads there. One that is always killed in between never mends.
