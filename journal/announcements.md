@@ -13,7 +13,7 @@ A carried revocation was in force after 1.8 to 2.1 round trips. It waited until 
 | announce only the latest | a thief crowds them out, and one that is older takes three flights |
 | **announce both, in a sealed frame of fixed size** | |
 
-The frame holds five of the latest revocations of admins and devices, and a sketch of 44 cells. "Latest" is shared down the tree (`store/recent.rs`), so a thief's junk pushes out only its own.
+The frame holds five of the latest revocations of admins and devices, and a sketch of 44 cells. "Latest" is shared down the tree (`store/recently_revoked.rs`), so a thief's junk pushes out only its own.
 
 A listener may not send more until it knows that the call is no recording. The dialer's **echo** of the listener's nonce shows that half a round trip before the handshake can.
 Echoing only once the whole announcement had come left 24 revocations at 2.06 round trips. Echoing as soon as the nonce has come makes it 1.97.

@@ -50,7 +50,7 @@ What fills is capped: 3 MiB of the index's branch blocks, about 3 MB of enrollme
 The highest mark is still creeping up at the end, by a few MiB for each doubling. It is half of its aim of 64, and we have not shown where it stops.
 
 Reading the code for a leak found one, which only a thief could cause. Each roster of a made-up team could add an entry to the remembered stretches of teams without
-a conflict (`trust/quiet.rs`). They are now capped.
+a conflict (`trust/negative_cache.rs`). They are now capped.
 
 ## Catching up on a fast link: a miss
 

@@ -96,7 +96,7 @@ before it can say which. So the search stays linear in the flood, and **the reme
 
 ### What was built: one pass
 
-- **All the versions at once** (`trust/sieve.rs`). A window held 16,384 versions in a tree of lists, and each window passed every signer again. Now a roster is
+- **All the versions at once** (`trust/conflict_finder.rs`). A window held 16,384 versions in a tree of lists, and each window passed every signer again. Now a roster is
   24 bytes in a vector that is sorted once. It holds 262,144 versions, more than an admin can put in conflict, in at most 9.4 MB for the length of the question.
   To fit, members are compared by a 64-bit SipHash of their hash, under a random key that lasts for one pass. A plain prefix could be ground to collide.
   Holding whole hashes would take 19 MB. The price is a chance of 2⁻⁶⁴ that a conflict is overlooked.

@@ -2,7 +2,7 @@
 
 use meetsync::device::Credentials;
 use meetsync::fact::{self, Fact, Key, Label, Scope, file};
-use meetsync::store::sums::{Digest, Sketch, Sum, Tally, Totals};
+use meetsync::store::sums::{Counts, Digest, Sketch, Sum, Totals};
 
 use super::fixture::FIXTURE;
 use crate::link::wire;
@@ -56,7 +56,7 @@ pub fn sums(input: &[u8]) {
     fn decode<S: Sum>(input: &[u8]) -> Option<S> {
         S::from_bytes(input).inspect(|sum| assert!(input.starts_with(&sum.to_bytes())))
     }
-    decode::<Tally>(input);
+    decode::<Counts>(input);
     decode::<Digest>(input);
     if let Some(sketch) = decode::<Sketch>(input) {
         let cells = sketch.cells();
@@ -71,5 +71,5 @@ pub fn sum_seeds() -> Vec<Vec<u8>> {
         totals.insert(&fact.id());
         seeds.push(totals.sketch.to_bytes());
     }
-    seeds.into_iter().chain([totals.tally.to_bytes(), totals.digest.to_bytes()]).collect()
+    seeds.into_iter().chain([totals.counts.to_bytes(), totals.digest.to_bytes()]).collect()
 }

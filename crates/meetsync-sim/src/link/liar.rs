@@ -7,7 +7,7 @@ use meetsync::fact::{Fact, FactId};
 use meetsync::meeting::wire::{Channel, Estimator, Fault, Items, List, Message, Omission, Step, WireSpan};
 use meetsync::store::Subtree;
 use meetsync::store::address::{self, Tier};
-use meetsync::store::sums::Tally;
+use meetsync::store::sums::Counts;
 
 use super::wire;
 use crate::machine::{one_in, pick, up_to_bits};
@@ -320,7 +320,7 @@ fn any_subtree(dice: &mut Rng) -> Subtree {
 }
 
 fn false_estimator(dice: &mut Rng) -> Estimator {
-    let mut tally = Tally::default();
+    let mut tally = Counts::default();
     tally.count = false_count(dice);
     dice.fill(&mut tally.ones);
     Estimator::of(&tally, dice.usize(..=Estimator::FINE))

@@ -50,7 +50,7 @@ fn cancelling(count: u32, sides_alternate: bool, id_of: impl Fn(u32) -> FactId) 
 #[cfg(test)]
 mod tests {
     use meetsync::meeting::wire::Estimator;
-    use meetsync::store::sums::{Sketch, Sum, Tally};
+    use meetsync::store::sums::{Counts, Sketch, Sum};
 
     use super::*;
 
@@ -73,8 +73,8 @@ mod tests {
     fn ground_ids_make_a_large_difference_look_small() {
         let estimate = |serials: Vec<u32>| {
             let [even, odd] = [0, 1].map(|side| serials.iter().copied().skip(side).step_by(2));
-            let theirs = Estimator::of(&sum_of(Tally::default(), even), Estimator::FINE);
-            theirs.difference(&sum_of(Tally::default(), odd))
+            let theirs = Estimator::of(&sum_of(Counts::default(), even), Estimator::FINE);
+            theirs.difference(&sum_of(Counts::default(), odd))
         };
         assert!(estimate((0..2000).collect()) > 1000);
         assert!(estimate(cancelling(2000, true, id_of)) < 50);

@@ -12,7 +12,7 @@ use itertools::Itertools;
 use parking_lot::{Condvar, Mutex};
 
 use super::Settings;
-use crate::meeting::{FairQueue, Flow, Meeting, Share, Step, Work};
+use crate::meeting::{FairQueue, Flow, Meeting, Schedulable, Share, Step};
 use crate::platform::Clock;
 use crate::store::Subtree;
 
@@ -51,7 +51,7 @@ struct Account {
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Ticket(u64, Id);
 
-impl Work for Ticket {
+impl Schedulable for Ticket {
     fn is_urgent(&self) -> bool {
         false
     }
@@ -93,7 +93,7 @@ impl Seat {
         let may_start = self.reserve(2 * input_bytes) && self.take_turn();
         let result = may_start.then(|| work(&mut meeting));
         drop(turn);
-        if !self.hold(meeting.subtree(), meeting.room()) {
+        if !self.hold(meeting.subtree(), meeting.memory_bytes()) {
             meeting.give_up_memory();
         }
         result
@@ -143,11 +143,11 @@ impl Share for Seat {
         held.is_some_and(|(subtree, held)| self.hold(subtree, held + bytes))
     }
 
-    fn give_way(&self) -> bool {
+    fn yield_turn(&self) -> bool {
         self.take_turn()
     }
 
-    fn is_crowded(&self) -> bool {
+    fn is_contended(&self) -> bool {
         let state = self.budget.state.lock();
         state.turns.len() >= state.max_turns
     }

@@ -139,7 +139,7 @@ impl Watcher {
         self.place = Some((view.generation(), cursor));
         let is_behind = cursor < view.end();
         self.told.note_allowances(warnings, &mut events);
-        events.extend(self.told.note_disk(self.device.store().is_tight()));
+        events.extend(self.told.note_disk(self.device.store().is_low_on_space()));
         if !is_behind || freshness.is_err() {
             events.extend(self.told.note_freshness(&freshness));
         }

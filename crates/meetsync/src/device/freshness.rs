@@ -8,7 +8,7 @@ use super::agreements::Agreements;
 use super::{Device, Error};
 use crate::fact::Key;
 use crate::meeting::Agreement;
-use crate::store::{Link, Subtree, View, Wanted};
+use crate::store::{EnrollmentFilter, EnrollmentLink, Subtree, View};
 use crate::trust::{Grant, Standing, Trust};
 
 /// Why a device refuses a privileged request, and what cures that. With the first four it refuses all of them.
@@ -115,7 +115,7 @@ impl Device {
         let own = trust.best_grant(&self.key())?.map(|grant| grant.subtree()).unwrap_or_default();
         let shared = |chain: &Subtree| own.iter().zip(chain.iter()).take_while(|(a, b)| a == b).count();
         let branch = |chain: &Subtree| (shared(chain) < chain.len()).then(|| chain.up_to(shared(chain) + 1));
-        let doubted = match self.store().doubted_branch() {
+        let doubted = match self.store().unconfirmed_branch() {
             _ if self.store().is_made_with(&self.key()) => None,
             Some(first) if is_of_branch(trust, &witness[shared(witness)..], &first)? => return Ok(()),
             Some(_) => None,
@@ -125,17 +125,19 @@ impl Device {
         };
         // Nothing looks for them again once the device has caught up.
         self.0.ledger.release_overdue()?;
-        Ok(self.store().mark_caught_up_doubting(trust.view(), doubted)?)
+        Ok(self.store().mark_caught_up_from_branch(trust.view(), doubted)?)
     }
 }
 
 /// Whether any of `keys` is enrolled in `branch`. With a second sponsor, a thief could otherwise confirm itself.
 pub(super) fn is_of_branch(trust: &Trust, keys: &[Key], branch: &Subtree) -> Result<bool, Error> {
-    let (view, test) = (trust.view(), |link: &Link| branch.holds(&link.subtree()));
+    let (view, test) = (trust.view(), |link: &EnrollmentLink| branch.holds(&link.subtree()));
     let name = blake3::derive_key("a search for a branch", &branch.path().0);
     for key in keys {
-        if view.home(key)?.is_some_and(|home| branch.holds(&home))
-            || !view.live_enrollments(key, Wanted { name, test: &test, ..Wanted::ANY }, 0)?.is_empty()
+        if view.first_subtree(key)?.is_some_and(|home| branch.holds(&home))
+            || !view
+                .live_enrollments(key, EnrollmentFilter { name, test: &test, ..EnrollmentFilter::ANY }, 0)?
+                .is_empty()
         {
             return Ok(true);
         }

@@ -333,7 +333,7 @@ impl Device {
     pub fn snapshot(&self, to: &dyn Disk) -> Result<(), Error> {
         self.trust()?;
         if let Some(caught_up) = self.store().snapshot(to, self.charter())?
-            && self.0.ledger.in_doubt(&caught_up)?.is_empty()
+            && self.0.ledger.unvouched_subtrees(&caught_up)?.is_empty()
         {
             Voucher::sign(&*self.0.identity.signer, &caught_up)?.write(to)?;
         }

@@ -44,7 +44,7 @@ pub fn provision(
     }
     // The snapshot of an earlier release has been indexed afresh, and its voucher is for exact sums.
     while !ledger.store().view()?.has_exact_sums() {
-        ledger.store().work_off_backlog()?;
+        ledger.store().process_backlog()?;
     }
     let as_given = ledger.store().view()?;
     // A thief leaves its own revocation out of its snapshot, but the second copy may hold it.

@@ -1,6 +1,6 @@
 //! Whom a revocation has reached, as far as this device's own meetings prove.
 //!
-//! Nothing is noted for each revocation. A meeting leaves one [`Shared`], which speaks for all that were held when it
+//! Nothing is noted for each revocation. A meeting leaves one [`SharedRevocations`], which speaks for all that were held when it
 //! began. They are kept in memory only, so a restart can only make the device claim less.
 
 use std::collections::VecDeque;
@@ -10,9 +10,9 @@ use itertools::Itertools;
 
 use super::{Device, Error};
 use crate::fact::{Key, Role};
-use crate::meeting::{Shared, thin_out};
+use crate::meeting::{SharedRevocations, cap_spans};
 use crate::store::address::{Span, Tier};
-use crate::store::crowded;
+use crate::store::busiest_subtree;
 
 const MAX_MEETINGS: usize = 512;
 const MAX_SPANS: usize = 8;
@@ -20,23 +20,23 @@ const MAX_SPAN_BYTES: usize = 2 << 10;
 
 /// Oldest first.
 #[derive(Default)]
-pub(super) struct Reach(VecDeque<Shared>);
+pub(super) struct Reach(VecDeque<SharedRevocations>);
 
 impl Reach {
-    pub fn record(&mut self, mut new: Shared) {
-        thin_out(&mut new.marks, MAX_SPANS, MAX_SPAN_BYTES);
+    pub fn record(&mut self, mut new: SharedRevocations) {
+        cap_spans(&mut new.marks, MAX_SPANS, MAX_SPAN_BYTES);
         self.0.retain(|old| old.generation >= new.generation && !new.replaces(old));
         self.0.push_back(new);
         if self.0.len() > MAX_MEETINGS {
             // So that a thief's many keys push out only each other.
-            let branch = crowded(self.0.iter().map(|shared| &shared.peer));
+            let branch = busiest_subtree(self.0.iter().map(|shared| &shared.peer));
             let oldest = self.0.iter().position(|shared| branch.holds(&shared.peer));
             self.0.remove(oldest.unwrap_or(0));
         }
     }
 }
 
-impl Shared {
+impl SharedRevocations {
     fn covers(&self, span: &Span) -> bool {
         self.marks.gaps(span).next().is_none()
     }
@@ -79,8 +79,8 @@ mod tests {
     use super::*;
     use crate::fact::FactId;
 
-    fn met(sponsor: u8, number: usize) -> Shared {
-        Shared {
+    fn met(sponsor: u8, number: usize) -> SharedRevocations {
+        SharedRevocations {
             peer: [Key([sponsor; 32]), Key(FactId::of(&number.to_le_bytes()).0)].into_iter().collect(),
             as_of: Duration::ZERO,
             generation: 1,

@@ -89,7 +89,7 @@ impl Session {
 
     /// How long to wait for the link before giving up. Once it is zero, the meeting is over.
     pub fn patience(&self) -> Duration {
-        self.seat.meeting.lock().patience(&self.host())
+        self.seat.meeting.lock().time_left(&self.host())
     }
 
     /// Whether there is nothing left to send or to wait for.
@@ -117,7 +117,7 @@ impl Session {
     }
 
     pub fn finish(self) -> Report {
-        self.work(0, Meeting::wind_up);
+        self.work(0, Meeting::drain_received);
         let meeting = self.seat.meeting.lock().id;
         self.device.0.agreements.lock().conclude(meeting);
         let shared = self.seat.meeting.lock().take_shared();

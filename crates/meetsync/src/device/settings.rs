@@ -52,20 +52,20 @@ impl Default for Settings {
 }
 
 impl Settings {
-    pub(super) fn store(&self, roots: Arc<[Key]>, new_id: store::StoreId) -> store::Options {
-        store::Options {
+    pub(super) fn store(&self, roots: Arc<[Key]>, new_id: store::StoreId) -> store::StoreOptions {
+        store::StoreOptions {
             roots,
             new_id,
-            seal_after_facts: self.seal_after_facts.max(1),
+            flush_after_facts: self.seal_after_facts.max(1),
             reserve_bytes: self.disk_reserve_bytes,
             caps: self.caps,
         }
     }
 
-    pub(super) fn ledger(&self, platform: &Platform) -> ingest::Options {
+    pub(super) fn ledger(&self, platform: &Platform) -> ingest::IngestOptions {
         let Platform { clock, second_disk, .. } = platform.clone();
         let Self { allowances, max_pending_facts, max_second_copy_bytes, verify_threads, .. } = *self;
-        ingest::Options {
+        ingest::IngestOptions {
             allowances,
             clock,
             second_disk,

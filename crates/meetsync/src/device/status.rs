@@ -66,8 +66,8 @@ impl Device {
             partly_stale,
             answers_own_team,
             has_members_secret: self.members_secret().is_some(),
-            disk_full: self.store().is_tight(),
-            mended: self.store().mended(),
+            disk_full: self.store().is_low_on_space(),
+            mended: self.store().repaired(),
             allowances: self.allowance_warnings(&trust)?,
         })
     }

@@ -73,7 +73,7 @@ impl Device {
     /// Call it before exporting or adding the first part of a whole bundle.
     pub fn start_bundle(&self) -> Result<BundleStart, Error> {
         let (trust, store) = (self.trust()?, self.store());
-        let confirmed = store.is_confirmed() && self.0.ledger.in_doubt(trust.view())?.is_empty();
+        let confirmed = store.is_confirmed() && self.0.ledger.unvouched_subtrees(trust.view())?.is_empty();
         let start = BundleStart { lineage: store.lineage().to_string(), confirmed };
         Ok(trust.view().check().map(|()| start)?)
     }

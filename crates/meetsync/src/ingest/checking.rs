@@ -8,8 +8,8 @@ use itertools::Itertools;
 
 use super::{Ledger, Refusal};
 use crate::fact::{self, Fact, Key, Verified};
-use crate::platform::as_they_come;
-use crate::store::{Lookahead, Position, Result, View};
+use crate::platform::map_pipelined;
+use crate::store::{Position, Prefetch, Result, View};
 use crate::trust::{Unauthorised, validity};
 
 /// About 3 ms of work. In batches of 32 facts, signatures take a quarter longer.
@@ -20,7 +20,7 @@ const FACTS_PER_JOB: usize = 80;
 pub(super) struct CheckedGroups {
     pub groups: Vec<Checked>,
     pub searched: Searched,
-    pub lookahead: Option<Lookahead>,
+    pub prefetch: Option<Prefetch>,
 }
 
 /// A group whose signatures have been checked.
@@ -53,14 +53,14 @@ impl Ledger {
             (!job.is_empty()).then_some((job, all_facts >= job_facts))
         });
         let checked =
-            as_they_come(threads, jobs, |(job, looks_ahead)| self.check_job(&view, &job, looks_ahead));
+            map_pipelined(threads, jobs, |(job, prefetches)| self.check_job(&view, &job, prefetches));
         if all_facts > 0 {
             tracing::trace!(target: "meetsync::verifying", facts = all_facts);
         }
         checked.into_iter().fold_ok(CheckedGroups::default(), CheckedGroups::merge)
     }
 
-    fn check_job(&self, view: &View, groups: &[Vec<Fact>], looks_ahead: bool) -> Result<CheckedGroups> {
+    fn check_job(&self, view: &View, groups: &[Vec<Fact>], prefetches: bool) -> Result<CheckedGroups> {
         let mut verified = fact::verify(self.network(), &groups.concat()).into_iter();
         let check = |group: &Vec<Fact>| self.check_group(view, verified.by_ref().take(group.len()));
         let groups: Vec<Checked> = groups.iter().map(check).try_collect()?;
@@ -73,9 +73,9 @@ impl Ledger {
             let is_enrolled = !view.is_revoked(&key)? && view.is_enrolled(&key)?;
             searched.insert(key, (!is_enrolled).then_some(view.end()));
         }
-        let lookahead =
-            looks_ahead.then(|| view.look_ahead(groups.iter().flat_map(Checked::facts))).transpose()?;
-        Ok(CheckedGroups { groups, searched, lookahead })
+        let prefetch =
+            prefetches.then(|| view.prefetch(groups.iter().flat_map(Checked::facts))).transpose()?;
+        Ok(CheckedGroups { groups, searched, prefetch })
     }
 
     fn check_group<E: Into<Refusal>>(
@@ -108,7 +108,7 @@ impl CheckedGroups {
     fn merge(mut self, later: Self) -> Self {
         self.groups.extend(later.groups);
         self.searched.extend(later.searched);
-        self.lookahead = self.lookahead.into_iter().chain(later.lookahead).reduce(Lookahead::merge);
+        self.prefetch = self.prefetch.into_iter().chain(later.prefetch).reduce(Prefetch::merge);
         self
     }
 }

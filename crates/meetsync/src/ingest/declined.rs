@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::Ledger;
-use super::admission::Source;
+use super::commit_builder::FactSource;
 use crate::fact::{Fact, Key};
-use crate::store::{Generation, Position, Result, Subtree, Subtrees, View, crowded};
+use crate::store::{Generation, Position, Result, Subtree, SubtreeSet, View, busiest_subtree};
 use crate::trust::{Trust, validity};
 
 /// If declined keys have more enrollments than this in all, a device is no witness for anything.
@@ -14,16 +14,16 @@ const MAX_SLOTS: usize = 512;
 /// To have one key's slots listed again, a thief must send the revocations of as many other keys.
 const MAX_LISTED: usize = 1024;
 
-/// A key is filed under its [home](View::home), which a thief cannot move into or out of its own subtree.
+/// A key is filed under its [home](View::first_subtree), which a thief cannot move into or out of its own subtree.
 #[derive(Clone, Default)]
 pub(crate) struct Declined {
-    homes: BTreeMap<Key, Subtree>,
+    first_subtrees: BTreeMap<Key, Subtree>,
     /// Where they were too many to remember singly. Any key whose home is in there may be among them.
-    crowds: Subtrees,
+    merged_subtrees: SubtreeSet,
     /// The log in which the first crowd was noted. In another, a key's first enrollment may be gone and its home elsewhere.
-    crowded_in: Option<Generation>,
+    merged_in: Option<Generation>,
     /// The subtrees of the crowds' keys under all their sponsors, as far as the log has been read for them.
-    crowds_slots: Subtrees,
+    merged_slots: SubtreeSet,
     read_up_to: Position,
     /// Some of the crowds' keys whose slots are in there already, so that a repeated revocation costs little.
     listed: BTreeSet<Key>,
@@ -31,74 +31,85 @@ pub(crate) struct Declined {
 
 impl Declined {
     pub fn is_empty(&self) -> bool {
-        self.homes.is_empty() && self.crowds.is_empty()
+        self.first_subtrees.is_empty() && self.merged_subtrees.is_empty()
     }
 
     /// The first key of `chain` that may be revoked.
     pub fn first_on(&self, view: &View, chain: &[Key]) -> Result<Option<Key>> {
         for key in chain {
-            if self.homes.contains_key(key) || self.may_be_in_crowd(view, key)? {
+            if self.first_subtrees.contains_key(key) || self.may_be_merged(view, key)? {
                 return Ok(Some(*key));
             }
         }
         Ok(None)
     }
 
-    fn may_be_in_crowd(&self, view: &View, key: &Key) -> Result<bool> {
-        let Some(generation) = self.crowded_in else { return Ok(false) };
-        Ok(generation != view.generation() || view.home(key)?.is_some_and(|home| self.crowds.holds(&home)))
+    fn may_be_merged(&self, view: &View, key: &Key) -> Result<bool> {
+        let Some(generation) = self.merged_in else { return Ok(false) };
+        Ok(generation != view.generation()
+            || view
+                .first_subtree(key)?
+                .is_some_and(|first_subtree| self.merged_subtrees.holds(&first_subtree)))
     }
 
     /// One key on which no yes may rest, or else the top of a subtree in which none may.
     pub fn any(&self, trust: &Trust) -> Result<Option<Key>> {
-        for key in self.homes.keys() {
+        for key in self.first_subtrees.keys() {
             if trust.looks_trusted(key)? {
                 return Ok(Some(*key));
             }
         }
-        if self.crowded_in.is_some_and(|generation| generation != trust.view().generation()) {
+        if self.merged_in.is_some_and(|generation| generation != trust.view().generation()) {
             return Ok(trust.view().roots().first().copied());
         }
         // Even if a crowd is cut off, a key whose home is in it may be trusted under another sponsor.
-        Ok(self.crowds.iter().next().and_then(|crowd| crowd.last().or(trust.view().roots().first()).copied()))
+        Ok(self
+            .merged_subtrees
+            .iter()
+            .next()
+            .and_then(|subtree| subtree.last().or(trust.view().roots().first()).copied()))
     }
 
     /// Whether a key on `chain` is among them for certain.
     pub fn is_surely_on(&self, chain: &[Key]) -> bool {
-        chain.iter().any(|key| self.homes.contains_key(key))
+        chain.iter().any(|key| self.first_subtrees.contains_key(key))
     }
 
-    fn insert(&mut self, key: Key, home: Subtree, view: &View) -> Result<()> {
-        if self.listed.contains(&key) && self.crowds.holds(&home) {
+    fn insert(&mut self, key: Key, first_subtree: Subtree, view: &View) -> Result<()> {
+        if self.listed.contains(&key) && self.merged_subtrees.holds(&first_subtree) {
             return Ok(());
         }
         let cap = view.caps().declined_revocations;
-        self.homes.insert(key, home.clone());
-        if self.homes.len() > cap && !self.crowds.holds(&home) {
-            if self.crowded_in.is_none() {
-                (self.crowded_in, self.read_up_to) = (Some(view.generation()), view.end());
+        self.first_subtrees.insert(key, first_subtree.clone());
+        if self.first_subtrees.len() > cap && !self.merged_subtrees.holds(&first_subtree) {
+            if self.merged_in.is_none() {
+                (self.merged_in, self.read_up_to) = (Some(view.generation()), view.end());
             }
-            self.crowds.insert(&crowded(self.homes.values()), cap);
+            self.merged_subtrees.insert(&busiest_subtree(self.first_subtrees.values()), cap);
         }
-        let merged = self.homes.iter().filter(|(_, home)| self.crowds.holds(home)).map(|(key, _)| key);
-        add_slots(view, merged.clone(), &mut self.crowds_slots)?;
+        let merged = self
+            .first_subtrees
+            .iter()
+            .filter(|(_, first_subtree)| self.merged_subtrees.holds(first_subtree))
+            .map(|(key, _)| key);
+        add_slots(view, merged.clone(), &mut self.merged_slots)?;
         if self.listed.len() >= MAX_LISTED {
             self.listed.clear();
         }
         self.listed.extend(merged);
-        self.homes.retain(|_, home| !self.crowds.holds(home));
+        self.first_subtrees.retain(|_, first_subtree| !self.merged_subtrees.holds(first_subtree));
         Ok(())
     }
 
     /// Adds the slots that the crowds' keys have got since the log was last read.
-    fn read_on(&mut self, view: &View) -> Result<()> {
+    fn catch_up_with_log(&mut self, view: &View) -> Result<()> {
         for record in view.records_from(self.read_up_to) {
             let record = record?;
             if view.missing(&record.fact)?.is_none()
                 && let Some(link) = view.link_from(record)?
-                && self.may_be_in_crowd(view, &link.enrollment().key)?
+                && self.may_be_merged(view, &link.enrollment().key)?
             {
-                self.crowds_slots.insert(&link.subtree(), view.caps().left_out);
+                self.merged_slots.insert(&link.subtree(), view.caps().left_out);
             }
         }
         self.read_up_to = view.end();
@@ -107,7 +118,7 @@ impl Declined {
 }
 
 /// Adds the live subtrees of those `keys` that are not revoked.
-fn add_slots<'k>(view: &View, keys: impl Iterator<Item = &'k Key>, subtrees: &mut Subtrees) -> Result<()> {
+fn add_slots<'k>(view: &View, keys: impl Iterator<Item = &'k Key>, subtrees: &mut SubtreeSet) -> Result<()> {
     let (cap, mut seen) = (view.caps().left_out, 0);
     for key in keys {
         if view.is_revoked(key)? {
@@ -137,29 +148,29 @@ impl Ledger {
     }
 
     /// The subtrees for which it is no witness, since it may still trust a key there whose revocation it has declined.
-    pub(crate) fn in_doubt(&self, view: &View) -> Result<Subtrees> {
+    pub(crate) fn unvouched_subtrees(&self, view: &View) -> Result<SubtreeSet> {
         let mut declined = self.declined();
-        if declined.crowded_in == Some(view.generation()) && declined.read_up_to < view.end() {
+        if declined.merged_in == Some(view.generation()) && declined.read_up_to < view.end() {
             // Without the lock, which questions need.
             let before = declined.clone();
-            Arc::make_mut(&mut declined).read_on(view)?;
+            Arc::make_mut(&mut declined).catch_up_with_log(view)?;
             let mut kept = self.declined.lock();
             if Arc::ptr_eq(&kept, &before) {
                 *kept = declined.clone();
             }
         }
-        let mut subtrees = declined.crowds_slots.clone();
-        if declined.crowded_in.is_some_and(|generation| generation != view.generation()) {
+        let mut subtrees = declined.merged_slots.clone();
+        if declined.merged_in.is_some_and(|generation| generation != view.generation()) {
             subtrees.insert(&Subtree::default(), 1);
         }
-        add_slots(view, declined.homes.keys(), &mut subtrees).map(|()| subtrees)
+        add_slots(view, declined.first_subtrees.keys(), &mut subtrees).map(|()| subtrees)
     }
 
     /// Remembers the valid revocations among `facts` whose keys are not revoked, and from a peer only those of keys
     /// that are known here. Their signatures must be good.
     pub(super) fn note_declined<'f>(
         &self,
-        source: Source,
+        source: FactSource,
         facts: impl Iterator<Item = &'f Fact>,
     ) -> Result<()> {
         let view = self.store().view()?;
@@ -167,10 +178,11 @@ impl Ledger {
             if let Some(key) = revocation.revoked_key()
                 && validity::check(&view, &self.charter, revocation)?.is_ok()
                 && !view.is_revoked(&key)?
-                && let Some(home) =
-                    view.home(&key)?.or(matches!(source, Source::Operator).then(Subtree::default))
+                && let Some(first_subtree) =
+                    view.first_subtree(&key)?
+                        .or(matches!(source, FactSource::Operator).then(Subtree::default))
             {
-                Arc::make_mut(&mut self.declined.lock()).insert(key, home, &view)?;
+                Arc::make_mut(&mut self.declined.lock()).insert(key, first_subtree, &view)?;
             }
         }
         Ok(())

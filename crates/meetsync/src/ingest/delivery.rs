@@ -2,11 +2,11 @@
 
 use itertools::Itertools;
 
-use super::admission::{Admission, Attempt, Source};
 use super::checking::{Checked, CheckedGroups, Searched};
+use super::commit_builder::{AddOutcome, CommitBuilder, FactSource};
 use super::{Ledger, Refusal};
 use crate::fact::Fact;
-use crate::store::{Lookahead, Result, StoreError, Subtree};
+use crate::store::{Prefetch, Result, StoreError, Subtree};
 
 /// A commit that another waits for ends after so many facts, which are some milliseconds of work however they
 /// were chosen. So no peer keeps a revocation waiting for long.
@@ -42,11 +42,11 @@ impl Ledger {
     ///
     /// If other commits are waiting it takes several, and calls `pause` between them.
     pub fn deliver(&self, groups: &[Vec<Fact>], pause: impl Fn()) -> Result<Vec<Delivery>> {
-        self.deliver_as_they_come(groups.iter().cloned().map(Ok), pause)
+        self.deliver_streaming(groups.iter().cloned().map(Ok), pause)
     }
 
     /// The same, beginning on the first groups while the later ones are made. If any cannot be, none is taken.
-    pub fn deliver_as_they_come<E: From<StoreError>>(
+    pub fn deliver_streaming<E: From<StoreError>>(
         &self,
         groups: impl Iterator<Item = Result<Vec<Fact>, E>>,
         pause: impl Fn(),
@@ -56,13 +56,13 @@ impl Ledger {
     }
 
     fn commit_all(&self, groups: CheckedGroups, pause: impl Fn()) -> Result<Vec<Delivery>> {
-        let CheckedGroups { groups: mut checked, searched, lookahead } = groups;
+        let CheckedGroups { groups: mut checked, searched, prefetch } = groups;
         let mut deliveries = Vec::with_capacity(checked.len());
         while let rest @ [_, ..] = &mut checked[deliveries.len()..] {
             if !deliveries.is_empty() {
                 pause();
             }
-            match self.commit_some(rest, searched.clone(), lookahead.as_ref()) {
+            match self.commit_some(rest, searched.clone(), prefetch.as_ref()) {
                 // The room that is left may still hold the revocations.
                 Err(StoreError::Full) if rest.iter().any(|group| !group.tree.is_empty()) => {
                     for group in rest.iter_mut().filter(|group| !group.tree.is_empty()) {
@@ -75,7 +75,7 @@ impl Ledger {
                 Err(error) => {
                     // The disk that failed may fail at this too, and the first error says more.
                     drop(self.note_declined(
-                        Source::Peer,
+                        FactSource::Peer,
                         rest.iter().flat_map(|group| &group.revocations).map(|fact| &**fact),
                     ));
                     return Err(error);
@@ -87,7 +87,7 @@ impl Ledger {
             |delivery: &Delivery| delivery.obstacle == Some(Obstacle::Refused(Refusal::DiskFull));
         let declined = checked.iter().zip(&deliveries).filter(|(_, delivery)| is_declined(delivery));
         self.note_declined(
-            Source::Peer,
+            FactSource::Peer,
             declined.flat_map(|(group, _)| &group.revocations).map(|fact| &**fact),
         )?;
         Ok(deliveries)
@@ -98,19 +98,19 @@ impl Ledger {
         &self,
         groups: &[Checked],
         mut searched: Searched,
-        lookahead: Option<&Lookahead>,
+        prefetch: Option<&Prefetch>,
     ) -> Result<Vec<Delivery>> {
         let all = groups.iter().flat_map(Checked::facts);
-        let mut admission = Admission::begin(self, all, lookahead)?;
+        let mut commit_builder = CommitBuilder::begin(self, all, prefetch)?;
         let (mut deliveries, mut facts) = (Vec::new(), 0);
         for group in groups {
-            if facts >= FACTS_PER_TURN && admission.draft.is_holding_up() {
+            if facts >= FACTS_PER_TURN && commit_builder.transaction.is_blocking_others() {
                 break;
             }
             facts += group.tree.len() + REVOCATION_WEIGHT * group.revocations.len();
-            deliveries.push(admission.admit_group(group, &mut searched)?);
+            deliveries.push(commit_builder.admit_group(group, &mut searched)?);
         }
-        admission.commit().map(|()| deliveries)
+        commit_builder.commit().map(|()| deliveries)
     }
 }
 
@@ -120,30 +120,30 @@ impl Delivery {
     }
 }
 
-impl Admission<'_> {
+impl CommitBuilder<'_> {
     fn admit_group(&mut self, group: &Checked, searched: &mut Searched) -> Result<Delivery> {
         let mut delivery = group.refusal.clone().map_or_else(Delivery::default, Delivery::refused);
         let mut new = Vec::new();
         for fact in &group.tree {
-            delivery.obstacle = match self.admit(fact, Source::Peer)? {
-                Attempt::New => {
+            delivery.obstacle = match self.admit(fact, FactSource::Peer)? {
+                AddOutcome::New => {
                     new.push(fact);
                     continue;
                 }
-                Attempt::Held => continue,
+                AddOutcome::Held => continue,
                 // So is the rest of a chain.
-                Attempt::CutOff => None,
-                Attempt::Missing(_) => Some(Obstacle::Incomplete),
-                Attempt::OverAllowance(subtree) => Some(Obstacle::OverAllowance(subtree)),
-                Attempt::Refused(refusal) => Some(Obstacle::Refused(refusal)),
+                AddOutcome::CutOff => None,
+                AddOutcome::Missing(_) => Some(Obstacle::Incomplete),
+                AddOutcome::OverAllowance(subtree) => Some(Obstacle::OverAllowance(subtree)),
+                AddOutcome::Refused(refusal) => Some(Obstacle::Refused(refusal)),
             };
             break;
         }
         for revocation in &group.revocations {
             if self.is_trusted(revocation, searched)? {
-                match self.admit(revocation, Source::Peer)? {
-                    Attempt::New => new.push(revocation),
-                    Attempt::Refused(refusal) => delivery.obstacle = Some(Obstacle::Refused(refusal)),
+                match self.admit(revocation, FactSource::Peer)? {
+                    AddOutcome::New => new.push(revocation),
+                    AddOutcome::Refused(refusal) => delivery.obstacle = Some(Obstacle::Refused(refusal)),
                     _ => {}
                 }
             }
@@ -158,12 +158,12 @@ impl Admission<'_> {
     /// Whether the key of `revocation` was trusted when the delivery began, or has come to be.
     fn is_trusted(&self, revocation: &Fact, searched: &mut Searched) -> Result<bool> {
         let Some(key) = revocation.revoked_key() else { return Ok(false) };
-        if self.draft.is_revoked(&key)? {
+        if self.transaction.is_revoked(&key)? {
             return Ok(false);
         }
         match searched.get_mut(&key) {
             Some(Some(since)) => {
-                self.draft.is_enrolled_since(&key, std::mem::replace(since, self.draft.end()))
+                self.transaction.is_enrolled_since(&key, std::mem::replace(since, self.transaction.end()))
             }
             _ => Ok(true),
         }

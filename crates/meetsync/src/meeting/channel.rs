@@ -92,7 +92,7 @@ impl LinkKey {
 pub struct Channel {
     network: NetworkId,
     certificate: Vec<u8>,
-    state: State,
+    state: NoiseState,
     side: Side,
     offer: Offer,
     peer: Option<(Key, Offer)>,
@@ -111,7 +111,7 @@ pub struct Channel {
     held_back: Vec<u8>,
 }
 
-enum State {
+enum NoiseState {
     Handshake(Box<HandshakeState>),
     Transport(Box<TransportState>),
     Broken,
@@ -155,7 +155,7 @@ impl Channel {
         Self {
             network,
             certificate: [link_key.owner.0.as_slice(), &link_key.signature.0].concat(),
-            state: start().map_or(State::Broken, |handshake| State::Handshake(Box::new(handshake))),
+            state: start().map_or(NoiseState::Broken, |handshake| NoiseState::Handshake(Box::new(handshake))),
             side,
             offer: Offer::default(),
             peer: None,
@@ -202,13 +202,13 @@ impl Channel {
         self.peer.is_some() && (self.side == Side::Dialer || self.has_echoed)
     }
 
-    pub fn room(&self) -> usize {
+    pub fn memory_bytes(&self) -> usize {
         [&self.ciphertext, &self.plaintext, &self.held_back].iter().map(|bytes| bytes.capacity()).sum()
     }
 
     /// Frees its buffers. Nothing can be read or written afterwards.
     pub fn close(&mut self) {
-        self.state = State::Broken;
+        self.state = NoiseState::Broken;
         (self.ciphertext, self.plaintext, self.held_back) = Default::default();
     }
 
@@ -216,7 +216,7 @@ impl Channel {
     pub fn read(&mut self, bytes: &[u8], messages: &mut Vec<Message>) -> Result<()> {
         let mut ciphertext = std::mem::take(&mut self.ciphertext);
         ciphertext.extend(bytes);
-        let (mut rest, mut swelling) = (ciphertext.as_slice(), 0);
+        let (mut rest, mut decoded_overhead) = (ciphertext.as_slice(), 0);
         while let Some((len, after)) =
             rest.split_first_chunk().map(|(len, after)| (u16::from_be_bytes(*len), after))
         {
@@ -225,14 +225,14 @@ impl Channel {
             }
             let Some((frame, after)) = after.split_at_checked(len.into()) else {
                 if let Expected::Announcement = self.expected() {
-                    self.opening.glimpse(after);
+                    self.opening.peek_nonce(after);
                 }
                 break;
             };
             let before = messages.len();
             self.read_frame(frame, messages)?;
-            swelling += messages[before..].iter().map(Message::swelling).sum::<usize>();
-            if swelling > 2 * MAX_WAITING_BYTES {
+            decoded_overhead += messages[before..].iter().map(Message::decoded_overhead).sum::<usize>();
+            if decoded_overhead > 2 * MAX_WAITING_BYTES {
                 return Err(Failure::TOO_FAST);
             }
             rest = after;
@@ -276,7 +276,7 @@ impl Channel {
             put_frame(&mut bytes, &self.opening.echo()?);
         }
         bytes.append(&mut self.unsent);
-        let State::Transport(transport) = &mut self.state else { return Ok(bytes) };
+        let NoiseState::Transport(transport) = &mut self.state else { return Ok(bytes) };
         let mut frames = vec![std::mem::take(&mut self.held_back)];
         for body in messages {
             let encoded = postcard::to_stdvec(serde_bytes::Bytes::new(&body)).map_err(|_| UNENCODABLE)?;
@@ -328,13 +328,13 @@ impl Channel {
     fn decrypt(&mut self, frame: &[u8]) -> Result<()> {
         let mut payload = vec![0; frame.len()];
         match &mut self.state {
-            State::Transport(transport) => {
+            NoiseState::Transport(transport) => {
                 let len = transport.read_message(frame, &mut payload)?;
                 self.plaintext.extend(&payload[..len]);
                 self.is_confirmed = true;
                 Ok(())
             }
-            State::Handshake(handshake) => {
+            NoiseState::Handshake(handshake) => {
                 handshake.read_message(frame, &mut payload)?;
                 let link_key = handshake.get_remote_static().unwrap_or_default();
                 let claim = Claim {
@@ -343,7 +343,7 @@ impl Channel {
                     message: Purpose::LinkKey.message(self.network, link_key),
                 };
                 if !claim.holds() {
-                    self.state = State::Broken;
+                    self.state = NoiseState::Broken;
                     return Err(Failure::Protocol("its key did not sign its link key"));
                 }
                 let offer = Offer::from_bytes(std::array::from_fn(|i| payload[CERTIFICATE_BYTES + i]));
@@ -355,12 +355,12 @@ impl Channel {
                 self.is_confirmed = self.side == Side::Dialer;
                 self.advance_handshake()
             }
-            State::Broken => Err(Failure::GaveUp("the link could not be secured")),
+            NoiseState::Broken => Err(Failure::GaveUp("the link could not be secured")),
         }
     }
 
     fn advance_handshake(&mut self) -> Result<()> {
-        let State::Handshake(handshake) = &mut self.state else { return Ok(()) };
+        let NoiseState::Handshake(handshake) = &mut self.state else { return Ok(()) };
         if handshake.is_my_turn() && !handshake.is_handshake_finished() {
             let payload = [self.certificate.clone(), self.offer.to_bytes()].concat();
             let frame = frame_in(&mut self.unsent, HANDSHAKE_BYTES);
@@ -371,8 +371,8 @@ impl Channel {
         }
         if handshake.is_handshake_finished() {
             self.salt = blake3::derive_key("meetsync 2 meeting salt", handshake.get_handshake_hash());
-            if let State::Handshake(handshake) = std::mem::replace(&mut self.state, State::Broken) {
-                self.state = State::Transport(Box::new(handshake.into_transport_mode()?));
+            if let NoiseState::Handshake(handshake) = std::mem::replace(&mut self.state, NoiseState::Broken) {
+                self.state = NoiseState::Transport(Box::new(handshake.into_transport_mode()?));
             }
         }
         Ok(())
@@ -477,8 +477,8 @@ mod tests {
     fn closing_frees_what_has_half_arrived() {
         let [_, mut listener] = after_flights(3);
         listener.read(&[255; 1000], &mut Vec::new()).unwrap();
-        assert_eq!(listener.room(), 1000);
+        assert_eq!(listener.memory_bytes(), 1000);
         listener.close();
-        assert_eq!(listener.room(), 0);
+        assert_eq!(listener.memory_bytes(), 0);
     }
 }

@@ -11,14 +11,14 @@ use crate::fact::FactId;
 use crate::store::address::{self, Address, Span};
 
 /// The first eight bytes of an id.
-pub type Short = [u8; 8];
+pub type ShortId = [u8; 8];
 
-pub fn short(id: &FactId) -> Short {
+pub fn short(id: &FactId) -> ShortId {
     id.short().to_be_bytes()
 }
 
 /// Those that are in just one of two lists.
-pub fn in_only_one(a: &[Short], b: &[Short]) -> Vec<Short> {
+pub fn in_only_one(a: &[ShortId], b: &[ShortId]) -> Vec<ShortId> {
     let [in_a, in_b] = [a, b].map(BTreeSet::from_iter);
     a.iter()
         .filter(|short| !in_b.contains(short))

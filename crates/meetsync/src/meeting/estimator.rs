@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::fact::FactId;
-use crate::store::sums::{Sum, Tally};
+use crate::store::sums::{Counts, Sum};
 
 /// A tally as it is sent. Ids can be ground to fool it, so it only ever chooses how to search.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,11 +18,11 @@ pub struct Estimator {
 impl Estimator {
     /// Counters for an estimate that is typically off by a half, and by a sixth.
     pub const ROUGH: usize = 8;
-    pub const FINE: usize = Tally::COUNTERS;
+    pub const FINE: usize = Counts::COUNTERS;
 
-    pub fn of(tally: &Tally, counters: usize) -> Self {
-        let counters = if tally.count == 0 { 0 } else { counters };
-        Self { count: tally.count, ones: tally.ones[..counters].to_vec().into() }
+    pub fn of(counts: &Counts, counters: usize) -> Self {
+        let counters = if counts.count == 0 { 0 } else { counters };
+        Self { count: counts.count, ones: counts.ones[..counters].to_vec().into() }
     }
 
     pub fn count(&self) -> u64 {
@@ -30,30 +30,30 @@ impl Estimator {
     }
 
     /// The size of the difference, erring upwards. Zero only if the two sets seem equal.
-    pub fn difference(&self, mine: &Tally) -> u64 {
+    pub fn difference(&self, mine: &Counts) -> u64 {
         let (estimate, surplus) = (self.mean_square(mine), self.count().abs_diff(capped(mine.count)));
         // Mostly one side is simply behind, and then the counts tell the difference exactly.
-        let doubt = surplus * 2 / (self.counters() as u64).isqrt().max(1);
-        if estimate <= surplus + doubt {
+        let margin = surplus * 2 / (self.counters() as u64).isqrt().max(1);
+        if estimate <= surplus + margin {
             return surplus;
         }
         (estimate + estimate / 4).min(self.count() + capped(mine.count))
     }
 
     /// The same, as often too small as too large.
-    pub fn likely_difference(&self, mine: &Tally) -> u64 {
+    pub fn likely_difference(&self, mine: &Counts) -> u64 {
         self.mean_square(mine)
             .max(self.count().abs_diff(capped(mine.count)))
             .min(self.count() + capped(mine.count))
     }
 
     /// How many of those items only this side has: half of the difference, and half of the surplus.
-    pub fn only_mine(&self, mine: &Tally) -> u64 {
+    pub fn only_mine(&self, mine: &Counts) -> u64 {
         (self.difference(mine) + capped(mine.count)).saturating_sub(self.count()) / 2
     }
 
     /// How many of `ids`, from the first on, the other side seems to lack: those without which the sets differ least.
-    pub fn lacks_first(&self, mine: &Tally, ids: &[FactId]) -> usize {
+    pub fn lacks_first(&self, mine: &Counts, ids: &[FactId]) -> usize {
         let mut without = mine.clone();
         let after_each = ids.iter().map(|id| {
             without.remove(id);
@@ -63,10 +63,10 @@ impl Estimator {
     }
 
     pub fn counters(&self) -> usize {
-        self.ones.len().min(Tally::COUNTERS)
+        self.ones.len().min(Counts::COUNTERS)
     }
 
-    fn mean_square(&self, mine: &Tally) -> u64 {
+    fn mean_square(&self, mine: &Counts) -> u64 {
         let surplus = self.count().wrapping_sub(capped(mine.count)) as u32;
         let squares = self.ones.iter().zip(mine.ones).map(|(a, b)| {
             // Each differing id is a step of one, up if it has the bit and down if not, modulo 512.
@@ -86,14 +86,14 @@ fn capped(count: u64) -> u64 {
 mod tests {
     use super::*;
 
-    fn tally(ids: std::ops::Range<u64>) -> Tally {
-        let mut tally = Tally::default();
-        ids.for_each(|n| tally.insert(&FactId::of(&n.to_le_bytes())));
-        tally
+    fn counts(ids: std::ops::Range<u64>) -> Counts {
+        let mut counts = Counts::default();
+        ids.for_each(|n| counts.insert(&FactId::of(&n.to_le_bytes())));
+        counts
     }
 
     fn difference(theirs: std::ops::Range<u64>, mine: std::ops::Range<u64>) -> u64 {
-        Estimator::of(&tally(theirs), Estimator::FINE).difference(&tally(mine))
+        Estimator::of(&counts(theirs), Estimator::FINE).difference(&counts(mine))
     }
 
     #[test]
@@ -115,7 +115,7 @@ mod tests {
 
     #[test]
     fn a_difference_on_both_sides_is_not_taken_for_the_surplus_and_errs_upwards() {
-        let (theirs, mine) = (Estimator::of(&tally(0..5000), Estimator::FINE), tally(400..5100));
+        let (theirs, mine) = (Estimator::of(&counts(0..5000), Estimator::FINE), counts(400..5100));
         let likely = theirs.likely_difference(&mine);
         // 500 differ, and the estimate is typically off by a sixth.
         assert!((333..667).contains(&likely), "{likely}");
@@ -125,6 +125,6 @@ mod tests {
     #[test]
     fn no_estimate_is_above_both_counts_together() {
         let theirs = Estimator { count: 3, ones: vec![100; Estimator::FINE].into() };
-        assert_eq!((theirs.difference(&tally(0..5)), theirs.likely_difference(&tally(0..5))), (8, 8));
+        assert_eq!((theirs.difference(&counts(0..5)), theirs.likely_difference(&counts(0..5))), (8, 8));
     }
 }

@@ -4,10 +4,10 @@ use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::full::Full;
+use super::full::FullSubtrees;
+use super::parameters::Parameters;
 use super::progress::Progress;
 use super::reconcile::Context;
-use super::terms::Terms;
 use super::transfer::{Inbox, Outbox};
 use super::{Host, LinkKey, Share, Side};
 use crate::fact::{self, Charter, Fact, MembersSecret, SecretKey, Signer};
@@ -29,8 +29,8 @@ pub struct Fixture {
 
 #[derive(Default)]
 pub struct CountingShare {
-    pub times_given_way: Cell<usize>,
-    pub is_crowded: bool,
+    pub times_yielded: Cell<usize>,
+    pub is_contended: bool,
     pub is_cut: bool,
 }
 
@@ -43,13 +43,13 @@ impl Share for CountingShare {
         true
     }
 
-    fn give_way(&self) -> bool {
-        self.times_given_way.update(|times| times + 1);
+    fn yield_turn(&self) -> bool {
+        self.times_yielded.update(|times| times + 1);
         !self.is_cut
     }
 
-    fn is_crowded(&self) -> bool {
-        self.is_crowded
+    fn is_contended(&self) -> bool {
+        self.is_contended
     }
 }
 
@@ -62,9 +62,10 @@ impl Fixture {
         let (root, platform) = (SecretKey::from_seed([1; 32]), Platform::on(Arc::new(MemoryDisk::default())));
         let charter = Charter::new([root.key()], 0, &members_secret()).sign(&root, 0).unwrap();
         let (roots, caps) = ([root.key()].into(), Caps::default());
-        let options = store::Options { roots, new_id: 1, seal_after_facts: 100, reserve_bytes: 0, caps };
+        let options =
+            store::StoreOptions { roots, new_id: 1, flush_after_facts: 100, reserve_bytes: 0, caps };
         let store = Store::open(platform.disk, charter.id(), options, &mut |_, _| {}).unwrap();
-        let options = ingest::Options {
+        let options = ingest::IngestOptions {
             allowances: Default::default(),
             clock: platform.clock,
             second_disk: None,
@@ -90,16 +91,17 @@ impl Fixture {
         Host { ledger, link_key, share, idle_timeout: Duration::from_secs(30), now: *now }
     }
 
-    pub fn terms(&self, side: Side) -> Terms {
-        Terms::new(&self.host(), side, Subtree::default(), [0; 32])
+    pub fn parameters(&self, side: Side) -> Parameters {
+        Parameters::new(&self.host(), side, Subtree::default(), [0; 32])
     }
 
     pub fn with_context<T>(&self, work: impl FnOnce(&Context) -> T) -> T {
         let Self { progress, inbox, outbox, .. } = self;
-        let (host, terms, full) = (&self.host(), &self.terms(Side::Listener), &Full::default());
+        let (host, parameters, full) =
+            (&self.host(), &self.parameters(Side::Listener), &FullSubtrees::default());
         work(&Context {
             host,
-            terms,
+            parameters,
             progress,
             full,
             inbox,

@@ -4,15 +4,15 @@
 use super::limits::MAX_NAMED_SUBTREES;
 use super::{Host, Result};
 use crate::ingest::Overflow;
-use crate::store::{Subtree, Subtrees};
+use crate::store::{Subtree, SubtreeSet};
 
 #[derive(Default)]
-pub struct Full {
+pub struct FullSubtrees {
     /// As the peer has been told. One leaves the list only when it has room again.
     here: Vec<Overflow>,
     at_peer: Vec<Subtree>,
     /// Where the peer has declined facts in this meeting, or would have.
-    declined: Subtrees,
+    declined: SubtreeSet,
 }
 
 /// A change of this side's list, which the peer must hear of.
@@ -20,7 +20,7 @@ pub struct Change {
     pub has_room_again: bool,
 }
 
-impl Full {
+impl FullSubtrees {
     pub fn here(&self) -> impl Iterator<Item = &Subtree> {
         self.here.iter().map(|overflow| &overflow.subtree)
     }
@@ -43,7 +43,7 @@ impl Full {
     }
 
     pub fn forget_declined(&mut self) {
-        self.declined = Subtrees::default();
+        self.declined = SubtreeSet::default();
     }
 
     pub fn is_any_at_peer(&self) -> bool {
@@ -87,7 +87,7 @@ mod tests {
     #[test]
     fn the_declined_subtrees_are_never_widened() {
         let (mut full, puppet) =
-            (Full::default(), |byte| Subtree::from_iter([0, 1, byte].map(|byte| Key([byte; 32]))));
+            (FullSubtrees::default(), |byte| Subtree::from_iter([0, 1, byte].map(|byte| Key([byte; 32]))));
         (0..100).for_each(|byte| full.note_declined(&puppet(byte)));
         assert_eq!((0..=255).filter(|byte| full.is_declined(&puppet(*byte))).count(), MAX_NAMED_SUBTREES);
     }

@@ -23,9 +23,9 @@ pub trait Share {
     /// Adds to that, ahead of work that will take so much.
     fn reserve(&self, bytes: usize) -> bool;
     /// Lets the meetings that have had less time go first.
-    fn give_way(&self) -> bool;
+    fn yield_turn(&self) -> bool;
     /// Whether another meeting would have to wait now.
-    fn is_crowded(&self) -> bool;
+    fn is_contended(&self) -> bool;
 }
 
 impl Host<'_> {
@@ -34,18 +34,18 @@ impl Host<'_> {
     }
 
     /// To be called between two pieces of work.
-    pub(super) fn give_way(&self) -> Result<()> {
-        if self.share.give_way() { Ok(()) } else { Err(Failure::NO_MEMORY) }
+    pub(super) fn yield_turn(&self) -> Result<()> {
+        if self.share.yield_turn() { Ok(()) } else { Err(Failure::NO_MEMORY) }
     }
 
     pub(super) fn deliver(&self, groups: &[Vec<Fact>]) -> store::Result<Vec<Delivery>> {
         // If the meeting has been cut meanwhile, its next step finds that out.
-        self.ledger.deliver(groups, || _ = self.share.give_way())
+        self.ledger.deliver(groups, || _ = self.share.yield_turn())
     }
 
     /// How many threads may share a long list of lookups.
     pub(super) fn threads(&self) -> usize {
-        if self.share.is_crowded() { 1 } else { self.ledger.threads() }
+        if self.share.is_contended() { 1 } else { self.ledger.threads() }
     }
 
     pub(super) fn view(&self) -> store::Result<View> {

@@ -8,15 +8,15 @@
 use std::collections::BTreeSet;
 
 use super::limits::EAGER_REVOCATIONS;
-use super::transfer::{Lead, Recent};
+use super::transfer::{ItemRef, RecentSet};
 use super::{Result, Side, eager};
 use crate::fact::{Fact, Key};
-use crate::store::{Position, Record, Subtree, Subtrees, View, crowded};
+use crate::store::{Position, Record, Subtree, SubtreeSet, View, busiest_subtree};
 
 /// The revocation of a key with more sponsors is sent without a look at what they hold.
 const MAX_SLOTS: usize = 64;
 
-pub struct Late {
+pub struct LateFacts {
     /// What came before the log ended here has been dealt with.
     seen_up_to: Position,
     /// Revoked keys that the peer has sent enrollments of. Its own bytes have paid for an answer about each.
@@ -25,21 +25,21 @@ pub struct Late {
     released: Vec<Fact>,
     /// The chains of the other facts that have been sent out of turn, outside the subtrees that are left out.
     sent: Vec<Subtree>,
-    left_out: Subtrees,
+    left_out: SubtreeSet,
     /// The store at link-up, until the keys that lacked marks then have been told of.
     at_first: Option<View>,
 }
 
 /// What must go ahead of anything else that this side says.
-pub struct Due {
-    pub items: Vec<Lead>,
+pub struct DueFacts {
+    pub items: Vec<ItemRef>,
     /// The meeting is not complete until they are acknowledged.
     pub is_owed: bool,
     /// All the subtrees that had too many, if there are more of them now.
-    pub left_out: Option<Subtrees>,
+    pub left_out: Option<SubtreeSet>,
 }
 
-impl Late {
+impl LateFacts {
     pub fn new(view: View) -> Self {
         let (asked, released, sent, left_out) = Default::default();
         Self { seen_up_to: view.end(), asked, released, sent, left_out, at_first: Some(view) }
@@ -57,7 +57,7 @@ impl Late {
         self.asked.is_empty() && self.released.is_empty()
     }
 
-    pub fn room(&self) -> usize {
+    pub fn memory_bytes(&self) -> usize {
         let chains = self.sent.iter().map(|chain| 2 * size_of::<Subtree>() + size_of_val(&chain[..]));
         // A fact is held both as bytes and decoded.
         let facts = self.released.iter().map(|fact| 3 * fact.bytes().len());
@@ -69,13 +69,13 @@ impl Late {
         &mut self,
         view: &View,
         side: Side,
-        known_revoked: &Recent<Key>,
+        known_revoked: &RecentSet<Key>,
         has_room: bool,
-    ) -> Result<Due> {
+    ) -> Result<DueFacts> {
         let left_out_before = self.left_out.clone();
         let (mut items, asked) = (Vec::new(), std::mem::take(&mut self.asked));
         for key in &asked {
-            items.extend(view.revoking(key)?.map(|record| Lead::Mark(record.at)));
+            items.extend(view.revoking(key)?.map(|record| ItemRef::Mark(record.at)));
         }
         for fact in std::mem::take(&mut self.released) {
             if let Some(record) = view.get(&fact.id())? {
@@ -89,7 +89,7 @@ impl Late {
                 && view.is_enrolled(&key)?
                 && self.may_send(view, &first.chain)
             {
-                items.extend(view.revoking(&key)?.map(|record| Lead::Mark(record.at)));
+                items.extend(view.revoking(&key)?.map(|record| ItemRef::Mark(record.at)));
             }
         }
         // The leader may be gone before anything else reaches it, and has then agreed on nothing that it bears on.
@@ -107,37 +107,37 @@ impl Late {
                     items.extend(self.item_for(view, &enrollment)?);
                 }
             }
-            for record in view.latest_urgent()? {
+            for record in view.latest_member_revocations()? {
                 let record = record?;
                 if record.at < since {
                     break;
                 }
                 if is_news(&record) && self.cuts_off_what_counts(view, &record)? {
-                    items.push(Lead::Mark(record.at));
+                    items.push(ItemRef::Mark(record.at));
                 }
             }
             // Nothing rests on these, but a peer that is met for long should not have to wait for its next meeting.
             if has_room {
                 latest = eager::latest(view, since, EAGER_REVOCATIONS)?;
-                latest.retain(|record| is_news(record) && !items.contains(&Lead::Mark(record.at)));
+                latest.retain(|record| is_news(record) && !items.contains(&ItemRef::Mark(record.at)));
             }
         }
         let is_owed = is_owed && !items.is_empty();
-        items.extend(latest.iter().map(|record| Lead::Mark(record.at)));
+        items.extend(latest.iter().map(|record| ItemRef::Mark(record.at)));
         let left_out = (*self.left_out != *left_out_before).then(|| self.left_out.clone());
-        Ok(Due { items, is_owed, left_out })
+        Ok(DueFacts { items, is_owed, left_out })
     }
 
     /// What to send for a record, if anything.
-    fn item_for(&mut self, view: &View, record: &Record) -> Result<Option<Lead>> {
+    fn item_for(&mut self, view: &View, record: &Record) -> Result<Option<ItemRef>> {
         let chain = view.chain_of(&record.fact)?;
-        let lead = match record.fact.revoked_key() {
-            _ if view.first_revoked(&chain)?.is_none() => Lead::Fact(record.at),
+        let main_item = match record.fact.revoked_key() {
+            _ if view.first_revoked(&chain)?.is_none() => ItemRef::Fact(record.at),
             // A notice that is cut off still revokes.
-            Some(key) if view.is_enrolled(&key)? => Lead::Mark(record.at),
+            Some(key) if view.is_enrolled(&key)? => ItemRef::Mark(record.at),
             _ => return Ok(None),
         };
-        Ok(self.may_send(view, &chain).then_some(lead))
+        Ok(self.may_send(view, &chain).then_some(main_item))
     }
 
     /// Whether a revocation has taken items out of the sums, in a subtree that is not left out.
@@ -164,7 +164,7 @@ impl Late {
             self.sent.push(chain.clone());
         }
         if self.sent.len() > view.caps().late_facts {
-            self.left_out.insert(&crowded(&self.sent), view.caps().left_out);
+            self.left_out.insert(&busiest_subtree(&self.sent), view.caps().left_out);
             self.sent.retain(|sent| !self.left_out.holds(sent));
         }
         !self.left_out.holds(chain)
@@ -179,15 +179,15 @@ mod tests {
     #[test]
     fn its_room_holds_each_key_chain_and_fact() {
         let fixture = Fixture::new();
-        let mut late = Late::new(fixture.host().view().unwrap());
+        let mut late = LateFacts::new(fixture.host().view().unwrap());
         assert!(late.is_empty());
         late.asked.extend((0..10).map(|byte| Key([byte; 32])));
-        assert_eq!((late.room(), late.is_empty()), (10 * 64, false));
+        assert_eq!((late.memory_bytes(), late.is_empty()), (10 * 64, false));
         late.asked.clear();
         late.released = vec![fixture.charter.clone(); 10];
-        assert_eq!((late.room(), late.is_empty()), (10 * 3 * fixture.charter.bytes().len(), false));
+        assert_eq!((late.memory_bytes(), late.is_empty()), (10 * 3 * fixture.charter.bytes().len(), false));
         late.released.clear();
         late.sent = vec![[Key([1; 32]); 3].into_iter().collect(); 10];
-        assert_eq!(late.room(), 10 * (2 * size_of::<Subtree>() + 3 * 32));
+        assert_eq!(late.memory_bytes(), 10 * (2 * size_of::<Subtree>() + 3 * 32));
     }
 }

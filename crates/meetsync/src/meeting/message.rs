@@ -4,12 +4,12 @@
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use super::codec::{Bound, List, Short, WireSpan};
+use super::codec::{Bound, List, ShortId, WireSpan};
 use super::estimator::Estimator;
 use crate::store::Subtree;
 
 /// Facts as a fact file, each after its `via`.
-pub type Bundle = ByteBuf;
+pub type FactFile = ByteBuf;
 /// The leader's number for a span that is under way. Using it again ends whatever it stood for.
 pub type SpanId = u8;
 
@@ -21,7 +21,7 @@ pub enum Message {
 
     /// The sender holds no live enrollment that earns the receiver a meeting.
     ShowChain,
-    Chain(Bundle),
+    Chain(FactFile),
     /// The sender will say no more. If the receiver is revoked or cut off, this has the revocation that decides it.
     Refuse {
         revocation: ByteBuf,
@@ -48,7 +48,7 @@ pub enum Message {
     Want {
         id: SpanId,
         step: Step,
-        items: List<Short>,
+        items: List<ShortId>,
     },
     /// All that will be sent for a `Want` has been acknowledged.
     Served(SpanId),
@@ -61,7 +61,7 @@ pub enum Message {
     Crowded(Subtree),
     /// The first bytes of keys that the sender trusts, in case the receiver has revocations of them.
     /// It is acknowledged like `Facts`.
-    Probe(List<Short>),
+    Probe(List<ShortId>),
     /// The sender has nothing more to do, though not all is agreed.
     Finished,
 
@@ -94,7 +94,7 @@ pub enum Message {
     /// Answers one of the first questions: it has crossed revocations, and is to be asked again behind them.
     AskAgain(SpanId),
     /// The first bytes of the keys that the sender has lately learnt to be revoked. It is answered by one `Probe`.
-    Revoked(List<Short>),
+    Revoked(List<ShortId>),
 }
 
 /// What the sender knows of revoked roots, admins and devices.
@@ -141,7 +141,7 @@ pub struct Contents {
     pub vouches: bool,
     pub items: Items,
     /// Items that the leader seems to lack. The sketch need only be long enough for the rest of the difference.
-    pub hints: List<Short>,
+    pub hints: List<ShortId>,
     /// How many `Cells` messages follow unasked.
     pub cells_to_come: u8,
 }
@@ -149,7 +149,7 @@ pub struct Contents {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Items {
     Sketched(ByteBuf),
-    Listed(List<Short>),
+    Listed(List<ShortId>),
 }
 
 /// The two halves into which the airtime is divided.
@@ -184,12 +184,12 @@ impl Message {
     }
 
     /// About how much memory it takes.
-    pub fn room(&self) -> usize {
-        self.size() + self.swelling()
+    pub fn memory_bytes(&self) -> usize {
+        self.size() + self.decoded_overhead()
     }
 
     /// What it takes beyond its encoded size. An empty part is two bytes on the link, and far more here.
-    pub fn swelling(&self) -> usize {
+    pub fn decoded_overhead(&self) -> usize {
         const BYTES_PER_PIECE: usize = 64;
         let pieces = match self {
             Self::Parts { cuts, parts, .. } => cuts.0.len() + parts.0.len(),
@@ -240,7 +240,7 @@ mod tests {
                 size_of_val(&failed.0[..]),
             ),
         ] {
-            assert!((least..5 * least).contains(&message.swelling()), "{message}");
+            assert!((least..5 * least).contains(&message.decoded_overhead()), "{message}");
         }
     }
 }

@@ -23,7 +23,7 @@ const FOREIGN: Failure =
 type Nonce = [u8; NONCE_BYTES];
 
 #[derive(Clone, Copy)]
-enum Frame {
+enum FrameKind {
     DialersAnnouncement = 0,
     ListenersAnnouncement = 1,
     Echo = 2,
@@ -71,7 +71,7 @@ impl Opening {
     }
 
     /// Takes the nonce from an announcement that is still arriving, so that the echo need not wait for the rest.
-    pub fn glimpse(&mut self, start: &[u8]) {
+    pub fn peek_nonce(&mut self, start: &[u8]) {
         self.peers = start.first_chunk().copied();
     }
 
@@ -89,18 +89,18 @@ impl Opening {
 
     fn of_announcement(&self, sender: Side, nonce: &Nonce) -> (ChaCha20Poly1305, &[u8]) {
         match sender {
-            Side::Dialer => (self.cipher(Frame::DialersAnnouncement, &[*nonce]), &self.handshake),
-            Side::Listener => (self.cipher(Frame::ListenersAnnouncement, &[*nonce]), &[]),
+            Side::Dialer => (self.cipher(FrameKind::DialersAnnouncement, &[*nonce]), &self.handshake),
+            Side::Listener => (self.cipher(FrameKind::ListenersAnnouncement, &[*nonce]), &[]),
         }
     }
 
     fn of_echo(&self) -> Result<ChaCha20Poly1305> {
         let (own, peers) = (self.own, self.peers.ok_or(FOREIGN)?);
-        Ok(self.cipher(Frame::Echo, &if self.side == Side::Dialer { [own, peers] } else { [peers, own] }))
+        Ok(self.cipher(FrameKind::Echo, &if self.side == Side::Dialer { [own, peers] } else { [peers, own] }))
     }
 
     /// Each key seals one message, so the cipher's own nonce is zero.
-    fn cipher(&self, frame: Frame, nonces: &[Nonce]) -> ChaCha20Poly1305 {
+    fn cipher(&self, frame: FrameKind, nonces: &[Nonce]) -> ChaCha20Poly1305 {
         let key = blake3::keyed_hash(&self.secret, &[&[frame as u8], nonces.as_flattened()].concat());
         ChaCha20Poly1305::new(key.as_bytes().into())
     }
@@ -114,7 +114,7 @@ mod tests {
     #[test]
     fn the_key_of_the_echo_has_the_dialers_nonce_first() {
         let mut dialer = Opening::new(&MembersSecret::from_bytes([1; 32]), Side::Dialer, &[2; 32]);
-        dialer.glimpse(&[3; NONCE_BYTES]);
+        dialer.peek_nonce(&[3; NONCE_BYTES]);
         let key = blake3::keyed_hash(&dialer.secret, &[&[2][..], &dialer.own, &[3; NONCE_BYTES]].concat());
         let specified = ChaCha20Poly1305::new(key.as_bytes().into()).encrypt(&Default::default(), &[][..]);
         assert_eq!(dialer.echo().unwrap(), specified.unwrap());

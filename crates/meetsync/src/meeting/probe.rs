@@ -8,14 +8,14 @@ use std::collections::VecDeque;
 
 use itertools::Itertools;
 
-use super::codec::Short;
+use super::codec::ShortId;
 use super::limits::{PROBES_PER_MEETING, PROBES_PER_SPONSOR, PROBES_PER_SUBTREE};
 use crate::fact::Role;
-use crate::store::{Item, Record, Result, Subtree, View, Wanted, crowded};
+use crate::store::{EnrollmentFilter, Item, Record, Result, Subtree, View, busiest_subtree};
 
 pub struct Probes {
     /// Differs from one meeting to the next.
-    luck: u64,
+    seed: u64,
     started: Vec<Subtree>,
     /// They take turns.
     walks: VecDeque<Walk>,
@@ -31,8 +31,8 @@ struct Walk {
 
 impl Probes {
     pub fn new(salt: &[u8; 32]) -> Self {
-        let luck = u64::from_le_bytes(std::array::from_fn(|i| salt[i]));
-        Self { luck, started: Vec::new(), walks: VecDeque::new(), keys_seen: 0 }
+        let seed = u64::from_le_bytes(std::array::from_fn(|i| salt[i]));
+        Self { seed, started: Vec::new(), walks: VecDeque::new(), keys_seen: 0 }
     }
 
     /// Says whether `subtree` is new.
@@ -49,15 +49,15 @@ impl Probes {
             keys_seen: 0,
         });
         if self.started.len() > MAX_WALKS {
-            let crowded = crowded(&self.started);
-            let place = self.started.iter().rposition(|started| crowded.holds(started)).unwrap_or(0);
+            let busiest_subtree = busiest_subtree(&self.started);
+            let place = self.started.iter().rposition(|started| busiest_subtree.holds(started)).unwrap_or(0);
             let dropped = self.started.remove(place);
             self.walks.retain(|walk| walk.subtree != dropped);
         }
         self.started.contains(subtree)
     }
 
-    pub fn room(&self) -> usize {
+    pub fn memory_bytes(&self) -> usize {
         let subtrees = self.walks.iter().flat_map(|walk| &walk.sponsors).chain(&self.started);
         subtrees.map(|subtree| 2 * size_of::<Subtree>() + size_of_val(&subtree[..])).sum()
     }
@@ -67,7 +67,7 @@ impl Probes {
     }
 
     /// The next few trusted keys. Every walk gets its first step, however many keys the others have taken.
-    pub fn next(&mut self, view: &View) -> Result<Vec<Short>> {
+    pub fn next(&mut self, view: &View) -> Result<Vec<ShortId>> {
         let mut keys = Vec::new();
         while keys.len() < PROBES_PER_SPONSOR / 2
             && let Some(mut walk) = self.walks.pop_front()
@@ -75,7 +75,7 @@ impl Probes {
             if walk.keys_seen > 0 && self.keys_seen >= PROBES_PER_MEETING {
                 continue;
             }
-            self.keys_seen += walk.step(view, self.luck, &mut keys)?;
+            self.keys_seen += walk.step(view, self.seed, &mut keys)?;
             if !walk.sponsors.is_empty() && walk.keys_seen < PROBES_PER_SUBTREE {
                 self.walks.push_back(walk);
             }
@@ -86,7 +86,7 @@ impl Probes {
 
 impl Walk {
     /// Goes through the keys of one sponsor, and returns how many they were.
-    fn step(&mut self, view: &View, luck: u64, keys: &mut Vec<Short>) -> Result<usize> {
+    fn step(&mut self, view: &View, seed: u64, keys: &mut Vec<ShortId>) -> Result<usize> {
         let Some(sponsor) = self.sponsors.pop_front() else { return Ok(0) };
         let Some(sponsors_key) = sponsor.last() else {
             for root in view.roots() {
@@ -101,8 +101,8 @@ impl Walk {
             view.enrollments_by(sponsors_key)?.take(PROBES_PER_SPONSOR).try_collect()?;
         // Some of the younger ones too, from a place that favours the older, so that each is asked about in the end.
         if let Some(last) = records.get(PROBES_PER_SPONSOR - 1).filter(|last| is_of_member(last)) {
-            let reach = (view.end() - last.at) >> (luck % 16);
-            let younger = view.members_enrolled_by(sponsors_key, last.at + 1 + (luck >> 4) % reach.max(1))?;
+            let reach = (view.end() - last.at) >> (seed % 16);
+            let younger = view.members_enrolled_by(sponsors_key, last.at + 1 + (seed >> 4) % reach.max(1))?;
             records.extend(younger.take(PROBES_PER_SPONSOR / 2).collect::<Result<Vec<_>>>()?);
         }
         let seen = records.len();
@@ -126,14 +126,17 @@ fn is_of_member(enrollment: &Record) -> bool {
 }
 
 /// What to send for the keys that a probe names: of each that is revoked, its first mark, or else its revocation.
-pub fn answers(view: &View, prefix: &Short) -> Result<Vec<Item>> {
+pub fn answers(view: &View, prefix: &ShortId) -> Result<Vec<Item>> {
     view.revoking_any(prefix)?.map(|revoking| first_mark(view, revoking?)).flatten_ok().collect()
 }
 
 /// The first mark of the key that `revoking` revokes. If it has none, one that stands for the revocation itself.
 pub fn first_mark(view: &View, revoking: Record) -> Result<Option<Item>> {
-    let slots =
-        revoking.fact.revoked_key().map(|key| view.live_enrollments(&key, Wanted::ANY, 0)).transpose()?;
+    let slots = revoking
+        .fact
+        .revoked_key()
+        .map(|key| view.live_enrollments(&key, EnrollmentFilter::ANY, 0))
+        .transpose()?;
     let record = slots.into_iter().flatten().next().map_or(revoking, |slot| slot.record());
     view.mark_at(&record.fact, record.at)
 }
@@ -149,6 +152,6 @@ mod tests {
         let subtree = |byte| Subtree::from_iter([0, 1, byte].map(|byte| Key([byte; 32])));
         assert_eq!((0..40).filter(|byte| probes.start(&subtree(*byte))).count(), 16);
         // Once as started, and once as the first sponsor of its walk.
-        assert_eq!(probes.room(), 16 * 2 * (2 * size_of::<Subtree>() + 3 * 32));
+        assert_eq!(probes.memory_bytes(), 16 * 2 * (2 * size_of::<Subtree>() + 3 * 32));
     }
 }

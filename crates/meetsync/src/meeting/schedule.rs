@@ -14,7 +14,7 @@ use crate::fact::Key;
 use crate::store::address::{self, Address, Spans};
 
 /// Within one key's own work, the least goes first.
-pub trait Work: Ord {
+pub trait Schedulable: Ord {
     /// Whether it is about revoked admins and devices.
     fn is_urgent(&self) -> bool;
 
@@ -33,12 +33,12 @@ pub trait Work: Ord {
 pub struct Flow(Vec<u64>);
 
 pub struct FairQueue<T> {
-    root: Node<T>,
+    root: FairQueueNode<T>,
     /// Breaks ties differently in each meeting, so that no key can be ground to go first every time.
     salt: u64,
 }
 
-struct Node<T> {
+struct FairQueueNode<T> {
     /// The work below it, and how much of that is urgent.
     len: usize,
     urgent: usize,
@@ -47,16 +47,16 @@ struct Node<T> {
     /// Where a child starts that was idle. It cannot save up a share that it did not use.
     clock: u64,
     /// Boxed, since a map takes room for eleven at once and most nodes have one.
-    children: BTreeMap<u64, Box<Node<T>>>,
+    children: BTreeMap<u64, Box<FairQueueNode<T>>>,
     /// Only in a leaf.
     work: BTreeSet<T>,
     /// It is asked for at every packet, so it is kept until something below changes.
-    room: OnceCell<usize>,
+    memory_bytes: OnceCell<usize>,
 }
 
-impl<T: Work> FairQueue<T> {
+impl<T: Schedulable> FairQueue<T> {
     pub fn new(salt: &[u8; 32]) -> Self {
-        Self { root: Node::new(), salt: u64::from_le_bytes(salt.as_chunks().0[0]) }
+        Self { root: FairQueueNode::new(), salt: u64::from_le_bytes(salt.as_chunks().0[0]) }
     }
 
     pub fn len(&self) -> usize {
@@ -64,8 +64,8 @@ impl<T: Work> FairQueue<T> {
     }
 
     /// About how much memory it holds. That depends more on the shape of the tree than on its length.
-    pub fn room(&self) -> usize {
-        self.root.room()
+    pub fn memory_bytes(&self) -> usize {
+        self.root.memory_bytes()
     }
 
     pub fn push(&mut self, step: Step, chain: &[Key], work: T) {
@@ -102,7 +102,7 @@ impl<T: Work> FairQueue<T> {
 
 /// Drops spans until there are at most so many, with addresses of so many bytes. The subtree that holds the most
 /// loses its least important first, so a thief's ragged subtree costs no other anything.
-pub fn thin_out(spans: &mut Spans, most: usize, most_bytes: usize) {
+pub fn cap_spans(spans: &mut Spans, most: usize, most_bytes: usize) {
     let mut bytes: usize = spans.iter().map(|span| span.start.len() + span.end.len()).sum();
     if spans.len() <= most && bytes <= most_bytes {
         return;
@@ -119,13 +119,13 @@ pub fn thin_out(spans: &mut Spans, most: usize, most_bytes: usize) {
     }
 }
 
-impl Work for (Address, Address) {
+impl Schedulable for (Address, Address) {
     fn is_urgent(&self) -> bool {
         false
     }
 }
 
-impl<T: Work> Node<T> {
+impl<T: Schedulable> FairQueueNode<T> {
     fn new() -> Self {
         Self {
             len: 0,
@@ -134,12 +134,12 @@ impl<T: Work> Node<T> {
             clock: 0,
             children: BTreeMap::new(),
             work: BTreeSet::new(),
-            room: OnceCell::new(),
+            memory_bytes: OnceCell::new(),
         }
     }
 
     fn push(&mut self, flow: &[u64], work: T) -> bool {
-        self.room.take();
+        self.memory_bytes.take();
         let is_urgent = work.is_urgent();
         let is_new = match flow.split_first() {
             None => self.work.insert(work),
@@ -175,8 +175,8 @@ impl<T: Work> Node<T> {
         None
     }
 
-    fn room(&self) -> usize {
-        *self.room.get_or_init(|| self.measure())
+    fn memory_bytes(&self) -> usize {
+        *self.memory_bytes.get_or_init(|| self.measure())
     }
 
     fn measure(&self) -> usize {
@@ -185,7 +185,7 @@ impl<T: Work> Node<T> {
         let own = size_of::<Self>()
             + places(self.children.len()) * size_of::<(u64, Box<Self>)>()
             + places(self.work.len()) * size_of::<T>();
-        let children: usize = self.children.values().map(|child| child.room()).sum();
+        let children: usize = self.children.values().map(|child| child.memory_bytes()).sum();
         own + children + self.work.iter().map(T::heap_bytes).sum::<usize>()
     }
 
@@ -197,7 +197,7 @@ impl<T: Work> Node<T> {
         // Idle children are remembered only so that they do not start afresh at every pause.
         const IDLE_KEPT: usize = 32;
         self.served += bytes;
-        self.room.take();
+        self.memory_bytes.take();
         if let Some((id, below)) = flow.split_first()
             && let Some(child) = self.children.get_mut(id)
         {
@@ -218,7 +218,7 @@ impl<T: Work> Node<T> {
     }
 
     fn forget(&mut self, work: &T) {
-        self.room.take();
+        self.memory_bytes.take();
         self.len -= 1;
         self.urgent -= usize::from(work.is_urgent());
     }
@@ -229,7 +229,7 @@ mod tests {
     use super::*;
 
     /// Whether it is ordinary, who it belongs to, and a serial number.
-    impl Work for (bool, char, u32) {
+    impl Schedulable for (bool, char, u32) {
         fn is_urgent(&self) -> bool {
             !self.0
         }
@@ -302,7 +302,7 @@ mod tests {
     }
 
     /// Its line, its number, and the memory that it points to.
-    impl Work for (u8, u32, usize) {
+    impl Schedulable for (u8, u32, usize) {
         fn is_urgent(&self) -> bool {
             false
         }
@@ -339,28 +339,28 @@ mod tests {
     #[test]
     fn its_room_follows_its_nodes_its_work_and_what_that_points_to() {
         type Item = (u8, u32, usize);
-        let room = |keys: u32, each: u32, heap_bytes: usize| {
+        let memory_bytes = |keys: u32, each: u32, heap_bytes: usize| {
             let mut queue = FairQueue::<Item>::new(&[7; 32]);
             for (owner, number) in itertools::iproduct!(0..keys, 0..each) {
                 queue.push(Step::Rest, &[key(owner)], (0, number, heap_bytes));
-                queue.room();
+                queue.memory_bytes();
             }
-            queue.room()
+            queue.memory_bytes()
         };
-        assert_eq!(room(1, 100, 50) - room(1, 100, 0), 100 * 50);
-        assert_eq!(room(1, 200, 0) - room(1, 100, 0), 100 * 2 * size_of::<Item>());
+        assert_eq!(memory_bytes(1, 100, 50) - memory_bytes(1, 100, 0), 100 * 50);
+        assert_eq!(memory_bytes(1, 200, 0) - memory_bytes(1, 100, 0), 100 * 2 * size_of::<Item>());
         // A key's node and its leaf, each with the first block of a map, and two places in its sponsor's.
-        let each_key = 2 * size_of::<Node<Item>>() + 12 * size_of::<Item>() + 14 * 16;
-        assert_eq!(room(200, 1, 0) - room(100, 1, 0), 100 * each_key);
+        let each_key = 2 * size_of::<FairQueueNode<Item>>() + 12 * size_of::<Item>() + 14 * 16;
+        assert_eq!(memory_bytes(200, 1, 0) - memory_bytes(100, 1, 0), 100 * each_key);
     }
 
     #[test]
     fn subtrees_that_have_been_served_are_soon_forgotten() {
         let mut queue = FairQueue::new(&[7; 32]);
         (0..1000).for_each(|number| queue.push(Step::Rest, &[key(number)], (true, 'o', number)));
-        let full = queue.room();
+        let full = queue.memory_bytes();
         serve(&mut queue, 990, 100);
-        assert!(queue.room() < full / 20);
+        assert!(queue.memory_bytes() < full / 20);
     }
 
     #[test]
@@ -401,7 +401,7 @@ mod tests {
     fn a_few_spans_with_long_addresses_are_thinned_out_too() {
         let mut spans: Spans =
             (0..10).map(|number| vec![2 * number; 100]..vec![2 * number + 1; 100]).collect();
-        thin_out(&mut spans, 10, 1000);
+        cap_spans(&mut spans, 10, 1000);
         assert_eq!(spans.len(), 5);
     }
 

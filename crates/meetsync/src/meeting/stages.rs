@@ -2,9 +2,9 @@
 
 use super::admission::{self, Admission};
 use super::exchange::Exchange;
-use super::limits::MAX_LAST_WORDS;
+use super::limits::MAX_FINAL_REVOCATIONS;
 use super::message::Message;
-use super::terms::Terms;
+use super::parameters::Parameters;
 use super::{Failure, Host, Meeting, Outcome, Result};
 use crate::fact::Key;
 use crate::store::Subtree;
@@ -17,7 +17,7 @@ pub enum Stage {
     AwaitingChain(Key),
     Exchanging(Box<Exchange>),
     /// This side has refused the peer, and will take this many more groups of last words.
-    Parting(usize),
+    Refusing(usize),
     Over,
 }
 
@@ -33,9 +33,9 @@ impl Meeting {
             theirs.versions,
             super::limits::VERSIONS
         ));
-        self.outgoing.extend(admission::last_words(host)?);
+        self.outgoing.extend(admission::final_revocations(host)?);
         self.outgoing.push_back(Message::Bye);
-        self.stage = Stage::Parting(MAX_LAST_WORDS);
+        self.stage = Stage::Refusing(MAX_FINAL_REVOCATIONS);
         Ok(())
     }
 
@@ -52,7 +52,7 @@ impl Meeting {
                     Some(exchange) => self.resume(exchange, chain),
                     None => Box::new(Exchange::new(
                         host,
-                        Terms::new(host, self.side, chain, self.channel.salt()),
+                        Parameters::new(host, self.side, chain, self.channel.salt()),
                     )?),
                 };
                 // What waited for the peer's chain goes the same way as what comes from now on.
@@ -61,10 +61,10 @@ impl Meeting {
                 self.stage = Stage::Exchanging(exchange);
             }
             Admission::Refused { revocation, listening, reason } => {
-                self.take_stock(host);
+                self.update_report(host);
                 self.suspended = None;
                 self.outgoing.push_back(Message::Refuse { revocation, listening });
-                self.stage = Stage::Parting(if listening { MAX_LAST_WORDS } else { 0 });
+                self.stage = Stage::Refusing(if listening { MAX_FINAL_REVOCATIONS } else { 0 });
                 (self.report.outcome, self.report.unsettled) = (Outcome::Refused, Vec::new());
                 self.report.reason = Some(reason.into());
             }
@@ -81,7 +81,7 @@ impl Meeting {
             self.watch_peer(host)?;
         }
         if listening && matches!(self.stage, Stage::Exchanging(_)) {
-            self.outgoing.extend(admission::last_words(host)?);
+            self.outgoing.extend(admission::final_revocations(host)?);
         }
         self.outgoing.push_back(Message::Bye);
         self.end(host);
@@ -105,7 +105,7 @@ impl Meeting {
                 None if !self.has_asked_for_chain && self.refused.is_none() && !trust.is_revoked(peer)? => {
                     self.suspend(host, *peer)?;
                 }
-                None => self.consider(host, *peer, Admission::fallen_with(&trust, &chain[cut], peer)?)?,
+                None => self.consider(host, *peer, Admission::refused_for(&trust, &chain[cut], peer)?)?,
             }
         }
         Ok(())
@@ -113,7 +113,7 @@ impl Meeting {
 
     /// The peer may have a second sponsor of which this device has not heard. Until it shows one, it is refused.
     fn suspend(&mut self, host: &Host, peer: Key) -> Result<()> {
-        self.take_stock(host);
+        self.update_report(host);
         (self.report.outcome, self.report.unsettled) = (Outcome::Refused, Vec::new());
         self.report.reason = Some(admission::CUT_OFF.into());
         if let Stage::Exchanging(exchange) = std::mem::replace(&mut self.stage, Stage::Over) {

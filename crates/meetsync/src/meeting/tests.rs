@@ -14,7 +14,7 @@ fn a_peer_that_has_knocked_gets_the_time_that_the_announcement_and_the_answer_ta
     fixture.now = Duration::from_secs(1);
     meeting.heard_prelude(&fixture.host(), 100);
     meeting.answers_knock(1000 - opening::SEALED_BYTES);
-    assert_eq!(meeting.patience(&fixture.host()), limits::STRANGER_PATIENCE + Duration::from_secs(10));
+    assert_eq!(meeting.time_left(&fixture.host()), limits::STRANGER_IDLE_TIMEOUT + Duration::from_secs(10));
 }
 
 #[test]
@@ -23,11 +23,11 @@ fn a_meeting_is_not_complete_if_the_store_fails_just_after_the_last_agreement() 
         let fixture = Fixture::new();
         let (host, mut meeting) = (fixture.host(), meeting(&fixture, Side::Dialer));
         meeting.stage =
-            Stage::Exchanging(Box::new(Exchange::new(&host, fixture.terms(Side::Dialer)).unwrap()));
+            Stage::Exchanging(Box::new(Exchange::new(&host, fixture.parameters(Side::Dialer)).unwrap()));
         meeting
             .waiting
             .push_back(Message::Agreed { span: WireSpan::of(&address::everything()), vouches: true });
-        meeting.guarded(&host, |meeting| {
+        meeting.run_step(&host, |meeting| {
             meeting.handle_next(&host)?;
             if fails {
                 Err(store::StoreError::from(std::io::Error::other("a read failed")).into())

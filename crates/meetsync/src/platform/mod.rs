@@ -13,7 +13,7 @@ use std::time::Duration;
 
 pub use memory::MemoryDisk;
 pub use system::{Folder, SystemClock, SystemEntropy};
-pub(crate) use threads::{MIN_ITEMS_PER_THREAD, as_they_come, in_parallel, look_up_each};
+pub(crate) use threads::{MIN_ITEMS_PER_THREAD, in_parallel, look_up_each, map_pipelined};
 
 #[derive(Clone)]
 pub struct Platform {

@@ -20,7 +20,7 @@ pub(crate) fn in_parallel<T: Sync, R: Send>(
     if threads <= 1 {
         return vec![work(items)];
     }
-    as_they_come(threads, items.chunks(items.len().div_ceil(threads)), work)
+    map_pipelined(threads, items.chunks(items.len().div_ceil(threads)), work)
 }
 
 /// Looks each of `names` up, in the same way.
@@ -37,7 +37,7 @@ pub(crate) fn look_up_each<T: Sync, R: Send, E: Send>(
 
 /// Other threads begin on the first `jobs` while this one makes the rest, and then it joins in. Each takes the next
 /// job when it is free, so a core that is busy elsewhere holds up little. Results are in order.
-pub(crate) fn as_they_come<T: Send, R: Send>(
+pub(crate) fn map_pipelined<T: Send, R: Send>(
     threads: usize,
     jobs: impl Iterator<Item = T>,
     work: impl Fn(T) -> R + Sync,
@@ -77,7 +77,7 @@ mod tests {
     fn results_are_in_order_and_no_more_threads_work_than_were_allowed() {
         for (threads, jobs) in [(0, 5), (1, 500), (4, 0), (4, 1), (4, 500)] {
             let (results, workers): (Vec<_>, Vec<_>) =
-                as_they_come(threads, 0..jobs, |job| (job, thread::current().id())).into_iter().unzip();
+                map_pipelined(threads, 0..jobs, |job| (job, thread::current().id())).into_iter().unzip();
             assert!(results.into_iter().eq(0..jobs));
             let helpers = workers.iter().unique().filter(|id| **id != thread::current().id()).count();
             assert!(helpers < threads.min(jobs).max(1));
@@ -88,6 +88,6 @@ mod tests {
     fn the_first_job_is_worked_on_before_the_last_is_made() {
         let (has_begun, begun) = mpsc::channel();
         let jobs = (0..3).inspect(|job| assert!(*job < 2 || begun.recv() == Ok(0)));
-        assert_eq!(as_they_come(2, jobs, |job| has_begun.send(job)).len(), 3);
+        assert_eq!(map_pipelined(2, jobs, |job| has_begun.send(job)).len(), 3);
     }
 }

@@ -6,7 +6,7 @@ use super::StoreId;
 use super::error::{Result, damaged};
 use super::files;
 use super::head::{HEAD, Head};
-use super::log::{History, Position, SEGMENTS, history_at};
+use super::log::{LogChecksum, Position, SEGMENTS, log_checksum_at};
 use crate::platform::{Disk, File};
 
 pub struct Appender {
@@ -16,7 +16,7 @@ pub struct Appender {
     head: Arc<dyn File>,
     end: Position,
     /// A write failed, so the files may hold more than `end`.
-    unsettled: bool,
+    has_dirty_tail: bool,
 }
 
 impl Appender {
@@ -31,7 +31,7 @@ impl Appender {
         if end.checked_sub(segment).is_none_or(|size| actual < size) {
             return Err(damaged("acknowledged facts are missing from the end of the log"));
         }
-        Ok(Self { store, segment, file, head, end, unsettled: true })
+        Ok(Self { store, segment, file, head, end, has_dirty_tail: true })
     }
 
     pub fn segment(&self) -> Position {
@@ -42,36 +42,37 @@ impl Appender {
         self.end
     }
 
-    pub fn history(&self) -> Result<History> {
-        history_at(&*self.file, self.end - self.segment)
+    pub fn log_checksum(&self) -> Result<LogChecksum> {
+        log_checksum_at(&*self.file, self.end - self.segment)
     }
 
     pub fn append(&mut self, records: &[u8]) -> Result<()> {
-        self.settle()?;
+        self.discard_tail()?;
         self.overwrite_tail(records)
     }
 
     /// Writes records at the end without first dropping what lies there, which may be these very records.
     pub fn overwrite_tail(&mut self, records: &[u8]) -> Result<()> {
-        let was_unsettled = std::mem::replace(&mut self.unsettled, true);
+        let was_dirty = std::mem::replace(&mut self.has_dirty_tail, true);
         let end = self.end + records.len() as u64;
         self.file.write_at(records, self.end - self.segment)?;
         self.file.sync()?;
-        Head { store: self.store, end, history: records.last_chunk().copied().unwrap_or_default() }
+        Head { store: self.store, end, log_checksum: records.last_chunk().copied().unwrap_or_default() }
             .write(&*self.head)?;
-        (self.end, self.unsettled) = (end, was_unsettled);
+        (self.end, self.has_dirty_tail) = (end, was_dirty);
         Ok(())
     }
 
     /// Drops whatever a failed or interrupted commit left behind.
-    pub fn settle(&mut self) -> Result<()> {
-        if self.unsettled {
-            Head { store: self.store, end: self.end, history: self.history()? }.write(&*self.head)?;
+    pub fn discard_tail(&mut self) -> Result<()> {
+        if self.has_dirty_tail {
+            Head { store: self.store, end: self.end, log_checksum: self.log_checksum()? }
+                .write(&*self.head)?;
             if self.file.size()? > self.end - self.segment {
                 self.file.truncate(self.end - self.segment)?;
                 self.file.sync()?;
             }
-            self.unsettled = false;
+            self.has_dirty_tail = false;
         }
         Ok(())
     }

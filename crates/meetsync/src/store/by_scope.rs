@@ -1,13 +1,13 @@
 //! Looking admins up by their scope.
 
 use super::error::{Result, damaged};
-use super::index::entry::{Entry, Table, successor};
+use super::index::entry::{IndexKey, Keyspace, successor};
 use super::subtree::{Subtree, own_chain};
 use super::view::View;
 use crate::fact::Scope;
 
 /// Where a walk over admins goes next.
-pub enum Onward {
+pub enum ScanControl {
     Next,
     /// Past all that lies below so many keys of the present admin's chain.
     Past(usize),
@@ -17,24 +17,28 @@ pub enum Onward {
 impl View {
     /// Whether the key of `subtree`, or one below it, is enrolled there as an admin of exactly `scope`.
     pub fn has_admin_in(&self, subtree: &Subtree, scope: &Scope) -> Result<bool> {
-        Ok(self.index.scan(&Entry::of(Table::Admins).team(scope).bytes(&subtree.path().0))?.entry().is_some())
+        Ok(self
+            .index
+            .scan(&IndexKey::of(Keyspace::Admins).team(scope).bytes(&subtree.path().0))?
+            .entry()
+            .is_some())
     }
 
     /// Visits the subtrees of the admins whose scope is exactly `scope`, live or not. No root is among them.
     pub fn visit_admins(
         &self,
         scope: &Scope,
-        mut visit: impl FnMut(&Subtree) -> Result<Onward>,
+        mut visit: impl FnMut(&Subtree) -> Result<ScanControl>,
     ) -> Result<()> {
-        let admins = Entry::of(Table::Admins).team(scope);
+        let admins = IndexKey::of(Keyspace::Admins).team(scope);
         let mut scan = self.index.scan(&admins)?;
         while let Some((fields, _)) = scan.rest() {
             let found = own_chain(fields).ok_or_else(|| damaged("an index entry is malformed"));
-            let (subtree, _) = self.shared.health.watch(found)?;
+            let (subtree, _) = self.context.health.watch(found)?;
             let passed = match visit(&subtree)? {
-                Onward::Next => subtree.own_path(),
-                Onward::Past(depth) => subtree.up_to(depth).path(),
-                Onward::Stop => break,
+                ScanControl::Next => subtree.own_path(),
+                ScanControl::Past(depth) => subtree.up_to(depth).path(),
+                ScanControl::Stop => break,
             };
             scan.skip_to(&successor(&admins.clone().bytes(&passed.0)))?;
         }

@@ -1,10 +1,10 @@
 //! Looking rosters up by team. They are filed by subtree, so that any number in a dead one take one step to pass.
 
 use super::error::{Result, damaged};
-use super::filing::version_entry;
 use super::health::Health;
 use super::index::Scan;
-use super::index::entry::{self, Entry, Table};
+use super::index::entry::{self, IndexKey, Keyspace};
+use super::indexer::version_entry;
 use super::log::{Position, Record};
 use super::subtree::{STEP_BYTES, Subtree, own_chain};
 use super::view::View;
@@ -19,7 +19,7 @@ pub struct RosterScan<'a> {
     scan: Scan<'a>,
     health: &'a Health,
     /// The current subtree, as the prefix of its entries, and how much of that is the same for all.
-    chain: Entry,
+    chain: IndexKey,
     team_len: usize,
     /// The scan's entry, if it is in the current subtree.
     next: Option<Listing>,
@@ -49,22 +49,26 @@ impl Listing {
 
 impl View {
     pub fn rosters(&self, team: &Scope) -> Result<RosterScan<'_>> {
-        self.roster_scan(Table::Rosters, team)
+        self.roster_scan(Keyspace::Rosters, team)
     }
 
     pub fn has_rosters_in(&self, team: &Scope, chain: &Subtree) -> Result<bool> {
-        Ok(self.index.scan(&Entry::of(Table::Rosters).team(team).bytes(&chain.path().0))?.entry().is_some())
+        Ok(self
+            .index
+            .scan(&IndexKey::of(Keyspace::Rosters).team(team).bytes(&chain.path().0))?
+            .entry()
+            .is_some())
     }
 
     /// A scan that has entered `chain`, and has no other to go on to.
     pub fn rosters_by(&self, team: &Scope, chain: &Subtree) -> Result<RosterScan<'_>> {
-        let chain = Entry::of(Table::Rosters).team(team).chain(chain);
+        let chain = IndexKey::of(Keyspace::Rosters).team(team).chain(chain);
         RosterScan::new(self, chain.clone(), chain)
     }
 
     /// The rosters that were not the first of their version. Of any two in conflict, one is among them.
     pub fn contested_rosters(&self, team: &Scope) -> Result<RosterScan<'_>> {
-        self.roster_scan(Table::Contested, team)
+        self.roster_scan(Keyspace::Contested, team)
     }
 
     /// The first valid roster that came with that team and version. It takes one search, where a scan takes one of every run.
@@ -77,8 +81,8 @@ impl View {
 
     /// The teams that have contested rosters, by name, from `first` on.
     pub fn contested_teams(&self, first: &Scope) -> Result<impl Iterator<Item = Result<Scope>> + use<'_>> {
-        let mut scan = self.index.scan(&Entry::of(Table::Contested))?;
-        scan.skip_to(&Entry::of(Table::Contested).team(first))?;
+        let mut scan = self.index.scan(&IndexKey::of(Keyspace::Contested))?;
+        scan.skip_to(&IndexKey::of(Keyspace::Contested).team(first))?;
         Ok(std::iter::from_fn(move || {
             let team = team_at(scan.rest()?.0)?;
             Some(scan.skip_group(team.as_str().len() + 1).map(|()| team))
@@ -91,11 +95,11 @@ impl View {
         chain: &Subtree,
         scope: &Scope,
     ) -> Result<impl Iterator<Item = Result<Scope>> + use<'_>> {
-        let mut scan = self.index.scan(&Entry::of(Table::Rosters).bytes(scope.as_str().as_bytes()))?;
+        let mut scan = self.index.scan(&IndexKey::of(Keyspace::Rosters).bytes(scope.as_str().as_bytes()))?;
         let path = chain.path();
         let mut next = move || {
             while let Some(team) = scan.entry().and_then(|entry| team_at(&entry[1..])) {
-                let rosters = Entry::of(Table::Rosters).team(&team);
+                let rosters = IndexKey::of(Keyspace::Rosters).team(&team);
                 let in_chain = rosters.clone().bytes(&path.0);
                 scan.skip_to(&in_chain)?;
                 let is_signed = scan.entry().is_some_and(|entry| entry.starts_with(&in_chain));
@@ -111,10 +115,10 @@ impl View {
 
     /// The revoked keys that have been enrolled as admins, in order. Reading them takes no look at the log.
     pub fn revoked_admins(&self) -> Result<Vec<Key>> {
-        let (mut scan, mut keys) = (self.index.scan(&Entry::of(Table::RevokedAdmins))?, Vec::new());
+        let (mut scan, mut keys) = (self.index.scan(&IndexKey::of(Keyspace::RevokedAdmins))?, Vec::new());
         while let Some((key, _)) = scan.rest() {
             let key = key.try_into().map(Key).map_err(|_| damaged("an index entry is malformed"));
-            let key = self.shared.health.watch(key)?;
+            let key = self.context.health.watch(key)?;
             if keys.last() == Some(&key) {
                 scan.skip_group(size_of::<Key>())?;
             } else {
@@ -125,8 +129,8 @@ impl View {
         Ok(keys)
     }
 
-    fn roster_scan(&self, table: Table, team: &Scope) -> Result<RosterScan<'_>> {
-        let team = Entry::of(table).team(team);
+    fn roster_scan(&self, keyspace: Keyspace, team: &Scope) -> Result<RosterScan<'_>> {
+        let team = IndexKey::of(keyspace).team(team);
         RosterScan::new(self, team.clone(), team.byte(0))
     }
 }
@@ -137,9 +141,9 @@ fn team_at(fields: &[u8]) -> Option<Scope> {
 }
 
 impl<'a> RosterScan<'a> {
-    fn new(view: &'a View, team: Entry, chain: Entry) -> Result<Self> {
+    fn new(view: &'a View, team: IndexKey, chain: IndexKey) -> Result<Self> {
         let scan = view.index.scan(&team)?;
-        let mut this = Self { scan, health: &view.shared.health, team_len: team.len(), chain, next: None };
+        let mut this = Self { scan, health: &view.context.health, team_len: team.len(), chain, next: None };
         this.read_next();
         Ok(this)
     }

@@ -7,7 +7,7 @@ use quick_cache::{OptionsBuilder, Weighter};
 
 /// The share of a cache that is kept for what has been asked for again. The crate's own 97% leaves newcomers
 /// too little room: a batch of facts is gone through several times, and each pass would fetch everything anew.
-const PROVEN_SHARE: f64 = 0.25;
+const HOT_SHARE: f64 = 0.25;
 /// Few, so that each is large enough to get its fair part of a batch.
 const SHARDS: usize = 8;
 
@@ -19,7 +19,7 @@ pub fn new<K: Eq + Hash, V: Clone, W: Weighter<K, V> + Clone, B: BuildHasher + C
 ) -> Cache<K, V, W, B> {
     let options = OptionsBuilder::new()
         .shards(SHARDS)
-        .hot_allocation(PROVEN_SHARE)
+        .hot_allocation(HOT_SHARE)
         .estimated_items_capacity(items)
         .weight_capacity(capacity)
         .build()

@@ -34,7 +34,7 @@ impl Store {
         let mut view = View::empty(manifest.network, &self.options, log, Health::silent());
         let all = view.log.bytes_before(manifest.indexed);
         // The old index goes first, to make room for the new.
-        manifest.remove_other_runs(disk)?;
+        manifest.remove_other_tables(disk)?;
         for (count, record) in view.log.records(0, manifest.indexed).enumerate() {
             let record = record?;
             if count % RECORDS_PER_REPORT == 0 {
@@ -42,7 +42,7 @@ impl Store {
             }
             self.index_privately(&mut view, &record)?;
         }
-        self.seal_privately(&mut view)?;
+        self.flush_privately(&mut view)?;
         manifest.update(disk, |manifest| {
             manifest.take_index_of(&view);
             manifest.indexing.awaits_conversion = false;

@@ -17,15 +17,15 @@ pub fn checksum(place: u64, bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
 }
 
 /// Appends the checksum of `bytes[start..]`.
-pub fn stamp(place: u64, bytes: &mut Vec<u8>, start: usize) {
+pub fn append_checksum(place: u64, bytes: &mut Vec<u8>, start: usize) {
     let checksum = checksum(place, &bytes[start..]);
     bytes.extend(checksum);
 }
 
 /// What was stamped, if it is intact.
-pub fn unstamp(place: u64, stamped: &[u8]) -> Option<&[u8]> {
-    let (bytes, stamp) = stamped.split_last_chunk()?;
-    (checksum(place, bytes) == *stamp).then_some(bytes)
+pub fn strip_checksum(place: u64, checksummed: &[u8]) -> Option<&[u8]> {
+    let (bytes, stored) = checksummed.split_last_chunk()?;
+    (checksum(place, bytes) == *stored).then_some(bytes)
 }
 
 /// Opens a file that must exist.
@@ -92,29 +92,31 @@ pub fn read_into<'a>(file: &dyn File, offset: u64, buffer: &'a mut [u8]) -> Resu
 pub fn read_whole(disk: &dyn Disk, name: &str) -> Result<Vec<u8>> {
     const MAX_BYTES: u64 = 16 << 20;
     let file = open(disk, name)?;
-    let stamped = read(&*file, 0, file.size()?.min(MAX_BYTES) as usize)?;
-    unstamp(0, &stamped).map(<[u8]>::to_vec).ok_or_else(|| damaged(format!("{name} fails its checksum")))
+    let checksummed = read(&*file, 0, file.size()?.min(MAX_BYTES) as usize)?;
+    strip_checksum(0, &checksummed)
+        .map(<[u8]>::to_vec)
+        .ok_or_else(|| damaged(format!("{name} fails its checksum")))
 }
 
 /// Replaces a small file durably. A crash leaves the old one or the new.
 pub fn write_whole(disk: &dyn Disk, name: &str, mut bytes: Vec<u8>) -> Result<()> {
-    stamp(0, &mut bytes, 0);
+    append_checksum(0, &mut bytes, 0);
     replace(disk, name, &bytes)
 }
 
 /// As [`write_whole`], with no checksum added.
 pub fn replace(disk: &dyn Disk, name: &str, bytes: &[u8]) -> Result<()> {
-    let draft = draft_of(name);
-    let file = disk.create(&draft)?;
+    let temporary = temporary_name(name);
+    let file = disk.create(&temporary)?;
     file.write_at(bytes, 0)?;
     file.sync()?;
     // The files that this one names must not be lost while it survives.
     disk.sync_names()?;
-    disk.rename(&draft, name)?;
+    disk.rename(&temporary, name)?;
     Ok(disk.sync_names()?)
 }
 
-pub fn draft_of(name: &str) -> String {
+pub fn temporary_name(name: &str) -> String {
     format!("{name}.new")
 }
 

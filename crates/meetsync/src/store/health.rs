@@ -49,7 +49,7 @@ impl Health {
     }
 
     /// Ends the use of this generation's views, whose positions mean nothing in the next.
-    pub fn retire(&self) {
+    pub fn invalidate(&self) {
         let _ = self.damage.set("it was compacted during this call; try again".into());
     }
 

@@ -13,9 +13,9 @@ use super::address::SLOT_BYTES;
 use super::cache;
 use super::error::Result;
 use super::index::Scan;
-use super::index::entry::{Entry, Table};
+use super::index::entry::{IndexKey, Keyspace};
 use super::log::Position;
-use super::view::{Link, View};
+use super::view::{EnrollmentLink, View};
 use crate::fact::{Key, Role};
 
 /// To have one long search forgotten, a thief must ask about as many other keys, which pays for it again.
@@ -25,30 +25,31 @@ const WORTH_KEEPING: usize = 4;
 
 /// Which live enrollments a search is for.
 #[derive(Clone, Copy)]
-pub struct Wanted<'a> {
+pub struct EnrollmentFilter<'a> {
     /// Searches with the same name must be the same in all else, and `test` must depend on nothing but the link.
     pub name: [u8; 32],
-    pub test: &'a dyn Fn(&Link) -> bool,
+    pub test: &'a dyn Fn(&EnrollmentLink) -> bool,
     /// Those in a higher role are passed without a look.
     pub highest: Role,
 }
 
-impl Wanted<'_> {
-    pub const ANY: Wanted<'static> = Wanted { name: [0; 32], test: &|_| true, highest: Role::Admin };
+impl EnrollmentFilter<'_> {
+    pub const ANY: EnrollmentFilter<'static> =
+        EnrollmentFilter { name: [0; 32], test: &|_| true, highest: Role::Admin };
 }
 
 /// How far the long searches have come, by key and name.
-pub(super) struct Passed(Cache<(Key, [u8; 32]), Progress>);
+pub(super) struct SearchCache(Cache<(Key, [u8; 32]), SearchProgress>);
 
 #[derive(Clone, Copy, Default)]
-struct Progress {
+struct SearchProgress {
     /// It holds for the views whose logs end here or later.
     as_of: Position,
     /// For each role, nothing that is wanted lies before this.
     from: [Position; 3],
 }
 
-impl Default for Passed {
+impl Default for SearchCache {
     fn default() -> Self {
         Self(cache::new(0, REMEMBERED as u64, UnitWeighter))
     }
@@ -57,9 +58,14 @@ impl Default for Passed {
 impl View {
     /// The first live enrollment of `key` that is wanted, in the order of [`Self::enrollments`], and those among the
     /// `further` enrollments after it.
-    pub fn live_enrollments(&self, key: &Key, wanted: Wanted, further: usize) -> Result<Vec<Arc<Link>>> {
+    pub fn live_enrollments(
+        &self,
+        key: &Key,
+        wanted: EnrollmentFilter,
+        further: usize,
+    ) -> Result<Vec<Arc<EnrollmentLink>>> {
         let known = self.passed.0.get(&(*key, wanted.name)).filter(|known| known.as_of <= self.end);
-        let mut progress = Progress { as_of: self.end, ..known.unwrap_or_default() };
+        let mut progress = SearchProgress { as_of: self.end, ..known.unwrap_or_default() };
         let (links, passed) = self.search(key, wanted, further, &mut progress.from)?;
         // A draft may yet fail.
         if passed >= WORTH_KEEPING && self.staged.is_empty() {
@@ -70,24 +76,24 @@ impl View {
 
     /// Whether `key` is a root or has a live enrollment.
     pub fn is_enrolled(&self, key: &Key) -> Result<bool> {
-        Ok(self.roots.contains(key) || !self.live_enrollments(key, Wanted::ANY, 0)?.is_empty())
+        Ok(self.roots.contains(key) || !self.live_enrollments(key, EnrollmentFilter::ANY, 0)?.is_empty())
     }
 
     /// Whether `key` has a live enrollment among those that came from `since` on.
     pub fn is_enrolled_since(&self, key: &Key, since: Position) -> Result<bool> {
-        Ok(!self.search(key, Wanted::ANY, 0, &mut [since; 3])?.0.is_empty())
+        Ok(!self.search(key, EnrollmentFilter::ANY, 0, &mut [since; 3])?.0.is_empty())
     }
 
     /// Also moves `from` up to the first that it finds, and says how many it passed before that.
     fn search(
         &self,
         key: &Key,
-        wanted: Wanted,
+        wanted: EnrollmentFilter,
         mut further: usize,
         from: &mut [Position; 3],
-    ) -> Result<(Vec<Arc<Link>>, usize)> {
+    ) -> Result<(Vec<Arc<EnrollmentLink>>, usize)> {
         from[..wanted.highest as usize].fill(Position::MAX);
-        let entries = Entry::of(Table::Keys).key(key);
+        let entries = IndexKey::of(Keyspace::Keys).key(key);
         let (mut scan, mut links, mut passed) = (self.index.scan(&entries)?, Vec::new(), 0);
         let mut dead: Option<Scan> = None;
         while let Some((&[role], at)) = scan.rest()
@@ -99,9 +105,9 @@ impl View {
             }
             // The first is nearly always live, so it is quicker to read it.
             if passed == 1 && dead.is_none() {
-                dead = Some(self.index.scan(&Entry::dead(&key.0, 0)[..1 + SLOT_BYTES])?);
+                dead = Some(self.index.scan(&IndexKey::dead(&key.0, 0)[..1 + SLOT_BYTES])?);
             }
-            let entry = Entry::dead(&key.0, role).position(at);
+            let entry = IndexKey::dead(&key.0, role).position(at);
             let is_dead = dead.as_mut().map_or(Ok(false), |dead| dead.reaches(&entry))?;
             let link = if is_dead { None } else { self.link_from(self.read(at)?)? };
             match link.filter(|link| link.enrollment().key == *key && (wanted.test)(link)) {

@@ -10,10 +10,10 @@ use serde::{Deserialize, Serialize};
 use super::backlog::Backlog;
 use super::error::{Result, StoreError, damaged};
 use super::health::Health;
-use super::index::{RUNS, Run};
-use super::log::{Extent, Log, Position, SEGMENTS, history_at};
+use super::index::{SortedTable, TABLE_FILES};
+use super::log::{Extent, Log, Position, SEGMENTS, log_checksum_at};
 use super::maintenance::numbers;
-use super::recent::RecentlyRevoked;
+use super::recently_revoked::RecentlyRevoked;
 use super::subtree::Subtree;
 use super::view::View;
 use super::{STORE_FORMAT, StoreId, files};
@@ -44,13 +44,13 @@ pub struct Header {
     /// The runs cover the log up to here. The rest is indexed afresh at each start.
     pub indexed: Position,
     /// Tells the log up to there from an old copy that went another way, which the runs would misread.
-    pub history: u32,
+    pub log_checksum: u32,
     /// Where the log went on after the last repair or compaction.
     pub rebuilt_at: Position,
     /// The store has held all that a peer held, and lost nothing since.
     pub caught_up: bool,
     /// It has caught up only from peers in this branch.
-    pub doubted: Option<Subtree>,
+    pub unconfirmed_branch: Option<Subtree>,
     /// The key that this store was made together with, if it has lost nothing since.
     pub made_with: Option<Key>,
     /// Damage that was found and is not yet mended, so that a restart does not forget it.
@@ -61,7 +61,7 @@ pub struct Header {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Indexing {
     /// Oldest first.
-    pub runs: Vec<u64>,
+    pub tables: Vec<u64>,
     /// The runs' fingerprint. Their numbers do not identify them, since a crash or a wipe frees those again.
     pub fingerprint: u64,
     /// What was left to do to the index when the last run was written.
@@ -97,10 +97,10 @@ impl Header {
             segment: 0,
             discarded: Vec::new(),
             indexed: 0,
-            history: 0,
+            log_checksum: 0,
             rebuilt_at: 0,
             caught_up: false,
-            doubted: None,
+            unconfirmed_branch: None,
             made_with: None,
             damage: None,
         }
@@ -153,8 +153,8 @@ impl Manifest {
 
     fn is_in_range(&self) -> bool {
         let extents = self.closed.iter().flat_map(|extent| [extent.segment, extent.start, extent.end]);
-        let runs = self.indexing.runs.iter().copied();
-        extents.chain([self.segment, self.indexed]).chain(runs).all(files::is_in_range)
+        let tables = self.indexing.tables.iter().copied();
+        extents.chain([self.segment, self.indexed]).chain(tables).all(files::is_in_range)
     }
 
     pub fn write(&self, disk: &dyn Disk) -> Result<()> {
@@ -164,14 +164,14 @@ impl Manifest {
 
     /// Names the runs of a view that has nothing in memory.
     pub fn take_index_of(&mut self, view: &View) {
-        let (runs, indexing) = (&view.index.runs, &mut self.indexing);
-        (indexing.runs, indexing.fingerprint) = (numbers(runs), Run::fingerprint(runs));
+        let (tables, indexing) = (&view.index.tables, &mut self.indexing);
+        (indexing.tables, indexing.fingerprint) = (numbers(tables), SortedTable::fingerprint(tables));
         (indexing.backlog, indexing.recently_revoked) = (view.backlog.clone(), view.recently_revoked.clone());
     }
 
     /// After a repair or a compaction: the runs cover every closed extent, and the segment is new.
     pub fn close_log(&mut self, disk: &dyn Disk) -> Result<()> {
-        self.history = self.history_up_to(disk, self.segment)?;
+        self.log_checksum = self.log_checksum_up_to(disk, self.segment)?;
         (self.indexed, self.rebuilt_at) = (self.segment, self.segment);
         Ok(())
     }
@@ -194,18 +194,20 @@ impl Manifest {
     }
 
     /// Sums up the log before `end` by the last checksum of each extent.
-    pub fn history_up_to(&self, disk: &dyn Disk, end: Position) -> Result<u32> {
+    pub fn log_checksum_up_to(&self, disk: &dyn Disk, end: Position) -> Result<u32> {
         self.extents().iter().filter(|extent| extent.start < end).try_fold(0u32, |sum, extent| {
             let segment = files::open(disk, &SEGMENTS.name(extent.segment))?;
-            let last = history_at(&*segment, extent.end.min(end).saturating_sub(extent.segment))?;
+            let last = log_checksum_at(&*segment, extent.end.min(end).saturating_sub(extent.segment))?;
             Ok(sum.wrapping_add(u32::from_le_bytes(last)))
         })
     }
 
     /// Removes the runs that an interrupted merge or repair left. It removes no segment.
-    pub fn remove_other_runs(&self, disk: &dyn Disk) -> Result<()> {
-        for number in RUNS.list(disk)?.into_iter().filter(|number| !self.indexing.runs.contains(number)) {
-            disk.remove(&RUNS.name(number))?;
+    pub fn remove_other_tables(&self, disk: &dyn Disk) -> Result<()> {
+        for number in
+            TABLE_FILES.list(disk)?.into_iter().filter(|number| !self.indexing.tables.contains(number))
+        {
+            disk.remove(&TABLE_FILES.name(number))?;
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 //!
 //! Facts are packed, appended to a checksummed log and never moved. The index over them is a few immutable sorted
 //! runs, plus the log's newest records in memory; a manifest says which files are in force. Readers work on
-//! an immutable [`View`], and the one writer on a [`Draft`]. `journal/storage.md` has the reasons.
+//! an immutable [`View`], and the one writer on a [`WriteTransaction`]. `journal/storage.md` has the reasons.
 
 pub mod address;
 mod appender;
@@ -14,22 +14,21 @@ mod by_team;
 mod cache;
 mod compaction;
 mod conversion;
-mod draft;
 mod error;
 mod files;
-mod filing;
 mod head;
 mod health;
 mod index;
+mod indexer;
 mod live;
 mod log;
-mod lookahead;
 mod maintenance;
 mod manifest;
 mod opening;
 mod pending;
+mod prefetch;
 mod queue;
-mod recent;
+mod recently_revoked;
 mod repair;
 mod reserve;
 mod second_copy;
@@ -38,6 +37,7 @@ mod staging;
 mod subtree;
 mod subtrees;
 pub mod sums;
+mod transaction;
 mod usage;
 mod view;
 
@@ -51,26 +51,26 @@ use crate::fact::Key;
 use crate::platform::Disk;
 use appender::Appender;
 pub use by_address::Item;
-pub use by_scope::Onward;
+pub use by_scope::ScanControl;
 pub use by_team::{Listing, RosterScan};
 pub use compaction::Compaction;
-pub use draft::Draft;
 pub use error::{Result, StoreError};
 pub use health::Generation;
 use health::Health;
-pub use live::Wanted;
+pub use live::EnrollmentFilter;
 pub use log::{Position, Record, Records};
-pub use lookahead::Lookahead;
 use maintenance::Jobs;
 use manifest::Manifest;
 pub use manifest::Watched;
+pub use prefetch::Prefetch;
 pub use reserve::Reserve;
 pub use second_copy::{Checkpoint, CopyFile, Lineage};
 pub use snapshot::Snapshot;
 pub use subtree::Subtree;
-pub use subtrees::{Subtrees, crowded, in_fair_order};
+pub use subtrees::{SubtreeSet, busiest_subtree, in_fair_order};
+pub use transaction::WriteTransaction;
 pub use usage::{Entitlement, Usage, cost_of};
-pub use view::{Link, View};
+pub use view::{EnrollmentLink, View};
 
 /// Goes up with every change to the log, the index or the manifest. From 12 on, a release must convert
 /// the stores of those before it, and each format leaves a fixture in `tests/library/frozen`.
@@ -80,12 +80,12 @@ pub const STORE_FORMAT: u32 = 13;
 pub type StoreId = u64;
 
 #[derive(Clone, Debug)]
-pub struct Options {
+pub struct StoreOptions {
     /// Those of the charter, which have slots without enrollments.
     pub roots: Arc<[Key]>,
     /// A random number, in case a store has to be made.
     pub new_id: StoreId,
-    pub seal_after_facts: usize,
+    pub flush_after_facts: usize,
     pub reserve_bytes: u64,
     pub caps: Caps,
 }
@@ -93,9 +93,9 @@ pub struct Options {
 /// Locks are taken in the order of their fields.
 pub struct Store {
     disk: Arc<dyn Disk>,
-    options: Options,
+    options: StoreOptions,
     /// Held for the whole of a compaction, a repair or a snapshot.
-    reshaping: Mutex<()>,
+    exclusive_job: Mutex<()>,
     /// Held while the manifest is replaced, which commits need not wait for.
     manifest: Mutex<Manifest>,
     /// Held by whoever is about to replace `current`. Empty if the store was damaged when it was opened.
@@ -104,25 +104,25 @@ pub struct Store {
     commits_waiting: AtomicUsize,
     jobs: Mutex<Jobs>,
     current: RwLock<View>,
-    notes: RwLock<Notes>,
-    next_run: AtomicU64,
+    manifest_cache: RwLock<ManifestCache>,
+    next_table: AtomicU64,
 }
 
 /// The parts of the manifest that must be readable while it is being written.
-struct Notes {
+struct ManifestCache {
     lineage: Lineage,
     caught_up: bool,
-    doubted: Option<Subtree>,
+    unconfirmed_branch: Option<Subtree>,
     made_with: Option<Key>,
     watched: Vec<Watched>,
 }
 
-impl Notes {
+impl ManifestCache {
     fn of(manifest: &Manifest) -> Self {
         Self {
             lineage: Lineage { store: manifest.id, rebuilt_at: manifest.rebuilt_at },
             caught_up: manifest.caught_up,
-            doubted: manifest.doubted.clone(),
+            unconfirmed_branch: manifest.unconfirmed_branch.clone(),
             made_with: manifest.made_with,
             watched: manifest.indexing.watched.clone(),
         }
@@ -139,61 +139,63 @@ impl Store {
 
     /// Whether the store has held all that a peer held, and lost nothing since.
     pub fn is_caught_up(&self) -> bool {
-        self.notes.read().caught_up
+        self.manifest_cache.read().caught_up
     }
 
     /// Whether it has caught up, and on more than the word of one branch.
     pub fn is_confirmed(&self) -> bool {
-        let notes = self.notes.read();
-        notes.caught_up && notes.doubted.is_none()
+        let manifest_cache = self.manifest_cache.read();
+        manifest_cache.caught_up && manifest_cache.unconfirmed_branch.is_none()
     }
 
     /// The one branch from which it has caught up, until another confirms that.
-    pub fn doubted_branch(&self) -> Option<Subtree> {
-        let notes = self.notes.read();
-        notes.doubted.clone().filter(|_| notes.caught_up)
+    pub fn unconfirmed_branch(&self) -> Option<Subtree> {
+        let manifest_cache = self.manifest_cache.read();
+        manifest_cache.unconfirmed_branch.clone().filter(|_| manifest_cache.caught_up)
     }
 
     /// Whether the store was made together with `key`, and has lost nothing since.
     pub fn is_made_with(&self, key: &Key) -> bool {
-        self.notes.read().made_with == Some(*key)
+        self.manifest_cache.read().made_with == Some(*key)
     }
 
     pub fn mark_made_with(&self, key: Key) -> Result<()> {
-        self.note(&self.view()?, |manifest| manifest.made_with = Some(key))
+        self.update_manifest(&self.view()?, |manifest| manifest.made_with = Some(key))
     }
 
     /// Records that `view` has caught up, unless damage has been found since.
     pub fn mark_caught_up(&self, view: &View) -> Result<()> {
-        self.mark_caught_up_doubting(view, None)
+        self.mark_caught_up_from_branch(view, None)
     }
 
-    pub fn mark_caught_up_doubting(&self, view: &View, branch: Option<Subtree>) -> Result<()> {
-        self.note(view, |manifest| (manifest.caught_up, manifest.doubted) = (true, branch))
+    pub fn mark_caught_up_from_branch(&self, view: &View, branch: Option<Subtree>) -> Result<()> {
+        self.update_manifest(view, |manifest| {
+            (manifest.caught_up, manifest.unconfirmed_branch) = (true, branch)
+        })
     }
 
     /// Records that facts were lost, although the store's own files do not show it.
     pub fn mark_lost_facts(&self, view: &View) -> Result<()> {
-        self.note(view, |manifest| manifest.forget_past())
+        self.update_manifest(view, |manifest| manifest.forget_past())
     }
 
     pub fn lineage(&self) -> Lineage {
-        self.notes.read().lineage
+        self.manifest_cache.read().lineage
     }
 
     pub fn watched(&self) -> Vec<Watched> {
-        self.notes.read().watched.clone()
+        self.manifest_cache.read().watched.clone()
     }
 
     pub fn set_watched(&self, watched: Vec<Watched>) -> Result<()> {
-        self.note(&self.view()?, |manifest| manifest.indexing.watched = watched)
+        self.update_manifest(&self.view()?, |manifest| manifest.indexing.watched = watched)
     }
 
-    fn note(&self, view: &View, change: impl FnOnce(&mut Manifest)) -> Result<()> {
+    fn update_manifest(&self, view: &View, change: impl FnOnce(&mut Manifest)) -> Result<()> {
         let mut manifest = self.manifest.lock();
         view.check()?;
         manifest.update(&*self.disk, change)?;
-        *self.notes.write() = Notes::of(&manifest);
+        *self.manifest_cache.write() = ManifestCache::of(&manifest);
         Ok(())
     }
 
@@ -212,10 +214,10 @@ impl Store {
     }
 
     fn health(&self) -> Arc<Health> {
-        self.current.read().shared.health.clone()
+        self.current.read().context.health.clone()
     }
 
-    fn new_run_number(&self) -> u64 {
-        self.next_run.fetch_add(1, Ordering::Relaxed)
+    fn new_table_number(&self) -> u64 {
+        self.next_table.fetch_add(1, Ordering::Relaxed)
     }
 }

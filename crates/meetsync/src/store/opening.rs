@@ -6,11 +6,11 @@ use super::appender::Appender;
 use super::error::{Result, StoreError, damaged, unless_damaged};
 use super::head::Head;
 use super::health::Health;
-use super::index::RUNS;
+use super::index::TABLE_FILES;
 use super::log::{Log, Position, SEGMENTS};
 use super::manifest::Manifest;
 use super::view::View;
-use super::{Notes, Options, Store, files};
+use super::{ManifestCache, Store, StoreOptions, files};
 use crate::fact::NetworkId;
 use crate::platform::Disk;
 
@@ -20,7 +20,7 @@ impl Store {
     pub fn open(
         disk: Arc<dyn Disk>,
         network: NetworkId,
-        options: Options,
+        options: StoreOptions,
         progress: &mut dyn FnMut(u64, u64),
     ) -> Result<Self> {
         let health = Arc::<Health>::default();
@@ -32,19 +32,20 @@ impl Store {
             Err(StoreError::Damaged(what)) => empty.damaged_by(what),
             Err(error) => return Err(error),
         };
-        let last_run = RUNS.list(&*disk)?.into_iter().chain(manifest.indexing.runs.iter().copied()).max();
+        let last_table =
+            TABLE_FILES.list(&*disk)?.into_iter().chain(manifest.indexing.tables.iter().copied()).max();
         let no_log = Log::open(&*disk, &[], network, health.clone())?;
         let store = Self {
             current: View::empty(network, &options, no_log, health.clone()).into(),
             disk,
             options,
-            notes: Notes::of(&manifest).into(),
-            reshaping: Default::default(),
+            manifest_cache: ManifestCache::of(&manifest).into(),
+            exclusive_job: Default::default(),
             manifest: manifest.clone().into(),
             appender: None.into(),
             commits_waiting: 0.into(),
             jobs: Default::default(),
-            next_run: last_run.map_or(0, |last| last.saturating_add(1)).into(),
+            next_table: last_table.map_or(0, |last| last.saturating_add(1)).into(),
         };
         let started =
             store.index_afresh(&mut manifest, progress).and_then(|()| store.start(&mut manifest, &health));
@@ -89,7 +90,7 @@ pub(super) fn create(disk: &dyn Disk, manifest: Manifest) -> Result<Manifest> {
 pub(super) fn load(
     disk: &dyn Disk,
     manifest: &Manifest,
-    options: &Options,
+    options: &StoreOptions,
     health: &Arc<Health>,
 ) -> Result<(View, Appender)> {
     if let Some(what) = &manifest.damage {
@@ -98,7 +99,7 @@ pub(super) fn load(
     if has_facts_from(disk, manifest.segment.saturating_add(1), &manifest.discarded)? {
         return Err(damaged("the manifest is older than the log"));
     }
-    if manifest.history_up_to(disk, manifest.indexed)? != manifest.history {
+    if manifest.log_checksum_up_to(disk, manifest.indexed)? != manifest.log_checksum {
         return Err(damaged("the log is not the one that was indexed"));
     }
     let mut view = View::open(disk, manifest, options, health.clone())?;
@@ -113,12 +114,12 @@ pub(super) fn load(
         appender.overwrite_tail(&unacknowledged)?;
     }
     for record in view.log.records(manifest.indexed, appender.end()) {
-        view.file(&record?)?;
+        view.index_record(&record?)?;
     }
-    appender.settle()?;
+    appender.discard_tail()?;
     // The manifest that was read must be the durable one before the runs of any other are removed.
     disk.sync_names()?;
-    manifest.remove_other_runs(disk)?;
+    manifest.remove_other_tables(disk)?;
     Ok((view, appender))
 }
 

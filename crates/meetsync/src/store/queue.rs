@@ -4,30 +4,30 @@ use serde::{Deserialize, Serialize};
 
 use super::error::Result;
 use super::index::Index;
-use super::index::entry::{Entry, Table};
+use super::index::entry::{IndexKey, Keyspace};
 
 /// Its entries are numbered. Those below `head` are done with.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Queue {
+pub(super) struct PersistentQueue {
     head: u64,
     tail: u64,
 }
 
-impl Queue {
+impl PersistentQueue {
     pub fn is_empty(&self) -> bool {
         self.head >= self.tail
     }
 
-    pub fn push(&mut self, index: &mut Index, table: Table, bytes: &[u8]) {
-        index.insert(Entry::of(table).bytes(&self.tail.to_be_bytes()).bytes(bytes), 0);
+    pub fn push(&mut self, index: &mut Index, keyspace: Keyspace, bytes: &[u8]) {
+        index.insert(IndexKey::of(keyspace).bytes(&self.tail.to_be_bytes()).bytes(bytes), 0);
         self.tail = self.tail.saturating_add(1);
     }
 
-    pub fn pop(&mut self, index: &Index, table: Table) -> Result<Option<Vec<u8>>> {
+    pub fn pop(&mut self, index: &Index, keyspace: Keyspace) -> Result<Option<Vec<u8>>> {
         if self.is_empty() {
             return Ok(None);
         }
-        let scan = index.scan(&Entry::of(table).bytes(&self.head.to_be_bytes()))?;
+        let scan = index.scan(&IndexKey::of(keyspace).bytes(&self.head.to_be_bytes()))?;
         let bytes = scan.rest().map(|(bytes, _)| bytes.to_vec());
         // Without that entry the index is not this queue's, and waiting for it would never end.
         self.head = if bytes.is_some() { self.head + 1 } else { self.tail };

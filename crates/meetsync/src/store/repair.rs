@@ -12,21 +12,21 @@ use super::appender::Appender;
 use super::error::{Result, unless_damaged};
 use super::head::Head;
 use super::health::Health;
-use super::index::{Index, RUNS};
-use super::log::{Extent, Form, History, Log, Packed, Position, Record, SEGMENTS, Staged};
+use super::index::{Index, TABLE_FILES};
+use super::log::{Extent, Form, Log, LogChecksum, PackedRecord, Position, Record, SEGMENTS, Staged};
 use super::maintenance::{due_to_merge, numbers};
 use super::manifest::Manifest;
 use super::view::View;
-use super::{Notes, Store, files, opening};
+use super::{ManifestCache, Store, files, opening};
 use crate::fact::NetworkId;
 
 /// Whoever rebuilds the index is in a hurry, and can spare more memory than a device at rest.
-const SEAL_FACTOR: usize = 8;
+const FLUSH_FACTOR: usize = 8;
 
 impl Store {
     pub(super) fn repair(&self, progress: &mut dyn FnMut(u64, u64)) -> Result<()> {
         let disk = &*self.disk;
-        let _no_compaction = self.reshaping.lock();
+        let _no_compaction = self.exclusive_job.lock();
         let mut manifest = self.manifest.lock();
         let mut appender = self.appender.lock();
         let damaged = self.health();
@@ -36,17 +36,18 @@ impl Store {
         let is_current = |head: &Head| head.end >= manifest.indexed.max(manifest.segment);
         let fits = head.filter(is_current).map_or(Ok(false), |head| head.fits(disk, &manifest));
         let is_same_log = unless_damaged(fits)? == Some(true)
-            && unless_damaged(manifest.history_up_to(disk, manifest.indexed))? == Some(manifest.history);
+            && unless_damaged(manifest.log_checksum_up_to(disk, manifest.indexed))?
+                == Some(manifest.log_checksum);
         manifest.update(disk, |manifest| {
             manifest.damage = Some(what.clone());
             if !is_same_log {
                 manifest.forget_past();
             }
-            manifest.indexing.runs.clear();
+            manifest.indexing.tables.clear();
         })?;
         // The old index goes first, to make room for the new.
         self.current.write().index = Index::default();
-        manifest.remove_other_runs(disk)?;
+        manifest.remove_other_tables(disk)?;
 
         let written = head.map_or(0, |head| head.end.max(appender.as_ref().map_or(0, Appender::end)));
         let acknowledged = written.max(manifest.indexed);
@@ -56,32 +57,32 @@ impl Store {
         }
         // A manifest from before a wipe must not come to fit the head by way of a repair.
         let is_same_store = head.is_some_and(|head| head.store == manifest.id);
-        let mut mended =
+        let mut repaired =
             Manifest::empty(manifest.network, if is_same_store { manifest.id } else { self.options.new_id });
-        let view = self.reindex(&segments, &mut mended, progress)?;
-        let is_whole = manifest.extents().iter().all(|old| covers(&mended.closed, old, acknowledged));
+        let view = self.reindex(&segments, &mut repaired, progress)?;
+        let is_whole = manifest.extents().iter().all(|old| covers(&repaired.closed, old, acknowledged));
         // Records beyond the head may be half of a commit, such as an enrollment without its revocation.
-        let has_fragments = mended.closed.last().is_some_and(|last| last.end > acknowledged);
+        let has_fragments = repaired.closed.last().is_some_and(|last| last.end > acknowledged);
         let keeps_past = is_whole && !has_fragments;
         if keeps_past {
-            (mended.caught_up, mended.made_with) = (manifest.caught_up, manifest.made_with);
+            (repaired.caught_up, repaired.made_with) = (manifest.caught_up, manifest.made_with);
         }
-        (mended.doubted, mended.indexing.watched) =
-            (manifest.doubted.clone(), manifest.indexing.watched.clone());
-        mended.take_index_of(&view);
-        mended.segment = segments.iter().map(|segment| segment.end).fold(acknowledged, Position::max) + 1;
-        mended.close_log(disk)?;
+        (repaired.unconfirmed_branch, repaired.indexing.watched) =
+            (manifest.unconfirmed_branch.clone(), manifest.indexing.watched.clone());
+        repaired.take_index_of(&view);
+        repaired.segment = segments.iter().map(|segment| segment.end).fold(acknowledged, Position::max) + 1;
+        repaired.close_log(disk)?;
         // Replacing the head erases the evidence of a loss, so that is recorded first.
         if !keeps_past {
             manifest.update(disk, |manifest| manifest.forget_past())?;
         }
-        *manifest = opening::create(disk, mended)?;
+        *manifest = opening::create(disk, repaired)?;
 
         let (view, reopened) =
             opening::load(disk, &manifest, &self.options, &Arc::new(damaged.after_repair()))?;
         tracing::warn!(what, facts = view.len(), lost_some = !is_whole, "the store is mended");
-        *self.notes.write() = Notes::of(&manifest);
-        self.jobs.lock().mended = Some(what);
+        *self.manifest_cache.write() = ManifestCache::of(&manifest);
+        self.jobs.lock().repaired = Some(what);
         *appender = Some(reopened);
         *self.current.write() = view;
         Ok(())
@@ -117,7 +118,7 @@ impl Store {
         start: Position,
     ) -> Result<Extent> {
         let file = self.disk.create(&SEGMENTS.name(start))?;
-        let (mut end, mut history) = (start, History::default());
+        let (mut end, mut log_checksum) = (start, LogChecksum::default());
         for (index, old) in all.iter().enumerate().skip(first) {
             let readings = self.readings(network, &all[..index], *old)?.into_iter().map(|log| {
                 let mut records = log.records(old.start, old.end);
@@ -129,9 +130,9 @@ impl Store {
             for record in merged.dedup_by(|a, b| a.is_ok() && position(a) == position(b)) {
                 let record = record?;
                 let (fact, mut bytes) = (record.fact.clone(), Vec::new());
-                let mut staged = Staged::new(Record { at: end, ..record }, &Packed::whole(&fact));
+                let mut staged = Staged::new(Record { at: end, ..record }, &PackedRecord::whole(&fact));
                 staged.end_commit();
-                staged.write(&mut history, &mut bytes);
+                staged.write(&mut log_checksum, &mut bytes);
                 file.write_at(&bytes, end - start)?;
                 end += bytes.len() as u64;
             }
@@ -166,40 +167,40 @@ impl Store {
         Ok(file.sync()?)
     }
 
-    /// Indexes every intact record, and notes in `mended` where they are.
+    /// Indexes every intact record, and notes in `repaired` where they are.
     fn reindex(
         &self,
         segments: &[Extent],
-        mended: &mut Manifest,
+        repaired: &mut Manifest,
         progress: &mut dyn FnMut(u64, u64),
     ) -> Result<View> {
         let health = Arc::new(Default::default());
         let mut view = View::empty(
-            mended.network,
+            repaired.network,
             &self.options,
-            Log::open(&*self.disk, segments, mended.network, Arc::clone(&health))?,
+            Log::open(&*self.disk, segments, repaired.network, Arc::clone(&health))?,
             health,
         );
         let all = view.log.bytes_before(Position::MAX);
         for segment in segments {
             // Even with no intact record, it may have a card that others need.
-            mended.closed.push(Extent { end: segment.start, ..*segment });
+            repaired.closed.push(Extent { end: segment.start, ..*segment });
             let mut records = view.log.records(segment.start, segment.end);
             while let Some(record) = records.salvage()? {
-                match mended.closed.last_mut() {
+                match repaired.closed.last_mut() {
                     Some(last) if (last.segment, last.end) == (segment.segment, record.at) => {
                         last.end = record.end()
                     }
-                    _ => mended.closed.push(Extent { start: record.at, end: record.end(), ..*segment }),
+                    _ => repaired.closed.push(Extent { start: record.at, end: record.end(), ..*segment }),
                 }
-                mended.indexing.has_unconverted_records |= record.form == Form::Unconverted;
+                repaired.indexing.has_unconverted_records |= record.form == Form::Unconverted;
                 self.index_privately(&mut view, &record)?;
-                if view.unsealed == 1 {
+                if view.unflushed == 1 {
                     progress(view.log.bytes_before(record.at), all);
                 }
             }
         }
-        self.seal_privately(&mut view)?;
+        self.flush_privately(&mut view)?;
         Ok(view)
     }
 
@@ -207,29 +208,30 @@ impl Store {
     pub(super) fn index_privately(&self, view: &mut View, record: &Record) -> Result<()> {
         if view.get(&record.fact.id())?.is_none() {
             view.end = record.at;
-            view.file(record)?;
+            view.index_record(record)?;
         }
-        if view.unsealed >= self.options.seal_after_facts.saturating_mul(SEAL_FACTOR) {
-            self.seal_privately(view)?;
+        if view.unflushed >= self.options.flush_after_facts.saturating_mul(FLUSH_FACTOR) {
+            self.flush_privately(view)?;
         }
         Ok(())
     }
 
     /// Seals and merges a view that no manifest names yet.
-    pub(super) fn seal_privately(&self, view: &mut View) -> Result<()> {
+    pub(super) fn flush_privately(&self, view: &mut View) -> Result<()> {
         // Even an empty run takes 27 KB.
         if view.index.entries_in_memory() == 0 {
             return Ok(());
         }
-        let write = |index: Index| index.write_run(&*self.disk, self.new_run_number(), view.shared.clone());
-        let sealed = write(view.index.unsealed())?;
-        let mut index = Index::of(view.index.runs.iter().cloned().chain([sealed]));
-        let inputs = due_to_merge(&index.runs).to_vec();
+        let write =
+            |index: Index| index.write_table(&*self.disk, self.new_table_number(), view.context.clone());
+        let flushed = write(view.index.unflushed())?;
+        let mut index = Index::of(view.index.tables.iter().cloned().chain([flushed]));
+        let inputs = due_to_merge(&index.tables).to_vec();
         if !inputs.is_empty() {
             index.replace(&numbers(&inputs), &write(Index::of(inputs.clone()))?);
-            inputs.iter().try_for_each(|run| self.disk.remove(&RUNS.name(run.number)))?;
+            inputs.iter().try_for_each(|table| self.disk.remove(&TABLE_FILES.name(table.number)))?;
         }
-        (view.index, view.unsealed) = (index, 0);
+        (view.index, view.unflushed) = (index, 0);
         Ok(())
     }
 }

@@ -19,7 +19,7 @@ pub struct Reserve {
 
 impl Store {
     /// Whether there is room for revocations only.
-    pub fn is_tight(&self) -> bool {
+    pub fn is_low_on_space(&self) -> bool {
         !self.has_room_for(0)
     }
 

@@ -37,7 +37,7 @@ impl std::fmt::Display for Lineage {
 #[derive(Clone, Copy, Debug)]
 pub struct Checkpoint {
     lineage: Lineage,
-    history: u64,
+    log_checksum: u64,
     /// Where the log ended.
     pub end: Position,
     /// The copy has yet to take what the log holds before this position.
@@ -46,18 +46,23 @@ pub struct Checkpoint {
 
 impl Store {
     pub fn checkpoint(&self, view: &View, unread_before: Position) -> Result<Checkpoint> {
-        let (lineage, history) =
-            (self.lineage(), u32::from_le_bytes(view.log.history_before(view.end)?).into());
+        let (lineage, log_checksum) =
+            (self.lineage(), u32::from_le_bytes(view.log.log_checksum_before(view.end)?).into());
         // The lineage is that of the view only if no repair has come between.
-        view.check().map(|()| Checkpoint { lineage, history, end: view.end, unread_before })
+        view.check().map(|()| Checkpoint { lineage, log_checksum, end: view.end, unread_before })
     }
 
     /// Whether the store still holds all that it held then.
     pub fn has_passed(&self, view: &View, checkpoint: &Checkpoint) -> Result<bool> {
-        let history = || {
-            Ok(u64::from(u32::from_le_bytes(view.log.history_before(checkpoint.end)?)) == checkpoint.history)
+        let log_checksum = || {
+            Ok(u64::from(u32::from_le_bytes(view.log.log_checksum_before(checkpoint.end)?))
+                == checkpoint.log_checksum)
         };
-        if checkpoint.lineage == self.lineage() && checkpoint.end <= view.end { history() } else { Ok(false) }
+        if checkpoint.lineage == self.lineage() && checkpoint.end <= view.end {
+            log_checksum()
+        } else {
+            Ok(false)
+        }
     }
 }
 
@@ -129,14 +134,14 @@ impl CopyFile {
     /// Needs nothing of the store. It ends in a checkpoint that no store has passed, so the next start reads it all.
     pub fn add_without_checkpoint(&mut self, facts: Vec<Fact>) -> Result<()> {
         let lineage = Lineage { store: 0, rebuilt_at: 0 };
-        let never = Checkpoint { lineage, history: 0, end: Position::MAX, unread_before: Position::MAX };
+        let never = Checkpoint { lineage, log_checksum: 0, end: Position::MAX, unread_before: Position::MAX };
         self.replace(&[self.salvage()?, facts].concat(), &never)
     }
 
     /// Fails if [`Self::replace`] surely would, which takes far longer to find out.
     pub fn check_room(&self) -> Result<()> {
-        let draft = self.disk.create(&files::draft_of(&self.name))?;
-        Ok(draft.write_at(&[0], 0).and_then(|()| {
+        let temporary = self.disk.create(&files::temporary_name(&self.name))?;
+        Ok(temporary.write_at(&[0], 0).and_then(|()| {
             if self.disk.free_bytes()? < self.size / 4 * 3 {
                 Err(ErrorKind::StorageFull.into())
             } else {
@@ -161,13 +166,16 @@ fn batch_before(file: &dyn File, end: u64) -> Result<Option<(u64, Checkpoint)>> 
     let Some(at) = end.checked_sub(TRAILER_BYTES as u64) else { return Ok(None) };
     let trailer = files::read(file, at, TRAILER_BYTES)?;
     let words: Vec<u64> = trailer.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word)).collect();
-    let [store, rebuilt_at, history, end, unread_before, facts_bytes] = words[..] else { return Ok(None) };
+    let [store, rebuilt_at, log_checksum, end, unread_before, facts_bytes] = words[..] else {
+        return Ok(None);
+    };
     let Some(start) = at.checked_sub(facts_bytes).filter(|_| facts_bytes <= MAX_READ_BYTES) else {
         return Ok(None);
     };
     let batch = files::read(file, start, facts_bytes as usize + TRAILER_BYTES)?;
     let lineage = Lineage { store, rebuilt_at };
-    Ok(files::unstamp(at, &batch).map(|_| (start, Checkpoint { lineage, history, end, unread_before })))
+    Ok(files::strip_checksum(at, &batch)
+        .map(|_| (start, Checkpoint { lineage, log_checksum, end, unread_before })))
 }
 
 /// The length is there twice, once inverted, so that the search for the next entry is quick.
@@ -178,7 +186,7 @@ fn entry_bytes(fact: &Fact) -> usize {
 fn parse_entry(bytes: &[u8]) -> Option<Fact> {
     let (&[a, b, c, d], rest) = bytes.split_first_chunk()?;
     let len = Some(u16::from_le_bytes([a, b])).filter(|len| *len == !u16::from_le_bytes([c, d]))?;
-    Fact::decode(files::unstamp(0, rest.get(..usize::from(len) + CHECKSUM_BYTES)?)?).ok()
+    Fact::decode(files::strip_checksum(0, rest.get(..usize::from(len) + CHECKSUM_BYTES)?)?).ok()
 }
 
 fn batch(offset: u64, facts: &[Fact], checkpoint: &Checkpoint) -> Vec<u8> {
@@ -188,13 +196,15 @@ fn batch(offset: u64, facts: &[Fact], checkpoint: &Checkpoint) -> Vec<u8> {
         bytes.extend([len, !len].into_iter().flat_map(u16::to_le_bytes));
         let start = bytes.len();
         bytes.extend(fact.bytes());
-        files::stamp(0, &mut bytes, start);
+        files::append_checksum(0, &mut bytes, start);
     }
-    let Checkpoint { lineage: Lineage { store, rebuilt_at }, history, end, unread_before } = *checkpoint;
+    let Checkpoint { lineage: Lineage { store, rebuilt_at }, log_checksum, end, unread_before } = *checkpoint;
     let facts_bytes = bytes.len() as u64;
     bytes.extend(
-        [store, rebuilt_at, history, end, unread_before, facts_bytes].into_iter().flat_map(u64::to_le_bytes),
+        [store, rebuilt_at, log_checksum, end, unread_before, facts_bytes]
+            .into_iter()
+            .flat_map(u64::to_le_bytes),
     );
-    files::stamp(offset + facts_bytes, &mut bytes, 0);
+    files::append_checksum(offset + facts_bytes, &mut bytes, 0);
     bytes
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::appender::Appender;
 use super::error::{Result, StoreError, damaged};
 use super::health::Health;
-use super::index::RUNS;
+use super::index::TABLE_FILES;
 use super::log::{Extent, Log, Position, Records, SEGMENTS};
 use super::manifest::Manifest;
 use super::{Store, StoreId, View, files, opening};
@@ -13,7 +13,7 @@ use crate::fact::Fact;
 use crate::platform::{self, Disk};
 
 const CHARTER: &str = "charter";
-const VOUCHER: &str = "voucher";
+const ATTESTATION: &str = "voucher";
 
 impl Store {
     /// Writes a snapshot of all that is held to an empty disk. If that has caught up, it returns a view of it.
@@ -21,19 +21,19 @@ impl Store {
         if !to.list()?.is_empty() {
             return Err(StoreError::NotEmpty);
         }
-        let _no_compaction = self.reshaping.lock();
+        let _no_compaction = self.exclusive_job.lock();
         loop {
             // Whoever verifies the snapshot marks every slot, and must get the same digest.
             while !self.view()?.has_exact_sums() {
-                self.work_off_backlog()?;
+                self.process_backlog()?;
             }
             let view = self.view()?;
-            if view.unsealed > 0 || view.index.entries_in_memory() > 0 {
-                self.seal(&view)?;
+            if view.unflushed > 0 || view.index.entries_in_memory() > 0 {
+                self.flush(&view)?;
             }
             // Held to the end, so that no merge removes a run before it is shared.
             let mut manifest = self.manifest.lock();
-            if view.unsealed > 0 && manifest.indexed < view.end {
+            if view.unflushed > 0 && manifest.indexed < view.end {
                 continue;
             }
             let copied = self.close_segment(&mut manifest)?;
@@ -52,7 +52,7 @@ impl Store {
         let mut appender = self.appender.lock();
         let mut view = self.view()?;
         let Some(old) = appender.as_mut().filter(|old| old.end() > old.segment()) else { return Ok(view) };
-        old.settle()?;
+        old.discard_tail()?;
         let end = old.end();
         let mut changed = manifest.clone();
         changed.closed.push(Extent { end, ..Extent::open_ended(old.segment()) });
@@ -69,7 +69,7 @@ impl Store {
 fn share_files(manifest: &Manifest, from: &dyn Disk, to: &dyn Disk) -> Result<()> {
     let mut names: Vec<String> = manifest.closed.iter().map(|extent| SEGMENTS.name(extent.segment)).collect();
     names.dedup();
-    names.extend(manifest.indexing.runs.iter().map(|number| RUNS.name(*number)));
+    names.extend(manifest.indexing.tables.iter().map(|number| TABLE_FILES.name(*number)));
     Ok(names.iter().try_for_each(|name| platform::share(name, from, to))?)
 }
 
@@ -98,12 +98,12 @@ impl Snapshot {
 
     /// What the device that took it added, to show that it had caught up. The store does not read it.
     pub(crate) fn voucher(&self) -> Result<Option<Vec<u8>>> {
-        let has_one = self.disk.list()?.iter().any(|name| name == VOUCHER);
-        has_one.then(|| files::read_whole(&*self.disk, VOUCHER)).transpose()
+        let has_one = self.disk.list()?.iter().any(|name| name == ATTESTATION);
+        has_one.then(|| files::read_whole(&*self.disk, ATTESTATION)).transpose()
     }
 
     pub(crate) fn add_voucher(disk: &dyn Disk, voucher: Vec<u8>) -> Result<()> {
-        files::write_whole(disk, VOUCHER, voucher)
+        files::write_whole(disk, ATTESTATION, voucher)
     }
 
     /// Where its log ends.

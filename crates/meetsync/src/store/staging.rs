@@ -1,7 +1,7 @@
 //! Giving a record its place at the end of the log, packed against what the view holds.
 
 use super::error::{Result, StoreError};
-use super::log::{Earlier, Form, History, Packed, Position, Record, Staged};
+use super::log::{EarlierRecords, Form, LogChecksum, PackedRecord, Position, Record, Staged};
 use super::view::View;
 use crate::fact::{Fact, Key};
 
@@ -9,8 +9,11 @@ impl View {
     /// Packs the record that comes next, and makes it readable. It is neither filed nor written yet.
     pub(super) fn stage(&mut self, record: Record, may_pack: bool) -> Result<Record> {
         let (fact, at) = (record.fact.clone(), self.end);
-        let packed =
-            if may_pack && !record.pending { Packed::of(&fact, at, self)? } else { Packed::whole(&fact) };
+        let packed = if may_pack && !record.pending {
+            PackedRecord::of(&fact, at, self)?
+        } else {
+            PackedRecord::whole(&fact)
+        };
         let staged = Staged::new(Record { at, ..record }, &packed);
         let record = staged.record.clone();
         self.staged.push(staged);
@@ -18,10 +21,10 @@ impl View {
     }
 
     /// All that is staged, and its bytes as one commit. They must be written before any of it is read again.
-    pub(super) fn take_staged(&mut self, history: &mut History) -> (Vec<Record>, Vec<u8>) {
+    pub(super) fn take_staged(&mut self, log_checksum: &mut LogChecksum) -> (Vec<Record>, Vec<u8>) {
         self.end = self.staged.last_mut().map_or(self.end, Staged::end_commit);
         let mut bytes = Vec::new();
-        self.staged.iter().for_each(|staged| staged.write(history, &mut bytes));
+        self.staged.iter().for_each(|staged| staged.write(log_checksum, &mut bytes));
         (std::mem::take(&mut self.staged).into_iter().map(|staged| staged.record).collect(), bytes)
     }
 
@@ -31,7 +34,7 @@ impl View {
     }
 }
 
-impl Earlier for View {
+impl EarlierRecords for View {
     type Error = StoreError;
 
     fn via(&self, fact: &Fact) -> Result<Option<Record>> {

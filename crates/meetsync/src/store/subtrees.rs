@@ -11,7 +11,7 @@ use super::subtree::Subtree;
 use crate::fact::Key;
 
 /// Steps down from the charter into the child with the most entries, while that has more than one.
-pub fn crowded<'a>(entries: impl IntoIterator<Item = &'a Subtree>) -> Subtree {
+pub fn busiest_subtree<'a>(entries: impl IntoIterator<Item = &'a Subtree>) -> Subtree {
     let sorted = entries.into_iter().sorted().collect_vec();
     let (mut branch, mut depth) = (&sorted[..], 0);
     while let Some(child) = branch
@@ -45,9 +45,9 @@ pub fn in_fair_order<T>(entries: Vec<T>, quantum: u64, share: impl Fn(&T) -> (&S
 
 /// A union of subtrees that never loses one. When they are too many, some are replaced by one that holds them.
 #[derive(Clone, Debug, Default)]
-pub struct Subtrees(Vec<Subtree>);
+pub struct SubtreeSet(Vec<Subtree>);
 
-impl Subtrees {
+impl SubtreeSet {
     /// Returns the entries that are new.
     pub fn insert(&mut self, subtree: &Subtree, cap: usize) -> Vec<Subtree> {
         if self.holds(subtree) {
@@ -56,7 +56,7 @@ impl Subtrees {
         let mut added = vec![subtree.clone()];
         self.absorb(subtree);
         if self.0.len() > cap {
-            let wider = crowded(&self.0);
+            let wider = busiest_subtree(&self.0);
             self.absorb(&wider);
             added.retain(|added| !wider.holds(added));
             added.push(wider);
@@ -74,7 +74,7 @@ impl Subtrees {
     }
 }
 
-impl std::ops::Deref for Subtrees {
+impl std::ops::Deref for SubtreeSet {
     type Target = [Subtree];
 
     fn deref(&self) -> &[Subtree] {
@@ -93,7 +93,7 @@ mod tests {
 
     #[test]
     fn an_overflow_widens_only_the_subtree_with_the_most_entries() {
-        let (honest, mut list) = ([chain(&[0, 1, 1]), chain(&[0, 2, 1])], Subtrees::default());
+        let (honest, mut list) = ([chain(&[0, 1, 1]), chain(&[0, 2, 1])], SubtreeSet::default());
         honest.iter().for_each(|subtree| drop(list.insert(subtree, 6)));
         let puppets = (0..100).map(|puppet| chain(&[0, 1, 2, puppet / 2, puppet])).collect_vec();
         for puppet in &puppets {
@@ -133,7 +133,7 @@ mod tests {
 
     #[test]
     fn entries_with_nothing_in_common_become_the_whole_network() {
-        let mut list = Subtrees::default();
+        let mut list = SubtreeSet::default();
         list.insert(&chain(&[1, 1]), 1);
         assert_eq!(list.insert(&chain(&[2, 1]), 1), [chain(&[])]);
         assert_eq!(list.insert(&chain(&[3]), 1), []);

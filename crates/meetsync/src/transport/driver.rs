@@ -29,8 +29,8 @@ pub struct Driver {
     reading: bool,
     writing: bool,
     /// Whether the next step begins by looking at what has come.
-    looks: bool,
-    talks_until: Duration,
+    reads_first: bool,
+    writes_until: Duration,
 }
 
 /// What to do after [`Driver::step`].
@@ -55,8 +55,8 @@ impl Driver {
             has_said_all: false,
             reading: true,
             writing: true,
-            looks: false,
-            talks_until: Duration::ZERO,
+            reads_first: false,
+            writes_until: Duration::ZERO,
         }
     }
 
@@ -86,13 +86,13 @@ impl Driver {
     /// For a transport with its own way of waiting. It reads and writes at most once, and may wait for the disk.
     pub fn step(&mut self, stream: &mut (impl Read + Write)) -> Step {
         let mut is_mid_frame = false;
-        if self.looks {
+        if self.reads_first {
             let began = self.session.now();
             is_mid_frame = self.receive(stream);
             // Answering may take as long as reading did. With one answer for each read, a peer on a fast link
             // would send one span's facts at a time, and small commits cost more for each fact.
             let now = self.session.now();
-            self.talks_until = now + now.saturating_sub(began);
+            self.writes_until = now + now.saturating_sub(began);
         }
         let said_all = (is_mid_frame && self.has_said_all) || self.send(stream);
         self.has_said_all = said_all;
@@ -109,7 +109,7 @@ impl Driver {
         }
         // With more to say and room to say it, only look at what has come.
         let waits = said_all || !self.unsent.is_empty();
-        self.looks = waits || now >= self.talks_until;
+        self.reads_first = waits || now >= self.writes_until;
         if waits {
             Step::Wait { read: self.reading, write: !self.unsent.is_empty(), time: left.min(patience) }
         } else {

@@ -3,7 +3,7 @@
 use crate::fact::{FactId, MembersSecret};
 use crate::store::Position;
 use crate::store::address::Tier;
-use crate::store::sums::{Digest, Tally};
+use crate::store::sums::{Counts, Digest};
 use crate::{Device, Error};
 
 /// What a device holds, in brief, for [`Schedule::update`](super::Schedule::update). Reading it may wait for the
@@ -31,9 +31,13 @@ impl Device {
         let (view, span) = (trust.view(), Tier::RevokedMembers.span());
         Ok(Holdings {
             end: view.end(),
-            last_revocation: view.latest_urgent()?.next().transpose()?.map(|record| record.fact.id()),
+            last_revocation: view
+                .latest_member_revocations()?
+                .next()
+                .transpose()?
+                .map(|record| record.fact.id()),
             marks: Marks {
-                count: view.sum(&span, &Tally::default())?.count,
+                count: view.sum(&span, &Counts::default())?.count,
                 digest: view.sum(&span, &Digest::default())?,
             },
             members_secret: self.members_secret().cloned(),

@@ -29,9 +29,10 @@ impl Driver {
     where
         S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
     {
-        let bell = Arc::new(Bell::default());
-        let _cut_if_dropped = Cut(bell.clone());
-        let mut polled = Polled { stream, waker: bell.clone().into(), bell, is_blocked: Blocked::default() };
+        let notifier = Arc::new(Notifier::default());
+        let _cut_if_dropped = Cut(notifier.clone());
+        let mut polled =
+            Polled { stream, waker: notifier.clone().into(), notifier, is_blocked: Blocked::default() };
         let run = move || {
             let report = self.run_with(&mut polled, watch, |polled, read, write, time| {
                 polled.wait(read, write, time);
@@ -43,20 +44,20 @@ impl Driver {
 }
 
 #[derive(Default)]
-struct Bell {
-    has_rung: Mutex<bool>,
-    ringing: Condvar,
+struct Notifier {
+    is_notified: Mutex<bool>,
+    condvar: Condvar,
     is_cut: AtomicBool,
 }
 
-impl Wake for Bell {
+impl Wake for Notifier {
     fn wake(self: Arc<Self>) {
-        *self.has_rung.lock() = true;
-        self.ringing.notify_one();
+        *self.is_notified.lock() = true;
+        self.condvar.notify_one();
     }
 }
 
-struct Cut(Arc<Bell>);
+struct Cut(Arc<Notifier>);
 
 impl Drop for Cut {
     fn drop(&mut self) {
@@ -67,7 +68,7 @@ impl Drop for Cut {
 
 struct Polled<S> {
     stream: S,
-    bell: Arc<Bell>,
+    notifier: Arc<Notifier>,
     waker: Waker,
     /// Whether the last read was pending, and the last write. Only then has the stream promised to ring.
     is_blocked: Blocked,
@@ -84,16 +85,16 @@ impl<S: Unpin> Polled<S> {
         if (read && !self.is_blocked.read) || (write && !self.is_blocked.write) {
             return;
         }
-        let mut has_rung = self.bell.has_rung.lock();
-        self.bell.ringing.wait_while_for(&mut has_rung, |has_rung| !*has_rung, time);
-        *has_rung = false;
+        let mut is_notified = self.notifier.is_notified.lock();
+        self.notifier.condvar.wait_while_for(&mut is_notified, |is_notified| !*is_notified, time);
+        *is_notified = false;
     }
 
     fn poll<T>(
         &mut self,
         poll: impl FnOnce(Pin<&mut S>, &mut Context) -> Poll<io::Result<T>>,
     ) -> (bool, io::Result<T>) {
-        if self.bell.is_cut.load(Ordering::Acquire) {
+        if self.notifier.is_cut.load(Ordering::Acquire) {
             return (false, Err(ErrorKind::ConnectionAborted.into()));
         }
         match poll(Pin::new(&mut self.stream), &mut Context::from_waker(&self.waker)) {

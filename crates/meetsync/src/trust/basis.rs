@@ -4,7 +4,7 @@ use super::{Grant, Trust};
 
 use crate::fact::{Key, Role, Scope};
 use crate::store::address::{self, Span, Spans, Tier};
-use crate::store::{Onward, Result, Subtree};
+use crate::store::{Result, ScanControl, Subtree};
 
 const USUAL_ADMINS: usize = 12;
 
@@ -51,21 +51,21 @@ impl Trust<'_> {
             self.view.visit_admins(&scope, |admin| {
                 admins += 1;
                 if admins > self.view.caps().team_admins {
-                    return Ok(Onward::Stop);
+                    return Ok(ScanControl::Stop);
                 }
                 if let Some(cut) = self.first_revoked(admin)? {
-                    return Ok(Onward::Past(cut + 1));
+                    return Ok(ScanControl::Past(cut + 1));
                 }
                 for above in
                     (1..=admin.len()).filter(|_| admins > USUAL_ADMINS).map(|depth| admin.up_to(depth))
                 {
                     if is_settled(&above)? {
                         spans.extend(address::below(&above));
-                        return Ok(Onward::Past(above.len()));
+                        return Ok(ScanControl::Past(above.len()));
                     }
                 }
                 spans.extend(of_admin(admin));
-                Ok(Onward::Next)
+                Ok(ScanControl::Next)
             })?;
         }
         if admins > self.view.caps().team_admins {
@@ -93,11 +93,11 @@ impl Trust<'_> {
             self.view.visit_admins(&scope, |admin| {
                 steps += 1;
                 Ok(match self.first_revoked(admin)? {
-                    _ if steps > most => Onward::Stop,
-                    Some(cut) => Onward::Past(cut + 1),
+                    _ if steps > most => ScanControl::Stop,
+                    Some(cut) => ScanControl::Past(cut + 1),
                     None => {
                         admins.push(admin.clone());
-                        Onward::Next
+                        ScanControl::Next
                     }
                 })
             })?;
@@ -112,7 +112,7 @@ impl Trust<'_> {
         for grant in self.live_grants(key)?.into_iter().take(MAX_TEAMS) {
             // A team with more admins is a thief's to silence anyway, and a peer could ask for that search at will.
             if self.admins_of(&grant.scope, 2 * USUAL_ADMINS)?.is_some() {
-                let in_force = self.version_at_a_glance(&grant.scope)?;
+                let in_force = self.version_lower_bound(&grant.scope)?;
                 spans.extend(self.basis_of_team(&grant.scope, in_force, |_| Ok(false), || Ok(Vec::new()))?);
             }
             let admin = if grant.role == Role::Admin { grant.subtree() } else { grant.chain.clone() };

@@ -1,7 +1,7 @@
 //! What is remembered of searches that a thief has made long.
 //!
 //! It is in memory only, and each piece is brought up to date from the log before it is used. `search.rs`
-//! and `quiet.rs` do that, and say why it is sound.
+//! and `negative_cache.rs` do that, and say why it is sound.
 
 use std::collections::BTreeMap;
 
@@ -20,23 +20,23 @@ const MAX_TEAMS: usize = 128;
 
 pub struct Memos {
     pub rosters: Cache<Scope, Box<Search>>,
-    pub quiet: Mutex<Option<Quiet>>,
+    pub conflict_free: Mutex<Option<ConflictFreeRanges>>,
 }
 
 impl Default for Memos {
     fn default() -> Self {
-        Self { rosters: Cache::new(MAX_TEAMS), quiet: Mutex::default() }
+        Self { rosters: Cache::new(MAX_TEAMS), conflict_free: Mutex::default() }
     }
 }
 
 /// A store, and where its log ended.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Moment {
+pub struct LogPoint {
     pub generation: Generation,
     pub end: Position,
 }
 
-impl Moment {
+impl LogPoint {
     pub fn of(view: &View) -> Self {
         Self { generation: view.generation(), end: view.end() }
     }
@@ -51,8 +51,8 @@ impl Moment {
 #[derive(Clone)]
 pub struct Search {
     /// It holds for every view from the first of these moments to the second.
-    pub since: Moment,
-    pub as_of: Moment,
+    pub since: LogPoint,
+    pub as_of: LogPoint,
     /// This version and those below it have not been looked at.
     pub unseen_from: Option<u64>,
     /// The versions above it that may be in force: with their roster if that is known, else to be looked at.
@@ -61,14 +61,14 @@ pub struct Search {
 }
 
 impl Search {
-    pub fn new(now: Moment) -> Self {
+    pub fn new(now: LogPoint) -> Self {
         Self { since: now, as_of: now, unseen_from: Some(u64::MAX), candidates: BTreeMap::new(), steps: 0 }
     }
 }
 
 #[derive(Clone)]
-pub struct Quiet {
-    pub as_of: Moment,
+pub struct ConflictFreeRanges {
+    pub as_of: LogPoint,
     /// No team strictly between a key and its value is in conflict. They do not overlap.
-    pub stretches: BTreeMap<Scope, Scope>,
+    pub ranges: BTreeMap<Scope, Scope>,
 }

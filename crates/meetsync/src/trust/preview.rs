@@ -12,7 +12,7 @@ use super::memo::Memos;
 use super::{Grant, InForce, Standing, Trust};
 use crate::fact::{Key, Role, Scope};
 use crate::store::address::Tier;
-use crate::store::sums::Tally;
+use crate::store::sums::Counts;
 use crate::store::{Record, Result, Subtree};
 
 const MAX_FACTS_READ: usize = 40_000;
@@ -128,7 +128,7 @@ impl Trust<'_> {
         let chains = grants.iter().map(|grant| grant.chain.child(*key)).unique().collect_vec();
         for chain in &chains {
             for tier in [Tier::Members, Tier::Rest] {
-                look.found.preview.facts += self.view.sum(&tier.subtree(chain), &Tally::default())?.count;
+                look.found.preview.facts += self.view.sum(&tier.subtree(chain), &Counts::default())?.count;
             }
         }
         look.at_rosters(&grants)?;

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Trust;
-use super::quiet::Visit;
+use super::negative_cache::Visit;
 use super::window::{MAX_WINDOW, below};
 use crate::fact::{FactId, Key, Scope};
 use crate::store::{Listing, Result};
@@ -91,7 +91,7 @@ impl Trust<'_> {
             let highest = from.filter(|from| from.team == *team).map_or(u64::MAX, |from| from.version);
             self.add_conflicts(team, highest, limit, &mut conflicts)?;
             Ok(if conflicts.len() == before && highest == u64::MAX {
-                Visit::Quiet
+                Visit::NoConflict
             } else {
                 Visit::MayBeInConflict
             })

@@ -5,8 +5,8 @@
 //! brought up to date from the log. It stands until an admin with rosters of that team at or below it is revoked.
 
 use super::Trust;
-use super::memo::{Moment, Search, WORTH_KEEPING};
-use super::sieve::{MAX_VERSIONS, Sieve};
+use super::conflict_finder::{ConflictFinder, MAX_VERSIONS};
+use super::memo::{LogPoint, Search, WORTH_KEEPING};
 use super::signers::LiveSigners;
 use crate::fact::{Key, Role, Roster, Scope};
 use crate::store::{Position, Record, Result, RosterScan};
@@ -19,16 +19,16 @@ const MAX_PLACED: usize = 1024;
 impl Trust<'_> {
     /// The highest live version that is not in conflict, and a roster of it.
     pub(super) fn find_in_force(&self, team: &Scope) -> Result<Option<(u64, Position)>> {
-        let mut search = self.resume(team)?.unwrap_or_else(|| Search::new(Moment::of(&self.view)));
+        let mut search = self.resume(team)?.unwrap_or_else(|| Search::new(LogPoint::of(&self.view)));
         let found = self.go_on(team, &mut search, true)?;
         self.keep(team, search);
         Ok(found)
     }
 
     /// A version that is not above the one in force, found without a long search, which a peer could ask for at will.
-    pub(super) fn version_at_a_glance(&self, team: &Scope) -> Result<u64> {
-        let kept = self.memos.rosters.get(team).filter(|kept| kept.as_of == Moment::of(&self.view));
-        let mut search = kept.map_or_else(|| Search::new(Moment::of(&self.view)), |kept| *kept);
+    pub(super) fn version_lower_bound(&self, team: &Scope) -> Result<u64> {
+        let kept = self.memos.rosters.get(team).filter(|kept| kept.as_of == LogPoint::of(&self.view));
+        let mut search = kept.map_or_else(|| Search::new(LogPoint::of(&self.view)), |kept| *kept);
         Ok(self.go_on(team, &mut search, false)?.map_or(0, |(version, _)| version))
     }
 
@@ -47,7 +47,7 @@ impl Trust<'_> {
             if is_long && !may_be_long {
                 return Ok(None);
             }
-            let mut sieve = Sieve::new(if is_long { MAX_VERSIONS } else { few });
+            let mut finder = ConflictFinder::new(if is_long { MAX_VERSIONS } else { few });
             let mut signers = LiveSigners::new(self, self.view.rosters(team)?);
             while let Some(is_live) = signers.advance()? {
                 search.steps += 1;
@@ -55,12 +55,12 @@ impl Trust<'_> {
                     continue 'looks;
                 }
                 if is_live {
-                    pour(&mut signers.rosters, highest, &mut sieve)?;
+                    add_rosters(&mut signers.rosters, highest, &mut finder)?;
                 }
             }
             search.steps += few;
             few = WORTH_KEEPING.min(few * 8);
-            let (mut agreed, dropped_from) = sieve.finish();
+            let (mut agreed, dropped_from) = finder.finish();
             // Only the highest candidates matter. The others can be found again.
             let found: Vec<_> = agreed.by_ref().take(WORTH_KEEPING).collect();
             let next = agreed.next().map(|(version, _)| version).or(dropped_from);
@@ -73,7 +73,7 @@ impl Trust<'_> {
     /// The kept search for `team`, if it still stands. It is copied, since other threads may be asking too.
     fn resume(&self, team: &Scope) -> Result<Option<Search>> {
         let Some(mut search) = self.memos.rosters.get(team) else { return Ok(None) };
-        let stands = (search.since..=search.as_of).contains(&Moment::of(&self.view))
+        let stands = (search.since..=search.as_of).contains(&LogPoint::of(&self.view))
             || (search.as_of.is_shortly_before(&self.view) && self.catch_up(&mut search, team)?);
         Ok(stands.then_some(*search))
     }
@@ -92,7 +92,7 @@ impl Trust<'_> {
 
     /// Applies what has arrived since, and says whether the search still stands.
     fn catch_up(&self, search: &mut Search, team: &Scope) -> Result<bool> {
-        let (now, mut placed) = (Moment::of(&self.view), 0);
+        let (now, mut placed) = (LogPoint::of(&self.view), 0);
         for record in self.view.records_from(search.as_of.end) {
             let record = record?;
             if let Some(key) = record.fact.revoked_key()
@@ -160,11 +160,11 @@ impl Trust<'_> {
 }
 
 /// Adds the current signer's rosters, from `highest` down, for as long as the sieve takes them.
-fn pour(rosters: &mut RosterScan, highest: u64, sieve: &mut Sieve) -> Result<()> {
+fn add_rosters(rosters: &mut RosterScan, highest: u64, finder: &mut ConflictFinder) -> Result<()> {
     rosters.skip_down_to(highest)?;
     let mut last = None;
     while let Some(listing) = rosters.next_listing()?
-        && sieve.add(&listing)
+        && finder.add(&listing)
     {
         // Two lists are a conflict. A signer can add any number more.
         if last.replace(listing.version) == Some(listing.version) {

@@ -1,6 +1,6 @@
 //! The conflicts that still need an admin. A conflict is settled while a higher version is in force.
 
-use super::quiet::Visit;
+use super::negative_cache::Visit;
 use super::window::MAX_WINDOW;
 use super::{Conflict, ConflictCursor, Trust};
 use crate::fact::Scope;
@@ -31,7 +31,7 @@ impl Trust<'_> {
             }
             let mut highest = Vec::new();
             self.add_conflicts(team, u64::MAX, 1, &mut highest)?;
-            let Some(highest) = highest.pop() else { return Ok(Visit::Quiet) };
+            let Some(highest) = highest.pop() else { return Ok(Visit::NoConflict) };
             if self.highest_version(team)? > Some(highest.version) {
                 settled_teams += 1;
                 return Ok(Visit::MayBeInConflict);

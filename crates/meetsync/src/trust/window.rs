@@ -12,12 +12,12 @@ pub const MAX_WINDOW: usize = 16 * 1024;
 const MAX_DOCUMENTS: usize = 8;
 
 /// Some of a team's live versions, each with its distinct lists of members.
-pub type Window = BTreeMap<u64, Vec<Listing>>;
+pub type VersionWindow = BTreeMap<u64, Vec<Listing>>;
 
 impl Trust<'_> {
     /// The `size` highest live versions from `highest` down.
-    pub(super) fn window(&self, scan: RosterScan, highest: u64, size: usize) -> Result<Window> {
-        let (mut window, mut signers) = (Window::new(), LiveSigners::new(self, scan));
+    pub(super) fn window(&self, scan: RosterScan, highest: u64, size: usize) -> Result<VersionWindow> {
+        let (mut window, mut signers) = (VersionWindow::new(), LiveSigners::new(self, scan));
         while let Some(is_live) = signers.advance()? {
             if is_live {
                 signers.rosters.skip_down_to(highest)?;
@@ -29,7 +29,7 @@ impl Trust<'_> {
 }
 
 /// Adds the listings of the scan's current subtree.
-fn fill(window: &mut Window, scan: &mut RosterScan, size: usize) -> Result<()> {
+fn fill(window: &mut VersionWindow, scan: &mut RosterScan, size: usize) -> Result<()> {
     while let Some(listing) = scan.next_listing()? {
         if window.len() == size
             && window.first_key_value().is_some_and(|(lowest, _)| listing.version < *lowest)
@@ -51,6 +51,6 @@ fn fill(window: &mut Window, scan: &mut RosterScan, size: usize) -> Result<()> {
 }
 
 /// Where the next window starts, if there can be one.
-pub fn below(window: &Window, size: usize) -> Option<u64> {
+pub fn below(window: &VersionWindow, size: usize) -> Option<u64> {
     window.keys().next().filter(|_| window.len() == size)?.checked_sub(1)
 }

@@ -4,7 +4,7 @@ use meetsync::fact::{Fact, Role};
 use meetsync::meeting::Side;
 use meetsync::meeting::wire::{Ask, Estimator, Items, Message, WireSpan};
 use meetsync::store::address::{self, Span, Tier};
-use meetsync::store::sums::Tally;
+use meetsync::store::sums::Counts;
 
 use crate::by_hand::{Call, assert_ended_because, subtree_of};
 use crate::guessing::{answer, question, subkeys};
@@ -13,7 +13,7 @@ use crate::network::{Network, give, settings};
 use crate::sending::leading;
 
 fn counting(count: u64) -> Estimator {
-    let mut tally = Tally::default();
+    let mut tally = Counts::default();
     tally.count = count;
     Estimator::of(&tally, 0)
 }

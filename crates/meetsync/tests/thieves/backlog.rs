@@ -8,7 +8,7 @@ use meetsync::meeting::wire::{Ask, Contents, Estimator, Items, List, Message, Wi
 use meetsync::meeting::{Outcome, Side};
 use meetsync::platform::{Disk, MemoryDisk};
 use meetsync::store::address::Tier;
-use meetsync::store::sums::Tally;
+use meetsync::store::sums::Counts;
 use meetsync::{Device, Settings};
 
 use crate::bulk::{catches_up_from, device, dock};
@@ -35,7 +35,7 @@ fn puppets(net: &Network, count: usize) -> (Vec<Fact>, Vec<Fact>) {
 /// The work of answering a peer that claims to have no subkeys. The first question of a meeting may do maintenance.
 fn work_of_an_answer(net: &Network, victim: &Device) -> usize {
     let (span, estimator) =
-        (WireSpan::of(&Tier::Rest.span()), Estimator::of(&Tally::default(), Estimator::ROUGH));
+        (WireSpan::of(&Tier::Rest.span()), Estimator::of(&Counts::default(), Estimator::ROUGH));
     let ask = Message::Ask(Ask { id: 0, span, estimator, most: 1280, divide: false });
     let mut call = Call::new(net, &net.teams[1][4], Side::Listener, victim);
     call.say([ask.clone()]).listen().heard.clear();
@@ -101,7 +101,7 @@ fn the_manifest_stays_small_and_a_restart_loses_none_of_the_subtrees_that_wait()
     while victim.maintain().unwrap() {}
     let peer = device(&net, &net.teams[20][4], &live);
     let subkeys = |device: &Device| {
-        device.trust().unwrap().view().sum(&Tier::Rest.span(), &Tally::default()).unwrap().count
+        device.trust().unwrap().view().sum(&Tier::Rest.span(), &Counts::default()).unwrap().count
     };
     assert_eq!(subkeys(&victim), subkeys(&peer));
     assert_eq!(dock(&victim, &peer).map(|report| report.outcome), [Outcome::Complete; 2]);

@@ -5,7 +5,7 @@ use meetsync::fact::{Fact, Role, file};
 use meetsync::meeting::wire::{Ask, Contents, Estimator, Items, List, Message, Omission, WireSpan};
 use meetsync::meeting::{Outcome, Side};
 use meetsync::store::address::{self, Tier};
-use meetsync::store::sums::Tally;
+use meetsync::store::sums::Counts;
 
 use crate::bulk::{MB, ballast, device, dock};
 use crate::by_hand::{Call, raw, subtree_of, tell};
@@ -17,7 +17,7 @@ use crate::network::{Member, Network, give};
 pub fn accuse(net: &Network, liar: &Member, victim: &Device, accused: &[Member]) {
     let full =
         Message::Ack { messages: 0, failed: List(vec![]), full: accused.iter().map(subtree_of).collect() };
-    let mut tally = Tally::default();
+    let mut tally = Counts::default();
     tally.count = 1 << 30;
     let huge = Estimator::of(&tally, Estimator::FINE);
 

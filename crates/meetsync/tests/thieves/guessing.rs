@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use meetsync::fact::{Fact, Role};
 use meetsync::meeting::wire::{Ask, Contents, Estimator, Items, List, Message, Step, WireSpan};
 use meetsync::store::address::Tier;
-use meetsync::store::sums::{Sketch, Sum, Tally};
+use meetsync::store::sums::{Counts, Sketch, Sum};
 
 use crate::by_hand::{Call, assert_ended_because};
 use crate::leading::{REST, asks, facts_heard, following, parts};
@@ -28,7 +28,7 @@ fn sum_of<S: Sum>(mut sum: S, facts: &[Fact]) -> S {
 
 /// From a leader that holds `facts`.
 pub fn question(facts: &[Fact], counters: usize) -> Ask {
-    let estimator = Estimator::of(&sum_of(Tally::default(), facts), counters);
+    let estimator = Estimator::of(&sum_of(Counts::default(), facts), counters);
     Ask { id: 0, span: WireSpan::of(&Tier::Rest.span()), estimator, most: 1280, divide: false }
 }
 

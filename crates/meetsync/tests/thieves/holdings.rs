@@ -4,7 +4,7 @@ use meetsync::fact::{Fact, Role};
 use meetsync::meeting::Side;
 use meetsync::meeting::wire::{Ask, Estimator, List, Message, Step, WireSpan};
 use meetsync::store::address::Tier;
-use meetsync::store::sums::Tally;
+use meetsync::store::sums::Counts;
 use meetsync::{Device, Settings};
 
 use crate::by_hand::{Call, assert_ended_because, channel_of, raw, subtree_of};
@@ -56,7 +56,7 @@ fn agreed_spans() {
 #[test]
 fn cells_kept_for_a_second_try() {
     let net = Network::new();
-    let mut tally = Tally::default();
+    let mut tally = Counts::default();
     tally.count = 1300;
     assert_counted(&net, &net.filler(1000), 32, |call, number| {
         let (span, estimator) = (WireSpan::of(&Tier::Rest.span()), Estimator::of(&tally, 0));

@@ -5,7 +5,7 @@ use meetsync::fact::{Fact, Role};
 use meetsync::meeting::Side;
 use meetsync::meeting::wire::{Ask, Bound, Contents, Estimator, Items, List, Message};
 use meetsync::store::address::{self, Span, Tier};
-use meetsync::store::sums::{Sketch, Tally};
+use meetsync::store::sums::{Counts, Sketch};
 
 use crate::by_hand::{Call, assert_ended_because, subtree_of};
 use crate::network::{Network, settings};
@@ -32,7 +32,7 @@ pub fn parts(ask: &Ask, others: Vec<Estimator>) -> Message {
 }
 
 pub fn huge() -> Estimator {
-    let mut tally = Tally::default();
+    let mut tally = Counts::default();
     tally.count = 1 << 20;
     Estimator::of(&tally, 0)
 }
@@ -187,7 +187,7 @@ fn differences_that_wait_for_their_turn_are_counted() {
 fn light_parts_are_joined_into_slices_but_never_into_the_whole_span_again() {
     let net = Network::new();
     let with_items = |count| {
-        let mut tally = Tally::default();
+        let mut tally = Counts::default();
         tally.count = count;
         Estimator::of(&tally, 0)
     };

@@ -6,7 +6,7 @@ use meetsync::Device;
 use meetsync::fact::{Fact, Role};
 use meetsync::meeting::Side;
 use meetsync::meeting::wire::{Estimator, List, Message};
-use meetsync::store::sums::Tally;
+use meetsync::store::sums::Counts;
 use meetsync::trust::Trust;
 
 use crate::by_hand::{Call, raw};
@@ -113,7 +113,7 @@ fn a_peer_cannot_make_a_meeting_search_through_the_versions_in_conflict() {
     let thief = &net.teams[0][0];
     let conflict = |version| [0, 1].map(|team| net.roster(thief, version, &net.teams[team][..1]));
     let victim = net.device(&net.teams[21][4], &(1..=VERSIONS as u64).flat_map(conflict).collect::<Vec<_>>());
-    let mut tally = Tally::default();
+    let mut tally = Counts::default();
     tally.count = 1 << 20;
     let parts = List(vec![Estimator::of(&tally, Estimator::ROUGH)]);
     let mut call = Call::new(&net, thief, Side::Dialer, &victim);

@@ -7,7 +7,7 @@ use meetsync::meeting::wire::{
 };
 use meetsync::store::Subtree;
 use meetsync::store::address::{self, Tier};
-use meetsync::store::sums::{Sketch, Tally};
+use meetsync::store::sums::{Counts, Sketch};
 
 use crate::by_hand::{Call, subtree_of, tell};
 use crate::network::{Network, count_held, give};
@@ -204,7 +204,7 @@ fn a_span_that_has_failed_is_listed_if_it_holds_few_items_of_one_key() {
     for (count, is_listed) in [(32, true), (33, false)] {
         let device = net.device(&net.teams[20][4], &author.subkeys(count));
         let span = Tier::Rest.slots(&subtree_of(author), Role::Subkey);
-        let tally = device.trust().unwrap().view().sum(&span, &Tally::default()).unwrap();
+        let tally = device.trust().unwrap().view().sum(&span, &Counts::default()).unwrap();
         let (span, estimator) = (WireSpan::of(&span), Estimator::of(&tally, Estimator::FINE));
         let ask = Ask { id: 0, span, estimator, most: 256, divide: true };
         let mut call = Call::new(&net, &net.teams[3][3], Side::Listener, &device);
@@ -255,7 +255,7 @@ fn a_span_that_seems_equal_gets_no_sketch_and_one_that_differs_gets_more_cells_i
     let net = Network::new();
     let device = net.device(&net.teams[20][4], &net.filler(2000));
     let mut call = Call::new(&net, &net.teams[3][3], Side::Listener, &device);
-    let mut tally = device.trust().unwrap().view().sum(&Tier::Rest.span(), &Tally::default()).unwrap();
+    let mut tally = device.trust().unwrap().view().sum(&Tier::Rest.span(), &Counts::default()).unwrap();
     call.listen();
     let mut cells_for = |message| -> usize {
         call.heard.clear();
@@ -267,7 +267,7 @@ fn a_span_that_seems_equal_gets_no_sketch_and_one_that_differs_gets_more_cells_i
         };
         call.say([message]).listen().heard.iter().map(bytes).sum()
     };
-    let ask = |tally: &Tally| {
+    let ask = |tally: &Counts| {
         let (span, estimator) = (WireSpan::of(&Tier::Rest.span()), Estimator::of(tally, 0));
         Message::Ask(Ask { id: 0, span, estimator, most: 1280, divide: false })
     };

@@ -7,7 +7,7 @@ use meetsync::meeting::Side;
 use meetsync::meeting::wire::{Bound, Estimator, List, Members, Message, Packed, Step, WireSpan};
 use meetsync::store::Subtree;
 use meetsync::store::address::{Address, Tier};
-use meetsync::store::sums::Tally;
+use meetsync::store::sums::Counts;
 
 const LONGEST_LIST: usize = 4096;
 const LONGEST_ADDRESS: usize = 512;
@@ -106,7 +106,7 @@ fn longest_addresses(tier: Tier, chains: u32) -> Vec<Address> {
 
 fn deep_parts(id: u8, tier: Tier) -> Message {
     let cuts = longest_addresses(tier, 128);
-    let mut huge = Tally::default();
+    let mut huge = Counts::default();
     huge.count = 1 << 30;
     let parts = List(vec![Estimator::of(&huge, Estimator::ROUGH); cuts.len() + 1]);
     let start = tier.span().start;

@@ -11,7 +11,7 @@ use super::valid_set::{Says, ValidSet};
 use super::verdicts::Verdicts;
 use crate::fact::Role;
 use crate::platform::in_parallel;
-use crate::store::sums::{Digest, Sketch, Sum, Tally, Totals};
+use crate::store::sums::{Counts, Digest, Sketch, Sum, Totals};
 use crate::store::{Result, View, address};
 use crate::trust::{Standing, Trust};
 
@@ -39,9 +39,10 @@ pub fn index(view: &View, set: &ValidSet, verdicts: &Verdicts, threads: usize) -
     found.compare("the number of valid facts", view.len(), ids.len() as u64);
     // While maintenance is still marking a key's slots, the sums are known to be behind.
     if view.has_exact_sums() {
-        let is_right = |tally: &Tally| (tally.count, tally.ones) == (totals.tally.count, totals.tally.ones);
+        let is_right =
+            |tally: &Counts| (tally.count, tally.ones) == (totals.counts.count, totals.counts.ones);
         found.compare("whether just the live facts and the marks are listed", is_right(&listed), true);
-        let sums_agree = is_right(&view.sum(&address::everything(), &Tally::default())?)
+        let sums_agree = is_right(&view.sum(&address::everything(), &Counts::default())?)
             && agrees::<Sketch>(view, &totals)?
             && agrees::<Digest>(view, &totals)?;
         found.compare("whether the sums are theirs", sums_agree, true);

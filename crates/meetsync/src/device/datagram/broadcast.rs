@@ -107,7 +107,7 @@ impl Broadcast {
             // Nothing says which were sent before a restart, but the older ones are the likelier.
             let doublings = if self.turn == 0 { DOUBLINGS.min(place) } else { 0 };
             let due = self.turn + wait(doublings, &mut self.random);
-            let home = view.home(key)?.unwrap_or_else(|| Subtree::from_iter([*key]));
+            let home = view.first_subtree(key)?.unwrap_or_else(|| Subtree::from_iter([*key]));
             self.timers.insert(*key, Timer { home, substitute, doublings, due: Some(due), overheard: None });
         }
         if self.timers.len() > recent.len() {

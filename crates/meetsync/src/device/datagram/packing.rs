@@ -11,7 +11,7 @@ use crate::fact::limits::MAX_CHAIN;
 use crate::fact::{
     Body, Cosignature, Date, Fact, Key, PathConsent, Proof, Revocation, Role, Signature, Statement,
 };
-use crate::store::{Link, Position, Result, View, Wanted};
+use crate::store::{EnrollmentFilter, EnrollmentLink, Position, Result, View};
 
 const WHOLE: u8 = 0;
 const ON_CHAIN: u8 = 1;
@@ -78,10 +78,10 @@ fn short_forms(view: &View, fact: &Fact) -> Result<Vec<Vec<u8>>> {
 
 /// The first enrollment of `key`, and its first few live ones in each role. Those from before a theft are among them,
 /// however many the thief has added.
-fn oldest_enrollments(view: &View, key: &Key) -> Result<Vec<Arc<Link>>> {
+fn oldest_enrollments(view: &View, key: &Key) -> Result<Vec<Arc<EnrollmentLink>>> {
     let mut links = Vec::from_iter(view.first_enrollment(key)?);
     for highest in [Role::Admin, Role::Device, Role::Subkey] {
-        let wanted = Wanted { name: [highest as u8; 32], highest, ..Wanted::ANY };
+        let wanted = EnrollmentFilter { name: [highest as u8; 32], highest, ..EnrollmentFilter::ANY };
         links.extend(view.live_enrollments(key, wanted, view.caps().further_enrollments)?);
     }
     Ok(links.into_iter().sorted_by_key(|link| link.at).dedup_by(|a, b| a.at == b.at).collect())
@@ -137,14 +137,14 @@ fn split(bytes: &[u8]) -> Option<(u8, Date, Signature, &[u8])> {
 }
 
 /// Of several facts that begin so it takes the one held longest, since a thief can only imitate one that exists.
-fn enrollment(view: &View, id: &[u8; ID_BYTES]) -> Result<Option<Arc<Link>>> {
+fn enrollment(view: &View, id: &[u8; ID_BYTES]) -> Result<Option<Arc<EnrollmentLink>>> {
     view.with_id_prefix(id)?.next().transpose()?.map_or(Ok(None), |record| view.link_from(record))
 }
 
 /// A revocation's author, and its body.
 type Parts = (Key, Revocation);
 
-fn on_chain(view: &View, link: Arc<Link>, fields: &[u8]) -> Result<Option<Parts>> {
+fn on_chain(view: &View, link: Arc<EnrollmentLink>, fields: &[u8]) -> Result<Option<Parts>> {
     let key = link.enrollment().key;
     let steps = match *fields {
         [0] => return Ok(Some((key, Revocation { key, proof: Proof::Itself }))),
@@ -162,7 +162,7 @@ fn on_chain(view: &View, link: Arc<Link>, fields: &[u8]) -> Result<Option<Parts>
     Ok(None)
 }
 
-fn by_guardians(link: &Link, fields: &[u8]) -> Option<Parts> {
+fn by_guardians(link: &EnrollmentLink, fields: &[u8]) -> Option<Parts> {
     let (sponsor, enrollment) = (link.fact.author(), link.enrollment());
     let (author, cosignatures) = unpack_signers(&enrollment.guardians.keys, fields)?;
     let (guardians, consent) = (enrollment.guardians.clone(), enrollment.consent);

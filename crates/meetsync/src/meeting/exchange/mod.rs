@@ -7,29 +7,29 @@ mod receiving;
 mod sending;
 
 use super::codec::List;
-use super::doubts::Doubts;
-use super::full::Full;
-use super::late::Late;
+use super::full::FullSubtrees;
+use super::late::LateFacts;
 use super::limits::{MARKING_STEPS, REVOCATIONS_AHEAD_BYTES};
 use super::message::{Message, Omission};
+use super::parameters::Parameters;
 use super::probe::Probes;
 use super::progress::Progress;
 use super::reconcile::{Action, Context, Reconciler};
-use super::terms::Terms;
 use super::transfer::{Inbox, Outbox};
+use super::unvouched::Unvouched;
 use super::{Findings, Host, Report, Result, Side, eager};
 use crate::store::{Subtree, View};
 
 pub struct Exchange {
-    terms: Terms,
+    parameters: Parameters,
     reconciler: Reconciler,
     inbox: Inbox,
     outbox: Outbox,
     probes: Probes,
     progress: Progress,
-    full: Full,
-    doubts: Doubts,
-    late: Late,
+    full: FullSubtrees,
+    unvouched: Unvouched,
+    late: LateFacts,
     outgoing: Vec<Message>,
     /// The subtrees in which a verified fact was declined, and that the device has yet to hear of. Only such a fact
     /// takes back what other meetings agreed: a peer's word counts for its own meeting.
@@ -46,17 +46,17 @@ pub struct Exchange {
 }
 
 impl Exchange {
-    pub fn new(host: &Host, terms: Terms) -> Result<Self> {
+    pub fn new(host: &Host, parameters: Parameters) -> Result<Self> {
         let view = host.view()?;
         let mut exchange = Self {
-            reconciler: Reconciler::new(&terms),
+            reconciler: Reconciler::new(&parameters),
             inbox: Inbox::default(),
-            outbox: Outbox::new(&terms.salt),
-            probes: Probes::new(&terms.salt),
+            outbox: Outbox::new(&parameters.salt),
+            probes: Probes::new(&parameters.salt),
             progress: Progress::new(*view.caps()),
-            full: Full::default(),
-            doubts: Doubts::default(),
-            late: Late::new(view),
+            full: FullSubtrees::default(),
+            unvouched: Unvouched::default(),
+            late: LateFacts::new(view),
             outgoing: Vec::new(),
             found_full: Vec::new(),
             retracted: Vec::new(),
@@ -65,7 +65,7 @@ impl Exchange {
             is_interrupted: false,
             awaits_probe: false,
             has_heard_revoked: false,
-            terms,
+            parameters,
         };
         exchange.reconcile(host, Reconciler::begin)?;
         exchange.update_full(host)?;
@@ -78,7 +78,7 @@ impl Exchange {
         let paid_for = MARKING_STEPS + self.inbox.facts as usize;
         for _ in 0..MARKING_STEPS.min(paid_for - self.marking_steps) {
             if !host.view()?.has_exact_sums() {
-                host.ledger.store().work_off_backlog()?;
+                host.ledger.store().process_backlog()?;
                 self.marking_steps += 1;
             }
         }
@@ -105,14 +105,14 @@ impl Exchange {
         if self.has_peer_joined || !self.late.is_empty() {
             self.send_late_facts(host)?;
         }
-        self.tell_doubts(host)?;
+        self.tell_unvouched(host)?;
         Ok(std::mem::take(&mut self.outgoing))
     }
 
     /// What is left to send once it is done.
     pub fn last_messages(&mut self, host: &Host) -> Result<impl Iterator<Item = Message> + use<>> {
         self.send_late_facts(host)?;
-        self.tell_doubts(host)?;
+        self.tell_unvouched(host)?;
         Ok(std::mem::take(&mut self.outgoing).into_iter().chain([Message::Bye]))
     }
 
@@ -136,12 +136,12 @@ impl Exchange {
     }
 
     pub fn peer(&self) -> &Subtree {
-        &self.terms.peer
+        &self.parameters.peer
     }
 
     /// The peer has been cut off, and goes on under another sponsor.
     pub fn readmit(&mut self, peer: Subtree) {
-        self.terms.peer = peer;
+        self.parameters.peer = peer;
     }
 
     pub fn progress(&self) -> &Progress {
@@ -166,15 +166,15 @@ impl Exchange {
     }
 
     /// About how much memory it holds.
-    pub fn room(&self) -> usize {
+    pub fn memory_bytes(&self) -> usize {
         let Self { reconciler, late, inbox, outbox, probes, progress, outgoing, .. } = self;
-        let unsent: usize = outgoing.iter().map(Message::room).sum();
-        reconciler.room()
-            + late.room()
-            + inbox.room()
-            + outbox.room()
-            + probes.room()
-            + progress.room()
+        let unsent: usize = outgoing.iter().map(Message::memory_bytes).sum();
+        reconciler.memory_bytes()
+            + late.memory_bytes()
+            + inbox.memory_bytes()
+            + outbox.memory_bytes()
+            + probes.memory_bytes()
+            + progress.memory_bytes()
             + unsent
     }
 
@@ -191,9 +191,9 @@ impl Exchange {
         let is_idle = self.is_idle();
         let has_revocations_to_send = self.awaits_probe
             || (self.outbox.has_queued() && self.outbox.packed_bytes < REVOCATIONS_AHEAD_BYTES);
-        let Self { reconciler, terms, progress, full, inbox, outbox, .. } = self;
+        let Self { reconciler, parameters, progress, full, inbox, outbox, .. } = self;
         let context =
-            Context { host, terms, progress, full, inbox, outbox, is_idle, has_revocations_to_send };
+            Context { host, parameters, progress, full, inbox, outbox, is_idle, has_revocations_to_send };
         let actions = step(reconciler, &context)?;
         let has_acted = !actions.is_empty();
         actions.into_iter().try_for_each(|action| self.act(host, action))?;
@@ -212,7 +212,7 @@ impl Exchange {
             Action::LeaveOutFull(subtree) => self.leave_out_full(subtree),
             Action::Probe(subtree) => {
                 if self.probes.start(&subtree) {
-                    self.tell_crowded(subtree);
+                    self.tell_to_probe(subtree);
                 }
             }
         }
@@ -227,7 +227,7 @@ impl Exchange {
         for wider in self.progress.leave_out(why, subtree).into_iter().filter(is_untold) {
             self.probes.start(&wider);
             // The follower may have widened its own list in another way, or not at all.
-            self.tell_crowded(wider);
+            self.tell_to_probe(wider);
         }
     }
 
@@ -241,8 +241,8 @@ impl Exchange {
     }
 
     /// The follower probes wherever the leader does.
-    fn tell_crowded(&mut self, subtree: Subtree) {
-        if self.terms.side == Side::Listener {
+    fn tell_to_probe(&mut self, subtree: Subtree) {
+        if self.parameters.side == Side::Listener {
             self.outgoing.push(Message::Crowded(subtree));
         }
     }

@@ -5,23 +5,23 @@ use serde_bytes::ByteBuf;
 use super::Exchange;
 use crate::fact::Fact;
 use crate::fact::limits::MAX_CHAIN;
-use crate::meeting::codec::{List, Short};
+use crate::meeting::codec::{List, ShortId};
 use crate::meeting::limits::{MAX_LIST, MAX_NAMED_SUBTREES};
 use crate::meeting::message::{Fault, Message, Omission, Step};
 use crate::meeting::{Failure, Host, Result, probe};
-use crate::store::{Subtree, Subtrees};
+use crate::store::{Subtree, SubtreeSet};
 
 impl Exchange {
     /// Takes all the facts among `messages` in one commit, and their acknowledgements. Returns the others.
     pub fn take_transfers(&mut self, host: &Host, messages: Vec<Message>) -> Result<Vec<Message>> {
-        let (mut parcels, mut probed, mut others) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut payloads, mut probed, mut others) = (Vec::new(), Vec::new(), Vec::new());
         for message in messages {
             match message {
-                Message::Facts(groups) => parcels.push(groups),
-                Message::Piece { bytes, is_last } => parcels.extend(self.inbox.join(&bytes, is_last)?),
+                Message::Facts(groups) => payloads.push(groups),
+                Message::Piece { bytes, is_last } => payloads.extend(self.inbox.join(&bytes, is_last)?),
                 Message::Probe(keys) => {
                     self.awaits_probe = false;
-                    parcels.push(Default::default());
+                    payloads.push(Default::default());
                     probed.extend(keys.0);
                     if probed.len() > MAX_LIST {
                         return Err(Failure::TOO_FAST);
@@ -41,8 +41,8 @@ impl Exchange {
                 other => others.push(other),
             }
         }
-        if !parcels.is_empty() {
-            self.take_parcels(host, &parcels, &probed)?;
+        if !payloads.is_empty() {
+            self.take_payloads(host, &payloads, &probed)?;
         }
         Ok(others)
     }
@@ -52,9 +52,9 @@ impl Exchange {
         self.inbox.take_revocations(host, revocations)
     }
 
-    fn take_parcels(&mut self, host: &Host, parcels: &[ByteBuf], probed: &[Short]) -> Result<()> {
+    fn take_payloads(&mut self, host: &Host, payloads: &[ByteBuf], probed: &[ShortId]) -> Result<()> {
         self.has_peer_joined = true;
-        let receipt = self.inbox.take(host, parcels)?;
+        let receipt = self.inbox.take(host, payloads)?;
         // The peer trusts these keys, so they do not queue among those that are new to it.
         self.send_named(host, None, Step::OwnTeams, probed, probe::answers)?;
         self.late.note(&host.view()?, receipt.enrolled, receipt.released)?;
@@ -62,14 +62,14 @@ impl Exchange {
             self.progress.note_full_disk();
         }
         self.update_full(host)?;
-        let (mut full, cap) = (Subtrees::default(), host.view()?.caps().left_out);
+        let (mut full, cap) = (SubtreeSet::default(), host.view()?.caps().left_out);
         receipt.full.iter().for_each(|subtree| drop(full.insert(subtree, cap)));
         full.iter().for_each(|subtree| self.leave_out(Omission::Full, subtree));
         self.found_full.extend(receipt.full);
         let narrow = full.iter().filter(|full| !full.is_empty()).cloned();
         let full = narrow.chain(receipt.is_disk_full.then(Subtree::default)).collect();
         self.outgoing.push(Message::Ack {
-            messages: parcels.len() as u32,
+            messages: payloads.len() as u32,
             failed: List(receipt.failed),
             full,
         });
@@ -97,7 +97,7 @@ impl Exchange {
 
     fn on_left_out(&mut self, why: Omission, subtree: Subtree) {
         match why {
-            Omission::Unvouched => self.progress.doubt(&subtree),
+            Omission::Unvouched => self.progress.exclude_from_vouching(&subtree),
             Omission::Changed => {
                 self.leave_out(why, &subtree);
                 self.retracted.push(subtree);

@@ -1,9 +1,9 @@
 //! Facts on their way into the outbox, and out of it.
 
 use super::Exchange;
-use crate::meeting::codec::{List, Short};
-use crate::meeting::eager::{self, Answer};
-use crate::meeting::late::Due;
+use crate::meeting::codec::{List, ShortId};
+use crate::meeting::eager::{self, EagerReply};
+use crate::meeting::late::DueFacts;
 use crate::meeting::limits::{BYTES_PER_QUEUED_FACT, LOOKUPS_PER_TURN};
 use crate::meeting::message::{Announcement, Message, Omission, SpanId, Step};
 use crate::meeting::{Host, Result};
@@ -13,7 +13,7 @@ use crate::store::{self, Item, View};
 impl Exchange {
     /// Sends the revocations that the peer's announcement shows it to lack.
     pub fn answer(&mut self, host: &Host, theirs: &Announcement) -> Result<()> {
-        let Answer { marks, latest, revoked, crossing } = eager::answer(&host.view()?, theirs)?;
+        let EagerReply { marks, latest, revoked, eager_push } = eager::answer(&host.view()?, theirs)?;
         if !latest.is_empty() {
             self.outgoing.push(Message::Latest(latest.into()));
         }
@@ -21,7 +21,7 @@ impl Exchange {
             self.awaits_probe = true;
             self.outgoing.push(Message::Revoked(List(revoked)));
         }
-        self.reconciler.note_crossing(crossing);
+        self.reconciler.note_eager_push(eager_push);
         self.outbox.push(None, Step::Rest, marks);
         self.send_facts(host)?;
         Ok(())
@@ -33,8 +33,8 @@ impl Exchange {
         host: &Host,
         id: Option<SpanId>,
         step: Step,
-        shorts: &[Short],
-        meaning: fn(&View, &Short) -> store::Result<Vec<Item>>,
+        shorts: &[ShortId],
+        meaning: fn(&View, &ShortId) -> store::Result<Vec<Item>>,
     ) -> Result<()> {
         host.reserve(shorts.len() * BYTES_PER_QUEUED_FACT)?;
         let (view, mut items) = (host.view()?, Vec::new());
@@ -43,7 +43,7 @@ impl Exchange {
         for shorts in shorts.chunks(threads * LOOKUPS_PER_TURN) {
             items.extend(look_up_each(threads, shorts, |short| meaning(&view, short))?.into_iter().flatten());
             if shorts.len() == threads * LOOKUPS_PER_TURN {
-                host.give_way()?;
+                host.yield_turn()?;
             }
         }
         self.outbox.push(id, step, items);
@@ -67,8 +67,8 @@ impl Exchange {
     /// Puts all that is due ahead of what this side has to say. It must be called after that was put together.
     pub(super) fn send_late_facts(&mut self, host: &Host) -> Result<()> {
         let (view, has_room) = (host.view()?, self.outbox.has_room_for_news());
-        let Due { items, is_owed, left_out } =
-            self.late.take_due(&view, self.terms.side, &self.inbox.known_revoked, has_room)?;
+        let DueFacts { items, is_owed, left_out } =
+            self.late.take_due(&view, self.parameters.side, &self.inbox.known_revoked, has_room)?;
         if !items.is_empty() {
             let sent = self.outbox.send_now(&view, &items)?;
             if is_owed {
@@ -87,9 +87,9 @@ impl Exchange {
     }
 
     /// They go ahead of all else that is said.
-    pub(super) fn tell_doubts(&mut self, host: &Host) -> Result<()> {
-        if let Some(doubts) = self.doubts.update(host)? {
-            self.outgoing.insert(0, doubts);
+    pub(super) fn tell_unvouched(&mut self, host: &Host) -> Result<()> {
+        if let Some(unvouched) = self.unvouched.update(host)? {
+            self.outgoing.insert(0, unvouched);
         }
         Ok(())
     }
@@ -107,9 +107,9 @@ mod tests {
             let mut fixture = Fixture::new();
             fixture.share.is_cut = is_cut;
             let (host, names) = (fixture.host(), [[9; 8]; 3 * LOOKUPS_PER_TURN + 1]);
-            let mut exchange = Exchange::new(&host, fixture.terms(Side::Dialer)).unwrap();
+            let mut exchange = Exchange::new(&host, fixture.parameters(Side::Dialer)).unwrap();
             let result = exchange.send_named(&host, None, Step::Rest, &names, View::items_named);
-            assert_eq!((result.is_err(), fixture.share.times_given_way.get()), (is_cut, times));
+            assert_eq!((result.is_err(), fixture.share.times_yielded.get()), (is_cut, times));
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use crate::meeting::codec::{Short, in_only_one, short};
+use crate::meeting::codec::{ShortId, in_only_one, short};
 use crate::platform::look_up_each;
 use crate::store::address::{self, Span};
 use crate::store::sums::{Sketch, Sum};
@@ -12,11 +12,11 @@ use crate::store::{Item, Result, View};
 pub struct Difference {
     pub mine: Vec<Item>,
     /// Theirs, and not held here.
-    pub missing: Vec<Short>,
+    pub missing: Vec<ShortId>,
     /// Theirs, and cut off here by a revocation that they have yet to get.
-    pub cut_off: Vec<Short>,
+    pub cut_off: Vec<ShortId>,
     /// Theirs, and seemingly held here, though the digests say otherwise.
-    pub in_doubt: Vec<Short>,
+    pub colliding: Vec<ShortId>,
 }
 
 impl Difference {
@@ -26,7 +26,7 @@ impl Difference {
         view: &View,
         span: &Span,
         theirs: &Sketch,
-        guess: &[Short],
+        guess: &[ShortId],
         threads: usize,
     ) -> Result<Option<Self>> {
         let (mut difference, mut corrections) = (Self::default(), Vec::new());
@@ -38,7 +38,7 @@ impl Difference {
             corrections.extend(shorts.into_iter().map(u64::to_be_bytes));
         }
         let shorts = in_only_one(guess, &corrections);
-        let find = |short: &Short| {
+        let find = |short: &ShortId| {
             held(view, span, short)?.pop().map(|item| is_live(view, &item).map(|is| (item, is))).transpose()
         };
         for (short, found) in shorts.iter().zip(look_up_each(threads, &shorts, find)?) {
@@ -57,11 +57,11 @@ impl Difference {
         view: &View,
         span: &Span,
         mut mine: Vec<Item>,
-        theirs: &[Short],
+        theirs: &[ShortId],
         most: usize,
     ) -> Result<Option<Self>> {
-        let ours: HashSet<Short> = mine.iter().map(|item| short(&item.id)).collect();
-        let listed: HashSet<&Short> = theirs.iter().collect();
+        let ours: HashSet<ShortId> = mine.iter().map(|item| short(&item.id)).collect();
+        let listed: HashSet<&ShortId> = theirs.iter().collect();
         mine.retain(|item| !listed.contains(&short(&item.id)));
         if mine.len() > most {
             return Ok(None);
@@ -77,17 +77,17 @@ impl Difference {
     }
 
     pub fn len(&self) -> usize {
-        self.mine.len() + self.missing.len() + self.in_doubt.len()
+        self.mine.len() + self.missing.len() + self.colliding.len()
     }
 }
 
 /// The items of `span` with this short id, live or not.
-pub fn held(view: &View, span: &Span, short: &Short) -> Result<Vec<Item>> {
+pub fn held(view: &View, span: &Span, short: &ShortId) -> Result<Vec<Item>> {
     Ok(view.items_named(short)?.into_iter().filter(|item| span.contains(&item.address)).collect())
 }
 
 /// Whether one of those is live.
-pub fn is_item(view: &View, span: &Span, short: &Short) -> Result<bool> {
+pub fn is_item(view: &View, span: &Span, short: &ShortId) -> Result<bool> {
     held(view, span, short)?.last().map_or(Ok(false), |item| is_live(view, item))
 }
 

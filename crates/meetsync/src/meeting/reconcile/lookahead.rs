@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use super::Context;
-use super::open::{Open, State};
+use super::open::{OpenSpan, SpanState};
 use super::task::Task;
 use crate::meeting::limits::{
     BYTES_PER_ITEM, LOOKAHEAD_WINDOWS, MIN_LOOKAHEAD_BYTES, SLICE_DIFFERENCE, WINDOW_HORIZON,
@@ -29,13 +29,13 @@ impl Lookahead {
 
     /// Takes what has crossed off what is expected, whichever span it was for. So spans start at the link's own
     /// rate, even while one that has huge facts is slow to end.
-    pub fn account(&mut self, context: &Context, open: &mut BTreeMap<SpanId, Open>) {
+    pub fn account(&mut self, context: &Context, open: &mut BTreeMap<SpanId, OpenSpan>) {
         let total = context.bytes_on_link();
         let mut crossed = total - std::mem::replace(&mut self.bytes_accounted, total);
         if crossed > 0 {
             self.throughput.add(crossed as usize, context.host.now, WINDOW_HORIZON);
         }
-        for open in open.values_mut().filter(|open| matches!(open.state, State::Moving(_))) {
+        for open in open.values_mut().filter(|open| matches!(open.state, SpanState::Moving(_))) {
             let part = crossed.min(open.expected_bytes);
             open.expected_bytes -= part;
             crossed -= part;
@@ -57,7 +57,7 @@ impl Lookahead {
     pub fn room_test(
         &self,
         context: &Context,
-        open: &BTreeMap<SpanId, Open>,
+        open: &BTreeMap<SpanId, OpenSpan>,
     ) -> impl Fn(&Task) -> bool + use<> {
         let ahead: Vec<_> = open.values().map(|open| (open.task.depth(), open.expected_bytes)).collect();
         let windows = if self.is_lopsided { LOOKAHEAD_WINDOWS / 2 } else { LOOKAHEAD_WINDOWS };
@@ -80,17 +80,18 @@ mod tests {
     use crate::meeting::fixture::Fixture;
     use crate::meeting::limits::FIRST_WINDOW_BYTES;
     use crate::meeting::message::Step;
-    use crate::meeting::reconcile::task::Size;
+    use crate::meeting::reconcile::task::SpanSize;
     use crate::store::address::Tier;
 
     fn task(tier: Tier, depth: usize, difference: u64) -> Task {
-        let size = Size { difference, is_large: difference > *SLICE_DIFFERENCE.end(), ..Size::default() };
+        let size =
+            SpanSize { difference, is_large: difference > *SLICE_DIFFERENCE.end(), ..SpanSize::default() };
         Task { size, ..Task::new(tier.subtree(&vec![Key([1; 32]); depth].into_iter().collect()), Step::Rest) }
     }
 
     /// Whether `next` fits while a span at depth 2 has so many first windows to go.
     fn fits(lookahead: &Lookahead, windows: f64, next: Task) -> bool {
-        let mut open = Open::new(task(Tier::Rest, 2, 0));
+        let mut open = OpenSpan::new(task(Tier::Rest, 2, 0));
         open.expected_bytes = (windows * FIRST_WINDOW_BYTES as f64) as u64;
         Fixture::new().with_context(|context| lookahead.room_test(context, &[(0, open)].into())(&next))
     }

@@ -5,8 +5,8 @@
 //! Otherwise the follower divides the span by child, the leader takes the parts that differ little together, and
 //! all go back into the fair queue. The usual meeting is this step once for each tier.
 
+mod concurrent_changes;
 mod difference;
-mod drift;
 mod follower;
 mod leader;
 mod lookahead;
@@ -21,12 +21,12 @@ use follower::Follower;
 use itertools::Itertools;
 use leader::Leader;
 
-use super::codec::Short;
-use super::full::Full;
+use super::codec::ShortId;
+use super::full::FullSubtrees;
 use super::limits::{MAX_PARTS, USUAL_PARTS};
 use super::message::{Message, SpanId, Step};
+use super::parameters::Parameters;
 use super::progress::Progress;
-use super::terms::Terms;
 use super::transfer::{Inbox, Outbox};
 use super::{Host, Result, Side};
 use crate::store::address::{Address, Span, Tier};
@@ -41,9 +41,9 @@ pub enum Reconciler {
 /// What the reconciler may read of the rest of the exchange.
 pub struct Context<'a> {
     pub host: &'a Host<'a>,
-    pub terms: &'a Terms,
+    pub parameters: &'a Parameters,
     pub progress: &'a Progress,
-    pub full: &'a Full,
+    pub full: &'a FullSubtrees,
     pub inbox: &'a Inbox,
     pub outbox: &'a Outbox,
     /// No fact or probe is left to send, or to be acknowledged.
@@ -65,7 +65,7 @@ pub enum Action {
     Serve {
         id: SpanId,
         step: Step,
-        names: Vec<Short>,
+        names: Vec<ShortId>,
     },
     /// Drop what is still queued of a span.
     Cancel(SpanId),
@@ -80,7 +80,7 @@ pub enum Action {
 
 /// The revocations that cross unasked, while the first questions are on their way.
 #[derive(Default)]
-pub struct Crossing {
+pub struct EagerPush {
     /// They are so many that a sketch would hold them up.
     pub are_many: bool,
     /// Some of the peer's have yet to come.
@@ -91,16 +91,16 @@ pub struct Crossing {
 
 /// What the peer has said of itself.
 #[derive(Clone, Copy, Default)]
-pub struct Peer {
+pub struct PeerState {
     pub items: u64,
     pub has_finished: bool,
 }
 
 impl Reconciler {
-    pub fn new(terms: &Terms) -> Self {
-        match terms.side {
+    pub fn new(parameters: &Parameters) -> Self {
+        match parameters.side {
             Side::Dialer => Self::Follower(Follower::default()),
-            Side::Listener => Self::Leader(Box::new(Leader::new(&terms.salt))),
+            Side::Listener => Self::Leader(Box::new(Leader::new(&parameters.salt))),
         }
     }
 
@@ -126,9 +126,9 @@ impl Reconciler {
         }
     }
 
-    pub fn note_crossing(&mut self, crossing: Crossing) {
+    pub fn note_eager_push(&mut self, eager_push: EagerPush) {
         if let Self::Follower(follower) = self {
-            follower.crossing = crossing;
+            follower.eager_push = eager_push;
         }
     }
 
@@ -137,17 +137,17 @@ impl Reconciler {
         !matches!(self, Self::Follower(follower) if !follower.is_same)
     }
 
-    pub fn peer(&self) -> Peer {
+    pub fn peer(&self) -> PeerState {
         match self {
             Self::Leader(leader) => leader.peer,
             Self::Follower(follower) => follower.peer,
         }
     }
 
-    pub fn room(&self) -> usize {
+    pub fn memory_bytes(&self) -> usize {
         match self {
-            Self::Leader(leader) => leader.room(),
-            Self::Follower(follower) => follower.room(),
+            Self::Leader(leader) => leader.memory_bytes(),
+            Self::Follower(follower) => follower.memory_bytes(),
         }
     }
 }
@@ -158,7 +158,7 @@ impl Context<'_> {
     }
 
     fn vouches_for(&self, view: &View) -> bool {
-        self.terms.vouches_for(self.host, view)
+        self.parameters.vouches_for(self.host, view)
     }
 
     /// The bytes of facts that have crossed in either direction, whatever became of them.

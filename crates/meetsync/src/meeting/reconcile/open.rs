@@ -5,42 +5,42 @@
 
 use itertools::Itertools;
 
+use super::concurrent_changes::ConcurrentChanges;
 use super::difference::{self, Difference};
-use super::drift::Drift;
 use super::task::Task;
 use super::{Action, Context};
-use crate::meeting::codec::{List, Short, in_only_one, short};
+use crate::meeting::codec::{List, ShortId, in_only_one, short};
 use crate::meeting::limits::{BYTES_PER_ITEM, MAX_LIST};
 use crate::meeting::message::{Contents, Items, Message, SpanId};
-use crate::meeting::schedule::Work;
+use crate::meeting::schedule::Schedulable;
 use crate::meeting::{Failure, Result};
 use crate::store::address::{Span, is_own};
-use crate::store::sums::{Digest, Sketch, Sum, Tally};
+use crate::store::sums::{Counts, Digest, Sketch, Sum};
 use crate::store::{Item, Position, View};
 
-pub struct Open {
+pub struct OpenSpan {
     pub task: Task,
     /// How much is still expected to cross for it.
     pub expected_bytes: u64,
-    pub state: State,
+    pub state: SpanState,
     /// What the follower will send unless it is told otherwise.
-    hints: Vec<Short>,
+    hints: Vec<ShortId>,
     /// Until the difference is known.
-    pub drift: Option<Drift>,
+    pub concurrent_changes: Option<ConcurrentChanges>,
 }
 
-pub enum State {
+pub enum SpanState {
     Asked,
     /// The follower wants to be asked again, once the revocations have left.
-    PutOff,
+    Deferred,
     /// The sketch has had too few cells so far.
-    Short(Contents),
+    NeedsCells(Contents),
     /// The difference is known, and waits for its turn on the link.
-    Found(Difference, Equation),
+    Found(Difference, DigestCheck),
     Moving(Moving),
 }
 
-pub struct Equation {
+pub struct DigestCheck {
     /// The leader's digest, so far.
     digest: Digest,
     theirs: [u8; 16],
@@ -52,9 +52,9 @@ pub struct Equation {
 }
 
 pub struct Moving {
-    equation: Equation,
+    check: DigestCheck,
     /// The follower's items that are not in the digest yet, as of this end of the log.
-    awaited: Vec<Short>,
+    awaited: Vec<ShortId>,
     looked_at: Option<Position>,
     is_served: bool,
     /// What was asked for seems to be held already, so only the follower can say when it has come.
@@ -65,7 +65,7 @@ pub struct Moving {
 }
 
 /// What follows from the follower's answer.
-pub enum Next {
+pub enum AfterAnswer {
     /// The difference is known.
     Move,
     AwaitCells,
@@ -85,38 +85,40 @@ pub enum End {
     GivenUp,
 }
 
-impl Open {
+impl OpenSpan {
     pub fn new(task: Task) -> Self {
         Self {
             expected_bytes: task.expected_bytes(),
             task,
-            state: State::Asked,
+            state: SpanState::Asked,
             hints: Vec::new(),
-            drift: None,
+            concurrent_changes: None,
         }
     }
 
-    pub fn room(&self) -> usize {
+    pub fn memory_bytes(&self) -> usize {
         let state = match &self.state {
-            State::Asked | State::PutOff => 0,
-            State::Short(contents) => {
+            SpanState::Asked | SpanState::Deferred => 0,
+            SpanState::NeedsCells(contents) => {
                 Sketch::MAX_CELLS * Sketch::CELL_BYTES + size_of_val(&contents.hints.0[..])
             }
-            State::Found(Difference { mine, missing, cut_off, in_doubt }, _) => {
+            SpanState::Found(Difference { mine, missing, cut_off, colliding }, _) => {
                 let addresses: usize = mine.iter().map(|item| item.address.capacity()).sum();
-                let shorts = missing.capacity() + cut_off.capacity() + in_doubt.capacity();
-                mine.capacity() * size_of::<Item>() + addresses + shorts * size_of::<Short>()
+                let shorts = missing.capacity() + cut_off.capacity() + colliding.capacity();
+                mine.capacity() * size_of::<Item>() + addresses + shorts * size_of::<ShortId>()
             }
-            State::Moving(moving) => moving.awaited.capacity() * size_of::<Short>(),
+            SpanState::Moving(moving) => moving.awaited.capacity() * size_of::<ShortId>(),
         };
-        state + size_of_val(&self.hints[..]) + self.drift.as_ref().map_or(0, Drift::room)
+        state
+            + size_of_val(&self.hints[..])
+            + self.concurrent_changes.as_ref().map_or(0, ConcurrentChanges::memory_bytes)
     }
 
     pub fn is_unanswered(&self) -> bool {
-        matches!(self.state, State::Asked | State::Short(_))
+        matches!(self.state, SpanState::Asked | SpanState::NeedsCells(_))
     }
 
-    pub fn on_contents(&mut self, context: &Context, mut contents: Contents) -> Result<Next> {
+    pub fn on_contents(&mut self, context: &Context, mut contents: Contents) -> Result<AfterAnswer> {
         let view = context.view()?;
         self.hints = std::mem::take(&mut contents.hints.0);
         for hint in self.hints.iter().unique() {
@@ -128,17 +130,20 @@ impl Open {
     }
 
     /// Of the hints in `contents`, only those that were right are left.
-    fn decode(&mut self, context: &Context, contents: Contents) -> Result<Next> {
+    fn decode(&mut self, context: &Context, contents: Contents) -> Result<AfterAnswer> {
         let (view, span) = (context.view()?, &self.task.span);
         let difference = match &contents.items {
             Items::Listed(theirs) => match view.items_cheaply(span, theirs.0.len() + MAX_LIST + 1)? {
                 Some(mine) => Difference::from_list(&view, span, mine, &theirs.0, MAX_LIST)?,
-                None => return Ok(Next::End(End::GivenUp)),
+                None => return Ok(AfterAnswer::End(End::GivenUp)),
             },
             Items::Sketched(cells) => {
                 let theirs = Sketch::from_bytes(cells).ok_or(Failure::Protocol("a sketch is malformed"))?;
-                let changes =
-                    self.drift.as_ref().map(|drift| drift.changes(context, &view, span)).transpose()?;
+                let changes = self
+                    .concurrent_changes
+                    .as_ref()
+                    .map(|concurrent_changes| concurrent_changes.changes(context, &view, span))
+                    .transpose()?;
                 let own = match changes.filter(|changes| !changes.is_empty()) {
                     Some(changes) => changes,
                     None => own_guess(&view, span, &contents, &theirs)?,
@@ -156,18 +161,19 @@ impl Open {
                 if let Items::Listed(listed) = contents.items
                     && self.task.must_divide()
                     && difference.len() == 0
-                    && digest.fingerprint(&context.terms.salt) != theirs
+                    && digest.fingerprint(&context.parameters.salt) != theirs
                 {
                     // Ids have been ground to begin alike, so no list tells them apart. These few are all swapped.
                     let Some(mine) = view.items_cheaply(span, MAX_LIST)? else {
-                        return Ok(Next::End(End::GivenUp));
+                        return Ok(AfterAnswer::End(End::GivenUp));
                     };
-                    (difference.mine, difference.in_doubt) = (mine, listed.0);
+                    (difference.mine, difference.colliding) = (mine, listed.0);
                 }
-                (self.expected_bytes, self.drift) = (difference.len() as u64 * BYTES_PER_ITEM, None);
-                self.state = State::Found(
+                (self.expected_bytes, self.concurrent_changes) =
+                    (difference.len() as u64 * BYTES_PER_ITEM, None);
+                self.state = SpanState::Found(
                     difference,
-                    Equation {
+                    DigestCheck {
                         digest,
                         theirs,
                         peer_vouches,
@@ -177,40 +183,40 @@ impl Open {
                 );
             }
             // If the sketch is jammed, more cells would only cost a revocation more round trips.
-            None if was_listed || self.task.is_urgent() => return Ok(Next::End(End::MustDivide)),
+            None if was_listed || self.task.is_urgent() => return Ok(AfterAnswer::End(End::MustDivide)),
             None => {
-                self.state = State::Short(contents);
-                return Ok(Next::AwaitCells);
+                self.state = SpanState::NeedsCells(contents);
+                return Ok(AfterAnswer::AwaitCells);
             }
         }
-        Ok(Next::Move)
+        Ok(AfterAnswer::Move)
     }
 
-    pub fn on_cells(&mut self, context: &Context, more: &[u8]) -> Result<Next> {
-        let State::Short(mut contents) = std::mem::replace(&mut self.state, State::Asked) else {
+    pub fn on_cells(&mut self, context: &Context, more: &[u8]) -> Result<AfterAnswer> {
+        let SpanState::NeedsCells(mut contents) = std::mem::replace(&mut self.state, SpanState::Asked) else {
             return Err(Failure::OUT_OF_TURN);
         };
         match &mut contents.items {
             Items::Sketched(cells) if !more.is_empty() => cells.extend(more),
-            _ => return Ok(Next::End(End::MustDivide)),
+            _ => return Ok(AfterAnswer::End(End::MustDivide)),
         }
         self.decode(context, contents)
     }
 
     pub fn on_served(&mut self) {
-        if let State::Moving(moving) = &mut self.state {
+        if let SpanState::Moving(moving) = &mut self.state {
             (moving.is_served, moving.looked_at) = (true, None);
         }
     }
 
     /// Sets a difference that was found moving, behind `ahead` bytes that are expected for all spans.
     pub fn start(&mut self, id: SpanId, context: &Context, ahead: u64) -> Vec<Action> {
-        let State::Found(difference, equation) = std::mem::replace(&mut self.state, State::Asked) else {
+        let SpanState::Found(difference, check) = std::mem::replace(&mut self.state, SpanState::Asked) else {
             return Vec::new();
         };
         let (step, has_moved_facts) = (self.task.step, difference.len() > 0);
-        let Difference { mine, missing, cut_off, in_doubt } = difference;
-        let (must_be_served, wanted) = (!in_doubt.is_empty(), [&missing[..], &in_doubt].concat());
+        let Difference { mine, missing, cut_off, colliding } = difference;
+        let (must_be_served, wanted) = (!colliding.is_empty(), [&missing[..], &colliding].concat());
         let (is_served, hints) = (wanted.is_empty(), std::mem::take(&mut self.hints));
         let want = (!is_served).then_some(Action::Say(Message::Want {
             id,
@@ -222,7 +228,7 @@ impl Open {
         let overdue_at = context.bytes_on_link() + 2 * ahead + context.outbox.window_bytes();
         let awaited = [missing, cut_off].concat();
         let moving = Moving {
-            equation,
+            check,
             awaited,
             looked_at: None,
             is_served,
@@ -230,24 +236,24 @@ impl Open {
             has_moved_facts,
             overdue_at,
         };
-        self.state = State::Moving(moving);
+        self.state = SpanState::Moving(moving);
         want.into_iter().chain([Action::Send { id, step, items: mine }]).collect()
     }
 
     /// How it has ended, if it has.
     pub fn conclude(&mut self, id: SpanId, view: &View, context: &Context) -> Result<Option<End>> {
-        let State::Moving(moving) = &mut self.state else { return Ok(None) };
+        let SpanState::Moving(moving) = &mut self.state else { return Ok(None) };
         if moving.looked_at.replace(view.end()) != Some(view.end()) {
             while let Some(short) = moving.awaited.last() {
                 let arrived = difference::held(view, &self.task.span, short)?;
                 if arrived.is_empty() {
                     break;
                 }
-                arrived.iter().for_each(|item| moving.equation.digest.insert(&item.id));
+                arrived.iter().for_each(|item| moving.check.digest.insert(&item.id));
                 moving.awaited.pop();
             }
         }
-        let Equation { digest, theirs, peer_vouches, vouches, was_listed } = &moving.equation;
+        let DigestCheck { digest, theirs, peer_vouches, vouches, was_listed } = &moving.check;
         let is_last_resort = *was_listed && self.task.must_divide();
         let has_all = moving.awaited.is_empty();
         let has_come = moving.is_served || (has_all && !moving.must_be_served);
@@ -257,7 +263,7 @@ impl Open {
                 context.bytes_on_link() > moving.overdue_at && !is_last_resort && !is_own(&self.task.span);
             return Ok(is_overdue.then_some(End::MustDivide));
         };
-        Ok(Some(if has_all && sent_all && digest.fingerprint(&context.terms.salt) == *theirs {
+        Ok(Some(if has_all && sent_all && digest.fingerprint(&context.parameters.salt) == *theirs {
             End::Agreed { vouches: *vouches, peer_vouches: *peer_vouches }
         } else if is_last_resort || context.progress.is_disk_full {
             End::GivenUp
@@ -270,9 +276,9 @@ impl Open {
 }
 
 /// This side's latest facts, if it has more beyond the follower's than the sketch could hold.
-fn own_guess(view: &View, span: &Span, contents: &Contents, sketch: &Sketch) -> Result<Vec<Short>> {
+fn own_guess(view: &View, span: &Span, contents: &Contents, sketch: &Sketch) -> Result<Vec<ShortId>> {
     let theirs = contents.count.saturating_sub(contents.hints.0.len() as u64);
-    let surplus = view.sum(span, &Tally::default())?.count.saturating_sub(theirs) as usize;
+    let surplus = view.sum(span, &Counts::default())?.count.saturating_sub(theirs) as usize;
     if sketch.cells() == 0 || !(sketch.cells()..=Sketch::MAX_CELLS).contains(&surplus) {
         return Ok(Vec::new());
     }
@@ -288,30 +294,30 @@ mod tests {
     use crate::meeting::reconcile::lookahead::Lookahead;
     use crate::store::address::Tier;
 
-    fn found(difference: Difference) -> Open {
+    fn found(difference: Difference) -> OpenSpan {
         let (digest, theirs) = Default::default();
-        let equation = Equation { digest, theirs, peer_vouches: true, vouches: true, was_listed: false };
-        Open {
-            state: State::Found(difference, equation),
-            ..Open::new(Task::new(Tier::Rest.span(), Step::Rest))
+        let check = DigestCheck { digest, theirs, peer_vouches: true, vouches: true, was_listed: false };
+        OpenSpan {
+            state: SpanState::Found(difference, check),
+            ..OpenSpan::new(Task::new(Tier::Rest.span(), Step::Rest))
         }
     }
 
     #[test]
     fn its_room_holds_the_hints_and_what_each_state_keeps() {
-        let shorts = |count| vec![Short::default(); count];
+        let shorts = |count| vec![ShortId::default(); count];
         let mine = vec![Item { address: vec![0; 100], at: 0, id: FactId([0; 32]) }; 10];
         let mut open =
-            found(Difference { mine, missing: shorts(20), cut_off: shorts(30), in_doubt: shorts(40) });
+            found(Difference { mine, missing: shorts(20), cut_off: shorts(30), colliding: shorts(40) });
         open.hints = shorts(50);
-        assert_eq!(open.room(), 10 * (size_of::<Item>() + 100) + 8 * (20 + 30 + 40 + 50));
+        assert_eq!(open.memory_bytes(), 10 * (size_of::<Item>() + 100) + 8 * (20 + 30 + 40 + 50));
 
         Fixture::new().with_context(|context| open.start(0, context, 0));
-        assert_eq!(open.room(), 8 * (20 + 30));
+        assert_eq!(open.memory_bytes(), 8 * (20 + 30));
 
         let contents = Contents::new(0, 0, [0; 16], true, Items::Sketched(Default::default()));
-        open.state = State::Short(Contents { hints: List(shorts(50)), ..contents });
-        assert_eq!(open.room(), Sketch::empty(Sketch::MAX_CELLS).to_bytes().len() + 8 * 50);
+        open.state = SpanState::NeedsCells(Contents { hints: List(shorts(50)), ..contents });
+        assert_eq!(open.memory_bytes(), Sketch::empty(Sketch::MAX_CELLS).to_bytes().len() + 8 * 50);
     }
 
     #[test]
@@ -335,7 +341,7 @@ mod tests {
     fn what_crosses_is_taken_off_the_moving_spans_in_turn() {
         let (mut fixture, mut spans) = (Fixture::new(), std::collections::BTreeMap::new());
         for id in 0..4 {
-            let mut open = Open { expected_bytes: 1000, ..found(Difference::default()) };
+            let mut open = OpenSpan { expected_bytes: 1000, ..found(Difference::default()) };
             if id > 0 {
                 fixture.with_context(|context| open.start(id, context, 0));
             }
@@ -348,9 +354,9 @@ mod tests {
 
     #[test]
     fn a_span_that_fails_is_tried_again_whole_only_if_facts_were_to_move() {
-        for (in_doubt, is_tried_again) in [(vec![], false), (vec![[9; 8]], true)] {
+        for (colliding, is_tried_again) in [(vec![], false), (vec![[9; 8]], true)] {
             let (mut fixture, mut open) =
-                (Fixture::new(), found(Difference { in_doubt, ..Difference::default() }));
+                (Fixture::new(), found(Difference { colliding, ..Difference::default() }));
             fixture.with_context(|context| open.start(0, context, 0));
             fixture.outbox.push(Some(0), Step::Rest, Vec::new());
             open.on_served();

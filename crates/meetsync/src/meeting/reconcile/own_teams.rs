@@ -32,7 +32,7 @@ impl OwnTeams {
         if self.as_of.is_none_or(|end| end != trust.view().end() && !is_settled) && !self.within.is_empty() {
             self.as_of = Some(trust.view().end());
             self.needed.clear();
-            for key in [&context.host.link_key.owner()].into_iter().chain(context.terms.peer.last()) {
+            for key in [&context.host.link_key.owner()].into_iter().chain(context.parameters.peer.last()) {
                 for span in trust.basis_of_own_teams(key)? {
                     self.needed.extend(self.within.iter().filter_map(|tier| address::overlap(&span, tier)));
                 }

@@ -8,12 +8,12 @@ use std::collections::VecDeque;
 use itertools::Itertools;
 
 use crate::meeting::Result;
-use crate::meeting::codec::{Short, short};
+use crate::meeting::codec::{ShortId, short};
 use crate::meeting::estimator::Estimator;
 use crate::meeting::limits::{GUESS_MISSES_ONE_IN, LEAST_GUESSED, MAX_SPARE_DIFFERENCE, STREAMED_CELLS};
 use crate::store::View;
 use crate::store::address::{Span, Tier};
-use crate::store::sums::{Sketch, Sum, Tally};
+use crate::store::sums::{Counts, Sketch, Sum};
 
 /// The cells of a sketch, as the numbers that have been sent after each message.
 pub struct Portions {
@@ -24,7 +24,7 @@ pub struct Portions {
 
 impl Portions {
     /// `mine` is without the items that are hinted.
-    pub fn new(span: &Span, theirs: &Estimator, mine: &Tally) -> Self {
+    pub fn new(span: &Span, theirs: &Estimator, mine: &Counts) -> Self {
         let (difference, tier) = (theirs.difference(mine), Tier::of(&span.start));
         let usual = Sketch::cells_for(difference);
         if difference == 0 {
@@ -76,7 +76,7 @@ impl Portions {
 }
 
 /// The latest facts of `span`, as far back as the leader seems to lack them. They are taken out of `mine`.
-pub fn hints(view: &View, span: &Span, theirs: &Estimator, mine: &mut Tally) -> Result<Vec<Short>> {
+pub fn hints(view: &View, span: &Span, theirs: &Estimator, mine: &mut Counts) -> Result<Vec<ShortId>> {
     let own = theirs.only_mine(mine);
     // A rough estimate can be fitted by a wrong guess.
     if own < LEAST_GUESSED || theirs.counters() < Estimator::FINE {
@@ -100,14 +100,14 @@ mod tests {
 
     /// The cells that go unasked and on request, if the leader has so many more items and the follower so many.
     fn portions(span: Span, only_leader: u64, only_follower: u64) -> (Vec<usize>, Vec<usize>) {
-        let tally = |ids: std::ops::Range<u64>| {
-            let mut tally = Tally::default();
-            ids.for_each(|n| tally.insert(&FactId::of(&n.to_le_bytes())));
-            tally
+        let counts = |ids: std::ops::Range<u64>| {
+            let mut counts = Counts::default();
+            ids.for_each(|n| counts.insert(&FactId::of(&n.to_le_bytes())));
+            counts
         };
         // Without counters, the estimate is the difference of the counts.
-        let theirs = Estimator::of(&tally(0..1000 + only_leader), 0);
-        let portions = Portions::new(&span, &theirs, &tally(0..1000 + only_follower));
+        let theirs = Estimator::of(&counts(0..1000 + only_leader), 0);
+        let portions = Portions::new(&span, &theirs, &counts(0..1000 + only_follower));
         (portions.unasked, portions.on_request)
     }
 

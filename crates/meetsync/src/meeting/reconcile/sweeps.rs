@@ -5,13 +5,13 @@ use crate::meeting::limits::MAX_DISTURBED_SWEEPS;
 
 #[derive(Default)]
 pub struct Sweeps {
-    last: Totals,
+    last: SweepCounts,
     disturbed: usize,
 }
 
 /// How the meeting stood when the queue ran empty.
 #[derive(Clone, Copy, Default)]
-struct Totals {
+struct SweepCounts {
     changes: u64,
     thinnings: u64,
     facts_moved: u64,
@@ -21,7 +21,7 @@ struct Totals {
 impl Sweeps {
     /// It does if anything has changed since the last time.
     pub fn is_due(&mut self, context: &Context, facts_held: u64) -> bool {
-        let now = Totals {
+        let now = SweepCounts {
             changes: context.progress.changes,
             thinnings: context.progress.thinnings,
             facts_moved: context.inbox.facts + context.outbox.facts_taken(),

@@ -6,14 +6,14 @@ use crate::meeting::limits::{
     BYTES_PER_ITEM, DIVISION_BYTES, SLICE_DIFFERENCE, SMALL_SPAN_BYTES, URGENT_LEVELS,
 };
 use crate::meeting::message::Step;
-use crate::meeting::schedule::Work;
+use crate::meeting::schedule::Schedulable;
 use crate::store::address::{Span, Tier, is_own, subtree_around};
 
 #[derive(Clone, Debug)]
 pub struct Task {
     pub span: Span,
     pub step: Step,
-    pub size: Size,
+    pub size: SpanSize,
     /// How many questions it took to get here.
     pub level: u8,
     /// How often it, or the span that it was part of, has just failed.
@@ -28,7 +28,7 @@ pub struct Task {
 
 /// What is known of the two sides' items in a span.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Size {
+pub struct SpanSize {
     pub mine: u64,
     /// At most.
     pub theirs: u64,
@@ -46,7 +46,7 @@ impl Task {
         Self {
             span,
             step,
-            size: Size::default(),
+            size: SpanSize::default(),
             level: 0,
             failures: 0,
             stands_out: false,
@@ -110,13 +110,13 @@ impl Task {
     /// Whether the follower has so little of it that the leader divides it without asking. Where the follower has more,
     /// the leader could not tell which parts differ.
     pub fn is_divided_alone(&self) -> bool {
-        let Size { mine, theirs, is_large, .. } = self.size;
+        let SpanSize { mine, theirs, is_large, .. } = self.size;
         is_large && mine > 2 * theirs && theirs <= *SLICE_DIFFERENCE.start()
     }
 
     /// The tasks for the parts of this one. Neighbours are taken together as long as `fits` says so of their
     /// joint size and their number.
-    pub fn divide(&self, parts: Vec<(Span, Size)>, fits: impl Fn(Size, usize) -> bool) -> Vec<Self> {
+    pub fn divide(&self, parts: Vec<(Span, SpanSize)>, fits: impl Fn(SpanSize, usize) -> bool) -> Vec<Self> {
         let mut tasks: Vec<(Self, usize)> = Vec::new();
         let all = parts.iter().map(|(_, size)| size.difference).fold(0, u64::saturating_add);
         for (span, size) in parts {
@@ -133,7 +133,8 @@ impl Task {
                 let stands_out = size.difference > all / 4;
                 // Answers about others would wait for it, and members seldom differ so much but by a flood.
                 let is_of_members = Tier::of(&span.start) <= Tier::Members && !is_own(&span);
-                let size = Size { is_large: size.is_large || (is_of_members && size.stands_alone()), ..size };
+                let size =
+                    SpanSize { is_large: size.is_large || (is_of_members && size.stands_alone()), ..size };
                 tasks.push((Self { span, size, failures, stands_out, ..self.clone() }, 1));
             }
         }
@@ -149,7 +150,7 @@ impl Task {
     }
 }
 
-impl Size {
+impl SpanSize {
     /// Most of a slice in one part may be a flood, for which the parts beside it should not wait.
     fn stands_alone(self) -> bool {
         self.is_large || self.difference > SLICE_DIFFERENCE.end() / 4
@@ -165,7 +166,7 @@ impl Size {
     }
 }
 
-impl Work for Task {
+impl Schedulable for Task {
     /// A span over several children may be one child's flood, which must not go before the others' later tiers.
     fn line(&self) -> u8 {
         if is_own(&self.span) { 0 } else { 1 + self.tier() as u8 }
@@ -210,8 +211,8 @@ mod tests {
         keys.iter().map(|key| Key([*key; 32])).collect()
     }
 
-    fn size(difference: u64) -> Size {
-        Size { mine: 1, theirs: 2, difference, is_large: difference > *SLICE_DIFFERENCE.end() }
+    fn size(difference: u64) -> SpanSize {
+        SpanSize { mine: 1, theirs: 2, difference, is_large: difference > *SLICE_DIFFERENCE.end() }
     }
 
     fn task(tier: Tier, keys: &[u8], difference: u64) -> Task {
@@ -219,7 +220,7 @@ mod tests {
     }
 
     /// Divides a span among one key's own items into parts that differ by so much.
-    fn divided(differences: &[u64], fits: impl Fn(Size, usize) -> bool) -> Vec<Task> {
+    fn divided(differences: &[u64], fits: impl Fn(SpanSize, usize) -> bool) -> Vec<Task> {
         let bound = |number: u8| [Tier::Rest.subtree(&chain(&[1])).start, vec![0, number]].concat();
         let parts = (0..).zip(differences).map(|(n, difference)| (bound(n)..bound(n + 1), size(*difference)));
         task(Tier::Rest, &[1], 0).divide(parts.collect(), fits)
@@ -311,7 +312,8 @@ mod tests {
     #[test]
     fn the_leader_divides_alone_where_the_follower_has_little_and_under_half_as_much() {
         let is_alone = |(mine, theirs)| {
-            Task { size: Size { mine, theirs, ..size(9000) }, ..task(Tier::Rest, &[1], 0) }.is_divided_alone()
+            Task { size: SpanSize { mine, theirs, ..size(9000) }, ..task(Tier::Rest, &[1], 0) }
+                .is_divided_alone()
         };
         assert_eq!([(401, 200), (400, 200), (9000, 257)].map(is_alone), [true, false, false]);
     }

@@ -15,27 +15,27 @@ mod window;
 use std::collections::HashSet;
 use std::hash::Hash;
 
-pub use attempt::Lead;
+pub use attempt::ItemRef;
 pub use inbox::Inbox;
 pub use outbox::Outbox;
 pub use packing::{Member, Members, Packed, Packer, Revoker, prefix};
 pub use unpacking::{Groups, Unpacker};
 pub use window::Throughput;
 
-fn room_of<T>(set: &HashSet<T>) -> usize {
+fn memory_of<T>(set: &HashSet<T>) -> usize {
     set.capacity() * (size_of::<T>() + 1) * 8 / 7
 }
 
 /// A set that forgets its older half when it grows large.
-pub struct Recent<T>([HashSet<T>; 2]);
+pub struct RecentSet<T>([HashSet<T>; 2]);
 
-impl<T> Default for Recent<T> {
+impl<T> Default for RecentSet<T> {
     fn default() -> Self {
         Self(Default::default())
     }
 }
 
-impl<T: Eq + Hash> Recent<T> {
+impl<T: Eq + Hash> RecentSet<T> {
     pub fn insert(&mut self, item: T) {
         if self.0[0].len() == super::limits::MAX_REMEMBERED {
             self.0.swap(0, 1);
@@ -50,8 +50,8 @@ impl<T: Eq + Hash> Recent<T> {
         });
     }
 
-    pub fn room(&self) -> usize {
-        self.0.iter().map(room_of).sum()
+    pub fn memory_bytes(&self) -> usize {
+        self.0.iter().map(memory_of).sum()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -70,16 +70,16 @@ mod tests {
 
     #[test]
     fn only_the_recent_are_remembered() {
-        let mut recent = Recent::default();
+        let mut recent = RecentSet::default();
         (0..3 * MAX_REMEMBERED).for_each(|number| recent.insert(number));
         recent.remove(&MAX_REMEMBERED);
         let remembered = (0..3 * MAX_REMEMBERED).filter(|number| recent.contains(number));
         assert!(remembered.eq(MAX_REMEMBERED + 1..3 * MAX_REMEMBERED));
-        assert!(recent.room() > 2 * MAX_REMEMBERED * size_of::<usize>());
+        assert!(recent.memory_bytes() > 2 * MAX_REMEMBERED * size_of::<usize>());
     }
 
     #[test]
     fn a_set_takes_a_place_and_a_control_byte_for_each_of_its_buckets() {
-        assert_eq!(room_of(&HashSet::<u64>::with_capacity(800)), 1024 * 9);
+        assert_eq!(memory_of(&HashSet::<u64>::with_capacity(800)), 1024 * 9);
     }
 }

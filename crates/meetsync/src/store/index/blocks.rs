@@ -16,12 +16,12 @@ use crate::store::health::Health;
 
 /// Where a block is. Its length leaves out the checksum.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Place {
+pub struct BlockHandle {
     offset: u64,
     len: u32,
 }
 
-impl Place {
+impl BlockHandle {
     const BYTES: usize = 7;
     const MAX_LEN: u32 = 1 << 20;
 
@@ -52,13 +52,13 @@ impl BlockSink {
         Self { file, salt, buffer: Vec::new(), written: 0 }
     }
 
-    pub fn push(&mut self, block: &[u8]) -> Result<Place> {
+    pub fn push(&mut self, block: &[u8]) -> Result<BlockHandle> {
         const WRITE_BYTES: usize = 256 << 10;
         // Syncing as it goes keeps a merge from piling up writes that a commit's sync would wait behind.
         const SYNC_BYTES: u64 = 4 << 20;
         let (start, offset) = (self.buffer.len(), self.written + self.buffer.len() as u64);
         self.buffer.extend(block);
-        files::stamp(self.salt ^ offset, &mut self.buffer, start);
+        files::append_checksum(self.salt ^ offset, &mut self.buffer, start);
         if self.buffer.len() >= WRITE_BYTES {
             let before = self.written;
             self.flush()?;
@@ -66,7 +66,7 @@ impl BlockSink {
                 self.file.sync()?;
             }
         }
-        Ok(Place { offset, len: block.len() as u32 })
+        Ok(BlockHandle { offset, len: block.len() as u32 })
     }
 
     /// Ends the file with the place of its last block.
@@ -95,13 +95,13 @@ impl<K> quick_cache::Weighter<K, Block> for ByLength {
 }
 
 /// What all the runs of a store share.
-pub struct Shared {
+pub struct ReadContext {
     pub health: Arc<Health>,
     /// By file and offset. Most leaves are left to the page cache, which processes share.
     blocks: Cache<(u64, u64), Block, ByLength>,
 }
 
-impl Shared {
+impl ReadContext {
     pub fn new(health: Arc<Health>) -> Arc<Self> {
         const CACHE_BYTES: u64 = 3 << 20;
         Arc::new(Self { health, blocks: cache::new(128, CACHE_BYTES, ByLength) })
@@ -115,7 +115,7 @@ impl Shared {
 pub struct BlockSource {
     file: Arc<dyn File>,
     salt: u64,
-    pub shared: Arc<Shared>,
+    pub context: Arc<ReadContext>,
     reading: Reading,
 }
 
@@ -127,39 +127,39 @@ enum Reading {
 }
 
 impl BlockSource {
-    pub fn new(file: Arc<dyn File>, salt: u64, shared: Arc<Shared>) -> Self {
+    pub fn new(file: Arc<dyn File>, salt: u64, context: Arc<ReadContext>) -> Self {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
-        Self { file, salt, shared, reading: Reading::AtRandom(NEXT_ID.fetch_add(1, Ordering::Relaxed)) }
+        Self { file, salt, context, reading: Reading::AtRandom(NEXT_ID.fetch_add(1, Ordering::Relaxed)) }
     }
 
     /// The same file, for one pass over its leaves. It reads them in long stretches, and has no part in the cache.
     pub fn in_order(&self) -> Self {
         let reading = Reading::InOrder(Mutex::default());
-        Self { file: self.file.clone(), salt: self.salt, shared: self.shared.clone(), reading }
+        Self { file: self.file.clone(), salt: self.salt, context: self.context.clone(), reading }
     }
 
     pub fn footer(&self) -> Result<Block> {
-        let start = self.file.size()?.saturating_sub(Place::BYTES as u64);
-        self.read(Place::from_bytes(&files::read(&*self.file, start, Place::BYTES)?)?)
+        let start = self.file.size()?.saturating_sub(BlockHandle::BYTES as u64);
+        self.read(BlockHandle::from_bytes(&files::read(&*self.file, start, BlockHandle::BYTES)?)?)
     }
 
-    pub fn read(&self, place: Place) -> Result<Block> {
+    pub fn read(&self, place: BlockHandle) -> Result<Block> {
         /// Nearly every block fits.
         const ON_STACK: usize = 2304;
-        let len = place.len.min(Place::MAX_LEN) as usize + CHECKSUM_BYTES;
+        let len = place.len.min(BlockHandle::MAX_LEN) as usize + CHECKSUM_BYTES;
         match [0; ON_STACK].get_mut(..len) {
             Some(buffer) => self.checked(place, files::read_into(&*self.file, place.offset, buffer)?),
             None => self.checked(place, &files::read(&*self.file, place.offset, len)?),
         }
     }
 
-    pub fn read_and_keep(&self, place: Place) -> Result<Block> {
+    pub fn read_and_keep(&self, place: BlockHandle) -> Result<Block> {
         let Reading::AtRandom(id) = self.reading else { return self.read(place) };
-        let keep = |block: &Block| self.shared.blocks.insert((id, place.offset), block.clone());
-        self.shared.blocks.get(&(id, place.offset)).map_or_else(|| self.read(place).inspect(keep), Ok)
+        let keep = |block: &Block| self.context.blocks.insert((id, place.offset), block.clone());
+        self.context.blocks.get(&(id, place.offset)).map_or_else(|| self.read(place).inspect(keep), Ok)
     }
 
-    pub fn read_leaf(&self, place: Place) -> Result<Block> {
+    pub fn read_leaf(&self, place: BlockHandle) -> Result<Block> {
         const STRETCH_BYTES: usize = 128 << 10;
         let Reading::InOrder(stretch) = &self.reading else { return self.read(place) };
         let (start, bytes) = &mut *stretch.lock();
@@ -170,8 +170,8 @@ impl BlockSource {
         self.checked(place, bytes[(place.offset - *start) as usize..].get(..len).unwrap_or_default())
     }
 
-    fn checked(&self, place: Place, stamped: &[u8]) -> Result<Block> {
-        let block = files::unstamp(self.salt ^ place.offset, stamped)
+    fn checked(&self, place: BlockHandle, checksummed: &[u8]) -> Result<Block> {
+        let block = files::strip_checksum(self.salt ^ place.offset, checksummed)
             .filter(|block| block.len() == place.len as usize);
         block.map(Block::from).ok_or_else(|| damaged("an index block fails its checksum"))
     }

@@ -21,7 +21,7 @@ pub type Bytes = SmallVec<[u8; 48]>;
 
 #[derive(Clone, Copy, PartialEq, Eq, strum::EnumCount, strum::EnumIter, strum::FromRepr)]
 #[repr(u8)]
-pub enum Table {
+pub enum Keyspace {
     /// Every valid fact of the tree and every mark: its address, and a [`Posting`]. The sums are kept over this table.
     Items,
     /// Every valid fact: id (6). Every mark: id (6), and a zero.
@@ -63,7 +63,7 @@ pub enum Table {
     ToRetire,
 }
 
-impl Table {
+impl Keyspace {
     /// Whether its entries begin with a hash or a key, by which they are looked up.
     pub fn is_hashed(self) -> bool {
         matches!(
@@ -75,28 +75,28 @@ impl Table {
 
 /// An entry, or the prefix of some, as it is put together.
 #[derive(Clone)]
-pub struct Entry(pub Bytes);
+pub struct IndexKey(pub Bytes);
 
-impl Entry {
-    pub fn of(table: Table) -> Self {
-        Self(Bytes::from_slice(&[table as u8]))
+impl IndexKey {
+    pub fn of(keyspace: Keyspace) -> Self {
+        Self(Bytes::from_slice(&[keyspace as u8]))
     }
 
     pub fn item(address: &[u8]) -> Self {
-        Self::of(Table::Items).bytes(address)
+        Self::of(Keyspace::Items).bytes(address)
     }
 
     pub fn revoked(key: &Key) -> Self {
-        Self::of(Table::Revocations).bytes(&key.0)
+        Self::of(Keyspace::Revocations).bytes(&key.0)
     }
 
     /// `key` is the first bytes of a key, as many as an address has or more.
     pub fn dead(key: &[u8], role: u8) -> Self {
-        Self::of(Table::DeadEnrollments).bytes(&key[..SLOT_BYTES]).byte(role)
+        Self::of(Keyspace::DeadEnrollments).bytes(&key[..SLOT_BYTES]).byte(role)
     }
 
     pub fn waiting(missing: &FactId) -> Self {
-        Self::of(Table::Waiting).bytes(&missing.0)
+        Self::of(Keyspace::Waiting).bytes(&missing.0)
     }
 
     pub fn bytes(mut self, bytes: &[u8]) -> Self {
@@ -134,7 +134,7 @@ impl Entry {
     }
 }
 
-impl std::ops::Deref for Entry {
+impl std::ops::Deref for IndexKey {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
@@ -149,42 +149,42 @@ pub fn split(entry: &[u8]) -> (&[u8], Position) {
 }
 
 pub fn is_id_of_fact(entry: &[u8]) -> bool {
-    entry.first() == Some(&(Table::Ids as u8)) && entry.len() == 1 + ID_BYTES + POSITION_BYTES
+    entry.first() == Some(&(Keyspace::Ids as u8)) && entry.len() == 1 + ID_BYTES + POSITION_BYTES
 }
 
 pub fn number(bytes: &[u8]) -> u64 {
     bytes.iter().fold(0, |number, byte| number << 8 | u64::from(*byte))
 }
 
-/// An entry of [`Table::Items`], but for its address, which ends in `id`.
+/// An entry of [`Keyspace::Items`], but for its address, which ends in `id`.
 #[derive(Clone, Copy, Debug)]
 pub struct Posting {
     pub id: FactId,
-    pub state: State,
+    pub state: ItemState,
     /// What it counts against allowances.
     pub cost: u16,
     pub at: Position,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum State {
+pub enum ItemState {
     /// Cancels the live entry of the same address, which has been cut off since. It sorts just before that one.
-    Retired,
+    Tombstone,
     Live,
     /// It was cut off when it came, so it never was an item.
     CutOff,
 }
 
 impl Posting {
-    pub(in crate::store) fn entry(&self, address: &[u8]) -> Entry {
-        Entry::item(address).byte(self.state as u8).bytes(&self.cost.to_be_bytes())
+    pub(in crate::store) fn entry(&self, address: &[u8]) -> IndexKey {
+        IndexKey::item(address).byte(self.state as u8).bytes(&self.cost.to_be_bytes())
     }
 
-    /// The address and the rest, if `entry` is of [`Table::Items`].
+    /// The address and the rest, if `entry` is of [`Keyspace::Items`].
     pub fn parse(entry: &[u8]) -> Option<(&[u8], Self)> {
-        let (fields, at) = split(entry.strip_prefix(&[Table::Items as u8])?);
+        let (fields, at) = split(entry.strip_prefix(&[Keyspace::Items as u8])?);
         let (address, [state, cost @ ..]) = fields.split_last_chunk::<3>()?;
-        let state = *[State::Retired, State::Live, State::CutOff].get(usize::from(*state))?;
+        let state = *[ItemState::Tombstone, ItemState::Live, ItemState::CutOff].get(usize::from(*state))?;
         Some((
             address,
             Self { id: FactId(*address.last_chunk()?), state, cost: u16::from_be_bytes(*cost), at },

@@ -5,7 +5,7 @@
 
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-use super::entry::Table;
+use super::entry::Keyspace;
 
 /// Twelve bits an entry, of which each sets five in one word: about one false hit in a hundred.
 const BITS_PER_ENTRY: u64 = 12;
@@ -24,8 +24,8 @@ impl Hash {
     pub const PREFIX_BYTES: usize = 1 + size_of::<u32>();
 
     pub fn of(entry: &[u8]) -> Option<Self> {
-        let [table, hash @ ..] = *entry.first_chunk::<{ Self::PREFIX_BYTES }>()?;
-        let hash = Table::from_repr(table)?.is_hashed().then_some(u32::from_be_bytes(hash))?;
+        let [keyspace, hash @ ..] = *entry.first_chunk::<{ Self::PREFIX_BYTES }>()?;
+        let hash = Keyspace::from_repr(keyspace)?.is_hashed().then_some(u32::from_be_bytes(hash))?;
         let mixed = u64::from(hash).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         let bits = (1..=BITS_SET).fold(0, |bits, count| bits | 1 << (mixed >> (64 - 6 * count) & 63));
         Some(Self { hash, bits })
@@ -40,14 +40,14 @@ pub struct Filter(pub Vec<u8>);
 
 impl Filter {
     /// An empty one, if a table of so many entries is to have any.
-    pub fn for_table(table: Table, entries: u64) -> Option<Self> {
-        let most = match table {
+    pub fn for_keyspace(keyspace: Keyspace, entries: u64) -> Option<Self> {
+        let most = match keyspace {
             // Every fact asks whether each key on its chain is revoked. This is room for 520,000 revocations.
-            Table::Revocations => 768 << 10,
+            Keyspace::Revocations => 768 << 10,
             _ => 192 << 10,
         };
         let bytes = entries.saturating_mul(BITS_PER_ENTRY).div_ceil(u64::BITS.into()) as usize * WORD_BYTES;
-        (table.is_hashed() && bytes <= most).then(|| Self(vec![0; bytes]))
+        (keyspace.is_hashed() && bytes <= most).then(|| Self(vec![0; bytes]))
     }
 
     pub fn insert(&mut self, hash: Hash) {
@@ -67,16 +67,16 @@ impl Filter {
 
 /// The latest hashes that a large table was found to lack. A meeting asks about one id several times, and a commit's
 /// lookups are made beforehand on other threads. The file never changes, so nothing here can go stale.
-pub struct Lacking(Box<[AtomicU32]>);
+pub struct NegativeCache(Box<[AtomicU32]>);
 
-impl Default for Lacking {
+impl Default for NegativeCache {
     fn default() -> Self {
         // A hash is kept in the slot that its low bits name, so one that belongs elsewhere stands for none.
         Self((0..Self::SLOTS).map(|slot| (!slot).into()).collect())
     }
 }
 
-impl Lacking {
+impl NegativeCache {
     /// The facts of the largest commit, with room for few collisions.
     const SLOTS: u32 = 32 << 10;
 

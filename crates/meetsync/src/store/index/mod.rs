@@ -6,10 +6,10 @@ mod block;
 mod blocks;
 pub(super) mod entry;
 mod filter;
-mod recent;
-mod run;
+mod keyspace;
+mod memtable;
 mod scan;
-mod table;
+mod sorted_table;
 #[cfg(test)]
 mod tests;
 mod tree;
@@ -21,31 +21,31 @@ use strum::IntoEnumIterator;
 use super::address::Span;
 use super::error::Result;
 use super::log::Position;
-use super::sums::{Sum, Tally};
+use super::sums::{Counts, Sum};
 use crate::platform::{Disk, work};
-pub(super) use blocks::Shared;
-use entry::{Entry, Posting, Table};
+pub(super) use blocks::ReadContext;
+use entry::{IndexKey, Keyspace, Posting};
 use filter::Hash;
-use recent::Recent;
-use run::RunWriter;
-pub(super) use run::{RUNS, Run};
+use memtable::Memtable;
 pub(super) use scan::Scan;
+use sorted_table::SortedTableWriter;
+pub(super) use sorted_table::{SortedTable, TABLE_FILES};
 use tree::Cursor;
 
 #[derive(Clone, Default)]
 pub(super) struct Index {
     /// Oldest first.
-    pub runs: Arc<[Arc<Run>]>,
-    recent: Recent,
+    pub tables: Arc<[Arc<SortedTable>]>,
+    memtable: Memtable,
 }
 
 impl Index {
-    pub fn of(runs: impl IntoIterator<Item = Arc<Run>>) -> Self {
-        Self { runs: runs.into_iter().collect(), ..Self::default() }
+    pub fn of(tables: impl IntoIterator<Item = Arc<SortedTable>>) -> Self {
+        Self { tables: tables.into_iter().collect(), ..Self::default() }
     }
 
-    pub fn insert(&mut self, entry: Entry, at: Position) {
-        self.recent.insert(&entry.position(at));
+    pub fn insert(&mut self, entry: IndexKey, at: Position) {
+        self.memtable.insert(&entry.position(at));
     }
 
     /// The entries that begin with `prefix`, in order.
@@ -53,9 +53,9 @@ impl Index {
         Scan::new(self, prefix, prefix)
     }
 
-    /// The entries of [`Table::Items`], from an address on.
+    /// The entries of [`Keyspace::Items`], from an address on.
     pub fn scan_items(&self, start: &[u8]) -> Result<Scan<'_>> {
-        Scan::new(self, &[Table::Items as u8], &Entry::item(start))
+        Scan::new(self, &[Keyspace::Items as u8], &IndexKey::item(start))
     }
 
     /// What `confirm` makes of the first position that it takes, among the entries that begin with `prefix`.
@@ -66,7 +66,7 @@ impl Index {
         confirm: impl Fn(Position) -> Result<Option<T>>,
     ) -> Result<Option<T>> {
         work::note_read();
-        for entry in self.recent.with_prefix(prefix) {
+        for entry in self.memtable.with_prefix(prefix) {
             if let Some(found) = confirm(entry::split(entry).1)? {
                 return Ok(Some(found));
             }
@@ -86,39 +86,39 @@ impl Index {
     /// A cursor at `start` in each run that may have entries that begin with `prefix`, oldest first.
     fn seek_each<'a>(&'a self, prefix: &[u8], start: &[u8]) -> impl Iterator<Item = Result<Cursor<'a>>> {
         let hash = Hash::of(prefix);
-        self.runs.iter().filter_map(move |run| run.seek(hash, start).transpose())
+        self.tables.iter().filter_map(move |table| table.seek(hash, start).transpose())
     }
 
     /// Searches the runs for `prefix`, so that they remember if they lack it.
-    pub fn look_ahead(&self, prefix: &[u8]) -> Result<()> {
+    pub fn prefetch(&self, prefix: &[u8]) -> Result<()> {
         self.seek_each(prefix, prefix).try_for_each(|cursor| cursor.map(drop))
     }
 
     /// Takes the entries of `span` into `sum`.
     pub fn add_to<S: Sum>(&self, sum: &mut S, span: &Span, empty: &S) -> Result<()> {
         work::note_read();
-        let (start, end) = (Entry::item(&span.start), Entry::item(&span.end));
-        let recent = self.recent.starting_at(&start).take_while(|entry| **entry < *end);
-        recent.filter_map(Posting::parse).for_each(|(_, posting)| sum.post(&posting));
-        self.runs.iter().try_for_each(|run| run.add_to(sum, &start, &end, empty))
+        let (start, end) = (IndexKey::item(&span.start), IndexKey::item(&span.end));
+        let memtable = self.memtable.starting_at(&start).take_while(|entry| **entry < *end);
+        memtable.filter_map(Posting::parse).for_each(|(_, posting)| sum.post(&posting));
+        self.tables.iter().try_for_each(|table| table.add_to(sum, &start, &end, empty))
     }
 
     /// The entries of `span` in memory and in the newest runs, until there are `enough`, or would be over `most`.
     pub fn newest_postings(&self, span: &Span, enough: usize, most: usize) -> Result<Vec<Posting>> {
-        let (start, end) = (Entry::item(&span.start), Entry::item(&span.end));
-        let recent = self.recent.starting_at(&start).take_while(|entry| **entry < *end);
-        let mut postings: Vec<_> = recent.filter_map(Posting::parse).map(|(_, posting)| posting).collect();
-        for run in self.runs.iter().rev() {
+        let (start, end) = (IndexKey::item(&span.start), IndexKey::item(&span.end));
+        let memtable = self.memtable.starting_at(&start).take_while(|entry| **entry < *end);
+        let mut postings: Vec<_> = memtable.filter_map(Posting::parse).map(|(_, posting)| posting).collect();
+        for table in self.tables.iter().rev() {
             if postings.len() >= enough {
                 break;
             }
             work::note_read();
-            let mut tally = Tally::default();
-            run.add_to(&mut tally, &start, &end, &Tally::default())?;
-            if postings.len() as u64 + tally.entries > most as u64 {
+            let mut counts = Counts::default();
+            table.add_to(&mut counts, &start, &end, &Counts::default())?;
+            if postings.len() as u64 + counts.entries > most as u64 {
                 break;
             }
-            for posting in run.postings(&start, &end)? {
+            for posting in table.postings(&start, &end)? {
                 postings.push(posting?);
             }
         }
@@ -126,47 +126,56 @@ impl Index {
     }
 
     pub fn entries_in_memory(&self) -> usize {
-        self.recent.len()
+        self.memtable.len()
     }
 
     /// The part that is in memory.
-    pub fn unsealed(&self) -> Self {
-        Self { recent: self.recent.clone(), ..Self::default() }
+    pub fn unflushed(&self) -> Self {
+        Self { memtable: self.memtable.clone(), ..Self::default() }
     }
 
     /// Writes every entry into one new run. Sealing and merging are both this.
-    pub fn write_run(&self, disk: &dyn Disk, number: u64, shared: Arc<Shared>) -> Result<Arc<Run>> {
+    pub fn write_table(
+        &self,
+        disk: &dyn Disk,
+        number: u64,
+        context: Arc<ReadContext>,
+    ) -> Result<Arc<SortedTable>> {
         let write = || {
-            let runs = self.runs.iter().map(|run| Arc::new(run.in_order())).collect();
-            let (all, mut writer) = (Self { runs, ..self.unsealed() }, RunWriter::create(disk, number)?);
-            for table in Table::iter() {
-                let in_memory = self.recent.with_prefix(&[table as u8]).count() as u64;
-                let entries =
-                    self.runs.iter().map(|run| run.entries_in(table)).fold(in_memory, u64::saturating_add);
+            let tables = self.tables.iter().map(|table| Arc::new(table.in_order())).collect();
+            let (all, mut writer) =
+                (Self { tables, ..self.unflushed() }, SortedTableWriter::create(disk, number)?);
+            for keyspace in Keyspace::iter() {
+                let in_memory = self.memtable.with_prefix(&[keyspace as u8]).count() as u64;
+                let entries = self
+                    .tables
+                    .iter()
+                    .map(|table| table.entries_in(keyspace))
+                    .fold(in_memory, u64::saturating_add);
                 if entries > 0 {
-                    writer.push_table(table, entries, all.scan(&[table as u8])?)?;
+                    writer.push_keyspace(keyspace, entries, all.scan(&[keyspace as u8])?)?;
                 }
             }
             writer.finish()?;
-            Run::open(disk, number, shared).map(Arc::new)
+            SortedTable::open(disk, number, context).map(Arc::new)
         };
         // If it cannot be removed now, it is at the next start.
-        write().inspect_err(|_| drop(disk.remove(&RUNS.name(number))))
+        write().inspect_err(|_| drop(disk.remove(&TABLE_FILES.name(number))))
     }
 
-    /// Puts `run` in the place of the entries in memory that it was written from, which are those of `source`.
-    pub fn seal(&mut self, run: Arc<Run>, source: &Self) {
-        self.runs = self.runs.iter().cloned().chain([run]).collect();
-        self.recent = self.recent.without(&source.recent);
+    /// Puts `table` in the place of the entries in memory that it was written from, which are those of `source`.
+    pub fn flush(&mut self, table: Arc<SortedTable>, source: &Self) {
+        self.tables = self.tables.iter().cloned().chain([table]).collect();
+        self.memtable = self.memtable.without(&source.memtable);
     }
 
     /// Puts `merged` in the place of the runs that it was made from.
-    pub fn replace(&mut self, inputs: &[u64], merged: &Arc<Run>) {
-        let kept = |run: &Arc<Run>| match inputs.iter().position(|input| *input == run.number) {
-            None => Some(run.clone()),
+    pub fn replace(&mut self, inputs: &[u64], merged: &Arc<SortedTable>) {
+        let kept = |table: &Arc<SortedTable>| match inputs.iter().position(|input| *input == table.number) {
+            None => Some(table.clone()),
             Some(0) => Some(merged.clone()),
             Some(_) => None,
         };
-        self.runs = self.runs.iter().filter_map(kept).collect();
+        self.tables = self.tables.iter().filter_map(kept).collect();
     }
 }

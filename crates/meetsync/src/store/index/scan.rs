@@ -1,6 +1,6 @@
 use super::Index;
 use super::entry::{self, Bytes, successor};
-use super::recent::RecentIter;
+use super::memtable::MemtableIter;
 use super::tree::Cursor;
 use crate::platform::work;
 use crate::store::error::Result;
@@ -11,24 +11,24 @@ pub struct Scan<'a> {
     index: &'a Index,
     prefix: Bytes,
     /// Those that still have entries, the one with the least last.
-    sources: Vec<Source<'a>>,
+    sources: Vec<ScanSource<'a>>,
 }
 
-enum Source<'a> {
-    Run(Cursor<'a>),
-    Recent(Option<&'a [u8]>, RecentIter<'a>),
+enum ScanSource<'a> {
+    SortedTable(Cursor<'a>),
+    Memtable(Option<&'a [u8]>, MemtableIter<'a>),
 }
 
-impl<'a> Source<'a> {
-    fn recent(index: &'a Index, start: &[u8]) -> Self {
-        let mut rest = index.recent.starting_at(start);
-        Self::Recent(rest.next(), rest)
+impl<'a> ScanSource<'a> {
+    fn memtable(index: &'a Index, start: &[u8]) -> Self {
+        let mut rest = index.memtable.starting_at(start);
+        Self::Memtable(rest.next(), rest)
     }
 
     fn entry(&self) -> Option<&[u8]> {
         match self {
-            Self::Run(cursor) => cursor.key(),
-            Self::Recent(entry, _) => *entry,
+            Self::SortedTable(cursor) => cursor.key(),
+            Self::Memtable(entry, _) => *entry,
         }
     }
 }
@@ -37,11 +37,11 @@ impl<'a> Scan<'a> {
     pub(super) fn new(index: &'a Index, prefix: &[u8], start: &[u8]) -> Result<Self> {
         work::note_read();
         let mut scan = Self { index, prefix: prefix.into(), sources: Vec::new() };
-        if index.recent.has_prefix(prefix) {
-            scan.keep(Source::recent(index, start));
+        if index.memtable.has_prefix(prefix) {
+            scan.keep(ScanSource::memtable(index, start));
         }
         for cursor in index.seek_each(prefix, start) {
-            scan.keep(Source::Run(cursor?));
+            scan.keep(ScanSource::SortedTable(cursor?));
         }
         Ok(scan)
     }
@@ -60,8 +60,8 @@ impl<'a> Scan<'a> {
         work::note_read();
         if let Some(mut source) = self.sources.pop() {
             match &mut source {
-                Source::Run(cursor) => cursor.advance()?,
-                Source::Recent(entry, rest) => *entry = rest.next(),
+                ScanSource::SortedTable(cursor) => cursor.advance()?,
+                ScanSource::Memtable(entry, rest) => *entry = rest.next(),
             }
             self.keep(source);
         }
@@ -79,8 +79,8 @@ impl<'a> Scan<'a> {
         work::note_read();
         while let Some(mut source) = self.sources.pop_if(|source| source.entry() < Some(target)) {
             match &mut source {
-                Source::Run(cursor) => cursor.advance_to(target)?,
-                Source::Recent(..) => source = Source::recent(self.index, target),
+                ScanSource::SortedTable(cursor) => cursor.advance_to(target)?,
+                ScanSource::Memtable(..) => source = ScanSource::memtable(self.index, target),
             }
             self.keep(source);
         }
@@ -103,7 +103,7 @@ impl<'a> Scan<'a> {
         Ok(at)
     }
 
-    fn keep(&mut self, source: Source<'a>) {
+    fn keep(&mut self, source: ScanSource<'a>) {
         if let Some(entry) = source.entry().filter(|entry| entry.starts_with(&self.prefix)) {
             let place = self.sources.iter().rposition(|other| other.entry() > Some(entry));
             self.sources.insert(place.map_or(0, |place| place + 1), source);

@@ -8,9 +8,9 @@ use proptest::prelude::*;
 
 use super::block::{BlockReader, BlockWriter};
 use super::blocks::{BlockSink, BlockSource};
-use super::entry::{Entry, Table};
+use super::entry::{IndexKey, Keyspace};
 use super::tree::{Cursor, Tree, TreeWriter};
-use super::{Index, Shared};
+use super::{Index, ReadContext};
 use crate::platform::{Disk, MemoryDisk};
 
 type Map = BTreeMap<Vec<u8>, Vec<u8>>;
@@ -83,7 +83,7 @@ proptest! {
         map.iter().for_each(|(key, value)| writer.push(&mut sink, key, value).unwrap());
         let tree = Tree::new(writer.finish(&mut sink).unwrap(), false);
         sink.finish(&[]).unwrap();
-        let source = BlockSource::new(file, 7, Shared::new(Arc::default()));
+        let source = BlockSource::new(file, 7, ReadContext::new(Arc::default()));
 
         for target in targets.iter().filter(|_| map.values().all(|value| !value.is_empty())) {
             let before = map.range(..target.clone()).next_back().map(|(key, _)| key.clone());
@@ -106,17 +106,17 @@ proptest! {
         prefix in bytes(2),
         moves in vec((0..3usize, key(), 2..10usize), 0..60),
     ) {
-        let (disk, shared) = (MemoryDisk::default(), Shared::new(Arc::default()));
+        let (disk, context) = (MemoryDisk::default(), ReadContext::new(Arc::default()));
         let (mut index, mut all) = (Index::default(), BTreeSet::new());
         for (number, batch) in (0..).zip(&batches) {
             let at = all.len() as u64;
-            index.seal(index.unsealed().write_run(&disk, number, shared.clone()).unwrap(), &index.clone());
+            index.flush(index.unflushed().write_table(&disk, number, context.clone()).unwrap(), &index.clone());
             for (at, key) in (at..).zip(batch) {
-                index.insert(Entry::of(Table::Ids).bytes(key), at);
-                all.insert(Entry::of(Table::Ids).bytes(key).position(at).to_vec());
+                index.insert(IndexKey::of(Keyspace::Ids).bytes(key), at);
+                all.insert(IndexKey::of(Keyspace::Ids).bytes(key).position(at).to_vec());
             }
         }
-        let prefix = Entry::of(Table::Ids).bytes(&prefix);
+        let prefix = IndexKey::of(Keyspace::Ids).bytes(&prefix);
         let mut scan = index.scan(&prefix).unwrap();
         let mut expected = all.iter().map(Vec::as_slice).filter(|entry| entry.starts_with(&prefix)).peekable();
         for (kind, key, len) in moves {

@@ -8,14 +8,14 @@ use std::sync::OnceLock;
 use serde::{Deserialize, Serialize};
 
 use super::block::{Block, BlockReader, BlockWriter, shared_len};
-use super::blocks::{BlockSink, BlockSource, Place};
+use super::blocks::{BlockHandle, BlockSink, BlockSource};
 use crate::store::error::Result;
 
 const BRANCH_BYTES: usize = 960;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Root {
-    place: Place,
+    place: BlockHandle,
     /// Levels above the leaves.
     height: u8,
 }
@@ -93,7 +93,7 @@ impl Tree {
 
     /// The block that `branch` stands at.
     fn below(&self, source: &BlockSource, branch: &BlockReader, is_leaf: bool) -> Result<BlockReader> {
-        let place = Place::from_bytes(branch.value())?;
+        let place = BlockHandle::from_bytes(branch.value())?;
         if is_leaf && !self.is_hot { source.read_leaf(place) } else { source.read_and_keep(place) }
             .map(BlockReader::new)
     }
@@ -132,7 +132,7 @@ impl<'a> Cursor<'a> {
     /// Stands at the first entry whose key is at least `target`.
     pub fn seek(source: &'a BlockSource, tree: &'a Tree, target: &[u8]) -> Result<Self> {
         let mut path = Vec::with_capacity(usize::from(tree.root.height) + 1);
-        path.push(source.shared.health.watch(tree.top(source))?);
+        path.push(source.context.health.watch(tree.top(source))?);
         let mut cursor = Self { source, tree, path };
         cursor.advance_to(target)?;
         Ok(cursor)
@@ -158,7 +158,7 @@ impl<'a> Cursor<'a> {
     /// Takes `step` in each block on the way to the next leaf entry.
     fn move_by(&mut self, step: impl Fn(&mut BlockReader) -> Result<bool>) -> Result<()> {
         let moved = self.walk(step);
-        self.source.shared.health.watch(moved)
+        self.source.context.health.watch(moved)
     }
 
     fn walk(&mut self, step: impl Fn(&mut BlockReader) -> Result<bool>) -> Result<()> {

@@ -3,17 +3,17 @@
 //! They are read wherever they lie, since a store that lacks the room to convert goes on with them.
 
 use super::Position;
-use super::record::{Form, Misshapen, Record};
+use super::record::{BadRecord, Form, Record};
 use crate::fact::Fact;
 use crate::store::files::{self, CHECKSUM_BYTES};
 
 const HEADER_BYTES: usize = 3 + CHECKSUM_BYTES;
 
-pub fn parse(at: Position, bytes: &[u8]) -> Result<Record, Misshapen> {
-    let Some(&[low, high, flags @ ..16]) = bytes.first_chunk() else { return Err(Misshapen::Wrong) };
+pub fn parse(at: Position, bytes: &[u8]) -> Result<Record, BadRecord> {
+    let Some(&[low, high, flags @ ..16]) = bytes.first_chunk() else { return Err(BadRecord::Wrong) };
     let len = HEADER_BYTES + usize::from(u16::from_le_bytes([low, high])) + CHECKSUM_BYTES;
-    let intact = files::unstamp(at, bytes.get(..len).ok_or(Misshapen::TooShort)?);
+    let intact = files::strip_checksum(at, bytes.get(..len).ok_or(BadRecord::TooShort)?);
     let fact =
-        intact.and_then(|intact| Fact::decode(&intact[HEADER_BYTES..]).ok()).ok_or(Misshapen::Wrong)?;
+        intact.and_then(|intact| Fact::decode(&intact[HEADER_BYTES..]).ok()).ok_or(BadRecord::Wrong)?;
     Ok(Record::with_flags(fact, at, flags, Form::Unconverted, len))
 }

@@ -22,12 +22,12 @@ use super::files::{self, CHECKSUM_BYTES, Series};
 use super::health::Health;
 use crate::fact::{Key, NetworkId};
 use crate::platform::{Disk, File};
-pub(super) use packing::{Earlier, Packed};
+pub(super) use packing::{EarlierRecords, PackedRecord};
 pub use record::Record;
-pub(super) use record::{Form, History, Staged};
-use record::{MAX_RECORD_BYTES, Misshapen, Unchecked};
+use record::{BadRecord, MAX_RECORD_BYTES, UncheckedRecord};
+pub(super) use record::{Form, LogChecksum, Staged};
 pub use records::Records;
-use unpacking::{Failure, Source, Unpacker};
+use unpacking::{RecordUnpacker, SignerSource, UnpackError};
 
 /// Where a fact is in this device's log. Later arrivals have higher positions.
 pub type Position = u64;
@@ -77,7 +77,7 @@ impl Weighter<Position, Record> for BySize {
 }
 
 /// An intact record, and the cards that its members were read from.
-struct Found {
+struct FoundRecord {
     record: Record,
     members: Vec<(Key, Position)>,
 }
@@ -115,7 +115,7 @@ impl Log {
         if let Some(record) = self.records.get(&at) {
             return Ok(record);
         }
-        let Found { record, members } = self.health.watch(self.probe(at))?;
+        let FoundRecord { record, members } = self.health.watch(self.probe(at))?;
         // A card in a record that a repair gave up is one copy short, so nothing new may rest on it.
         let sound = members.into_iter().filter(|(_, card)| self.extent_of(*card).is_some());
         sound.for_each(|(key, card)| self.cards.insert(key, card));
@@ -124,7 +124,7 @@ impl Log {
     }
 
     /// The records of a commit that has just been made. They are the ones that the next peers will lack.
-    pub fn keep_at_hand(&self, records: Vec<Record>) {
+    pub fn cache(&self, records: Vec<Record>) {
         /// A larger commit is part of a backlog, and would only push out its own records.
         const MOST: usize = 320;
         if records.len() <= MOST {
@@ -148,46 +148,48 @@ impl Log {
     }
 
     /// The checksum of the record that ends at `end`, which speaks for all before it in its segment.
-    pub fn history_before(&self, end: Position) -> Result<History> {
+    pub fn log_checksum_before(&self, end: Position) -> Result<LogChecksum> {
         match self.extent_from(end.saturating_sub(1)).filter(|(extent, _)| extent.start < end) {
-            Some((extent, file)) => history_at(&**file, end - extent.segment),
-            None => Ok(History::default()),
+            Some((extent, file)) => log_checksum_at(&**file, end - extent.segment),
+            None => Ok(LogChecksum::default()),
         }
     }
 
-    fn probe(&self, at: Position) -> Result<Found> {
+    fn probe(&self, at: Position) -> Result<FoundRecord> {
         // Most records fit, so one read is usually enough.
         const FIRST_READ: usize = 512;
         let (extent, file) = self.extent_of(at).ok_or_else(|| lost(at))?;
         let parse =
             |buffer: &mut [u8]| self.parse(at, files::read_into(&**file, at - extent.segment, buffer)?);
         match parse(&mut [0; FIRST_READ])? {
-            Err(Misshapen::TooShort) => parse(&mut vec![0; MAX_RECORD_BYTES])?,
+            Err(BadRecord::TooShort) => parse(&mut vec![0; MAX_RECORD_BYTES])?,
             found => found,
         }
         .map_err(|_| lost(at))
     }
 
     /// The record at the start of `bytes`, if it is intact, and so is one copy of all that it refers to.
-    fn parse(&self, at: Position, bytes: &[u8]) -> Result<Result<Found, Misshapen>> {
-        let unchecked = Unchecked::parse(at, bytes);
+    fn parse(&self, at: Position, bytes: &[u8]) -> Result<Result<FoundRecord, BadRecord>> {
+        let unchecked = UncheckedRecord::parse(at, bytes);
         for (unchecked, source) in
-            unchecked.iter().flat_map(|it| [(it, Source::Cards), (it, Source::FactsOrCards)])
+            unchecked.iter().flat_map(|it| [(it, SignerSource::Cards), (it, SignerSource::FactsOrCards)])
         {
-            let mut unpacker = Unpacker { log: self, source, members: Vec::new() };
+            let mut unpacker = RecordUnpacker { log: self, source, members: Vec::new() };
             let fact = match unpacker.unpack(unchecked) {
                 Ok(fact) if fact.as_charter().is_none() => fact,
-                Err(Failure::Unreadable(error)) => return Err(error),
+                Err(UnpackError::Unreadable(error)) => return Err(error),
                 _ => continue,
             };
             if let Some(record) = unchecked.confirm(fact) {
-                return Ok(Ok(Found { record, members: unpacker.members }));
+                return Ok(Ok(FoundRecord { record, members: unpacker.members }));
             }
         }
         Ok(match format_12::parse(at, bytes) {
-            Ok(record) if record.fact.as_charter().is_none() => Ok(Found { record, members: Vec::new() }),
-            Err(Misshapen::TooShort) => Err(Misshapen::TooShort),
-            _ => Err(unchecked.err().unwrap_or(Misshapen::Wrong)),
+            Ok(record) if record.fact.as_charter().is_none() => {
+                Ok(FoundRecord { record, members: Vec::new() })
+            }
+            Err(BadRecord::TooShort) => Err(BadRecord::TooShort),
+            _ => Err(unchecked.err().unwrap_or(BadRecord::Wrong)),
         })
     }
 
@@ -222,8 +224,8 @@ impl Log {
 }
 
 /// The checksum of the record that ends at `offset` in a segment, or zero at its start.
-pub(super) fn history_at(segment: &dyn File, offset: u64) -> Result<History> {
-    let Some(start) = offset.checked_sub(CHECKSUM_BYTES as u64) else { return Ok(History::default()) };
+pub(super) fn log_checksum_at(segment: &dyn File, offset: u64) -> Result<LogChecksum> {
+    let Some(start) = offset.checked_sub(CHECKSUM_BYTES as u64) else { return Ok(LogChecksum::default()) };
     Ok(files::read(segment, start, CHECKSUM_BYTES)?.try_into().unwrap_or_default())
 }
 

@@ -22,7 +22,7 @@ pub type Distance = u64;
 pub const MAX_PACKED_MEMBERS: usize = 64;
 
 #[derive(Serialize, Deserialize)]
-pub enum Packed<'a> {
+pub enum PackedRecord<'a> {
     Whole(#[serde(with = "serde_bytes")] &'a [u8]),
     /// The enrollment of an admin or a device.
     Signer {
@@ -32,14 +32,14 @@ pub enum Packed<'a> {
     },
     /// On the usual terms: its sponsor's scope, and no guardians, label or allowance.
     Subkey {
-        signed: Signed,
+        signed: SignedPart,
         key: [u8; 32],
         consent: Halves,
-        terms: Option<Box<Terms>>,
+        terms: Option<Box<SubkeyTerms>>,
     },
     /// Without a team, it is for its author's scope.
     Roster {
-        signed: Signed,
+        signed: SignedPart,
         team: Option<Cow<'a, Scope>>,
         version: u64,
         /// The members that have cards, nearest first: each is so much further back than the one before.
@@ -47,7 +47,7 @@ pub enum Packed<'a> {
         others: Vec<[u8; 32]>,
     },
     /// By the sponsor of the subkey that `signed` refers to, with the consent there.
-    Revocation(Signed),
+    Revocation(SignedPart),
 }
 
 /// A signature in a shape that is encoded without its length.
@@ -55,7 +55,7 @@ pub type Halves = [[u8; 32]; 2];
 
 /// What every packed fact has. Unless it is a revocation, it rests on the card of its `via`.
 #[derive(Serialize, Deserialize)]
-pub struct Signed {
+pub struct SignedPart {
     pub rests_on: Distance,
     #[serde(with = "postcard::fixint::le")]
     pub date: Date,
@@ -64,7 +64,7 @@ pub struct Signed {
 
 /// Those of a subkey that differ from the usual.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct Terms {
+pub struct SubkeyTerms {
     pub scope: Option<Scope>,
     pub guardians: Guardians,
     pub label: Option<Label>,
@@ -93,7 +93,7 @@ impl Card<'_> {
 }
 
 /// What the log has that a fact can refer to.
-pub trait Earlier {
+pub trait EarlierRecords {
     type Error;
 
     /// The record of the fact's `via`, if that is an enrollment.
@@ -104,7 +104,7 @@ pub trait Earlier {
     fn unrevoked(&self, key: &Key) -> Result<Option<Record>, Self::Error>;
 }
 
-impl<'a> Packed<'a> {
+impl<'a> PackedRecord<'a> {
     pub fn whole(fact: &'a Fact) -> Self {
         match fact.as_enrollment().filter(|body| body.role != Role::Subkey) {
             Some(body) => {
@@ -117,8 +117,8 @@ impl<'a> Packed<'a> {
     }
 
     /// A valid fact that is to lie at `at`.
-    pub fn of<E: Earlier>(fact: &'a Fact, at: Position, earlier: &E) -> Result<Self, E::Error> {
-        let signed = |rests_on: Position| Signed {
+    pub fn of<E: EarlierRecords>(fact: &'a Fact, at: Position, earlier: &E) -> Result<Self, E::Error> {
+        let signed = |rests_on: Position| SignedPart {
             rests_on: at - rests_on,
             date: fact.date(),
             signature: halves(fact.signature()),
@@ -133,7 +133,7 @@ impl<'a> Packed<'a> {
         Ok(match (fact.body(), signer) {
             (Body::Enrollment(body), Some((card, scope))) if body.role == Role::Subkey => {
                 let (key, consent) = (body.key.0, halves(body.consent));
-                Self::Subkey { signed: signed(card), key, consent, terms: Terms::of(body, scope) }
+                Self::Subkey { signed: signed(card), key, consent, terms: SubkeyTerms::of(body, scope) }
             }
             (Body::Roster(body), Some((card, scope))) if body.members.len() <= MAX_PACKED_MEMBERS => {
                 let (mut cards, mut others) = (Vec::with_capacity(body.members.len()), Vec::new());
@@ -162,7 +162,7 @@ impl<'a> Packed<'a> {
     }
 }
 
-impl Terms {
+impl SubkeyTerms {
     pub fn usual() -> Self {
         Self { scope: None, guardians: Guardians::default(), label: None, allowance_mb: 0 }
     }

@@ -1,10 +1,10 @@
 //! A record of the log: flags, a packed fact and a checksum.
 //!
 //! The checksum covers the record's position, its bytes, and the fact as it unpacks. So what a record takes from
-//! others needs no check of its own. The last record of a commit also has the [`History`] of all before it.
+//! others needs no check of its own. The last record of a commit also has the [`LogChecksum`] of all before it.
 
 use super::Position;
-use super::packing::Packed;
+use super::packing::PackedRecord;
 use crate::fact::Fact;
 use crate::fact::limits::MAX_FACT_BYTES;
 use crate::store::files::CHECKSUM_BYTES;
@@ -20,7 +20,7 @@ const FLAGS: u8 = PENDING | ENDS_COMMIT | EXCESS | OF_MEMBER;
 const MARKER: u8 = 0xa0;
 
 /// Speaks for all that a segment holds up to some point, and is zero at its start. After a commit, it is the last checksum.
-pub type History = [u8; CHECKSUM_BYTES];
+pub type LogChecksum = [u8; CHECKSUM_BYTES];
 
 #[derive(Clone, Debug)]
 pub struct Record {
@@ -86,7 +86,7 @@ pub struct Staged {
 }
 
 impl Staged {
-    pub fn new(record: Record, packed: &Packed) -> Self {
+    pub fn new(record: Record, packed: &PackedRecord) -> Self {
         let bytes = postcard::to_extend(packed, Vec::with_capacity(192)).expect("any fact can be packed");
         let (form, len) =
             (form_of(packed, record.at, bytes.len()), (1 + bytes.len() + CHECKSUM_BYTES) as u32);
@@ -95,30 +95,31 @@ impl Staged {
 
     /// Makes it the last of its commit, and returns where it then ends.
     pub fn end_commit(&mut self) -> Position {
-        (self.record.ends_commit, self.record.len) = (true, self.record.len + size_of::<History>() as u32);
+        (self.record.ends_commit, self.record.len) =
+            (true, self.record.len + size_of::<LogChecksum>() as u32);
         self.record.end()
     }
 
-    /// `history` is that before the record, and becomes that after it.
-    pub fn write(&self, history: &mut History, out: &mut Vec<u8>) {
+    /// `log_checksum` is that before the record, and becomes that after it.
+    pub fn write(&self, log_checksum: &mut LogChecksum, out: &mut Vec<u8>) {
         let start = out.len();
         out.push(self.record.first_byte());
         out.extend(&self.packed);
-        out.extend(history.iter().filter(|_| self.record.ends_commit));
+        out.extend(log_checksum.iter().filter(|_| self.record.ends_commit));
         let checksum = checksum(self.record.at, &out[start..], &self.record.fact);
         out.extend(checksum);
-        *history = if self.record.ends_commit {
+        *log_checksum = if self.record.ends_commit {
             checksum
         } else {
-            crc32fast::hash(&[*history, checksum].concat()).to_le_bytes()
+            crc32fast::hash(&[*log_checksum, checksum].concat()).to_le_bytes()
         };
     }
 }
 
 /// Bytes that have the shape of a record. Nothing in them has been checked.
-pub struct Unchecked<'a> {
+pub struct UncheckedRecord<'a> {
     pub at: Position,
-    pub packed: Packed<'a>,
+    pub packed: PackedRecord<'a>,
     form: Form,
     bytes: &'a [u8],
     checksum: &'a [u8; CHECKSUM_BYTES],
@@ -126,24 +127,25 @@ pub struct Unchecked<'a> {
 
 /// Why bytes do not have that shape.
 #[derive(PartialEq, Eq)]
-pub enum Misshapen {
+pub enum BadRecord {
     TooShort,
     Wrong,
 }
 
-impl<'a> Unchecked<'a> {
-    pub fn parse(at: Position, bytes: &'a [u8]) -> Result<Self, Misshapen> {
+impl<'a> UncheckedRecord<'a> {
+    pub fn parse(at: Position, bytes: &'a [u8]) -> Result<Self, BadRecord> {
         let (first, body) =
-            bytes.split_first().filter(|(first, _)| *first & !FLAGS == MARKER).ok_or(Misshapen::Wrong)?;
+            bytes.split_first().filter(|(first, _)| *first & !FLAGS == MARKER).ok_or(BadRecord::Wrong)?;
         let (packed, rest) = postcard::take_from_bytes(body).map_err(|error| match error {
-            postcard::Error::DeserializeUnexpectedEnd => Misshapen::TooShort,
-            _ => Misshapen::Wrong,
+            postcard::Error::DeserializeUnexpectedEnd => BadRecord::TooShort,
+            _ => BadRecord::Wrong,
         })?;
         let form = form_of(&packed, at, body.len() - rest.len());
-        let history_bytes = if first & ENDS_COMMIT == 0 { 0 } else { size_of::<History>() };
-        let (bytes, rest) =
-            bytes.split_at_checked(bytes.len() - rest.len() + history_bytes).ok_or(Misshapen::TooShort)?;
-        Ok(Self { at, packed, form, bytes, checksum: rest.first_chunk().ok_or(Misshapen::TooShort)? })
+        let log_checksum_bytes = if first & ENDS_COMMIT == 0 { 0 } else { size_of::<LogChecksum>() };
+        let (bytes, rest) = bytes
+            .split_at_checked(bytes.len() - rest.len() + log_checksum_bytes)
+            .ok_or(BadRecord::TooShort)?;
+        Ok(Self { at, packed, form, bytes, checksum: rest.first_chunk().ok_or(BadRecord::TooShort)? })
     }
 
     /// The record, if `fact` is the one that was written.
@@ -155,11 +157,11 @@ impl<'a> Unchecked<'a> {
     }
 }
 
-fn form_of(packed: &Packed, at: Position, packed_len: usize) -> Form {
+fn form_of(packed: &PackedRecord, at: Position, packed_len: usize) -> Form {
     match packed {
-        Packed::Signer { card, .. } => Form::Signer(at + (1 + packed_len - card.len()) as u64),
-        Packed::Subkey { .. } => Form::Subkey,
-        Packed::Whole(_) => Form::Whole,
+        PackedRecord::Signer { card, .. } => Form::Signer(at + (1 + packed_len - card.len()) as u64),
+        PackedRecord::Subkey { .. } => Form::Subkey,
+        PackedRecord::Whole(_) => Form::Whole,
         _ => Form::Other,
     }
 }

@@ -1,7 +1,7 @@
 //! Rebuilding a packed fact. Only its record's checksum says whether that has come out right.
 
-use super::packing::{Card, Packed, Signed, Terms, joined, sponsors_proof};
-use super::record::Unchecked;
+use super::packing::{Card, PackedRecord, SignedPart, SubkeyTerms, joined, sponsors_proof};
+use super::record::UncheckedRecord;
 use super::{Log, Position};
 use crate::fact::limits::MAX_ENROLLMENT_BYTES;
 use crate::fact::{Body, Enrollment, Fact, FactId, Key, Revocation, Role, Roster, Scope, Statement, verify};
@@ -12,57 +12,57 @@ const NEARBY_CARDS_BYTES: u64 = 8 << 10;
 
 /// Which of an enrollment's two copies to go by.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Source {
+pub enum SignerSource {
     Cards,
     /// The fact where that is intact, and else the card. Each member of a roster may have lost either.
     FactsOrCards,
 }
 
-pub enum Failure {
+pub enum UnpackError {
     /// The record, or something that it refers to, is not what was written.
     Garbled,
     Unreadable(StoreError),
 }
 
-impl From<StoreError> for Failure {
+impl From<StoreError> for UnpackError {
     fn from(error: StoreError) -> Self {
         Self::Unreadable(error)
     }
 }
 
-type Result<T> = std::result::Result<T, Failure>;
+type Result<T> = std::result::Result<T, UnpackError>;
 
-struct Signer {
+struct SignerInfo {
     key: Key,
     id: FactId,
     scope: Scope,
 }
 
-pub struct Unpacker<'a> {
+pub struct RecordUnpacker<'a> {
     pub log: &'a Log,
-    pub source: Source,
+    pub source: SignerSource,
     /// The members that were found on cards.
     pub members: Vec<(Key, Position)>,
 }
 
-impl Unpacker<'_> {
-    pub fn unpack(&mut self, Unchecked { at, packed, .. }: &Unchecked) -> Result<Fact> {
+impl RecordUnpacker<'_> {
+    pub fn unpack(&mut self, UncheckedRecord { at, packed, .. }: &UncheckedRecord) -> Result<Fact> {
         let before =
-            |distance: u64| at.checked_sub(distance).filter(|_| distance > 0).ok_or(Failure::Garbled);
+            |distance: u64| at.checked_sub(distance).filter(|_| distance > 0).ok_or(UnpackError::Garbled);
         match packed {
-            Packed::Whole(fact) | Packed::Signer { fact, .. } => {
-                Fact::decode(fact).map_err(|_| Failure::Garbled)
+            PackedRecord::Whole(fact) | PackedRecord::Signer { fact, .. } => {
+                Fact::decode(fact).map_err(|_| UnpackError::Garbled)
             }
-            Packed::Subkey { signed, key, consent, terms } => {
+            PackedRecord::Subkey { signed, key, consent, terms } => {
                 let signer = self.signer(before(signed.rests_on)?)?;
-                let Terms { scope, guardians, label, allowance_mb } =
-                    terms.as_deref().cloned().unwrap_or_else(Terms::usual);
+                let SubkeyTerms { scope, guardians, label, allowance_mb } =
+                    terms.as_deref().cloned().unwrap_or_else(SubkeyTerms::usual);
                 let (key, role, scope, consent) =
                     (Key(*key), Role::Subkey, scope.unwrap_or(signer.scope), joined(consent));
                 let body = Enrollment { key, role, scope, guardians, label, allowance_mb, consent };
                 self.assemble(signer.key, Some(signer.id), signed, Body::Enrollment(body))
             }
-            Packed::Roster { signed, team, version, cards, others } => {
+            PackedRecord::Roster { signed, team, version, cards, others } => {
                 let signer = self.signer(before(signed.rests_on)?)?;
                 let distances = cards.iter().scan(0, |sum: &mut u64, step| {
                     *sum = sum.saturating_add(*step);
@@ -73,42 +73,47 @@ impl Unpacker<'_> {
                 let roster = Roster::new(team.as_deref().cloned().unwrap_or(signer.scope), *version, keys);
                 self.assemble(signer.key, Some(signer.id), signed, Body::Roster(roster))
             }
-            Packed::Revocation(signed) => {
+            PackedRecord::Revocation(signed) => {
                 let subkey = self.subkey(before(signed.rests_on)?)?;
-                let (key, proof) = subkey.subject().zip(sponsors_proof(&subkey)).ok_or(Failure::Garbled)?;
+                let (key, proof) =
+                    subkey.subject().zip(sponsors_proof(&subkey)).ok_or(UnpackError::Garbled)?;
                 self.assemble(subkey.author(), None, signed, Body::Revocation(Revocation { key, proof }))
             }
         }
     }
 
-    fn assemble(&self, author: Key, via: Option<FactId>, signed: &Signed, body: Body) -> Result<Fact> {
+    fn assemble(&self, author: Key, via: Option<FactId>, signed: &SignedPart, body: Body) -> Result<Fact> {
         let statement =
             Statement { network_tag: self.log.network.network_tag(), author, via, date: signed.date, body };
-        Fact::assemble(statement, &joined(&signed.signature)).map_err(|_| Failure::Garbled)
+        Fact::assemble(statement, &joined(&signed.signature)).map_err(|_| UnpackError::Garbled)
     }
 
     fn subkey(&mut self, at: Position) -> Result<Fact> {
         let mut buffer = [0; MAX_ENROLLMENT_BYTES];
-        let record =
-            Unchecked::parse(at, self.log.bytes_at(at, &mut buffer)?).map_err(|_| Failure::Garbled)?;
-        if matches!(record.packed, Packed::Subkey { .. }) {
+        let record = UncheckedRecord::parse(at, self.log.bytes_at(at, &mut buffer)?)
+            .map_err(|_| UnpackError::Garbled)?;
+        if matches!(record.packed, PackedRecord::Subkey { .. }) {
             self.unpack(&record)
         } else {
-            Err(Failure::Garbled)
+            Err(UnpackError::Garbled)
         }
     }
 
-    fn signer(&self, at: Position) -> Result<Signer> {
+    fn signer(&self, at: Position) -> Result<SignerInfo> {
         let mut buffer = [0; Card::MAX_BYTES];
         let card: Option<Card> = postcard::from_bytes(self.log.bytes_at(at, &mut buffer)?).ok();
-        if self.source == Source::FactsOrCards
+        if self.source == SignerSource::FactsOrCards
             && let Some(fact) = self.fact_before(at, card.as_ref())?
             && let Some(Enrollment { key, scope, .. }) = fact.as_enrollment()
         {
-            return Ok(Signer { key: *key, id: fact.id(), scope: scope.clone() });
+            return Ok(SignerInfo { key: *key, id: fact.id(), scope: scope.clone() });
         }
-        let Card { key, id, scope, .. } = card.ok_or(Failure::Garbled)?;
-        Ok(Signer { key: Key(key), id: FactId(id), scope: scope.parse().map_err(|_| Failure::Garbled)? })
+        let Card { key, id, scope, .. } = card.ok_or(UnpackError::Garbled)?;
+        Ok(SignerInfo {
+            key: Key(key),
+            id: FactId(id),
+            scope: scope.parse().map_err(|_| UnpackError::Garbled)?,
+        })
     }
 
     /// The intact fact that ends at `end`. Any of its card may be wrong, so its signatures have the last word.
@@ -128,7 +133,7 @@ impl Unpacker<'_> {
     /// `cards` are in descending order.
     fn read_members(&mut self, mut cards: &[Position]) -> Result<()> {
         const KEY_END: usize = Card::KEY_OFFSET + size_of::<Key>();
-        if self.source == Source::FactsOrCards {
+        if self.source == SignerSource::FactsOrCards {
             self.members =
                 cards.iter().map(|card| Ok((self.signer(*card)?.key, *card))).collect::<Result<_>>()?;
             return Ok(());
@@ -143,7 +148,7 @@ impl Unpacker<'_> {
             for card in nearby {
                 let key =
                     bytes.get((card - first) as usize + Card::KEY_OFFSET..).and_then(<[u8]>::first_chunk);
-                self.members.push((Key(*key.ok_or(Failure::Garbled)?), *card));
+                self.members.push((Key(*key.ok_or(UnpackError::Garbled)?), *card));
             }
             cards = rest;
         }

@@ -3,15 +3,15 @@
 //! Each can be added and subtracted. The index keeps running totals of them, so the sum over any span costs the
 //! same whatever the span's size.
 
+mod counts;
 mod digest;
 mod sketch;
-mod tally;
 
+pub use counts::Counts;
 pub use digest::Digest;
 pub use sketch::Sketch;
-pub use tally::Tally;
 
-use super::index::entry::{Posting, State};
+use super::index::entry::{ItemState, Posting};
 use crate::fact::FactId;
 
 pub trait Sum: Clone {
@@ -32,9 +32,9 @@ pub trait Sum: Clone {
     /// Takes in one entry of the index.
     fn post(&mut self, posting: &Posting) {
         match posting.state {
-            State::Live => self.insert(&posting.id),
-            State::Retired => self.remove(&posting.id),
-            State::CutOff => {}
+            ItemState::Live => self.insert(&posting.id),
+            ItemState::Tombstone => self.remove(&posting.id),
+            ItemState::CutOff => {}
         }
         self.count_entry(posting);
     }
@@ -46,26 +46,26 @@ pub trait Sum: Clone {
 /// All three sums of one set.
 #[derive(Clone, Default)]
 pub struct Totals {
-    pub tally: Tally,
+    pub counts: Counts,
     pub sketch: Sketch,
     pub digest: Digest,
 }
 
 impl Totals {
     pub fn insert(&mut self, id: &FactId) {
-        self.tally.insert(id);
+        self.counts.insert(id);
         self.sketch.insert(id);
         self.digest.insert(id);
     }
 
     pub fn add(&mut self, other: &Self) {
-        self.tally.add(&other.tally);
+        self.counts.add(&other.counts);
         self.sketch.add(&other.sketch);
         self.digest.add(&other.digest);
     }
 
     pub(super) fn post(&mut self, posting: &Posting) {
-        self.tally.post(posting);
+        self.counts.post(posting);
         self.sketch.post(posting);
         self.digest.post(posting);
     }

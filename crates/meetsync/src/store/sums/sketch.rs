@@ -46,7 +46,7 @@ impl Sketch {
     }
 
     /// In memory.
-    pub fn room(&self) -> usize {
+    pub fn memory_bytes(&self) -> usize {
         size_of_val(&self.0[..])
     }
 

@@ -14,8 +14,8 @@ const HEAD_START_IF_REVOCATIONS_DIFFER: Duration = Duration::from_secs(10);
 const TIME_FOR_THE_CARRIER_TO_CALL: Duration = Duration::from_secs(1);
 const LONGEST_WAIT_IN_A_TIE: Duration = Duration::from_millis(500);
 
-pub struct Entry {
-    pub source: Source,
+pub struct AddressEntry {
+    pub source: AddressSource,
     since: Duration,
     /// `None` during a try, unless news has come since it began.
     pub due: Option<Duration>,
@@ -28,7 +28,7 @@ pub struct Entry {
 }
 
 #[derive(PartialEq)]
-pub enum Source {
+pub enum AddressSource {
     Listed,
     /// With the name under which it was announced.
     Found(String),
@@ -48,7 +48,7 @@ pub struct Sighting {
 
 /// Each has its own places, so that neither false announcements nor peers that have left hold up a revocation.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub enum Queue {
+pub enum DialQueue {
     Present,
     Absent,
     Unproven,
@@ -56,7 +56,7 @@ pub enum Queue {
     HeardWithout,
 }
 
-impl Queue {
+impl DialQueue {
     pub fn places(self) -> usize {
         match self {
             Self::Present | Self::Absent | Self::Unproven => 16,
@@ -66,14 +66,14 @@ impl Queue {
     }
 }
 
-impl Entry {
-    pub fn new(source: Source, now: Duration, due: Duration) -> Self {
+impl AddressEntry {
+    pub fn new(source: AddressSource, now: Duration, due: Duration) -> Self {
         let pause = Duration::ZERO;
         Self { source, since: now, due: Some(due), pause, last: None, key: None, said_goodbye: false }
     }
 
     pub fn sighting(&self) -> Option<&Sighting> {
-        if let Source::Heard(sighting) = &self.source { Some(sighting) } else { None }
+        if let AddressSource::Heard(sighting) = &self.source { Some(sighting) } else { None }
     }
 
     pub fn hint(&self) -> Hint {
@@ -84,13 +84,13 @@ impl Entry {
         matches!(self.last, Some(Attempt::Refused | Attempt::Unreachable))
     }
 
-    pub fn queue(&self) -> Queue {
+    pub fn queue(&self) -> DialQueue {
         match self.source {
-            Source::Heard(Sighting { beacon: Some(_), .. }) => Queue::HeardWithBeacon,
-            Source::Heard(_) => Queue::HeardWithout,
-            Source::Found(_) if self.key.is_none() => Queue::Unproven,
-            _ if self.has_failed() => Queue::Absent,
-            _ => Queue::Present,
+            AddressSource::Heard(Sighting { beacon: Some(_), .. }) => DialQueue::HeardWithBeacon,
+            AddressSource::Heard(_) => DialQueue::HeardWithout,
+            AddressSource::Found(_) if self.key.is_none() => DialQueue::Unproven,
+            _ if self.has_failed() => DialQueue::Absent,
+            _ => DialQueue::Present,
         }
     }
 
@@ -121,11 +121,11 @@ impl Sighting {
     }
 
     /// How long to leave the dialing to the neighbour, so that the two do not dial each other at once.
-    pub fn courtesy(&self, luck: f64) -> Duration {
+    pub fn dial_delay(&self, jitter: f64) -> Duration {
         match self.hint {
             Hint::Behind | Hint::Unknown => Duration::ZERO,
             Hint::Ahead => TIME_FOR_THE_CARRIER_TO_CALL,
-            Hint::Same | Hint::Different => LONGEST_WAIT_IN_A_TIE.mul_f64(luck),
+            Hint::Same | Hint::Different => LONGEST_WAIT_IN_A_TIE.mul_f64(jitter),
         }
     }
 }

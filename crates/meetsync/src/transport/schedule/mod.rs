@@ -19,7 +19,7 @@ use super::{Hint, Holdings};
 use crate::meeting::{Outcome, Report};
 use crate::platform::Clock;
 use crate::{Device, Error};
-use entry::{Entry, Queue, Source};
+use entry::{AddressEntry, AddressSource, DialQueue};
 
 /// The pause after a meeting in which facts crossed. It doubles after each one in which none did.
 const SHORTEST_PAUSE: Duration = Duration::from_secs(2);
@@ -37,9 +37,9 @@ const ADVERTISEMENT_LIFE: Duration = Duration::from_secs(300);
 /// Do what [`next_task`](Self::next_task) says, and ask it again after every other call. Call
 /// [`update`](Self::update) at the start and after each [`Device::on_change`].
 pub struct Schedule {
-    entries: BTreeMap<String, Entry>,
+    entries: BTreeMap<String, AddressEntry>,
     /// The tries under way. One may outlive its peer's entry.
-    dialing: BTreeMap<String, Queue>,
+    dialing: BTreeMap<String, DialQueue>,
     longest_pause: Duration,
     holdings: Option<Holdings>,
     beacon_key: Option<BeaconKey>,
@@ -129,17 +129,17 @@ impl Schedule {
 
     /// An address that is tried for good, whether or not it answers.
     pub fn listed(&mut self, address: String) {
-        self.add(address, Source::Listed);
+        self.add(address, AddressSource::Listed);
     }
 
     /// An address was announced on a local network. It is dialed at once if it is new, or has a new `name`.
     pub fn found(&mut self, address: String, name: String) {
-        self.add(address, Source::Found(name));
+        self.add(address, AddressSource::Found(name));
     }
 
     /// An announcement was withdrawn. A peer that has been met there is tried once more, to see if that is so.
     pub fn lost(&mut self, name: &str) {
-        let (source, now) = (Source::Found(name.into()), self.clock.uptime());
+        let (source, now) = (AddressSource::Found(name.into()), self.clock.uptime());
         self.entries.retain(|_, entry| entry.source != source || entry.key.is_some());
         for entry in self.entries.values_mut().filter(|entry| entry.source == source) {
             (entry.said_goodbye, entry.due) = (true, Some(now));
@@ -150,7 +150,7 @@ impl Schedule {
     /// been heard is dialed. `None` means that it will not be, as when the beacon is of another network.
     pub fn heard(&mut self, address: &str, beacon: Option<&[u8]>) -> Option<Hint> {
         let (now, holdings) = (self.clock.uptime(), self.holdings.as_ref()?);
-        let earlier = self.entries.get(address).and_then(Entry::sighting).copied();
+        let earlier = self.entries.get(address).and_then(AddressEntry::sighting).copied();
         let mut sighting = earlier.unwrap_or_default();
         if let Some((sealed, key)) = beacon.zip(self.beacon_key.as_ref()) {
             let Some(beacon) = key.open(sealed) else {
@@ -163,12 +163,12 @@ impl Schedule {
             }
         }
         (sighting.at, sighting.is_since_last_try) = (now, true);
-        let due = now + sighting.courtesy(self.luck());
+        let due = now + sighting.dial_delay(self.jitter());
         if !self.entries.contains_key(address) {
-            self.insert(address.into(), Entry::new(Source::Heard(sighting), now, due));
+            self.insert(address.into(), AddressEntry::new(AddressSource::Heard(sighting), now, due));
         }
         let entry = self.entries.get_mut(address).filter(|entry| entry.sighting().is_some())?;
-        entry.source = Source::Heard(sighting);
+        entry.source = AddressSource::Heard(sighting);
         if earlier.is_some_and(|earlier| earlier.beacon != sighting.beacon) && sighting.hint != Hint::Same {
             entry.bring_forward(due);
         }
@@ -197,7 +197,7 @@ impl Schedule {
             }
         }
         for entry in self.entries.values_mut() {
-            if let (true, Some(key), Source::Heard(sighting)) =
+            if let (true, Some(key), AddressSource::Heard(sighting)) =
                 (needs_new_beacon, &self.beacon_key, &mut entry.source)
                 && let Some(beacon) = &sighting.beacon
             {
@@ -226,7 +226,7 @@ impl Schedule {
 
     /// A try has ended: with the meeting's report, or with none if there was no connection.
     pub fn ended(&mut self, address: &str, report: Option<&Report>) {
-        let (attempt, luck) = (report.map_or(Attempt::Unreachable, Attempt::of), self.luck());
+        let (attempt, jitter) = (report.map_or(Attempt::Unreachable, Attempt::of), self.jitter());
         self.dialing.remove(address);
         self.entries
             .retain(|at, entry| !(at == address && entry.said_goodbye && attempt == Attempt::Unreachable));
@@ -236,7 +236,7 @@ impl Schedule {
         let mut admitted = report.and_then(|report| report.peer).filter(|_| was_met && is_lasting);
         // A key stays with an address that still answers. Anyone can pass its meetings on from another.
         for (_, other) in self.entries.iter_mut().filter(|(at, _)| *at != address) {
-            if other.key == admitted && other.queue() == Queue::Present {
+            if other.key == admitted && other.queue() == DialQueue::Present {
                 admitted = None;
             }
             other.key.take_if(|key| Some(*key) == admitted);
@@ -251,19 +251,19 @@ impl Schedule {
             Attempt::Unreachable => doubled.min(LONGEST_PAUSE_IF_UNREACHABLE),
         };
         entry.pause = pause.min(self.longest_pause);
-        entry.bring_forward(self.clock.uptime() + shortened(entry.pause, luck));
+        entry.bring_forward(self.clock.uptime() + shortened(entry.pause, jitter));
         entry.key = admitted.or(entry.key);
         entry.last = Some(attempt);
-        if let Source::Heard(sighting) = &mut entry.source {
+        if let AddressSource::Heard(sighting) = &mut entry.source {
             sighting.is_since_last_try = false;
         }
     }
 
     pub fn peers(&self) -> Vec<Peer> {
         let now = self.clock.uptime();
-        let describe = |(address, entry): (&String, &Entry)| Peer {
+        let describe = |(address, entry): (&String, &AddressEntry)| Peer {
             address: address.clone(),
-            listed: entry.source == Source::Listed,
+            listed: entry.source == AddressSource::Listed,
             last: entry.last,
             next_in_ms: (entry.due.filter(|_| !self.dialing.contains_key(address)))
                 .map(|due| due.saturating_sub(now).as_millis() as u64),
@@ -271,19 +271,19 @@ impl Schedule {
         self.entries.iter().map(describe).collect()
     }
 
-    fn add(&mut self, address: String, source: Source) {
+    fn add(&mut self, address: String, source: AddressSource) {
         let now = self.clock.uptime();
         let Some(entry) = self.entries.get_mut(&address) else {
-            return self.insert(address, Entry::new(source, now, now));
+            return self.insert(address, AddressEntry::new(source, now, now));
         };
         entry.said_goodbye = false;
-        if entry.source != source && entry.source != Source::Listed {
+        if entry.source != source && entry.source != AddressSource::Listed {
             (entry.source, entry.due, entry.pause) = (source, Some(now), Duration::ZERO);
         }
     }
 
-    fn insert(&mut self, address: String, entry: Entry) {
-        let found = || self.entries.iter().filter(|(_, entry)| entry.source != Source::Listed);
+    fn insert(&mut self, address: String, entry: AddressEntry) {
+        let found = || self.entries.iter().filter(|(_, entry)| entry.source != AddressSource::Listed);
         if found().count() >= MAX_FOUND {
             let least = found().min_by_key(|(_, entry)| entry.worth()).map(|(address, _)| address.clone());
             self.entries.retain(|address, _| Some(address) != least.as_ref());
@@ -293,9 +293,9 @@ impl Schedule {
 
     fn advertisement(&mut self, now: Duration) -> Option<Next> {
         let psm = self.advertising.as_ref().filter(|advertising| advertising.due <= now)?.psm;
-        let ([a, b, c, _], luck) = (self.random.next_u32().to_le_bytes(), self.luck());
+        let ([a, b, c, _], jitter) = (self.random.next_u32().to_le_bytes(), self.jitter());
         let marks = &self.holdings.as_ref()?.marks;
-        self.advertising = Some(Advertising { psm, due: now + shortened(ADVERTISEMENT_LIFE, luck) });
+        self.advertising = Some(Advertising { psm, due: now + shortened(ADVERTISEMENT_LIFE, jitter) });
         Some(Next::Advertise { beacon: self.beacon_key.as_ref().map(|key| key.seal(marks, psm, [a, b, c])) })
     }
 
@@ -310,7 +310,7 @@ impl Schedule {
     }
 
     /// Those that have only to wait until they are due.
-    fn waiting(&self, now: Duration) -> impl Iterator<Item = (Duration, &String, &Entry)> {
+    fn waiting(&self, now: Duration) -> impl Iterator<Item = (Duration, &String, &AddressEntry)> {
         let busy = self.dialing.values().counts();
         self.entries.iter().filter_map(move |(address, entry)| {
             let has_room = busy.get(&entry.queue()).is_none_or(|busy| *busy < entry.queue().places());
@@ -321,12 +321,12 @@ impl Schedule {
     }
 
     /// From 0 to 1.
-    fn luck(&mut self) -> f64 {
+    fn jitter(&mut self) -> f64 {
         f64::from(self.random.next_u32()) / f64::from(u32::MAX)
     }
 }
 
 /// Takes up to a quarter off, so that a roomful of devices drifts apart.
-fn shortened(time: Duration, luck: f64) -> Duration {
-    time.mul_f64(1.0 - luck / 4.0)
+fn shortened(time: Duration, jitter: f64) -> Duration {
+    time.mul_f64(1.0 - jitter / 4.0)
 }

@@ -139,7 +139,7 @@ fn false_announcements_neither_displace_nor_delay_a_proven_peer() {
         schedule.found(number.to_string(), number.to_string());
     }
     assert_eq!(schedule.peers().len(), MAX_FOUND);
-    assert_eq!(start_all(&mut schedule).len(), Queue::Unproven.places());
+    assert_eq!(start_all(&mut schedule).len(), DialQueue::Unproven.places());
     schedule.update(holdings(0, &[1]));
     assert_eq!(start(&mut schedule).as_deref(), Some("peer"));
 }
@@ -148,7 +148,7 @@ fn false_announcements_neither_displace_nor_delay_a_proven_peer() {
 fn neither_one_key_at_many_addresses_nor_peers_that_have_left_delay_one_that_is_here() {
     let (mut schedule, clock) = with_one_peer();
     pauses(&mut schedule, &clock, &[Attempt::NothingNew]);
-    for number in 0..2 * Queue::Present.places() {
+    for number in 0..2 * DialQueue::Present.places() {
         let (thief, gone) = (format!("a thief {number}"), format!("gone {number}"));
         schedule.found(thief.clone(), thief.clone());
         end(&mut schedule, &thief, Attempt::NothingNew, Key([2; 32]));

@@ -68,11 +68,11 @@ fn releasing_memory_writes_out_the_index_and_changes_no_answer() {
     let phone = Phone::on(Phone::caught_up(&root).disk, &root, Settings::default());
     let phone = phone.holding(&[kept.enrollment(), lost.enrollment(), root.revoke(&lost)]);
     meet(&phone, &two_roots()[1]);
-    let unsealed_from = || phone.trust().unwrap().view().unsealed_from();
-    assert_eq!(unsealed_from(), 0);
+    let unflushed_from = || phone.trust().unwrap().view().unflushed_from();
+    assert_eq!(unflushed_from(), 0);
 
     phone.release_memory().unwrap();
-    assert_eq!(unsealed_from(), phone.status().unwrap().cursor);
+    assert_eq!(unflushed_from(), phone.status().unwrap().cursor);
     assert_eq!([&kept, &lost].map(|member| phone.is_trusted(&member.key()).unwrap()), [true, false]);
     phone.restart().sound_audit();
 }

@@ -6,7 +6,7 @@ use itertools::{Itertools, iproduct};
 use meetsync::Settings;
 use meetsync::fact::{Fact, Key, Role};
 use meetsync::platform::work;
-use meetsync::store::{Link, View, Wanted};
+use meetsync::store::{EnrollmentFilter, EnrollmentLink, View};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
@@ -14,10 +14,14 @@ use rand_chacha::ChaCha8Rng;
 use crate::support::{FailingDisk, Member, Phone, key, rng, roots, settings, tamper};
 
 const TARGETS: [&str; 3] = ["ana", "ben", "eve"];
-const SEARCHES: [Wanted; 3] = [
-    Wanted::ANY,
-    Wanted { name: [1; 32], test: &|link| link.enrollment().role == Role::Subkey, ..Wanted::ANY },
-    Wanted { name: [2; 32], test: &|link| link.fact.id().0[0] % 4 == 0, ..Wanted::ANY },
+const SEARCHES: [EnrollmentFilter; 3] = [
+    EnrollmentFilter::ANY,
+    EnrollmentFilter {
+        name: [1; 32],
+        test: &|link| link.enrollment().role == Role::Subkey,
+        ..EnrollmentFilter::ANY
+    },
+    EnrollmentFilter { name: [2; 32], test: &|link| link.fact.id().0[0] % 4 == 0, ..EnrollmentFilter::ANY },
 ];
 
 /// A few keys, each with many sponsors, most of which are revoked sooner or later.
@@ -53,16 +57,16 @@ fn world(rng: &mut ChaCha8Rng) -> Vec<Fact> {
     facts
 }
 
-fn is_live(view: &View, link: &Link) -> bool {
+fn is_live(view: &View, link: &EnrollmentLink) -> bool {
     view.first_revoked(&link.chain).unwrap().is_none()
 }
 
 /// Returns how many enrollments a plain walk had to pass.
-fn check(view: &View, key: &Key, wanted: Wanted, further: usize) -> usize {
+fn check(view: &View, key: &Key, wanted: EnrollmentFilter, further: usize) -> usize {
     let all: Vec<_> = view.enrollments(key).unwrap().try_collect().unwrap();
-    let is_wanted = |link: &Link| is_live(view, link) && (wanted.test)(link);
+    let is_wanted = |link: &EnrollmentLink| is_live(view, link) && (wanted.test)(link);
     let passed = all.iter().take_while(|link| !is_wanted(link)).count();
-    let ids = |links: &[Arc<Link>]| {
+    let ids = |links: &[Arc<EnrollmentLink>]| {
         links.iter().filter(|link| is_wanted(link)).map(|link| link.fact.id()).collect_vec()
     };
     let (rest, most) = (&all[passed..], further.saturating_add(1));

@@ -94,7 +94,7 @@ fn list_teams(device: &Device, ListQuery { scope, text }: ListQuery) -> Result<T
 
 fn list_revocations(device: &Device, filter: KeyFilter) -> Result<RevocationList, Error> {
     let (trust, mut revocations) = (device.trust()?, Vec::new());
-    let mut records = trust.view().latest_urgent()?;
+    let mut records = trust.view().latest_member_revocations()?;
     for record in records.by_ref().take(MAX_LISTED) {
         let record = record?;
         let Some((fact, key)) = record.fact.revocation().zip(record.fact.revoked_key()) else { continue };

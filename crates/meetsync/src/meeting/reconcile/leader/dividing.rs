@@ -7,12 +7,12 @@ use crate::meeting::codec::Bound;
 use crate::meeting::estimator::Estimator;
 use crate::meeting::limits::{MAX_PARTS, OWN_TEAMS_FIRST_FROM, PROBED_FROM_DIFFERENCE};
 use crate::meeting::message::SpanId;
-use crate::meeting::reconcile::task::{Size, Task};
+use crate::meeting::reconcile::task::{SpanSize, Task};
 use crate::meeting::reconcile::{self, Action, Context};
-use crate::meeting::schedule::Work;
+use crate::meeting::schedule::Schedulable;
 use crate::meeting::{Failure, Result};
 use crate::store::address::{self, Tier};
-use crate::store::sums::Tally;
+use crate::store::sums::Counts;
 
 impl Leader {
     pub(super) fn on_parts(
@@ -42,15 +42,19 @@ impl Leader {
         }
         let mut parts = Vec::new();
         for (span, theirs) in reconcile::parts(&task.span, &cuts).into_iter().zip(theirs) {
-            let mine = view.sum(&span, &Tally::default())?;
+            let mine = view.sum(&span, &Counts::default())?;
             let difference = theirs.difference(&mine);
             // Where neither side takes any more, there is no use in finding out what differs.
             let around = address::subtree_around(&span);
             if let Some(full) = context.full.on_both_sides(&around).filter(|_| difference > 0) {
                 self.actions.push(Action::LeaveOutFull(full));
             }
-            let size =
-                Size { mine: mine.count, theirs: theirs.count(), difference, is_large: difference > slice };
+            let size = SpanSize {
+                mine: mine.count,
+                theirs: theirs.count(),
+                difference,
+                is_large: difference > slice,
+            };
             parts.push((span, size));
         }
         // The first estimate may have counted a subtree that has been cut off since.
@@ -61,7 +65,7 @@ impl Leader {
         // The parts' estimates are rough, and must not put the whole span together again.
         // Where the sums have misled, each part that differs stands alone and the others are at least quartered.
         let (is_suspect, half, quarter) = (task.must_divide(), parts.len() / 2, parts.len() / 4);
-        let fits = |size: Size, count| match is_suspect {
+        let fits = |size: SpanSize, count| match is_suspect {
             true => size.difference == 0 && count <= quarter,
             false => size.difference <= slice && count <= half,
         };
@@ -94,10 +98,10 @@ impl Leader {
         }
         let mut parts = Vec::new();
         for span in reconcile::parts(&task.span, &cuts) {
-            let mine = view.sum(&span, &Tally::default())?.count;
+            let mine = view.sum(&span, &Counts::default())?.count;
             // The follower's items may lie anywhere, so each part is given its proportion of them.
             let difference = mine - mine.min(mine.saturating_mul(theirs) / task.size.mine);
-            parts.push((span, Size { mine, theirs, difference, is_large: difference > slice }));
+            parts.push((span, SpanSize { mine, theirs, difference, is_large: difference > slice }));
         }
         self.push_parts(task.divide(parts, |size, _| size.difference <= slice));
         Ok(true)
@@ -111,15 +115,17 @@ impl Leader {
         // Where a sketch has failed, the estimates may have been made to look small.
         let may_be_heavy = |task: &Task| task.size.is_large || !task.is_small() || task.failures > 0;
         let heavy = tasks.iter().filter(|task| has_marks(task) && may_be_heavy(task));
-        let crowded = heavy.map(|task| address::subtree_around(&task.span)).duplicates().collect_vec();
-        self.actions.extend(crowded.iter().filter(|sponsor| !sponsor.is_empty()).cloned().map(Action::Probe));
+        let busiest_subtree =
+            heavy.map(|task| address::subtree_around(&task.span)).duplicates().collect_vec();
+        self.actions
+            .extend(busiest_subtree.iter().filter(|sponsor| !sponsor.is_empty()).cloned().map(Action::Probe));
         // One slice of marks can take a whole meeting, if it has only a small share of the link.
         let slow =
             tasks.iter().filter(|task| task.is_urgent() && task.size.difference > PROBED_FROM_DIFFERENCE);
         self.actions.extend(slow.map(|task| address::subtree_around(&task.span)).unique().map(Action::Probe));
         for mut task in tasks {
             task.is_probed |=
-                address::is_own(&task.span) && crowded.contains(&address::subtree_around(&task.span));
+                address::is_own(&task.span) && busiest_subtree.contains(&address::subtree_around(&task.span));
             self.push(task);
         }
     }

@@ -6,13 +6,13 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 
-use super::drift::Drift;
+use super::concurrent_changes::ConcurrentChanges;
 use super::lookahead::Lookahead;
-use super::open::{End, Next, Open, State};
+use super::open::{AfterAnswer, End, OpenSpan, SpanState};
 use super::own_teams::OwnTeams;
 use super::sweeps::Sweeps;
-use super::task::{Size, Task};
-use super::{Action, Context, Peer};
+use super::task::{SpanSize, Task};
+use super::{Action, Context, PeerState};
 use crate::meeting::codec::WireSpan;
 use crate::meeting::estimator::Estimator;
 use crate::meeting::limits::{
@@ -20,15 +20,15 @@ use crate::meeting::limits::{
     OWN_TEAMS_FIRST_FROM, URGENT_ASKS, WHOLE_TIER_DIFFERENCE,
 };
 use crate::meeting::message::{Ask, Contents, Message, SpanId, Step};
-use crate::meeting::schedule::{FairQueue, Work};
+use crate::meeting::schedule::{FairQueue, Schedulable};
 use crate::meeting::{Failure, Result, Side};
 use crate::store::View;
 use crate::store::address::{self, Span, Tier};
-use crate::store::sums::{Digest, Tally};
+use crate::store::sums::{Counts, Digest};
 
 pub struct Leader {
     queue: FairQueue<Task>,
-    open: BTreeMap<SpanId, Open>,
+    open: BTreeMap<SpanId, OpenSpan>,
     /// For each number, how many `Cells` the follower has yet to send unasked. They outlast the span.
     cells_to_come: [u8; MAX_OPEN_SPANS as usize],
     own_teams: OwnTeams,
@@ -41,7 +41,7 @@ pub struct Leader {
     has_finished: bool,
     /// The follower had the same items to begin with, and answers no questions.
     is_same: bool,
-    pub peer: Peer,
+    pub peer: PeerState,
     /// What it wants done, until the call returns.
     actions: Vec<Action>,
 }
@@ -60,7 +60,7 @@ impl Leader {
             sweeps: Sweeps::default(),
             has_finished: false,
             is_same: false,
-            peer: Peer::default(),
+            peer: PeerState::default(),
             actions: Vec::new(),
         }
     }
@@ -70,8 +70,8 @@ impl Leader {
         let (view, everything) = (context.view()?, address::everything());
         let digest = view.sum(&everything, &Digest::default())?;
         let [fingerprint, answer] = [Side::Listener, Side::Dialer]
-            .map(|side| super::fingerprint_of_all(&digest, &context.terms.salt, side));
-        self.if_same = (answer, view.sum(&everything, &Tally::default())?.count);
+            .map(|side| super::fingerprint_of_all(&digest, &context.parameters.salt, side));
+        self.if_same = (answer, view.sum(&everything, &Counts::default())?.count);
         self.say(Message::Everything { fingerprint, vouches: context.vouches_for(&view) });
         let rest = Tier::RevokedSubkeys.span().start..Tier::Rest.span().end;
         for span in [Tier::RevokedMembers.span(), Tier::Members.span(), rest] {
@@ -98,9 +98,9 @@ impl Leader {
                 self.on_parts(context, id, &cuts.0, &parts.0, vouches)?
             }
             Message::AskAgain(id) if self.asked(id)?.task.level == 0 && !self.asked(id)?.task.is_repeated => {
-                self.asked(id)?.state = State::PutOff;
+                self.asked(id)?.state = SpanState::Deferred;
             }
-            Message::Served(id) => _ = self.open.get_mut(&id).map(Open::on_served),
+            Message::Served(id) => _ = self.open.get_mut(&id).map(OpenSpan::on_served),
             Message::Everything { fingerprint, vouches } if fingerprint == self.if_same.0 => {
                 self.open.clear();
                 (self.is_same, self.peer.items) = (true, self.if_same.1);
@@ -125,8 +125,8 @@ impl Leader {
 
     /// Repeats the first questions that the follower has put off, behind this side's revocations.
     fn ask_again(&mut self, context: &Context) -> Result<()> {
-        let is_due = |_: &SpanId, open: &mut Open| {
-            matches!(open.state, State::PutOff) && !context.has_revocations_to_send
+        let is_due = |_: &SpanId, open: &mut OpenSpan| {
+            matches!(open.state, SpanState::Deferred) && !context.has_revocations_to_send
         };
         for (_, open) in self.open.extract_if(.., is_due).collect_vec() {
             self.ask(context, Task { is_repeated: true, ..open.task })?;
@@ -137,11 +137,11 @@ impl Leader {
     fn move_differences(&mut self, context: &Context) -> Result<()> {
         // Nothing more is asked for from a subtree that has turned out to be full.
         self.open.retain(|_, open| {
-            !matches!(open.state, State::Found(..))
+            !matches!(open.state, SpanState::Found(..))
                 || !context.progress.outside_full(&open.task.span).is_empty()
         });
         // Between an answer and the next question, the search would seem to be over.
-        if self.open.values().any(|open| matches!(open.state, State::Found(..))) {
+        if self.open.values().any(|open| matches!(open.state, SpanState::Found(..))) {
             self.start_tasks(context)?;
         }
         // Facts that arrive with a revocation are verified with it, and so hold it up.
@@ -152,7 +152,7 @@ impl Leader {
         for id in self.open.keys().copied().sorted_by_key(|id| !self.open[id].task.is_urgent()) {
             let ahead = self.bytes_ahead();
             let Some(open) = self.open.get_mut(&id) else { continue };
-            if let State::Found(difference, _) = &open.state
+            if let SpanState::Found(difference, _) = &open.state
                 && (!(is_searching || is_rechecking) || difference.len() <= NEGLIGIBLE_DIFFERENCE)
             {
                 if open.task.level == 0 && difference.len() as u64 > OWN_TEAMS_FIRST_FROM {
@@ -196,8 +196,8 @@ impl Leader {
         Ok(())
     }
 
-    pub fn room(&self) -> usize {
-        self.queue.room() + self.open.values().map(Open::room).sum::<usize>()
+    pub fn memory_bytes(&self) -> usize {
+        self.queue.memory_bytes() + self.open.values().map(OpenSpan::memory_bytes).sum::<usize>()
     }
 
     fn say(&mut self, message: Message) {
@@ -207,7 +207,7 @@ impl Leader {
     fn on_cells(&mut self, context: &Context, id: SpanId, cells: &[u8]) -> Result<()> {
         let to_come = self.cells_to_come.get_mut(usize::from(id)).ok_or(Failure::OUT_OF_TURN)?;
         let is_unasked = std::mem::replace(to_come, to_come.saturating_sub(1)) > 0;
-        match self.open.get_mut(&id).filter(|open| matches!(open.state, State::Short(_))) {
+        match self.open.get_mut(&id).filter(|open| matches!(open.state, SpanState::NeedsCells(_))) {
             Some(open) => open.on_cells(context, cells).and_then(|next| self.go_on(context, id, next)),
             // The sketch was decoded while they were on their way.
             None if is_unasked => Ok(()),
@@ -215,18 +215,21 @@ impl Leader {
         }
     }
 
-    fn go_on(&mut self, context: &Context, id: SpanId, next: Next) -> Result<()> {
+    fn go_on(&mut self, context: &Context, id: SpanId, next: AfterAnswer) -> Result<()> {
         match next {
-            Next::Move => {}
-            Next::AwaitCells if self.cells_to_come[usize::from(id)] > 0 => {}
-            Next::AwaitCells => self.say(Message::More(id)),
-            Next::End(end) => self.close(context, id, end)?,
+            AfterAnswer::Move => {}
+            AfterAnswer::AwaitCells if self.cells_to_come[usize::from(id)] > 0 => {}
+            AfterAnswer::AwaitCells => self.say(Message::More(id)),
+            AfterAnswer::End(end) => self.close(context, id, end)?,
         }
         Ok(())
     }
 
-    fn asked(&mut self, id: SpanId) -> Result<&mut Open> {
-        self.open.get_mut(&id).filter(|open| matches!(open.state, State::Asked)).ok_or(Failure::OUT_OF_TURN)
+    fn asked(&mut self, id: SpanId) -> Result<&mut OpenSpan> {
+        self.open
+            .get_mut(&id)
+            .filter(|open| matches!(open.state, SpanState::Asked))
+            .ok_or(Failure::OUT_OF_TURN)
     }
 
     fn start_tasks(&mut self, context: &Context) -> Result<()> {
@@ -249,7 +252,9 @@ impl Leader {
             let bytes = if context.progress.covers(&task.span) {
                 0
             } else if pieces != [task.span.clone()] {
-                pieces.into_iter().for_each(|span| self.push(Task { span, size: Size::default(), ..task }));
+                pieces
+                    .into_iter()
+                    .for_each(|span| self.push(Task { span, size: SpanSize::default(), ..task }));
                 0
             } else if self.divide_alone(context, &task)? {
                 0
@@ -274,18 +279,20 @@ impl Leader {
     fn widened_if_cut_off(&self, context: &Context, task: Task) -> Result<Option<Task>> {
         let Some(span) = cut_off_around(&context.view()?, &task)? else { return Ok(Some(task)) };
         // If it has a full subtree, or its items still count, it would be cut up and each piece widened again.
-        let still_counts = context.view()?.sum(&span, &Tally::default())?.count > 0;
+        let still_counts = context.view()?.sum(&span, &Counts::default())?.count > 0;
         if still_counts || context.progress.outside_full(&span) != [span.clone()] {
             return Ok(Some(task));
         }
         let is_asked = self.open.values().any(|open| open.task.span == span);
-        Ok((!is_asked).then_some(Task { span, size: Size::default(), ..task }))
+        Ok((!is_asked).then_some(Task { span, size: SpanSize::default(), ..task }))
     }
 
     fn ask(&mut self, context: &Context, task: Task) -> Result<()> {
         let view = context.view()?;
-        let (mine, drift) =
-            (view.sum(&task.span, &Tally::default())?, Drift::from_now(context, &view, &task.span)?);
+        let (mine, concurrent_changes) = (
+            view.sum(&task.span, &Counts::default())?,
+            ConcurrentChanges::from_now(context, &view, &task.span)?,
+        );
         let id = (0..MAX_OPEN_SPANS).find(|id| !self.open.contains_key(id)).expect("the caller saw room");
         let is_first = task.level == 0;
         let is_fine = task.size.difference > 0 || (is_first && task.tier() > Tier::Members);
@@ -305,8 +312,8 @@ impl Leader {
             divide: task.must_divide(),
         }));
         self.urgent_asks += usize::from(task.is_urgent() && task.size.difference > 0);
-        let mut open = Open::new(task);
-        open.drift = drift;
+        let mut open = OpenSpan::new(task);
+        open.concurrent_changes = concurrent_changes;
         self.open.insert(id, open);
         Ok(())
     }
@@ -319,7 +326,7 @@ impl Leader {
     }
 
     fn close(&mut self, context: &Context, id: SpanId, end: End) -> Result<()> {
-        let Some(Open { task, .. }) = self.open.remove(&id) else { return Ok(()) };
+        let Some(OpenSpan { task, .. }) = self.open.remove(&id) else { return Ok(()) };
         self.actions.push(Action::Cancel(id));
         let failures = match end {
             End::Agreed { vouches, peer_vouches } => {
@@ -334,7 +341,7 @@ impl Leader {
                 }
                 let cuts = super::cuts(&view, &task.span)?;
                 let parts = super::parts(&task.span, &cuts).into_iter().filter(|_| !cuts.is_empty());
-                parts.for_each(|span| self.push(Task { span, size: Size::default(), ..task.clone() }));
+                parts.for_each(|span| self.push(Task { span, size: SpanSize::default(), ..task.clone() }));
                 return Ok(());
             }
             End::GivenUp => return Ok(()),
@@ -342,7 +349,7 @@ impl Leader {
             End::Failed => task.failures.saturating_add(1),
             End::MustDivide => Task::FAILURES_TO_DIVIDE,
         };
-        self.push(Task { failures, level: task.level.saturating_add(1), size: Size::default(), ..task });
+        self.push(Task { failures, level: task.level.saturating_add(1), size: SpanSize::default(), ..task });
         Ok(())
     }
 

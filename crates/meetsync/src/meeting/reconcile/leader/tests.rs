@@ -13,7 +13,7 @@ fn chain(keys: &[u8]) -> Subtree {
 
 /// A part of a first question, of which the follower has all.
 fn task(span: Span, difference: u64) -> Task {
-    let size = Size { mine: 0, theirs: difference, difference, is_large: difference == LARGE };
+    let size = SpanSize { mine: 0, theirs: difference, difference, is_large: difference == LARGE };
     Task { size, level: 1, ..Task::new(span, Step::Rest) }
 }
 
@@ -29,11 +29,11 @@ fn start_tasks(leader: &mut Leader) {
 #[test]
 fn without_room_on_the_link_only_a_few_dozen_spans_are_divided_alone_but_every_small_one_is_asked_about() {
     let mut leader = Leader::new(&[0; 32]);
-    leader.open.insert(0, Open::new(task(Tier::Rest.span(), 1)));
+    leader.open.insert(0, OpenSpan::new(task(Tier::Rest.span(), 1)));
     leader.open.values_mut().for_each(|open| open.expected_bytes = 1 << 20);
     for key in 0..40 {
         let flood = task(Tier::RevokedMembers.subtree(&chain(&[1, key])), LARGE);
-        leader.push(Task { size: Size { mine: LARGE, theirs: 0, ..flood.size }, ..flood });
+        leader.push(Task { size: SpanSize { mine: LARGE, theirs: 0, ..flood.size }, ..flood });
     }
     start_tasks(&mut leader);
     assert_eq!(leader.queue.len(), 40 - DIVIDED_ALONE_AHEAD);
@@ -59,13 +59,13 @@ fn a_slices_worth_of_a_child_moves_between_two_divisions() {
 /// The follower divides `whole` into parts with so many items.
 fn divided(whole: Task, counts: &[u64]) -> Leader {
     let (mut leader, start) = (Leader::new(&[0; 32]), whole.span.start.clone());
-    leader.open.insert(0, Open::new(whole));
+    leader.open.insert(0, OpenSpan::new(whole));
     let cuts =
         (1..counts.len() as u8).map(|last| Bound::after(&[], &[&start[..], &[last]].concat())).collect_vec();
     let estimator = |count: &u64| {
-        let mut tally = Tally::default();
-        tally.count = *count;
-        Estimator::of(&tally, 0)
+        let mut counts = Counts::default();
+        counts.count = *count;
+        Estimator::of(&counts, 0)
     };
     let parts = counts.iter().map(estimator).collect_vec();
     Fixture::new().with_context(|context| leader.on_parts(context, 0, &cuts, &parts, true)).unwrap();
@@ -76,7 +76,7 @@ fn divided(whole: Task, counts: &[u64]) -> Leader {
 fn only_the_first_division_counts_the_peers_items_and_shortens_the_lookahead_for_a_large_part_that_stands_out()
  {
     let has_short_lookahead = |leader: &Leader| {
-        let mut ahead = Open::new(task(Tier::Rest.span(), 1));
+        let mut ahead = OpenSpan::new(task(Tier::Rest.span(), 1));
         ahead.expected_bytes = 25_000;
         let next = task(Tier::Rest.span(), 100);
         !Fixture::new()
@@ -142,8 +142,8 @@ fn a_leader_vouches_only_if_it_could_when_it_took_its_sums_and_still_can() {
 fn a_slice_waits_while_a_whole_tier_is_asked_about_once_more() {
     for (failures, waits) in [(0, false), (1, true)] {
         let mut leader = Leader::new(&[0; 32]);
-        leader.open.insert(0, Open::new(Task { failures, ..task(Tier::Members.span(), 0) }));
-        leader.open.insert(1, Open::new(task(Tier::Rest.span(), 10)));
+        leader.open.insert(0, OpenSpan::new(Task { failures, ..task(Tier::Members.span(), 0) }));
+        leader.open.insert(1, OpenSpan::new(task(Tier::Rest.span(), 10)));
         let items = Items::Listed((0..10).map(u64::to_be_bytes).collect());
         let actions = Fixture::new().with_context(|context| {
             leader.handle(context, Message::Contents(Contents::new(1, 10, [0; 16], true, items)))?;

@@ -4,7 +4,7 @@ use meetsync::meeting::wire::{
     Announcement, Ask, Bound, Contents, Estimator, Fault, Items, List, Message, Omission, Step, WireSpan,
 };
 use meetsync::store::Subtree;
-use meetsync::store::sums::Tally;
+use meetsync::store::sums::Counts;
 use serde_bytes::ByteBuf;
 
 use super::{Section, assert_is_frozen, assert_is_read_and_written_back, encode, frozen, variants};
@@ -16,7 +16,7 @@ fn examples() -> Vec<Message> {
     let subtree: Subtree = [key("root0"), key("admin")].into_iter().collect();
     let subtrees = || List(vec![subtree.clone(), Subtree::default()]);
     let span = || WireSpan::of(&(vec![3, 1, 7]..vec![3, 1, 9, 9]));
-    let mut tally = Tally::default();
+    let mut tally = Counts::default();
     (tally.count, tally.ones) = (70_000, std::array::from_fn(|place| 200 - place as u8));
     let estimator = |counters| Estimator::of(&tally, counters);
     let contents = |items| Contents::new(5, 70_000, *b"its fingerprint.", true, items);

@@ -3,7 +3,7 @@
 use meetsync::fact::{Fact, Role};
 use meetsync::meeting::wire::Estimator;
 use meetsync::store::address::{self, Tier};
-use meetsync::store::sums::{Digest, Sketch, Sum, Tally};
+use meetsync::store::sums::{Counts, Digest, Sketch, Sum};
 
 use super::{Section, assert_is_frozen, encode};
 use crate::frozen::FROZEN;
@@ -30,7 +30,7 @@ pub fn today() -> Section {
     let tiers = Tier::ALL.iter().enumerate().map(|(number, tier)| (format!("tier {number}"), tier.span()));
     for (name, span) in tiers.chain([("all".into(), all)]) {
         let sketch = |cells| view.sum(&span, &Sketch::empty(cells)).unwrap().to_bytes();
-        let (tally, digest) = (view.sum(&span, &Tally::default()), view.sum(&span, &Digest::default()));
+        let (tally, digest) = (view.sum(&span, &Counts::default()), view.sum(&span, &Digest::default()));
         sums.extend([
             (format!("{name}: estimator"), encode(&Estimator::of(&tally.unwrap(), 64))),
             (format!("{name}: 8 cells"), sketch(8)),

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use meetsync::meeting::Side;
 use meetsync::meeting::wire::{Ask, Contents, Estimator, Items, Message, Step, WireSpan};
 use meetsync::store::address::Span;
-use meetsync::store::sums::{Sketch, Sum, Tally};
+use meetsync::store::sums::{Counts, Sketch, Sum};
 
 use super::{OldPeer, Short, items, short};
 
@@ -14,7 +14,7 @@ fn span(id: u8) -> Span {
 }
 
 fn ask(old: &mut OldPeer, id: u8) {
-    let estimator = Estimator::of(&old.sum(&span(id), Tally::default()), 64);
+    let estimator = Estimator::of(&old.sum(&span(id), Counts::default()), 64);
     old.link.say(Message::Ask(Ask {
         id,
         span: WireSpan::of(&span(id)),

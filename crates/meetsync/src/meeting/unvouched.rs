@@ -6,15 +6,15 @@ use super::codec::List;
 use super::message::{Message, Omission};
 use super::{Host, Result};
 use crate::ingest::Declined;
-use crate::store::{Position, Subtrees};
+use crate::store::{Position, SubtreeSet};
 
 #[derive(Default)]
-pub struct Doubts {
-    told: Subtrees,
+pub struct Unvouched {
+    told: SubtreeSet,
     as_of: Option<(Arc<Declined>, Position)>,
 }
 
-impl Doubts {
+impl Unvouched {
     /// What the peer must be told, if there is anything new. Any link may have brought another enrollment of a
     /// declined key.
     pub fn update(&mut self, host: &Host) -> Result<Option<Message>> {
@@ -24,12 +24,12 @@ impl Doubts {
         if declined.is_empty() || self.as_of.as_ref().is_some_and(is_told) {
             return Ok(None);
         }
-        let doubts = host.ledger.in_doubt(&view)?;
+        let unvouched = host.ledger.unvouched_subtrees(&view)?;
         self.as_of = Some((declined, view.end()));
-        if doubts.iter().all(|subtree| self.told.holds(subtree)) {
+        if unvouched.iter().all(|subtree| self.told.holds(subtree)) {
             return Ok(None);
         }
-        self.told = doubts;
+        self.told = unvouched;
         Ok(Some(Message::LeftOut(Omission::Unvouched, List(self.told.to_vec()))))
     }
 }

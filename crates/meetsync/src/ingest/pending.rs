@@ -13,7 +13,7 @@ use crate::trust::Trust;
 
 /// Whose cap a pending fact counts against. It follows the author's standing at the time of asking.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Queue {
+enum PendingQueue {
     Strangers,
     /// A root, admin or device.
     Own(Key),
@@ -22,13 +22,13 @@ enum Queue {
 }
 
 /// How many facts wait in each queue, during one commit.
-pub(super) struct Queues<'a> {
+pub(super) struct PendingQueues<'a> {
     trust: Trust<'a>,
     cap: usize,
-    lengths: HashMap<Queue, usize>,
+    lengths: HashMap<PendingQueue, usize>,
 }
 
-impl<'a> Queues<'a> {
+impl<'a> PendingQueues<'a> {
     pub fn count(trust: Trust<'a>, cap: usize) -> Result<Self> {
         let mut lengths = HashMap::new();
         for (author, count) in trust.view().pending()?.into_values().counts() {
@@ -45,11 +45,11 @@ impl<'a> Queues<'a> {
     }
 }
 
-fn queue_of(trust: &Trust, author: Key) -> Result<Queue> {
-    let Some(grant) = trust.best_grant(&author)? else { return Ok(Queue::Strangers) };
+fn queue_of(trust: &Trust, author: Key) -> Result<PendingQueue> {
+    let Some(grant) = trust.best_grant(&author)? else { return Ok(PendingQueue::Strangers) };
     Ok(match (trust.first_revoked(&grant.chain)?, grant.chain.last()) {
-        (Some(cut), _) => Queue::Below(grant.chain[cut]),
-        (None, Some(sponsor)) if grant.role == Role::Subkey => Queue::Below(*sponsor),
-        (None, _) => Queue::Own(author),
+        (Some(cut), _) => PendingQueue::Below(grant.chain[cut]),
+        (None, Some(sponsor)) if grant.role == Role::Subkey => PendingQueue::Below(*sponsor),
+        (None, _) => PendingQueue::Own(author),
     })
 }

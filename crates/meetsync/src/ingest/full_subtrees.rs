@@ -4,7 +4,7 @@ use itertools::Itertools;
 
 use super::Ledger;
 use super::allowance::Overflow;
-use crate::store::{Generation, Result, Subtree, View, Watched, crowded};
+use crate::store::{Generation, Result, Subtree, View, Watched, busiest_subtree};
 
 /// A thief can fill any number of subtrees of its own. The widest are the ones to tell of.
 const MAX_WATCHED: usize = 32;
@@ -56,9 +56,9 @@ impl Ledger {
         known.overflows.retain(|known| known.subtree != overflow.subtree);
         known.overflows.push(overflow);
         if known.overflows.len() > view.caps().known_full {
-            let crowded = crowded(known.overflows.iter().map(|known| &known.subtree));
+            let busiest_subtree = busiest_subtree(known.overflows.iter().map(|known| &known.subtree));
             let inside =
-                known.overflows.iter().enumerate().filter(|(_, known)| crowded.holds(&known.subtree));
+                known.overflows.iter().enumerate().filter(|(_, known)| busiest_subtree.holds(&known.subtree));
             let narrowest = inside.max_by_key(|(_, known)| known.subtree.len()).map_or(0, |(place, _)| place);
             known.overflows.remove(narrowest);
         }

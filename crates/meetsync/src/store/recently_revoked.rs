@@ -18,20 +18,20 @@ const DATED: usize = 12;
 /// room for a sibling.
 const MOST_IN_SUBTREE: [usize; 3] = [5, 3, 2];
 
-/// Their [homes](View::home), the last to be revoked first.
+/// Their [homes](View::first_subtree), the last to be revoked first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct RecentlyRevoked(Vec<Subtree>);
 
 impl RecentlyRevoked {
-    pub fn add(&mut self, home: Subtree) {
-        self.0.insert(0, home);
+    pub fn add(&mut self, first_subtree: Subtree) {
+        self.0.insert(0, first_subtree);
         if self.0.len() > KEPT {
-            self.0.remove(self.oldest_where_crowded());
+            self.0.remove(self.oldest_in_busiest_subtree());
         }
     }
 
     /// Steps down into the child with the most entries, while that has more than its share. Further down, a share is one.
-    fn oldest_where_crowded(&self) -> usize {
+    fn oldest_in_busiest_subtree(&self) -> usize {
         let mut places = (0..self.0.len()).collect_vec();
         for level in 0..=MAX_CHAIN {
             let most = MOST_IN_SUBTREE.get(level).copied().unwrap_or(1);
@@ -54,49 +54,59 @@ impl View {
     pub fn recently_revoked(&self) -> Result<Vec<Key>> {
         let (last, earlier) = self.recently_revoked.0.split_at(self.recently_revoked.0.len().min(DATED));
         let mut dated = Vec::new();
-        for home in last {
-            let revocation = home.last().map(|key| self.revocation(key)).transpose()?.flatten();
-            dated.push((revocation.map(|fact| fact.date()), home));
+        for first_subtree in last {
+            let revocation = first_subtree.last().map(|key| self.revocation(key)).transpose()?.flatten();
+            dated.push((revocation.map(|fact| fact.date()), first_subtree));
         }
         dated.iter_mut().take(1).for_each(|(date, _)| *date = Some(Date::MAX));
         dated.sort_by_key(|(date, _)| Reverse(*date));
         let (mut first, mut behind): (Vec<&Subtree>, _) = (Vec::new(), Vec::new());
-        for home in dated.into_iter().map(|(_, home)| home).chain(earlier) {
+        for first_subtree in dated.into_iter().map(|(_, first_subtree)| first_subtree).chain(earlier) {
             let has_room = |(level, most): (usize, &usize)| {
-                first.iter().filter(|other| branch(other, level) == branch(home, level)).count() < *most
+                first.iter().filter(|other| branch(other, level) == branch(first_subtree, level)).count()
+                    < *most
             };
             if MOST_IN_SUBTREE.iter().enumerate().all(has_room) {
-                first.push(home)
+                first.push(first_subtree)
             } else {
-                behind.push(home)
+                behind.push(first_subtree)
             }
         }
-        Ok(first.into_iter().chain(behind).filter_map(|home| home.last().copied()).collect())
+        Ok(first
+            .into_iter()
+            .chain(behind)
+            .filter_map(|first_subtree| first_subtree.last().copied())
+            .collect())
     }
 }
 
 /// The subtree at that level which an entry counts against. It is never that of its own key, which a thief could fill.
-fn branch(home: &Subtree, level: usize) -> (&[Key], bool) {
-    (&home[..home.len().min(level + 1)], home.len() > level + 1)
+fn branch(first_subtree: &Subtree, level: usize) -> (&[Key], bool) {
+    (&first_subtree[..first_subtree.len().min(level + 1)], first_subtree.len() > level + 1)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn home(region: u8, team: u8, device: u8) -> Subtree {
+    fn first_subtree(region: u8, team: u8, device: u8) -> Subtree {
         [0, region, team, device].into_iter().map(|byte| Key([byte; 32])).collect()
     }
 
     #[test]
     fn neighbours_outlast_old_ones_and_floods_in_other_teams_and_regions() {
         let mut recent = RecentlyRevoked::default();
-        (0..255).for_each(|old| recent.add(home(1 + old % 25, old, 1)));
-        let neighbours = [home(3, 0, 0).up_to(2), home(1, 1, 3), home(1, 1, 2), home(2, 200, 1)];
-        neighbours.iter().for_each(|home| recent.add(home.clone()));
-        (0..200).for_each(|junk| recent.add(home(2, 201 + junk % 3, junk)));
-        (0..200).for_each(|junk| recent.add(home(3, junk, 9)));
-        assert!(neighbours.iter().all(|home| recent.0.contains(home)));
+        (0..255).for_each(|old| recent.add(first_subtree(1 + old % 25, old, 1)));
+        let neighbours = [
+            first_subtree(3, 0, 0).up_to(2),
+            first_subtree(1, 1, 3),
+            first_subtree(1, 1, 2),
+            first_subtree(2, 200, 1),
+        ];
+        neighbours.iter().for_each(|first_subtree| recent.add(first_subtree.clone()));
+        (0..200).for_each(|junk| recent.add(first_subtree(2, 201 + junk % 3, junk)));
+        (0..200).for_each(|junk| recent.add(first_subtree(3, junk, 9)));
+        assert!(neighbours.iter().all(|first_subtree| recent.0.contains(first_subtree)));
         assert_eq!(recent.0.len(), KEPT);
     }
 

@@ -8,7 +8,7 @@ use super::Context;
 use super::difference::held;
 use super::sketching::is_whole_tiers;
 use crate::meeting::Result;
-use crate::meeting::codec::Short;
+use crate::meeting::codec::ShortId;
 use crate::store::View;
 use crate::store::address::{self, Span, Tier};
 use crate::store::sums::{Sketch, Sum};
@@ -16,13 +16,13 @@ use crate::store::sums::{Sketch, Sum};
 /// Members and their marks change far less than the rest.
 const CELLS_FOR_MEMBERS: usize = 256;
 
-pub struct Drift {
+pub struct ConcurrentChanges {
     /// Of the span, when the question left.
     sketch: Sketch,
     facts_from_elsewhere: u64,
 }
 
-impl Drift {
+impl ConcurrentChanges {
     /// Only for whole tiers, whose sketches are at hand. A part of one has only its share of the changes.
     pub fn from_now(context: &Context, view: &View, span: &Span) -> Result<Option<Self>> {
         if !is_whole_tiers(span) {
@@ -34,12 +34,12 @@ impl Drift {
         Ok(Some(Self { sketch, facts_from_elsewhere: facts_from_elsewhere(context, view) }))
     }
 
-    pub fn room(&self) -> usize {
-        self.sketch.room()
+    pub fn memory_bytes(&self) -> usize {
+        self.sketch.memory_bytes()
     }
 
     /// The items that have come or been cut off, unless they are too many to tell.
-    pub fn changes(&self, context: &Context, view: &View, span: &Span) -> Result<Vec<Short>> {
+    pub fn changes(&self, context: &Context, view: &View, span: &Span) -> Result<Vec<ShortId>> {
         if facts_from_elsewhere(context, view) == self.facts_from_elsewhere {
             return Ok(Vec::new());
         }
@@ -60,7 +60,7 @@ fn facts_from_elsewhere(context: &Context, view: &View) -> u64 {
 }
 
 /// Whether a change follows from a revocation that the follower has sent.
-fn is_from_peer(context: &Context, view: &View, span: &Span, short: &Short) -> Result<bool> {
+fn is_from_peer(context: &Context, view: &View, span: &Span, short: &ShortId) -> Result<bool> {
     if context.inbox.known_revoked.is_empty() {
         return Ok(false);
     }

@@ -8,59 +8,60 @@ use serde::{Deserialize, Serialize};
 
 use strum::{EnumCount, IntoEnumIterator};
 
-use super::blocks::{BlockSink, BlockSource, Place, Shared};
-use super::entry::{self, Posting, Table};
+use super::blocks::{BlockHandle, BlockSink, BlockSource, ReadContext};
+use super::entry::{self, Keyspace, Posting};
 use super::filter::Hash;
+use super::keyspace::{KeyspaceReader, KeyspaceWriter, Layout};
 use super::scan::Scan;
-use super::table::{Layout, TableReader, TableWriter};
 use super::tree::{Cursor, Root, Tree, TreeWriter};
 use crate::platform::Disk;
 use crate::store::error::{Result, damaged};
 use crate::store::files::{self, Series};
-use crate::store::sums::{Digest, Sketch, Sum, Tally, Totals};
+use crate::store::sums::{Counts, Digest, Sketch, Sum, Totals};
 use crate::store::usage::Usage;
 
-pub const RUNS: Series = Series("index");
+pub const TABLE_FILES: Series = Series("index");
 
 /// The key of the grand totals. It is above every entry.
 const END: &[u8] = &[u8::MAX];
 /// Each tier begins with running totals, since a start adds up every tier, unless no more than this lies before it.
-const UNMARKED_TIER_ENTRIES: u64 = 256;
+const MAX_ENTRIES_WITHOUT_TOTALS: u64 = 256;
 const TOTALS_LEAF_BYTES: usize = 2048;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Footer {
-    tables: [Option<Layout>; Table::COUNT],
+    keyspaces: [Option<Layout>; Keyspace::COUNT],
     totals: [Root; 3],
-    usage: Place,
+    usage: BlockHandle,
     fingerprint: u64,
 }
 
-pub struct Run {
+pub struct SortedTable {
     pub number: u64,
     pub bytes: u64,
     source: BlockSource,
     /// Those that have entries.
-    tables: [Option<TableReader>; Table::COUNT],
+    keyspaces: [Option<KeyspaceReader>; Keyspace::COUNT],
     totals: [Tree; 3],
     footer: Footer,
 }
 
-impl Run {
-    pub fn open(disk: &dyn Disk, number: u64, shared: Arc<Shared>) -> Result<Self> {
-        let file = files::open(disk, &RUNS.name(number))?;
+impl SortedTable {
+    pub fn open(disk: &dyn Disk, number: u64, context: Arc<ReadContext>) -> Result<Self> {
+        let file = files::open(disk, &TABLE_FILES.name(number))?;
         let bytes = file.size()?;
-        let source = BlockSource::new(file, salt(number), shared);
+        let source = BlockSource::new(file, salt(number), context);
         let footer: Footer =
             postcard::from_bytes(&source.footer()?).map_err(|_| damaged("an index has no footer"))?;
         Ok(Self::new(number, bytes, source, footer))
     }
 
     fn new(number: u64, bytes: u64, source: BlockSource, footer: Footer) -> Self {
-        let table =
-            |index: usize| Some(TableReader::new(Table::from_repr(index as u8)?, footer.tables[index]?));
+        let keyspace = |index: usize| {
+            Some(KeyspaceReader::new(Keyspace::from_repr(index as u8)?, footer.keyspaces[index]?))
+        };
         let totals = footer.totals.map(|root| Tree::new(root, false));
-        Self { number, bytes, source, tables: std::array::from_fn(table), totals, footer }
+        Self { number, bytes, source, keyspaces: std::array::from_fn(keyspace), totals, footer }
     }
 
     /// The same run for one pass over it, which reads every block from the disk.
@@ -70,30 +71,31 @@ impl Run {
 
     /// Tells these runs from others of the same names, as in an old copy. It is a sum over their entries, so
     /// merging does not change it.
-    pub fn fingerprint(runs: &[Arc<Self>]) -> u64 {
-        runs.iter().fold(0, |sum, run| sum.wrapping_add(run.footer.fingerprint))
+    pub fn fingerprint(tables: &[Arc<Self>]) -> u64 {
+        tables.iter().fold(0, |sum, table| sum.wrapping_add(table.footer.fingerprint))
     }
 
-    pub fn entries_in(&self, table: Table) -> u64 {
-        self.footer.tables[table as usize].map_or(0, |layout| layout.entries)
+    pub fn entries_in(&self, keyspace: Keyspace) -> u64 {
+        self.footer.keyspaces[keyspace as usize].map_or(0, |layout| layout.entries)
     }
 
     /// A cursor at `start` in its table, unless that is empty, or plainly has no entry that begins with `hash`.
     #[inline]
     pub fn seek(&self, hash: Option<Hash>, start: &[u8]) -> Result<Option<Cursor<'_>>> {
-        let table = start.first().and_then(|table| self.tables.get(usize::from(*table))?.as_ref());
-        table.map_or(Ok(None), |table| table.seek(&self.source, hash, start))
+        let keyspace =
+            start.first().and_then(|keyspace| self.keyspaces.get(usize::from(*keyspace))?.as_ref());
+        keyspace.map_or(Ok(None), |keyspace| keyspace.seek(&self.source, hash, start))
     }
 
     /// Reads every block from the disk, which checks its checksum, and takes in the items that it lists.
-    pub fn read_whole(&self, listed: &mut Tally) -> Result<()> {
-        let run = self.in_order();
-        run.source.shared.health.watch(run.source.footer())?;
-        run.source.shared.health.watch(run.usage())?;
+    pub fn read_whole(&self, listed: &mut Counts) -> Result<()> {
+        let table = self.in_order();
+        table.source.context.health.watch(table.source.footer())?;
+        table.source.context.health.watch(table.usage())?;
         let mut cursors = Vec::new();
-        for (table, reader) in Table::iter().zip(&run.tables) {
-            reader.as_ref().map(|reader| reader.filter(&run.source, true)).transpose()?;
-            cursors.extend(run.seek(None, &[table as u8])?);
+        for (keyspace, reader) in Keyspace::iter().zip(&table.keyspaces) {
+            reader.as_ref().map(|reader| reader.filter(&table.source, true)).transpose()?;
+            cursors.extend(table.seek(None, &[keyspace as u8])?);
         }
         for mut entries in cursors {
             while let Some(entry) = entries.key() {
@@ -101,10 +103,10 @@ impl Run {
                 entries.advance()?;
             }
         }
-        for tree in &run.totals {
-            let mut marks = Cursor::seek(&run.source, tree, &[])?;
-            while marks.key().is_some() {
-                marks.advance()?;
+        for tree in &table.totals {
+            let mut running_totals = Cursor::seek(&table.source, tree, &[])?;
+            while running_totals.key().is_some() {
+                running_totals.advance()?;
             }
         }
         Ok(())
@@ -126,10 +128,11 @@ impl Run {
             first.iter().for_each(|posting| sum.post(posting));
             return Ok(());
         }
-        let [from, to] = [start, end].map(|key| self.mark::<Tally>(key).map(|(_, tally)| tally.entries));
+        let [from, to] =
+            [start, end].map(|key| self.running_total::<Counts>(key).map(|(_, counts)| counts.entries));
         let (from, to) = (from?, to?);
-        let edges = [from, to].map(steps_to_marks::<S>).map(|[behind, ahead]| behind.min(ahead));
-        if to.wrapping_sub(from) <= Tally::STRIDE + edges[0] + edges[1] {
+        let edges = [from, to].map(steps_to_totals::<S>).map(|[behind, ahead]| behind.min(ahead));
+        if to.wrapping_sub(from) <= Counts::STRIDE + edges[0] + edges[1] {
             return self.insert_range(sum, start, end);
         }
         sum.add(&self.before(end, to, empty)?);
@@ -140,27 +143,28 @@ impl Run {
     /// The sum of all the entries before `key`, which are `count` at most. It walks to the nearer running total.
     fn before<S: Sum>(&self, key: &[u8], count: u64, empty: &S) -> Result<S> {
         let mut edge = empty.clone();
-        let [behind, ahead] = steps_to_marks::<S>(count);
-        if count > UNMARKED_TIER_ENTRIES && ahead <= behind {
-            let (next, mut sum) = self.mark::<S>(key)?;
+        let [behind, ahead] = steps_to_totals::<S>(count);
+        if count > MAX_ENTRIES_WITHOUT_TOTALS && ahead <= behind {
+            let (next, mut sum) = self.running_total::<S>(key)?;
             self.insert_range(&mut edge, key, &next)?;
             sum.subtract(&edge);
             return Ok(sum);
         }
         let earlier = self.totals[S::TREE].key_before(&self.source, key);
-        let earlier = self.source.shared.health.watch(earlier)?;
-        self.insert_range(&mut edge, earlier.as_deref().unwrap_or(&[Table::Items as u8]), key)?;
+        let earlier = self.source.context.health.watch(earlier)?;
+        self.insert_range(&mut edge, earlier.as_deref().unwrap_or(&[Keyspace::Items as u8]), key)?;
         if let Some(earlier) = earlier {
-            edge.add(&self.mark::<S>(&earlier)?.1);
+            edge.add(&self.running_total::<S>(&earlier)?.1);
         }
         Ok(edge)
     }
 
     /// The first mark at or after `target`: a key, and the sum of all the entries before that key.
-    fn mark<S: Sum>(&self, target: &[u8]) -> Result<(Vec<u8>, S)> {
+    fn running_total<S: Sum>(&self, target: &[u8]) -> Result<(Vec<u8>, S)> {
         let cursor = Cursor::seek(&self.source, &self.totals[S::TREE], target)?;
-        let mark = cursor.entry().and_then(|(key, value)| Some((key.to_vec(), S::from_bytes(value)?)));
-        self.source.shared.health.watch(mark.ok_or_else(|| damaged("an index lacks its totals")))
+        let running_total =
+            cursor.entry().and_then(|(key, value)| Some((key.to_vec(), S::from_bytes(value)?)));
+        self.source.context.health.watch(running_total.ok_or_else(|| damaged("an index lacks its totals")))
     }
 
     fn insert_range(&self, sum: &mut impl Sum, start: &[u8], end: &[u8]) -> Result<()> {
@@ -182,9 +186,9 @@ impl Run {
 }
 
 /// How many entries lie between a running total of the tally, at `count`, and those of `S` on either side.
-fn steps_to_marks<S: Sum>(count: u64) -> [u64; 2] {
+fn steps_to_totals<S: Sum>(count: u64) -> [u64; 2] {
     // One that is out of step begins a tier or ends the run, and there every sum has one.
-    let behind = if count.is_multiple_of(Tally::STRIDE) { count % S::STRIDE } else { 0 };
+    let behind = if count.is_multiple_of(Counts::STRIDE) { count % S::STRIDE } else { 0 };
     [behind, (S::STRIDE - behind) % S::STRIDE]
 }
 
@@ -194,22 +198,22 @@ fn salt(number: u64) -> u64 {
 }
 
 /// Takes one table after another, each in ascending order, in bounded memory.
-pub struct RunWriter {
+pub struct SortedTableWriter {
     sink: BlockSink,
-    tables: [Option<Layout>; Table::COUNT],
-    marks: [TreeWriter; 3],
+    keyspaces: [Option<Layout>; Keyspace::COUNT],
+    running_totals: [TreeWriter; 3],
     totals: Totals,
     usage: Usage,
     tier: u8,
     fingerprint: u64,
 }
 
-impl RunWriter {
+impl SortedTableWriter {
     pub fn create(disk: &dyn Disk, number: u64) -> Result<Self> {
         Ok(Self {
-            sink: BlockSink::new(disk.create(&RUNS.name(number))?, salt(number)),
-            tables: [None; _],
-            marks: [TOTALS_LEAF_BYTES; _].map(TreeWriter::new),
+            sink: BlockSink::new(disk.create(&TABLE_FILES.name(number))?, salt(number)),
+            keyspaces: [None; _],
+            running_totals: [TOTALS_LEAF_BYTES; _].map(TreeWriter::new),
             totals: Totals::default(),
             usage: Usage::default(),
             tier: 0,
@@ -218,23 +222,25 @@ impl RunWriter {
     }
 
     /// `scan` is over so many `entries`.
-    pub fn push_table(&mut self, table: Table, entries: u64, mut scan: Scan) -> Result<()> {
-        let mut writer = TableWriter::new(table, entries);
+    pub fn push_keyspace(&mut self, keyspace: Keyspace, entries: u64, mut scan: Scan) -> Result<()> {
+        let mut writer = KeyspaceWriter::new(keyspace, entries);
         while let Some(entry) = scan.entry() {
             self.count(entry)?;
             writer.push(&mut self.sink, entry)?;
             scan.advance()?;
         }
-        self.tables[table as usize] = Some(writer.finish(&mut self.sink)?);
+        self.keyspaces[keyspace as usize] = Some(writer.finish(&mut self.sink)?);
         Ok(())
     }
 
     fn count(&mut self, entry: &[u8]) -> Result<()> {
         if let Some((address, posting)) = Posting::parse(entry) {
-            let count = self.totals.tally.entries;
+            let count = self.totals.counts.entries;
             let is_new_tier = std::mem::replace(&mut self.tier, address[0]) != address[0];
             let is_due = |stride| count > 0 && count.is_multiple_of(stride);
-            self.mark_if(entry, |stride| is_due(stride) || (is_new_tier && count > UNMARKED_TIER_ENTRIES))?;
+            self.push_totals_if(entry, |stride| {
+                is_due(stride) || (is_new_tier && count > MAX_ENTRIES_WITHOUT_TOTALS)
+            })?;
             self.totals.post(&posting);
             self.usage.post(address, &posting);
         }
@@ -244,23 +250,23 @@ impl RunWriter {
     }
 
     pub fn finish(mut self) -> Result<()> {
-        self.mark_if(END, |_| true)?;
-        let Self { mut sink, tables, marks: [a, b, c], usage, fingerprint, .. } = self;
+        self.push_totals_if(END, |_| true)?;
+        let Self { mut sink, keyspaces, running_totals: [a, b, c], usage, fingerprint, .. } = self;
         let usage = sink.push(&postcard::to_stdvec(&usage).map_err(std::io::Error::other)?)?;
         let totals = [a.finish(&mut sink)?, b.finish(&mut sink)?, c.finish(&mut sink)?];
-        let footer = Footer { tables, totals, usage, fingerprint };
+        let footer = Footer { keyspaces, totals, usage, fingerprint };
         sink.finish(&postcard::to_stdvec(&footer).map_err(std::io::Error::other)?)
     }
 
-    fn mark_if(&mut self, key: &[u8], is_due: impl Fn(u64) -> bool) -> Result<()> {
-        self.mark::<Tally>(key, &is_due)?;
-        self.mark::<Sketch>(key, &is_due)?;
-        self.mark::<Digest>(key, &is_due)
+    fn push_totals_if(&mut self, key: &[u8], is_due: impl Fn(u64) -> bool) -> Result<()> {
+        self.push_total::<Counts>(key, &is_due)?;
+        self.push_total::<Sketch>(key, &is_due)?;
+        self.push_total::<Digest>(key, &is_due)
     }
 
-    fn mark<S: Sum>(&mut self, key: &[u8], is_due: impl Fn(u64) -> bool) -> Result<()> {
+    fn push_total<S: Sum>(&mut self, key: &[u8], is_due: impl Fn(u64) -> bool) -> Result<()> {
         if is_due(S::STRIDE) {
-            self.marks[S::TREE].push(&mut self.sink, key, &S::of(&self.totals).to_bytes())?;
+            self.running_totals[S::TREE].push(&mut self.sink, key, &S::of(&self.totals).to_bytes())?;
         }
         Ok(())
     }

@@ -7,17 +7,17 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use super::error::Result;
-use super::filing::lookups;
 use super::health::Generation;
-use super::view::{Link, View};
+use super::indexer::lookups;
+use super::view::{EnrollmentLink, View};
 use crate::fact::{FactId, Verified};
 
-pub struct Lookahead {
+pub struct Prefetch {
     pub(super) generation: Generation,
-    pub(super) links: Arc<HashMap<FactId, Arc<Link>>>,
+    pub(super) links: Arc<HashMap<FactId, Arc<EnrollmentLink>>>,
 }
 
-impl Lookahead {
+impl Prefetch {
     /// Adds what was found in the same view.
     pub fn merge(mut self, other: Self) -> Self {
         Arc::make_mut(&mut self.links).extend(Arc::unwrap_or_clone(other.links));
@@ -26,16 +26,16 @@ impl Lookahead {
 }
 
 impl View {
-    pub fn look_ahead<'a>(&self, facts: impl IntoIterator<Item = &'a Verified>) -> Result<Lookahead> {
+    pub fn prefetch<'a>(&self, facts: impl IntoIterator<Item = &'a Verified>) -> Result<Prefetch> {
         let mut links = HashMap::new();
         for fact in facts {
             for entry in lookups(fact) {
-                self.index.look_ahead(&entry)?;
+                self.index.prefetch(&entry)?;
             }
             if let Some(id) = fact.via().filter(|id| *id != self.network) {
                 links.extend(self.link(&id)?.map(|link| (id, link)));
             }
         }
-        Ok(Lookahead { generation: self.generation(), links: links.into() })
+        Ok(Prefetch { generation: self.generation(), links: links.into() })
     }
 }

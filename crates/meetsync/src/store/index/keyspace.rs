@@ -4,9 +4,9 @@ use std::sync::OnceLock;
 
 use serde::{Deserialize, Serialize};
 
-use super::blocks::{BlockSink, BlockSource, Place};
-use super::entry::Table;
-use super::filter::{Filter, Hash, Lacking};
+use super::blocks::{BlockHandle, BlockSink, BlockSource};
+use super::entry::Keyspace;
+use super::filter::{Filter, Hash, NegativeCache};
 use super::tree::{Cursor, Root, Tree, TreeWriter};
 use crate::store::error::Result;
 
@@ -15,20 +15,20 @@ use crate::store::error::Result;
 pub struct Layout {
     pub entries: u64,
     root: Root,
-    filter: Option<Place>,
+    filter: Option<BlockHandle>,
 }
 
-pub struct TableWriter {
+pub struct KeyspaceWriter {
     tree: TreeWriter,
     filter: Option<Filter>,
     entries: u64,
 }
 
-impl TableWriter {
-    pub fn new(table: Table, entries: u64) -> Self {
+impl KeyspaceWriter {
+    pub fn new(keyspace: Keyspace, entries: u64) -> Self {
         // Each leaf spells out its first key, and an item's is long. Other leaves are read for one entry.
-        let leaf_bytes = if table == Table::Items { 4096 } else { 960 };
-        Self { tree: TreeWriter::new(leaf_bytes), filter: Filter::for_table(table, entries), entries }
+        let leaf_bytes = if keyspace == Keyspace::Items { 4096 } else { 960 };
+        Self { tree: TreeWriter::new(leaf_bytes), filter: Filter::for_keyspace(keyspace, entries), entries }
     }
 
     pub fn push(&mut self, sink: &mut BlockSink, entry: &[u8]) -> Result<()> {
@@ -45,18 +45,18 @@ impl TableWriter {
     }
 }
 
-pub struct TableReader {
+pub struct KeyspaceReader {
     pub layout: Layout,
     tree: Tree,
     filter: OnceLock<Filter>,
     /// For want of a filter.
-    lacking: OnceLock<Lacking>,
+    absent: OnceLock<NegativeCache>,
 }
 
-impl TableReader {
-    pub fn new(table: Table, layout: Layout) -> Self {
-        let tree = Tree::new(layout.root, table == Table::Signers);
-        Self { layout, tree, filter: OnceLock::new(), lacking: OnceLock::new() }
+impl KeyspaceReader {
+    pub fn new(keyspace: Keyspace, layout: Layout) -> Self {
+        let tree = Tree::new(layout.root, keyspace == Keyspace::Signers);
+        Self { layout, tree, filter: OnceLock::new(), absent: OnceLock::new() }
     }
 
     /// A cursor at `start`, unless it is plain that no entry begins with `hash`, as `start` then does.
@@ -69,24 +69,25 @@ impl TableReader {
     ) -> Result<Option<Cursor<'a>>> {
         match (hash, self.filter(source, hash.is_some())?) {
             (Some(hash), Some(filter)) if !filter.may_hold(hash) => Ok(None),
-            (Some(hash), None) => self.seek_unless_lacking(source, hash, start),
+            (Some(hash), None) => self.seek_unless_absent(source, hash, start),
             _ => Cursor::seek(source, &self.tree, start).map(Some),
         }
     }
 
-    fn seek_unless_lacking<'a>(
+    fn seek_unless_absent<'a>(
         &'a self,
         source: &'a BlockSource,
         hash: Hash,
         start: &[u8],
     ) -> Result<Option<Cursor<'a>>> {
-        let (lacking, prefix) = (self.lacking.get_or_init(Lacking::default), &start[..Hash::PREFIX_BYTES]);
-        if lacking.contains(hash) {
+        let (absent, prefix) =
+            (self.absent.get_or_init(NegativeCache::default), &start[..Hash::PREFIX_BYTES]);
+        if absent.contains(hash) {
             return Ok(None);
         }
         let mut cursor = Cursor::seek(source, &self.tree, prefix)?;
         match cursor.key().filter(|key| key.starts_with(prefix)) {
-            None => lacking.insert(hash),
+            None => absent.insert(hash),
             Some(key) if key < start => cursor.advance_to(start)?,
             Some(_) => {}
         }
@@ -97,7 +98,7 @@ impl TableReader {
     #[inline]
     pub fn filter(&self, source: &BlockSource, is_needed: bool) -> Result<Option<&Filter>> {
         if let Some(place) = self.layout.filter.filter(|_| is_needed && self.filter.get().is_none()) {
-            let bits = source.shared.health.watch(source.read(place))?;
+            let bits = source.context.health.watch(source.read(place))?;
             self.filter.get_or_init(|| Filter(bits.to_vec()));
         }
         Ok(self.filter.get())

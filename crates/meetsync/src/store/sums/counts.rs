@@ -4,7 +4,7 @@ use crate::store::index::entry::Posting;
 
 /// A cheap sum that says how large a set is, and by about how much it differs from another.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Tally {
+pub struct Counts {
     pub count: u64,
     /// For each of 64 bits of an id, how many ids have it set, modulo 256. Shared ids cancel between two sets, and
     /// the rest leave a random walk whose length is the size of the difference, even if the counts are equal.
@@ -14,13 +14,13 @@ pub struct Tally {
     pub(in crate::store) cost: u64,
 }
 
-impl Default for Tally {
+impl Default for Counts {
     fn default() -> Self {
         Self { count: 0, ones: [0; Self::COUNTERS], entries: 0, cost: 0 }
     }
 }
 
-impl Tally {
+impl Counts {
     pub const COUNTERS: usize = 64;
 
     fn step(&mut self, id: &FactId, by: i8) {
@@ -42,7 +42,7 @@ impl Tally {
     }
 }
 
-impl Sum for Tally {
+impl Sum for Counts {
     const STRIDE: u64 = 128;
     const TREE: usize = 0;
 
@@ -83,6 +83,6 @@ impl Sum for Tally {
     }
 
     fn of(totals: &Totals) -> &Self {
-        &totals.tally
+        &totals.counts
     }
 }

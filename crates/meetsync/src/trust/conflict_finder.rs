@@ -10,7 +10,7 @@ use crate::store::{Listing, Position};
 /// More versions than a team's admin can put in conflict within its allowance.
 pub const MAX_VERSIONS: usize = 256 * 1024;
 
-pub struct Sieve {
+pub struct ConflictFinder {
     size: usize,
     /// Up to `size` settled versions, highest first, and then the rosters added since.
     versions: Vec<Version>,
@@ -30,7 +30,7 @@ struct Version {
 
 const IN_CONFLICT: Position = Position::MAX;
 
-impl Sieve {
+impl ConflictFinder {
     /// For the `size` highest versions.
     pub fn new(size: usize) -> Self {
         Self { size, versions: Vec::new(), dropped_from: None, hasher: RandomState::new() }
@@ -89,16 +89,16 @@ mod tests {
     proptest! {
         /// Only a flood fills a sieve of the real size.
         #[test]
-        fn a_full_sieve_keeps_the_highest_versions_and_forgets_no_conflict(
+        fn a_full_finder_keeps_the_highest_versions_and_forgets_no_conflict(
             rosters in prop::collection::vec((0..40u64, 0..2u8), 0..100),
             size in 1..30usize,
         ) {
-            let (mut sieve, mut lists) = (Sieve::new(size), BTreeMap::<u64, BTreeSet<u8>>::new());
+            let (mut finder, mut lists) = (ConflictFinder::new(size), BTreeMap::<u64, BTreeSet<u8>>::new());
             for (at, &(version, list)) in (0..).zip(&rosters) {
-                sieve.add(&Listing { version, members: [list; _], at });
+                finder.add(&Listing { version, members: [list; _], at });
                 lists.entry(version).or_default().insert(list);
             }
-            let (agreed, dropped_from) = sieve.finish();
+            let (agreed, dropped_from) = finder.finish();
             let expected = lists.iter().rev().take(size).filter(|(_, lists)| lists.len() == 1);
             let first = |version: u64| rosters.iter().position(|roster| roster.0 == version).unwrap() as u64;
             prop_assert!(agreed.eq(expected.map(|(version, _)| (*version, first(*version)))));

@@ -3,7 +3,7 @@
 use super::{Host, Side};
 use crate::store::{Subtree, View};
 
-pub struct Terms {
+pub struct Parameters {
     /// The peer's key, under the chain by which it was admitted.
     pub peer: Subtree,
     pub side: Side,
@@ -12,7 +12,7 @@ pub struct Terms {
     was_confirmed: bool,
 }
 
-impl Terms {
+impl Parameters {
     pub fn new(host: &Host, side: Side, peer: Subtree, salt: [u8; 32]) -> Self {
         Self { peer, side, salt, was_confirmed: host.ledger.store().is_confirmed() }
     }
@@ -32,10 +32,12 @@ mod tests {
     #[test]
     fn a_device_vouches_only_in_meetings_that_began_after_it_was_confirmed() {
         let fixture = Fixture::new();
-        let (host, early) = (fixture.host(), fixture.terms(Side::Dialer));
+        let (host, early) = (fixture.host(), fixture.parameters(Side::Dialer));
         let view = host.view().unwrap();
         assert!(!host.vouches_for(&view));
         fixture.ledger.store().mark_caught_up(&view).unwrap();
-        assert!(!early.vouches_for(&host, &view) && fixture.terms(Side::Dialer).vouches_for(&host, &view));
+        assert!(
+            !early.vouches_for(&host, &view) && fixture.parameters(Side::Dialer).vouches_for(&host, &view)
+        );
     }
 }

@@ -5,10 +5,10 @@
 use std::time::Duration;
 
 use super::limits::{
-    LEAST_BYTES_PER_SECOND, LONGEST_OPENING, MAX_SLOWNESS, OPENING_TIME_PER_BYTE, STRANGER_PATIENCE,
+    LONGEST_OPENING, MAX_SLOWNESS, MIN_BYTES_PER_SECOND, OPENING_TIME_PER_BYTE, STRANGER_IDLE_TIMEOUT,
 };
 
-pub struct Pace {
+pub struct Timeouts {
     started: Duration,
     /// How long the peer's bytes took to come before it was admitted, as far as their number can explain that.
     opening: Duration,
@@ -19,7 +19,7 @@ pub struct Pace {
     bytes_moved: u64,
 }
 
-impl Pace {
+impl Timeouts {
     pub fn new(now: Duration) -> Self {
         Self {
             started: now,
@@ -51,15 +51,18 @@ impl Pace {
         }
     }
 
-    pub fn patience(&self, now: Duration, patience: Duration, is_admitted: bool) -> Duration {
+    pub fn time_left(&self, now: Duration, idle_timeout: Duration, is_admitted: bool) -> Duration {
         let slowness = self.opening.as_secs().clamp(1, MAX_SLOWNESS);
-        let patience = if is_admitted {
-            patience.saturating_mul(slowness as u32)
+        let idle_timeout = if is_admitted {
+            idle_timeout.saturating_mul(slowness as u32)
         } else {
-            patience.min(STRANGER_PATIENCE) + self.listening
+            idle_timeout.min(STRANGER_IDLE_TIMEOUT) + self.listening
         };
-        let earned = Duration::from_secs(self.bytes_moved * slowness / LEAST_BYTES_PER_SECOND);
-        self.last_moved.min(self.started + self.opening + earned).saturating_add(patience).saturating_sub(now)
+        let earned = Duration::from_secs(self.bytes_moved * slowness / MIN_BYTES_PER_SECOND);
+        self.last_moved
+            .min(self.started + self.opening + earned)
+            .saturating_add(idle_timeout)
+            .saturating_sub(now)
     }
 
     pub fn started(&self) -> Duration {
@@ -74,25 +77,25 @@ mod tests {
     const PATIENCE: Duration = Duration::from_secs(30);
 
     fn seconds_left(bytes_at_second_120: u64, is_admitted: bool) -> u64 {
-        let (mut pace, now) = (Pace::new(Duration::from_secs(100)), Duration::from_secs(120));
-        pace.moved(now, bytes_at_second_120);
-        pace.patience(now, PATIENCE, is_admitted).as_secs()
+        let (mut timeouts, now) = (Timeouts::new(Duration::from_secs(100)), Duration::from_secs(120));
+        timeouts.moved(now, bytes_at_second_120);
+        timeouts.time_left(now, PATIENCE, is_admitted).as_secs()
     }
 
     #[test]
     fn a_trickle_of_facts_buys_only_a_little_time() {
         assert_eq!(seconds_left(0, true), 10);
-        assert_eq!(seconds_left(5 * LEAST_BYTES_PER_SECOND, true), 15);
+        assert_eq!(seconds_left(5 * MIN_BYTES_PER_SECOND, true), 15);
         assert_eq!(seconds_left(1 << 30, true), 30);
         assert_eq!(seconds_left(0, false), 0);
     }
 
     /// The second at which a stranger is given up that sends so many bytes in each.
     fn stranger_lasts(bytes: usize) -> u64 {
-        let mut pace = Pace::new(Duration::ZERO);
+        let mut timeouts = Timeouts::new(Duration::ZERO);
         let mut is_given_up = |second: &u64| {
-            pace.heard_stranger(Duration::from_secs(*second), bytes);
-            pace.patience(Duration::from_secs(*second), PATIENCE, false).is_zero()
+            timeouts.heard_stranger(Duration::from_secs(*second), bytes);
+            timeouts.time_left(Duration::from_secs(*second), PATIENCE, false).is_zero()
         };
         (1..).find(&mut is_given_up).unwrap()
     }
@@ -104,9 +107,9 @@ mod tests {
 
     #[test]
     fn what_moved_earlier_is_no_excuse_for_standing_still() {
-        let mut pace = Pace::new(Duration::ZERO);
-        pace.moved(Duration::ZERO, 1 << 30);
-        pace.moved(PATIENCE, 1 << 30);
-        assert!(pace.patience(PATIENCE, PATIENCE, true).is_zero());
+        let mut timeouts = Timeouts::new(Duration::ZERO);
+        timeouts.moved(Duration::ZERO, 1 << 30);
+        timeouts.moved(PATIENCE, 1 << 30);
+        assert!(timeouts.time_left(PATIENCE, PATIENCE, true).is_zero());
     }
 }

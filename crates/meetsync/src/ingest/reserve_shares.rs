@@ -1,7 +1,7 @@
 //! Sharing out the disk's reserve, so that a thief cannot use it up by revoking keys of its own.
 //!
 //! What a revocation takes of the reserve is a debt of the revoked key, and of those above it in its
-//! [home](View::home). It fits while more room is left than those debts add up to. So a subtree at depth `d` stops at
+//! [home](View::first_subtree). It fits while more room is left than those debts add up to. So a subtree at depth `d` stops at
 //! `1 / (d + 1)` of the reserve however many keys it makes, and as much again is left for the subtrees beside it.
 //!
 //! The debts are worked out from the end of the log, so a restart forgives none.
@@ -12,51 +12,55 @@ use parking_lot::MutexGuard;
 
 use crate::fact::{Fact, Key, Role};
 use crate::store::{Record, Reserve, Result, Subtree, View};
-use crate::trust::Moment;
+use crate::trust::LogPoint;
 
 /// The bytes of the reserve that each key owes.
-pub(super) struct Debts {
-    as_of: Moment,
+pub(super) struct ReserveUse {
+    as_of: LogPoint,
     /// The room that is left, if nothing but this store has taken any.
     left: u64,
     by_key: HashMap<Key, u64>,
 }
 
 /// The reserve, during one commit.
-pub(super) struct Shares<'a> {
-    debts: MutexGuard<'a, Option<Debts>>,
+pub(super) struct ReserveShares<'a> {
+    reserve_use: MutexGuard<'a, Option<ReserveUse>>,
     /// What this commit adds to them.
     promised: HashMap<Key, u64>,
     left: u64,
 }
 
-impl Debts {
+impl ReserveUse {
     /// Brings those that were kept up to date. The caller holds the commit lock.
     pub fn update(kept: &mut Option<Self>, view: &View, reserve: &Reserve) -> Result<()> {
-        let mut debts =
+        let mut reserve_use =
             kept.take().filter(|kept| kept.as_of.generation == view.generation()).unwrap_or_else(|| {
                 // Nothing is sealed while the disk is tight, so all that lies in the reserve is unsealed.
                 let left = reserve.left.saturating_add(reserve.used);
                 Self {
-                    as_of: Moment { end: view.unsealed_from(), ..Moment::of(view) },
+                    as_of: LogPoint { end: view.unflushed_from(), ..LogPoint::of(view) },
                     left,
                     by_key: HashMap::new(),
                 }
             });
-        let start = debts.as_of.end.max(view.end().saturating_sub(reserve.used));
-        for record in view.records_from(debts.as_of.end) {
+        let start = reserve_use.as_of.end.max(view.end().saturating_sub(reserve.used));
+        for record in view.records_from(reserve_use.as_of.end) {
             let Record { fact, at, .. } = record?;
             if fact.via().is_some() {
                 // The reserve takes only revocations, so there was still room then.
-                debts.by_key.clear();
+                reserve_use.by_key.clear();
             } else if let Some(key) = fact.revoked_key().filter(|_| at >= start) {
-                charge(&mut debts.by_key, &view.home(&key)?.unwrap_or_default(), fact.bytes().len() as u64);
+                charge(
+                    &mut reserve_use.by_key,
+                    &view.first_subtree(&key)?.unwrap_or_default(),
+                    fact.bytes().len() as u64,
+                );
             }
         }
-        debts.as_of.end = view.end();
-        debts.left = debts.left.saturating_sub(view.end() - start);
-        debts.scale_to(reserve.left);
-        *kept = Some(debts);
+        reserve_use.as_of.end = view.end();
+        reserve_use.left = reserve_use.left.saturating_sub(view.end() - start);
+        reserve_use.scale_to(reserve.left);
+        *kept = Some(reserve_use);
         Ok(())
     }
 
@@ -64,15 +68,17 @@ impl Debts {
     fn scale_to(&mut self, left: u64) {
         if left.abs_diff(self.left) > left / 32 {
             let ratio = left as f64 / self.left.max(1) as f64;
-            self.by_key.values_mut().for_each(|debt| *debt = ((*debt as f64 * ratio) as u64).min(left));
+            self.by_key
+                .values_mut()
+                .for_each(|used_by| *used_by = ((*used_by as f64 * ratio) as u64).min(left));
             self.left = left;
         }
     }
 }
 
-impl<'a> Shares<'a> {
-    pub fn new(debts: MutexGuard<'a, Option<Debts>>, left: u64) -> Self {
-        Self { debts, promised: HashMap::new(), left }
+impl<'a> ReserveShares<'a> {
+    pub fn new(reserve_use: MutexGuard<'a, Option<ReserveUse>>, left: u64) -> Self {
+        Self { reserve_use, promised: HashMap::new(), left }
     }
 
     /// Sets room aside for a valid revocation, if its key is known and not revoked yet, and says whether it did.
@@ -81,12 +87,15 @@ impl<'a> Shares<'a> {
     /// For a subkey its sponsor's debt counts twice, so those stop sooner and leave room for those of admins and devices.
     pub fn take(&mut self, view: &View, revocation: &Fact) -> Result<bool> {
         let Some(key) = revocation.revoked_key() else { return Ok(false) };
-        let Some(payers) = view.home(&key)? else { return Ok(false) };
+        let Some(payers) = view.first_subtree(&key)? else { return Ok(false) };
         let highest = view.enrollments(&key)?.next().transpose()?;
         let is_subkey = highest.is_some_and(|link| link.enrollment().role == Role::Subkey);
         let sponsor = payers.iter().rev().nth(1).filter(|_| is_subkey);
-        let owed: u64 =
-            payers.iter().chain(sponsor).map(|payer| self.debt(payer).saturating_sub(self.debt(&key))).sum();
+        let owed: u64 = payers
+            .iter()
+            .chain(sponsor)
+            .map(|payer| self.used_by(payer).saturating_sub(self.used_by(&key)))
+            .sum();
         let bytes = revocation.bytes().len() as u64;
         let fits = owed + bytes <= self.left && !view.is_revoked(&key)?;
         if fits {
@@ -96,12 +105,12 @@ impl<'a> Shares<'a> {
         Ok(fits)
     }
 
-    fn debt(&self, key: &Key) -> u64 {
-        let kept = self.debts.iter().map(|debts| &debts.by_key);
-        kept.chain([&self.promised]).filter_map(|debts| debts.get(key)).sum()
+    fn used_by(&self, key: &Key) -> u64 {
+        let kept = self.reserve_use.iter().map(|reserve_use| &reserve_use.by_key);
+        kept.chain([&self.promised]).filter_map(|reserve_use| reserve_use.get(key)).sum()
     }
 }
 
-fn charge(debts: &mut HashMap<Key, u64>, payers: &Subtree, bytes: u64) {
-    payers.iter().for_each(|key| *debts.entry(*key).or_default() += bytes);
+fn charge(reserve_use: &mut HashMap<Key, u64>, payers: &Subtree, bytes: u64) {
+    payers.iter().for_each(|key| *reserve_use.entry(*key).or_default() += bytes);
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::address::{self, Tier};
 use super::by_team::Listing;
 use super::error::Result;
-use super::index::entry::{Entry, ID_BYTES, Posting, State, Table};
+use super::index::entry::{ID_BYTES, IndexKey, ItemState, Keyspace, Posting};
 use super::log::{Position, Record};
 use super::subtree::Subtree;
 use super::usage::{Entitlement, cost_of};
@@ -14,36 +14,36 @@ use crate::fact::{Body, Enrollment, Fact, Key, Role, Roster, Scope};
 
 impl View {
     /// Indexes the record that comes next in the log. It must be readable already.
-    pub(super) fn file(&mut self, record: &Record) -> Result<()> {
+    pub(super) fn index_record(&mut self, record: &Record) -> Result<()> {
         let fact = &record.fact;
         // If it is pending, an old segment may have brought back what it lacked. It must be filed, to be found overdue.
         match self.missing(fact)?.or(fact.via().filter(|_| record.pending)) {
             Some(via) => {
-                self.index.insert(Entry::waiting(&via).id(&fact.id()).bytes(&fact.author().0), record.at)
+                self.index.insert(IndexKey::waiting(&via).id(&fact.id()).bytes(&fact.author().0), record.at)
             }
-            None => self.file_valid(record)?,
+            None => self.index_valid(record)?,
         }
         self.end = record.end();
-        self.unsealed += 1;
+        self.unflushed += 1;
         Ok(())
     }
 
-    /// Adds an entry of [`Table::Items`], and keeps the sums in step.
+    /// Adds an entry of [`Keyspace::Items`], and keeps the sums in step.
     pub(super) fn post(&mut self, address: &[u8], posting: Posting) {
         self.index.insert(posting.entry(address), posting.at);
         Arc::make_mut(&mut self.totals[Tier::of(address) as usize]).post(&posting);
         Arc::make_mut(&mut self.usage).post(address, &posting);
     }
 
-    fn file_valid(&mut self, &Record { ref fact, at, is_excess, is_of_member, .. }: &Record) -> Result<()> {
+    fn index_valid(&mut self, &Record { ref fact, at, is_excess, is_of_member, .. }: &Record) -> Result<()> {
         let chain = self.chain_of(fact)?;
         if self.link_above(fact)?.is_some_and(|via| via.enrollment().role == Role::Subkey) {
-            self.index.insert(Entry::of(Table::BySubkeys).key(&fact.author()), at);
+            self.index.insert(IndexKey::of(Keyspace::BySubkeys).key(&fact.author()), at);
         }
         if let Some(key) = fact.revoked_key() {
-            self.file_revoked(&key, at)?;
+            self.index_revoked(&key, at)?;
             if is_of_member {
-                self.file_revoked_role(&key, Role::Device, at);
+                self.index_revoked_role(&key, Role::Device, at);
             }
         }
         let is_live = self.first_revoked(&chain)?.is_none();
@@ -51,7 +51,7 @@ impl View {
             self.last_live_chain = chain.clone();
         }
         match fact.body() {
-            Body::Enrollment(enrollment) => self.file_enrollment(enrollment, &chain, is_live, at)?,
+            Body::Enrollment(enrollment) => self.index_enrollment(enrollment, &chain, is_live, at)?,
             Body::Roster(roster) => self
                 .roster_entries(roster, &chain)?
                 .into_iter()
@@ -60,54 +60,57 @@ impl View {
         }
         if fact.via().is_some() {
             let (state, cost) = (
-                if is_live { State::Live } else { State::CutOff },
+                if is_live { ItemState::Live } else { ItemState::CutOff },
                 if is_excess { 0 } else { cost_of(fact) },
             );
             self.post(&address::of_fact(&chain, fact), Posting { id: fact.id(), state, cost, at });
         }
-        self.index.insert(id_entry(Table::Ids, fact), at);
+        self.index.insert(id_entry(Keyspace::Ids, fact), at);
         if fact.as_enrollment().is_some_and(|enrollment| enrollment.role != Role::Subkey) {
-            self.index.insert(id_entry(Table::Signers, fact), at);
+            self.index.insert(id_entry(Keyspace::Signers, fact), at);
         }
         Arc::make_mut(&mut self.usage).facts += 1;
         Ok(())
     }
 
-    fn file_enrollment(
+    fn index_enrollment(
         &mut self,
         body: &Enrollment,
         chain: &Subtree,
         is_live: bool,
         at: Position,
     ) -> Result<()> {
-        self.index.insert(Entry::of(Table::Keys).key(&body.key).byte(body.role as u8), at);
+        self.index.insert(IndexKey::of(Keyspace::Keys).key(&body.key).byte(body.role as u8), at);
         if !is_live {
-            self.index.insert(Entry::dead(&body.key.0, body.role as u8), at);
+            self.index.insert(IndexKey::dead(&body.key.0, body.role as u8), at);
         }
         if let Some(sponsor) = chain.last() {
-            self.index
-                .insert(Entry::of(Table::Children).key(sponsor).byte((body.role == Role::Subkey).into()), at);
+            self.index.insert(
+                IndexKey::of(Keyspace::Children).key(sponsor).byte((body.role == Role::Subkey).into()),
+                at,
+            );
         }
         if body.role == Role::Admin {
-            self.index.insert(Entry::of(Table::Admins).team(&body.scope).chain(&chain.child(body.key)), at);
+            self.index
+                .insert(IndexKey::of(Keyspace::Admins).team(&body.scope).chain(&chain.child(body.key)), at);
         }
         Entitlement::of(body).entries(chain, &body.key).for_each(|entry| self.index.insert(entry, at));
         if self.is_revoked(&body.key)? {
             if is_live {
                 self.mark(chain, body.role, &body.key, at)?;
-                self.index.insert(Entry::of(Table::LateEnrollments), at);
+                self.index.insert(IndexKey::of(Keyspace::LateEnrollments), at);
             }
-            self.file_revoked_role(&body.key, body.role, at);
+            self.index_revoked_role(&body.key, body.role, at);
         }
         Ok(())
     }
 
     /// Only the first revocation of a key changes anything.
-    fn file_revoked(&mut self, key: &Key, at: Position) -> Result<()> {
+    fn index_revoked(&mut self, key: &Key, at: Position) -> Result<()> {
         if self.is_revoked(key)? {
             return Ok(());
         }
-        self.index.insert(Entry::revoked(key), at);
+        self.index.insert(IndexKey::revoked(key), at);
         self.last_live_chain = Subtree::default();
         let is_root = self.roots.contains(key);
         if is_root {
@@ -116,34 +119,35 @@ impl View {
         // Live or not: a thief can hide its live slot behind any number of dead ones.
         let highest = self.enrollments(key)?.next().transpose()?.map(|link| link.enrollment().role);
         let Some(role) = is_root.then_some(Role::Admin).or(highest) else { return Ok(()) };
-        self.file_revoked_role(key, role, at);
+        self.index_revoked_role(key, role, at);
         if role != Role::Subkey {
-            self.index.insert(Entry::of(Table::Latest).descending(at), at);
-            let home = self.home(key)?.unwrap_or_default();
-            Arc::make_mut(&mut self.recently_revoked).add(home);
+            self.index.insert(IndexKey::of(Keyspace::Latest).descending(at), at);
+            let first_subtree = self.first_subtree(key)?.unwrap_or_default();
+            Arc::make_mut(&mut self.recently_revoked).add(first_subtree);
         }
         self.mark_first_slots(key)
     }
 
     /// The fact at `at` has made `key` both revoked and enrolled in `role`.
-    fn file_revoked_role(&mut self, key: &Key, role: Role, at: Position) {
+    fn index_revoked_role(&mut self, key: &Key, role: Role, at: Position) {
         if role != Role::Subkey {
-            self.index.insert(Entry::of(Table::RevokedMembers).descending(at), at);
+            self.index.insert(IndexKey::of(Keyspace::RevokedMembers).descending(at), at);
         }
         if role == Role::Admin {
-            self.index.insert(Entry::of(Table::RevokedAdmins).bytes(&key.0), at);
+            self.index.insert(IndexKey::of(Keyspace::RevokedAdmins).bytes(&key.0), at);
         }
     }
 
-    fn roster_entries(&self, roster: &Roster, chain: &Subtree) -> Result<Vec<Entry>> {
-        let in_table = |table| Entry::of(table).team(&roster.team).chain(chain).descending(roster.version);
+    fn roster_entries(&self, roster: &Roster, chain: &Subtree) -> Result<Vec<IndexKey>> {
+        let in_keyspace =
+            |keyspace| IndexKey::of(keyspace).team(&roster.team).chain(chain).descending(roster.version);
         let first = self.first_of_version(&roster.team, roster.version)?;
         let is_like_first = first.as_ref().is_none_or(|first| first.fact.as_roster() == Some(roster));
-        let listing = in_table(Table::Rosters).bytes(&Listing::members_of(roster, is_like_first));
+        let listing = in_keyspace(Keyspace::Rosters).bytes(&Listing::members_of(roster, is_like_first));
         Ok(vec![
             listing,
             if first.is_some() {
-                in_table(Table::Contested)
+                in_keyspace(Keyspace::Contested)
             } else {
                 version_entry(&roster.team, roster.version)
             },
@@ -152,19 +156,19 @@ impl View {
 }
 
 /// The entries that are searched for when `fact` is added.
-pub(super) fn lookups(fact: &Fact) -> impl Iterator<Item = Entry> {
-    let key = fact.subject().map(|key| Entry::revoked(&key));
-    [id_entry(Table::Ids, fact)]
+pub(super) fn lookups(fact: &Fact) -> impl Iterator<Item = IndexKey> {
+    let key = fact.subject().map(|key| IndexKey::revoked(&key));
+    [id_entry(Keyspace::Ids, fact)]
         .into_iter()
         .chain(key)
         .chain(fact.as_roster().map(|roster| version_entry(&roster.team, roster.version)))
 }
 
-fn id_entry(table: Table, fact: &Fact) -> Entry {
-    Entry::of(table).bytes(&fact.id().0[..ID_BYTES])
+fn id_entry(keyspace: Keyspace, fact: &Fact) -> IndexKey {
+    IndexKey::of(keyspace).bytes(&fact.id().0[..ID_BYTES])
 }
 
-pub(super) fn version_entry(team: &Scope, version: u64) -> Entry {
-    let hash = blake3::hash(&Entry::of(Table::Versions).team(team).descending(version));
-    Entry::of(Table::Versions).bytes(&hash.as_bytes()[..ID_BYTES])
+pub(super) fn version_entry(team: &Scope, version: u64) -> IndexKey {
+    let hash = blake3::hash(&IndexKey::of(Keyspace::Versions).team(team).descending(version));
+    IndexKey::of(Keyspace::Versions).bytes(&hash.as_bytes()[..ID_BYTES])
 }

@@ -10,10 +10,10 @@ use super::appender::Appender;
 use super::error::{Result, StoreError, damaged};
 use super::log::Record;
 use super::view::View;
-use super::{Lookahead, Store};
+use super::{Prefetch, Store};
 use crate::fact::{Fact, FactId, Verified};
 
-pub struct Draft<'a> {
+pub struct WriteTransaction<'a> {
     store: &'a Store,
     appender: MutexGuard<'a, Option<Appender>>,
     view: View,
@@ -22,27 +22,27 @@ pub struct Draft<'a> {
 
 impl Store {
     /// Starts a commit, waiting for any other to end.
-    pub fn draft(&self) -> Result<Draft<'_>> {
+    pub fn begin_write(&self) -> Result<WriteTransaction<'_>> {
         // A repair holds the lock for long, and callers are better off with an error.
         self.view()?;
         self.commits_waiting.fetch_add(1, Ordering::Relaxed);
         let appender = self.appender.lock();
         self.commits_waiting.fetch_sub(1, Ordering::Relaxed);
-        Ok(Draft { store: self, appender, view: self.view()?, may_pack: true })
+        Ok(WriteTransaction { store: self, appender, view: self.view()?, may_pack: true })
     }
 }
 
-impl Draft<'_> {
+impl WriteTransaction<'_> {
     /// Spares this commit the lookups that have been done for it.
-    pub fn consult(&mut self, lookahead: &Lookahead) {
-        if lookahead.generation == self.generation() {
-            self.view.looked_up = Some(lookahead.links.clone());
+    pub fn use_prefetch(&mut self, prefetch: &Prefetch) {
+        if prefetch.generation == self.generation() {
+            self.view.looked_up = Some(prefetch.links.clone());
         }
     }
 
     /// Keeps a valid enrollment and those above it at hand until the commit. The cache takes none that this draft has
     /// added, so each fact below them would read them all several times.
-    pub fn keep_chain_at_hand(&mut self, enrollment: &FactId) -> Result<()> {
+    pub fn cache_chain(&mut self, enrollment: &FactId) -> Result<()> {
         let mut next = self.view.link(enrollment)?;
         while let Some(link) = next {
             next = link.above.clone();
@@ -77,7 +77,7 @@ impl Draft<'_> {
     }
 
     /// Whether another commit waits for this one to end.
-    pub fn is_holding_up(&self) -> bool {
+    pub fn is_blocking_others(&self) -> bool {
         self.store.commits_waiting.load(Ordering::Relaxed) > 0
     }
 
@@ -91,7 +91,8 @@ impl Draft<'_> {
         let appender = self.appender.as_mut().ok_or_else(|| damaged("the log is not open"))?;
         let has_revocation =
             self.view.staged.iter().any(|staged| staged.record.fact.as_revocation().is_some());
-        let (records, bytes) = self.view.take_staged(&mut self.store.health().watch(appender.history())?);
+        let (records, bytes) =
+            self.view.take_staged(&mut self.store.health().watch(appender.log_checksum())?);
         match appender.append(&bytes) {
             Err(StoreError::Full) if has_revocation && self.store.release_reserve() => {
                 appender.append(&bytes)
@@ -100,7 +101,7 @@ impl Draft<'_> {
         }?;
         let Self { store, appender, mut view, .. } = self;
         view.looked_up = None;
-        view.log.keep_at_hand(records);
+        view.log.cache(records);
         *store.current.write() = view;
         // Else a thread with more to commit could take the lock again, ahead of those that wait.
         MutexGuard::unlock_fair(appender);
@@ -114,11 +115,11 @@ impl Draft<'_> {
 
     fn stage(&mut self, record: Record) -> Result<()> {
         let record = self.view.stage(record, self.may_pack)?;
-        self.view.file(&record)
+        self.view.index_record(&record)
     }
 }
 
-impl Deref for Draft<'_> {
+impl Deref for WriteTransaction<'_> {
     type Target = View;
 
     fn deref(&self) -> &View {
