@@ -65,6 +65,8 @@ fn run_seeds(options: &Options) -> ExitCode {
             failed += 1;
         }
     }
+    // A change that is meant to change no behaviour must leave this as it was.
+    println!("fingerprint {:016x}", runs.iter().fold(0, |sum, run| run.fingerprint.wrapping_add(sum)));
     println!("{failed} of {} seeds failed", seeds.len());
     if failed > 0 && !trace {
         println!("replay one with: meetsync-sim --seed N");

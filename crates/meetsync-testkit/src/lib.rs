@@ -1,0 +1,25 @@
+//! What the tests, the simulator and the lab share. Nothing here ships, and its functions panic on misuse.
+//!
+//! | module | what it is |
+//! | --- | --- |
+//! | [`member`] | signs any fact as any key, whether or not that key has the right |
+//! | [`model`] | the trust rules from scratch, to judge the library's answers by |
+//! | [`clock`] | a clock that moves only when it is told to |
+//! | [`disk`] | a disk in memory that can fail in every way that a real one does, and counts its work |
+//! | [`radio`] | when each packet is on the air, and when it arrives |
+//! | [`link`] | a whole meeting between two devices, at once or over that radio |
+//! | [`network`] | a ready-made network of 24 teams, with devices that hold its facts |
+
+pub mod clock;
+pub mod disk;
+pub mod link;
+pub mod member;
+pub mod model;
+pub mod network;
+pub mod radio;
+
+pub use clock::VirtualClock;
+pub use disk::FaultyDisk;
+pub use member::{Member, NamedKey, key, members_secret, roots, scope, secret};
+pub use model::Model;
+pub use network::Network;
