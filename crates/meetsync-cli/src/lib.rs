@@ -7,6 +7,7 @@
 //! | [`config`] | the config file |
 //! | [`folder`] | a device's folder: its key, credentials, config and store |
 //! | [`keys`] | key files, passphrases and ssh-agent |
+//! | [`kiss`] | the frames in which a packet radio's modem takes datagrams |
 //! | [`labels`] | showing, comparing and searching labels safely |
 //!
 //! The daemon and the commands are in `src/program`.
@@ -17,6 +18,7 @@ pub mod client;
 pub mod config;
 pub mod folder;
 pub mod keys;
+pub mod kiss;
 pub mod labels;
 
 pub use callsign::Callsign;

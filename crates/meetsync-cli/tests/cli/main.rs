@@ -17,6 +17,7 @@ mod datagrams;
 mod discovery;
 mod field_guide;
 mod fresh_keys;
+mod fuzzing;
 mod handover;
 mod harness;
 mod inputs;

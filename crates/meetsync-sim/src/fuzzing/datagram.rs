@@ -5,13 +5,11 @@ use std::sync::LazyLock;
 use chacha20poly1305::aead::Aead;
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit};
 use itertools::Itertools;
-use meetsync::Device;
 use meetsync::device::{Heard, Staleness};
 use meetsync::fact::Fact;
 use meetsync::platform::work;
 
-use super::fixture::{FIXTURE, OWNER, open};
-use crate::machine::Time;
+use super::fixture::{FIXTURE, owner};
 use crate::world::cast::{CAST, members_secret};
 
 const NONCE: [u8; 12] = [0; 12];
@@ -31,14 +29,10 @@ fn seal(packed: &[u8]) -> Vec<u8> {
     [&NONCE[..], &cipher().encrypt(&NONCE.into(), packed).expect("it is short enough")].concat()
 }
 
-fn device() -> Device {
-    open(CAST.member(OWNER), FIXTURE.store.clone(), &Time::default()).expect("the store is sound")
-}
-
 /// The input is what the datagram says, once it is decrypted.
 pub fn hear(input: &[u8]) {
     LazyLock::force(&REVOCATIONS);
-    let (device, datagram) = (device(), seal(input));
+    let (device, datagram) = (owner(), seal(input));
     let (status, before) = (device.status().expect("it is sound"), work::so_far());
     let heard = [input, &datagram].map(|bytes| device.hear_datagram(bytes).expect("the disk is sound"));
     assert!(work::so_far().signatures - before.signatures <= 9);
@@ -56,7 +50,7 @@ pub fn hear(input: &[u8]) {
             assert_eq!(revoked, [Some(key)]);
             let passed_on = device.datagram(&key, datagram.len()).expect("it is revoked");
             let passed_on = passed_on.expect("what came over a radio fits that radio");
-            assert_eq!(self::device().hear_datagram(&passed_on).expect("it is sound"), heard[1]);
+            assert_eq!(owner().hear_datagram(&passed_on).expect("it is sound"), heard[1]);
         }
         _ => assert!(revoked.is_empty()),
     }
@@ -66,7 +60,7 @@ pub fn hear(input: &[u8]) {
 pub fn seeds() -> Vec<Vec<u8>> {
     let mut seeds = Vec::new();
     for revocation in REVOCATIONS.iter() {
-        let (device, whole) = (device(), [&[0], revocation.bytes()].concat());
+        let (device, whole) = (owner(), [&[0], revocation.bytes()].concat());
         if let Ok(Heard::Revoked { key }) = device.hear_datagram(&seal(&whole))
             && let Ok(Some(datagram)) = device.datagram(&key, usize::MAX)
             && let Some((nonce, sealed)) = datagram.split_first_chunk::<12>()

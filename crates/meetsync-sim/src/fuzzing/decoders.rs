@@ -1,7 +1,7 @@
 //! Decoders that need no device. Whatever one accepts must encode back to the same.
 
 use meetsync::device::Credentials;
-use meetsync::fact::{self, Fact, Key, Label, Scope, file};
+use meetsync::fact::{self, Fact, Key, Label, Scope, bundle, file};
 use meetsync::store::sums::{Counts, Digest, Sketch, Sum, Totals};
 
 use super::fixture::FIXTURE;
@@ -42,6 +42,35 @@ pub fn fact_seeds() -> Vec<Vec<u8>> {
             key,
         ])
         .collect()
+}
+
+/// As it is, and as the one part of a bundle with a good checksum.
+pub fn bundle(input: &[u8]) {
+    let length = (input.len() as u32).to_le_bytes();
+    let wrapped =
+        [&bundle::MAGIC[..], &length, input, &blake3::hash(input).as_bytes()[..4], &[0; 4]].concat();
+    for bytes in [input, &wrapped] {
+        let Ok(mut reader) = bundle::Reader::new(bytes) else { continue };
+        let Ok(parts) = reader.by_ref().collect::<Result<Vec<_>, _>>() else { continue };
+        let entries = parts.iter().map(|part| file::entries(part).collect::<Result<Vec<_>, _>>());
+        let Ok(parts) = entries.collect::<Result<Vec<_>, _>>() else { continue };
+        let mut writer = bundle::Writer::new(Vec::new()).expect("memory takes any write");
+        parts.iter().try_for_each(|part| writer.part(part)).expect("what was read can be written");
+        let again = match reader.voucher() {
+            Some((contents, voucher)) => {
+                assert_eq!(contents, writer.contents());
+                writer.finish_with(&voucher)
+            }
+            None => writer.finish(),
+        };
+        assert!(bytes.starts_with(&again.expect("memory takes any write")), "a bundle has a second encoding");
+    }
+}
+
+pub fn bundle_seeds() -> Vec<Vec<u8>> {
+    let mut writer = bundle::Writer::new(Vec::new()).expect("memory takes any write");
+    FIXTURE.held[..4].chunks(2).try_for_each(|part| writer.part(part)).expect("they are small");
+    vec![writer.finish_with(&[7; _]).expect("memory takes any write"), file::encode(&FIXTURE.held[..2])]
 }
 
 pub fn message(input: &[u8]) {

@@ -77,7 +77,15 @@ pub fn settings() -> Settings {
 }
 
 pub fn open(member: &Member, image: Image, time: &Time) -> Result<Device, Error> {
-    Device::open(platform(&disk_with(image), time), member.identity(), settings())
+    open_on(member, &disk_with(image), time)
+}
+
+pub fn open_on(member: &Member, disk: &LyingDisk, time: &Time) -> Result<Device, Error> {
+    Device::open(platform(disk, time), member.identity(), settings())
+}
+
+pub fn owner() -> Device {
+    open(CAST.member(OWNER), FIXTURE.store.clone(), &Time::default()).expect("the fixture opens")
 }
 
 /// Every device draws the same, so that what one said in a recorded meeting is right in the next.
@@ -85,7 +93,7 @@ pub fn entropy() -> SeededEntropy {
     SeededEntropy::new(Rng::with_seed(0))
 }
 
-fn platform(disk: &LyingDisk, time: &Time) -> Platform {
+pub fn platform(disk: &LyingDisk, time: &Time) -> Platform {
     Platform {
         disk: Arc::new(disk.clone()),
         second_disk: None,

@@ -10,12 +10,12 @@ use meetsync::device::Session;
 use meetsync::meeting::wire::{Channel, Message};
 use meetsync::meeting::{Outcome, Side};
 use meetsync::platform::Entropy;
-use meetsync::{Device, Settings};
+use meetsync::{Device, Identity, Settings};
 
 use super::fixture::{self, FIXTURE, OWNER};
 use crate::link::wire;
 use crate::machine::{Image, Time};
-use crate::world::cast::{CAST, Member};
+use crate::world::cast::{CAST, Member, members_secret};
 use crate::world::pools::TWINS;
 
 /// Trusted, cut off, revoked, and unknown.
@@ -38,6 +38,39 @@ pub fn handshake(input: &[u8]) {
         session.finish();
     }
     FIXTURE.assert_genuine(&device);
+}
+
+/// Bytes from someone without a key, to a device that has yet to get the members' secret.
+pub fn knock(input: &[u8]) {
+    for side in [Side::Dialer, Side::Listener] {
+        let device = newcomer();
+        let mut session = device.meet(side).expect("the store is sound");
+        for piece in input.chunks(97) {
+            drain(&mut session);
+            session.receive(piece);
+        }
+        session.finish();
+        assert!(device.members_secret().is_none_or(|secret| *secret == members_secret()));
+        FIXTURE.assert_genuine(&device);
+    }
+}
+
+/// Answers that it can open, since it draws the same reply key each time.
+pub fn knock_seeds() -> Vec<Vec<u8>> {
+    let answer = |side| {
+        let device = newcomer();
+        let heard = meet(&device, side, &fixture::owner()).concat();
+        assert!(device.members_secret().is_some(), "the fuzzer would never see an answer");
+        heard
+    };
+    let knock = meet(&fixture::owner(), Side::Listener, &newcomer()).concat();
+    vec![answer(Side::Dialer), answer(Side::Listener), knock]
+}
+
+fn newcomer() -> Device {
+    let platform = fixture::platform(&fixture::disk_with(Image::new()), &Time::default());
+    let identity = Identity { members_secret: None, ..CAST.member("phone-a2").identity() };
+    Device::open(platform, identity, fixture::settings()).expect("an empty disk opens")
 }
 
 /// `side` is the device's.
@@ -91,7 +124,8 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
 pub fn handshake_seeds() -> Vec<Vec<u8>> {
     let first =
         |side| conversations(side).take(1).flat_map(|(_, flights)| flights).flat_map(|(bytes, _)| bytes);
-    [Side::Dialer, Side::Listener].map(|side| first(side).collect()).into()
+    let knock = meet(&fixture::owner(), Side::Listener, &newcomer()).concat();
+    vec![first(Side::Dialer).collect(), first(Side::Listener).collect(), knock]
 }
 
 /// Each peer's number, and what it sends.

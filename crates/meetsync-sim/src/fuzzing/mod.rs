@@ -1,12 +1,17 @@
 //! The bodies of the fuzz targets in `fuzz/`. They live here so that the ordinary tests run them too.
 //! Each takes any bytes, and panics if the library does or if it breaks a rule.
 
+mod beacon;
 mod datagram;
 mod decoders;
 mod fixture;
+mod format_12;
 mod meeting;
 mod request;
+mod second_copy;
+mod signed;
 mod store;
+mod ticket;
 
 use meetsync::meeting::Side;
 
@@ -17,10 +22,14 @@ pub struct Target {
     pub seeds: fn() -> Vec<Vec<u8>>,
 }
 
-pub static TARGETS: [Target; 10] = [
+pub static TARGETS: [Target; 17] = [
     Target { name: "fact", run: decoders::fact, seeds: decoders::fact_seeds },
+    Target { name: "signed", run: signed::add, seeds: signed::seeds },
+    Target { name: "bundle", run: decoders::bundle, seeds: decoders::bundle_seeds },
+    Target { name: "ticket", run: ticket::take, seeds: ticket::seeds },
     Target { name: "message", run: decoders::message, seeds: meeting::message_seeds },
     Target { name: "sums", run: decoders::sums, seeds: decoders::sum_seeds },
+    Target { name: "knock", run: meeting::knock, seeds: meeting::knock_seeds },
     Target { name: "handshake", run: meeting::handshake, seeds: meeting::handshake_seeds },
     Target {
         name: "dialer",
@@ -33,9 +42,12 @@ pub static TARGETS: [Target; 10] = [
         seeds: || meeting::seeds(Side::Listener),
     },
     Target { name: "datagram", run: datagram::hear, seeds: datagram::seeds },
+    Target { name: "beacon", run: beacon::hear, seeds: beacon::seeds },
     Target { name: "request", run: request::verify, seeds: request::seeds },
     Target { name: "store", run: store::open, seeds: store::seeds },
     Target { name: "snapshot", run: store::provision_from_outside, seeds: store::seeds },
+    Target { name: "conversion", run: store::convert, seeds: store::seeds },
+    Target { name: "second-copy", run: second_copy::restore, seeds: second_copy::seeds },
 ];
 
 pub fn run(target: &str, input: &[u8]) {

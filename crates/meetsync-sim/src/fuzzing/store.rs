@@ -1,4 +1,4 @@
-//! Opening a store, or a snapshot from outside, whose files have been edited.
+//! Opening a store, one of format 12, or a snapshot from outside, whose files have been edited.
 //!
 //! An input is one byte that says whether the editor sets the checksums right, and then edits of five bytes:
 //! which block, where in it, what to do, and a value.
@@ -12,6 +12,7 @@ use meetsync::meeting::Side;
 use meetsync::trust::Standing;
 
 use super::fixture::{self, FIXTURE, OWNER};
+use super::format_12;
 use super::meeting::meet;
 use crate::machine::log::{Log, Stored, segment_named};
 use crate::machine::{Image, Time};
@@ -22,6 +23,10 @@ const MAX_JOBS: usize = 20;
 
 static STORE: LazyLock<Vec<Block>> = LazyLock::new(|| blocks_of(&FIXTURE.store));
 static SNAPSHOT: LazyLock<Vec<Block>> = LazyLock::new(|| blocks_of(&FIXTURE.snapshot));
+static OLD_STORE: LazyLock<Vec<Block>> = LazyLock::new(|| {
+    let image = format_12::rewritten(&FIXTURE.store, &FIXTURE.notary);
+    image.iter().flat_map(|(file, bytes)| stamped_blocks(file, bytes)).collect()
+});
 static VERDICTS: LazyLock<Vec<Option<Standing>>> =
     LazyLock::new(|| standings(&open_image(FIXTURE.store.clone()).expect("the fixture opens")));
 
@@ -31,11 +36,21 @@ struct Block {
     file: String,
     bytes: Vec<u8>,
     checksum: Vec<u8>,
+    /// Its checksum also covers the fact as it unpacks.
+    is_packed: bool,
+}
+
+pub fn open(input: &[u8]) {
+    open_edited(&STORE, input);
+}
+
+pub fn convert(input: &[u8]) {
+    open_edited(&OLD_STORE, input);
 }
 
 /// Whoever can set checksums can make a store say anything, so then it is only held not to panic or hang.
-pub fn open(input: &[u8]) {
-    let (image, is_forged) = edit(&STORE, input);
+fn open_edited(blocks: &[Block], input: &[u8]) {
+    let (image, is_forged) = edit(blocks, input);
     let Some(device) = open_image(image) else { return };
     let is_right =
         standings(&device).iter().zip(&*VERDICTS).all(|(given, right)| given.is_none() || given == right);
@@ -45,7 +60,10 @@ pub fn open(input: &[u8]) {
     exercise(&device);
     let is_idle = (0..MAX_JOBS).any(|_| !device.maintain().unwrap_or(true));
     exercise(&device);
-    assert!(is_forged || is_idle, "it does not mend itself");
+    if !is_forged {
+        assert!(is_idle, "it does not mend itself");
+        FIXTURE.assert_genuine(&device);
+    }
 }
 
 pub fn provision_from_outside(input: &[u8]) {
@@ -112,11 +130,11 @@ fn edit(blocks: &[Block], input: &[u8]) -> (Image, bool) {
         }
     }
     let mut image = Image::new();
-    for Block { file, bytes, checksum } in blocks {
+    for Block { file, bytes, checksum, is_packed } in blocks {
         let offset = image.get(&file).map_or(0, Vec::len);
         let forged = (forges && !checksum.is_empty()).then(|| match segment_named(&file) {
-            Some(segment) => Log::of(&image, None).forge(segment + offset as u64, &bytes),
-            None => {
+            Some(segment) if is_packed => Log::of(&image, None).forge(segment + offset as u64, &bytes),
+            _ => {
                 let mut hasher = hasher_at(&file, offset);
                 hasher.update(&bytes);
                 Some(hasher.finalize().to_le_bytes())
@@ -139,6 +157,7 @@ fn blocks_of(image: &Image) -> Vec<Block> {
             file: file.clone(),
             bytes: bytes[range.clone()].to_vec(),
             checksum: bytes[range.end..][..4].to_vec(),
+            is_packed: true,
         };
         let own = records.iter().filter(|record| record.segment == segment).map(block).collect_vec();
         let known: usize = own.iter().map(|block| block.bytes.len() + block.checksum.len()).sum();
@@ -160,7 +179,8 @@ fn stamped_blocks(file: &str, bytes: &[u8]) -> Vec<Block> {
             bytes[*end..].starts_with(&hasher.clone().finalize().to_le_bytes())
         });
         let (end, checksum) = end.map_or((start + 1, Vec::new()), |end| (end, bytes[end..end + 4].to_vec()));
-        let block = Block { file: file.to_owned(), bytes: bytes[start..end].to_vec(), checksum };
+        let block =
+            Block { file: file.to_owned(), bytes: bytes[start..end].to_vec(), checksum, is_packed: false };
         start = end + block.checksum.len();
         match blocks.last_mut() {
             Some(last) if last.checksum.is_empty() && block.checksum.is_empty() => {
@@ -177,7 +197,7 @@ fn stamped_blocks(file: &str, bytes: &[u8]) -> Vec<Block> {
 /// A checksum covers the place of its block.
 fn hasher_at(file: &str, offset: usize) -> crc32fast::Hasher {
     let number = file.strip_prefix("index-").and_then(|number| u64::from_str_radix(number, 16).ok());
-    let place = number.unwrap_or(0).rotate_right(24) ^ offset as u64;
+    let place = number.unwrap_or(0).rotate_right(24) ^ (segment_named(file).unwrap_or(0) + offset as u64);
     let mut hasher = crc32fast::Hasher::new();
     hasher.update(&place.to_le_bytes());
     hasher

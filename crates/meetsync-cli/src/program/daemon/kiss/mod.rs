@@ -2,7 +2,6 @@
 //!
 //! One thread does both, a datagram at a time, so whatever comes over the air takes at most one core.
 
-mod frames;
 mod port;
 
 use std::convert::Infallible;
@@ -11,9 +10,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use meetsync::device::{Broadcast, Heard};
+use meetsync_cli::kiss::{self, Decoder};
 
 use super::Node;
-use frames::Decoder;
 use port::Port;
 
 const FIRST_RETRY: Duration = Duration::from_millis(250);
@@ -68,7 +67,7 @@ fn exchange(node: &Node, broadcast: &mut Broadcast, mut port: Port) -> io::Resul
             }
         }
         match broadcast.next_turn() {
-            Ok(Some(datagram)) => port.send(&frames::encode(&node.config.kiss_callsign, &datagram))?,
+            Ok(Some(datagram)) => port.send(&kiss::encode(&node.config.kiss_callsign, &datagram))?,
             Ok(None) => {}
             Err(error) => tracing::debug!(%error, "the radio has missed a turn"),
         }

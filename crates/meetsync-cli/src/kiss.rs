@@ -1,6 +1,6 @@
 //! A datagram as an AX.25 UI frame, inside a KISS frame. `docs/protocol.md` has the bytes.
 
-use meetsync_cli::Callsign;
+use crate::Callsign;
 
 const END: u8 = 0xc0;
 const ESCAPE: u8 = 0xdb;
