@@ -1,59 +1,105 @@
 # Journal
 
-One entry for each key decision: the problem, the options with their numbers, the choice, and what failed.
+Why meetsync is built as it is. Each entry is one key decision: what the problem was and how we knew, the options with their numbers, why one was chosen, and what we guessed wrong.
+
+An entry is written at the time of its decision, so its figures and file names are those of the commit that it names. [The architecture](../docs/architecture.md) describes the system as it is now, and [the results](../results/README.md) have the current figures.
+
+## Start here
+
+These five tell the main story, in order.
+
+1. [trust-rules](trust-rules.md): why a revoked key's own revocations must still count.
+2. [blind-spots](blind-spots.md): how a design that had passed every test was broken in ten ways, and our rules for tests since.
+3. [accepted-facts](accepted-facts.md): why we stopped trying to recognise junk.
+4. [revocations](revocations.md): six rules for six attacks, and the one change that needed none of them.
+5. [announcements](announcements.md): how a revocation came to cross in less than one round trip.
+
+## The three designs
+
+The facts, the store and the trust rules have changed little. The meeting was designed three times, and the entries refer to these by number.
+
+| | its idea | what became of it |
+| --- | --- | --- |
+| the baseline, `ecab15c` | The first whole version. It sent facts as they are stored | 408 bytes on the link for each fact, and 2.66 round trips to a revocation in the slowest 1%. Early work on speed is [reported against it](../results/first-design.md) |
+| **first**, `7e9863d` | Sync every valid fact. Recognise a thief's flood, and step round it | Fast (1.79 round trips), but [a thief could beat the recognition](blind-spots.md), and get a wrong yes |
+| **second**, `eb24927` | Recognise nothing. Give each subtree a fair share, send nothing below a revoked key, and say yes only after agreement | [Slower](../results/second-design.md), and two thieves could still [keep a revocation out](revocations.md), since it depended on other facts |
+| **third**, the present one | The same, but a revocation carries its own proof and goes before the handshake, and no full list changes an answer | [0.95 round trips](../results/README.md). Some floods [still miss the targets of speed](flood-search.md#what-is-still-broken) |
+
+## What we would tell the next team
+
+- **At the second special case, look for a design that needs neither.** Flood detection and [the rules for who pays](allowances.md#what-the-second-design-tried) each grew by one rule for each attack, and both were broken anyway.
+- **A list that is silently cut short is a wrong answer.** A thief can [overflow any list](caps.md), so make the caps [tiny in the simulator](small-caps.md).
+- **A judge must not take the product's word, or its constants.** Ours did, and [shared its blind spots](blind-spots.md#why-nothing-failed).
+- **Search for the attack, and do not only replay your own.** [The search](flood-search.md) found late revocations in every design.
+- **Have someone else check each changed test.** [About half](replaced-tests.md) of ours let something through.
+- **Trace before tuning.** We blamed [the index](depot.md) for a collapse that came from the protocol, and [the meeting](budget.md#the-floods-peak) for memory that the allocator held.
+
+## Every entry
+
+**Trust and facts**
 
 | entry | the decision |
 | --- | --- |
-| [trust-rules](trust-rules.md) | why these rules, and how we know that the code follows them |
-| [verdicts](verdicts.md) | worked out on demand, not kept in memory |
-| [signatures](signatures.md) | one rule for single and batch checks |
-| [formats](formats.md) | frozen facts and tickets with room to grow, and how the members' secret reaches a new device |
-| [storage](storage.md) | one log, and an index that can add up any subtree |
-| [packing](packing.md) | half the disk: records that refer to earlier ones, what a flipped bit then costs, and the miss on the processor |
-| [depot](depot.md) | why a busy device's meetings collapsed, and guessing what has changed since the question |
-| [keeping](keeping.md) | a second copy of the revocations, compaction, converting old stores, and catching up from a bundle |
-| [accepted-facts](accepted-facts.md) | only accepted facts travel, and a revocation is filed beside its key's enrollment |
-| [revocations](revocations.md) | a revocation carries its own proof, and so needs no room |
-| [caps](caps.md), [small-caps](small-caps.md) | no full list changes an answer, and all work is paid for; what an attack found, and the simulator with small caps |
-| [announcements](announcements.md) | a revocation crosses before the handshake, and ahead of any flood; IX against XX; links of 1,200 baud |
-| [datagrams](datagrams.md) | a revocation in 106 bytes with no connection, and what a relay sends beside a thief |
-| [bluetooth](bluetooth.md) | a beacon of 13 bytes, one schedule and one loop for every link, and what a real BlueZ broke |
-| [sketches](sketches.md) | guessing that the peer lacks the latest facts, and streaming the sketch |
-| [one-reconciler](one-reconciler.md) | one way to find the difference, and one fair scheduler |
-| [scheduler](scheduler.md) | searching a backlog only as fast as it moves, following a flood down, and what each special rule gains |
-| [allowances](allowances.md) | a bounded share of the disk for each subtree |
-| [agreement](agreement.md) | a yes needs agreement on what it rests on, with a witness |
-| [honest-teams](honest-teams.md) | who needs confirming, consents, and refusals that give their true reason |
-| [reconciliation](reconciliation.md) | a cached sketch to find the difference, and a digest as the proof; partly superseded |
-| [revocation-first](revocation-first.md), [floods](floods.md) | the first design, superseded: the handshake and a revocation in under two round trips; recognising a flood |
-| [wire](wire.md) | packed facts, the width of cells, and the miss on fast links |
-| [budget](budget.md) | memory, CPU and disk on a phone's budget |
-| [processor](processor.md) | where the processor's time went in the second design, and why idle memory stayed high |
-| [packages](packages.md) | type hints for the wheel, a user's service, and compiling for Android without its SDK |
-| [dependencies](dependencies.md) | summing the digest ourselves, what a phone links, and the checks that keep it so |
-| [fleet](fleet.md) | running a whole fleet with no master |
-| [faults](faults.md), [real-faults](real-faults.md), [attacks](attacks.md) | every bug that the simulator, real power losses and a thief found |
-| [small-caps](small-caps.md) | making the simulator overflow every list and count its work, and the 15 bugs that it then found |
-| [checking-agreement](checking-agreement.md) | judging from requests and replies alone whether a yes was agreed, and the bugs planted to test that |
-| [blind-spots](blind-spots.md) | ten ways to break the first meeting, why every check missed them, and the rules for the next tests |
-| [flood-search](flood-search.md) | searching for the worst flood instead of replaying ours, and what that found in the first meeting and the second |
-| [replaced-tests](replaced-tests.md) | which fault tests were replaced, why, and what the independent check said |
-| [admin-tools](admin-tools.md), [peers-and-console](peers-and-console.md) | joining, rescue, bundles; finding peers, guarding the console |
-| [fleet-tools](fleet-tools.md), [handover](handover.md) | labels without an index, and batches that can be run again; what makes a device sign again by itself |
-| [console-for-the-bad-day](console-for-the-bad-day.md) | letting a phone in; whom a revocation has reached; why the console runs commands |
-| [three-days](three-days.md) | where three new users stumbled, and what was changed |
+| [trust-rules](trust-rules.md) | Revocations are final, so the right to revoke is narrow |
+| [verdicts](verdicts.md) | Verdicts are worked out on demand, and not kept in memory |
+| [revocations](revocations.md) | A revocation carries its own proof |
+| [signatures](signatures.md) | One rule for checking a signature, alone or in a batch |
+| [formats](formats.md) | Facts, tickets and the wire are frozen, with room to grow |
+| [agreement](agreement.md) | A yes needs a recent comparison with a trusted peer |
+| [honest-teams](honest-teams.md) | Only a device that has lost its past must doubt its first peer |
 
-## The baseline
+**The meeting**
 
-The first whole version is commit **`ecab15c`**. It sends facts as they are stored. All speed work is reported against it.
-On `scenarios/meetings.jsonl`, with 3 million facts in each store, as the median of three shortened runs on an idle machine:
-
-| | baseline |
+| entry | the decision |
 | --- | --- |
-| meetings complete | 429 of 430 |
-| time to revocation, median and slowest 1% | 2.35 and 2.66 round trips |
-| time to sync, median and slowest 1% | 2.78 and 3.17 times the floor |
-| bytes on the link for each fact | 408 |
-| a meeting with nothing to exchange | 1,263 bytes, 3.27 round trips |
+| [announcements](announcements.md) | The latest revocations cross before the handshake |
+| [accepted-facts](accepted-facts.md) | Nothing below a revoked key travels, and a revocation is filed above the thief's junk |
+| [reconciliation](reconciliation.md) | A cached sketch finds the difference, and a digest proves that none is left (*partly superseded*) |
+| [one-reconciler](one-reconciler.md) | One step finds any difference, and one fair queue says what goes next |
+| [scheduler](scheduler.md) | A backlog is searched only as fast as it moves. What each rule of the queue gains |
+| [sketches](sketches.md) | Guess that the peer lacks the latest facts, and let the sketch correct the guess |
+| [depot](depot.md) | A busy device allows for what has changed since it asked |
+| [wire](wire.md) | Facts are packed against what the receiver holds (*partly superseded*) |
+| [allowances](allowances.md) | Each subtree has a bounded share of the disk |
+| [caps](caps.md) | A full list never changes an answer, and a peer pays in bytes for the work that it causes |
+| [datagrams](datagrams.md) | A revocation fits 106 bytes, with no connection |
+| [bluetooth](bluetooth.md) | A beacon of 13 bytes, and one schedule and one loop for every kind of link |
+| [revocation-first](revocation-first.md), [floods](floods.md) | The first design's handshake, and its recognition of floods (*superseded*) |
 
-[`results/scenarios.md`](../results/scenarios.md) has later runs of it, beside the final version's.
+**The store, and what a device costs**
+
+| entry | the decision |
+| --- | --- |
+| [storage](storage.md) | One log, and an index that can add up any range (*partly superseded*) |
+| [packing](packing.md) | Records refer to earlier ones, which halves the disk |
+| [keeping](keeping.md) | A second copy of the revocations; converting and compacting a store |
+| [budget](budget.md) | All meetings share one budget of memory and CPU. The comparison with negentropy |
+| [processor](processor.md) | Where the CPU time went, and why idle memory stayed high |
+| [dependencies](dependencies.md) | We sum the digest ourselves. What a phone links |
+
+**Tools for people**
+
+| entry | the decision |
+| --- | --- |
+| [admin-tools](admin-tools.md) | Previewing a revocation; joining in two steps; rescue; bundles |
+| [handover](handover.md) | An admin can leave without anyone needing a new key |
+| [signed-requests](signed-requests.md) | Requests that cannot be replayed, with no clock; keys at rest |
+| [fleet-tools](fleet-tools.md) | A label never picks a key, and a batch can be run again |
+| [peers-and-console](peers-and-console.md) | When to dial a peer; how the console keeps its secret |
+| [console-for-the-bad-day](console-for-the-bad-day.md) | Letting a phone in; showing whom a revocation has reached |
+| [three-days](three-days.md) | Where three new users stumbled, and what was changed |
+| [packages](packages.md) | How the wheel, the Debian package and the Android code are built and checked |
+
+**How it is tested**
+
+| entry | the decision |
+| --- | --- |
+| [faults](faults.md) | A deterministic simulator, and the bugs that it found |
+| [small-caps](small-caps.md) | The simulator overflows every list, and counts work |
+| [flood-search](flood-search.md) | A search for the most harmful flood |
+| [real-faults](real-faults.md) | An independent checker of real machines that lose power |
+| [checking-agreement](checking-agreement.md) | Judging from requests and replies alone whether a yes was allowed |
+| [attacks](attacks.md) | What got in when each design was attacked, and what held |
+| [blind-spots](blind-spots.md) | Why every check missed ten breaks, and the rules for tests since |
+| [replaced-tests](replaced-tests.md) | Which fault tests were replaced, why, and what the independent check said |
+| [fleet](fleet.md) | Running thousands of devices on many machines, with no master |

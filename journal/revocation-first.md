@@ -8,7 +8,7 @@ The number that matters most is the slowest 1% of the time from link-up until a 
 on both sides. The floor was put at about 2 round trips, since both keys must be proved first.
 
 Figures here are single runs of `scenarios/meetings.jsonl` or its first 160 meetings, on a busy machine, unless said otherwise.
-`results/scenarios.md` has the careful ones.
+`results/first-design.md` has the careful ones.
 
 ## The handshake
 

@@ -6,7 +6,7 @@
 
 The floor is 2 round trips and 122 bytes for each differing fact. The baseline sent facts as they are stored, 408 bytes each with
 the cells, and took **2.87 times the floor** at the median. Figures here are single runs of `scenarios/meetings.jsonl` or its
-first 160 meetings, on a busy machine; `results/scenarios.md` has the careful ones.
+first 160 meetings, on a busy machine; `results/first-design.md` has the careful ones.
 
 | step | bytes a fact | median, in floors |
 | --- | --- | --- |
