@@ -4,8 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
-use meetsync::Settings;
-use meetsync::ingest::Allowances;
+use meetsync::{Allowances, Settings};
 use serde::Deserialize;
 
 use crate::Callsign;

@@ -3,10 +3,9 @@
 use std::fmt::Display;
 use std::io;
 
-use meetsync::Error;
-use meetsync::device::{AccessError, ConsentRefusal, Denial, Staleness};
 use meetsync::fact::SignError;
 use meetsync::ticket::TicketError;
+use meetsync::{AccessError, ConsentRefusal, Denial, Error, Staleness};
 
 pub type Result<T, E = MeetsyncError> = std::result::Result<T, E>;
 

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use meetsync::meeting::Report;
+use meetsync::Report;
 use meetsync::transport::{self, Hint, Next};
 use parking_lot::{Condvar, Mutex};
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use meetsync::device::events::{Changes, Event, Watcher};
+use meetsync::{Changes, Event, Watcher};
 
 use crate::background::{Background, Bell};
 use crate::error::{AppError, Result};

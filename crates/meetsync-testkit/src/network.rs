@@ -9,6 +9,7 @@ use meetsync::fact::{Body, Fact, FactId, Guardians, Role, Scope, SecretKey, Sign
 use meetsync::ingest::Intake;
 use meetsync::platform::{Disk, Entropy, MemoryDisk};
 use meetsync::{Device, Platform, Settings};
+use meetsync_admin::DeviceExt;
 
 use crate::link::Meeting;
 use crate::radio::Speed;

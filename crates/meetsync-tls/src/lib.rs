@@ -21,9 +21,8 @@ mod verifier;
 
 use std::sync::Arc;
 
-use meetsync::Device;
-use meetsync::device::Need;
 use meetsync::fact::{Key, Scope, Signer};
+use meetsync::{Device, Need};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::CryptoProvider;
 use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
@@ -44,7 +43,7 @@ pub struct Verifier(Arc<dyn Fn(Key) -> Result<(), Refusal> + Send + Sync>);
 
 impl Verifier {
     /// Lets in the keys that may act for `team`, and none while the device is stale. A refusal is an
-    /// [`AccessError`](meetsync::device::AccessError).
+    /// [`AccessError`](meetsync::AccessError).
     pub fn for_team(device: Device, team: Scope, need: Need) -> Self {
         Self::new(move |key| Ok(device.check_access(&key, &team, need).map(drop)?))
     }

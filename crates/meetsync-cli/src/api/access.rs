@@ -1,7 +1,7 @@
 //! Letting a key act for a team, and signed requests.
 
-use meetsync::device::{Denial, Need};
 use meetsync::fact::{Challenge, Key, Scope};
+use meetsync::{Denial, Need};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 

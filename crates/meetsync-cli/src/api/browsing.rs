@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 
-use meetsync::device::Staleness;
 use meetsync::fact::{Key, Label, Role, Scope};
-use meetsync::trust::{Conflict, InForce, Standing};
+use meetsync::{InForce, Staleness, Standing};
+use meetsync_admin::Conflict;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 

@@ -1,7 +1,6 @@
 //! Vouching for a whole bundle, and catching up from one.
 
-use meetsync::device::BundleStart;
-use meetsync::fact::bundle::{Contents, VOUCHER_BYTES};
+use meetsync_admin::bundle::{BundleStart, Contents, VOUCHER_BYTES};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 

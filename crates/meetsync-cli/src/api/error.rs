@@ -1,6 +1,4 @@
-use meetsync::Error;
-use meetsync::device::{ConsentRefusal, Staleness};
-use meetsync::ingest::Refusal;
+use meetsync::{ConsentRefusal, Error, Refusal, Staleness};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 

@@ -1,8 +1,7 @@
 //! Adding facts, getting them back, and watching them arrive.
 
 use meetsync::fact::{Body, Date, Fact, FactId, FormatError, Key};
-use meetsync::ingest::{Intake, Refusal};
-use meetsync::store::Position;
+use meetsync::{Intake, Refusal};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -83,8 +82,7 @@ impl From<Fact> for FactView {
 #[into_params(parameter_in = Query)]
 #[serde(default, deny_unknown_fields)]
 pub struct ArrivalsQuery {
-    #[param(value_type = u64)]
-    pub after: Position,
+    pub after: u64,
     /// How long to wait if nothing has arrived yet.
     pub wait_ms: u64,
     pub limit: Option<usize>,
@@ -94,14 +92,12 @@ pub struct ArrivalsQuery {
 pub struct Arrivals {
     /// Facts that are durable and in force, in the order in which they became so.
     pub ids: Vec<FactId>,
-    #[schema(value_type = u64)]
-    pub next: Position,
+    pub next: u64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 #[serde(default, deny_unknown_fields)]
 pub struct ExportQuery {
-    #[param(value_type = u64)]
-    pub after: Position,
+    pub after: u64,
 }

@@ -1,7 +1,7 @@
 //! Whole lists, for people and their spreadsheets. None is refused when stale, so none is for deciding.
 
+use meetsync::InForce;
 use meetsync::fact::{Date, FactId, Scope};
-use meetsync::trust::InForce;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 

@@ -16,8 +16,8 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use meetsync::fact::{Key, NetworkId, Scope};
-use meetsync::meeting::Report;
-use meetsync::trust::{Conflict, InForce};
+use meetsync::{InForce, Report};
+use meetsync_admin::Conflict;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -58,7 +58,7 @@ pub struct Ready {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Status {
     #[serde(flatten)]
-    pub device: meetsync::device::Status,
+    pub device: meetsync::Status,
     /// Where peers can dial this device. `None` if a command opened the folder and no daemon runs.
     #[schema(value_type = Option<String>)]
     pub listen: Option<SocketAddr>,
@@ -147,8 +147,8 @@ pub struct Agreed {
     pub age_seconds: u64,
 }
 
-impl<T> From<&meetsync::device::Answer<T>> for Agreed {
-    fn from(answer: &meetsync::device::Answer<T>) -> Self {
+impl<T> From<&meetsync::Answer<T>> for Agreed {
+    fn from(answer: &meetsync::Answer<T>) -> Self {
         Self { witness: answer.witness, age_seconds: answer.age_seconds }
     }
 }

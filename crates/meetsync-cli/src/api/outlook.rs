@@ -1,6 +1,6 @@
 //! What this device has seen of the others: whom revocations have reached, and which teams it can answer for.
 
-use meetsync::device::Staleness;
+use meetsync::Staleness;
 use meetsync::fact::{Key, Scope};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};

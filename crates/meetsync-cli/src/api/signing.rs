@@ -1,6 +1,6 @@
 //! Signing with the device's key.
 
-use meetsync::device::RevocationPlan;
+use meetsync::RevocationPlan;
 use meetsync::fact::{Consent, Cosignature, Fact, Guardians, Key, Label, Role, Scope};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};

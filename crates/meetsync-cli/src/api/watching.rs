@@ -1,6 +1,5 @@
 //! What the device has been doing: events, past meetings, and the peers that it meets by itself.
 
-use meetsync::store::Position;
 pub use meetsync::transport::{Attempt, Peer};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -12,8 +11,7 @@ use super::OpenMeeting;
 #[serde(deny_unknown_fields)]
 pub struct EventsQuery {
     /// The `id` of the last event that was dealt with. By default the stream starts at the present.
-    #[param(value_type = Option<u64>)]
-    pub after: Option<Position>,
+    pub after: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

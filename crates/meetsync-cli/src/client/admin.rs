@@ -1,9 +1,9 @@
 //! The requests behind an admin's tools: finding keys, previews, rescue and bundles.
 
-use meetsync::device::{BundleStart, ExportPart, SuccessorRoster, UrgentChoice, UrgentExport};
+use meetsync::Compaction;
 use meetsync::fact::{Consent, Fact, Key};
-use meetsync::store::{Compaction, Position};
-use meetsync::trust::Preview;
+use meetsync_admin::bundle::BundleStart;
+use meetsync_admin::{ExportPart, Preview, SuccessorRoster, UrgentChoice, UrgentExport};
 
 use super::{Client, Result};
 use crate::api;
@@ -39,7 +39,7 @@ impl Client {
     }
 
     /// The next part of a bundle of all facts.
-    pub fn export(&mut self, after: Position) -> Result<ExportPart> {
+    pub fn export(&mut self, after: u64) -> Result<ExportPart> {
         self.get("/v1/export", api::ExportQuery { after })
     }
 

@@ -1,8 +1,8 @@
 //! The requests for batches and handovers.
 
-use meetsync::device::Takeover;
+use meetsync::Takeover;
 use meetsync::fact::Key;
-use meetsync::trust::HandoverProgress;
+use meetsync_admin::HandoverProgress;
 
 use super::{Client, Result};
 use crate::api;

@@ -14,10 +14,9 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use meetsync::device::{Audit, Explanation, RevocationPlan};
 use meetsync::fact::{Cosignature, Fact, FactId, Key, Scope, file};
-use meetsync::meeting::Report;
-use meetsync::store::Position;
+use meetsync::{Report, RevocationPlan};
+use meetsync_admin::{Audit, Explanation};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -185,7 +184,7 @@ impl Client {
     }
 
     /// The next page of facts that arrived since `after`. If there are none yet, it waits up to `wait`.
-    pub fn arrivals(&mut self, after: Position, wait: Duration) -> Result<api::Arrivals> {
+    pub fn arrivals(&mut self, after: u64, wait: Duration) -> Result<api::Arrivals> {
         self.get("/v1/arrivals", api::ArrivalsQuery { after, wait_ms: millis(wait), limit: None })
     }
 

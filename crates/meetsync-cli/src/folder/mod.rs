@@ -25,11 +25,10 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use meetsync::device::{Provenance, provision};
 use meetsync::fact::{NetworkId, SecretKey};
 use meetsync::platform::Folder;
 use meetsync::ticket::{Request, Ticket};
-use meetsync::{Device, Error, Identity, Platform, Settings};
+use meetsync::{Device, Error, Identity, Platform, Provenance, Settings, provision};
 use zeroize::Zeroizing;
 
 use crate::Config;

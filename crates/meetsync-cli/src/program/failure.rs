@@ -3,6 +3,8 @@
 use std::io;
 use std::net::SocketAddr;
 
+use meetsync::ticket::{Cosigned, Invitation, Petition, Request, Ticket, TicketError, Welcome};
+use meetsync_admin::bundle::Paper;
 use meetsync_cli::api::{ApiError, ErrorBody, ErrorCode};
 use meetsync_cli::{ClientError, FolderError};
 use serde_json::{Value, json};
@@ -87,8 +89,24 @@ impl From<meetsync::fact::SignError> for Failure {
     }
 }
 
-impl From<meetsync::ticket::TicketError> for Failure {
-    fn from(error: meetsync::ticket::TicketError) -> Self {
-        Self::Usage(error.to_string())
+impl From<TicketError> for Failure {
+    fn from(error: TicketError) -> Self {
+        let TicketError::WrongKind { kind, given } = &error else { return Self::Usage(error.to_string()) };
+        let given =
+            given.as_ref().map(|given| format!(", not a `meetsync-{given:.20}:` text")).unwrap_or_default();
+        let command = command_that_prints(kind);
+        Self::Usage(format!("this needs the `meetsync-{kind}:` text that `meetsync {command}` makes{given}"))
+    }
+}
+
+fn command_that_prints(ticket_kind: &str) -> &'static str {
+    match ticket_kind {
+        Invitation::KIND => "invite",
+        Request::KIND => "join",
+        Welcome::KIND => "enroll",
+        Petition::KIND => "revoke",
+        Cosigned::KIND => "cosign",
+        Paper::KIND => "revoke --for-later",
+        _ => "export --urgent",
     }
 }

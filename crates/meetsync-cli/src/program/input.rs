@@ -24,7 +24,6 @@ pub struct LabelledRequest {
 
 impl Ticket for LabelledRequest {
     const KIND: &'static str = Request::KIND;
-    const FROM: &'static str = Request::FROM;
 }
 
 /// A request, with or without a label.

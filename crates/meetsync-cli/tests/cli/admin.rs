@@ -125,7 +125,7 @@ fn a_bundle_is_verified_and_is_no_meeting() {
     }
     let mut forged = root.forge_roster(1).bytes().to_vec();
     forged[76] ^= 1;
-    let forged = far.file("forged", meetsync::fact::bundle::encode(&[forged]).unwrap());
+    let forged = far.file("forged", meetsync_admin::bundle::encode(&[forged]).unwrap());
     assert_eq!(far.expect(ERROR, &["import", &forged])["refusals"][0]["code"], "badly_signed");
     assert_eq!(Device::founder().expect(ERROR, &["import", &root.path("all")])["stored"], 0);
 

@@ -1,6 +1,7 @@
 //! Anyone can make a key and revoke it, so an import asks before it stores many such revocations.
 
-use meetsync::fact::{Author, Body, Fact, FactId, Proof, Revocation, Role, SecretKey, Signer, bundle};
+use meetsync::fact::{Author, Body, Fact, FactId, Proof, Revocation, Role, SecretKey, Signer};
+use meetsync_admin::bundle;
 
 use crate::harness::*;
 

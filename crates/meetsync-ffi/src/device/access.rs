@@ -1,7 +1,7 @@
 //! Letting a key act for a team, and signed requests.
 
-use meetsync::device::{Accepted, Answer, Denial, Need};
 use meetsync::fact::{Challenge, Key, Scope};
+use meetsync::{Accepted, Answer, Denial, Need};
 
 use super::Device;
 use crate::Verdict;

@@ -1,8 +1,8 @@
 //! The privileged questions, the looks that work when stale, and raw facts.
 
-use meetsync::device::{Answer, ConflictPage, Explanation, Status};
 use meetsync::fact::{FactId, Key, Scope};
-use meetsync::trust::{ConflictCursor, InForce};
+use meetsync::{Answer, InForce, Status};
+use meetsync_admin::{ConflictCursor, ConflictPage, DeviceExt, Explanation};
 
 use super::Device;
 use crate::error::Result;

@@ -1,8 +1,7 @@
 //! Credentials are the members' secret, the charter, and the enrollments from a root down to one key.
 
-use meetsync::Identity;
-use meetsync::device::{Credentials, CredentialsError};
 use meetsync::fact::{Fact, Key};
+use meetsync::{Credentials, CredentialsError, Identity};
 
 use super::Device;
 use crate::Signer;

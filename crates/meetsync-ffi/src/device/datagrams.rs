@@ -1,6 +1,6 @@
 //! Revocations with no connection.
 
-use meetsync::device::Heard;
+use meetsync::Heard;
 use meetsync::fact::Key;
 use parking_lot::Mutex;
 
@@ -43,7 +43,7 @@ impl Device {
 
 /// Chooses what one radio sends: news at once, then ever more rarely, with a fair share for each subtree.
 #[derive(uniffi::Object)]
-pub struct Broadcast(Mutex<Option<meetsync::device::Broadcast>>);
+pub struct Broadcast(Mutex<Option<meetsync::Broadcast>>);
 
 #[uniffi::export]
 impl Broadcast {

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use meetsync::device::Takeover;
 use meetsync::fact::{Guardians, Key};
-use meetsync::trust::Standing;
+use meetsync::{Standing, Takeover};
+use meetsync_admin::DeviceExt;
 
 use super::signing::when_stale;
 use super::{Device, Owner};
@@ -52,7 +52,7 @@ impl Device {
 
     /// Revoke the leaver only once this is complete. It works when stale, and reads all that lies below the leaver.
     pub fn handover_status(&self, leaver: Key) -> Result<HandoverStatus> {
-        let progress = self.inner()?.trust()?.handover_progress(&leaver).map_err(meetsync::Error::from)?;
+        let progress = self.inner()?.handover_progress(&leaver)?;
         Ok(HandoverStatus {
             complete: progress.preview.standing == Standing::Trusted && progress.is_complete(),
             to_take_over: progress.to_take_over.into_iter().collect(),

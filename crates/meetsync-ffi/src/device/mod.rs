@@ -14,8 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meetsync::fact::{Charter, FactId, Key, MembersSecret};
-use meetsync::meeting::Side;
-use meetsync::{Identity, Platform};
+use meetsync::{Identity, Platform, Side};
 use parking_lot::Mutex;
 
 use crate::background::Background;

@@ -3,10 +3,10 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use meetsync::device::Provenance;
+use meetsync::Provenance;
 use meetsync::fact::FactId;
 use meetsync::platform::Folder;
-use meetsync::store::Snapshot;
+use meetsync_admin::SnapshotInfo;
 
 use super::{Device, platform};
 use crate::Settings;
@@ -39,17 +39,11 @@ pub fn provision(
 ) -> Result<()> {
     let source = Folder::read_only(Path::new(&snapshot));
     let source = Arc::new(source.map_err(|error| MeetsyncError::in_folder(&snapshot, &error))?);
-    if Snapshot::open(source.clone()).map_err(meetsync::Error::from)?.charter().id() != network {
+    if SnapshotInfo::read(source.clone())?.charter.id() != network {
         return Err(MeetsyncError::invalid("the snapshot is of another network; take one from this network"));
     }
     let (platform, settings) = (platform(&folder)?, Settings::resolve(settings));
-    meetsync::device::provision(
-        &platform,
-        source,
-        Provenance::Outside,
-        &settings,
-        &mut reporting_to(progress),
-    )?;
+    meetsync::provision(&platform, source, Provenance::Outside, &settings, &mut reporting_to(progress))?;
     Ok(())
 }
 

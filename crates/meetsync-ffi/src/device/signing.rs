@@ -1,7 +1,7 @@
 //! Signing with the device's own key. Each fact is durable and in force before it is returned.
 
-use meetsync::device::{RevocationPlan, Terms, WhenStale};
 use meetsync::fact::{Consent, Cosignature, Key, Label, Role, Scope};
+use meetsync::{RevocationPlan, Terms, WhenStale};
 
 use super::Device;
 use crate::Fact;

@@ -10,9 +10,8 @@ use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
 use std::time::Duration;
 
-use meetsync::device::Session;
-use meetsync::meeting::{Outcome, Report};
 use meetsync::transport::{Driver, Step};
+use meetsync::{Outcome, Report, Session};
 use parking_lot::{Condvar, Mutex};
 
 /// Several times what an honest peer sends before it waits for an answer.

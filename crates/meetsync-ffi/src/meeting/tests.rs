@@ -4,11 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread;
 
-use meetsync::device::WhenStale;
 use meetsync::fact::{Charter, Consent, Fact, FactId, Guardians, MembersSecret, Role, SecretKey, Signer};
-use meetsync::meeting::{Outcome, Side};
 use meetsync::platform::MemoryDisk;
-use meetsync::{Device, Identity, Platform, Settings};
+use meetsync::{Device, Identity, Outcome, Platform, Settings, Side, WhenStale};
 
 use super::{MAX_QUEUED_BYTES, Meeting};
 

@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
-use meetsync::Identity;
 use meetsync::fact::{Consent, Fact, FactId, Guardians, Handover, Key};
 use meetsync::ticket::{self, Ticket, Welcome};
-use meetsync::trust::Standing;
+use meetsync::{Identity, Standing};
 
 use crate::error::{MeetsyncError, Result};
 use crate::{Device, Signer};

@@ -1,8 +1,10 @@
 //! Petitions, cosignatures, bundles and papers.
 
-use meetsync::device::{RevocationPlan, UrgentChoice};
-use meetsync::fact::{self, Cosignature, Key, bundle, file};
-use meetsync::ticket::{Bundle, Cosigned, Paper, Petition, Ticket};
+use meetsync::RevocationPlan;
+use meetsync::fact::{self, Cosignature, Key, file};
+use meetsync::ticket::{Cosigned, Petition, Ticket};
+use meetsync_admin::bundle::{self, Bundle, Paper};
+use meetsync_admin::{DeviceExt, UrgentChoice};
 
 use crate::error::{MeetsyncError, Result};
 use crate::{Device, Fact};

@@ -6,8 +6,7 @@ mod mirrored;
 use std::time::Duration;
 
 use meetsync::fact::{self, Body, Challenge, FactId, Guardians, Key, Label, Role, Scope, Signature};
-use meetsync::ingest::{self, Allowances};
-use meetsync::trust::InForce;
+use meetsync::{Allowances, InForce, ingest};
 
 use crate::MeetsyncError;
 

@@ -10,7 +10,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use meetsync::device::Audit;
+use meetsync_admin::Audit;
 use meetsync_cli::api::Ready;
 use meetsync_cli::{Client, DeviceFolder};
 use parking_lot::Mutex;

@@ -8,6 +8,7 @@ use itertools::Itertools;
 use meetsync::fact::{Fact, FactId, Key};
 use meetsync::ingest::{Allowances, Intake, Refusal};
 use meetsync::{Caps, Device, Error, Settings};
+use meetsync_admin::DeviceExt;
 
 use super::allowances::{Accounts, Overflow};
 use super::lapses::Given;

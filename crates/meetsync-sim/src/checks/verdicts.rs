@@ -3,6 +3,7 @@
 use meetsync::Device;
 use meetsync::fact::{Key, Scope};
 use meetsync::trust::Standing;
+use meetsync_admin::DeviceExt;
 
 use super::{Checked, Observer, demand};
 

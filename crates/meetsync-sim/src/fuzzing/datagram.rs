@@ -8,6 +8,7 @@ use itertools::Itertools;
 use meetsync::device::{Heard, Staleness};
 use meetsync::fact::Fact;
 use meetsync::platform::work;
+use meetsync_admin::DeviceExt;
 
 use super::fixture::{FIXTURE, owner};
 use crate::world::cast::{CAST, members_secret};

@@ -1,8 +1,9 @@
 //! Decoders that need no device. Whatever one accepts must encode back to the same.
 
 use meetsync::device::Credentials;
-use meetsync::fact::{self, Fact, Key, Label, Scope, bundle, file};
+use meetsync::fact::{self, Fact, Key, Label, Scope, file};
 use meetsync::store::sums::{Counts, Digest, Sketch, Sum, Totals};
+use meetsync_admin::bundle;
 
 use super::fixture::FIXTURE;
 use crate::link::wire;

@@ -5,6 +5,7 @@ use std::sync::{Arc, LazyLock};
 use fastrand::Rng;
 use meetsync::fact::{Fact, Guardians, Role};
 use meetsync::{Device, Error, Platform, Settings};
+use meetsync_admin::DeviceExt;
 
 use crate::machine::{DeviceClock, Image, LyingDisk, SeededEntropy, Time};
 use crate::world::cast::{CAST, Member};

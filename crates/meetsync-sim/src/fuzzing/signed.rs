@@ -9,6 +9,7 @@ use meetsync::device::WhenStale;
 use meetsync::fact::{Author, Body, Consent, Fact, Guardians, Key, Revocation, Roster, file};
 use meetsync::meeting::Side;
 use meetsync::trust::Standing;
+use meetsync_admin::DeviceExt;
 
 use super::fixture::{self, FIXTURE, OWNER};
 use super::format_12;

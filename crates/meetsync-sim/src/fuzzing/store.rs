@@ -10,6 +10,7 @@ use meetsync::Device;
 use meetsync::device::{Provenance, provision};
 use meetsync::meeting::Side;
 use meetsync::trust::Standing;
+use meetsync_admin::DeviceExt;
 
 use super::fixture::{self, FIXTURE, OWNER};
 use super::format_12;

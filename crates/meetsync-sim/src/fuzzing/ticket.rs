@@ -8,9 +8,11 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use itertools::Itertools;
 use meetsync::device::WhenStale;
-use meetsync::fact::{Consent, Cosignature, Guardians, Handover, Role, bundle};
-use meetsync::ticket::{self, Bundle, Cosigned, Invitation, Paper, Petition, Request, Ticket, Welcome};
+use meetsync::fact::{Consent, Cosignature, Guardians, Handover, Role};
+use meetsync::ticket::{self, Cosigned, Invitation, Petition, Request, Ticket, Welcome};
 use meetsync::trust::Standing;
+use meetsync_admin::DeviceExt;
+use meetsync_admin::bundle::{self, Bundle, Paper};
 
 use super::decoders;
 use super::fixture::{FIXTURE, OWNER, owner};

@@ -6,21 +6,17 @@
 mod access;
 mod agreements;
 mod answers;
-mod audit;
 mod budget;
 mod consenting;
 mod credentials;
 mod datagram;
 mod error;
 pub mod events;
-mod explain;
-mod export;
 mod freshness;
 mod handover;
 mod knock;
 mod provision;
 mod reach;
-mod rescue;
 mod session;
 mod settings;
 mod signing;
@@ -32,38 +28,33 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
-use crate::fact::{self, Fact, FactId, Key, MembersSecret, NetworkId, Scope, Signer};
+use crate::fact::{self, Fact, FactId, Key, MembersSecret, NetworkId, Signer};
 use crate::ingest::{Intake, Ledger};
 use crate::meeting::LinkKey;
 use crate::platform::{Clock, Disk, Platform};
-use crate::store::{Compaction, Position, Store, StoreError, StoreId};
-use crate::trust::{Conflict, ConflictCursor, Trust};
+use crate::store::{Compaction, Store, StoreError, StoreId};
+use crate::trust::Trust;
 
 use access::Challenges;
 pub use access::{Accepted, AccessError, Denial, Need};
 use agreements::Agreements;
 pub use answers::Answer;
-pub use audit::Audit;
 use budget::Budget;
 pub use consenting::ConsentRefusal;
 pub use credentials::{Credentials, CredentialsError};
 use datagram::Substitutes;
 pub use datagram::{Broadcast, Heard};
 pub use error::Error;
-pub use explain::{Authority, Chain, ChainLink, Explanation, RevocationDetails, TeamExplanation};
-pub use export::{ExportPart, UrgentChoice, UrgentExport};
 pub use freshness::Staleness;
 pub use handover::Takeover;
 use knock::Knocker;
 pub use provision::{Provenance, provision};
-pub use rescue::SuccessorRoster;
 pub use session::Session;
 pub use settings::Settings;
 pub use signing::{RevocationPlan, Terms, WhenStale};
 pub use status::Status;
-pub use voucher::{BundleStart, Voucher};
+pub use voucher::Voucher;
 pub use warnings::AllowanceWarning;
 
 /// Who a device is. It is all that needs to survive when the store is wiped.
@@ -98,20 +89,6 @@ struct Inner {
     catching_up: Mutex<()>,
     budget: Arc<Budget>,
     substitutes: Substitutes,
-}
-
-/// The facts that became durable and in force since a cursor, in the order in which they did.
-#[derive(Clone, Debug)]
-pub struct Arrivals {
-    pub facts: Vec<Fact>,
-    pub next: Position,
-}
-
-/// Part of a long list. Ask again with `next` for the rest.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ConflictPage {
-    pub conflicts: Vec<Conflict>,
-    pub next: Option<ConflictCursor>,
 }
 
 impl Device {
@@ -220,19 +197,6 @@ impl Device {
         self.0.members_secret.get()
     }
 
-    /// The roster versions in conflict, of one team or of all: by team, then highest version first.
-    /// This is only a look, so it works when stale.
-    pub fn conflicts(
-        &self,
-        team: Option<&Scope>,
-        from: Option<&ConflictCursor>,
-        limit: usize,
-    ) -> Result<ConflictPage, Error> {
-        let mut conflicts = self.trust()?.conflicts(team, from, limit.saturating_add(1))?;
-        let next = conflicts.drain(limit.min(conflicts.len())..).next().map(|conflict| conflict.cursor());
-        Ok(ConflictPage { conflicts, next })
-    }
-
     /// Takes raw facts, in any order, and says what became of each. Those that it does not refuse are
     /// durable when it returns. An error means that none is acknowledged.
     pub fn add_facts<F: AsRef<[u8]>>(&self, facts: &[F]) -> Result<Vec<Intake>, Error> {
@@ -242,19 +206,6 @@ impl Device {
     /// A valid fact, byte for byte.
     pub fn fact(&self, id: &FactId) -> Result<Option<Fact>, Error> {
         Ok(self.trust()?.fact(id)?)
-    }
-
-    /// Up to `limit` valid facts from `after` on, each after its `via`. Zero is the start, and
-    /// [`Status::cursor`] the present. The charter is not among them.
-    pub fn arrivals(&self, after: Position, limit: usize) -> Result<Arrivals, Error> {
-        let (facts, next) = self.trust()?.view().arrivals(after, limit)?.ok_or(Error::UnknownCursor)?;
-        Ok(Arrivals { facts, next })
-    }
-
-    /// The facts that wait for their `via`, in the order in which they came.
-    pub fn pending_facts(&self) -> Result<impl Iterator<Item = Result<Fact, Error>> + use<>, Error> {
-        let view = self.store().view()?;
-        Ok(view.pending()?.into_keys().map(move |at| Ok(view.read(at)?.fact)))
     }
 
     /// Calls `listener` after facts arrive, a meeting counts or ends, damage is found, or maintenance changes
@@ -341,30 +292,6 @@ impl Device {
     }
 
     /// The verdicts as they stand, fresh or not. For looking, never for deciding.
-    ///
-    /// Nothing on it has the name of a privileged request, so that neither is called in mistake for the other:
-    ///
-    /// ```
-    /// # fn look(device: meetsync::Device, key: meetsync::fact::Key, team: meetsync::fact::Scope) {
-    /// let trust = device.trust().unwrap();
-    /// _ = (trust.looks_trusted(&key), trust.looks_allowed(&key, &team), trust.apparent_roster(&team));
-    /// # }
-    /// ```
-    /// ```compile_fail
-    /// # fn look(device: meetsync::Device, key: meetsync::fact::Key) {
-    /// _ = device.trust().unwrap().is_trusted(&key);
-    /// # }
-    /// ```
-    /// ```compile_fail
-    /// # fn look(device: meetsync::Device, key: meetsync::fact::Key, team: meetsync::fact::Scope) {
-    /// _ = device.trust().unwrap().is_allowed(&key, &team);
-    /// # }
-    /// ```
-    /// ```compile_fail
-    /// # fn look(device: meetsync::Device, team: meetsync::fact::Scope) {
-    /// _ = device.trust().unwrap().roster(&team);
-    /// # }
-    /// ```
     pub fn trust(&self) -> Result<Trust<'_>, Error> {
         let trust = self.0.ledger.trust()?;
         self.0.ledger.check_restored(trust.view())?;
@@ -401,6 +328,23 @@ impl Device {
         if let Err(error) = self.add_facts(&self.0.identity.chain) {
             tracing::warn!(%error, "could not store this device's own chain");
         }
+    }
+}
+
+/// For this project's own crates.
+#[cfg(feature = "internals")]
+#[doc(hidden)]
+impl Device {
+    pub fn ledger(&self) -> &Ledger {
+        &self.0.ledger
+    }
+
+    pub fn settings(&self) -> &Settings {
+        &self.0.settings
+    }
+
+    pub fn signer(&self) -> &dyn Signer {
+        &*self.0.identity.signer
     }
 }
 

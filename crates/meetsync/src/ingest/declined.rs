@@ -148,7 +148,7 @@ impl Ledger {
     }
 
     /// The subtrees for which it is no witness, since it may still trust a key there whose revocation it has declined.
-    pub(crate) fn unvouched_subtrees(&self, view: &View) -> Result<SubtreeSet> {
+    pub fn unvouched_subtrees(&self, view: &View) -> Result<SubtreeSet> {
         let mut declined = self.declined();
         if declined.merged_in == Some(view.generation()) && declined.read_up_to < view.end() {
             // Without the lock, which questions need.

@@ -13,7 +13,9 @@ use std::time::Duration;
 
 pub use memory::MemoryDisk;
 pub use system::{Folder, SystemClock, SystemEntropy};
-pub(crate) use threads::{MIN_ITEMS_PER_THREAD, in_parallel, look_up_each, map_pipelined};
+#[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
+pub(crate) use threads::in_parallel;
+pub(crate) use threads::{MIN_ITEMS_PER_THREAD, look_up_each, map_pipelined};
 
 #[derive(Clone)]
 pub struct Platform {

@@ -11,11 +11,7 @@ use super::work;
 pub(crate) const MIN_ITEMS_PER_THREAD: usize = 128;
 
 /// Works on shares of `items`, on up to `threads` threads if there is enough to do. Results are in order.
-pub(crate) fn in_parallel<T: Sync, R: Send>(
-    threads: usize,
-    items: &[T],
-    work: impl Fn(&[T]) -> R + Sync,
-) -> Vec<R> {
+pub fn in_parallel<T: Sync, R: Send>(threads: usize, items: &[T], work: impl Fn(&[T]) -> R + Sync) -> Vec<R> {
     let threads = threads.min(items.len() / MIN_ITEMS_PER_THREAD);
     if threads <= 1 {
         return vec![work(items)];

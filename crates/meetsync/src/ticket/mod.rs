@@ -1,5 +1,5 @@
 //! Tickets: short texts that people carry from one device to another, by any means. None is believed:
-//! whatever matters in one is signed. And none but a [`Paper`] is secret: a [`Welcome`] holds the members'
+//! whatever matters in one is signed. And none of these is secret: a [`Welcome`] holds the members'
 //! secret, but sealed to the key that it is for.
 //!
 //! A ticket is `meetsync-KIND:` and then, in URL-safe Base64 without padding, a version byte, the value in
@@ -29,11 +29,12 @@ const VERSION: u8 = 3;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TicketError {
+    /// The text is no ticket, or one of another kind.
     #[error(
-        "this needs the `{PREFIX}{kind}:` text that `meetsync {from}` makes{}",
+        "this needs a `{PREFIX}{kind}:` text{}",
         given.as_ref().map(|given| format!(", not a `{PREFIX}{given:.20}:` text")).unwrap_or_default()
     )]
-    WrongKind { kind: &'static str, from: &'static str, given: Option<String> },
+    WrongKind { kind: &'static str, given: Option<String> },
     #[error("the {0} is damaged or cut short; copy it again")]
     Damaged(&'static str),
     #[error("the {0} was made by another version of meetsync; upgrade the older of the two devices")]
@@ -141,18 +142,6 @@ impl Welcome {
     }
 }
 
-/// A small [bundle](fact::bundle).
-#[derive(Serialize, Deserialize)]
-pub struct Bundle {
-    pub bytes: Vec<u8>,
-}
-
-/// A revocation that is kept for later. It is a kind of its own, so that nobody imports one unawares.
-#[derive(Serialize, Deserialize)]
-pub struct Paper {
-    pub bundle: Vec<u8>,
-}
-
 /// From whoever wants a key revoked, to its guardians.
 #[derive(Serialize, Deserialize)]
 pub struct Petition {
@@ -175,8 +164,6 @@ pub struct Cosigned {
 
 pub trait Ticket: Serialize + DeserializeOwned {
     const KIND: &'static str;
-    /// The command of the `meetsync` program that prints one.
-    const FROM: &'static str;
 
     fn to_text(&self) -> String {
         let mut bytes = postcard::to_stdvec(&(VERSION, self)).expect("tickets hold only plain data");
@@ -192,30 +179,31 @@ pub trait Ticket: Serialize + DeserializeOwned {
             Some((kind, body)) if kind == Self::KIND => decode(body),
             other => {
                 let given = other.map(|(kind, _)| kind.into());
-                Err(TicketError::WrongKind { kind: Self::KIND, from: Self::FROM, given })
+                Err(TicketError::WrongKind { kind: Self::KIND, given })
             }
         }
     }
 }
 
-macro_rules! tickets {
-    ($($ticket:ty: $kind:literal from $from:literal),*) => {$(
-        impl Ticket for $ticket {
-            const KIND: &'static str = $kind;
-            const FROM: &'static str = $from;
-        }
-    )*};
+impl Ticket for Invitation {
+    const KIND: &'static str = "invitation";
 }
 
-tickets!(
-    Invitation: "invitation" from "invite",
-    Request: "request" from "join",
-    Welcome: "welcome" from "enroll",
-    Bundle: "bundle" from "export --urgent",
-    Paper: "paper" from "revoke --for-later",
-    Petition: "petition" from "revoke",
-    Cosigned: "cosignature" from "cosign"
-);
+impl Ticket for Request {
+    const KIND: &'static str = "request";
+}
+
+impl Ticket for Welcome {
+    const KIND: &'static str = "welcome";
+}
+
+impl Ticket for Petition {
+    const KIND: &'static str = "petition";
+}
+
+impl Ticket for Cosigned {
+    const KIND: &'static str = "cosignature";
+}
 
 /// The kind of ticket that a text says it is.
 pub fn kind(text: &str) -> Option<&str> {

@@ -8,6 +8,7 @@ use meetsync::fact::{Body, Fact, FactId, Guardians, Role, Roster, Scope, SecretK
 use meetsync::ingest::Intake;
 use meetsync::platform::{Disk, Entropy, MemoryDisk};
 use meetsync::{Device, Platform, Settings};
+use meetsync_admin::DeviceExt;
 
 pub use crate::common::Member;
 use crate::common::VirtualClock;

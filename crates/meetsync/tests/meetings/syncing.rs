@@ -6,6 +6,7 @@ use meetsync::Error;
 use meetsync::fact::{Fact, Role};
 use meetsync::meeting::Outcome;
 use meetsync::platform::MemoryDisk;
+use meetsync_admin::DeviceExt;
 
 use crate::link::both_ways;
 use crate::network::{Member, Network, count_held, give, held, is_revoked, settings};

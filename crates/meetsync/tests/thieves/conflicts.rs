@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use meetsync::fact::{Fact, Scope};
+use meetsync_admin::DeviceExt;
 
 use crate::network::{Member, Network, give};
 use crate::spy::SpyDisk;

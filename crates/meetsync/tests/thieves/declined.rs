@@ -8,6 +8,7 @@ use meetsync::fact::{Fact, Role};
 use meetsync::meeting::{Outcome, Side};
 use meetsync::platform::MemoryDisk;
 use meetsync::{Device, Error};
+use meetsync_admin::DeviceExt;
 
 use crate::admission::all_agreed;
 use crate::bulk::{catches_up_from, device, dock, dock_with, says_yes, wait_a_day};

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use meetsync::device::Need;
+use meetsync::Need;
 use meetsync::fact::{Challenge, Scope};
 
 use super::{Carry, KeyName, new_path};

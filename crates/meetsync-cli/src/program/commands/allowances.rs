@@ -2,9 +2,8 @@
 
 use indicatif::{DecimalBytes, HumanCount};
 use itertools::Itertools;
-use meetsync::device::AllowanceWarning;
 use meetsync::fact::Enrollment;
-use meetsync::ingest::Allowances;
+use meetsync::{AllowanceWarning, Allowances};
 use meetsync_cli::Client;
 
 use super::KeyNames;

@@ -6,10 +6,10 @@ use std::path::Path;
 
 use indicatif::HumanBytes;
 use itertools::Itertools;
-use meetsync::device::UrgentChoice;
-use meetsync::fact::{Fact, bundle, file};
-use meetsync::store::Position;
-use meetsync::ticket::{self, Bundle, Paper, Ticket};
+use meetsync::fact::{Fact, file};
+use meetsync::ticket::{self, Ticket};
+use meetsync_admin::UrgentChoice;
+use meetsync_admin::bundle::{self, Bundle, Paper};
 use meetsync_cli::Client;
 use meetsync_cli::api::{BundleEnd, VoucherBytes};
 use meetsync_cli::folder::AtPath;
@@ -72,7 +72,7 @@ struct Written {
     vouched: bool,
 }
 
-fn write_all(client: &mut Client, end: Position, to: impl Write, path: &Path) -> Result<Written> {
+fn write_all(client: &mut Client, end: u64, to: impl Write, path: &Path) -> Result<Written> {
     let (progress, start) = (Progress::start("Exporting"), client.start_bundle()?);
     let mut writer = bundle::Writer::new(to).at(path)?;
     // These first, so that even the start of the file brings them.

@@ -1,8 +1,9 @@
 //! What a revocation would bring down, in words.
 
 use itertools::Itertools;
+use meetsync::Standing;
 use meetsync::fact::Key;
-use meetsync::trust::{Falling, Preview, RosterChange, Standing};
+use meetsync_admin::{Falling, Preview, RosterChange};
 
 use super::describe::{self, FEW, count};
 use super::{Context, KeyNames};

@@ -1,4 +1,4 @@
-use meetsync::device::Heard;
+use meetsync::Heard;
 use meetsync_cli::api;
 
 use super::Context;

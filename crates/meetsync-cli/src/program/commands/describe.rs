@@ -4,8 +4,9 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use indicatif::{HumanCount, HumanDuration};
 use itertools::Itertools;
+use meetsync::Standing;
 use meetsync::fact::{Body, Date, Guardians, Key, Label, Role, Scope};
-use meetsync::trust::{Conflict, Standing};
+use meetsync_admin::Conflict;
 use meetsync_cli::ClientError;
 use meetsync_cli::api::{Agreed, Conflicts, ErrorCode};
 use meetsync_cli::labels::{self, LabelWarning};

@@ -3,10 +3,10 @@
 use std::io::{self, IsTerminal};
 
 use itertools::Itertools;
-use meetsync::device::{Chain, ChainLink, SuccessorRoster};
+use meetsync::Standing;
 use meetsync::fact::{Body, Key, Role, Scope};
 use meetsync::ticket::{Nickname, Request};
-use meetsync::trust::Standing;
+use meetsync_admin::{Chain, ChainLink, SuccessorRoster};
 use meetsync_cli::api::{AllowanceRequest, EnrollRequest, Enrolled, FactView, RosterRequest, SuccessorQuery};
 use meetsync_cli::folder::Names;
 use serde_json::json;

@@ -1,8 +1,8 @@
 //! Why a key is trusted or not: in words, as a drawing, and with what to do about it.
 
 use itertools::Itertools;
-use meetsync::device::{Chain, Explanation};
-use meetsync::trust::Standing;
+use meetsync::Standing;
+use meetsync_admin::{Chain, Explanation};
 
 use super::describe::{self, FEW};
 use super::{Context, KeyNames};

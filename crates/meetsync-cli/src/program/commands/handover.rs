@@ -1,10 +1,11 @@
 //! When an admin leaves on good terms: its keys consent to a successor, who takes them over.
 
 use itertools::Itertools;
-use meetsync::device::Takeover;
-use meetsync::fact::{Key, Role, bundle};
-use meetsync::ticket::{Bundle, Invitation, Ticket};
-use meetsync::trust::{HandoverProgress, Standing};
+use meetsync::fact::{Key, Role};
+use meetsync::ticket::{Invitation, Ticket};
+use meetsync::{Standing, Takeover};
+use meetsync_admin::HandoverProgress;
+use meetsync_admin::bundle::{self, Bundle};
 use meetsync_cli::ClientError;
 use meetsync_cli::api::{ErrorCode, KeySummary, SuccessorConsentRequest};
 use serde_json::json;

@@ -1,8 +1,8 @@
 //! Lists of devices, teams and revocations. A label comes last in its row, so that it cannot displace the rest.
 
 use itertools::Itertools;
+use meetsync::Standing;
 use meetsync::fact::{Key, Role};
-use meetsync::trust::Standing;
 use meetsync_cli::api::{DeviceList, KeySummary, ListQuery, ListedRevocation, ListedTeam, TeamList};
 use meetsync_cli::labels;
 use serde::Serialize;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use indicatif::HumanDuration;
-use meetsync::trust::Standing;
+use meetsync::Standing;
 use meetsync_cli::api::{Answer, Coverage, Reach, Status, Verdict};
 use serde::Serialize;
 

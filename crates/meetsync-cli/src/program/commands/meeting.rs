@@ -3,9 +3,7 @@ use std::time::Duration;
 
 use indicatif::{HumanBytes, HumanCount};
 use itertools::Itertools;
-use meetsync::device::Status;
-use meetsync::meeting::{Outcome, Report};
-use meetsync::trust::Standing;
+use meetsync::{Outcome, Report, Standing, Status};
 use meetsync_cli::api::Activity;
 use meetsync_cli::{Client, Config};
 

@@ -7,9 +7,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use meetsync::Standing;
 use meetsync::fact::{Consent, Fact, Guardians, Handover, Key, NetworkId, Signer};
 use meetsync::ticket::{Invitation, Request, Ticket};
-use meetsync::trust::Standing;
 use meetsync_cli::api::{ConsentRequest, ErrorCode};
 use meetsync_cli::{Client, ClientError, Credentials};
 use serde_json::json;

@@ -1,9 +1,11 @@
 //! Revoking a key: alone, or with guardians who each cosign on their own device; now, or on paper for later.
 
 use itertools::Itertools;
-use meetsync::device::{RevocationPlan, UrgentChoice};
-use meetsync::fact::{Key, bundle};
-use meetsync::ticket::{Bundle, Cosigned, Paper, Petition, Ticket};
+use meetsync::RevocationPlan;
+use meetsync::fact::Key;
+use meetsync::ticket::{Cosigned, Petition, Ticket};
+use meetsync_admin::UrgentChoice;
+use meetsync_admin::bundle::{self, Bundle, Paper};
 use meetsync_cli::ClientError;
 use meetsync_cli::api::{ErrorCode, RevokeRequest};
 use serde_json::json;

@@ -2,7 +2,8 @@ use std::collections::HashMap;
 
 use itertools::Itertools;
 use meetsync::fact::{Key, Scope};
-use meetsync::trust::{Conflict, InForce, Standing};
+use meetsync::{InForce, Standing};
+use meetsync_admin::Conflict;
 use meetsync_cli::ClientError;
 use meetsync_cli::api::{ConflictsQuery, ErrorCode, FactView, RosterRequest, TeamView};
 use serde::Serialize;

@@ -4,8 +4,8 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
+use meetsync::InForce;
 use meetsync::fact::{Body, Key, Scope};
-use meetsync::trust::InForce;
 use meetsync_cli::api::ConflictsQuery;
 
 use super::{Context, KeyNames, describe};

@@ -6,12 +6,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use indicatif::{HumanBytes, HumanCount};
-use meetsync::device::{Audit, Provenance, Status, Voucher};
-use meetsync::ingest::{Intake, Refusal};
 use meetsync::platform::Folder;
-use meetsync::store::Snapshot;
-use meetsync::trust::Standing;
-use meetsync::{Device, Error, Platform, Settings};
+use meetsync::{Device, Error, Intake, Platform, Provenance, Refusal, Settings, Standing, Status};
+use meetsync_admin::{Audit, DeviceExt, SnapshotInfo};
 use meetsync_cli::FolderError;
 use meetsync_cli::api::Activity;
 use meetsync_cli::folder::AtPath;
@@ -76,16 +73,13 @@ fn build(context: &Context, snapshot: &Path, provenance: Provenance, path: &Path
 
     let source = Arc::new(Folder::read_only(snapshot).at(snapshot)?);
     let unusable = |error| unusable(snapshot, error);
-    let opened = Snapshot::open(source.clone()).map_err(Error::from).map_err(unusable)?;
-    if *opened.charter() != identity.charter {
+    let opened = SnapshotInfo::read(source.clone()).map_err(unusable)?;
+    if opened.charter != identity.charter {
         return Err(FolderError::ForeignSnapshot(snapshot.to_owned()).into());
     }
     // A thief leaves its own revocation out of its snapshot, but this device may hold it.
-    if let Some(Voucher { signer, .. }) = Voucher::of(&opened).map_err(unusable)?
-        && matches!(
-            old.trust()?.standing(&signer).map_err(Error::from)?,
-            Standing::Revoked | Standing::CutOff
-        )
+    if let Some(signer) = opened.vouched_by
+        && matches!(old.inspect()?.standing(&signer)?, Standing::Revoked | Standing::CutOff)
     {
         return Err(Failure::Usage(format!(
             "the snapshot is signed by {signer}, which is no longer trusted; take one from another device"
@@ -94,7 +88,7 @@ fn build(context: &Context, snapshot: &Path, provenance: Provenance, path: &Path
     let progress = Progress::start("Provisioning");
     // It needs no second disk: the old store has all that the second copy does, and is copied below.
     let platform = Platform::on(Arc::new(Folder::lock(path).at(path)?));
-    meetsync::device::provision(&platform, source, provenance, &settings, &mut |done, total| {
+    meetsync::provision(&platform, source, provenance, &settings, &mut |done, total| {
         progress.set(done, total)
     })
     .map_err(unusable)?;

@@ -6,6 +6,7 @@ use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::time::Duration;
 
+use meetsync_admin::DeviceExt;
 use meetsync_cli::{Client, Config, DeviceFolder};
 use tokio::sync::mpsc;
 
@@ -41,7 +42,7 @@ impl Embedded {
     }
 
     pub fn is_damaged(&self) -> bool {
-        self.node.device.trust().is_err()
+        self.node.device.inspect().is_err()
     }
 
     /// Finishes the maintenance that a daemon would have gone on with.

@@ -6,8 +6,8 @@ use std::time::Instant;
 use axum::extract::{MatchedPath, Request, State};
 use axum::middleware::Next;
 use axum::response::Response;
-use meetsync::meeting::{Outcome, Report, Side};
-use meetsync::trust::Standing;
+use meetsync::{Outcome, Report, Side, Standing};
+use meetsync_admin::DeviceExt;
 use meetsync_cli::api::{self, ApiError, ErrorCode};
 use prometheus_client::encoding::{EncodeLabelSet, text};
 use prometheus_client::metrics::counter::Counter;
@@ -120,7 +120,7 @@ fn gauges(node: &Node) -> Result<Vec<Reading>, ApiError> {
 
 fn store_gauges(node: &Node) -> Result<Vec<Reading>, meetsync::Error> {
     let status = node.device.status()?;
-    let (conflicts, _) = node.device.trust()?.unsettled_conflicts(None, None, api::MAX_CONFLICTS)?;
+    let conflicts = node.device.inspect()?.unsettled_conflicts(None, None, api::MAX_CONFLICTS)?.conflicts;
     let near = status.allowances.len();
     Ok(vec![
         ("stale", "1 while all privileged requests are refused", status.stale.is_some().into()),

@@ -3,8 +3,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use meetsync::fact::Signer;
-use meetsync::trust::Standing;
-use meetsync::{Device, Identity};
+use meetsync::{Device, Identity, Standing};
+use meetsync_admin::DeviceExt;
 use meetsync_cli::api::Progress;
 use meetsync_cli::folder::FolderLock;
 use meetsync_cli::{Config, Credentials, DeviceFolder, FolderError};
@@ -115,7 +115,7 @@ impl Node {
     pub fn try_keep_credentials(&self) -> Result<(), FolderError> {
         let mut written = self.credentials.lock();
         let key = self.device.key();
-        let current = match self.device.trust()?.standing(&key).map_err(meetsync::Error::from)? {
+        let current = match self.device.inspect()?.standing(&key)? {
             Standing::Trusted => self.device.credentials(&key)?,
             _ => Credentials { members_secret: self.device.members_secret().cloned(), ..written.clone() },
         };

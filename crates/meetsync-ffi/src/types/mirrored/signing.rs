@@ -1,8 +1,8 @@
 //! Joining and revoking.
 
-use meetsync::device::{ConsentRefusal, RevocationPlan, Takeover};
 use meetsync::fact::{Consent, Cosignature, FactId, Guardians, Key, Role, Scope, Signature};
 use meetsync::ticket::Cosigned;
+use meetsync::{ConsentRefusal, RevocationPlan, Takeover};
 
 #[uniffi::remote(Enum)]
 enum Role {

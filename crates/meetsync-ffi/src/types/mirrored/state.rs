@@ -1,12 +1,8 @@
 //! How a device and its meetings stand.
 
-use meetsync::device::events::Event;
-use meetsync::device::{AllowanceWarning, Staleness, Status};
 use meetsync::fact::{Date, FactId, Key, NetworkId, Scope};
-use meetsync::meeting::{Outcome, Report, Side};
-use meetsync::store::Position;
 use meetsync::transport::Hint;
-use meetsync::trust::Standing;
+use meetsync::{AllowanceWarning, Event, Outcome, Report, Side, Staleness, Standing, Status};
 
 /// Why a device refuses a privileged request. With the first four it refuses all of them.
 #[uniffi::remote(Enum)]
@@ -47,7 +43,7 @@ struct Status {
     facts: u64,
     pending_facts: u64,
     /// Where `Device.arrivals` goes on from now.
-    cursor: Position,
+    cursor: u64,
     caught_up: bool,
     /// Whether it has caught up and needs no confirming, and so can be a witness for others.
     confirmed: bool,

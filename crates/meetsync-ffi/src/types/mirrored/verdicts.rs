@@ -1,10 +1,11 @@
 //! Verdicts and their explanations.
 
-use meetsync::device::{
-    Authority, Chain, ChainLink, ConflictPage, Explanation, RevocationDetails, Staleness, TeamExplanation,
-};
 use meetsync::fact::{Date, FactId, Guardians, Key, Label, Role, Scope};
-use meetsync::trust::{Conflict, ConflictCursor, Document, InForce, Standing};
+use meetsync::{InForce, Staleness, Standing};
+use meetsync_admin::{
+    Authority, Chain, ChainLink, Conflict, ConflictCursor, ConflictPage, Document, Explanation,
+    RevocationDetails, TeamExplanation,
+};
 
 #[uniffi::remote(Enum)]
 enum Standing {

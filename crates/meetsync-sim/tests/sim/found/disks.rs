@@ -1,6 +1,7 @@
 //! Crashes, damage, repairs and the second copy.
 
 use super::*;
+use meetsync_admin::DeviceExt;
 
 fn mend_after_losing_the_manifest(node: &mut Node) -> Checked {
     node.disk.remove("manifest").unwrap();

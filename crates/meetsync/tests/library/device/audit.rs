@@ -3,6 +3,7 @@
 use meetsync::Error;
 use meetsync::fact::Role;
 use meetsync::trust::Standing;
+use meetsync_admin::DeviceExt;
 
 use crate::support::{Phone, roots, tamper};
 

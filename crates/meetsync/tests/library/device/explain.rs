@@ -1,8 +1,9 @@
 //! What an explanation says in the cases that a person will meet. The trust tests check it at random.
 
-use meetsync::device::{Authority, Staleness};
+use meetsync::device::Staleness;
 use meetsync::fact::{Guardians, Role};
 use meetsync::trust::Standing;
+use meetsync_admin::{Authority, DeviceExt};
 
 use crate::support::{Phone, key, meet, roots, scope};
 
@@ -19,9 +20,9 @@ fn keys_are_found_by_their_first_digits() {
         let prefix = &key.to_string()[..digits];
         let expected: Vec<_> =
             all.iter().copied().filter(|key| key.to_string().starts_with(prefix)).collect();
-        assert_eq!(phone.trust().unwrap().keys_beginning(prefix, 1000).unwrap(), expected);
+        assert_eq!(phone.inspect().unwrap().keys_beginning(prefix, 1000).unwrap(), expected);
     }
-    assert_eq!(phone.trust().unwrap().keys_beginning("not hex", 10).unwrap(), []);
+    assert_eq!(phone.inspect().unwrap().keys_beginning("not hex", 10).unwrap(), []);
 }
 
 #[test]
@@ -63,7 +64,7 @@ fn a_cut_off_key_is_shown_its_chain_and_the_revocation_above_it() {
         assert!(explanation.summary.contains(words), "{}", explanation.summary);
     }
     assert_eq!(
-        serde_json::from_str::<meetsync::device::Explanation>(&serde_json::to_string(&explanation).unwrap())
+        serde_json::from_str::<meetsync_admin::Explanation>(&serde_json::to_string(&explanation).unwrap())
             .unwrap(),
         explanation
     );

@@ -5,6 +5,7 @@ use meetsync::device::{ConsentRefusal, WhenStale};
 use meetsync::fact::{Body, Consent, Fact, Guardians, Key, Role};
 use meetsync::ticket::Invitation;
 use meetsync::trust::Standing;
+use meetsync_admin::DeviceExt;
 
 use crate::support::{Member, Phone, key, meet, roots, scope, secret};
 
@@ -97,7 +98,7 @@ fn nobody_is_locked_out_at_any_step_and_revoking_the_leaver_then_costs_nothing()
         all_is_well();
     };
     let waits_for = || {
-        let progress = successor.trust().unwrap().handover_progress(&leaver).unwrap();
+        let progress = successor.handover_progress(&leaver).unwrap();
         (Vec::from_iter(progress.to_take_over), Vec::from_iter(progress.to_sign_again))
     };
 

@@ -1,6 +1,7 @@
 //! A cut-off device comes back under a fresh key.
 
 use meetsync::fact::{Handover, Role};
+use meetsync_admin::DeviceExt;
 
 use crate::support::{Phone, key, roots, scope, secret};
 

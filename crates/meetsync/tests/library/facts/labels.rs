@@ -1,6 +1,7 @@
 //! Any UTF-8 is a label, and none can do harm when it is shown.
 
 use meetsync::fact::{Body, Enrollment, Fact, FormatError, Label, Role};
+use meetsync_admin::DeviceExt;
 
 use crate::support::{Phone, roots};
 

@@ -6,9 +6,10 @@ use meetsync::fact::limits::{
 };
 use meetsync::fact::{
     Body, Charter, Cosignature, Fact, FormatError, Guardians, Notice, PathConsent, Proof, Revocation, Role,
-    Signer, Statement, VerifyError, bundle,
+    Signer, Statement, VerifyError,
 };
 use meetsync::trust::Standing;
+use meetsync_admin::bundle;
 
 use super::bad_input::{check, edited, refused, undecodable};
 use crate::support::{Member, Phone, key, members_secret, roots, secret, tamper};

@@ -7,6 +7,7 @@ use meetsync::fact::{Fact, FactId, Role};
 use meetsync::platform::{Disk, MemoryDisk};
 use meetsync::trust::Standing;
 use meetsync::{Device, Error, Platform, Settings};
+use meetsync_admin::DeviceExt;
 
 use super::stores::{CLOSED_FACTS, FIRST_FORMAT, REVOKED, frozen, frozen_copy, old_snapshot, stamped, story};
 use crate::support::tamper::{self, Image};

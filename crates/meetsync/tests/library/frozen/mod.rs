@@ -14,17 +14,14 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 
 use meetsync::device::Credentials;
-use meetsync::fact::{
-    Body, Consent, Enrollment, Fact, Guardians, Handover, Key, Kind, Role, Roster, bundle, file,
-};
+use meetsync::fact::{Body, Consent, Enrollment, Fact, Guardians, Handover, Key, Kind, Role, Roster, file};
 use meetsync::ingest::Intake;
 use meetsync::meeting::Side;
 use meetsync::platform::{Entropy, MemoryDisk};
-use meetsync::ticket::{
-    Bundle, Cosigned, Invitation, Paper, Petition, Request, Ticket, TicketError, Welcome,
-};
+use meetsync::ticket::{Cosigned, Invitation, Petition, Request, Ticket, TicketError, Welcome};
 use meetsync::trust::Standing;
 use meetsync::{Device, Identity, Platform};
+use meetsync_admin::bundle::{self, Bundle, Paper};
 use serde::{Deserialize, Serialize};
 
 use crate::support::{Phone, key, members_secret, roots, scope, secret, settings};

@@ -11,6 +11,7 @@ use meetsync::platform::{Disk, Folder, MemoryDisk};
 use meetsync::store::Subtree;
 use meetsync::trust::Standing;
 use meetsync::{Device, Error, Platform, STORE_FORMAT, Settings};
+use meetsync_admin::DeviceExt;
 
 use super::path_of;
 use crate::support::tamper::{self, Image};

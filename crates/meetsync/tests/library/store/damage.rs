@@ -3,6 +3,7 @@
 use meetsync::Error;
 use meetsync::fact::Fact;
 use meetsync::platform::Disk;
+use meetsync_admin::DeviceExt;
 
 use super::{assert_holds, fill, history};
 use crate::support::tamper::copy_of;

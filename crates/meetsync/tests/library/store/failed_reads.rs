@@ -7,6 +7,7 @@ use meetsync::fact::{Fact, Role};
 use meetsync::platform::{Disk, MemoryDisk};
 use meetsync::trust::Standing;
 use meetsync::{Device, Error, Platform};
+use meetsync_admin::DeviceExt;
 
 use super::{assert_holds, fill, history};
 use crate::support::{FailingDisk, Member, Phone, settings, tamper};

@@ -9,6 +9,7 @@ use meetsync::fact::{Fact, Role};
 use meetsync::ingest::{Intake, Refusal};
 use meetsync::platform::Folder;
 use meetsync::{Device, Error, Platform, Settings};
+use meetsync_admin::DeviceExt;
 
 use super::{assert_holds, fill, history};
 use crate::support::{Member, Phone, settings, tamper};

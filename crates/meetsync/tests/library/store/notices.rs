@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use meetsync::device::UrgentChoice;
 use meetsync::device::events::Event;
 use meetsync::fact::{Fact, Kind, Role};
 use meetsync::platform::{Disk, MemoryDisk};
 use meetsync::trust::Standing;
+use meetsync_admin::{DeviceExt, UrgentChoice};
 
 use crate::support::{Member, Phone, meet, roots, settings, tamper};
 

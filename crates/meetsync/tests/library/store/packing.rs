@@ -9,6 +9,7 @@ use meetsync::device::WhenStale;
 use meetsync::fact::limits::{MAX_GUARDIANS, MAX_LABEL_BYTES, MAX_SCOPE_BYTES};
 use meetsync::fact::{Body, Consent, Enrollment, Fact, FactId, Guardians, Key, Role, Roster};
 use meetsync::platform::{Disk, MemoryDisk};
+use meetsync_admin::DeviceExt;
 use proptest::prelude::*;
 
 use super::assert_holds;

@@ -10,6 +10,7 @@ use meetsync::meeting::Outcome;
 use meetsync::platform::{Disk, MemoryDisk};
 use meetsync::trust::Standing;
 use meetsync::{Device, Error, Platform, Settings};
+use meetsync_admin::DeviceExt;
 use parking_lot::Mutex;
 
 use crate::support::tamper::{self, Image};

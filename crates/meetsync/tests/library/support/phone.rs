@@ -4,13 +4,13 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
-use meetsync::device::Audit;
 use meetsync::fact::{Fact, Key};
 use meetsync::ingest::Intake;
 use meetsync::meeting::{Report, Side};
 use meetsync::platform::{Clock, Disk, MemoryDisk};
 use meetsync::trust::Standing;
 use meetsync::{Device, Identity, Platform, Settings};
+use meetsync_admin::{Audit, DeviceExt};
 
 use crate::common::{Member, VirtualClock, secret};
 

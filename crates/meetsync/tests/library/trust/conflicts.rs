@@ -3,6 +3,7 @@
 use itertools::Itertools;
 use meetsync::fact::{Fact, Role, Scope};
 use meetsync::trust::Conflict;
+use meetsync_admin::DeviceExt;
 use proptest::prelude::*;
 
 use super::deliver_roughly;

@@ -2,6 +2,7 @@
 
 use meetsync::fact::Role;
 use meetsync::trust::Standing;
+use meetsync_admin::DeviceExt;
 
 use crate::support::{Phone, roots, scope};
 

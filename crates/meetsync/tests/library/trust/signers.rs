@@ -2,6 +2,7 @@
 
 use itertools::Itertools;
 use meetsync::fact::{Fact, Role};
+use meetsync_admin::DeviceExt;
 
 use super::deliver_roughly;
 use super::reference::Reference;

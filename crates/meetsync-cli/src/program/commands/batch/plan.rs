@@ -5,9 +5,9 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use itertools::Itertools;
+use meetsync::Standing;
 use meetsync::fact::limits::MAX_MEMBERS;
 use meetsync::fact::{Consent, Key, Label, NetworkId, Role, Scope};
-use meetsync::trust::Standing;
 use meetsync_cli::api::{KeySummary, TeamView};
 use meetsync_cli::folder::AtPath;
 use serde::Serialize;

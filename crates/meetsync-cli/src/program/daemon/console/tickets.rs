@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use itertools::Itertools;
-use meetsync::fact::{Fact, Guardians, Key, bundle, file};
-use meetsync::ticket::{self, Bundle, Cosigned, Invitation, Paper, Petition, Request, Ticket};
+use meetsync::fact::{Fact, Guardians, Key, file};
+use meetsync::ticket::{self, Cosigned, Invitation, Petition, Request, Ticket};
 use meetsync::{Device, Error};
+use meetsync_admin::bundle::{self, Bundle, Paper};
 use meetsync_cli::api::{ApiError, ErrorCode};
 use serde::Deserialize;
 use serde_json::{Value, json};

@@ -9,7 +9,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use meetsync::device::{Broadcast, Heard};
+use meetsync::{Broadcast, Heard};
 use meetsync_cli::kiss::{self, Decoder};
 
 use super::Node;

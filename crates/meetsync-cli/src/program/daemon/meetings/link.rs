@@ -4,10 +4,9 @@ use std::io::{ErrorKind, Read};
 use std::net::Shutdown;
 use std::time::{Duration, Instant};
 
-use meetsync::device::Session;
 use meetsync::fact::Key;
-use meetsync::meeting::{Outcome, Report, Side};
 use meetsync::transport::Driver;
+use meetsync::{Outcome, Report, Session, Side};
 use meetsync_cli::api::OpenMeeting;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};

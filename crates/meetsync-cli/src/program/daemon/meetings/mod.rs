@@ -11,8 +11,8 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use meetsync::fact::Key;
-use meetsync::meeting::{Report, Side};
-use meetsync::store::Subtree;
+use meetsync::{Report, Side};
+use meetsync_admin::DeviceExt;
 use meetsync_cli::api::{ApiError, ErrorCode, MeetRequest, OpenMeeting, PastMeeting};
 use parking_lot::Mutex;
 use socket2::Socket;
@@ -77,10 +77,10 @@ impl Meetings {
         self.dialed.lock().iter().for_each(|link| link.cut());
     }
 
-    fn admit(&self, link: &Arc<Link>, sponsors: &Subtree, peer: Key) {
+    fn admit(&self, link: &Arc<Link>, sponsors: &[Key], peer: Key) {
         self.strangers.lock().leave(link);
         let mut admitted = self.admitted.lock();
-        if let Some(displaced) = admitted.enter(sponsors.child(peer).to_vec(), link.clone()) {
+        if let Some(displaced) = admitted.enter([sponsors, &[peer]].concat(), link.clone()) {
             tracing::warn!(address = displaced.address(), "too many meetings at once; cutting one");
             displaced.cut();
         }
@@ -134,8 +134,9 @@ pub fn answer(
         let _ended = ended;
         let Seat { node, link } = &seat;
         let admit = |key| {
-            let grant = node.device.trust().ok().and_then(|trust| trust.best_grant(&key).ok().flatten());
-            let sponsors = grant.map(|grant| grant.chain).unwrap_or_default();
+            let placement =
+                node.device.inspect().ok().and_then(|inspector| inspector.placement(&key).ok().flatten());
+            let sponsors = placement.map(|placement| placement.sponsors).unwrap_or_default();
             node.meetings.admit(link, &sponsors, key);
         };
         if let Err(error) = hold(node, link, None, admit) {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use meetsync::meeting::Report;
+use meetsync::Report;
 use meetsync_cli::api::ApiError;
 
 use crate::daemon::Node;

@@ -1,7 +1,7 @@
 //! Letting a key act for a team, and signed requests.
 
 use axum::extract::State;
-use meetsync::device::{Accepted, AccessError};
+use meetsync::{Accepted, AccessError};
 use meetsync_cli::api::{
     AccessQuery, Agreed, ApiError, Decision, Hex, NewChallenge, SignedRequest, ToSign, ToVerify,
 };

@@ -3,8 +3,8 @@
 use std::sync::atomic::Ordering;
 
 use axum::extract::State;
-use meetsync::Error;
-use meetsync::device::{BundleStart, ExportPart, SuccessorRoster, UrgentChoice, UrgentExport, Voucher};
+use meetsync_admin::bundle::BundleStart;
+use meetsync_admin::{DeviceExt, ExportPart, SuccessorRoster, UrgentChoice, UrgentExport};
 use meetsync_cli::api::{
     BundleEnd, CaughtUp, ExportQuery, KeyList, PrefixQuery, SuccessorQuery, Vouched, VoucherBytes,
 };
@@ -18,7 +18,7 @@ const KEYS_IN_LIST: usize = 20;
 #[utoipa::path(get, path = "/v1/keys", params(PrefixQuery), responses((status = OK, body = KeyList)))]
 pub async fn keys(State(node): Shared, Query(PrefixQuery { prefix }): Query<PrefixQuery>) -> Reply {
     answer(node, move |node| {
-        Ok(KeyList { keys: node.device.trust()?.keys_beginning(&prefix, KEYS_IN_LIST).map_err(Error::from)? })
+        Ok(KeyList { keys: node.device.inspect()?.keys_beginning(&prefix, KEYS_IN_LIST)? })
     })
     .await
 }
@@ -27,9 +27,9 @@ pub async fn keys(State(node): Shared, Query(PrefixQuery { prefix }): Query<Pref
 #[utoipa::path(post, path = "/v1/unenrolled", request_body = KeyList, responses((status = OK, body = KeyList)))]
 pub async fn unenrolled(State(node): Shared, Json(KeyList { keys }): Json<KeyList>) -> Reply {
     answer(node, move |node| {
-        let (trust, mut unenrolled) = (node.device.trust()?, Vec::new());
+        let (inspector, mut unenrolled) = (node.device.inspect()?, Vec::new());
         for key in keys {
-            if trust.best_grant(&key).map_err(Error::from)?.is_none() {
+            if inspector.placement(&key)?.is_none() {
                 unenrolled.push(key);
             }
         }
@@ -64,7 +64,7 @@ pub async fn start_bundle(State(node): Shared) -> Reply {
 pub async fn vouch_for_bundle(State(node): Shared, Json(end): Json<BundleEnd>) -> Reply {
     answer(node, move |node| {
         let voucher = node.device.vouch_for_bundle(&end.start, &end.contents)?;
-        Ok(Vouched { voucher: voucher.map(|voucher| VoucherBytes(voucher.to_bytes())) })
+        Ok(Vouched { voucher: voucher.map(VoucherBytes) })
     })
     .await
 }
@@ -73,9 +73,8 @@ pub async fn vouch_for_bundle(State(node): Shared, Json(end): Json<BundleEnd>) -
 #[utoipa::path(post, path = "/v1/bundles/catch-up", request_body = BundleEnd, responses((status = OK, body = CaughtUp)))]
 pub async fn catch_up_from_bundle(State(node): Shared, Json(end): Json<BundleEnd>) -> Reply {
     answer(node, move |node| {
-        let catch_up = |VoucherBytes(bytes)| {
-            node.device.catch_up_from_bundle(&end.start, &end.contents, &Voucher::from_bytes(&bytes))
-        };
+        let catch_up =
+            |VoucherBytes(bytes)| node.device.catch_up_from_bundle(&end.start, &end.contents, &bytes);
         Ok(CaughtUp { caught_up: end.voucher.map_or(Ok(false), catch_up)? })
     })
     .await

@@ -4,8 +4,8 @@ use std::time::{Duration, SystemTime};
 
 use axum::extract::State;
 use itertools::Itertools;
-use meetsync::Error;
 use meetsync::fact::{Enrollment, Scope};
+use meetsync_admin::DeviceExt;
 use meetsync_cli::api::{
     ApiError, ConsoleLink, ConsoleRequest, ErrorCode, Found, Nicknames, SearchQuery, TeamCoverage, TeamQuery,
     TeamView,
@@ -24,20 +24,20 @@ const CONFLICTS_IN_TEAM: usize = 4;
 pub async fn search(State(node): Shared, Query(SearchQuery { text }): Query<SearchQuery>) -> Reply {
     answer(node, move |node| {
         let search = LabelSearch::new(&text);
-        let (trust, text) = (node.device.trust()?, text.trim().to_lowercase());
+        let (inspector, text) = (node.device.inspect()?, text.trim().to_lowercase());
         let begun = match text.parse() {
             Ok(whole) => vec![whole],
-            Err(_) => trust.keys_beginning(&text, MAX_FOUND + 1).map_err(Error::from)?,
+            Err(_) => inspector.keys_beginning(&text, MAX_FOUND + 1)?,
         };
         let named =
             nicknames(node).into_iter().flat_map(|all| all.names).filter(|(name, _)| name.contains(&text));
         let is_found = |one: &Enrollment| one.label.as_ref().is_some_and(|label| search.finds(label));
-        let labelled = directory::members(&node.device, &trust, &Scope::ALL, is_found)?;
+        let labelled = directory::members(&inspector, &Scope::ALL, is_found)?;
         let mut keys = named.map(|(_, key)| key).chain(begun).chain(labelled.keys).unique().collect_vec();
-        let (teams, all_teams) = trust.search_teams(&text, MAX_FOUND).map_err(Error::from)?;
+        let (teams, all_teams) = inspector.search_teams(&text, MAX_FOUND)?;
         let more = keys.len() > MAX_FOUND || !all_teams || !labelled.complete;
         keys.truncate(MAX_FOUND);
-        Ok(Found { keys: directory::summaries(&trust, &keys)?, teams, more })
+        Ok(Found { keys: directory::summaries(&inspector, &keys)?, teams, more })
     })
     .await
 }
@@ -59,10 +59,11 @@ fn nicknames(node: &Node) -> Result<Nicknames, ApiError> {
 pub async fn team(State(node): Shared, Query(TeamQuery { team }): Query<TeamQuery>) -> Reply {
     answer(node, move |node| {
         let TeamCoverage { team, stale, agreed } = outlook::team_coverage(&node.device, team)?;
-        let trust = node.device.trust()?;
-        let roster = trust.apparent_roster(&team).map_err(Error::from)?;
-        let members = directory::summaries(&trust, roster.as_ref().map_or(&[], |roster| &roster.members))?;
-        let conflicts = trust.conflicts(Some(&team), None, CONFLICTS_IN_TEAM).map_err(Error::from)?;
+        let inspector = node.device.inspect()?;
+        let roster = inspector.apparent_roster(&team)?;
+        let members =
+            directory::summaries(&inspector, roster.as_ref().map_or(&[], |roster| &roster.members))?;
+        let conflicts = inspector.conflicts(&team, CONFLICTS_IN_TEAM)?;
         Ok(TeamView { team, stale, agreed, roster, members, conflicts })
     })
     .await

@@ -1,7 +1,7 @@
 //! Revocations with no connection, for a program that drives a radio of its own.
 
 use axum::extract::State;
-use meetsync::device::Heard;
+use meetsync::Heard;
 use meetsync_cli::api::{Datagram, DatagramQuery, ErrorCode};
 
 use super::Shared;

@@ -9,7 +9,7 @@ use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use meetsync::Device;
 use meetsync::fact::{FactId, FormatError, file};
-use meetsync::store::Position;
+use meetsync_admin::DeviceExt;
 use meetsync_cli::api::{self, Added, ApiError, Arrivals, ArrivalsQuery, ErrorCode, FactResult, FactView};
 use serde::de::{Deserialize, Deserializer, IgnoredAny, SeqAccess, Visitor};
 
@@ -128,7 +128,7 @@ pub async fn arrivals(State(node): Shared, Query(query): Query<ArrivalsQuery>) -
     }
 }
 
-fn read_arrivals(device: &Device, after: Position, limit: usize) -> Result<Arrivals, ApiError> {
+fn read_arrivals(device: &Device, after: u64, limit: usize) -> Result<Arrivals, ApiError> {
     let mut page = Arrivals { ids: Vec::new(), next: after };
     while page.ids.len() < limit {
         let read = device.arrivals(page.next, ARRIVALS_IN_READ.min(limit - page.ids.len()))?;

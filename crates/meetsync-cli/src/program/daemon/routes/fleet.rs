@@ -1,11 +1,10 @@
 //! Enrolling many keys at once, and handing a leaver's keys over.
 
 use axum::extract::State;
-use meetsync::Error;
-use meetsync::device::{Takeover, Terms};
 use meetsync::fact::Fact;
 use meetsync::ticket::{Invitation, Ticket};
-use meetsync::trust::HandoverProgress;
+use meetsync::{Takeover, Terms};
+use meetsync_admin::{DeviceExt, HandoverProgress};
 use meetsync_cli::api::{
     BatchEnrolled, BatchRequest, EnrollRequest, FactView, KeyQuery, MAX_FACTS, SuccessorConsentRequest,
     TakeoverRequest,
@@ -82,5 +81,5 @@ pub async fn take_over(
     responses((status = OK, body = HandoverProgress))
 )]
 pub async fn handover_progress(State(node): Shared, Query(KeyQuery { key }): Query<KeyQuery>) -> Reply {
-    answer(node, move |node| Ok(node.device.trust()?.handover_progress(&key).map_err(Error::from)?)).await
+    answer(node, move |node| Ok(node.device.handover_progress(&key)?)).await
 }

@@ -7,6 +7,7 @@ use axum::extract::{Request, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::middleware::Next;
 use meetsync::fact::Key;
+use meetsync_admin::DeviceExt;
 use meetsync_cli::api::{ErrorCode, MAX_FACTS};
 use serde_json::{Map, Value, json};
 
@@ -30,7 +31,7 @@ pub async fn add_labels(State(node): Shared, request: Request, next: Next) -> Re
         object.values().for_each(|value| collect_keys(value, &mut keys));
         let keys = Vec::from_iter(keys.into_iter().take(MAX_FACTS));
         // The request has taken effect, so a store that cannot be read just now must not fail it.
-        let summaries = node.device.trust().and_then(|trust| directory::summaries(&trust, &keys));
+        let summaries = node.device.inspect().and_then(|inspector| directory::summaries(&inspector, &keys));
         let labelled = summaries.into_iter().flatten().filter(|summary| summary.label.is_some());
         let labels: BTreeMap<_, _> = labelled.map(|summary| (summary.key.to_string(), summary)).collect();
         object.insert("labels".into(), json!(labels));

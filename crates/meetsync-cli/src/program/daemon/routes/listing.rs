@@ -2,8 +2,8 @@
 
 use axum::extract::State;
 use meetsync::fact::{Label, Scope};
-use meetsync::store::Subtree;
 use meetsync::{Device, Error};
+use meetsync_admin::DeviceExt;
 use meetsync_cli::api::{
     DeviceList, KeyList, KeySummaries, ListQuery, ListedRevocation, ListedTeam, MAX_FACTS, MAX_LISTED,
     RevocationList, TeamList,
@@ -20,7 +20,7 @@ pub async fn summaries(State(node): Shared, Json(KeyList { keys }): Json<KeyList
     if keys.len() > MAX_FACTS {
         return Err(too_large().into());
     }
-    answer(node, move |node| Ok(KeySummaries { keys: directory::summaries(&node.device.trust()?, &keys)? }))
+    answer(node, move |node| Ok(KeySummaries { keys: directory::summaries(&node.device.inspect()?, &keys)? }))
         .await
 }
 
@@ -61,31 +61,31 @@ impl KeyFilter {
 }
 
 fn list_devices(device: &Device, filter: KeyFilter) -> Result<DeviceList, Error> {
-    let trust = device.trust()?;
-    let mut found = directory::members(device, &trust, &filter.scope, |one| {
-        filter.admits(&one.scope, one.label.as_ref())
-    })?;
+    let inspector = device.inspect()?;
+    let mut found =
+        directory::members(&inspector, &filter.scope, |one| filter.admits(&one.scope, one.label.as_ref()))?;
     if filter.admits(&Scope::ALL, None) {
-        found.keys.extend(directory::roots(device));
+        found.keys.extend(inspector.roots());
     }
-    let mut devices = directory::summaries(&trust, &found.keys)?;
+    let mut devices = directory::summaries(&inspector, &found.keys)?;
     devices.sort_by_cached_key(|one| (one.scope.clone(), one.role, one.label.clone(), one.key));
     Ok(DeviceList { devices, complete: found.complete })
 }
 
 fn list_teams(device: &Device, ListQuery { scope, text }: ListQuery) -> Result<TeamList, Error> {
-    let (trust, scope, text) = (device.trust()?, scope.unwrap_or_default(), text.unwrap_or_default());
+    let (inspector, scope, text) = (device.inspect()?, scope.unwrap_or_default(), text.unwrap_or_default());
     let (mut teams, mut read) = (Vec::new(), 0);
-    for team in trust.view().teams_with_rosters_in(&Subtree::default(), &scope)? {
+    for team in inspector.teams(&scope)? {
         if read >= MAX_LISTED {
             return Ok(TeamList { teams, complete: false });
         }
         let team = team?;
         read += 1;
         if scope.holds(&team) && team.as_str().contains(&text.to_ascii_lowercase()) {
-            let roster = trust.apparent_roster(&team)?;
+            let roster = inspector.apparent_roster(&team)?;
             read += roster.as_ref().map_or(0, |roster| roster.members.len());
-            let in_conflict = trust.highest_version(&team)? != roster.as_ref().map(|roster| roster.version);
+            let in_conflict =
+                inspector.highest_version(&team)? != roster.as_ref().map(|roster| roster.version);
             teams.push(ListedTeam { team, roster, in_conflict });
         }
     }
@@ -93,16 +93,16 @@ fn list_teams(device: &Device, ListQuery { scope, text }: ListQuery) -> Result<T
 }
 
 fn list_revocations(device: &Device, filter: KeyFilter) -> Result<RevocationList, Error> {
-    let (trust, mut revocations) = (device.trust()?, Vec::new());
-    let mut records = trust.view().latest_member_revocations()?;
-    for record in records.by_ref().take(MAX_LISTED) {
-        let record = record?;
-        let Some((fact, key)) = record.fact.revocation().zip(record.fact.revoked_key()) else { continue };
-        let revoked = directory::summary(&trust, key)?;
+    let (inspector, mut revocations) = (device.inspect()?, Vec::new());
+    let mut latest = inspector.revocations()?;
+    for fact in latest.by_ref().take(MAX_LISTED) {
+        let fact = fact?;
+        let Some(key) = fact.revoked_key() else { continue };
+        let revoked = directory::summary(&inspector, key)?;
         if filter.admits(revoked.scope.as_ref().unwrap_or(&Scope::ALL), revoked.label.as_ref()) {
-            let by = directory::summary(&trust, fact.author())?;
+            let by = directory::summary(&inspector, fact.author())?;
             revocations.push(ListedRevocation { id: fact.id(), revoked, by, date: fact.date() });
         }
     }
-    Ok(RevocationList { revocations, complete: records.next().is_none() })
+    Ok(RevocationList { revocations, complete: latest.next().is_none() })
 }

@@ -1,10 +1,9 @@
 //! The three privileged questions, and the looks that also work when stale.
 
 use axum::extract::State;
-use meetsync::device::Explanation;
+use meetsync::Device;
 use meetsync::fact::Scope;
-use meetsync::trust::ConflictCursor;
-use meetsync::{Device, Error};
+use meetsync_admin::{ConflictCursor, ConflictPage, DeviceExt, Explanation};
 use meetsync_cli::api::{
     self, Activity, Agreed, AllowedQuery, Answer, ApiError, Conflicts, ConflictsQuery, ExplainQuery,
     FactList, KeyQuery, RosterAnswer, Status, TeamQuery, Verdict,
@@ -117,7 +116,7 @@ fn unsettled_page(
     from: Option<&ConflictCursor>,
     limit: usize,
 ) -> Result<Conflicts, ApiError> {
-    let (conflicts, next) = device.trust()?.unsettled_conflicts(team, from, limit).map_err(Error::from)?;
+    let ConflictPage { conflicts, next } = device.inspect()?.unsettled_conflicts(team, from, limit)?;
     Ok(Conflicts { conflicts, more_conflicts: next.map(cursor_text) })
 }
 

@@ -20,10 +20,9 @@ use std::sync::Arc;
 
 use axum::extract::{DefaultBodyLimit, State};
 use axum::{Router, middleware};
-use meetsync::device::Audit;
-use meetsync::meeting::Report;
 use meetsync::platform::Folder;
-use meetsync::store::Compaction;
+use meetsync::{Compaction, Report};
+use meetsync_admin::{Audit, DeviceExt};
 use meetsync_cli::api::{self, ErrorCode, MeetRequest, Progress, Snapshot};
 use utoipa_axum::{router::OpenApiRouter, routes};
 

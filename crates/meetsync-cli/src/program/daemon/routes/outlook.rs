@@ -2,10 +2,9 @@
 
 use axum::extract::State;
 use itertools::Itertools;
-use meetsync::device::UrgentChoice;
 use meetsync::fact::{Key, Role, Scope};
-use meetsync::trust::{Standing, Trust};
-use meetsync::{Device, Error};
+use meetsync::{Device, Error, Standing};
+use meetsync_admin::{DeviceExt, Inspector, UrgentChoice};
 use meetsync_cli::api::{Agreed, Coverage, Reach, ReachQuery, Reached, Reaches, TeamCoverage};
 
 use super::Shared;
@@ -32,10 +31,10 @@ pub async fn reach(State(node): Shared, Query(ReachQuery { key }): Query<ReachQu
 fn revoked_nearby(device: &Device) -> Result<Vec<Key>, Error> {
     let latest =
         device.export_urgent(&UrgentChoice { keys: Vec::new(), max_bytes: REVOCATION_BYTES_READ })?;
-    let (trust, mut keys) = (device.trust()?, Vec::new());
-    let own = scope_of(&trust, &device.key())?;
+    let (inspector, mut keys) = (device.inspect()?, Vec::new());
+    let own = scope_of(&inspector, &device.key())?;
     for (revocation, key) in latest.facts.iter().zip(latest.revoked) {
-        let scopes = own.as_ref().zip(scope_of(&trust, &key)?);
+        let scopes = own.as_ref().zip(scope_of(&inspector, &key)?);
         if revocation.author() == device.key()
             || scopes.is_some_and(|(own, theirs)| own.holds(&theirs) || theirs.holds(own))
         {
@@ -49,19 +48,22 @@ fn reach_of(device: &Device, key: Key) -> Result<Option<Reach>, Error> {
     let Some(peers) = device.reached_by_revocation(&key)? else { return Ok(None) };
     let reached =
         peers.into_iter().map(|(key, age)| Reached { key, age_seconds: age.as_secs() }).collect_vec();
-    let (trust, mut mates) = (device.trust()?, Vec::new());
-    for team in [scope_of(&trust, &device.key())?, scope_of(&trust, &key)?].into_iter().flatten().dedup() {
-        mates.extend(teammates(device, &trust, &team)?);
+    let (inspector, mut mates) = (device.inspect()?, Vec::new());
+    for team in
+        [scope_of(&inspector, &device.key())?, scope_of(&inspector, &key)?].into_iter().flatten().dedup()
+    {
+        mates.extend(teammates(&inspector, &team)?);
     }
-    mates.extend(members_of_region(device, &trust, &key)?);
+    mates.extend(members_of_region(&inspector, &key)?);
     let (mut yet_to_meet, mut cut_off) = (Vec::new(), Vec::new());
     for mate in mates.into_iter().unique().filter(|mate| *mate != device.key()) {
-        let Some(grant) = trust.best_grant(&mate)?.filter(|grant| grant.role != Role::Subkey) else {
+        let Some(placement) = inspector.placement(&mate)?.filter(|placement| placement.role != Role::Subkey)
+        else {
             continue;
         };
-        match trust.standing(&mate)? {
+        match inspector.standing(&mate)? {
             Standing::Trusted if reached.iter().all(|peer| peer.key != mate) => yet_to_meet.push(mate),
-            Standing::CutOff if grant.chain.contains(&key) => cut_off.push(mate),
+            Standing::CutOff if placement.sponsors.contains(&key) => cut_off.push(mate),
             _ => {}
         }
     }
@@ -69,26 +71,31 @@ fn reach_of(device: &Device, key: Key) -> Result<Option<Reach>, Error> {
 }
 
 /// Those on a team's roster or enrolled in it. The roster may have fallen with the revoked key.
-fn teammates(device: &Device, trust: &Trust, team: &Scope) -> Result<Vec<Key>, Error> {
+fn teammates(inspector: &Inspector, team: &Scope) -> Result<Vec<Key>, Error> {
     let enrolled = match team {
-        team if *team == Scope::ALL => directory::roots(device).to_vec(),
-        team => directory::members(device, trust, team, |enrollment| enrollment.scope == *team)?.keys,
+        team if *team == Scope::ALL => inspector.roots().to_vec(),
+        team => directory::members(inspector, team, |enrollment| enrollment.scope == *team)?.keys,
     };
-    Ok(trust.apparent_roster(team)?.into_iter().flat_map(|roster| roster.members).chain(enrolled).collect())
+    Ok(inspector
+        .apparent_roster(team)?
+        .into_iter()
+        .flat_map(|roster| roster.members)
+        .chain(enrolled)
+        .collect())
 }
 
 /// An admin could act for every team within its scope, so all of those need the news. A root's are too many to list.
-fn members_of_region(device: &Device, trust: &Trust, revoked: &Key) -> Result<Vec<Key>, Error> {
-    match trust.best_grant(revoked)? {
-        Some(grant) if grant.role == Role::Admin && grant.scope != Scope::ALL => {
-            Ok(directory::members(device, trust, &grant.scope, |_| true)?.keys)
+fn members_of_region(inspector: &Inspector, revoked: &Key) -> Result<Vec<Key>, Error> {
+    match inspector.placement(revoked)? {
+        Some(placement) if placement.role == Role::Admin && placement.scope != Scope::ALL => {
+            Ok(directory::members(inspector, &placement.scope, |_| true)?.keys)
         }
         _ => Ok(Vec::new()),
     }
 }
 
-fn scope_of(trust: &Trust, key: &Key) -> Result<Option<Scope>, Error> {
-    Ok(trust.best_grant(key)?.map(|grant| grant.scope))
+fn scope_of(inspector: &Inspector, key: &Key) -> Result<Option<Scope>, Error> {
+    Ok(inspector.placement(key)?.map(|placement| placement.scope))
 }
 
 /// Which teams the device can answer for, and how old that knowledge is.
@@ -98,10 +105,10 @@ pub async fn coverage(State(node): Shared) -> Reply {
 }
 
 fn coverage_of(device: &Device) -> Result<Coverage, Error> {
-    let trust = device.trust()?;
-    let own = scope_of(&trust, &device.key())?.unwrap_or_default();
-    let (near, _) = trust.search_teams(own.as_str(), TEAMS_LISTED)?;
-    let (any, is_all) = trust.search_teams("", TEAMS_LISTED)?;
+    let inspector = device.inspect()?;
+    let own = scope_of(&inspector, &device.key())?.unwrap_or_default();
+    let (near, _) = inspector.search_teams(own.as_str(), TEAMS_LISTED)?;
+    let (any, is_all) = inspector.search_teams("", TEAMS_LISTED)?;
     let near = near.into_iter().filter(|team| own.holds(team));
     // A team whose first roster is yet to come is still this device's own.
     let own = (own != Scope::ALL).then(|| own.clone());

@@ -1,11 +1,10 @@
 //! Signing with the device's key. Each fact is durable and in force when it is returned, unless it is for later.
 
 use axum::extract::State;
-use meetsync::device::{Credentials, RevocationPlan, Terms, WhenStale};
 use meetsync::fact::{Consent, Cosignature};
 use meetsync::ticket::{Invitation, Ticket, Welcome};
-use meetsync::trust::Preview;
-use meetsync::{Device, Error};
+use meetsync::{Credentials, Device, RevocationPlan, Terms, WhenStale};
+use meetsync_admin::{DeviceExt, Preview};
 use meetsync_cli::api::{
     AllowanceRequest, ApiError, ConsentRequest, CosignRequest, EnrollRequest, Enrolled, ErrorCode, FactList,
     FactView, KeyQuery, RevokeRequest, RosterRequest,
@@ -39,7 +38,7 @@ pub async fn enroll(State(node): Shared, Json(request): Json<EnrollRequest>) -> 
         let EnrollRequest { consent, role, scope, label, allowance_mb, even_if_stale } = request;
         let (key, terms) = (consent.key, Terms { role, scope, label, allowance_mb });
         let fact = device.enroll_with(consent, terms, when_stale(even_if_stale))?;
-        let chain = device.trust()?.ancestry(&fact.id()).map_err(Error::from)?;
+        let chain = device.inspect()?.ancestry(&fact.id())?;
         let credentials = Credentials { chain, ..device.credentials(&key)? };
         Ok(Enrolled {
             enrollment: fact.into(),

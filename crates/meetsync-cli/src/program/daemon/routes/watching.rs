@@ -8,8 +8,7 @@ use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Sse, sse};
-use meetsync::device::events::{Event, Watcher};
-use meetsync::store::Position;
+use meetsync::{Event, Watcher};
 use meetsync_cli::api::{ApiError, ErrorCode, EventsQuery, PastMeetings, Peers};
 use tokio::sync::watch;
 
@@ -40,7 +39,7 @@ pub async fn events(State(node): Shared, headers: HeaderMap, Query(query): Query
     Ok(Sse::new(futures_util::stream::try_unfold(subscriber, Subscriber::next)).into_response())
 }
 
-fn last_event_id(headers: &HeaderMap) -> Result<Option<Position>, ApiError> {
+fn last_event_id(headers: &HeaderMap) -> Result<Option<u64>, ApiError> {
     let Some(text) = headers.get("last-event-id") else { return Ok(None) };
     let cursor = text.to_str().unwrap_or_default().parse();
     cursor.map(Some).map_err(|error| bad_request("Last-Event-ID", error))

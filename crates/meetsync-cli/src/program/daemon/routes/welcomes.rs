@@ -1,9 +1,8 @@
 //! Welcomes: a key's chain, with the members' secret sealed to that key. No route gives the secret in the clear.
 
 use axum::extract::State;
-use meetsync::Error;
-use meetsync::ingest::Intake;
 use meetsync::ticket::{Ticket, Welcome};
+use meetsync::{Error, Intake};
 use meetsync_cli::api::{ErrorCode, FactList, KeyQuery, WelcomeTicket};
 
 use super::Shared;

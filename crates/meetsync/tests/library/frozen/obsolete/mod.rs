@@ -7,10 +7,9 @@ use meetsync::device::{Credentials, CredentialsError, Provenance, provision};
 use meetsync::fact::{Fact, FormatError};
 use meetsync::ingest::Intake;
 use meetsync::platform::MemoryDisk;
-use meetsync::ticket::{
-    Bundle, Cosigned, Invitation, Paper, Petition, Request, Ticket, TicketError, Welcome,
-};
+use meetsync::ticket::{Cosigned, Invitation, Petition, Request, Ticket, TicketError, Welcome};
 use meetsync::{Device, Error, Platform};
+use meetsync_admin::bundle::{Bundle, Paper};
 
 use super::{Frozen, stores};
 use crate::support::{Phone, roots, settings, tamper};

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bluer::gatt::remote::Characteristic;
 use bluer::l2cap::SocketAddr;
 use bluer::{Adapter, Address, Device, Uuid};
-use meetsync::meeting::Report;
+use meetsync::Report;
 use meetsync_cli::api::{ApiError, ErrorCode, MeetRequest};
 use tokio::time::timeout;
 

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bluer::{Adapter, Address, Session, Uuid};
-use meetsync::meeting::Report;
+use meetsync::Report;
 use meetsync_cli::api::{ApiError, ErrorCode};
 use parking_lot::Mutex;
 use tokio::sync::watch;

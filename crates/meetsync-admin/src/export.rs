@@ -1,15 +1,16 @@
-//! Choosing the facts for a [bundle](crate::fact::bundle). They go back in by [`Device::add_facts`], one part
+//! Choosing the facts for a [bundle](crate::bundle). They go back in by [`Device::add_facts`], one part
 //! at a time, which verifies them and does nothing for freshness: a bundle may be any age. But a whole one
-//! with a [voucher](Device::vouch_for_bundle) lets a device catch up.
+//! with a [voucher](crate::DeviceExt::vouch_for_bundle) lets a device catch up.
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::{Device, Error};
-use crate::fact::{Fact, Key, bundle, file};
-use crate::meeting::group;
-use crate::store::{Position, Record, in_fair_order};
-use crate::trust::Trust;
+use meetsync::fact::{Fact, Key, file};
+use meetsync::store::{Position, Record, in_fair_order};
+use meetsync::trust::Trust;
+use meetsync::{Device, Error};
+
+use crate::bundle;
 
 const PART_BYTES: usize = 1 << 20;
 /// After this many in one subtree, its older revocations wait behind those of the subtrees beside it.
@@ -53,46 +54,42 @@ pub struct UrgentExport {
     pub left_out: usize,
 }
 
-impl Device {
-    /// The next part of a bundle of all accepted facts. Zero is the start.
-    pub fn export(&self, after: Position) -> Result<ExportPart, Error> {
-        let trust = self.trust()?;
-        let view = trust.view();
-        view.arrivals(after, 0)?.ok_or(Error::UnknownCursor)?;
-        let (mut part, mut bytes) = (Vec::new(), 0);
-        let (mut records, took_effect) = (view.records_from(after), view.took_effect()?);
-        while bytes < PART_BYTES
-            && let Some(record) = records.next().transpose()?
-        {
-            if !took_effect(&record)? {
-                continue;
-            }
-            for fact in accepted(&trust, record)? {
-                bytes += fact.bytes().len();
-                part.push(fact);
-            }
+pub fn export(device: &Device, after: Position) -> Result<ExportPart, Error> {
+    let trust = device.trust()?;
+    let view = trust.view();
+    view.arrivals(after, 0)?.ok_or(Error::UnknownCursor)?;
+    let (mut part, mut bytes) = (Vec::new(), 0);
+    let (mut records, took_effect) = (view.records_from(after), view.took_effect()?);
+    while bytes < PART_BYTES
+        && let Some(record) = records.next().transpose()?
+    {
+        if !took_effect(&record)? {
+            continue;
         }
-        let next = Some(records.position()).filter(|next| *next < view.end());
-        Ok(ExportPart { facts: part.into_iter().unique_by(Fact::id).collect(), next })
+        for fact in accepted(&trust, record)? {
+            bytes += fact.bytes().len();
+            part.push(fact);
+        }
     }
+    let next = Some(records.position()).filter(|next| *next < view.end());
+    Ok(ExportPart { facts: part.into_iter().unique_by(Fact::id).collect(), next })
+}
 
-    /// Revocations alone, as far as there is room. Each is in force on any device that is handed it.
-    pub fn export_urgent(&self, choice: &UrgentChoice) -> Result<UrgentExport, Error> {
-        let trust = self.trust()?;
-        let named = |key: &Key| trust.revocation(key)?.ok_or(Error::NotRevoked(*key));
-        let mut facts = match &choice.keys[..] {
-            [] => latest(&trust)?,
-            keys => keys.iter().unique().map(named).try_collect()?,
-        };
-        let mut bytes = bundle::OVERHEAD_BYTES;
-        let fits = |fact: &&Fact| {
-            bytes += file::entry_bytes(fact);
-            bytes <= choice.max_bytes.min(PART_BYTES)
-        };
-        let fitting = facts.iter().take_while(fits).count();
-        let left_out = facts.split_off(fitting).len();
-        Ok(UrgentExport { revoked: facts.iter().filter_map(Fact::revoked_key).collect(), facts, left_out })
-    }
+pub fn export_urgent(device: &Device, choice: &UrgentChoice) -> Result<UrgentExport, Error> {
+    let trust = device.trust()?;
+    let named = |key: &Key| trust.revocation(key)?.ok_or(Error::NotRevoked(*key));
+    let mut facts = match &choice.keys[..] {
+        [] => latest(&trust)?,
+        keys => keys.iter().unique().map(named).try_collect()?,
+    };
+    let mut bytes = bundle::OVERHEAD_BYTES;
+    let fits = |fact: &&Fact| {
+        bytes += file::entry_bytes(fact);
+        bytes <= choice.max_bytes.min(PART_BYTES)
+    };
+    let fitting = facts.iter().take_while(fits).count();
+    let left_out = facts.split_off(fitting).len();
+    Ok(UrgentExport { revoked: facts.iter().filter_map(Fact::revoked_key).collect(), facts, left_out })
 }
 
 /// What is exported for a valid record: a live fact, with its key's revocation if it is an enrollment; or else the
@@ -100,7 +97,8 @@ impl Device {
 fn accepted(trust: &Trust, Record { fact, at, .. }: Record) -> Result<Vec<Fact>, Error> {
     let view = trust.view();
     if fact.via().is_some() && trust.is_live(&view.chain_of(&fact)?)? {
-        let revocation = group::revocation_for(view, &fact)?;
+        let revocation =
+            fact.as_enrollment().map_or(Ok(None), |enrollment| view.revocation(&enrollment.key))?;
         return Ok([fact].into_iter().chain(revocation).collect());
     }
     let Some(key) = fact.revoked_key() else { return Ok(Vec::new()) };

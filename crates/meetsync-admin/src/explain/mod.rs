@@ -5,10 +5,10 @@ mod summary;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::{Device, Error, Staleness};
-use crate::fact::{Date, Fact, FactId, Guardians, Key, Label, Proof, Role, Scope};
-use crate::store::Result;
-use crate::trust::{Conflict, Grant, InForce, Standing, Trust};
+use meetsync::fact::{Date, Fact, FactId, Guardians, Key, Label, Proof, Role, Scope};
+use meetsync::store::Result;
+use meetsync::trust::{Conflict, Grant, Trust};
+use meetsync::{Device, Error, InForce, Staleness, Standing};
 
 /// A key can be enrolled any number of times, and a team can have any number of conflicts.
 const MAX_LISTED: usize = 8;
@@ -92,29 +92,18 @@ pub struct TeamExplanation {
     pub conflicts: Vec<Conflict>,
 }
 
-impl Device {
-    /// Explains the verdict on a key, and with a team, whether it may act for that. It works when stale.
-    pub fn explain(&self, key: &Key, team: Option<&Scope>) -> Result<Explanation, Error> {
-        let (trust, answer) = match self.grounds() {
-            Ok(grounds) => (grounds.trust.clone(), grounds.verdict(key, team)),
-            Err(error) => (self.trust()?, Err(error)),
-        };
-        let stale = match answer {
-            Err(Error::Stale(why)) => Some(why),
-            answer => answer.map(|_| None)?,
-        };
-        let standing = trust.standing(key)?;
-        let grants = trust.grants(key)?.into_iter().take(MAX_LISTED);
-        let chains: Vec<Chain> = grants.map(|grant| chain(&trust, self.charter(), &grant)).try_collect()?;
-        let cut =
-            chains.first().and_then(|chain| chain.links.iter().find_map(|link| link.revocation.clone()));
-        let revocation = revocation(&trust, key)?.or(cut);
-        let team = team.map(|team| explain_team(&trust, key, team)).transpose()?;
-        let explanation =
-            Explanation { key: *key, standing, stale, summary: String::new(), revocation, chains, team };
-        let summary = explanation.in_words(&|key| format!("{key:.8}")).join(" ");
-        Ok(Explanation { summary, ..explanation })
-    }
+pub fn explain(device: &Device, key: &Key, team: Option<&Scope>) -> Result<Explanation, Error> {
+    let (trust, stale) = device.trust_and_staleness(key, team)?;
+    let standing = trust.standing(key)?;
+    let grants = trust.grants(key)?.into_iter().take(MAX_LISTED);
+    let chains: Vec<Chain> = grants.map(|grant| chain(&trust, device.charter(), &grant)).try_collect()?;
+    let cut = chains.first().and_then(|chain| chain.links.iter().find_map(|link| link.revocation.clone()));
+    let revocation = revocation(&trust, key)?.or(cut);
+    let team = team.map(|team| explain_team(&trust, key, team)).transpose()?;
+    let explanation =
+        Explanation { key: *key, standing, stale, summary: String::new(), revocation, chains, team };
+    let summary = explanation.in_words(&|key| format!("{key:.8}")).join(" ");
+    Ok(Explanation { summary, ..explanation })
 }
 
 fn chain(trust: &Trust, charter: &Fact, grant: &Grant) -> Result<Chain> {

@@ -3,10 +3,10 @@
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::{Device, Error};
-use crate::fact::{Key, Scope};
-use crate::store::Subtree;
-use crate::trust::{Standing, Trust};
+use meetsync::fact::{Key, Scope};
+use meetsync::store::Subtree;
+use meetsync::trust::Trust;
+use meetsync::{Device, Error, Standing};
 
 /// A roster for an admin to look at, and sign if it is right.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,27 +21,22 @@ pub struct SuccessorRoster {
     pub not_carried_over: Vec<Key>,
 }
 
-impl Device {
-    /// Proposes the roster that gives `new` the place of `old`. This is only a look, so it works when stale.
-    pub fn successor_roster(&self, team: Scope, old: Key, new: Key) -> Result<SuccessorRoster, Error> {
-        let trust = self.trust()?;
-        let in_force = trust.apparent_roster(&team)?.map(|roster| roster.members).unwrap_or_default();
-        let fallen = fallen_members(&trust, &team, &old)?;
-        let was_listed = in_force.contains(&old) || fallen.contains(&old);
-        let mut members = vec![new];
-        for key in in_force.into_iter().filter(|key| ![old, new].contains(key)) {
-            // An unknown key's enrollment may just not have come yet.
-            members.extend(
-                matches!(trust.standing(&key)?, Standing::Trusted | Standing::Unknown).then_some(key),
-            );
-        }
-        members.sort();
-        let mut not_carried_over = Vec::new();
-        for key in fallen.into_iter().filter(|key| *key != old && !members.contains(key)) {
-            not_carried_over.extend(trust.looks_trusted(&key)?.then_some(key));
-        }
-        Ok(SuccessorRoster { team, members, was_listed, not_carried_over })
+pub fn successor_roster(device: &Device, team: Scope, old: Key, new: Key) -> Result<SuccessorRoster, Error> {
+    let trust = device.trust()?;
+    let in_force = trust.apparent_roster(&team)?.map(|roster| roster.members).unwrap_or_default();
+    let fallen = fallen_members(&trust, &team, &old)?;
+    let was_listed = in_force.contains(&old) || fallen.contains(&old);
+    let mut members = vec![new];
+    for key in in_force.into_iter().filter(|key| ![old, new].contains(key)) {
+        // An unknown key's enrollment may just not have come yet.
+        members.extend(matches!(trust.standing(&key)?, Standing::Trusted | Standing::Unknown).then_some(key));
     }
+    members.sort();
+    let mut not_carried_over = Vec::new();
+    for key in fallen.into_iter().filter(|key| *key != old && !members.contains(key)) {
+        not_carried_over.extend(trust.looks_trusted(&key)?.then_some(key));
+    }
+    Ok(SuccessorRoster { team, members, was_listed, not_carried_over })
 }
 
 /// The members of the last roster by each key on the cut-off part of `key`'s chain.

@@ -1,6 +1,6 @@
 //! The audit: everything worked out again from the log alone, and compared with what the device says.
 //!
-//! It shares no code with [`crate::trust`] and asks nothing of the index until it has its own answers, so a
+//! It shares no code with the library's trust rules and asks nothing of the index until it has its own answers, so a
 //! mistake in either shows as a disagreement. It keeps about 120 bytes for each fact.
 
 mod cross_check;
@@ -13,9 +13,9 @@ use std::thread;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Device, Error};
-use crate::fact::{self, FactId};
-use crate::store::{Record, Records, Result, View};
+use meetsync::fact::{self, FactId};
+use meetsync::store::{Record, Records, Result, View};
+use meetsync::{Device, Error};
 use valid_set::{Says, ValidSet};
 use verdicts::Verdicts;
 
@@ -57,28 +57,22 @@ impl Audit {
     }
 }
 
-impl Device {
-    /// Verifies every fact, recomputes every verdict, and checks the index against both. It works when stale.
-    ///
-    /// `progress` gets the bytes of the log done and the bytes in all. Damage that nothing had read yet gives
-    /// [`Error::Damaged`], and is then mended like any other.
-    pub fn audit(&self, progress: &mut dyn FnMut(u64, u64)) -> Result<Audit, Error> {
-        let trust = self.trust()?;
-        let (view, threads) = (trust.view(), self.0.settings.verify_threads.max(1));
-        let mut set = ValidSet::new(self.charter()).ok_or(Error::BadCharter)?;
-        let mut disagreements = read_log(view, self.network(), threads, &mut set, progress)?;
-        let verdicts = Verdicts::of(&set);
-        let (audit, in_index) = side_by_side(
-            || summarize(&set, &verdicts, view),
-            || cross_check::index(view, &set, &verdicts, threads),
-        );
-        disagreements.extend(in_index?);
-        disagreements.extend(cross_check::keys(&trust, &set, &verdicts, threads)?);
-        disagreements.extend(cross_check::teams(&trust, &set, &verdicts, threads)?);
-        disagreements.truncate(MAX_DISAGREEMENTS);
-        self.0.ledger.check_second_copy_soon();
-        Ok(Audit { disagreements, ..audit? })
-    }
+pub fn audit(device: &Device, progress: &mut dyn FnMut(u64, u64)) -> Result<Audit, Error> {
+    let trust = device.trust()?;
+    let (view, threads) = (trust.view(), device.settings().verify_threads.max(1));
+    let mut set = ValidSet::new(device.charter()).ok_or(Error::BadCharter)?;
+    let mut disagreements = read_log(view, device.network(), threads, &mut set, progress)?;
+    let verdicts = Verdicts::of(&set);
+    let (audit, in_index) = side_by_side(
+        || summarize(&set, &verdicts, view),
+        || cross_check::index(view, &set, &verdicts, threads),
+    );
+    disagreements.extend(in_index?);
+    disagreements.extend(cross_check::keys(&trust, &set, &verdicts, threads)?);
+    disagreements.extend(cross_check::teams(&trust, &set, &verdicts, threads)?);
+    disagreements.truncate(MAX_DISAGREEMENTS);
+    device.ledger().check_second_copy_soon();
+    Ok(Audit { disagreements, ..audit? })
 }
 
 /// Offers every well-signed record to `set`, and tells of those that should never have been stored.

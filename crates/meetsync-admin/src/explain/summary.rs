@@ -3,8 +3,8 @@
 use itertools::Itertools;
 
 use super::{Authority, ChainLink, Explanation, RevocationDetails, TeamExplanation};
-use crate::fact::{Key, Role};
-use crate::trust::Standing;
+use meetsync::Standing;
+use meetsync::fact::{Key, Role};
 
 impl Explanation {
     /// The summary, sentence by sentence, with each key called what `name` says.

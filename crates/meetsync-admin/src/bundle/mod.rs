@@ -1,7 +1,7 @@
 //! Bundles: facts for a side channel, such as a USB stick, a LoRa packet or a QR code.
 //!
 //! A bundle is `MSB1`, then parts, then four zero bytes. A part is its length as a little-endian `u32`, a
-//! [fact file](super::file), and the first four bytes of that file's BLAKE3 hash.
+//! [fact file](crate::fact_file), and the first four bytes of that file's BLAKE3 hash.
 //!
 //! A part is meant for one commit, and holds the revocation of each key that it enrolls. A reader takes only
 //! whole parts and stops at the first bad one. So a stick pulled out early, or a flipped bit, never leaves a
@@ -10,9 +10,15 @@
 //! A bundle of everything may end in a voucher, after the four zero bytes: a key, and its signature of the
 //! [`Contents`]. It says that the signer had caught up, and that the bundle holds all that it had accepted.
 
+mod tickets;
+pub(crate) mod vouching;
+
 use std::io::{self, ErrorKind, Read, Write};
 
-use super::file;
+use meetsync::fact::file;
+
+pub use tickets::{Bundle, Paper};
+pub use vouching::BundleStart;
 
 pub const MAGIC: &[u8; 4] = b"MSB1";
 /// What a bundle of one part adds to its fact file.

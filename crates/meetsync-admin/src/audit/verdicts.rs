@@ -7,9 +7,9 @@ use serde::Serialize;
 
 use super::numbering::Number;
 use super::valid_set::{Row, Says, ValidSet};
-use crate::fact::{FactId, Key, Role};
-use crate::store::address::mark_id;
-use crate::store::{Result, View};
+use meetsync::fact::{FactId, Key, Role};
+use meetsync::store::address::mark_id;
+use meetsync::store::{Result, View};
 
 pub struct Verdicts {
     /// By the number of the fact.

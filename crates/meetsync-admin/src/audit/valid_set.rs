@@ -3,9 +3,9 @@
 use std::collections::{HashMap, HashSet};
 
 use super::numbering::{Number, Numbering};
-use crate::fact::limits::MAX_CHAIN;
-use crate::fact::{Body, Charter, Fact, FactId, Key, Proof, Role, Scope};
-use crate::store::{Position, Record, Result, View};
+use meetsync::fact::limits::MAX_CHAIN;
+use meetsync::fact::{Body, Charter, Fact, FactId, Key, Proof, Role, Scope};
+use meetsync::store::{Position, Record, Result, View};
 
 const CHARTER: Number = 0;
 

@@ -9,11 +9,12 @@ use super::MAX_DISAGREEMENTS;
 use super::numbering::Number;
 use super::valid_set::{Says, ValidSet};
 use super::verdicts::Verdicts;
-use crate::fact::Role;
-use crate::platform::in_parallel;
-use crate::store::sums::{Counts, Digest, Sketch, Sum, Totals};
-use crate::store::{Result, View, address};
-use crate::trust::{Standing, Trust};
+use meetsync::Standing;
+use meetsync::fact::Role;
+use meetsync::platform::in_parallel;
+use meetsync::store::sums::{Counts, Digest, Sketch, Sum, Totals};
+use meetsync::store::{Result, View, address};
+use meetsync::trust::Trust;
 
 /// How many subkeys are asked about, and how many facts are fetched by id. A small store has all its checked.
 const SAMPLE: usize = 16 * 1024;

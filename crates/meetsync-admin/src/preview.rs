@@ -8,12 +8,12 @@ use std::collections::{BTreeSet, HashSet, VecDeque};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::memo::Memos;
-use super::{Grant, InForce, Standing, Trust};
-use crate::fact::{Key, Role, Scope};
-use crate::store::address::Tier;
-use crate::store::sums::Counts;
-use crate::store::{Record, Result, Subtree};
+use meetsync::fact::{Key, Role, Scope};
+use meetsync::store::address::Tier;
+use meetsync::store::sums::Counts;
+use meetsync::store::{Record, Result, Subtree};
+use meetsync::trust::{Grant, Memos, Trust};
+use meetsync::{Device, Error, InForce, Standing};
 
 const MAX_FACTS_READ: usize = 40_000;
 /// So that one flooding key leaves room for the others.
@@ -87,54 +87,50 @@ impl HandoverProgress {
     }
 }
 
-impl Trust<'_> {
-    /// What would change if `key` were revoked now. Nothing is signed or stored.
-    pub fn preview(&self, key: &Key) -> Result<Preview> {
-        Ok(self.look(key, 1)?.preview)
-    }
+pub fn preview(device: &Device, key: &Key) -> Result<Preview, Error> {
+    let preview = look(&device.trust()?, key, 1)?.preview;
+    if preview.standing == Standing::Unknown { Err(Error::UnknownKey(*key)) } else { Ok(preview) }
+}
 
-    /// As [`Trust::preview`], but it reads far more, and says who has yet to act.
-    pub fn handover_progress(&self, leaver: &Key) -> Result<HandoverProgress> {
-        self.look(leaver, HANDOVER_READS_TIMES)
-    }
+pub fn handover_progress(device: &Device, leaver: &Key) -> Result<HandoverProgress, Error> {
+    Ok(look(&device.trust()?, leaver, HANDOVER_READS_TIMES)?)
+}
 
-    fn look(&self, key: &Key, reads_times: usize) -> Result<HandoverProgress> {
-        let standing = self.standing(key)?;
-        let preview = Preview {
-            key: *key,
-            standing,
-            facts: 0,
-            falling: Falling::default(),
-            surviving: 0,
-            teams: 0,
-            rosters: Vec::new(),
-            exact: true,
-        };
-        let (to_take_over, to_sign_again) = Default::default();
-        let found = HandoverProgress { preview, to_take_over, to_sign_again, own_subkeys: 0 };
-        if standing != Standing::Trusted {
-            return Ok(found);
+fn look(trust: &Trust, key: &Key, reads_times: usize) -> Result<HandoverProgress> {
+    let standing = trust.standing(key)?;
+    let preview = Preview {
+        key: *key,
+        standing,
+        facts: 0,
+        falling: Falling::default(),
+        surviving: 0,
+        teams: 0,
+        rosters: Vec::new(),
+        exact: true,
+    };
+    let (to_take_over, to_sign_again) = Default::default();
+    let found = HandoverProgress { preview, to_take_over, to_sign_again, own_subkeys: 0 };
+    if standing != Standing::Trusted {
+        return Ok(found);
+    }
+    let memos = Memos::default();
+    let after = trust.supposing_revoked(*key, &memos);
+    let mut look = Look { before: trust, after, found, reads_times, seen: HashSet::from([*key]) };
+
+    let live = |grant: Result<Grant>| {
+        grant.and_then(|grant| Ok(trust.is_live(&grant.chain)?.then_some(grant))).transpose()
+    };
+    let grants: Vec<_> = trust.all_grants(key)?.filter_map(live).take(MAX_LISTED + 1).try_collect()?;
+    look.found.preview.exact = grants.len() <= MAX_LISTED;
+    let chains = grants.iter().map(|grant| grant.chain.child(*key)).unique().collect_vec();
+    for chain in &chains {
+        for tier in [Tier::Members, Tier::Rest] {
+            look.found.preview.facts += trust.view().sum(&tier.subtree(chain), &Counts::default())?.count;
         }
-        // The device's own memos hold searches that took the key for trusted.
-        let memos = Memos::default();
-        let after = Trust { memos: &memos, supposed_revoked: Some(*key), ..self.clone() };
-        let mut look = Look { before: self, after, found, reads_times, seen: HashSet::from([*key]) };
-
-        let live = |grant: Result<Grant>| {
-            grant.and_then(|grant| Ok(self.is_live(&grant.chain)?.then_some(grant))).transpose()
-        };
-        let grants: Vec<_> = self.all_grants(key)?.filter_map(live).take(MAX_LISTED + 1).try_collect()?;
-        look.found.preview.exact = grants.len() <= MAX_LISTED;
-        let chains = grants.iter().map(|grant| grant.chain.child(*key)).unique().collect_vec();
-        for chain in &chains {
-            for tier in [Tier::Members, Tier::Rest] {
-                look.found.preview.facts += self.view.sum(&tier.subtree(chain), &Counts::default())?.count;
-            }
-        }
-        look.at_rosters(&grants)?;
-        look.at_enrollments(chains)?;
-        Ok(look.found)
     }
+    look.at_rosters(&grants)?;
+    look.at_enrollments(chains)?;
+    Ok(look.found)
 }
 
 struct Look<'a> {
@@ -150,7 +146,7 @@ impl Look<'_> {
         let mut teams = BTreeSet::new();
         for grant in grants.iter().filter(|grant| grant.role == Role::Admin) {
             let signed =
-                self.before.view.teams_with_rosters_in(&grant.chain.child(grant.key), &grant.scope)?;
+                self.before.view().teams_with_rosters_in(&grant.chain.child(grant.key), &grant.scope)?;
             signed.take(MAX_TEAMS_READ + 1).process_results(|signed| teams.extend(signed))?;
         }
         self.found.preview.exact &= teams.len() <= MAX_TEAMS_READ;
@@ -191,7 +187,7 @@ impl Look<'_> {
 
     /// Goes down from `chains`, all admins before any device, so that if it must stop it has left out subkeys.
     fn at_enrollments(&mut self, chains: Vec<Subtree>) -> Result<()> {
-        let view = &self.before.view;
+        let view = self.before.view();
         let mut queued: HashSet<Subtree> = chains.iter().cloned().collect();
         let (mut admins, mut devices) = (VecDeque::from(chains), VecDeque::new());
         let mut left = MAX_FACTS_READ * self.reads_times;

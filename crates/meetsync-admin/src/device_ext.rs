@@ -1,0 +1,105 @@
+use std::borrow::Borrow;
+
+use meetsync::fact::{Fact, Key, Scope};
+use meetsync::{Device, Error};
+
+use crate::bundle::{BundleStart, Contents, VOUCHER_BYTES, vouching};
+use crate::{
+    Arrivals, Audit, ConflictCursor, ConflictPage, Explanation, ExportPart, HandoverProgress, Inspector,
+    Preview, SuccessorRoster, UrgentChoice, UrgentExport, audit, explain, export, listing, preview, rescue,
+};
+
+/// What an administrator asks of a [`Device`]. All of it works when the device is stale, so never decide by it.
+pub trait DeviceExt: Borrow<Device> {
+    /// The verdicts and lists as they stand.
+    fn inspect(&self) -> Result<Inspector<'_>, Error> {
+        Inspector::of(self.borrow())
+    }
+
+    /// Explains the verdict on a key, and with a team, whether it may act for that.
+    fn explain(&self, key: &Key, team: Option<&Scope>) -> Result<Explanation, Error> {
+        explain::explain(self.borrow(), key, team)
+    }
+
+    /// What revoking `key` would change. Nothing is signed or stored.
+    fn preview(&self, key: &Key) -> Result<Preview, Error> {
+        preview::preview(self.borrow(), key)
+    }
+
+    /// As [`preview`](Self::preview), but it reads far more, and says who has yet to act in the handover of a leaver's keys.
+    fn handover_progress(&self, leaver: &Key) -> Result<HandoverProgress, Error> {
+        preview::handover_progress(self.borrow(), leaver)
+    }
+
+    /// Proposes the roster that gives `new` the place of `old`.
+    fn successor_roster(&self, team: Scope, old: Key, new: Key) -> Result<SuccessorRoster, Error> {
+        rescue::successor_roster(self.borrow(), team, old, new)
+    }
+
+    /// Verifies every fact, recomputes every verdict, and checks the index against both.
+    ///
+    /// `progress` gets the bytes of the log done and the bytes in all. Damage that nothing had read yet gives
+    /// [`Error::Damaged`], and is then mended like any other.
+    fn audit(&self, progress: &mut dyn FnMut(u64, u64)) -> Result<Audit, Error> {
+        audit::audit(self.borrow(), progress)
+    }
+
+    /// The roster versions in conflict, of one team or of all: by team, then highest version first.
+    fn conflicts(
+        &self,
+        team: Option<&Scope>,
+        from: Option<&ConflictCursor>,
+        limit: usize,
+    ) -> Result<ConflictPage, Error> {
+        listing::conflicts(self.borrow(), team, from, limit)
+    }
+
+    /// Up to `limit` valid facts from the cursor `after` on, each after its `via`. Zero is the start, and
+    /// [`Status::cursor`](meetsync::Status::cursor) the present. The charter is not among them.
+    fn arrivals(&self, after: u64, limit: usize) -> Result<Arrivals, Error> {
+        listing::arrivals(self.borrow(), after, limit)
+    }
+
+    /// The facts that wait for their `via`, in the order in which they came.
+    fn pending_facts(&self) -> Result<impl Iterator<Item = Result<Fact, Error>> + use<Self>, Error> {
+        listing::pending_facts(self.borrow())
+    }
+
+    /// The next part of a bundle of all accepted facts. Zero is the start.
+    fn export(&self, after: u64) -> Result<ExportPart, Error> {
+        export::export(self.borrow(), after)
+    }
+
+    /// Revocations alone, as far as there is room. Each is in force on any device that is handed it.
+    fn export_urgent(&self, choice: &UrgentChoice) -> Result<UrgentExport, Error> {
+        export::export_urgent(self.borrow(), choice)
+    }
+
+    /// Call it before exporting or adding the first part of a whole bundle.
+    fn start_bundle(&self) -> Result<BundleStart, Error> {
+        vouching::start_bundle(self.borrow())
+    }
+
+    /// Signs for a bundle into which the caller has put every part of an [export](Self::export) since `start`.
+    /// `None` unless the device has been a witness all that time.
+    fn vouch_for_bundle(
+        &self,
+        start: &BundleStart,
+        contents: &Contents,
+    ) -> Result<Option<[u8; VOUCHER_BYTES]>, Error> {
+        vouching::vouch_for_bundle(self.borrow(), start, contents)
+    }
+
+    /// Counts the device as caught up, and says so, if a trusted root, admin or device signed `voucher` for these
+    /// contents. The caller must have added every part since `start`, with no fact refused. The device stays stale.
+    fn catch_up_from_bundle(
+        &self,
+        start: &BundleStart,
+        contents: &Contents,
+        voucher: &[u8; VOUCHER_BYTES],
+    ) -> Result<bool, Error> {
+        vouching::catch_up_from_bundle(self.borrow(), start, contents, voucher)
+    }
+}
+
+impl DeviceExt for Device {}

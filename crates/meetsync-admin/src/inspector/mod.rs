@@ -1,0 +1,134 @@
+//! Looking at what a device holds, for screens and lists.
+
+mod search;
+
+use meetsync::fact::{Fact, FactId, Key, Role, Scope};
+use meetsync::store::Subtree;
+use meetsync::trust::{Conflict, ConflictCursor, Trust};
+use meetsync::{Device, Error, InForce, Standing};
+
+use crate::ConflictPage;
+pub use search::Members;
+
+/// All that follows from the facts that a device held at one moment, however old those are.
+///
+/// It is for showing, never for deciding: to decide, ask the [`Device`], which refuses when it is stale.
+/// Nothing here has the name of such a question, so that neither is called in mistake for the other:
+///
+/// ```
+/// # use meetsync_admin::DeviceExt;
+/// # fn look(device: meetsync::Device, key: meetsync::fact::Key, team: meetsync::fact::Scope) {
+/// let inspector = device.inspect().unwrap();
+/// _ = (inspector.standing(&key), inspector.apparent_roster(&team));
+/// # }
+/// ```
+/// ```compile_fail
+/// # use meetsync_admin::DeviceExt;
+/// # fn look(device: meetsync::Device, key: meetsync::fact::Key) {
+/// _ = device.inspect().unwrap().is_trusted(&key);
+/// # }
+/// ```
+/// ```compile_fail
+/// # use meetsync_admin::DeviceExt;
+/// # fn look(device: meetsync::Device, key: meetsync::fact::Key, team: meetsync::fact::Scope) {
+/// _ = device.inspect().unwrap().is_allowed(&key, &team);
+/// # }
+/// ```
+/// ```compile_fail
+/// # use meetsync_admin::DeviceExt;
+/// # fn look(device: meetsync::Device, team: meetsync::fact::Scope) {
+/// _ = device.inspect().unwrap().roster(&team);
+/// # }
+/// ```
+pub struct Inspector<'a> {
+    trust: Trust<'a>,
+}
+
+/// Where one enrollment puts a key in the tree.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Placement {
+    /// The enrollment, or for a root the charter.
+    pub id: FactId,
+    /// What the key may do.
+    pub role: Role,
+    /// Where it may do that.
+    pub scope: Scope,
+    /// The keys above it, from a root down to its sponsor.
+    pub sponsors: Vec<Key>,
+}
+
+impl<'a> Inspector<'a> {
+    pub(crate) fn of(device: &'a Device) -> Result<Self, Error> {
+        Ok(Self { trust: device.trust()? })
+    }
+
+    /// The network's root keys, revoked or not.
+    pub fn roots(&self) -> &[Key] {
+        self.trust.view().roots()
+    }
+
+    /// What the facts say of a key.
+    pub fn standing(&self, key: &Key) -> Result<Standing, Error> {
+        Ok(self.trust.standing(key)?)
+    }
+
+    /// A key's best enrollment: a live one if it has any, in the highest role.
+    pub fn placement(&self, key: &Key) -> Result<Option<Placement>, Error> {
+        let best = self.trust.best_grant(key)?;
+        Ok(best.map(|grant| Placement {
+            id: grant.id,
+            role: grant.role,
+            scope: grant.scope,
+            sponsors: grant.chain.to_vec(),
+        }))
+    }
+
+    /// A valid fact.
+    pub fn fact(&self, id: &FactId) -> Result<Option<Fact>, Error> {
+        Ok(self.trust.fact(id)?)
+    }
+
+    /// The enrollments from a root down to the valid enrollment `id`.
+    pub fn ancestry(&self, id: &FactId) -> Result<Vec<Fact>, Error> {
+        Ok(self.trust.ancestry(id)?)
+    }
+
+    /// The revocations of roots, admins and devices, the last to arrive first.
+    pub fn revocations(&self) -> Result<impl Iterator<Item = Result<Fact, Error>> + use<'_>, Error> {
+        let records = self.trust.view().latest_member_revocations()?;
+        Ok(records.filter_map(|record| {
+            record.map(|record| record.fact.revocation().cloned()).map_err(Error::from).transpose()
+        }))
+    }
+
+    /// The teams that have ever had a roster, and whose names begin with `scope`, in order.
+    pub fn teams(&self, scope: &Scope) -> Result<impl Iterator<Item = Result<Scope, Error>>, Error> {
+        Ok(self.trust.view().teams_with_rosters_in(&Subtree::default(), scope)?.map(|team| Ok(team?)))
+    }
+
+    /// A team's highest live roster that is not in conflict.
+    pub fn apparent_roster(&self, team: &Scope) -> Result<Option<InForce>, Error> {
+        Ok(self.trust.apparent_roster(team)?)
+    }
+
+    /// A team's highest live version, in conflict or not.
+    pub fn highest_version(&self, team: &Scope) -> Result<Option<u64>, Error> {
+        Ok(self.trust.highest_version(team)?)
+    }
+
+    /// Up to `limit` of a team's versions that are in conflict, the highest first.
+    pub fn conflicts(&self, team: &Scope, limit: usize) -> Result<Vec<Conflict>, Error> {
+        Ok(self.trust.conflicts(Some(team), None, limit)?)
+    }
+
+    /// The conflicts that still need an admin, of one team or of all: those above the version in force.
+    pub fn unsettled_conflicts(
+        &self,
+        team: Option<&Scope>,
+        from: Option<&ConflictCursor>,
+        limit: usize,
+    ) -> Result<ConflictPage, Error> {
+        let (conflicts, next) = self.trust.unsettled_conflicts(team, from, limit)?;
+        Ok(ConflictPage { conflicts, next })
+    }
+}

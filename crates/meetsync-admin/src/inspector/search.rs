@@ -1,0 +1,107 @@
+//! Finding keys and teams, in a bounded number of steps. Labels have no index: a fleet has few enough admins and
+//! devices to read them all.
+
+use std::collections::{HashSet, VecDeque};
+
+use itertools::Itertools;
+use meetsync::Error;
+use meetsync::fact::{Enrollment, Key, Role, Scope};
+
+use super::Inspector;
+
+/// A thief can make up any number of teams.
+const MAX_TEAMS_READ: usize = 10_000;
+/// A sponsor with more enrollments waits for its next turn, so that a thief's do not crowd out the others.
+const READ_PER_TURN: usize = 1024;
+
+/// What [`Inspector::members`] found.
+#[derive(Clone, Debug)]
+pub struct Members {
+    /// Each key once.
+    pub keys: Vec<Key>,
+    /// False if there was too much to read.
+    pub complete: bool,
+}
+
+impl Inspector<'_> {
+    /// Up to `limit` roots and enrolled keys that begin with these hex digits, in order. Enrolled keys are told
+    /// apart by their first 16 digits, so more than that say nothing more: give the whole key instead.
+    pub fn keys_beginning(&self, digits: &str, limit: usize) -> Result<Vec<Key>, Error> {
+        let digits = digits.to_ascii_lowercase();
+        let Ok(lowest) = format!("{digits:0<64}").parse() else { return Ok(Vec::new()) };
+        let begins = |key: &Key| key.to_string().starts_with(&digits);
+        let mut keys: Vec<Key> = self.roots().iter().copied().filter(begins).collect();
+        self.trust
+            .view()
+            .keys_from(&lowest)?
+            .process_results(|all| keys.extend(all.take_while(begins).take(limit)))?;
+        Ok(keys.into_iter().sorted().dedup().take(limit).collect())
+    }
+
+    /// Up to `limit` teams that have ever had a roster: those that begin with `text`, then those that hold it
+    /// further in. Also says whether all teams were looked at.
+    pub fn search_teams(&self, text: &str, limit: usize) -> Result<(Vec<Scope>, bool), Error> {
+        let mut found = Vec::new();
+        // The first pass reads only names that begin alike, so made-up teams elsewhere hide none of them.
+        for start in text.trim_end_matches('/').parse().into_iter().chain([Scope::ALL]) {
+            for (read, team) in self.teams(&start)?.enumerate() {
+                let team = team?;
+                if team.as_str().contains(text) && !found.contains(&team) {
+                    if found.len() == limit {
+                        return Ok((found, false));
+                    }
+                    found.push(team);
+                }
+                if read == MAX_TEAMS_READ {
+                    return Ok((found, false));
+                }
+            }
+        }
+        Ok((found, true))
+    }
+
+    /// The admins and devices in `scope` that have a `wanted` enrollment. It reads from the roots down, and below
+    /// revoked and cut-off admins last. It stops after about `max_read` enrollments.
+    pub fn members(
+        &self,
+        scope: &Scope,
+        wanted: impl Fn(&Enrollment) -> bool,
+        max_read: usize,
+    ) -> Result<Members, Error> {
+        let mut admins: HashSet<Key> = self.roots().iter().copied().collect();
+        let (mut trusted, mut fallen) =
+            (VecDeque::from_iter(self.roots().iter().map(|root| (*root, 0))), VecDeque::new());
+        let (mut keys, mut read) = (Vec::new(), 0);
+        while read < max_read
+            && let Some((sponsor, since)) = trusted.pop_front().or_else(|| fallen.pop_front())
+        {
+            let mut records: Vec<_> = self
+                .trust
+                .view()
+                .members_enrolled_by(&sponsor, since)?
+                .take(READ_PER_TURN + 1)
+                .try_collect()?;
+            let mut turns = Vec::from_iter(records.get(READ_PER_TURN).map(|next| (sponsor, next.at)));
+            records.truncate(READ_PER_TURN);
+            read += records.len();
+            for enrollment in records.iter().filter_map(|record| record.fact.as_enrollment()) {
+                let is_within = scope.holds(&enrollment.scope);
+                if is_within && wanted(enrollment) {
+                    keys.push(enrollment.key);
+                }
+                let may_lead_there =
+                    enrollment.role == Role::Admin && (is_within || enrollment.scope.holds(scope));
+                if may_lead_there && admins.insert(enrollment.key) {
+                    turns.push((enrollment.key, 0));
+                }
+            }
+            for turn @ (admin, _) in turns {
+                if self.trust.looks_trusted(&admin)? { &mut trusted } else { &mut fallen }.push_back(turn);
+            }
+        }
+        Ok(Members {
+            keys: keys.into_iter().unique().collect(),
+            complete: trusted.is_empty() && fallen.is_empty(),
+        })
+    }
+}

@@ -1,0 +1,41 @@
+//! What an administrator asks of a meetsync device: why a key is trusted or not, what revoking it would cost, whether
+//! the store is sound, and which facts to put on a USB stick. An app that only meets and decides needs none of it.
+//!
+//! Start at [`DeviceExt`]:
+//!
+//! ```
+//! use meetsync_admin::DeviceExt;
+//!
+//! fn before_revoking(device: &meetsync::Device, key: &meetsync::fact::Key) -> Result<(), meetsync::Error> {
+//!     println!("{}", device.explain(key, None)?.summary);
+//!     println!("{} other devices would lose trust", device.preview(key)?.falling.devices);
+//!     Ok(())
+//! }
+//! ```
+//!
+//! This crate reads the library's store, so the two are released together.
+
+mod audit;
+pub mod bundle;
+mod device_ext;
+mod explain;
+mod export;
+mod inspector;
+mod listing;
+mod preview;
+mod rescue;
+mod snapshot;
+
+pub use audit::Audit;
+pub use device_ext::DeviceExt;
+pub use explain::{Authority, Chain, ChainLink, Explanation, RevocationDetails, TeamExplanation};
+pub use export::{ExportPart, UrgentChoice, UrgentExport};
+pub use inspector::{Inspector, Members, Placement};
+pub use listing::{Arrivals, ConflictPage};
+#[doc(inline)]
+pub use meetsync::fact::file as fact_file;
+#[doc(inline)]
+pub use meetsync::trust::{Conflict, ConflictCursor, Document};
+pub use preview::{Falling, HandoverProgress, Preview, RosterChange};
+pub use rescue::SuccessorRoster;
+pub use snapshot::SnapshotInfo;

@@ -1,0 +1,27 @@
+//! Looking at a snapshot before provisioning a device from it.
+
+use std::sync::Arc;
+
+use meetsync::Error;
+use meetsync::device::Voucher;
+use meetsync::fact::{Fact, Key};
+use meetsync::platform::Disk;
+use meetsync::store::Snapshot;
+
+/// What a snapshot says of itself. Nothing here is verified: provisioning does that.
+#[derive(Clone, Debug)]
+pub struct SnapshotInfo {
+    /// The charter of its network.
+    pub charter: Fact,
+    /// The device that signed that the snapshot holds all that it had, if any did.
+    pub vouched_by: Option<Key>,
+}
+
+impl SnapshotInfo {
+    /// Reads it from a snapshot's files, without reading the facts.
+    pub fn read(snapshot: Arc<dyn Disk>) -> Result<Self, Error> {
+        let snapshot = Snapshot::open(snapshot)?;
+        let vouched_by = Voucher::of(&snapshot)?.map(|voucher| voucher.signer);
+        Ok(Self { charter: snapshot.charter().clone(), vouched_by })
+    }
+}
