@@ -357,8 +357,7 @@ fn open_ledger(
 ) -> Result<Ledger, Error> {
     let verified = fact::verify(charter.id(), std::slice::from_ref(charter)).into_iter().flatten().next();
     let charter = verified.filter(|fact| fact.as_charter().is_some()).ok_or(Error::BadCharter)?;
-    let roots = charter.as_charter().map(|charter| charter.roots[..].into()).unwrap_or_default();
-    let options = settings.store(roots, new_store_id(platform)?);
+    let options = settings.store(&charter, new_store_id(platform)?);
     Ok(Ledger::new(
         Store::open(platform.disk.clone(), charter.id(), options, progress)?,
         charter,

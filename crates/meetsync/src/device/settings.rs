@@ -1,9 +1,9 @@
-use std::sync::Arc;
 use std::time::Duration;
 
-use crate::fact::Key;
+use crate::fact::Fact;
 use crate::ingest::{self, Allowances};
 use crate::platform::Platform;
+use crate::trust::validity;
 use crate::{Caps, store};
 
 /// What an app may choose. No setting changes a verdict.
@@ -52,13 +52,15 @@ impl Default for Settings {
 }
 
 impl Settings {
-    pub(super) fn store(&self, roots: Arc<[Key]>, new_id: store::StoreId) -> store::StoreOptions {
+    pub(super) fn store(&self, charter: &Fact, new_id: store::StoreId) -> store::StoreOptions {
         store::StoreOptions {
-            roots,
+            roots: charter.as_charter().map(|charter| charter.roots[..].into()).unwrap_or_default(),
             new_id,
             flush_after_facts: self.seal_after_facts.max(1),
             reserve_bytes: self.disk_reserve_bytes,
             caps: self.caps,
+            is_authorised: validity::rights_check(charter.clone()),
+            verify_threads: self.verify_threads,
         }
     }
 

@@ -62,8 +62,15 @@ impl Fixture {
         let (root, platform) = (SecretKey::from_seed([1; 32]), Platform::on(Arc::new(MemoryDisk::default())));
         let charter = Charter::new([root.key()], 0, &members_secret()).sign(&root, 0).unwrap();
         let (roots, caps) = ([root.key()].into(), Caps::default());
-        let options =
-            store::StoreOptions { roots, new_id: 1, flush_after_facts: 100, reserve_bytes: 0, caps };
+        let options = store::StoreOptions {
+            roots,
+            new_id: 1,
+            flush_after_facts: 100,
+            reserve_bytes: 0,
+            caps,
+            is_authorised: crate::trust::validity::rights_check(charter.clone()),
+            verify_threads: 1,
+        };
         let store = Store::open(platform.disk, charter.id(), options, &mut |_, _| {}).unwrap();
         let options = ingest::IngestOptions {
             allowances: Default::default(),

@@ -97,10 +97,10 @@ impl View {
         let (mut scan, mut links, mut passed) = (self.index.scan(&entries)?, Vec::new(), 0);
         let mut dead: Option<Scan> = None;
         while let Some((&[role], at)) = scan.rest()
-            && let Some(from) = from.get_mut(usize::from(role))
+            && let Some(&start) = from.get(usize::from(role))
         {
-            if at < *from {
-                scan.skip_to(&entries.clone().byte(role).position(*from))?;
+            if at < start {
+                scan.skip_to(&entries.clone().byte(role).position(start))?;
                 continue;
             }
             // The first is nearly always live, so it is quicker to read it.
@@ -110,9 +110,17 @@ impl View {
             let entry = IndexKey::dead(&key.0, role).position(at);
             let is_dead = dead.as_mut().map_or(Ok(false), |dead| dead.reaches(&entry))?;
             let link = if is_dead { None } else { self.link_from(self.read(at)?)? };
+            if link.as_ref().is_some_and(|link| link.enrollment().key != *key) && links.is_empty() {
+                for (from, first) in from.iter_mut().zip(self.first_positions(key)?) {
+                    *from = first.unwrap_or(self.end).max(*from);
+                }
+            }
             match link.filter(|link| link.enrollment().key == *key && (wanted.test)(link)) {
                 Some(link) if self.first_revoked(&link.chain)?.is_none() => links.push(link),
-                _ if links.is_empty() => (*from, passed) = (at + 1, passed + 1),
+                _ if links.is_empty() => {
+                    let from = &mut from[usize::from(role)];
+                    (*from, passed) = ((at + 1).max(*from), passed + 1);
+                }
                 _ => {}
             }
             if !links.is_empty() {

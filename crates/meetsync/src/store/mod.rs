@@ -31,6 +31,7 @@ mod queue;
 mod recently_revoked;
 mod repair;
 mod reserve;
+mod salvage;
 mod second_copy;
 mod snapshot;
 mod staging;
@@ -38,6 +39,7 @@ mod subtree;
 mod subtrees;
 pub mod sums;
 mod transaction;
+mod twins;
 mod usage;
 mod view;
 
@@ -47,7 +49,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use parking_lot::{Mutex, RwLock};
 
 use crate::Caps;
-use crate::fact::Key;
+use crate::fact::{Fact, Key};
 use crate::platform::Disk;
 use appender::Appender;
 pub use by_address::Item;
@@ -79,7 +81,10 @@ pub const STORE_FORMAT: u32 = 13;
 /// Drawn when a store is made. It tells the files of one life of a folder from those of a life before a wipe.
 pub type StoreId = u64;
 
-#[derive(Clone, Debug)]
+/// Whether a fact's author has the right, given that its `via`, if it has one, is held.
+pub type RightsCheck = Arc<dyn Fn(&View, &Fact) -> Result<bool> + Send + Sync>;
+
+#[derive(Clone)]
 pub struct StoreOptions {
     /// Those of the charter, which have slots without enrollments.
     pub roots: Arc<[Key]>,
@@ -88,6 +93,9 @@ pub struct StoreOptions {
     pub flush_after_facts: usize,
     pub reserve_bytes: u64,
     pub caps: Caps,
+    /// These two are for a repair, which cannot take every record on trust.
+    pub is_authorised: RightsCheck,
+    pub verify_threads: usize,
 }
 
 /// Locks are taken in the order of their fields.

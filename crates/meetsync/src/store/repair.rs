@@ -16,6 +16,7 @@ use super::index::{Index, TABLE_FILES};
 use super::log::{Extent, Form, Log, LogChecksum, PackedRecord, Position, Record, SEGMENTS, Staged};
 use super::maintenance::{due_to_merge, numbers};
 use super::manifest::Manifest;
+use super::salvage::Salvage;
 use super::view::View;
 use super::{ManifestCache, Store, files, opening};
 use crate::fact::NetworkId;
@@ -126,9 +127,15 @@ impl Store {
             });
             let position = |record: &Result<Record>| record.as_ref().ok().map(|record| record.at);
             let merged = readings.kmerge_by(|a, b| position(a) < position(b));
+            let mut expected = old.start;
             // Failures are no duplicates of each other: a read that keeps failing gives them without end.
             for record in merged.dedup_by(|a, b| a.is_ok() && position(a) == position(b)) {
                 let record = record?;
+                // A gap stays one, so that what follows it is verified.
+                if std::mem::replace(&mut expected, record.end()) != record.at {
+                    file.write_at(&[0], end - start)?;
+                    end += 1;
+                }
                 let (fact, mut bytes) = (record.fact.clone(), Vec::new());
                 let mut staged = Staged::new(Record { at: end, ..record }, &PackedRecord::whole(&fact));
                 staged.end_commit();
@@ -185,8 +192,8 @@ impl Store {
         for segment in segments {
             // Even with no intact record, it may have a card that others need.
             repaired.closed.push(Extent { end: segment.start, ..*segment });
-            let mut records = view.log.records(segment.start, segment.end);
-            while let Some(record) = records.salvage()? {
+            let mut salvage = Salvage::new(view.log.records(segment.start, segment.end), &self.options);
+            while let Some(record) = salvage.next(&view)? {
                 match repaired.closed.last_mut() {
                     Some(last) if (last.segment, last.end) == (segment.segment, record.at) => {
                         last.end = record.end()

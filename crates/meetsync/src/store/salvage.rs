@@ -1,0 +1,68 @@
+//! Reading the records of a damaged segment.
+//!
+//! Past damage, nothing says where the next record begins, and the checksum has no secret. So what looks like one
+//! may lie inside a fact of a thief's, and may reach on into the next. From there on, each is verified again.
+
+use std::collections::VecDeque;
+
+use itertools::Itertools;
+
+use super::StoreOptions;
+use super::error::Result;
+use super::log::{Record, Records};
+use super::view::View;
+use crate::fact::verify_on;
+
+/// The facts that are verified together.
+const BATCH_BYTES: usize = 1 << 20;
+
+pub(super) struct Salvage<'a> {
+    records: Records,
+    options: &'a StoreOptions,
+    is_past_damage: bool,
+    well_signed: VecDeque<Record>,
+}
+
+impl<'a> Salvage<'a> {
+    pub fn new(records: Records, options: &'a StoreOptions) -> Self {
+        Self { records, options, is_past_damage: false, well_signed: VecDeque::new() }
+    }
+
+    /// The next record that may be filed in `view`, which has all before it.
+    pub fn next(&mut self, view: &View) -> Result<Option<Record>> {
+        loop {
+            while let Some(record) = self.well_signed.pop_front() {
+                // One that waits is judged when it is set free.
+                let waits = record.pending && record.fact.via().is_some();
+                if waits
+                    || view.missing(&record.fact)?.is_some()
+                    || (self.options.is_authorised)(view, &record.fact)?
+                {
+                    return Ok(Some(record));
+                }
+            }
+            let expected = self.records.position();
+            let Some(record) = self.records.salvage()? else { return Ok(None) };
+            self.is_past_damage |= record.at != expected;
+            if !self.is_past_damage {
+                return Ok(Some(record));
+            }
+            self.verify_from(record, view)?;
+        }
+    }
+
+    fn verify_from(&mut self, first: Record, view: &View) -> Result<()> {
+        let (mut bytes, mut batch) = (first.fact.bytes().len(), vec![first]);
+        while bytes < BATCH_BYTES
+            && let Some(record) = self.records.salvage()?
+        {
+            bytes += record.fact.bytes().len();
+            batch.push(record);
+        }
+        let facts = batch.iter().map(|record| record.fact.clone()).collect_vec();
+        let checked = verify_on(self.options.verify_threads, view.network(), &facts);
+        self.well_signed
+            .extend(batch.into_iter().zip(checked).filter_map(|(record, ok)| ok.ok().map(|_| record)));
+        Ok(())
+    }
+}
