@@ -41,3 +41,13 @@ Just before and after the move (`84c6130`), by `scripts/compare targets`, as med
 | a slow scan command ended a meeting | any error restarted the whole transport | only the adapter's going does |
 
 Bumble's own controller sends no scan responses, takes a device to have one address, and cannot cancel a connection. The tests fill those gaps (`air.py`); rootcanal has none of them.
+
+## An independent check of the profile
+
+The first Bumble peer had the same author as the profile and the daemon. A second, `independent_peer.py`, was written from the profile and the protocol's sections on marks and sums, and imports nothing of ours.
+It is now the peer of `scripts/test-platforms bluez`, and passes every round against the daemon. It has no schedule, so [who dials](../docs/bluetooth.md#who-dials) was not checked this way.
+
+It found nothing wrong in the profile. The profile was silent on these, which it now says: the dialer's own address, active scanning, the types of the two fields, other names, advertising again after a call, who speaks first, empty packets, and what follows the end mark.
+
+The last of those matters most. A side can complete its meeting and mark the end while its peer still has things to send. A peer that gives up at the failed send leaves the last messages unread, and reports a complete meeting as cut.
+The library's loop goes on reading after a failed send; now the profile says to, and the test's peer does.

@@ -168,6 +168,7 @@ class Stream:
 
     def __init__(self, connection):
         self.connection, self.received, self.closed = connection, asyncio.Queue(), asyncio.Event()
+        self.bytes_arrived = 0
         connection.on("disconnection", lambda _: self.on_close())
 
     async def receive(self):
@@ -178,6 +179,11 @@ class Stream:
         """Call it when the meeting is over."""
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(self.closed.wait(), LINGER_SECONDS)
+
+    def on_data(self, data):
+        if not self.closed.is_set():
+            self.bytes_arrived += len(data)
+            self.received.put_nowait(data)
 
     def on_close(self):
         self.closed.set()
@@ -197,7 +203,7 @@ class L2capStream(Stream):
 
     def __init__(self, channel):
         super().__init__(channel.connection)
-        self.channel, channel.sink = channel, self.received.put_nowait
+        self.channel, channel.sink = channel, self.on_data
         channel.on("close", self.on_close)
 
     async def send(self, data):
@@ -252,7 +258,7 @@ class GattStream(Stream):
             self.on_close()
             self.spawn(self.connection.disconnect())
         elif data:
-            self.received.put_nowait(data)
+            self.on_data(data)
         if granted:
             self.credit += granted
             self.has_credit.set()

@@ -1,5 +1,5 @@
-"""The real `meetsync serve --bluetooth`, on BlueZ in a guest, meets a peer that shares no code with it: radio.py and
-the Python client, over Bumble. scripts/platforms/bluez runs this, and says what it needs."""
+"""The real `meetsync serve --bluetooth`, on BlueZ in a guest, meets a peer that shares no code with it:
+independent_peer.py and the Python client, over Bumble. scripts/platforms/bluez runs this, and says what it needs."""
 
 import asyncio
 import contextlib
@@ -18,14 +18,13 @@ from bumble import hci
 from bumble.device import Device as BumbleDevice
 from bumble.transport import open_transport
 from device import Device
-from minisync import beacon
+from independent_peer import Beacons, Radio
 from minisync.facts import Role, write_file
 from minisync.items import TIERS, Items
 from minisync.link import Link, MeetingFailed
 from minisync.meeting import meet
 from minisync.store import Store
 from minisync.verdicts import Verdicts
-from radio import Radio
 from world import MEMBERS_SECRET, World
 
 FACTS = 300
@@ -58,15 +57,14 @@ class Guest:
 
 class Peer:
     def __init__(self, bumble_device, signer, store):
-        self.signer, self.store, self.sightings, self.answered = signer, store, [], asyncio.Queue()
-        self.radio = Radio(bumble_device, lambda *sighting: self.sightings.append(sighting), self.answer)
+        self.signer, self.store, self.sightings = signer, store, []
+        self.radio = Radio(bumble_device)
+        self.beacons = Beacons(MEMBERS_SECRET, lambda: Items(store).ids(TIERS[0]))
 
-    async def answer(self, stream):
-        await self.radio.go_quiet()
-        self.answered.put_nowait(await self.meet(stream, is_dialer=False))
-
-    def marks(self):
-        return Items(self.store).ids(TIERS[0])
+    async def is_dialed(self, beacon, as_name=False):
+        await self.radio.advertise(beacon, as_name)
+        stream = await asyncio.wait_for(self.radio.callers.get(), GIVE_UP_SECONDS)
+        return await self.meet(stream, is_dialer=False)
 
     async def hears(self, hint):
         """The address and the PSM of the next advertisement with that hint."""
@@ -74,7 +72,7 @@ class Peer:
 
         def latest():
             for address, sealed in self.sightings[start:][-1:]:
-                opened = sealed and beacon.read(MEMBERS_SECRET, self.marks(), sealed)
+                opened = sealed and self.beacons.open(sealed)
                 return opened and opened[0] == hint and (address, opened[1])
 
         return await eventually(latest)
@@ -104,20 +102,23 @@ class Peer:
         reader, writer = await asyncio.open_connection(sock=near)
 
         async def listen():
-            while data := await stream.receive():
+            while data := await stream.read():
                 writer.write(data)
             writer.write_eof()
 
         async def speak():
             with contextlib.suppress(ConnectionError):
                 while data := await reader.read(4096):
-                    await stream.send(data)
+                    # The daemon may have ended the link with its last messages still unread here.
+                    with contextlib.suppress(BrokenPipeError):
+                        await stream.write(data)
             writer.close()
 
         carrying = asyncio.create_task(listen()), asyncio.create_task(speak())
         result = await asyncio.to_thread(run, far)
         carrying[0].cancel()
         await carrying[1]
+        await stream.close()
         return result
 
 
@@ -128,7 +129,7 @@ class Story:
         self.world = World()
         self.admin = self.world.enroll(self.world.roots[0], "admin", Role.ADMIN)
         self.daemon, self.peer = (self.world.enroll(self.admin, name) for name in ("daemon", "peer"))
-        self.stolen = [self.world.enroll(self.admin, f"stolen-{n}") for n in range(5)]
+        self.stolen = [self.world.enroll(self.admin, f"stolen-{n}") for n in range(len(ROUNDS))]
 
     def news(self, revokes):
         start = len(self.world.facts)
@@ -145,7 +146,8 @@ async def play(guest, peer, bundles):
     await guest.says("cannot use Bluetooth: there is no adapter")
     await guest.run("plug")
     await guest.says("meeting over Bluetooth")
-    await peer.radio.start()
+    await peer.radio.device.power_on()
+    await peer.radio.scan(lambda *sighting: peer.sightings.append(sighting))
 
     async def give_news(number):
         ours, daemon_revokes = bundles[number]
@@ -161,38 +163,35 @@ async def play(guest, peer, bundles):
         print(f"passed: {name}", flush=True)
 
     for number, (name, daemon_dials, has_l2cap, names_psm) in enumerate(ROUNDS):
-        peer.radio.has_l2cap = has_l2cap
         earlier = await peer.hears("same")
         hint = "ahead" if await give_news(number) else "behind"
         address, psm = await peer.hears(hint)
         if daemon_dials:
             # A PSM on which nothing listens makes the daemon fall back to GATT.
             named = (peer.radio.psm if has_l2cap else 0xFF) if names_psm else None
-            await peer.radio.advertise(beacon.seal(MEMBERS_SECRET, peer.marks(), named))
-            met = await asyncio.wait_for(peer.answered.get(), GIVE_UP_SECONDS)
+            met = await peer.is_dialed(named and peer.beacons.make(named), as_name=not has_l2cap)
         else:
-            async with peer.radio.dial(address, psm if names_psm else None) as stream:
-                met = await peer.meet(stream, is_dialer=True)
+            stream = await peer.radio.dial(address, (psm if has_l2cap else 0) if names_psm else None)
+            met = await peer.meet(stream, is_dialer=True)
         await check(name, met, "L2CAP" if has_l2cap else "GATT")
         assert (await peer.hears("same"))[0] != earlier[0], "a revocation did not change the address"
 
-    peer.radio.has_l2cap, has_begun, may_end = True, threading.Event(), threading.Event()
+    has_begun, may_end = threading.Event(), threading.Event()
     for fact in bundles[-1]:
         peer.store.add(fact)
-    async with peer.radio.dial(*await peer.hears("same")) as stream:
-        stalled = asyncio.create_task(peer.stall(stream, has_begun, may_end))
-        await eventually(has_begun.is_set)
-        await peer.radio.advertise(beacon.seal(MEMBERS_SECRET, peer.marks(), peer.radio.psm))
-        met = await asyncio.wait_for(peer.answered.get(), GIVE_UP_SECONDS)
-        may_end.set()
-        await stalled
+    stream = await peer.radio.dial(*await peer.hears("same"))
+    stalled = asyncio.create_task(peer.stall(stream, has_begun, may_end))
+    await eventually(has_begun.is_set)
+    met = await peer.is_dialed(peer.beacons.make(peer.radio.psm))
+    may_end.set()
+    await stalled
     assert met == ("cut", "L2CAP"), met
     await guest.says('"the link went down"')
     print("passed: the daemon hangs up on a key that it is meeting already")
 
     addresses, beacons = (set(column) for column in zip(*(one for one in peer.sightings if one[1])))
     assert len(addresses) == len(beacons), f"an address or a beacon outlasted the other: {set(peer.sightings)}"
-    assert all(hci.Address(address).is_resolvable for address in addresses)
+    assert all(address.is_resolvable for address in addresses)
     print(f"passed: {len(addresses)} advertisements, each with a private address and a beacon of its own")
 
 
@@ -200,6 +199,7 @@ async def play(guest, peer, bundles):
 ROUNDS = [
     ("the peer dials, over L2CAP", False, True, True),
     ("the peer dials, over GATT", False, False, True),
+    ("the peer dials, and reads the PSM over GATT", False, True, False),
     ("the daemon dials, over L2CAP", True, True, True),
     ("the daemon dials, and reads the PSM over GATT", True, True, False),
     ("the daemon dials, is refused L2CAP, and falls back to GATT", True, False, True),

@@ -14,8 +14,12 @@ FACTS = 300
 class Watched(App):
     def __init__(self, device, air, has_l2cap):
         self.hints, self.sightings, self.meetings = [], set(), []
-        remember = lambda report, stream: self.meetings.append((report, stream.kind))
-        super().__init__(device, air.new_device(), remember, has_l2cap)
+        self.bytes_arrived = []
+        super().__init__(device, air.new_device(), self.remember, has_l2cap)
+
+    def remember(self, report, stream):
+        self.meetings.append((report, stream.kind))
+        self.bytes_arrived.append(stream.bytes_arrived)
 
     def heard(self, address, beacon):
         self.hints.append(super().heard(address, beacon))
@@ -90,7 +94,11 @@ class OverL2cap(NetworkTest):
             phone.radio.on_heard = lambda *_: None
             async with running(root, phone):
                 await eventually(lambda: phone.meetings and root.meetings)
-            return phone.meetings[0][0]
+            report, _ = phone.meetings[0]
+            # A complete meeting ends while the link is up, so more may still come.
+            if report.outcome != Outcome.COMPLETE:
+                self.assertEqual(report.bytes_received, phone.bytes_arrived[0], "it missed bytes that crossed")
+            return report
 
         before = self.lacking()
         # A root's facts travel unpacked, so the whole meeting is about 90 KB.
