@@ -1,36 +1,38 @@
 //! The caps on lists that a thief can lengthen.
 //!
-//! None of them changes a result. What overflows is done later, or is charged to the subtree with the most entries,
-//! which then gets no yes. They are settings only so that the simulator can make every one of them overflow.
+//! No cap changes a result. What overflows is either done later, or charged to the subtree with the most
+//! entries, about which the device then gives no yes. They are settings only so that the simulator can make
+//! each of them overflow.
 
 /// Each must be at least 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Caps {
-    /// A revoked key's enrollments that the commit marks. Maintenance does the rest.
+    /// How many of a revoked key's enrollments the commit marks. Maintenance marks the rest.
     pub marks_per_commit: usize,
-    /// The same for one step of maintenance, which holds up commits and so is kept to a few milliseconds.
+    /// The same for one step of maintenance, which blocks commits and so is kept to a few milliseconds.
     pub marks_per_step: usize,
-    /// The cut-off items that one such step takes out of the sums.
+    /// How many cut-off items one step of maintenance takes out of the sums.
     pub retired_per_step: usize,
-    /// The spans that every sum subtracts until then. More wait their turn, and can meanwhile keep their subtrees from
-    /// being agreed.
+    /// How many cut-off spans every sum subtracts until then. Further ones are queued, and meanwhile their
+    /// subtrees may not be agreed.
     pub retiring_spans: usize,
-    /// A key's enrollments that are looked at after its first live one, in search of a chain that is agreed on.
+    /// How many of a key's enrollments after its first live one are searched for a chain that is agreed on.
     pub further_enrollments: usize,
-    /// The admins of one team that an answer lists singly. With more, it lists the subtrees that it can do without.
+    /// How many admins of one team an answer's basis lists one by one. With more, it lists the subtrees that
+    /// it can do without.
     pub team_admins: usize,
-    /// The revocations that a full disk has declined, and that are remembered singly.
+    /// How many revocations that a full disk has declined are remembered one by one.
     pub declined_revocations: usize,
-    /// The subtrees that are remembered as full. Forgetting one only costs finding that out again.
+    /// How many subtrees are remembered as full. Forgetting one only costs finding that out again.
     pub known_full: usize,
-    /// The subtrees that one meeting leaves out singly.
+    /// How many subtrees one meeting leaves out one by one.
     pub left_out: usize,
-    /// The facts that one meeting sends out of turn, because they came to travel while it was under way.
+    /// How many facts one meeting sends out of turn, because they became accepted while it was under way.
     pub late_facts: usize,
-    /// Separate stretches of agreement in a meeting that is under way, and in one that is over.
+    /// How many separate agreed spans a meeting keeps while it is under way, and once it is over.
     pub agreed_spans: usize,
     pub kept_spans: usize,
-    /// The meetings whose agreements are kept. A device that meets four peers an hour keeps most of a day's.
+    /// How many meetings' agreements are kept. A device that meets four peers an hour keeps most of a day's.
     pub agreements: usize,
 }
 

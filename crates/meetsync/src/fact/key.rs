@@ -70,7 +70,8 @@ bytes_type!(
     Signature, 64
 );
 bytes_type!(
-    /// What a device gives out for a signed request to answer: see [`Device::challenge`](crate::Device::challenge).
+    /// A nonce that a device gives out, and that a signed request must include: see
+    /// [`Device::challenge`](crate::Device::challenge).
     Challenge, 32
 );
 
@@ -90,7 +91,7 @@ impl FactId {
         u64::from_be_bytes(std::array::from_fn(|i| self.0[i]))
     }
 
-    /// How the facts of the network with this id begin.
+    /// The first four bytes, by which a fact names the network with this id.
     pub fn network_tag(&self) -> [u8; 4] {
         std::array::from_fn(|i| self.0[i])
     }

@@ -33,7 +33,8 @@ impl MembersSecret {
         blake3::derive_key(context, self.expose()).into()
     }
 
-    /// What the charter says of it, so that a new member can tell the secret from a forgery, whoever brings it.
+    /// The hash of the secret that the charter carries. By it a new member can tell the real secret from a
+    /// forgery, whoever brings it.
     pub fn commitment(&self) -> [u8; 32] {
         *self.derive("meetsync 2 members' secret commitment")
     }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Charter, Fact, Guardians, Key, Signature};
 
-/// Finishes `key`, for good.
+/// Ends all trust in `key`, for good.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Revocation {
@@ -60,8 +60,9 @@ pub struct Notice {
 }
 
 impl Revocation {
-    /// The revocation that `author` would sign, given the enrollments from a root down to `key`, of which a root has
-    /// none. Of the cosignatures it keeps those that make the quorum. Whether that is enough is for the reader.
+    /// The revocation that `author` would sign. `chain` is the enrollments from a root down to `key`, and is
+    /// empty for a root. It keeps only as many cosignatures as the quorum needs, and does not check that
+    /// there are enough.
     pub fn by(
         author: Key,
         key: Key,

@@ -1,6 +1,8 @@
-//! All the work on a peer's facts that needs no lock: their signatures, and the lookups that their commit will make.
+//! The work on a peer's facts that needs no lock: checking signatures, and prefetching the lookups of their
+//! commit.
 //!
-//! It is most of the cost of a fact. So it is done in small jobs, on other threads while this one unpacks later facts.
+//! This is most of the cost of a fact. So it is split into small jobs, which other threads run while this one
+//! unpacks later facts.
 
 use std::collections::HashMap;
 
@@ -25,14 +27,16 @@ pub(super) struct CheckedGroups {
 
 /// A group whose signatures have been checked.
 pub(super) struct Checked {
-    /// Its facts of the tree. There are none if any fact is bad: that may be an enrollment's revocation.
+    /// Its facts other than revocations. Empty if any fact of the group is bad, since that may have been the
+    /// revocation that belongs with an enrollment.
     pub tree: Vec<Verified>,
     /// Its valid revocations, those in notices included.
     pub revocations: Vec<Verified>,
     pub refusal: Option<Refusal>,
 }
 
-/// For each key that is to be revoked: `None` if it has been seen to be enrolled, or else up to where it has not.
+/// For each key that is to be revoked: `None` if a live enrollment was found, and otherwise the position up
+/// to which there is none.
 pub(super) type Searched = HashMap<Key, Option<Position>>;
 
 impl Ledger {
@@ -49,7 +53,7 @@ impl Ledger {
                 job.push(group);
             }
             all_facts += facts;
-            // Looking ahead gains only where there are other jobs to do at the same time.
+            // Prefetching helps only if other jobs run at the same time.
             (!job.is_empty()).then_some((job, all_facts >= job_facts))
         });
         let checked =
@@ -65,7 +69,7 @@ impl Ledger {
         let check = |group: &Vec<Fact>| self.check_group(view, verified.by_ref().take(group.len()));
         let groups: Vec<Checked> = groups.iter().map(check).try_collect()?;
 
-        // Before the lock is taken, since a thief can give one key any number of dead enrollments.
+        // Search before the lock is taken, since a thief can give one key any number of cut-off enrollments.
         let mut searched = Searched::new();
         for key in
             groups.iter().flat_map(|group| &group.revocations).filter_map(|fact| fact.revoked_key()).unique()

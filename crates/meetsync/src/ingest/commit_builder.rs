@@ -1,4 +1,4 @@
-//! Deciding, within one commit, which verified facts are stored, wait or are refused.
+//! Builds one commit, deciding for each verified fact whether it is stored, kept as pending or refused.
 
 use std::collections::HashMap;
 
@@ -10,30 +10,31 @@ use crate::fact::{Fact, FactId, Verified};
 use crate::store::{Prefetch, Result, Subtree, View, WriteTransaction};
 use crate::trust::validity;
 
-/// One commit's worth of admitting.
+/// A write transaction, with the state that the checks need while it is open.
 pub(super) struct CommitBuilder<'a> {
     ledger: &'a Ledger,
     pub transaction: WriteTransaction<'a>,
     /// Set if the disk has room for revocations only.
     reserve: Option<ReserveShares<'a>>,
-    /// Facts of this batch that wait for another, by the one that they wait for.
+    /// Facts of this batch whose `via` is missing so far, by that `via`.
     parked: HashMap<FactId, Vec<Verified>>,
     has_pending: bool,
     meter: AllowanceMeter,
-    /// They count what this commit adds, and so are true only once it is durable.
+    /// The subtrees that were found full. The figures include this commit, so they hold only once it is
+    /// durable.
     overflows: Vec<Overflow>,
     /// Counted when the first fact has to wait.
     queues: Option<PendingQueues<'a>>,
 }
 
-/// Where a fact comes from decides what may keep it out, besides being invalid.
+/// Where a fact comes from. That decides which checks it must pass besides validity.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum FactSource {
-    /// Being cut off, an allowance, or a full disk.
+    /// It is kept out if it is cut off or over an allowance, or if the disk is full.
     Peer,
-    /// A full disk.
+    /// It is kept out only if the disk is full.
     Operator,
-    /// Nothing, since this device has acknowledged it already.
+    /// It is never kept out, since this device has already acknowledged it.
     Store,
 }
 
@@ -43,7 +44,7 @@ pub(super) enum AddOutcome {
     Held,
     Missing(FactId),
     Refused(Refusal),
-    /// These two happen only to a peer's.
+    /// This and the next happen only to a peer's facts.
     CutOff,
     OverAllowance(Subtree),
 }
@@ -59,7 +60,7 @@ impl<'a> CommitBuilder<'a> {
         if let Some(prefetch) = prefetch {
             transaction.use_prefetch(prefetch);
         }
-        // Room is judged under the lock, or many meetings at once would all find the same room.
+        // Check the free space under the lock, or many concurrent meetings would all count on the same space.
         let mut reserve_use = ledger.reserve_use.lock();
         let reserve = if store.needs_reserve_for(bytes) {
             let reserve = store.reserve();
@@ -97,7 +98,7 @@ impl<'a> CommitBuilder<'a> {
         })
     }
 
-    /// The last word on a fact of the operator's that was parked, once the whole batch has been seen.
+    /// The final outcome for an operator's fact that was parked, once the whole batch has been seen.
     pub fn settle(&mut self, fact: &Verified) -> Result<Intake> {
         let missing = match self.admit(fact, FactSource::Operator)? {
             AddOutcome::Refused(refusal) => return Ok(Intake::Refused(refusal)),
@@ -125,7 +126,7 @@ impl<'a> CommitBuilder<'a> {
         self.commit_to_store().map(|()| ledger.copy_new_revocations(to_copy))
     }
 
-    /// For facts that come from the second copy.
+    /// Commits without updating the second copy, for facts that come from there.
     pub fn commit_to_store(self) -> Result<()> {
         drop(self.reserve);
         let (earlier, nearly_full) = (self.ledger.store().view()?, self.meter.nearly_full(&self.transaction));

@@ -1,4 +1,5 @@
-//! The revocations that a full or failing disk has declined. Until the device restarts, no yes rests on their keys.
+//! Remembers the revocations that a full or failing disk has declined. Until the device restarts, it gives no
+//! yes that rests on their keys.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -9,23 +10,26 @@ use crate::fact::{Fact, Key};
 use crate::store::{Generation, Position, Result, Subtree, SubtreeSet, View, busiest_subtree};
 use crate::trust::{Trust, validity};
 
-/// If declined keys have more enrollments than this in all, a device is no witness for anything.
+/// If the declined keys have more enrollments than this in all, the device is no witness for anything.
 const MAX_SLOTS: usize = 512;
-/// To have one key's slots listed again, a thief must send the revocations of as many other keys.
+/// To have one key's slots listed again, a thief must send the revocations of this many other keys.
 const MAX_LISTED: usize = 1024;
 
-/// A key is filed under its [home](View::first_subtree), which a thief cannot move into or out of its own subtree.
+/// Each key is recorded with its [first subtree](View::first_subtree), which a thief cannot change.
 #[derive(Clone, Default)]
 pub(crate) struct Declined {
     first_subtrees: BTreeMap<Key, Subtree>,
-    /// Where they were too many to remember singly. Any key whose home is in there may be among them.
+    /// Subtrees that stand for many keys, after the list has overflowed. Any key whose first subtree lies in
+    /// one may have been declined.
     merged_subtrees: SubtreeSet,
-    /// The log in which the first crowd was noted. In another, a key's first enrollment may be gone and its home elsewhere.
+    /// The generation in which keys were first merged. In a later one, a key's first enrollment may be gone,
+    /// and its first subtree another.
     merged_in: Option<Generation>,
-    /// The subtrees of the crowds' keys under all their sponsors, as far as the log has been read for them.
+    /// The subtrees of the merged keys under all their sponsors, as far as the log has been read.
     merged_slots: SubtreeSet,
     read_up_to: Position,
-    /// Some of the crowds' keys whose slots are in there already, so that a repeated revocation costs little.
+    /// Some of the merged keys whose slots are already in `merged_slots`, so that a repeated revocation costs
+    /// little.
     listed: BTreeSet<Key>,
 }
 
@@ -52,7 +56,7 @@ impl Declined {
                 .is_some_and(|first_subtree| self.merged_subtrees.holds(&first_subtree)))
     }
 
-    /// One key on which no yes may rest, or else the top of a subtree in which none may.
+    /// For the status: one key on which no yes may rest, or else the top key of a subtree in which none may.
     pub fn any(&self, trust: &Trust) -> Result<Option<Key>> {
         for key in self.first_subtrees.keys() {
             if trust.looks_trusted(key)? {
@@ -62,7 +66,7 @@ impl Declined {
         if self.merged_in.is_some_and(|generation| generation != trust.view().generation()) {
             return Ok(trust.view().roots().first().copied());
         }
-        // Even if a crowd is cut off, a key whose home is in it may be trusted under another sponsor.
+        // Even if a merged subtree is cut off, one of its keys may be trusted under another sponsor.
         Ok(self
             .merged_subtrees
             .iter()
@@ -70,7 +74,7 @@ impl Declined {
             .and_then(|subtree| subtree.last().or(trust.view().roots().first()).copied()))
     }
 
-    /// Whether a key on `chain` is among them for certain.
+    /// Whether the revocation of a key on `chain` was certainly declined.
     pub fn is_surely_on(&self, chain: &[Key]) -> bool {
         chain.iter().any(|key| self.first_subtrees.contains_key(key))
     }
@@ -101,7 +105,7 @@ impl Declined {
         Ok(())
     }
 
-    /// Adds the slots that the crowds' keys have got since the log was last read.
+    /// Adds the slots that the merged keys have gained since the log was last read.
     fn catch_up_with_log(&mut self, view: &View) -> Result<()> {
         for record in view.records_from(self.read_up_to) {
             let record = record?;
@@ -147,11 +151,12 @@ impl Ledger {
         self.declined.lock().clone()
     }
 
-    /// The subtrees for which it is no witness, since it may still trust a key there whose revocation it has declined.
+    /// The subtrees for which this device is no witness, because it may still trust a key there whose
+    /// revocation it has declined.
     pub fn unvouched_subtrees(&self, view: &View) -> Result<SubtreeSet> {
         let mut declined = self.declined();
         if declined.merged_in == Some(view.generation()) && declined.read_up_to < view.end() {
-            // Without the lock, which questions need.
+            // Read the log without the lock, which questions need.
             let before = declined.clone();
             Arc::make_mut(&mut declined).catch_up_with_log(view)?;
             let mut kept = self.declined.lock();
@@ -166,8 +171,8 @@ impl Ledger {
         add_slots(view, declined.first_subtrees.keys(), &mut subtrees).map(|()| subtrees)
     }
 
-    /// Remembers the valid revocations among `facts` whose keys are not revoked, and from a peer only those of keys
-    /// that are known here. Their signatures must be good.
+    /// Remembers the valid revocations among `facts` whose keys are not revoked yet. From a peer, only those
+    /// of keys that are known here count. The signatures must have been verified.
     pub(super) fn note_declined<'f>(
         &self,
         source: FactSource,

@@ -1,4 +1,4 @@
-//! Taking facts from a peer: live facts that fit their allowances, and the revocations of trusted keys.
+//! Takes facts from a peer: live facts that fit their allowances, and the revocations of trusted keys.
 
 use itertools::Itertools;
 
@@ -8,22 +8,22 @@ use super::{Ledger, Refusal};
 use crate::fact::Fact;
 use crate::store::{Prefetch, Result, StoreError, Subtree};
 
-/// A commit that another waits for ends after so many facts, which are some milliseconds of work however they
-/// were chosen. So no peer keeps a revocation waiting for long.
+/// If another commit is waiting, this one ends after so many facts. That is a few milliseconds of work
+/// whatever the facts are, so no peer can keep a revocation waiting for long.
 const FACTS_PER_TURN: usize = 64;
 /// A revocation marks several slots, and so counts as several.
 const REVOCATION_WEIGHT: usize = 8;
 
-/// What became of a group of facts from a peer. Whatever it is, the group's revocations of trusted keys are held,
-/// unless the disk is full.
+/// What became of a group of facts from a peer. In every case the group's revocations of trusted keys are
+/// stored, unless the disk is full.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Delivery {
     /// How many facts were new, and their size.
     pub new: usize,
     pub new_bytes: usize,
-    /// The pending facts that those made valid.
+    /// The pending facts that the new ones made valid.
     pub released: Vec<Fact>,
-    /// Why not all of it that may travel is held.
+    /// Why some of the group was not stored. Facts that are cut off are dropped without one.
     pub obstacle: Option<Obstacle>,
 }
 
@@ -37,15 +37,16 @@ pub enum Obstacle {
 }
 
 impl Ledger {
-    /// Takes groups of facts from a peer. In a group each fact comes after its `via`, and an enrollment is committed
-    /// together with its key's revocation.
+    /// Takes groups of facts from a peer. In a group each fact comes after its `via`, and an enrollment is
+    /// committed together with its key's revocation.
     ///
-    /// If other commits are waiting it takes several, and calls `pause` between them.
+    /// If other commits are waiting, it splits the work into several commits and calls `pause` between them.
     pub fn deliver(&self, groups: &[Vec<Fact>], pause: impl Fn()) -> Result<Vec<Delivery>> {
         self.deliver_streaming(groups.iter().cloned().map(Ok), pause)
     }
 
-    /// The same, beginning on the first groups while the later ones are made. If any cannot be, none is taken.
+    /// As [`Self::deliver`], but it starts verifying while later groups are still being unpacked. If the
+    /// iterator fails, nothing is stored.
     pub fn deliver_streaming<E: From<StoreError>>(
         &self,
         groups: impl Iterator<Item = Result<Vec<Fact>, E>>,
@@ -73,7 +74,7 @@ impl Ledger {
                     deliveries.extend(rest.iter().map(|_| Delivery::refused(Refusal::DiskFull)))
                 }
                 Err(error) => {
-                    // The disk that failed may fail at this too, and the first error says more.
+                    // This may fail on the same disk, and then the first error is the more useful one.
                     drop(self.note_declined(
                         FactSource::Peer,
                         rest.iter().flat_map(|group| &group.revocations).map(|fact| &**fact),
@@ -131,7 +132,7 @@ impl CommitBuilder<'_> {
                     continue;
                 }
                 AddOutcome::Held => continue,
-                // So is the rest of a chain.
+                // The rest of the group lies below it, and so is cut off too.
                 AddOutcome::CutOff => None,
                 AddOutcome::Missing(_) => Some(Obstacle::Incomplete),
                 AddOutcome::OverAllowance(subtree) => Some(Obstacle::OverAllowance(subtree)),
@@ -155,7 +156,7 @@ impl CommitBuilder<'_> {
         Ok(delivery)
     }
 
-    /// Whether the key of `revocation` was trusted when the delivery began, or has come to be.
+    /// Whether the key of `revocation` was trusted when the delivery began, or has been enrolled since.
     fn is_trusted(&self, revocation: &Fact, searched: &mut Searched) -> Result<bool> {
         let Some(key) = revocation.revoked_key() else { return Ok(false) };
         if self.transaction.is_revoked(&key)? {

@@ -1,4 +1,5 @@
-//! What is remembered of subtrees that are nearly full, or full. It saves work and warns people, and declines nothing.
+//! Remembers the subtrees that are full or nearly full. This saves work and feeds the warnings. It never
+//! declines a fact.
 
 use itertools::Itertools;
 
@@ -6,10 +7,11 @@ use super::Ledger;
 use super::allowance::Overflow;
 use crate::store::{Generation, Result, Subtree, View, Watched, busiest_subtree};
 
-/// A thief can fill any number of subtrees of its own. The widest are the ones to tell of.
+/// A thief can fill any number of subtrees of its own, so only the widest are kept.
 const MAX_WATCHED: usize = 32;
 
-/// In a large store an allowance grows with every fact elsewhere. A full subtree has room again once this part of it is free.
+/// In a large store an allowance grows with every fact elsewhere. A full subtree counts as having room again
+/// only once `1 / SLACK_PART` of it is free.
 const SLACK_PART: u64 = 1024;
 
 /// The subtrees in which a peer's fact has not fitted.
@@ -64,9 +66,11 @@ impl Ledger {
         }
     }
 
-    /// Notes subtrees that near their allowances, for the warnings. Failing to loses no fact, so it is no error.
+    /// Records subtrees that near their allowances, for the warnings. A failure loses no fact, so it is only
+    /// logged.
     ///
-    /// Growth counts from the `earlier` view, or a subtree that filled in one commit would seem not to have grown.
+    /// Growth counts from the `earlier` view, or a subtree that filled in one commit would seem not to have
+    /// grown.
     pub(super) fn watch(&self, earlier: &View, mut new: Vec<Subtree>) {
         let watched = self.store().watched();
         new.retain(|subtree| watched.iter().all(|old| old.subtree != *subtree));

@@ -1,7 +1,7 @@
 //! The caps on pending facts.
 //!
-//! Nothing tells a pending fact from junk, and one that was acknowledged cannot be dropped to make room. So
-//! each author fills only a queue of its own, and keys that cost nothing to make share one.
+//! A pending fact cannot be told from junk, and once acknowledged it cannot be dropped to make room. So each
+//! known author has a capped queue of its own, and keys that cost nothing to make share one.
 
 use std::collections::HashMap;
 

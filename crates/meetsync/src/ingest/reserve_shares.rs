@@ -1,10 +1,11 @@
-//! Sharing out the disk's reserve, so that a thief cannot use it up by revoking keys of its own.
+//! Shares out the disk's reserve, so that a thief cannot use it up by revoking keys of its own.
 //!
-//! What a revocation takes of the reserve is a debt of the revoked key, and of those above it in its
-//! [home](View::first_subtree). It fits while more room is left than those debts add up to. So a subtree at depth `d` stops at
-//! `1 / (d + 1)` of the reserve however many keys it makes, and as much again is left for the subtrees beside it.
+//! The bytes of a revocation are charged to the revoked key, and to each key above it in its [first
+//! subtree](View::first_subtree). A revocation fits while more of the reserve is left than those keys'
+//! charges add up to. So a subtree at depth `d` stops at `1 / (d + 1)` of the reserve however many keys it
+//! makes, and as much again is left for the subtrees beside it.
 //!
-//! The debts are worked out from the end of the log, so a restart forgives none.
+//! The charges are worked out from the end of the log, so a restart does not reset them.
 
 use std::collections::HashMap;
 
@@ -14,7 +15,7 @@ use crate::fact::{Fact, Key, Role};
 use crate::store::{Record, Reserve, Result, Subtree, View};
 use crate::trust::LogPoint;
 
-/// The bytes of the reserve that each key owes.
+/// The bytes of the reserve that are charged to each key.
 pub(super) struct ReserveUse {
     as_of: LogPoint,
     /// The room that is left, if nothing but this store has taken any.
@@ -25,17 +26,18 @@ pub(super) struct ReserveUse {
 /// The reserve, during one commit.
 pub(super) struct ReserveShares<'a> {
     reserve_use: MutexGuard<'a, Option<ReserveUse>>,
-    /// What this commit adds to them.
+    /// The charges that this commit adds.
     promised: HashMap<Key, u64>,
     left: u64,
 }
 
 impl ReserveUse {
-    /// Brings those that were kept up to date. The caller holds the commit lock.
+    /// Brings the saved charges up to date. The caller holds the commit lock.
     pub fn update(kept: &mut Option<Self>, view: &View, reserve: &Reserve) -> Result<()> {
         let mut reserve_use =
             kept.take().filter(|kept| kept.as_of.generation == view.generation()).unwrap_or_else(|| {
-                // Nothing is sealed while the disk is tight, so all that lies in the reserve is unsealed.
+                // Nothing is flushed while the disk is nearly full, so every record in the reserve is
+                // unflushed.
                 let left = reserve.left.saturating_add(reserve.used);
                 Self {
                     as_of: LogPoint { end: view.unflushed_from(), ..LogPoint::of(view) },
@@ -64,7 +66,8 @@ impl ReserveUse {
         Ok(())
     }
 
-    /// Other programs take room and give it back. That is no subtree's doing, so each keeps its proportion.
+    /// Rescales the charges when other programs have taken or freed space, so that each subtree keeps its
+    /// proportion.
     fn scale_to(&mut self, left: u64) {
         if left.abs_diff(self.left) > left / 32 {
             let ratio = left as f64 / self.left.max(1) as f64;
@@ -81,10 +84,12 @@ impl<'a> ReserveShares<'a> {
         Self { reserve_use, promised: HashMap::new(), left }
     }
 
-    /// Sets room aside for a valid revocation, if its key is known and not revoked yet, and says whether it did.
+    /// Sets space aside for a valid revocation, if its key is known and not revoked yet, and returns whether
+    /// it did.
     ///
-    /// What that key owes is not held against it: a thief must not be able to spend the room for its own revocation.
-    /// For a subkey its sponsor's debt counts twice, so those stop sooner and leave room for those of admins and devices.
+    /// The key's own charges are not counted: a thief must not be able to use up the space for its own
+    /// revocation. For a subkey the sponsor's charges count twice, so subkeys stop sooner and leave space for
+    /// admins and devices.
     pub fn take(&mut self, view: &View, revocation: &Fact) -> Result<bool> {
         let Some(key) = revocation.revoked_key() else { return Ok(false) };
         let Some(payers) = view.first_subtree(&key)? else { return Ok(false) };

@@ -1,11 +1,12 @@
 //! The encrypted, authenticated stream of messages.
 //!
 //! The handshake is Noise IX: after one message each way both sides know who the other is, so the listener's
-//! first flight can already carry a sketch. The members' secret is mixed in from the start, which hides the
+//! first flight can already carry a sketch. The members' secret is the pre-shared key, which hides the
 //! dialer's key from outsiders. Noise proves an X25519 **link key**, which the device's key has signed.
 //!
-//! Anyone can replay the dialer's first message. So until the dialer's echo has come (`opening.rs`), the listener
-//! sends one frame of a fixed size, whatever it has to say. Until the dialer has answered that, the call is no meeting.
+//! Anyone can replay the dialer's first message. So until the dialer's echo has arrived (`opening.rs`), the
+//! listener sends only one frame of a fixed size, which reveals nothing. The connection counts as a meeting
+//! only once the dialer has answered that frame.
 
 use std::ops::RangeInclusive;
 
@@ -37,7 +38,8 @@ const SHARED_FRAME_BYTES: usize = 400;
 const HANDSHAKE_BYTES: usize = 2 * (32 + TAG_BYTES) + CERTIFICATE_BYTES + 6;
 const CERTIFICATE_BYTES: usize = 96;
 
-/// What a device can speak. It is part of the handshake, so nobody in between can talk two devices down.
+/// The protocol versions and features that a device supports. It is part of the handshake, so nobody in
+/// between can force a downgrade.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Offer {
     pub versions: RangeInclusive<u8>,
@@ -69,7 +71,8 @@ impl Offer {
 
 const UNENCODABLE: Failure = Failure::GaveUp("a message could not be encoded");
 
-/// A Noise key for as long as the device runs, so that the device's own key signs once, not at every meeting.
+/// A Noise static key that lasts while the device runs, so that the device's own key signs once instead of at
+/// every meeting.
 pub struct LinkKey {
     secret: Zeroizing<[u8; 32]>,
     owner: Key,
@@ -99,7 +102,7 @@ pub struct Channel {
     salt: [u8; 32],
     opening: Opening,
     has_announced: bool,
-    /// The echo has been sent, or has come.
+    /// The dialer has sent its echo, or the listener has received it.
     has_echoed: bool,
     is_confirmed: bool,
     has_spoken: bool,
@@ -172,7 +175,7 @@ impl Channel {
         }
     }
 
-    /// Speaks as another release would.
+    /// Makes another offer than this release's, for tests.
     pub fn offering(self, offer: Offer) -> Self {
         Self { offer, ..self }
     }
@@ -182,7 +185,7 @@ impl Channel {
         self.peer.as_ref().map(|(key, _)| *key)
     }
 
-    /// What the peer speaks, if that has nothing in common with what this side does.
+    /// The peer's offer, if it has no version in common with this side's.
     pub fn foreign_offer(&self) -> Option<&Offer> {
         self.peer.as_ref().map(|(_, offer)| offer).filter(|offer| self.offer.version_with(offer).is_none())
     }
@@ -192,12 +195,12 @@ impl Channel {
         self.salt
     }
 
-    /// Whether the peer has answered something of this meeting's, and so is no recording.
+    /// Whether the peer has answered something fresh from this meeting, and so is not a replay.
     pub fn is_confirmed(&self) -> bool {
         self.is_confirmed
     }
 
-    /// Whether what is sent from now on may show its size.
+    /// Whether the peer is known not to be a replay, so that messages no longer have to hide their size.
     pub fn is_live(&self) -> bool {
         self.peer.is_some() && (self.side == Side::Dialer || self.has_echoed)
     }
@@ -212,7 +215,7 @@ impl Channel {
         (self.ciphertext, self.plaintext, self.held_back) = Default::default();
     }
 
-    /// Adds the messages that `bytes` complete.
+    /// Appends to `messages` those that `bytes` complete.
     pub fn read(&mut self, bytes: &[u8], messages: &mut Vec<Message>) -> Result<()> {
         let mut ciphertext = std::mem::take(&mut self.ciphertext);
         ciphertext.extend(bytes);
@@ -247,8 +250,8 @@ impl Channel {
         frame.map_or(0, |(len, so_far)| usize::from(u16::from_be_bytes(*len)).saturating_sub(so_far.len()))
     }
 
-    /// The bytes to send: whatever the handshake needs, and then `messages`. If the first of the first call's is an
-    /// announcement, it is sent as this side's. Otherwise that is empty.
+    /// The bytes to send: whatever the handshake needs, and then `messages`. On the first call, a leading
+    /// announcement goes into the announcement frame. Without one, that frame is empty.
     pub fn write(&mut self, messages: impl Iterator<Item = Message>) -> Result<Vec<u8>> {
         let encode = |message| postcard::to_stdvec(&message).map_err(|_| UNENCODABLE);
         self.write_encoded(messages.map(encode).collect::<Result<_>>()?)
@@ -285,7 +288,8 @@ impl Channel {
                 None => frames.push(encoded),
             }
         }
-        // Padding is zeros, each an empty message. The dialer's one byte shows that it is there.
+        // Each zero of padding is an empty message. The dialer sends at least one byte, to show that it is
+        // live.
         let is_first = !std::mem::replace(&mut self.has_spoken, true);
         if self.side == Side::Listener && !self.has_echoed {
             let (mut first, room) = (frames.concat(), if is_first { FIRST_FLIGHT_BYTES } else { 0 });
@@ -413,7 +417,7 @@ fn frame_in(bytes: &mut Vec<u8>, len: usize) -> &mut [u8] {
     &mut bytes[start..]
 }
 
-/// Snow's own ciphers, with the randomness that was handed in.
+/// The usual ciphers of the `snow` crate, with the randomness that was handed in.
 struct Seeded([u8; 32]);
 
 struct SeededRandom(ChaCha20Rng);

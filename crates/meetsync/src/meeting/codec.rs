@@ -1,4 +1,4 @@
-//! The bounded pieces that messages are made of.
+//! The building blocks of messages: short ids, spans and lists, each checked against its limits.
 
 use std::collections::BTreeSet;
 
@@ -17,7 +17,7 @@ pub fn short(id: &FactId) -> ShortId {
     id.short().to_be_bytes()
 }
 
-/// Those that are in just one of two lists.
+/// The ids that are in exactly one of two lists.
 pub fn in_only_one(a: &[ShortId], b: &[ShortId]) -> Vec<ShortId> {
     let [in_a, in_b] = [a, b].map(BTreeSet::from_iter);
     a.iter()
@@ -27,7 +27,7 @@ pub fn in_only_one(a: &[ShortId], b: &[ShortId]) -> Vec<ShortId> {
         .collect()
 }
 
-/// An address, as what it shares with the one before it and the rest.
+/// An address with prefix compression: how much it shares with the one before it, and the rest.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Bound {
     shared: u16,

@@ -1,4 +1,4 @@
-//! The difference estimator: about how many items only one of two sets has (a tug-of-war sketch).
+//! The difference estimator: about how many items are in only one of two sets (a tug-of-war sketch).
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -7,16 +7,16 @@ use serde_bytes::ByteBuf;
 use crate::fact::FactId;
 use crate::store::sums::{Counts, Sum};
 
-/// A tally as it is sent. Ids can be ground to fool it, so it only ever chooses how to search.
+/// A set's [`Counts`] as they are sent. Chosen ids can fool it, so it only ever decides how to search.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Estimator {
     count: u64,
-    /// The tally's first counters.
+    /// The first of the counters.
     ones: ByteBuf,
 }
 
 impl Estimator {
-    /// Counters for an estimate that is typically off by a half, and by a sixth.
+    /// The numbers of counters for an estimate that is typically off by a half, and by a sixth.
     pub const ROUGH: usize = 8;
     pub const FINE: usize = Counts::COUNTERS;
 
@@ -32,7 +32,7 @@ impl Estimator {
     /// The size of the difference, erring upwards. Zero only if the two sets seem equal.
     pub fn difference(&self, mine: &Counts) -> u64 {
         let (estimate, surplus) = (self.mean_square(mine), self.count().abs_diff(capped(mine.count)));
-        // Mostly one side is simply behind, and then the counts tell the difference exactly.
+        // Usually one side is simply behind, and then the two counts give the difference exactly.
         let margin = surplus * 2 / (self.counters() as u64).isqrt().max(1);
         if estimate <= surplus + margin {
             return surplus;
@@ -40,7 +40,7 @@ impl Estimator {
         (estimate + estimate / 4).min(self.count() + capped(mine.count))
     }
 
-    /// The same, as often too small as too large.
+    /// An estimate of the difference that is as often too small as too large.
     pub fn likely_difference(&self, mine: &Counts) -> u64 {
         self.mean_square(mine)
             .max(self.count().abs_diff(capped(mine.count)))
@@ -52,7 +52,8 @@ impl Estimator {
         (self.difference(mine) + capped(mine.count)).saturating_sub(self.count()) / 2
     }
 
-    /// How many of `ids`, from the first on, the other side seems to lack: those without which the sets differ least.
+    /// How many of `ids`, from the first on, the other side seems to lack. It picks the prefix whose removal
+    /// leaves the smallest difference.
     pub fn lacks_first(&self, mine: &Counts, ids: &[FactId]) -> usize {
         let mut without = mine.clone();
         let after_each = ids.iter().map(|id| {

@@ -1,5 +1,7 @@
-//! The subtrees that each side knows to be full. Each tells the other, so that what was declined once is not sent
-//! again. That alone leaves nothing out: two devices that hold the same facts in a full subtree still agree on it.
+//! Tracks the subtrees that each side knows to be full.
+//!
+//! Each side tells the other, so that facts which were declined once are not sent again. Being full does not
+//! itself exclude a subtree: two devices that hold the same facts in it still agree on it.
 
 use super::limits::MAX_NAMED_SUBTREES;
 use super::{Host, Result};
@@ -8,14 +10,14 @@ use crate::store::{Subtree, SubtreeSet};
 
 #[derive(Default)]
 pub struct FullSubtrees {
-    /// As the peer has been told. One leaves the list only when it has room again.
+    /// This side's list, as the peer has been told it. A subtree leaves it only when it has room again.
     here: Vec<Overflow>,
     at_peer: Vec<Subtree>,
     /// Where the peer has declined facts in this meeting, or would have.
     declined: SubtreeSet,
 }
 
-/// A change of this side's list, which the peer must hear of.
+/// A change to this side's list, which the peer must be told.
 pub struct Change {
     pub has_room_again: bool,
 }
@@ -30,8 +32,8 @@ impl FullSubtrees {
         self.at_peer.iter().find(|full| full.holds(chain))
     }
 
-    /// The list is never widened: revocations are held back there, and the peer asks for them only in the subtrees that
-    /// it has heard of. One that does not fit costs no more than some facts that are sent in vain.
+    /// This list is never widened. Revocations are held back in these subtrees, and the peer probes only
+    /// those that it has heard of. Leaving one off the list only costs some facts sent in vain.
     pub fn note_declined(&mut self, subtree: &Subtree) {
         if self.declined.len() < MAX_NAMED_SUBTREES {
             self.declined.insert(subtree, MAX_NAMED_SUBTREES);

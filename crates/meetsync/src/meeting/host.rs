@@ -6,7 +6,7 @@ use crate::fact::Fact;
 use crate::ingest::{Delivery, Ledger};
 use crate::store::{self, Subtree, View};
 
-/// What the device lends to a meeting for the length of one call.
+/// What the device provides to a meeting for the length of one call.
 pub struct Host<'a> {
     pub ledger: &'a Ledger,
     pub link_key: &'a LinkKey,
@@ -16,15 +16,16 @@ pub struct Host<'a> {
     pub now: Duration,
 }
 
-/// One meeting's share of the memory and the processor. A false answer means that it has been cut.
+/// One meeting's share of the device's memory and processor time. A method that returns false means that the
+/// meeting has been cut.
 pub trait Share {
-    /// Says how much memory the meeting holds, and for whom.
+    /// Reports how much memory the meeting holds, and which subtree it is charged to.
     fn hold(&self, subtree: Subtree, bytes: usize) -> bool;
-    /// Adds to that, ahead of work that will take so much.
+    /// Reserves more memory, before work that will need it.
     fn reserve(&self, bytes: usize) -> bool;
-    /// Lets the meetings that have had less time go first.
+    /// Lets the meetings that have had less processor time go first.
     fn yield_turn(&self) -> bool;
-    /// Whether another meeting would have to wait now.
+    /// Whether another meeting would have to wait for the processor now.
     fn is_contended(&self) -> bool;
 }
 
@@ -52,7 +53,7 @@ impl Host<'_> {
         self.ledger.store().view()
     }
 
-    /// Whether a peer may count on agreeing with `view`.
+    /// Whether this device can be a witness for `view`.
     pub(super) fn vouches_for(&self, view: &View) -> bool {
         self.ledger.store().is_confirmed() && view.has_all_marks()
     }

@@ -1,9 +1,10 @@
-//! What comes to travel while a meeting is under way. It was in none of the sums, so it is sent out of turn.
+//! Sends the facts that become accepted while a meeting is under way. They were in none of its sums, so they
+//! go out of turn.
 //!
-//! A device has no mark for a revoked key until it has a live enrollment of it. So the marks can agree, the
-//! enrollment can come afterwards, and the peer would be left with a yes. So it would if a new revocation took marks
-//! out of the sums before they had crossed. The rule is that the revocation leaves
-//! ahead of anything that this device says later, or else the peer is told not to count on that subtree.
+//! A device has no mark for a revoked key until it holds a live enrollment of that key. So the marks can
+//! agree, the enrollment can arrive afterwards, and the peer would be left trusting the key. The same could
+//! happen if a new revocation took marks out of the sums before they had crossed. So either the revocation is
+//! sent ahead of anything else that this device says, or the peer is told not to rely on that subtree.
 
 use std::collections::BTreeSet;
 
@@ -13,29 +14,31 @@ use super::{Result, Side, eager};
 use crate::fact::{Fact, Key};
 use crate::store::{Position, Record, Subtree, SubtreeSet, View, busiest_subtree};
 
-/// The revocation of a key with more sponsors is sent without a look at what they hold.
+/// The revocation of a key with more sponsors than this is sent without checking their subtrees.
 const MAX_SLOTS: usize = 64;
 
 pub struct LateFacts {
     /// What came before the log ended here has been dealt with.
     seen_up_to: Position,
-    /// Revoked keys that the peer has sent enrollments of. Its own bytes have paid for an answer about each.
+    /// Revoked keys that the peer has sent enrollments of. Those bytes have paid for one revocation each in
+    /// reply.
     asked: BTreeSet<Key>,
-    /// Pending facts that the peer's own have made valid.
+    /// Pending facts that the peer's facts have made valid.
     released: Vec<Fact>,
     /// The chains of the other facts that have been sent out of turn, outside the subtrees that are left out.
     sent: Vec<Subtree>,
     left_out: SubtreeSet,
-    /// The store at link-up, until the keys that lacked marks then have been told of.
+    /// The store at link-up. It is kept until the revocations of the keys that lacked marks then have been
+    /// sent.
     at_first: Option<View>,
 }
 
-/// What must go ahead of anything else that this side says.
+/// The late facts that must be sent ahead of anything else.
 pub struct DueFacts {
     pub items: Vec<ItemRef>,
     /// The meeting is not complete until they are acknowledged.
     pub is_owed: bool,
-    /// All the subtrees that had too many, if there are more of them now.
+    /// All the subtrees that had too many late facts, if that list has changed.
     pub left_out: Option<SubtreeSet>,
 }
 
@@ -64,7 +67,8 @@ impl LateFacts {
         2 * size_of::<Key>() * self.asked.len() + chains.chain(facts).sum::<usize>()
     }
 
-    /// `known_revoked` are keys that the peer needs no word of. News that nothing rests on is added if it `has_room`.
+    /// `known_revoked` are the keys that the peer already knows to be revoked. If the link `has_room`, this
+    /// adds new revocations that no agreement depends on.
     pub fn take_due(
         &mut self,
         view: &View,
@@ -92,7 +96,8 @@ impl LateFacts {
                 items.extend(view.revoking(&key)?.map(|record| ItemRef::Mark(record.at)));
             }
         }
-        // The leader may be gone before anything else reaches it, and has then agreed on nothing that it bears on.
+        // The follower owes none of what follows. The leader may hang up before it arrives, and has then
+        // agreed on nothing that it affects.
         let is_owed = !items.is_empty() || side == Side::Listener;
 
         let since = std::mem::replace(&mut self.seen_up_to, view.end());
@@ -116,7 +121,8 @@ impl LateFacts {
                     items.push(ItemRef::Mark(record.at));
                 }
             }
-            // Nothing rests on these, but a peer that is met for long should not have to wait for its next meeting.
+            // No agreement depends on these, but in a long meeting the peer should not have to wait for the
+            // next one.
             if has_room {
                 latest = eager::latest(view, since, EAGER_REVOCATIONS)?;
                 latest.retain(|record| is_news(record) && !items.contains(&ItemRef::Mark(record.at)));
@@ -158,7 +164,8 @@ impl LateFacts {
         Ok(view.roots().contains(&key))
     }
 
-    /// Whether one more item of `chain` may be sent. Where they are too many, the subtree with the most is left out.
+    /// Whether one more late fact of `chain` may be sent. When they are too many, the subtree with the most
+    /// is left out.
     fn may_send(&mut self, view: &View, chain: &Subtree) -> bool {
         if !self.left_out.holds(chain) {
             self.sent.push(chain.clone());

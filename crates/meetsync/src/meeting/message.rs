@@ -1,5 +1,5 @@
-//! All that can be said in a meeting. Messages are encoded with postcard, so the order of variants and of
-//! fields is part of the protocol.
+//! The messages of a meeting. They are encoded with postcard, so the order of variants and of fields is part
+//! of the protocol.
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -10,7 +10,7 @@ use crate::store::Subtree;
 
 /// Facts as a fact file, each after its `via`.
 pub type FactFile = ByteBuf;
-/// The leader's number for a span that is under way. Using it again ends whatever it stood for.
+/// The leader's number for a span that is under way. Reusing a number ends the span that had it.
 pub type SpanId = u8;
 
 #[derive(Clone, Debug, Serialize, Deserialize, strum::IntoStaticStr)]
@@ -19,10 +19,11 @@ pub enum Message {
     Revocation(ByteBuf),
     Bye,
 
-    /// The sender holds no live enrollment that earns the receiver a meeting.
+    /// Asks for the receiver's chain, since the sender holds no live enrollment that would admit it.
     ShowChain,
     Chain(FactFile),
-    /// The sender will say no more. If the receiver is revoked or cut off, this has the revocation that decides it.
+    /// The sender refuses the meeting. If the receiver is revoked or cut off, `revocation` is the reason. If
+    /// the sender is `listening`, it still takes final revocations.
     Refuse {
         revocation: ByteBuf,
         listening: bool,
@@ -42,7 +43,7 @@ pub enum Message {
     },
     /// Asks for the cells that follow those sent so far.
     More(SpanId),
-    /// There are none if the follower has no more.
+    /// More cells of a sketch. It is empty if the follower has no more.
     Cells(SpanId, ByteBuf),
     /// Asks for the hinted items that are not listed, and for the listed ones that were not hinted.
     Want {
@@ -57,7 +58,7 @@ pub enum Message {
         span: WireSpan,
         vouches: bool,
     },
-    /// Very many members differ in being revoked there, so the follower should ask about those that it trusts.
+    /// Very many marks differ in this subtree, so the follower should probe the keys that it trusts there.
     Crowded(Subtree),
     /// The first bytes of keys that the sender trusts, in case the receiver has revocations of them.
     /// It is acknowledged like `Facts`.
@@ -67,7 +68,8 @@ pub enum Message {
 
     /// Groups of packed facts, in which an enrollment is committed together with its revocation.
     Facts(ByteBuf),
-    /// The oldest unanswered messages are durable, but for some groups, which are counted through them from zero.
+    /// The oldest unacknowledged `messages` are durable, except for the groups that `failed`. Groups are
+    /// numbered from zero across those messages.
     Ack {
         messages: u32,
         failed: List<(u32, Fault)>,
@@ -79,7 +81,8 @@ pub enum Message {
         bytes: ByteBuf,
         is_last: bool,
     },
-    /// All the subtrees that the sender knows to be full there. It would decline their facts, so none are to be sent.
+    /// All the subtrees that the sender knows to be full on its side. It would decline their facts, so none
+    /// should be sent.
     KnownFull(List<Subtree>),
     /// The sender reconciles no more in these subtrees.
     LeftOut(Omission, List<Subtree>),
@@ -91,7 +94,8 @@ pub enum Message {
         fingerprint: [u8; 16],
         vouches: bool,
     },
-    /// Answers one of the first questions: it has crossed revocations, and is to be asked again behind them.
+    /// Answers one of the first questions: revocations were in flight when it was asked, so it should be
+    /// asked again after them.
     AskAgain(SpanId),
     /// The first bytes of the keys that the sender has lately learnt to be revoked. It is answered by one `Probe`.
     Revoked(List<ShortId>),
@@ -102,7 +106,7 @@ pub enum Message {
 pub struct Announcement {
     /// A few of the latest revocations, packed.
     pub latest: ByteBuf,
-    /// How many marks it has of those, and the first cells of their sketch.
+    /// How many marks of roots, admins and devices the sender has, and the first cells of their sketch.
     pub count: u32,
     pub cells: ByteBuf,
 }
@@ -137,7 +141,7 @@ pub struct Contents {
     pub count: u64,
     /// The salted fingerprint of their digest.
     pub fingerprint: [u8; 16],
-    /// Whether the sender has caught up, so that agreeing with it says something.
+    /// Whether the sender can be a witness, so that agreeing with it counts.
     pub vouches: bool,
     pub items: Items,
     /// Items that the leader seems to lack. The sketch need only be long enough for the rest of the difference.
@@ -152,7 +156,7 @@ pub enum Items {
     Listed(List<ShortId>),
 }
 
-/// The two halves into which the airtime is divided.
+/// The two classes of traffic, each of which gets half of the airtime.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Step {
     OwnTeams,
@@ -162,9 +166,9 @@ pub enum Step {
 /// Why a group was not stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fault {
-    /// It refers to an enrollment that is not held. It is to be sent again, with more.
+    /// It refers to an enrollment that is not held. It should be sent again with that enrollment.
     Missing,
-    /// It was not rebuilt into valid facts. It is to be sent again, less packed.
+    /// It could not be rebuilt into valid facts. It should be sent again, less tightly packed.
     Garbled,
     /// There is no room for it.
     Declined,
@@ -188,7 +192,8 @@ impl Message {
         self.size() + self.decoded_overhead()
     }
 
-    /// What it takes beyond its encoded size. An empty part is two bytes on the link, and far more here.
+    /// The memory that it takes beyond its encoded size. An empty part is two bytes on the link, and far more
+    /// once decoded.
     pub fn decoded_overhead(&self) -> usize {
         const BYTES_PER_PIECE: usize = 64;
         let pieces = match self {

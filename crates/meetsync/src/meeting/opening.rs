@@ -1,8 +1,9 @@
-//! The frames that cross at link-up, beside the handshake. `journal/announcements.md` has the reasons.
+//! The frames that are sent at link-up, alongside the handshake. `journal/announcements.md` has the reasons.
 //!
-//! Each side sends an **announcement** before it has heard anything. It is sealed under the members' secret and a
-//! fresh nonce, and has a fixed size, so an outsider learns nothing from it. The dialer **echoes** the listener's
-//! nonce. That shows the listener, half a round trip before the handshake could, that it is not hearing a recording.
+//! Each side sends an **announcement** before it has received anything. It is encrypted under the members'
+//! secret and a fresh nonce, and has a fixed size, so an outsider learns nothing from it. The dialer then
+//! **echoes** the listener's nonce. That shows the listener that the dialer is not a replay, half a round
+//! trip before the handshake could.
 
 use chacha20poly1305::aead::{Aead, Payload};
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit};

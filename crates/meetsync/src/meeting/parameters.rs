@@ -1,4 +1,4 @@
-//! What is settled when an exchange begins.
+//! The parameters that are fixed when an exchange begins.
 
 use super::{Host, Side};
 use crate::store::{Subtree, View};
@@ -17,8 +17,8 @@ impl Parameters {
         Self { peer, side, salt, was_confirmed: host.ledger.store().is_confirmed() }
     }
 
-    /// Whether the peer may count on agreeing with `view`. If this very meeting confirmed the device, the peer
-    /// would hear only its own word again.
+    /// Whether this device can be a witness for `view`. Not if this same meeting confirmed it, since the peer
+    /// would only hear its own word again.
     pub fn vouches_for(&self, host: &Host, view: &View) -> bool {
         self.was_confirmed && host.vouches_for(view)
     }

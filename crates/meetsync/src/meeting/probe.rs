@@ -1,8 +1,8 @@
-//! Asking for the revocations of the keys that this device has trusted longest.
+//! Probes: asks for the revocations of the keys that this device has trusted longest.
 //!
-//! Only the receiver knows which revocations matter to it. Where a subtree has too many to reconcile soon, or is
-//! full, it names the keys that it trusts there, sponsor by sponsor and oldest first. It names keys and not their
-//! marks, since the peer may hold a revocation without the enrollment.
+//! Only the receiver knows which revocations matter to it. So where a subtree is full, or has too many
+//! revocations to reconcile soon, it names the keys that it trusts there, sponsor by sponsor and oldest
+//! first. It names keys instead of marks, since the peer may hold a revocation without the enrollment.
 
 use std::collections::VecDeque;
 
@@ -17,7 +17,7 @@ pub struct Probes {
     /// Differs from one meeting to the next.
     seed: u64,
     started: Vec<Subtree>,
-    /// They take turns.
+    /// The walks take turns.
     walks: VecDeque<Walk>,
     keys_seen: usize,
 }
@@ -35,7 +35,7 @@ impl Probes {
         Self { seed, started: Vec::new(), walks: VecDeque::new(), keys_seen: 0 }
     }
 
-    /// Says whether `subtree` is new.
+    /// Starts to probe `subtree`, and returns whether it is new.
     pub fn start(&mut self, subtree: &Subtree) -> bool {
         const MAX_WALKS: usize = PROBES_PER_MEETING / PROBES_PER_SPONSOR;
         if self.started.contains(subtree) {
@@ -99,7 +99,8 @@ impl Walk {
         };
         let mut records: Vec<Record> =
             view.enrollments_by(sponsors_key)?.take(PROBES_PER_SPONSOR).try_collect()?;
-        // Some of the younger ones too, from a place that favours the older, so that each is asked about in the end.
+        // Also probe some of the newer keys, from a random start that favours the older, so that each is
+        // probed in some meeting.
         if let Some(last) = records.get(PROBES_PER_SPONSOR - 1).filter(|last| is_of_member(last)) {
             let reach = (view.end() - last.at) >> (seed % 16);
             let younger = view.members_enrolled_by(sponsors_key, last.at + 1 + (seed >> 4) % reach.max(1))?;
@@ -125,7 +126,8 @@ fn is_of_member(enrollment: &Record) -> bool {
     enrollment.fact.as_enrollment().is_some_and(|enrollment| enrollment.role != Role::Subkey)
 }
 
-/// What to send for the keys that a probe names: of each that is revoked, its first mark, or else its revocation.
+/// What to send for a probed key prefix: for each revoked key that has it, the first mark, or else the
+/// revocation.
 pub fn answers(view: &View, prefix: &ShortId) -> Result<Vec<Item>> {
     view.revoking_any(prefix)?.map(|revoking| first_mark(view, revoking?)).flatten_ok().collect()
 }

@@ -1,8 +1,8 @@
-//! The fair scheduler: start-time fair queueing, at every level of the tree.
+//! The fair scheduler: hierarchical start-time fair queueing over the tree of keys.
 //!
-//! The leader's spans and each side's facts both wait here. Every subtree gets an equal share of its sponsor's
-//! bytes, however many keys it has and however much it has queued. So a flood needs no name: it is a subtree that
-//! is still queued when the link goes.
+//! Both the leader's spans and each side's facts are queued here. Every subtree gets an equal share of its
+//! sponsor's bytes, however many keys it has and however much it has queued. So a flood need not be detected:
+//! it is simply a subtree that is still queued when the link goes down.
 
 use std::cell::OnceCell;
 use std::cmp::Reverse;
@@ -13,12 +13,12 @@ use super::message::Step;
 use crate::fact::Key;
 use crate::store::address::{self, Address, Spans};
 
-/// Within one key's own work, the least goes first.
+/// Work that can be queued. Within one key's own work, the least in this order goes first.
 pub trait Schedulable: Ord {
     /// Whether it is about revoked admins and devices.
     fn is_urgent(&self) -> bool;
 
-    /// A key's work may stand in several lines, each with a share like a child's.
+    /// A key's own work may be split into several lines, each of which gets the same share as a child.
     fn line(&self) -> u8 {
         0
     }
@@ -29,7 +29,7 @@ pub trait Schedulable: Ord {
     }
 }
 
-/// The way down the tree to one key's own work.
+/// The path through the tree to the line that some work came from.
 pub struct Flow(Vec<u64>);
 
 pub struct FairQueue<T> {
@@ -39,18 +39,19 @@ pub struct FairQueue<T> {
 }
 
 struct FairQueueNode<T> {
-    /// The work below it, and how much of that is urgent.
+    /// How much work is queued below this node, and how much of it is urgent.
     len: usize,
     urgent: usize,
-    /// Bytes, on its parent's clock.
+    /// The bytes served, on the parent's virtual clock.
     served: u64,
-    /// Where a child starts that was idle. It cannot save up a share that it did not use.
+    /// The virtual time at which an idle child starts again, so that it cannot save up a share that it did
+    /// not use.
     clock: u64,
-    /// Boxed, since a map takes room for eleven at once and most nodes have one.
+    /// Boxed, because a B-tree node has room for eleven entries and most nodes here have one child.
     children: BTreeMap<u64, Box<FairQueueNode<T>>>,
     /// Only in a leaf.
     work: BTreeSet<T>,
-    /// It is asked for at every packet, so it is kept until something below changes.
+    /// Cached until something below changes, since it is asked for at every packet.
     memory_bytes: OnceCell<usize>,
 }
 
@@ -76,7 +77,7 @@ impl<T: Schedulable> FairQueue<T> {
         self.root.push(&flow, work);
     }
 
-    /// The first work that `may_start`, of the least served subtree that has any.
+    /// The first work that `may_start`, from the least served subtree that has any.
     pub fn pop(&mut self, may_start: impl Fn(&T) -> bool) -> Option<(Flow, T)> {
         let mut flow = Vec::new();
         let work = self.root.pop(&may_start, &mut flow)?;
@@ -88,7 +89,8 @@ impl<T: Schedulable> FairQueue<T> {
         self.root.charge(flow, bytes);
     }
 
-    /// Lets the other lines and the children of one key go first for so many bytes. That key's share is not touched.
+    /// Lets a key's other lines and its children go first for so many bytes. The key's own share is
+    /// unchanged.
     pub fn defer(&mut self, Flow(flow): &Flow, bytes: u64) {
         let line = flow.iter().try_fold(&mut self.root, |node, id| Some(&mut **node.children.get_mut(id)?));
         line.into_iter().for_each(|line| line.served += bytes);
@@ -100,8 +102,8 @@ impl<T: Schedulable> FairQueue<T> {
     }
 }
 
-/// Drops spans until there are at most so many, with addresses of so many bytes. The subtree that holds the most
-/// loses its least important first, so a thief's ragged subtree costs no other anything.
+/// Drops spans until at most `most` are left, with at most `most_bytes` of addresses. The subtree with the
+/// most spans loses its least important first, so a thief's fragmented subtree costs the others nothing.
 pub fn cap_spans(spans: &mut Spans, most: usize, most_bytes: usize) {
     let mut bytes: usize = spans.iter().map(|span| span.start.len() + span.end.len()).sum();
     if spans.len() <= most && bytes <= most_bytes {
@@ -194,7 +196,7 @@ impl<T: Schedulable> FairQueueNode<T> {
     }
 
     fn charge(&mut self, flow: &[u64], bytes: u64) {
-        // Idle children are remembered only so that they do not start afresh at every pause.
+        // Idle children are remembered only so that a short pause does not reset their share.
         const IDLE_KEPT: usize = 32;
         self.served += bytes;
         self.memory_bytes.take();

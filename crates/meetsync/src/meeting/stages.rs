@@ -1,4 +1,4 @@
-//! How a meeting moves between its stages, as each side makes up its mind about the other.
+//! The stages of a meeting, and the transitions between them as each side admits or refuses the other.
 
 use super::admission::{self, Admission};
 use super::exchange::Exchange;
@@ -16,7 +16,7 @@ pub enum Stage {
     Handshake,
     AwaitingChain(Key),
     Exchanging(Box<Exchange>),
-    /// This side has refused the peer, and will take this many more groups of last words.
+    /// This side has refused the peer, and will take this many more final revocations.
     Refusing(usize),
     Over,
 }
@@ -55,7 +55,7 @@ impl Meeting {
                         Parameters::new(host, self.side, chain, self.channel.salt()),
                     )?),
                 };
-                // What waited for the peer's chain goes the same way as what comes from now on.
+                // Messages that waited for the peer's chain are handled like those that arrive from now on.
                 self.waiting =
                     exchange.take_transfers(host, std::mem::take(&mut self.waiting).into())?.into();
                 self.stage = Stage::Exchanging(exchange);
@@ -72,7 +72,8 @@ impl Meeting {
         self.answer_refusal(host)
     }
 
-    /// Once the peer has refused this device and this device has judged the peer, only last words are left.
+    /// Ends the meeting with final revocations, once the peer has refused this device and this device has
+    /// judged the peer.
     pub(super) fn answer_refusal(&mut self, host: &Host) -> Result<()> {
         let Some(listening) = self.refused.filter(|_| !matches!(self.stage, Stage::AwaitingChain(_))) else {
             return Ok(());
@@ -90,7 +91,8 @@ impl Meeting {
         Ok(())
     }
 
-    /// A peer's revocation can arrive at any moment, in this meeting or another. Nothing more may leave then.
+    /// Checks that the peer is still trusted. Its revocation can arrive at any moment, in this meeting or
+    /// another, and nothing more may be sent then.
     pub(super) fn watch_peer(&mut self, host: &Host) -> Result<()> {
         if !matches!(self.stage, Stage::Over) && host.ledger.store().view()?.generation() != self.generation {
             return Err(Failure::GaveUp("the store was mended meanwhile"));

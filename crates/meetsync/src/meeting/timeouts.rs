@@ -1,6 +1,7 @@
-//! When to give up on a meeting. Only moving facts buys time, so no stream of talk can hold one open.
+//! Decides when to give up on a meeting, by an idle timeout and a minimum rate.
 //!
-//! The opening is about 2 KB, so the time that it takes measures the link. On a slow one all waits are that much longer.
+//! Only facts that cross extend a meeting, so a peer cannot hold one open with other messages. The opening is
+//! about 2 KB, so its duration measures the link, and on a slow link all timeouts are that much longer.
 
 use std::time::Duration;
 
@@ -10,10 +11,11 @@ use super::limits::{
 
 pub struct Timeouts {
     started: Duration,
-    /// How long the peer's bytes took to come before it was admitted, as far as their number can explain that.
+    /// How long the peer took to send its bytes before it was admitted, capped by what that many bytes can
+    /// take.
     opening: Duration,
     opening_bytes: u32,
-    /// How long the peer must listen before it can go on.
+    /// How long this side's answer will take to reach the peer, which can send nothing until then.
     listening: Duration,
     last_moved: Duration,
     bytes_moved: u64,
@@ -39,7 +41,7 @@ impl Timeouts {
         self.last_moved = self.last_moved.max(self.started + self.opening);
     }
 
-    /// The peer can say nothing until so many bytes have reached it, at the rate of its own so far.
+    /// Allows time for `bytes` to reach the peer, at the rate at which its own have arrived so far.
     pub fn allow_for_sending(&mut self, bytes: u32) {
         self.listening = self.opening / self.opening_bytes.max(1) * bytes;
     }

@@ -1,4 +1,5 @@
-//! The subtrees for which this device is no witness, since its disk has declined a revocation there.
+//! Tells the peer the subtrees for which this device cannot be a witness, because its disk has declined a
+//! revocation there.
 
 use std::sync::Arc;
 
@@ -15,8 +16,8 @@ pub struct Unvouched {
 }
 
 impl Unvouched {
-    /// What the peer must be told, if there is anything new. Any link may have brought another enrollment of a
-    /// declined key.
+    /// The message for the peer, if there is anything new. Any meeting may have brought another enrollment of
+    /// a key whose revocation was declined.
     pub fn update(&mut self, host: &Host) -> Result<Option<Message>> {
         let (declined, view) = (host.ledger.declined(), host.view()?);
         let is_told =

@@ -1,4 +1,5 @@
-//! What a device needs from the world. It is handed in, so that a simulator can run the code that ships.
+//! What a device needs from its host: disks, a clock and randomness. They are handed in, so that a simulator
+//! can run the code that ships.
 
 mod memory;
 mod system;
@@ -28,8 +29,8 @@ pub struct Platform {
 }
 
 impl Platform {
-    /// The real thing, with the store in `folder`. It is created if need be, and locked against other
-    /// processes: if one has it, the error is [`io::ErrorKind::WouldBlock`].
+    /// The operating system's platform, with the store in `folder`. The folder is created if need be, and
+    /// locked: if another process has it, the error is [`io::ErrorKind::WouldBlock`].
     ///
     /// The second disk is a folder beside it, with `.revocations` added to its name.
     pub fn system(folder: &Path) -> io::Result<Self> {
@@ -87,7 +88,8 @@ pub trait Entropy: Send + Sync {
     fn seed(&self) -> io::Result<[u8; 32]>;
 }
 
-/// Gives `to` the file `name` of `from`, which must never change again: by a hard link where that works.
+/// Puts the file `name` of `from` on `to` as well, by a hard link if possible. The file must never change
+/// again.
 pub(crate) fn share(name: &str, from: &dyn Disk, to: &dyn Disk) -> io::Result<()> {
     if let (Some(from), Some(to)) = (from.path(), to.path())
         && std::fs::hard_link(from.join(name), to.join(name)).is_ok()

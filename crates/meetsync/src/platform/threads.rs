@@ -1,4 +1,5 @@
-//! Spreading one call's work over several threads. None outlives the call, and with one thread none is started.
+//! Spreads one call's work over several threads. No thread outlives the call, and if only one is allowed,
+//! none is started.
 
 use std::sync::mpsc;
 
@@ -19,7 +20,7 @@ pub fn in_parallel<T: Sync, R: Send>(threads: usize, items: &[T], work: impl Fn(
     map_pipelined(threads, items.chunks(items.len().div_ceil(threads)), work)
 }
 
-/// Looks each of `names` up, in the same way.
+/// Calls `look_up` for each of `names`, in parallel as [`in_parallel`] does.
 pub(crate) fn look_up_each<T: Sync, R: Send, E: Send>(
     threads: usize,
     names: &[T],
@@ -31,8 +32,9 @@ pub(crate) fn look_up_each<T: Sync, R: Send, E: Send>(
     shares.into_iter().flat_map(|(found, _)| found).collect()
 }
 
-/// Other threads begin on the first `jobs` while this one makes the rest, and then it joins in. Each takes the next
-/// job when it is free, so a core that is busy elsewhere holds up little. Results are in order.
+/// Maps `work` over `jobs`, keeping their order. Other threads start on the first jobs while this one is
+/// still producing the rest, and then it joins in. Each thread takes the next job when it is free, so one
+/// slow core delays little.
 pub(crate) fn map_pipelined<T: Send, R: Send>(
     threads: usize,
     jobs: impl Iterator<Item = T>,

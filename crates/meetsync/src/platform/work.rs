@@ -1,4 +1,5 @@
-//! Counts the work that this thread has asked for, so that tests can hold it against the bytes that paid for it.
+//! Counts the work that this thread has asked for, so that tests can check it against the bytes that a peer
+//! sent.
 
 use std::cell::Cell;
 

@@ -1,12 +1,12 @@
-//! The items that two devices reconcile, and the order in which they are filed.
+//! The items that two devices reconcile, and the order in which they are sorted.
 //!
-//! An **item** is a live fact of the tree, or a **mark** that says that the key of a live enrollment is revoked. A mark lies
-//! beside that enrollment, under the sponsor, whoever signed the revocation. So it lies above all that the key
-//! signed, and two devices that hold different revocations of one key have the same mark. A revocation is no
-//! item itself: it travels when a mark does.
+//! An **item** is a live fact, or a **mark**, which says that the key of a live enrollment is revoked. A mark
+//! is sorted beside that enrollment, under the sponsor, whoever signed the revocation. So it lies outside the
+//! revoked key's subtree, and two devices that hold different revocations of one key have the same mark. A
+//! revocation is not an item itself: it is sent when the peer lacks the mark.
 //!
-//! An item's **address** is its tier, its chain, its class, a field to sort by, and its id. Within a tier every
-//! subtree is therefore one range of addresses, the same on every device.
+//! An item's **address** is its tier, its chain, its class, a field to sort by, and its id. Within a tier
+//! every subtree is therefore one range of addresses, the same on every device.
 
 use std::ops::Range;
 
@@ -17,10 +17,11 @@ use crate::fact::{Body, Fact, FactId, Key, Role, Scope};
 pub type Address = Vec<u8>;
 /// The items whose addresses lie between two byte strings.
 pub type Span = Range<Address>;
-/// A union of spans. It takes no empty one.
+/// A union of spans. Inserting an empty span panics.
 pub type Spans = rangemap::RangeSet<Address>;
 
-/// Enough of a key to keep its slot apart from nearly all others. A span that holds too much does no harm.
+/// The bytes of a key that an address includes. A rare collision only makes a slot's span hold too much,
+/// which is harmless.
 pub(super) const SLOT_BYTES: usize = 4;
 
 /// The first byte of an address, most important first.
@@ -102,7 +103,7 @@ pub fn below(subtree: &Subtree) -> [Span; 4] {
     Tier::ALL.map(|tier| tier.subtree(subtree))
 }
 
-/// Where the marks of a subtree's own key would be, under that sponsor.
+/// The spans that would hold the marks of a subtree's own key, under its sponsor.
 pub fn marks_of(subtree: &Subtree) -> Vec<Span> {
     let Some(key) = subtree.last() else { return Vec::new() };
     let sponsor = subtree.up_to(subtree.len() - 1);
@@ -130,8 +131,8 @@ pub fn overlap(a: &Span, b: &Span) -> Option<Span> {
     (start < end).then(|| start.clone()..end.clone())
 }
 
-/// The same items as `span`, with no bound that goes on after a whole address. In the index other fields follow an
-/// address, so such a bound would fall before or after its item by chance.
+/// The same items as `span`, with neither bound longer than a whole address. In the index other fields follow
+/// the address, so a longer bound would sort before or after its item by chance.
 pub(super) fn trimmed(span: &Span) -> Span {
     let trim = |bound: &Address| match address_len(bound) {
         Some(len) if len < bound.len() => successor(&bound[..len]),
@@ -140,7 +141,7 @@ pub(super) fn trimmed(span: &Span) -> Span {
     trim(&span.start)..trim(&span.end)
 }
 
-/// The length of the addresses that begin as `bytes` do, if they say.
+/// The length of any address that begins with `bytes`, if they are long enough to tell.
 fn address_len(bytes: &[u8]) -> Option<usize> {
     let [0, class, fields @ ..] = split_chain(bytes.get(1..)?).1 else { return None };
     let sorted_by = match *class {
@@ -174,7 +175,7 @@ pub fn subtree_around(span: &Span) -> Subtree {
     subtrees.find(|subtree| span.end <= tier.subtree(subtree).end).unwrap_or_default()
 }
 
-/// Whether all of `span` lies among one key's own items.
+/// Whether all of `span` lies among the items that one key signed itself.
 pub fn is_own(span: &Span) -> bool {
     let own = starting_with([&span.start[..1], &chain_at(&span.start).own_path().0].concat());
     own.start <= span.start && span.end <= own.end
@@ -204,7 +205,7 @@ pub(super) fn of_fact(chain: &Subtree, fact: &Fact) -> Address {
     address
 }
 
-/// No scope holds a zero byte. The highest version comes first.
+/// A zero byte ends the team's name, since no scope contains one. The highest version sorts first.
 fn roster_prefix(signer: &Subtree, team: &Scope, version: u64) -> Address {
     let class = Tier::Rest.class(signer, Class::Roster);
     [&class, team.as_str().as_bytes(), &[0], &(!version).to_be_bytes()].concat()

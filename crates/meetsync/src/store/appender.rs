@@ -1,4 +1,4 @@
-//! Making a commit durable: first the records, then the head.
+//! Makes a commit durable, by writing and syncing first its records and then the head.
 
 use std::sync::Arc;
 
@@ -15,7 +15,7 @@ pub struct Appender {
     file: Arc<dyn File>,
     head: Arc<dyn File>,
     end: Position,
-    /// A write failed, so the files may hold more than `end`.
+    /// The files may hold more than `end`, left by a write that failed or was interrupted.
     has_dirty_tail: bool,
 }
 
@@ -51,7 +51,7 @@ impl Appender {
         self.overwrite_tail(records)
     }
 
-    /// Writes records at the end without first dropping what lies there, which may be these very records.
+    /// Writes records at the end without truncating first, because what lies there may be these same records.
     pub fn overwrite_tail(&mut self, records: &[u8]) -> Result<()> {
         let was_dirty = std::mem::replace(&mut self.has_dirty_tail, true);
         let end = self.end + records.len() as u64;

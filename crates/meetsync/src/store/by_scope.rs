@@ -1,4 +1,4 @@
-//! Looking admins up by their scope.
+//! Looks up admins by their scope.
 
 use super::error::{Result, damaged};
 use super::index::entry::{IndexKey, Keyspace, successor};
@@ -6,10 +6,10 @@ use super::subtree::{Subtree, own_chain};
 use super::view::View;
 use crate::fact::Scope;
 
-/// Where a walk over admins goes next.
+/// Tells a scan over admins how to go on.
 pub enum ScanControl {
     Next,
-    /// Past all that lies below so many keys of the present admin's chain.
+    /// Skip the whole subtree of the first so many keys of this admin's chain.
     Past(usize),
     Stop,
 }

@@ -1,4 +1,5 @@
-//! Looking rosters up by team. They are filed by subtree, so that any number in a dead one take one step to pass.
+//! Looks up rosters by team. Within a team they are sorted by subtree, so a cut-off subtree is skipped in one
+//! step however many it has.
 
 use super::error::{Result, damaged};
 use super::health::Health;
@@ -11,26 +12,28 @@ use super::view::View;
 use crate::fact::{Key, Roster, Scope};
 
 const VERSION_BYTES: usize = 8;
-/// A skip costs about as much as so many steps. They are tried first, or a thief could make every step a skip.
+/// A seek costs about as much as this many steps. Stepping is tried first, or a thief could turn every step
+/// into a seek.
 const STEPS_PER_SKIP: usize = 16;
 
 /// Moves through a team's rosters: subtree by subtree, and in each from the highest version down.
 pub struct RosterScan<'a> {
     scan: Scan<'a>,
     health: &'a Health,
-    /// The current subtree, as the prefix of its entries, and how much of that is the same for all.
+    /// The prefix of the current subtree's entries. Its first `team_len` bytes are the same for every
+    /// subtree.
     chain: IndexKey,
     team_len: usize,
     /// The scan's entry, if it is in the current subtree.
     next: Option<Listing>,
 }
 
-/// A roster, as far as the index knows it.
+/// What the index says of a roster.
 #[derive(Clone, Copy)]
 pub struct Listing {
     pub version: u64,
-    /// Two rosters of one team and version have the same if, and only if, they list the same members. It begins as
-    /// their hash does. Zero in a scan of contested versions.
+    /// Equal for two rosters of one team and version if, and only if, they list the same members. It begins
+    /// with the first bytes of the members' hash. It is zero in a scan of contested versions.
     pub members: [u8; 1 + 32],
     pub at: Position,
 }
@@ -38,8 +41,8 @@ pub struct Listing {
 impl Listing {
     pub const HASH_PREFIX_BYTES: usize = 3;
 
-    /// Nearly every roster is the first of its version. Those that list the same as that one need no whole hash to be
-    /// told from the others.
+    /// Encodes [`Self::members`]. Nearly every roster is the first of its version, so one with the same
+    /// members as the first gets a flag instead of the whole hash.
     pub(super) fn members_of(roster: &Roster, is_like_first: bool) -> Vec<u8> {
         let hash = roster.members_hash();
         let (prefix, rest) = hash.split_at(Self::HASH_PREFIX_BYTES);
@@ -60,18 +63,19 @@ impl View {
             .is_some())
     }
 
-    /// A scan that has entered `chain`, and has no other to go on to.
+    /// A scan over only the rosters that the last key of `chain` signed.
     pub fn rosters_by(&self, team: &Scope, chain: &Subtree) -> Result<RosterScan<'_>> {
         let chain = IndexKey::of(Keyspace::Rosters).team(team).chain(chain);
         RosterScan::new(self, chain.clone(), chain)
     }
 
-    /// The rosters that were not the first of their version. Of any two in conflict, one is among them.
+    /// The rosters that were not the first of their version. Every conflict involves at least one of them.
     pub fn contested_rosters(&self, team: &Scope) -> Result<RosterScan<'_>> {
         self.roster_scan(Keyspace::Contested, team)
     }
 
-    /// The first valid roster that came with that team and version. It takes one search, where a scan takes one of every run.
+    /// The first valid roster to arrive with that team and version. This point lookup is cheaper than a scan,
+    /// which searches every table.
     pub fn first_of_version(&self, team: &Scope, version: u64) -> Result<Option<Record>> {
         let is_same = |first: &Roster| (&first.team, first.version) == (team, version);
         let confirm =
@@ -113,7 +117,7 @@ impl View {
         Ok(std::iter::from_fn(move || next().transpose()))
     }
 
-    /// The revoked keys that have been enrolled as admins, in order. Reading them takes no look at the log.
+    /// The revoked keys that have been enrolled as admins, in order. It reads only the index.
     pub fn revoked_admins(&self) -> Result<Vec<Key>> {
         let (mut scan, mut keys) = (self.index.scan(&IndexKey::of(Keyspace::RevokedAdmins))?, Vec::new());
         while let Some((key, _)) = scan.rest() {
@@ -152,7 +156,7 @@ impl<'a> RosterScan<'a> {
     pub fn next_chain(&mut self) -> Result<Option<Subtree>> {
         self.pass(self.chain.len())?;
         let Some((fields, _)) = self.scan.rest() else { return Ok(None) };
-        // Leaving a subtree would never get past an entry that is not in it.
+        // A malformed entry must be an error, or the scan would never get past it.
         let (chain, own_path) =
             self.health.watch(own_chain(fields).ok_or_else(|| damaged("an index entry is malformed")))?;
         self.chain.0.truncate(self.team_len);
@@ -200,7 +204,8 @@ impl<'a> RosterScan<'a> {
         Ok(Some(listing))
     }
 
-    /// Passes the entries that share `len` bytes with the current subtree's. A step is often enough.
+    /// Skips the entries that share their first `len` bytes with the current subtree's. It tries one step
+    /// before it seeks.
     fn pass(&mut self, len: usize) -> Result<()> {
         let prefix = &self.chain[..len];
         let is_within = |scan: &Scan| scan.entry().is_some_and(|entry| entry.starts_with(prefix));

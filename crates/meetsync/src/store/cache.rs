@@ -1,17 +1,17 @@
-//! The store's caches.
+//! The settings that the store's caches share.
 
 use std::hash::{BuildHasher, Hash};
 
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 
-/// The share of a cache that is kept for what has been asked for again. The crate's own 97% leaves newcomers
-/// too little room: a batch of facts is gone through several times, and each pass would fetch everything anew.
+/// The share of a cache that is kept for entries that were hit again. The crate's default of 97% leaves too
+/// little for new entries: a batch of facts is read several times, and each pass would miss.
 const HOT_SHARE: f64 = 0.25;
-/// Few, so that each is large enough to get its fair part of a batch.
+/// Few shards, so that each is large enough for its part of a batch.
 const SHARDS: usize = 8;
 
-/// A cache for items that weigh `capacity` in all. Its tables start with room for `items`.
+/// A cache whose entries may weigh `capacity` in all. It starts with room for `items` entries.
 pub fn new<K: Eq + Hash, V: Clone, W: Weighter<K, V> + Clone, B: BuildHasher + Clone + Default>(
     items: usize,
     capacity: u64,

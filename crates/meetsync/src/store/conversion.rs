@@ -1,8 +1,9 @@
-//! Converting the store of an earlier release, in two steps that are each safe against a crash.
+//! Converts the store of an earlier release, in two steps that are each safe against a crash.
 //!
-//! First the index is replaced, and the store is of this format. The log and the head are left as they are, so the
-//! start that follows deals with a torn commit, or with damage, as any other does. Then the log is written again,
-//! packed, as by a compaction that drops nothing. That only saves room, so it waits for a later start if it fails.
+//! The first step replaces the index, which makes the store one of the current format. It leaves the log and
+//! the head alone, so a torn commit or damage is handled as at any other start. The second step rewrites the
+//! log in packed form, like a compaction that drops nothing. It only saves space, so if it fails it is tried
+//! again at a later start.
 
 use super::Store;
 use super::compaction::Keep;
@@ -11,14 +12,16 @@ use super::health::Health;
 use super::manifest::Manifest;
 use super::view::View;
 
-/// The room that packing asks for, as a share of the old log. In the lab's world the packed log takes 39% and its
-/// index 22%, or twice that while all of it is merged. A store of small facts, or of admins and devices alone, can
-/// take more. Packing then stops when the room runs out, and removes what it has written.
+/// The free space that packing asks for, as a percentage of the old log. With the benchmarks' facts the
+/// packed log takes 39% and its index 22%, or twice that during a full merge. A store of small facts, or of
+/// only admins and devices, can take more. Packing then stops when space runs out, and removes what it has
+/// written.
 const USUAL_ROOM_PERCENT: u64 = 85;
 const RECORDS_PER_REPORT: usize = 1024;
 
 impl Store {
-    /// The first step, if it is due, and the first half of `progress`. The new runs cover what the old ones did.
+    /// The first step, if it is due. It reports the first half of `progress`. The new tables cover the same
+    /// part of the log as the old ones.
     pub(super) fn index_afresh(
         &self,
         manifest: &mut Manifest,
@@ -49,7 +52,7 @@ impl Store {
         })
     }
 
-    /// The second step, if it is due, and the second half of `progress`.
+    /// The second step, if it is due. It reports the second half of `progress`.
     pub(super) fn pack_log(&self, progress: &mut dyn FnMut(u64, u64)) {
         let is_due = self.manifest.lock().indexing.has_unconverted_records;
         let Some(old_bytes) = self.view().ok().filter(|_| is_due).map(|view| view.log.bytes_before(view.end))

@@ -30,7 +30,8 @@ impl From<io::Error> for StoreError {
     }
 }
 
-/// For a caller that can do without what is damaged. It cannot do without what may merely be out of reach.
+/// Turns damage into `None`, for a caller that can do without the data. A failed read stays an error, since
+/// the data may be intact.
 pub(super) fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
         Err(StoreError::Damaged(_)) => Ok(None),

@@ -1,4 +1,4 @@
-//! What all the store's files have in common: checksums, and telling damage from a read that fails.
+//! Helpers for all the store's files: checksums, retried reads and atomic replacement.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use crate::platform::{Disk, File};
 
 pub const CHECKSUM_BYTES: usize = 4;
 
-/// Covers where the bytes belong as well, so that a good block in the wrong place is noticed.
+/// The checksum also covers where the bytes belong, so a good block in the wrong place is noticed.
 pub fn checksum(place: u64, bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
     let mut hasher = crc32fast::Hasher::new();
     hasher.update(&place.to_le_bytes());
@@ -22,7 +22,7 @@ pub fn append_checksum(place: u64, bytes: &mut Vec<u8>, start: usize) {
     bytes.extend(checksum);
 }
 
-/// What was stamped, if it is intact.
+/// The bytes before the checksum, if it matches.
 pub fn strip_checksum(place: u64, checksummed: &[u8]) -> Option<&[u8]> {
     let (bytes, stored) = checksummed.split_last_chunk()?;
     (checksum(place, bytes) == *stored).then_some(bytes)
@@ -37,7 +37,8 @@ pub fn open(disk: &dyn Disk, name: &str) -> Result<Arc<dyn File>> {
     }
 }
 
-/// Tries a failed read again, so that one hiccup does not undo a long job, and then says where it failed.
+/// Retries a failed read, so that one transient error does not undo a long job. The final error names the
+/// file and the offset.
 struct Retrying {
     name: String,
     file: Arc<dyn File>,
@@ -88,7 +89,7 @@ pub fn read_into<'a>(file: &dyn File, offset: u64, buffer: &'a mut [u8]) -> Resu
     Ok(&buffer[..read])
 }
 
-/// A small, checksummed file.
+/// Reads a small file, and checks its checksum.
 pub fn read_whole(disk: &dyn Disk, name: &str) -> Result<Vec<u8>> {
     const MAX_BYTES: u64 = 16 << 20;
     let file = open(disk, name)?;
@@ -110,7 +111,7 @@ pub fn replace(disk: &dyn Disk, name: &str, bytes: &[u8]) -> Result<()> {
     let file = disk.create(&temporary)?;
     file.write_at(bytes, 0)?;
     file.sync()?;
-    // The files that this one names must not be lost while it survives.
+    // Make the names of the files that this one refers to durable first.
     disk.sync_names()?;
     disk.rename(&temporary, name)?;
     Ok(disk.sync_names()?)
@@ -120,7 +121,8 @@ pub fn temporary_name(name: &str) -> String {
     format!("{name}.new")
 }
 
-/// Whether a number that was read can be a position or a file's, and so is safe to add to.
+/// Whether a position or a file number that was read from disk is small enough for arithmetic on it not to
+/// overflow.
 pub fn is_in_range(number: u64) -> bool {
     number < 1 << 39
 }

@@ -1,4 +1,5 @@
-//! Once any read finds damage, nothing more is answered from the store until it has been mended.
+//! Tracks whether the store is damaged. Once any read finds damage, the store answers nothing until it has
+//! been repaired.
 
 use std::sync::{Arc, OnceLock};
 
@@ -6,10 +7,11 @@ use parking_lot::RwLock;
 
 use super::error::{Result, StoreError};
 
-/// Counts the repairs and compactions since the store was opened. What was known of one generation says nothing of the next.
+/// Counts the repairs and compactions since the store was opened. Positions and cached results are valid
+/// within one generation only.
 pub type Generation = u32;
 
-/// Those who asked to hear of changes.
+/// The callbacks that are run when the store changes.
 #[derive(Default)]
 pub struct Listeners(RwLock<Vec<Box<dyn Fn() + Send + Sync>>>);
 
@@ -34,7 +36,7 @@ pub struct Health {
 }
 
 impl Health {
-    /// For a reader whose failures say nothing of the store, and so are no cause for alarm.
+    /// For a reader whose failures do not mean that the store is damaged. It logs and notifies nothing.
     pub fn silent() -> Arc<Self> {
         Arc::new(Self { is_silent: true, ..Self::default() })
     }
@@ -48,7 +50,7 @@ impl Health {
         Self { whole_since: self.whole_since, ..self.after_repair() }
     }
 
-    /// Ends the use of this generation's views, whose positions mean nothing in the next.
+    /// Makes every view of this generation fail, since its positions mean nothing in the next.
     pub fn invalidate(&self) {
         let _ = self.damage.set("it was compacted during this call; try again".into());
     }
@@ -61,7 +63,7 @@ impl Health {
         self.damage().map_or(Ok(()), |what| Err(StoreError::Damaged(what.clone())))
     }
 
-    /// Passes a result on, taking note if it tells of damage.
+    /// Returns `result`, and records the damage if it reports any.
     pub fn watch<T>(&self, result: Result<T>) -> Result<T> {
         if let Err(StoreError::Damaged(what)) = &result
             && self.damage.set(what.clone()).is_ok()

@@ -1,4 +1,4 @@
-//! Which index entries a record gets. Commits, start-up and repair all index through here.
+//! Decides which index entries a record gets. Commits, start-up and repair all index through here.
 
 use std::sync::Arc;
 
@@ -16,7 +16,8 @@ impl View {
     /// Indexes the record that comes next in the log. It must be readable already.
     pub(super) fn index_record(&mut self, record: &Record) -> Result<()> {
         let fact = &record.fact;
-        // If it is pending, an old segment may have brought back what it lacked. It must be filed, to be found overdue.
+        // A repair may have brought back the `via` of a pending record. Index it as pending all the same, so
+        // that it is found and released later.
         match self.missing(fact)?.or(fact.via().filter(|_| record.pending)) {
             Some(via) => {
                 self.index.insert(IndexKey::waiting(&via).id(&fact.id()).bytes(&fact.author().0), record.at)
@@ -28,7 +29,7 @@ impl View {
         Ok(())
     }
 
-    /// Adds an entry of [`Keyspace::Items`], and keeps the sums in step.
+    /// Adds an entry to [`Keyspace::Items`], and updates the sums.
     pub(super) fn post(&mut self, address: &[u8], posting: Posting) {
         self.index.insert(posting.entry(address), posting.at);
         Arc::make_mut(&mut self.totals[Tier::of(address) as usize]).post(&posting);
@@ -116,7 +117,7 @@ impl View {
         if is_root {
             self.mark(&Subtree::default(), Role::Admin, key, at)?;
         }
-        // Live or not: a thief can hide its live slot behind any number of dead ones.
+        // Count cut-off enrollments too: a thief can hide its live slot behind any number of them.
         let highest = self.enrollments(key)?.next().transpose()?.map(|link| link.enrollment().role);
         let Some(role) = is_root.then_some(Role::Admin).or(highest) else { return Ok(()) };
         self.index_revoked_role(key, role, at);
@@ -155,7 +156,7 @@ impl View {
     }
 }
 
-/// The entries that are searched for when `fact` is added.
+/// The keys that are looked up when `fact` is added.
 pub(super) fn lookups(fact: &Fact) -> impl Iterator<Item = IndexKey> {
     let key = fact.subject().map(|key| IndexKey::revoked(&key));
     [id_entry(Keyspace::Ids, fact)]

@@ -1,8 +1,8 @@
-//! Finding a key's live enrollments, of which a thief can put any number of dead ones in front.
+//! Finds a key's live enrollments, although a thief can put any number of cut-off ones in front of them.
 //!
-//! Maintenance lists the dead ones in the index, so that passing one takes no read.
-//! What is cut off stays so, and a new enrollment goes behind the others of its role. So a search that has passed
-//! some never needs to pass them again. Remembering that is the only state here, and no answer depends on it.
+//! Maintenance lists the cut-off ones in the index, so skipping one takes no read of the log. What is cut off
+//! stays cut off, and a new enrollment sorts after the others of its role, so a search can resume where the
+//! last one stopped. A cache remembers those places. No answer depends on it.
 
 use std::sync::Arc;
 
@@ -18,7 +18,8 @@ use super::log::Position;
 use super::view::{EnrollmentLink, View};
 use crate::fact::{Key, Role};
 
-/// To have one long search forgotten, a thief must ask about as many other keys, which pays for it again.
+/// To evict one long search, a thief must ask about this many other keys, and those bytes pay for repeating
+/// it.
 const REMEMBERED: usize = 4096;
 /// A shorter search is cheaper to repeat than to keep.
 const WORTH_KEEPING: usize = 4;
@@ -26,10 +27,11 @@ const WORTH_KEEPING: usize = 4;
 /// Which live enrollments a search is for.
 #[derive(Clone, Copy)]
 pub struct EnrollmentFilter<'a> {
-    /// Searches with the same name must be the same in all else, and `test` must depend on nothing but the link.
+    /// The cache key. Filters with the same name must be the same in all else, and `test` must depend only on
+    /// its argument.
     pub name: [u8; 32],
     pub test: &'a dyn Fn(&EnrollmentLink) -> bool,
-    /// Those in a higher role are passed without a look.
+    /// Enrollments in a higher role are skipped unread.
     pub highest: Role,
 }
 
@@ -38,14 +40,14 @@ impl EnrollmentFilter<'_> {
         EnrollmentFilter { name: [0; 32], test: &|_| true, highest: Role::Admin };
 }
 
-/// How far the long searches have come, by key and name.
+/// How far the long searches have come, by key and by the filter's name.
 pub(super) struct SearchCache(Cache<(Key, [u8; 32]), SearchProgress>);
 
 #[derive(Clone, Copy, Default)]
 struct SearchProgress {
     /// It holds for the views whose logs end here or later.
     as_of: Position,
-    /// For each role, nothing that is wanted lies before this.
+    /// For each role, no matching enrollment lies before this position.
     from: [Position; 3],
 }
 
@@ -56,8 +58,8 @@ impl Default for SearchCache {
 }
 
 impl View {
-    /// The first live enrollment of `key` that is wanted, in the order of [`Self::enrollments`], and those among the
-    /// `further` enrollments after it.
+    /// The first live enrollment of `key` that matches, in the order of [`Self::enrollments`], and any
+    /// matches among the `further` enrollments after it.
     pub fn live_enrollments(
         &self,
         key: &Key,
@@ -67,7 +69,7 @@ impl View {
         let known = self.passed.0.get(&(*key, wanted.name)).filter(|known| known.as_of <= self.end);
         let mut progress = SearchProgress { as_of: self.end, ..known.unwrap_or_default() };
         let (links, passed) = self.search(key, wanted, further, &mut progress.from)?;
-        // A draft may yet fail.
+        // Cache nothing from a write transaction, which may yet fail.
         if passed >= WORTH_KEEPING && self.staged.is_empty() {
             self.passed.0.insert((*key, wanted.name), progress);
         }
@@ -84,7 +86,7 @@ impl View {
         Ok(!self.search(key, EnrollmentFilter::ANY, 0, &mut [since; 3])?.0.is_empty())
     }
 
-    /// Also moves `from` up to the first that it finds, and says how many it passed before that.
+    /// Also advances `from` to the first match, and returns how many enrollments it skipped before that.
     fn search(
         &self,
         key: &Key,
@@ -103,7 +105,7 @@ impl View {
                 scan.skip_to(&entries.clone().byte(role).position(start))?;
                 continue;
             }
-            // The first is nearly always live, so it is quicker to read it.
+            // The first is nearly always live, so the list of cut-off ones is opened only for the second.
             if passed == 1 && dead.is_none() {
                 dead = Some(self.index.scan(&IndexKey::dead(&key.0, 0)[..1 + SLOT_BYTES])?);
             }

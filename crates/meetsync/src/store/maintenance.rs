@@ -1,4 +1,7 @@
-//! Work in the background. Sealing and merging write a new run beside the readers and the writer, and swap it in.
+//! Background work: flushes, merges, repair, and the backlog that revocations leave.
+//!
+//! A flush or a merge writes a new sorted table while reads and commits go on, and takes the lock only to
+//! swap it in.
 
 use std::sync::Arc;
 
@@ -7,7 +10,8 @@ use super::error::Result;
 use super::index::{Index, SortedTable, TABLE_FILES};
 use super::view::View;
 
-/// The backlog adds entries without adding facts, so those in memory are counted too.
+/// The backlog adds entries without adding facts, so a flush is also due when the memtable has this many
+/// entries for each fact that it may hold.
 const MAX_ENTRIES_PER_FACT: usize = 8;
 
 /// Which work is under way.
@@ -17,7 +21,7 @@ pub(super) struct Jobs {
     repairing: bool,
     processing_backlog: bool,
     merging: Vec<u64>,
-    /// The last job failed, as on a full disk. Trying again at once would only spin.
+    /// The last job failed, as on a full disk. Retrying at once would only spin.
     stalled: bool,
     pub repaired: Option<String>,
 }
@@ -60,7 +64,7 @@ impl Store {
         self.run_job(job).map(|()| true)
     }
 
-    /// Empties the caches, and writes out the part of the index that is in memory if there is room.
+    /// Empties the caches, and flushes the memtable if the disk has room.
     pub fn release_memory(&self) -> Result<()> {
         let view = self.view()?;
         view.drop_caches();
@@ -73,7 +77,7 @@ impl Store {
         self.run_job(Job::Flush)
     }
 
-    /// The damage that was last mended.
+    /// The damage that was last repaired.
     pub fn repaired(&self) -> Option<String> {
         self.jobs.lock().repaired.clone()
     }
@@ -89,7 +93,7 @@ impl Store {
         };
         let mut jobs = self.jobs.lock();
         jobs.set_busy(&job, false);
-        // A job that has only just found damage leaves a repair to be done.
+        // A job that failed because it found damage is no stall: a repair is due next.
         jobs.stalled = result.is_err() && was_damaged == self.view().is_err();
         drop(jobs);
         self.health().listeners.notify();
@@ -107,7 +111,8 @@ impl Store {
         if !jobs.flushing && (view.unflushed >= most || has_many_entries) && !self.is_low_on_space() {
             return Some(Job::Flush);
         }
-        // On a tight disk nothing is sealed. Then only marks are worth the memory: a witness must have them all.
+        // A nearly full disk allows no flush. Then only marks are worth the memory, because a witness must
+        // have them all.
         let has_backlog = !view.backlog.is_empty()
             && (!has_many_entries || (self.is_low_on_space() && !view.has_all_marks()));
         let tables = &view.index.tables;
@@ -128,7 +133,7 @@ impl Store {
         Ok(())
     }
 
-    /// Writes out what `view` has in memory. Of two that race, the later has nothing to add and is dropped.
+    /// Writes the memtable of `view` to a new sorted table. If two flushes race, the later one is dropped.
     pub(super) fn flush(&self, view: &View) -> Result<()> {
         let table =
             view.index.unflushed().write_table(&*self.disk, self.new_table_number(), view.context.clone())?;
@@ -181,8 +186,9 @@ impl Store {
     }
 }
 
-/// The newest runs, if together they have outgrown the one before them by half. So each entry is rewritten about
-/// once for every tripling, and a large run, which may be shared with other devices, is left alone longest.
+/// The newest tables, if together they are 1.5 times as large as the one before them. So each entry is
+/// rewritten about once for every tripling, and a large table, which other devices may share, is left alone
+/// longest.
 pub(super) fn due_to_merge(tables: &[Arc<SortedTable>]) -> &[Arc<SortedTable>] {
     let newer = |first: usize| tables[first + 1..].iter().map(|table| table.bytes).sum::<u64>();
     let first = (0..tables.len()).find(|first| newer(*first) >= tables[*first].bytes * 3 / 2);

@@ -1,7 +1,8 @@
-//! The manifest: which files make up the store. Replacing it is what puts a new file in force.
+//! The manifest lists the files that make up the store. A new file takes effect when the manifest is
+//! atomically replaced.
 //!
-//! The file is the store's format, a [`Header`] and an [`Indexing`]. The header is frozen, and is all that a later
-//! release needs in order to find the facts. What follows it may change with the format.
+//! It holds the store's format, a [`Header`] and an [`Indexing`]. The header's layout is frozen, and is all
+//! that a later release needs in order to find the facts. What follows it may change with the format.
 
 use std::sync::Arc;
 
@@ -33,7 +34,7 @@ pub struct Manifest {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Header {
     pub network: NetworkId,
-    /// The head has the same.
+    /// The head must have the same id.
     pub id: StoreId,
     /// The parts of the log that are never written again.
     pub closed: Vec<Extent>,
@@ -41,30 +42,32 @@ pub struct Header {
     pub segment: Position,
     /// Segments that a compaction has not finished writing, or not finished removing.
     pub discarded: Vec<Position>,
-    /// The runs cover the log up to here. The rest is indexed afresh at each start.
+    /// The sorted tables cover the log up to here. The rest is replayed into the memtable at each start.
     pub indexed: Position,
-    /// Tells the log up to there from an old copy that went another way, which the runs would misread.
+    /// A checksum of the log up to `indexed`. It detects an old copy of the log that has diverged, which the
+    /// tables would misread.
     pub log_checksum: u32,
     /// Where the log went on after the last repair or compaction.
     pub rebuilt_at: Position,
     /// The store has held all that a peer held, and lost nothing since.
     pub caught_up: bool,
-    /// It has caught up only from peers in this branch.
+    /// Set while the store has caught up only from peers in this branch.
     pub unconfirmed_branch: Option<Subtree>,
     /// The key that this store was made together with, if it has lost nothing since.
     pub made_with: Option<Key>,
-    /// Damage that was found and is not yet mended, so that a restart does not forget it.
+    /// Damage that was found and is not yet repaired, so that a restart does not forget it.
     pub damage: Option<String>,
 }
 
-/// What a conversion makes afresh.
+/// The state of the index, which a conversion rebuilds.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Indexing {
     /// Oldest first.
     pub tables: Vec<u64>,
-    /// The runs' fingerprint. Their numbers do not identify them, since a crash or a wipe frees those again.
+    /// The tables' fingerprint. Their numbers do not identify them, since a number can be used again after a
+    /// crash or a wipe.
     pub fingerprint: u64,
-    /// What was left to do to the index when the last run was written.
+    /// The backlog as it was at the last flush.
     pub backlog: Arc<Backlog>,
     pub(super) recently_revoked: Arc<RecentlyRevoked>,
     /// The subtrees that have neared their allowances. Only a hint, which saves searching the tree for them.
@@ -106,7 +109,7 @@ impl Header {
         }
     }
 
-    /// Drops all that the header says of how complete the store is.
+    /// Forgets that the store had caught up, and that it was made together with its key.
     pub fn forget_past(&mut self) {
         (self.caught_up, self.made_with) = (false, None);
     }
@@ -162,14 +165,15 @@ impl Manifest {
         files::write_whole(disk, MANIFEST, postcard::to_stdvec(&parts).map_err(std::io::Error::other)?)
     }
 
-    /// Names the runs of a view that has nothing in memory.
+    /// Records the tables of a view whose memtable is empty.
     pub fn take_index_of(&mut self, view: &View) {
         let (tables, indexing) = (&view.index.tables, &mut self.indexing);
         (indexing.tables, indexing.fingerprint) = (numbers(tables), SortedTable::fingerprint(tables));
         (indexing.backlog, indexing.recently_revoked) = (view.backlog.clone(), view.recently_revoked.clone());
     }
 
-    /// After a repair or a compaction: the runs cover every closed extent, and the segment is new.
+    /// After a repair or a compaction: records that the tables cover every closed extent, and that the
+    /// segment is new.
     pub fn close_log(&mut self, disk: &dyn Disk) -> Result<()> {
         self.log_checksum = self.log_checksum_up_to(disk, self.segment)?;
         (self.indexed, self.rebuilt_at) = (self.segment, self.segment);
@@ -193,7 +197,7 @@ impl Manifest {
         Log::open(disk, &self.extents(), self.network, health)
     }
 
-    /// Sums up the log before `end` by the last checksum of each extent.
+    /// A checksum of the log before `end`: the sum of the last checksum in each extent.
     pub fn log_checksum_up_to(&self, disk: &dyn Disk, end: Position) -> Result<u32> {
         self.extents().iter().filter(|extent| extent.start < end).try_fold(0u32, |sum, extent| {
             let segment = files::open(disk, &SEGMENTS.name(extent.segment))?;
@@ -202,7 +206,7 @@ impl Manifest {
         })
     }
 
-    /// Removes the runs that an interrupted merge or repair left. It removes no segment.
+    /// Removes the sorted tables that an interrupted merge or repair left behind.
     pub fn remove_other_tables(&self, disk: &dyn Disk) -> Result<()> {
         for number in
             TABLE_FILES.list(disk)?.into_iter().filter(|number| !self.indexing.tables.contains(number))

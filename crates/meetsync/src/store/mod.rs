@@ -1,8 +1,9 @@
-//! The grow-only set on disk, and its indexes.
+//! The grow-only set of facts on disk, and its index.
 //!
-//! Facts are packed, appended to a checksummed log and never moved. The index over them is a few immutable sorted
-//! runs, plus the log's newest records in memory; a manifest says which files are in force. Readers work on
-//! an immutable [`View`], and the one writer on a [`WriteTransaction`]. `journal/storage.md` has the reasons.
+//! Facts are packed and appended to a checksummed log. The index over the log is an LSM tree: a memtable for
+//! the newest records, and a few immutable sorted tables. A manifest lists the files that are in use. Readers
+//! work on an immutable [`View`], and the single writer on a [`WriteTransaction`]. `journal/storage.md` has
+//! the reasons.
 
 pub mod address;
 mod appender;
@@ -74,11 +75,12 @@ pub use transaction::WriteTransaction;
 pub use usage::{Entitlement, Usage, cost_of};
 pub use view::{EnrollmentLink, View};
 
-/// Goes up with every change to the log, the index or the manifest. From 12 on, a release must convert
-/// the stores of those before it, and each format leaves a fixture in `tests/library/frozen`.
+/// Goes up with every change to the format of the log, the index or the manifest. A release must convert
+/// every format from 12 on, and each format has a fixture in `tests/library/frozen`.
 pub const STORE_FORMAT: u32 = 13;
 
-/// Drawn when a store is made. It tells the files of one life of a folder from those of a life before a wipe.
+/// A random number, drawn when a store is made. It tells this store's files from those that were in the same
+/// folder before a wipe.
 pub type StoreId = u64;
 
 /// Whether a fact's author has the right, given that its `via`, if it has one, is held.
@@ -86,9 +88,9 @@ pub type RightsCheck = Arc<dyn Fn(&View, &Fact) -> Result<bool> + Send + Sync>;
 
 #[derive(Clone)]
 pub struct StoreOptions {
-    /// Those of the charter, which have slots without enrollments.
+    /// The charter's roots, which are trusted without an enrollment.
     pub roots: Arc<[Key]>,
-    /// A random number, in case a store has to be made.
+    /// The id to use if a new store has to be made.
     pub new_id: StoreId,
     pub flush_after_facts: usize,
     pub reserve_bytes: u64,
@@ -98,17 +100,18 @@ pub struct StoreOptions {
     pub verify_threads: usize,
 }
 
-/// Locks are taken in the order of their fields.
+/// To avoid deadlock, locks are taken in the order of these fields.
 pub struct Store {
     disk: Arc<dyn Disk>,
     options: StoreOptions,
     /// Held for the whole of a compaction, a repair or a snapshot.
     exclusive_job: Mutex<()>,
-    /// Held while the manifest is replaced, which commits need not wait for.
+    /// Held while the manifest is replaced. Commits do not wait for it.
     manifest: Mutex<Manifest>,
-    /// Held by whoever is about to replace `current`. Empty if the store was damaged when it was opened.
+    /// The commit lock, held by whoever is about to replace `current`. `None` if the store was damaged when
+    /// it was opened.
     appender: Mutex<Option<Appender>>,
-    /// How many commits wait for that.
+    /// How many commits are waiting for the commit lock.
     commits_waiting: AtomicUsize,
     jobs: Mutex<Jobs>,
     current: RwLock<View>,
@@ -116,7 +119,7 @@ pub struct Store {
     next_table: AtomicU64,
 }
 
-/// The parts of the manifest that must be readable while it is being written.
+/// A copy of the parts of the manifest that must stay readable while it is being written.
 struct ManifestCache {
     lineage: Lineage,
     caught_up: bool,
@@ -140,7 +143,8 @@ impl ManifestCache {
 impl Store {
     /// The facts as they are now, unless the store is damaged.
     pub fn view(&self) -> Result<View> {
-        // Checked under the lock, or a compaction could retire the view in between, and that would pass for damage.
+        // Check under the lock. Otherwise a compaction could invalidate the view in between, which would look
+        // like damage.
         let view = self.current.read();
         view.check().map(|()| view.clone())
     }
@@ -150,13 +154,13 @@ impl Store {
         self.manifest_cache.read().caught_up
     }
 
-    /// Whether it has caught up, and on more than the word of one branch.
+    /// Whether the store has caught up, and not only from peers in one branch of the tree.
     pub fn is_confirmed(&self) -> bool {
         let manifest_cache = self.manifest_cache.read();
         manifest_cache.caught_up && manifest_cache.unconfirmed_branch.is_none()
     }
 
-    /// The one branch from which it has caught up, until another confirms that.
+    /// The only branch from which the store has caught up, until a peer from another branch confirms it.
     pub fn unconfirmed_branch(&self) -> Option<Subtree> {
         let manifest_cache = self.manifest_cache.read();
         manifest_cache.unconfirmed_branch.clone().filter(|_| manifest_cache.caught_up)

@@ -1,4 +1,5 @@
-//! Opening a store. It reads the manifest, each run's totals and the log's unsealed tail, whatever the size.
+//! Opens a store. However large it is, this reads only the manifest, each table's totals and the unflushed
+//! tail of the log.
 
 use std::sync::Arc;
 
@@ -15,8 +16,8 @@ use crate::fact::NetworkId;
 use crate::platform::Disk;
 
 impl Store {
-    /// Opens the store on `disk`, or makes an empty one. A damaged store opens, in order to be mended.
-    /// `progress` is called only if it has to be converted.
+    /// Opens the store on `disk`, or makes an empty one. A damaged store opens too, so that it can be
+    /// repaired. `progress` is called only during a conversion.
     pub fn open(
         disk: Arc<dyn Disk>,
         network: NetworkId,
@@ -79,7 +80,7 @@ fn has_facts_from(disk: &dyn Disk, start: Position, except: &[Position]) -> Resu
     Ok(false)
 }
 
-/// Puts a manifest in force whose segment is a new one.
+/// Writes a manifest, with a new, empty segment and its head.
 pub(super) fn create(disk: &dyn Disk, manifest: Manifest) -> Result<Manifest> {
     Appender::create_segment(disk, manifest.segment)?;
     Head::create(disk, manifest.id, manifest.segment)?;
@@ -110,20 +111,21 @@ pub(super) fn load(
     }
     let unacknowledged = whole_commits_after(disk, manifest, &appender)?;
     if !unacknowledged.is_empty() {
-        // They may be in the page cache alone, even marked clean after a failed sync, so write them again.
+        // They may be only in the page cache, which a failed sync can even mark clean, so write them again.
         appender.overwrite_tail(&unacknowledged)?;
     }
     for record in view.log.records(manifest.indexed, appender.end()) {
         view.index_record(&record?)?;
     }
     appender.discard_tail()?;
-    // The manifest that was read must be the durable one before the runs of any other are removed.
+    // Make the manifest that was read durable before removing the tables that another one may name.
     disk.sync_names()?;
     manifest.remove_other_tables(disk)?;
     Ok((view, appender))
 }
 
-/// Commits that reached the log but not the head. Keeping them makes an old copy of the head harmless.
+/// The commits that reached the log but not the head. Keeping them makes it harmless if the head is an old
+/// copy.
 fn whole_commits_after(disk: &dyn Disk, manifest: &Manifest, appender: &Appender) -> Result<Vec<u8>> {
     // A torn record is expected here, so this reader reports to nobody.
     let (log, mut whole) = (manifest.open_log(disk, Health::silent())?, appender.end());

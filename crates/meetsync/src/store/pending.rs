@@ -1,4 +1,4 @@
-//! Looking pending facts up by what they wait for. Their entries stay after that has come.
+//! Looks up pending facts by the `via` that they wait for. Their index entries remain after it has arrived.
 
 use std::collections::BTreeMap;
 
@@ -21,7 +21,7 @@ impl View {
         self.listed(IndexKey::waiting(missing))
     }
 
-    /// The pending facts whose `via` has come. Some are invalid.
+    /// The pending facts whose `via` has arrived. Some may be invalid.
     pub fn overdue(&self) -> Result<Vec<Fact>> {
         let mut facts = Vec::new();
         let mut scan = self.index.scan(&IndexKey::of(Keyspace::Waiting))?;
@@ -60,7 +60,7 @@ impl View {
         Ok(pending)
     }
 
-    /// Whether the fact is held that an entry with these fields waited for.
+    /// Whether the fact that this entry waited for is now held.
     fn has_come(&self, fields: &[u8]) -> Result<bool> {
         fields.first_chunk().map_or(Ok(false), |missing| Ok(self.get(&FactId(*missing))?.is_some()))
     }

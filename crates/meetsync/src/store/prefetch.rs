@@ -1,7 +1,8 @@
-//! Doing a large commit's lookups beforehand, so that several threads can share them.
+//! Does a large commit's index lookups beforehand, on several threads.
 //!
-//! A commit is serial, and most of it is searching the runs: for the enrollments that its facts name, and to
-//! find that they are new. Runs never change, so that can be done before the lock is taken.
+//! A commit runs on one thread, and spends most of its time searching the sorted tables: for the enrollments
+//! that its facts name, and to confirm that the facts are new. The tables never change, so this can be done
+//! before the lock is taken.
 
 use std::collections::HashMap;
 use std::sync::Arc;

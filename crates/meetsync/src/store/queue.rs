@@ -6,7 +6,7 @@ use super::error::Result;
 use super::index::Index;
 use super::index::entry::{IndexKey, Keyspace};
 
-/// Its entries are numbered. Those below `head` are done with.
+/// Entries are numbered in order. Those below `head` have been popped.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct PersistentQueue {
     head: u64,
@@ -29,7 +29,8 @@ impl PersistentQueue {
         }
         let scan = index.scan(&IndexKey::of(keyspace).bytes(&self.head.to_be_bytes()))?;
         let bytes = scan.rest().map(|(bytes, _)| bytes.to_vec());
-        // Without that entry the index is not this queue's, and waiting for it would never end.
+        // If the entry is missing, the index does not match this queue. Empty the queue rather than wait for
+        // ever.
         self.head = if bytes.is_some() { self.head + 1 } else { self.tail };
         Ok(bytes)
     }

@@ -1,4 +1,7 @@
-//! The roots, admins and devices that were revoked last, in a list that no subtree can crowd others out of.
+//! The most recently revoked roots, admins and devices, which a meeting announces first.
+//!
+//! The list is capped, and the cap is shared fairly down the tree, so a thief's revocations push out only its
+//! own.
 
 use std::cmp::Reverse;
 
@@ -12,13 +15,13 @@ use crate::fact::limits::MAX_CHAIN;
 use crate::fact::{Date, Key};
 
 const KEPT: usize = 256;
-/// So many of the last to come are put in the order of their dates.
+/// This many of the newest entries are reordered by their dates.
 const DATED: usize = 12;
-/// How many of the first may lie under one root, one of its children, and so on down. Below the root, each leaves
-/// room for a sibling.
+/// How many of the leading entries may lie under one root, under one of its children, and so on. Below the
+/// root, each figure leaves room for a sibling.
 const MOST_IN_SUBTREE: [usize; 3] = [5, 3, 2];
 
-/// Their [homes](View::first_subtree), the last to be revoked first.
+/// The [first subtree](View::first_subtree) of each key, the most recently revoked first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct RecentlyRevoked(Vec<Subtree>);
 
@@ -30,7 +33,8 @@ impl RecentlyRevoked {
         }
     }
 
-    /// Steps down into the child with the most entries, while that has more than its share. Further down, a share is one.
+    /// The entry to evict. It descends into the child with the most entries for as long as that has more than
+    /// its share, which is one at the lower levels.
     fn oldest_in_busiest_subtree(&self) -> usize {
         let mut places = (0..self.0.len()).collect_vec();
         for level in 0..=MAX_CHAIN {
@@ -46,11 +50,11 @@ impl RecentlyRevoked {
 }
 
 impl View {
-    /// Newest first, but those of a subtree that has had its share go behind the others.
+    /// Newest first, except that the keys of a subtree that has had its share go to the back.
     ///
-    /// One that came late may be old news to everyone else, so dates count for more than arrival. But any date can be
-    /// wrong, and one that was kept on paper is old.
-    /// So they only reorder the last few, and the very last stays first.
+    /// A revocation that arrived late may be old news to everyone else, so its date is a better guide than
+    /// its arrival. But a date can be wrong, and a revocation that was signed in advance has an old one. So
+    /// dates reorder only the newest few, and the last to arrive stays first.
     pub fn recently_revoked(&self) -> Result<Vec<Key>> {
         let (last, earlier) = self.recently_revoked.0.split_at(self.recently_revoked.0.len().min(DATED));
         let mut dated = Vec::new();
@@ -80,7 +84,8 @@ impl View {
     }
 }
 
-/// The subtree at that level which an entry counts against. It is never that of its own key, which a thief could fill.
+/// The subtree at `level` that an entry counts against. It is never the revoked key's own, which a thief
+/// could fill.
 fn branch(first_subtree: &Subtree, level: usize) -> (&[Key], bool) {
     (&first_subtree[..first_subtree.len().min(level + 1)], first_subtree.len() > level + 1)
 }

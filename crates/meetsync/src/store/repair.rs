@@ -1,8 +1,9 @@
-//! Mending a damaged store: keep every intact record where it is, and index them all afresh.
+//! Repairs a damaged store: keeps every intact record where it is, and rebuilds the index.
 //!
-//! No byte of a segment changes, since a snapshot may share it. If any acknowledged fact is gone, the store
-//! is no longer caught up, and so the device answers nothing until a complete meeting has brought it back.
-//! A read that fails ends the repair, to be begun again: only bytes that were seen to be wrong are given up.
+//! No byte of a segment changes, since a snapshot may share the file. If any acknowledged fact is gone, the
+//! store no longer counts as caught up, so the device answers nothing until a complete meeting has brought
+//! the fact back. A failed read aborts the repair, which is tried again later: only bytes that were read and
+//! found wrong are given up.
 
 use std::sync::Arc;
 
@@ -21,7 +22,7 @@ use super::view::View;
 use super::{ManifestCache, Store, files, opening};
 use crate::fact::NetworkId;
 
-/// Whoever rebuilds the index is in a hurry, and can spare more memory than a device at rest.
+/// Rebuilding the index flushes this many times less often, since speed then matters more than memory.
 const FLUSH_FACTOR: usize = 8;
 
 impl Store {
@@ -33,7 +34,7 @@ impl Store {
         let damaged = self.health();
         let what = damaged.damage().cloned().unwrap_or_default();
         let head = unless_damaged(Head::read(disk))?;
-        // A head from before the manifest's time cannot say how much of the log was acknowledged.
+        // A head that is older than the manifest cannot say how much of the log was acknowledged.
         let is_current = |head: &Head| head.end >= manifest.indexed.max(manifest.segment);
         let fits = head.filter(is_current).map_or(Ok(false), |head| head.fits(disk, &manifest));
         let is_same_log = unless_damaged(fits)? == Some(true)
@@ -56,7 +57,8 @@ impl Store {
         for segment in segments.iter().filter(|segment| segment.end > acknowledged) {
             self.make_durable(segment, acknowledged)?;
         }
-        // A manifest from before a wipe must not come to fit the head by way of a repair.
+        // Take a new id unless the head has the same, so that a repair never makes a manifest from before a
+        // wipe match the head.
         let is_same_store = head.is_some_and(|head| head.store == manifest.id);
         let mut repaired =
             Manifest::empty(manifest.network, if is_same_store { manifest.id } else { self.options.new_id });
@@ -109,8 +111,9 @@ impl Store {
         Ok(segments)
     }
 
-    /// Segments overlap if one is from an old copy with another history. There is no telling which, so the records
-    /// from the `first` that overlaps on, which may refer to each other, get new positions from `start` on.
+    /// Segments overlap if one comes from an old copy of the log that has diverged. There is no telling
+    /// which. So all records from the `first` overlapping segment on, which may refer to each other, are
+    /// copied to new positions from `start` on.
     fn move_segments(
         &self,
         network: NetworkId,
@@ -128,7 +131,7 @@ impl Store {
             let position = |record: &Result<Record>| record.as_ref().ok().map(|record| record.at);
             let merged = readings.kmerge_by(|a, b| position(a) < position(b));
             let mut expected = old.start;
-            // Failures are no duplicates of each other: a read that keeps failing gives them without end.
+            // Never treat errors as duplicates: a read that keeps failing yields them without end.
             for record in merged.dedup_by(|a, b| a.is_ok() && position(a) == position(b)) {
                 let record = record?;
                 // A gap stays one, so that what follows it is verified.
@@ -150,8 +153,8 @@ impl Store {
         Ok(Extent { segment: start, start, end })
     }
 
-    /// The logs that `last` may be the end of: with all the `earlier` segments, or without one that overlaps another.
-    /// Where two overlap, the later hides what the records of `last` may refer to in the other.
+    /// The logs that `last` may be the end of: with all the `earlier` segments, or without one that overlaps
+    /// another. Where two overlap, the later one hides records in the other that `last` may refer to.
     fn readings(&self, network: NetworkId, earlier: &[Extent], last: Extent) -> Result<Vec<Log>> {
         let hides =
             |one: &&Extent| earlier.iter().any(|other| other.start < one.start && one.start < other.end);
@@ -163,7 +166,8 @@ impl Store {
         earlier.iter().filter(hides).map(Some).chain([None]).map(open).collect()
     }
 
-    /// Records beyond the head are kept too, and they may be in the page cache alone, even marked clean.
+    /// Rewrites and syncs the records beyond the head. They are kept too, but may be only in the page cache,
+    /// even marked clean.
     fn make_durable(&self, segment: &Extent, acknowledged: Position) -> Result<()> {
         const CHUNK_BYTES: usize = 1 << 20;
         let file = files::open(&*self.disk, &SEGMENTS.name(segment.segment))?;
@@ -211,7 +215,7 @@ impl Store {
         Ok(view)
     }
 
-    /// Files a record, unless its fact is held already, in a view that no manifest names yet.
+    /// Indexes a record, unless its fact is already held, in a view that no manifest names yet.
     pub(super) fn index_privately(&self, view: &mut View, record: &Record) -> Result<()> {
         if view.get(&record.fact.id())?.is_none() {
             view.end = record.at;
@@ -223,9 +227,9 @@ impl Store {
         Ok(())
     }
 
-    /// Seals and merges a view that no manifest names yet.
+    /// Flushes and merges a view that no manifest names yet.
     pub(super) fn flush_privately(&self, view: &mut View) -> Result<()> {
-        // Even an empty run takes 27 KB.
+        // Even an empty table takes 27 KB.
         if view.index.entries_in_memory() == 0 {
             return Ok(());
         }

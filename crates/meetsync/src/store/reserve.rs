@@ -1,7 +1,7 @@
-//! Room kept back for revocations.
+//! The **reserve**: disk space that is kept for revocations.
 //!
-//! The store stops taking other facts before the disk is full. Another program may fill it all the same, so
-//! a file of zeros is held too, and given up for a revocation that would not fit.
+//! The store stops taking other facts before the disk is full. Another program may fill the disk anyway, so
+//! the store also holds a file of zeros, which it deletes when a revocation would not fit.
 
 use super::Store;
 use super::error::Result;
@@ -10,10 +10,10 @@ const RESERVE: &str = "reserve";
 /// About a thousand revocations.
 const MAX_RESERVE_BYTES: u64 = 256 << 10;
 
-/// How much of the room for revocations has gone, to this store or to another program, and how much is left.
+/// How much of the reserve has been used, by this store or by another program, and how much is left.
 pub struct Reserve {
     pub used: u64,
-    /// The file of zeros is counted.
+    /// Includes the file of zeros.
     pub left: u64,
 }
 
@@ -23,8 +23,8 @@ impl Store {
         !self.has_room_for(0)
     }
 
-    /// Whether a commit of so many bytes would reach well into that room. It may reach a little way, so that
-    /// a disk which refuses facts of the usual size is also one that says that it is full.
+    /// Whether a commit of this size would use more than a sixteenth of the reserve. That margin ensures that
+    /// a disk which declines ordinary facts also reports itself as full.
     pub fn needs_reserve_for(&self, bytes: u64) -> bool {
         !self.has_room_for(bytes.saturating_sub(self.options.reserve_bytes / 16))
     }
@@ -41,7 +41,7 @@ impl Store {
         self.disk.free_bytes().map_or(true, |free| free.saturating_sub(bytes) >= self.options.reserve_bytes)
     }
 
-    /// Takes the reserve, if it is not held and there is room.
+    /// Creates the file of zeros, if it is missing and there is room.
     pub(super) fn keep_reserve(&self) {
         let size = self.options.reserve_bytes.min(MAX_RESERVE_BYTES);
         let take = || -> Result<()> {
@@ -61,7 +61,7 @@ impl Store {
         self.disk.open(RESERVE).and_then(|file| file.size()).unwrap_or(0)
     }
 
-    /// Says whether there was anything to give up.
+    /// Deletes the file of zeros, and returns whether there was one.
     pub(super) fn release_reserve(&self) -> bool {
         // Some file systems free the space only once the removal is durable.
         self.disk.remove(RESERVE).and_then(|()| self.disk.sync_names()).is_ok()

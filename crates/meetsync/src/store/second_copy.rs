@@ -1,8 +1,9 @@
-//! The file that holds a second copy of some facts, on a disk other than the store's.
+//! The file format of the second copy, which lives outside the store's folder. `ingest/second_copy.rs`
+//! decides what goes in it.
 //!
-//! It is a series of batches. Each is some facts, every one with its length and a checksum, and then a
-//! [`Checkpoint`] of fixed size. So a start reads only the end of it, and damage costs only the facts that it hits.
-//! Like the manifest's header, this layout is frozen.
+//! The file is a series of batches. Each has some facts, every one with its length and a checksum, and then a
+//! [`Checkpoint`] of fixed size. So a start needs to read only the end of the file, and damage costs only the
+//! facts that it hits. This layout is frozen.
 
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -15,12 +16,13 @@ use super::{Store, StoreId};
 use crate::fact::{Fact, NetworkId};
 use crate::platform::{Disk, File};
 
-/// No more is read of a file that has grown by some accident.
+/// Bounds what is read of a file that has grown by accident.
 const MAX_READ_BYTES: u64 = 64 << 20;
 /// A checkpoint, the length of its batch's facts, and a checksum of both and of those facts.
 const TRAILER_BYTES: usize = 6 * size_of::<u64>() + CHECKSUM_BYTES;
 
-/// While it stays the same, a store has only gained facts, unless its files were put back to an old copy.
+/// Identifies a store since its last repair or compaction. While it stays the same, the store has only gained
+/// facts, unless its files were put back to an old copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Lineage {
     pub(super) store: StoreId,
@@ -40,7 +42,7 @@ pub struct Checkpoint {
     log_checksum: u64,
     /// Where the log ended.
     pub end: Position,
-    /// The copy has yet to take what the log holds before this position.
+    /// The log before this position has not been copied yet.
     pub unread_before: Position,
 }
 
@@ -52,7 +54,7 @@ impl Store {
         view.check().map(|()| Checkpoint { lineage, log_checksum, end: view.end, unread_before })
     }
 
-    /// Whether the store still holds all that it held then.
+    /// Whether the store still holds all that it held at `checkpoint`.
     pub fn has_passed(&self, view: &View, checkpoint: &Checkpoint) -> Result<bool> {
         let log_checksum = || {
             Ok(u64::from(u32::from_le_bytes(view.log.log_checksum_before(checkpoint.end)?))
@@ -93,7 +95,7 @@ impl CopyFile {
         Ok(batch_before(&*file, self.size)?.map(|(_, checkpoint)| checkpoint).filter(is_durable))
     }
 
-    /// Reads all of the file, and says whether it is as it was left.
+    /// Reads the whole file, and returns whether it is as it was written.
     pub fn is_intact(&self) -> Result<bool> {
         let Some(file) = unless_damaged(files::open(&*self.disk, &self.name))? else { return Ok(false) };
         let mut end = self.size;
@@ -131,14 +133,15 @@ impl CopyFile {
         Ok(())
     }
 
-    /// Needs nothing of the store. It ends in a checkpoint that no store has passed, so the next start reads it all.
+    /// Adds facts without reading the store. The file then ends in a checkpoint that matches no store, so the
+    /// next start reads all of it.
     pub fn add_without_checkpoint(&mut self, facts: Vec<Fact>) -> Result<()> {
         let lineage = Lineage { store: 0, rebuilt_at: 0 };
         let never = Checkpoint { lineage, log_checksum: 0, end: Position::MAX, unread_before: Position::MAX };
         self.replace(&[self.salvage()?, facts].concat(), &never)
     }
 
-    /// Fails if [`Self::replace`] surely would, which takes far longer to find out.
+    /// Fails quickly if the disk has no room for [`Self::replace`].
     pub fn check_room(&self) -> Result<()> {
         let temporary = self.disk.create(&files::temporary_name(&self.name))?;
         Ok(temporary.write_at(&[0], 0).and_then(|()| {
@@ -153,7 +156,7 @@ impl CopyFile {
     /// A crash leaves the old file or the new.
     pub fn replace(&mut self, facts: &[Fact], checkpoint: &Checkpoint) -> Result<()> {
         let mut bytes = batch(0, facts, checkpoint);
-        // An empty batch after it spares every start the reading of a large one.
+        // End with an empty batch, so that a start does not have to read the large one.
         bytes.extend(batch(bytes.len() as u64, &[], checkpoint));
         files::replace(&*self.disk, &self.name, &bytes)?;
         self.size = bytes.len() as u64;
@@ -161,7 +164,7 @@ impl CopyFile {
     }
 }
 
-/// Where the batch begins that ends at `end`, and its checkpoint, if it is intact.
+/// The start and the checkpoint of the batch that ends at `end`, if it is intact.
 fn batch_before(file: &dyn File, end: u64) -> Result<Option<(u64, Checkpoint)>> {
     let Some(at) = end.checked_sub(TRAILER_BYTES as u64) else { return Ok(None) };
     let trailer = files::read(file, at, TRAILER_BYTES)?;

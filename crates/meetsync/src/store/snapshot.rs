@@ -1,4 +1,5 @@
-//! Snapshots: a store's immutable files under other names, with a manifest and the charter.
+//! Snapshots. A snapshot is a folder that shares a store's immutable files, and has its own manifest and the
+//! charter.
 
 use std::sync::Arc;
 
@@ -16,7 +17,8 @@ const CHARTER: &str = "charter";
 const ATTESTATION: &str = "voucher";
 
 impl Store {
-    /// Writes a snapshot of all that is held to an empty disk. If that has caught up, it returns a view of it.
+    /// Writes a snapshot of the whole store to an empty disk. If the store is confirmed, it returns a view of
+    /// what was written.
     pub fn snapshot(&self, to: &dyn Disk, charter: &Fact) -> Result<Option<View>> {
         if !to.list()?.is_empty() {
             return Err(StoreError::NotEmpty);
@@ -31,7 +33,7 @@ impl Store {
             if view.unflushed > 0 || view.index.entries_in_memory() > 0 {
                 self.flush(&view)?;
             }
-            // Held to the end, so that no merge removes a run before it is shared.
+            // Hold the lock to the end, so that no merge removes a table before it is shared.
             let mut manifest = self.manifest.lock();
             if view.unflushed > 0 && manifest.indexed < view.end {
                 continue;
@@ -46,7 +48,8 @@ impl Store {
         }
     }
 
-    /// Goes on in a new segment, so that the current one never changes again. Returns all that is then closed.
+    /// Starts a new segment, so that the current one never changes again. Returns a view of all the closed
+    /// segments.
     fn close_segment(&self, manifest: &mut Manifest) -> Result<View> {
         let disk = &*self.disk;
         let mut appender = self.appender.lock();
@@ -73,7 +76,7 @@ fn share_files(manifest: &Manifest, from: &dyn Disk, to: &dyn Disk) -> Result<()
     Ok(names.iter().try_for_each(|name| platform::share(name, from, to))?)
 }
 
-/// A snapshot, opened for reading. Nothing in it is taken on trust by being here.
+/// A snapshot, opened for reading. Its contents have not been verified.
 pub struct Snapshot {
     disk: Arc<dyn Disk>,
     manifest: Manifest,
@@ -96,7 +99,7 @@ impl Snapshot {
         &self.charter
     }
 
-    /// What the device that took it added, to show that it had caught up. The store does not read it.
+    /// The attestation of the device that took the snapshot, if any. The store does not interpret it.
     pub(crate) fn voucher(&self) -> Result<Option<Vec<u8>>> {
         let has_one = self.disk.list()?.iter().any(|name| name == ATTESTATION);
         has_one.then(|| files::read_whole(&*self.disk, ATTESTATION)).transpose()
@@ -116,7 +119,8 @@ impl Snapshot {
             .records(0, self.end()))
     }
 
-    /// Makes a store of it on an empty disk, sharing its files. That has not caught up, whatever the manifest says.
+    /// Makes a store on an empty disk that shares the snapshot's files. The new store has not caught up,
+    /// whatever the manifest says.
     pub fn share_with(&self, to: &dyn Disk, id: StoreId) -> Result<()> {
         share_files(&self.manifest, &*self.disk, to)?;
         let mut manifest = self.manifest.clone();

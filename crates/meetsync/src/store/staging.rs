@@ -1,4 +1,5 @@
-//! Giving a record its place at the end of the log, packed against what the view holds.
+//! Stages records: packs each against what the view already holds, and gives it its position at the end of
+//! the log.
 
 use super::error::{Result, StoreError};
 use super::log::{EarlierRecords, Form, LogChecksum, PackedRecord, Position, Record, Staged};
@@ -6,7 +7,7 @@ use super::view::View;
 use crate::fact::{Fact, Key};
 
 impl View {
-    /// Packs the record that comes next, and makes it readable. It is neither filed nor written yet.
+    /// Packs the next record and makes it readable. It is not yet indexed or written.
     pub(super) fn stage(&mut self, record: Record, may_pack: bool) -> Result<Record> {
         let (fact, at) = (record.fact.clone(), self.end);
         let packed = if may_pack && !record.pending {
@@ -20,7 +21,8 @@ impl View {
         Ok(record)
     }
 
-    /// All that is staged, and its bytes as one commit. They must be written before any of it is read again.
+    /// Takes all staged records, with their bytes as one commit. The bytes must be written before any of
+    /// these records is read again.
     pub(super) fn take_staged(&mut self, log_checksum: &mut LogChecksum) -> (Vec<Record>, Vec<u8>) {
         self.end = self.staged.last_mut().map_or(self.end, Staged::end_commit);
         let mut bytes = Vec::new();
@@ -28,7 +30,8 @@ impl View {
         (std::mem::take(&mut self.staged).into_iter().map(|staged| staged.record).collect(), bytes)
     }
 
-    /// Whether a position is in the log already. A draft may yet fail, and the caches outlive it.
+    /// Whether a position is already in the log. Nothing else may be cached, since a transaction can still
+    /// fail.
     pub(super) fn is_written(&self, at: Position) -> bool {
         self.staged.first().is_none_or(|first| at < first.record.at)
     }

@@ -1,4 +1,4 @@
-//! Subtrees, and the order in which the store files facts so that every subtree is one range.
+//! Subtrees, and their encoding in index keys, which makes every subtree one range.
 
 use std::fmt;
 use std::ops::Deref;
@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::fact::Key;
 
-/// A chain of keys, root first. It names the facts that the last key signed under the others, with all that
-/// is below them. Facts of one chain are live or cut off together.
+/// A chain of keys, root first. It stands for all that the last key signed under the others, and all that is
+/// below that. Facts with the same chain are live or cut off together.
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Subtree(Arc<[Key]>);
 
@@ -33,7 +33,7 @@ impl Subtree {
         other.starts_with(self)
     }
 
-    /// All that is in this subtree.
+    /// The prefix of everything in this subtree.
     pub fn path(&self) -> Path {
         let mut bytes = Vec::with_capacity(self.len() * STEP_BYTES);
         for key in self.iter() {
@@ -43,7 +43,7 @@ impl Subtree {
         Path(bytes)
     }
 
-    /// What the last key signed itself.
+    /// The prefix of the facts that the last key signed itself.
     pub fn own_path(&self) -> Path {
         let mut path = self.path();
         path.0.push(OWN);
@@ -71,10 +71,10 @@ impl fmt::Debug for Subtree {
     }
 }
 
-/// A chain as it is filed.
+/// A chain as it is encoded in an index key.
 pub struct Path(pub Vec<u8>);
 
-/// The subtree among whose own facts `bytes` lie, and the part of them that says so.
+/// Parses an [own path](Subtree::own_path) at the start of `bytes`. Returns the subtree and the path's bytes.
 pub(super) fn own_chain(bytes: &[u8]) -> Option<(Subtree, &[u8])> {
     let (chain, rest) = split_chain(bytes);
     (rest.first() == Some(&OWN)).then(|| (chain, &bytes[..=bytes.len() - rest.len()]))

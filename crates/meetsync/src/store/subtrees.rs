@@ -1,7 +1,7 @@
-//! Lists that a thief can lengthen, and that must stay short all the same.
+//! Fair sharing of capped lists that a thief can lengthen.
 //!
-//! Cutting one short would let the thief push out an honest entry. Instead the overflow falls on the subtree that
-//! has the most entries, which is the thief's however many keys it has.
+//! Simply truncating such a list would let the thief push out an honest entry. Instead the cost of an
+//! overflow falls on the subtree with the most entries, which is the thief's however many keys it has.
 
 use std::collections::HashMap;
 
@@ -10,7 +10,8 @@ use itertools::Itertools;
 use super::subtree::Subtree;
 use crate::fact::Key;
 
-/// Steps down from the charter into the child with the most entries, while that has more than one.
+/// The subtree to charge for an overflow. It descends from the charter into the child with the most entries,
+/// for as long as that child has more than one.
 pub fn busiest_subtree<'a>(entries: impl IntoIterator<Item = &'a Subtree>) -> Subtree {
     let sorted = entries.into_iter().sorted().collect_vec();
     let (mut branch, mut depth) = (&sorted[..], 0);
@@ -24,8 +25,9 @@ pub fn busiest_subtree<'a>(entries: impl IntoIterator<Item = &'a Subtree>) -> Su
     branch.first().map_or_else(Subtree::default, |entry| entry.up_to(depth))
 }
 
-/// Orders `entries` so that each prefix gives about equal weight to a key's own entries and to each of its children,
-/// and so on down. `share` gives an entry's chain and weight. Within a turn of `quantum` they keep their order.
+/// Orders `entries` so that every prefix of the result gives about equal weight to a key's own entries and to
+/// each of its children, at every level. `share` gives an entry's chain and weight. Within a turn of
+/// `quantum` the entries keep their order.
 pub fn in_fair_order<T>(entries: Vec<T>, quantum: u64, share: impl Fn(&T) -> (&Subtree, u64)) -> Vec<T> {
     let mut entries = entries.into_iter().enumerate().collect_vec();
     let deepest = entries.iter().map(|(_, entry)| share(entry).0.len()).max().unwrap_or(0);
@@ -43,7 +45,8 @@ pub fn in_fair_order<T>(entries: Vec<T>, quantum: u64, share: impl Fn(&T) -> (&S
     entries.into_iter().map(|(_, entry)| entry).collect()
 }
 
-/// A union of subtrees that never loses one. When they are too many, some are replaced by one that holds them.
+/// A capped union of subtrees that never shrinks. When it has too many entries, some are replaced by one
+/// subtree that contains them.
 #[derive(Clone, Debug, Default)]
 pub struct SubtreeSet(Vec<Subtree>);
 

@@ -1,4 +1,4 @@
-//! A commit in the making. It can be read as it grows, and nobody else sees any of it until all is durable.
+//! The write transaction. It can read its own writes, and nobody else sees any of them until all are durable.
 
 use std::ops::Deref;
 use std::sync::Arc;
@@ -21,9 +21,9 @@ pub struct WriteTransaction<'a> {
 }
 
 impl Store {
-    /// Starts a commit, waiting for any other to end.
+    /// Starts a write transaction, after waiting for any other to end.
     pub fn begin_write(&self) -> Result<WriteTransaction<'_>> {
-        // A repair holds the lock for long, and callers are better off with an error.
+        // A repair holds the lock for a long time, so fail at once if the store is damaged.
         self.view()?;
         self.commits_waiting.fetch_add(1, Ordering::Relaxed);
         let appender = self.appender.lock();
@@ -33,15 +33,15 @@ impl Store {
 }
 
 impl WriteTransaction<'_> {
-    /// Spares this commit the lookups that have been done for it.
+    /// Reuses the lookups that were done before the lock was taken.
     pub fn use_prefetch(&mut self, prefetch: &Prefetch) {
         if prefetch.generation == self.generation() {
             self.view.looked_up = Some(prefetch.links.clone());
         }
     }
 
-    /// Keeps a valid enrollment and those above it at hand until the commit. The cache takes none that this draft has
-    /// added, so each fact below them would read them all several times.
+    /// Caches a valid enrollment and those above it for this transaction. The shared cache takes nothing
+    /// uncommitted, so otherwise each fact below them would read them all several times.
     pub fn cache_chain(&mut self, enrollment: &FactId) -> Result<()> {
         let mut next = self.view.link(enrollment)?;
         while let Some(link) = next {
@@ -51,12 +51,12 @@ impl WriteTransaction<'_> {
         Ok(())
     }
 
-    /// Stores this commit's facts whole, so that damage to no other record can take them along.
+    /// Stores this transaction's facts whole, so that damage to another record cannot destroy them.
     pub fn leave_unpacked(&mut self) {
         self.may_pack = false;
     }
 
-    /// Adds a valid fact that is not held yet. Its `via` must be.
+    /// Adds a valid fact that is not held yet. Its `via` must be held.
     pub fn add(&mut self, fact: &Verified) -> Result<()> {
         self.stage(self.record_of(fact))
     }
@@ -66,7 +66,8 @@ impl WriteTransaction<'_> {
         self.stage(Record { is_excess: true, ..self.record_of(fact) })
     }
 
-    /// As [`Self::add`], for a revocation from the second copy. It belongs there whether or not its key is enrolled.
+    /// As [`Self::add`], for a revocation from the second copy. It is flagged as a member's, even if its
+    /// key's enrollment is gone.
     pub fn add_restored(&mut self, fact: &Verified) -> Result<()> {
         self.stage(Record { is_of_member: true, ..self.record_of(fact) })
     }
@@ -81,7 +82,7 @@ impl WriteTransaction<'_> {
         self.store.commits_waiting.load(Ordering::Relaxed) > 0
     }
 
-    /// Makes it all durable, and then puts it all in force.
+    /// Makes all the writes durable, and then visible.
     pub fn commit(mut self) -> Result<()> {
         if self.view.staged.is_empty() {
             MutexGuard::unlock_fair(self.appender);
@@ -103,7 +104,7 @@ impl WriteTransaction<'_> {
         view.looked_up = None;
         view.log.cache(records);
         *store.current.write() = view;
-        // Else a thread with more to commit could take the lock again, ahead of those that wait.
+        // Unlock fairly, or a thread with more to commit could take the lock again ahead of those that wait.
         MutexGuard::unlock_fair(appender);
         store.changed();
         Ok(())

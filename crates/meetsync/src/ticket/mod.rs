@@ -1,6 +1,6 @@
-//! Tickets: short texts that people carry from one device to another, by any means. None is believed:
-//! whatever matters in one is signed. And none of these is secret: a [`Welcome`] holds the members'
-//! secret, but sealed to the key that it is for.
+//! Tickets: short texts that people carry from one device to another, by any means. A ticket needs no trusted
+//! channel, because whatever matters in it is signed. Nor is any of these secret: a [`Welcome`] holds the
+//! members' secret, but encrypted to the key that it is for.
 //!
 //! A ticket is `meetsync-KIND:` and then, in URL-safe Base64 without padding, a version byte, the value in
 //! [postcard](https://postcard.jamesmunns.com/wire-format) and the CRC-32 of both. Bytes after the value are

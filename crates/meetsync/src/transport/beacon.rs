@@ -1,5 +1,5 @@
-//! The 13 bytes by which a device tells its neighbours how its revocations stand. To an outsider they are noise.
-//! `docs/bluetooth.md` has the format.
+//! The beacon: 13 bytes that a device advertises, from which a neighbour can tell whether their revocations
+//! differ. To an outsider they look random. `docs/bluetooth.md` has the format.
 //!
 //! A cipher's usual nonce and tag would not fit an advertisement. So the tag is also the nonce, as in SIV.
 

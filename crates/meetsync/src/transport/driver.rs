@@ -1,4 +1,5 @@
-//! The loop that carries a meeting over a stream: when to write, when to read, and how much shares a commit.
+//! The I/O loop that carries a meeting over a stream. It decides when to write, when to read, and how much
+//! goes into one commit.
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::time::Duration;
@@ -11,13 +12,13 @@ use crate::meeting::{Outcome, Report};
 const MAX_READ_BYTES: u64 = 256 << 10;
 /// Reading into an empty buffer would begin with several tiny reads.
 const LEAST_READ_BYTES: usize = 4 << 10;
-/// What a peer that has proved nothing can make this device hold.
+/// The most that a peer which has not been admitted can make this device buffer.
 const MAX_STRANGER_READ_BYTES: u64 = 16 << 10;
 
-/// Moves one session's bytes both ways, until it is over or the link goes.
+/// Moves one session's bytes both ways, until it is over or the link goes down.
 ///
-/// The stream must not block: where it cannot go on, it gives [`ErrorKind::WouldBlock`]. It should queue little,
-/// since a revocation cannot overtake what it has taken.
+/// The stream must be non-blocking, and return [`ErrorKind::WouldBlock`] when it cannot go on. It should
+/// buffer little, since a revocation cannot overtake what is already queued.
 pub struct Driver {
     session: Session,
     deadline: Option<Duration>,
@@ -28,7 +29,7 @@ pub struct Driver {
     // The two directions can fail apart: a peer that has hung up may have left bytes worth reading.
     reading: bool,
     writing: bool,
-    /// Whether the next step begins by looking at what has come.
+    /// Whether the next step reads before it writes.
     reads_first: bool,
     writes_until: Duration,
 }
@@ -107,7 +108,7 @@ impl Driver {
         if left.is_zero() {
             return Step::Over("its time was up");
         }
-        // With more to say and room to say it, only look at what has come.
+        // If there is more to send and the stream can take it, do not wait.
         let waits = said_all || !self.unsent.is_empty();
         self.reads_first = waits || now >= self.writes_until;
         if waits {
@@ -163,7 +164,8 @@ impl Driver {
         false
     }
 
-    /// Hands over all that has come, in one call, unless that still leaves a frame unfinished. Says whether it does.
+    /// Passes all that has arrived to the session in one call, unless a frame is still incomplete. Returns
+    /// whether more of such a frame arrived.
     fn receive(&mut self, stream: &mut impl Read) -> bool {
         if !self.reading {
             return false;

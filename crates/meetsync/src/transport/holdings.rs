@@ -1,4 +1,4 @@
-//! As much of a store as a schedule needs to know.
+//! The summary of a store that a schedule needs.
 
 use crate::fact::{FactId, MembersSecret};
 use crate::store::Position;
@@ -11,7 +11,7 @@ use crate::{Device, Error};
 #[derive(Clone)]
 pub struct Holdings {
     pub(super) end: Position,
-    /// Of an admin or a device.
+    /// The latest revocation of a root, an admin or a device.
     pub(super) last_revocation: Option<FactId>,
     pub(super) marks: Marks,
     pub(super) members_secret: Option<MembersSecret>,

@@ -70,7 +70,7 @@ struct Polled<S> {
     stream: S,
     notifier: Arc<Notifier>,
     waker: Waker,
-    /// Whether the last read was pending, and the last write. Only then has the stream promised to ring.
+    /// Whether the last read and the last write were pending. Only then has the stream promised a wake-up.
     is_blocked: Blocked,
 }
 

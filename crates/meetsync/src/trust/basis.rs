@@ -1,4 +1,5 @@
-//! What an answer rests on: the items that must be the same as a peer's, for the peer's facts to change nothing.
+//! The basis of an answer: the spans in which a device must agree with a peer, so that none of the peer's
+//! facts could change the answer.
 
 use super::{Grant, Trust};
 
@@ -25,9 +26,9 @@ impl Trust<'_> {
 
     /// A team's rosters from version `lowest` up, and the slots of every admin who could sign one.
     ///
-    /// Only such an admin can enroll another, so their slots for admins also show that there are no more of them.
-    /// Where there are many, a subtree that `is_settled` is listed whole instead of being searched for admins.
-    /// If they are too many even so, it is everything but those `unsettled` subtrees that hold none of them.
+    /// Only such an admin can enroll another, so the slots below them also show that there are no more. If
+    /// the admins are many, a subtree that `is_settled` is listed whole instead of being searched. If they
+    /// are still too many, the basis is everything except those `unsettled` subtrees that have no such admin.
     pub(crate) fn basis_of_team(
         &self,
         team: &Scope,
@@ -74,7 +75,8 @@ impl Trust<'_> {
         Ok(spans)
     }
 
-    /// The slot of a subtree's key lies outside it, so what remains also shows that no such admin is missing there.
+    /// Everything except those `subtrees` that have no admin of `team`. A key's slot lies outside its
+    /// subtree, so the rest also shows that no such admin is missing there.
     fn all_that_may_sign_for(&self, team: &Scope, subtrees: Vec<Subtree>) -> Result<Vec<Span>> {
         let mut idle = Spans::default();
         for subtree in subtrees.iter().filter(|subtree| subtree.len() > 1) {
@@ -110,7 +112,8 @@ impl Trust<'_> {
         const MAX_TEAMS: usize = 2;
         let mut spans = Vec::new();
         for grant in self.live_grants(key)?.into_iter().take(MAX_TEAMS) {
-            // A team with more admins is a thief's to silence anyway, and a peer could ask for that search at will.
+            // Skip a team with more admins: only a thief makes that many, and a peer could trigger the long
+            // search at will.
             if self.admins_of(&grant.scope, 2 * USUAL_ADMINS)?.is_some() {
                 let in_force = self.version_lower_bound(&grant.scope)?;
                 spans.extend(self.basis_of_team(&grant.scope, in_force, |_| Ok(false), || Ok(Vec::new()))?);

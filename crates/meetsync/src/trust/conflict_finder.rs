@@ -1,6 +1,6 @@
-//! Sorting a team's highest versions into those in conflict and the others, in one pass and bounded memory.
+//! Finds out which of a team's highest versions are in conflict, in one pass and bounded memory.
 //!
-//! The rosters come signer by signer, so no version is settled until the last signer has been read.
+//! The rosters come signer by signer, so no version is decided until the last signer has been read.
 
 use std::cmp::Reverse;
 use std::hash::{BuildHasher, Hasher, RandomState};
@@ -12,7 +12,7 @@ pub const MAX_VERSIONS: usize = 256 * 1024;
 
 pub struct ConflictFinder {
     size: usize,
-    /// Up to `size` settled versions, highest first, and then the rosters added since.
+    /// Up to `size` distinct versions, highest first, followed by the rosters added since the last sort.
     versions: Vec<Version>,
     /// This version and those below it did not fit.
     dropped_from: Option<u64>,
@@ -22,7 +22,7 @@ pub struct ConflictFinder {
 
 struct Version {
     number: u64,
-    /// Of the members: a quarter of the room that their hash would take.
+    /// A fingerprint of the members, which takes a quarter of the memory of their hash.
     fingerprint: u64,
     /// A roster of this version, or [`IN_CONFLICT`].
     at: Position,
@@ -36,7 +36,7 @@ impl ConflictFinder {
         Self { size, versions: Vec::new(), dropped_from: None, hasher: RandomState::new() }
     }
 
-    /// False if this version is too low to be kept, and so every lower one is.
+    /// Returns false if this version is too low to be kept. Every lower one then is too.
     pub fn add(&mut self, listing: &Listing) -> bool {
         if Some(listing.version) > self.dropped_from {
             let mut hasher = self.hasher.build_hasher();
@@ -53,7 +53,8 @@ impl ConflictFinder {
         Some(listing.version) > self.dropped_from
     }
 
-    /// The versions that are not in conflict, highest first and each with a roster, and where to go on below.
+    /// The versions that are not in conflict, highest first and each with a roster, and the version at which
+    /// a further pass should start.
     pub fn finish(mut self) -> (impl Iterator<Item = (u64, Position)>, Option<u64>) {
         self.settle();
         let agreed = self.versions.into_iter().filter(|version| version.at != IN_CONFLICT);
@@ -87,7 +88,7 @@ mod tests {
     use super::*;
 
     proptest! {
-        /// Only a flood fills a sieve of the real size.
+        /// Only a flood fills a finder of the real size.
         #[test]
         fn a_full_finder_keeps_the_highest_versions_and_forgets_no_conflict(
             rosters in prop::collection::vec((0..40u64, 0..2u8), 0..100),

@@ -1,6 +1,6 @@
-//! What is remembered of searches that a thief has made long.
+//! Caches for searches that a thief has made long.
 //!
-//! It is in memory only, and each piece is brought up to date from the log before it is used. `search.rs`
+//! They are in memory only, and each entry is brought up to date from the log before it is used. `search.rs`
 //! and `negative_cache.rs` do that, and say why it is sound.
 
 use std::collections::BTreeMap;
@@ -29,7 +29,7 @@ impl Default for Memos {
     }
 }
 
-/// A store, and where its log ended.
+/// A version of the store: its generation, and where its log ended.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct LogPoint {
     pub generation: Generation,
@@ -41,7 +41,7 @@ impl LogPoint {
         Self { generation: view.generation(), end: view.end() }
     }
 
-    /// Whether what was found then is worth bringing up to `view`.
+    /// Whether a result from this point is recent enough to be worth bringing up to date with `view`.
     pub fn is_shortly_before(self, view: &View) -> bool {
         self.generation == view.generation() && (self.end..=self.end + MAX_LOG_BYTES).contains(&view.end())
     }
@@ -50,12 +50,13 @@ impl LogPoint {
 /// How far the search for one team's roster has come.
 #[derive(Clone)]
 pub struct Search {
-    /// It holds for every view from the first of these moments to the second.
+    /// The result holds for every view from `since` to `as_of`.
     pub since: LogPoint,
     pub as_of: LogPoint,
     /// This version and those below it have not been looked at.
     pub unseen_from: Option<u64>,
-    /// The versions above it that may be in force: with their roster if that is known, else to be looked at.
+    /// The higher versions that may be in force, each with its roster if that is known. `None` is still to be
+    /// looked at.
     pub candidates: BTreeMap<u64, Option<Position>>,
     pub steps: usize,
 }
@@ -69,6 +70,6 @@ impl Search {
 #[derive(Clone)]
 pub struct ConflictFreeRanges {
     pub as_of: LogPoint,
-    /// No team strictly between a key and its value is in conflict. They do not overlap.
+    /// No team strictly between a key and its value is in conflict. The ranges do not overlap.
     pub ranges: BTreeMap<Scope, Scope>,
 }

@@ -1,8 +1,8 @@
-//! A memory of long stretches of teams that are contested but not in conflict.
+//! Negative cache: ranges of team names that are known to have no live conflict.
 //!
-//! A thief can put any number of made-up teams in conflict. Its revocation ends those conflicts, but the index
-//! still lists the teams. Only a new roster can start a conflict, so a stretch that had none stays quiet but
-//! for the teams that the log has named since.
+//! A thief can put any number of made-up teams in conflict. Its revocation ends those conflicts, but the
+//! index still lists the teams as contested. Only a new roster can start a conflict, so a cached range stays
+//! valid except for the teams that have had a new roster since.
 
 use std::collections::BTreeMap;
 
@@ -11,11 +11,11 @@ use super::memo::{ConflictFreeRanges, LogPoint, WORTH_KEEPING};
 use crate::fact::Scope;
 use crate::store::Result;
 
-/// Each roster of a new team can split one, and a thief can make up any number of teams.
+/// Each roster of a new team can split a range, and a thief can make up any number of teams.
 const MAX_RANGES: usize = 8192;
 
 impl ConflictFreeRanges {
-    /// Where the stretch ends that follows `team` directly.
+    /// The end of the cached range that directly follows `team`, if there is one.
     fn end_after(&self, team: &Scope) -> Option<Scope> {
         self.ranges.range(..=team).next_back().map(|(_, end)| end.clone()).filter(|end| end > team)
     }
@@ -27,7 +27,8 @@ impl ConflictFreeRanges {
         }
     }
 
-    /// Allows for a new roster of `team`. Forgetting is always sound: it only costs a search.
+    /// Takes `team` out of the cache, after a new roster of it. Forgetting is always sound: it only costs a
+    /// search.
     fn invalidate(&mut self, team: &Scope) {
         self.split_at(team);
         if self.ranges.len() > MAX_RANGES {
@@ -59,7 +60,7 @@ impl Trust<'_> {
     ) -> Result<()> {
         let mut conflict_free = self.cached_conflict_free()?;
         let mut teams = self.view.contested_teams(first)?;
-        // Where the present stretch began, and about how many teams it has.
+        // Where the current range without conflicts began, and about how many teams it has.
         let mut range: Option<(Scope, usize)> = None;
         while let Some(team) = teams.next().transpose()? {
             match visit(&team)? {

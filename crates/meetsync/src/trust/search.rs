@@ -1,8 +1,9 @@
-//! The search for the roster in force.
+//! Finds the roster in force: the highest live version that is not in conflict.
 //!
-//! It takes a step or two, unless a thief has put many versions in conflict or signed under many keys. Then it
-//! is one pass over the team's index entries, which the thief's allowance bounds. Such a search is kept, and
-//! brought up to date from the log. It stands until an admin with rosters of that team at or below it is revoked.
+//! This takes a step or two, unless a thief has put many versions in conflict or signed under many keys. Then
+//! it takes one pass over the team's index entries, which the thief's allowance bounds. Such a search is
+//! cached, and brought up to date from the log. It stays valid until a key is revoked that has rosters of the
+//! team in its subtree.
 
 use super::Trust;
 use super::conflict_finder::{ConflictFinder, MAX_VERSIONS};
@@ -11,9 +12,9 @@ use super::signers::LiveSigners;
 use crate::fact::{Key, Role, Roster, Scope};
 use crate::store::{Position, Record, Result, RosterScan};
 
-/// A key with more admin enrollments than this is taken to have rosters below it, unseen.
+/// A key with more admin enrollments than this is assumed to have rosters in its subtree.
 const MAX_GRANTS: usize = 8;
-/// Beyond so many new rosters at once, their versions are only marked to be looked at.
+/// Beyond this many new rosters at once, their versions are only noted for a later pass.
 const MAX_PLACED: usize = 1024;
 
 impl Trust<'_> {
@@ -25,15 +26,16 @@ impl Trust<'_> {
         Ok(found)
     }
 
-    /// A version that is not above the one in force, found without a long search, which a peer could ask for at will.
+    /// A lower bound on the version in force. It avoids a long search, which a peer could otherwise trigger
+    /// at will.
     pub(super) fn version_lower_bound(&self, team: &Scope) -> Result<u64> {
         let kept = self.memos.rosters.get(team).filter(|kept| kept.as_of == LogPoint::of(&self.view));
         let mut search = kept.map_or_else(|| Search::new(LogPoint::of(&self.view)), |kept| *kept);
         Ok(self.go_on(team, &mut search, false)?.map_or(0, |(version, _)| version))
     }
 
-    /// Goes on until the highest candidate is known not to be in conflict. It looks at a few versions at a
-    /// time while that is cheap, and then at as many as fit in memory, since each look passes every signer.
+    /// Searches until the highest candidate is known not to be in conflict. Each pass visits every signer. So
+    /// it takes a few versions at a time while that is cheap, and then as many as fit in memory.
     fn go_on(&self, team: &Scope, search: &mut Search, may_be_long: bool) -> Result<Option<(u64, Position)>> {
         let (long_from, mut few) = (search.steps + WORTH_KEEPING, 1);
         'looks: loop {
@@ -70,7 +72,8 @@ impl Trust<'_> {
         }
     }
 
-    /// The kept search for `team`, if it still stands. It is copied, since other threads may be asking too.
+    /// The cached search for `team`, if it is still valid. It is copied, since other threads may be using it
+    /// too.
     fn resume(&self, team: &Scope) -> Result<Option<Search>> {
         let Some(mut search) = self.memos.rosters.get(team) else { return Ok(None) };
         let stands = (search.since..=search.as_of).contains(&LogPoint::of(&self.view))
@@ -90,7 +93,7 @@ impl Trust<'_> {
         }
     }
 
-    /// Applies what has arrived since, and says whether the search still stands.
+    /// Applies the facts that have arrived since, and returns whether the search is still valid.
     fn catch_up(&self, search: &mut Search, team: &Scope) -> Result<bool> {
         let (now, mut placed) = (LogPoint::of(&self.view), 0);
         for record in self.view.records_from(search.as_of.end) {
@@ -122,7 +125,8 @@ impl Trust<'_> {
         Ok(true)
     }
 
-    /// Settles a new roster's version where a lookup or two can, since a look costs a step for each signer.
+    /// Decides a new roster's version by a lookup or two if it can, since a pass costs a step for each
+    /// signer.
     fn place(&self, search: &mut Search, new: &Record, roster: &Roster) -> Result<()> {
         let is_live = |record: &Record| self.is_live(&self.view.chain_of(&record.fact)?);
         if !is_live(new)? {
@@ -159,7 +163,7 @@ impl Trust<'_> {
     }
 }
 
-/// Adds the current signer's rosters, from `highest` down, for as long as the sieve takes them.
+/// Adds the current signer's rosters, from `highest` down, for as long as the finder takes them.
 fn add_rosters(rosters: &mut RosterScan, highest: u64, finder: &mut ConflictFinder) -> Result<()> {
     rosters.skip_down_to(highest)?;
     let mut last = None;

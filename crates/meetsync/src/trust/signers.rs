@@ -1,4 +1,5 @@
-//! Going through the admins whose rosters of a team are live. A revoked one takes one step, with all below it.
+//! Iterates over the admins who have signed rosters of a team. A revoked one is skipped in one step, with its
+//! whole subtree.
 
 use super::Trust;
 use crate::fact::Key;
@@ -10,11 +11,12 @@ const MAX_LOOKED_UP: usize = 256;
 
 pub struct LiveSigners<'a> {
     trust: &'a Trust<'a>,
-    /// It stands at the current signer's rosters.
+    /// Positioned at the current signer's rosters.
     pub rosters: RosterScan<'a>,
-    /// How many signers have been come upon, live or not.
+    /// How many signers have been visited, live or not.
     pub passed: usize,
-    /// The last chain, as far as it is live. The next usually differs only in its last key.
+    /// The last chain, and how many of its keys are not revoked. The next chain usually differs only in its
+    /// last key.
     known_live: (Subtree, usize),
     revoked_admins: Option<Vec<Key>>,
 }

@@ -6,8 +6,8 @@ use super::{Conflict, ConflictCursor, Trust};
 use crate::fact::Scope;
 use crate::store::Result;
 
-/// A page ends early after passing this many teams whose conflicts are all settled, since a thief can make
-/// any number of them. Nothing is remembered of them: any revocation may unsettle one.
+/// A page ends early after this many teams whose conflicts are all settled, since a thief can make any number
+/// of them. They are not cached, because any revocation may unsettle one.
 const MAX_SETTLED_TEAMS: usize = 4096;
 
 impl Trust<'_> {

@@ -1,4 +1,5 @@
-//! Some of a team's live versions, each with the rosters that show whether it is in conflict.
+//! Reads a bounded window of a team's live versions, each with the rosters that show whether it is in
+//! conflict.
 
 use std::collections::BTreeMap;
 

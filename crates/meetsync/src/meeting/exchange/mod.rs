@@ -1,7 +1,7 @@
-//! A meeting between two devices that have admitted each other.
+//! The exchange: the main stage of a meeting, once both devices have admitted each other.
 //!
-//! Each part keeps its own state, and returns what it wants done. Only this module and its children, which do
-//! that, can change more than one.
+//! It connects the reconciler, the inbox, the outbox and the other parts. Each part owns its state and
+//! returns actions, and only this module and its children carry those out.
 
 mod receiving;
 mod sending;
@@ -31,16 +31,17 @@ pub struct Exchange {
     unvouched: Unvouched,
     late: LateFacts,
     outgoing: Vec<Message>,
-    /// The subtrees in which a verified fact was declined, and that the device has yet to hear of. Only such a fact
-    /// takes back what other meetings agreed: a peer's word counts for its own meeting.
+    /// Subtrees in which a verified fact was declined, not yet reported to the device. Only such a fact
+    /// cancels what other meetings agreed. What a peer merely says affects only its own meeting.
     found_full: Vec<Subtree>,
-    /// The same for those in which the peer has taken back its answers.
+    /// Subtrees in which the peer has retracted its answers, not yet reported to the device.
     retracted: Vec<Subtree>,
     marking_steps: usize,
-    /// Until the peer has joined in, it may still be waiting for this device's chain, and could take no facts.
+    /// Until the peer has sent something in the exchange, it may still be waiting for this device's chain,
+    /// and could take no facts.
     has_peer_joined: bool,
     is_interrupted: bool,
-    /// This side has named its revoked keys, and the peer has yet to choose.
+    /// This side has named its revoked keys, and the peer has not yet answered with a probe.
     awaits_probe: bool,
     has_heard_revoked: bool,
 }
@@ -109,7 +110,7 @@ impl Exchange {
         Ok(std::mem::take(&mut self.outgoing))
     }
 
-    /// What is left to send once it is done.
+    /// The messages that are left to send once the exchange is done.
     pub fn last_messages(&mut self, host: &Host) -> Result<impl Iterator<Item = Message> + use<>> {
         self.send_late_facts(host)?;
         self.tell_unvouched(host)?;
@@ -118,19 +119,20 @@ impl Exchange {
 
     /// Whether this side may hang up.
     pub fn is_done(&self) -> bool {
-        // What is unacknowledged may yet bring news back.
+        // An unacknowledged message may still bring a revocation back in reply.
         let is_complete = self.progress.is_complete() && self.outbox.is_acknowledged();
         self.reconciler.may_hang_up()
             && !self.owes_late_facts()
             && (is_complete || (self.reconciler.peer().has_finished && self.is_idle()))
     }
 
-    /// Whether the peer may still lack a fact that its own have let travel, whatever the digests say.
+    /// Whether the peer may still lack a late fact, whatever the digests say.
     pub fn owes_late_facts(&self) -> bool {
         self.is_interrupted || !self.late.is_empty() || self.outbox.awaits_late_fact()
     }
 
-    /// The store has failed, perhaps between agreeing on a span and looking for what came late in it.
+    /// Records that the store has failed, perhaps between agreeing on a span and looking for late facts in
+    /// it.
     pub fn note_interruption(&mut self) {
         self.is_interrupted = true;
     }
@@ -182,7 +184,7 @@ impl Exchange {
         self.outbox.is_empty() && self.probes.is_done()
     }
 
-    /// Lets the reconciler take a step, and does what it asks for. Says whether that was anything.
+    /// Lets the reconciler take a step, and carries out its actions. Returns whether there were any.
     fn reconcile(
         &mut self,
         host: &Host,
@@ -219,7 +221,7 @@ impl Exchange {
         Ok(())
     }
 
-    /// Nothing more is reconciled there in either direction, so this side asks for the revocations that matter to it.
+    /// Stops reconciling a subtree in both directions, and probes it for the revocations that matter instead.
     fn leave_out(&mut self, why: Omission, subtree: &Subtree) {
         self.probes.start(subtree);
         // No acknowledgement names the whole network, so the peer has not heard of that either.

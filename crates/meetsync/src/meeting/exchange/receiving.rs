@@ -1,4 +1,5 @@
-//! Facts, acknowledgements and word of full subtrees, which are taken as soon as they arrive.
+//! Handles the messages that do not wait in the queue: facts, probes, acknowledgements and news of full
+//! subtrees.
 
 use serde_bytes::ByteBuf;
 
@@ -12,7 +13,8 @@ use crate::meeting::{Failure, Host, Result, probe};
 use crate::store::{Subtree, SubtreeSet};
 
 impl Exchange {
-    /// Takes all the facts among `messages` in one commit, and their acknowledgements. Returns the others.
+    /// Commits all the facts among `messages` together, and handles the other messages of this module.
+    /// Returns the rest.
     pub fn take_transfers(&mut self, host: &Host, messages: Vec<Message>) -> Result<Vec<Message>> {
         let (mut payloads, mut probed, mut others) = (Vec::new(), Vec::new(), Vec::new());
         for message in messages {
@@ -103,7 +105,7 @@ impl Exchange {
                 self.retracted.push(subtree);
             }
             Omission::Full if self.full.here().any(|full| *full == subtree) => self.leave_out(why, &subtree),
-            // It has crossed this side's word that there is room again.
+            // The peer sent this before it heard that there is room again.
             Omission::Full => self.progress.reopen(&subtree),
         }
     }

@@ -1,4 +1,4 @@
-//! Facts on their way into the outbox, and out of it.
+//! Queues facts in the outbox, and takes the next messages out of it.
 
 use super::Exchange;
 use crate::meeting::codec::{List, ShortId};
@@ -27,7 +27,7 @@ impl Exchange {
         Ok(())
     }
 
-    /// Queues the items that the peer means by some short names.
+    /// Queues the items that `meaning` finds for the peer's short ids.
     pub(super) fn send_named(
         &mut self,
         host: &Host,
@@ -50,7 +50,7 @@ impl Exchange {
         Ok(())
     }
 
-    /// Adds the next message of facts or probes that the window has room for. Says whether any work was done.
+    /// Adds the next message of facts or probes, if the window has room. Returns whether any work was done.
     pub(super) fn send_facts(&mut self, host: &Host) -> Result<bool> {
         if !self.probes.is_done() && self.outbox.has_room_for_probe() {
             let keys = self.probes.next(&host.view()?)?;
@@ -64,7 +64,8 @@ impl Exchange {
         Ok(has_worked)
     }
 
-    /// Puts all that is due ahead of what this side has to say. It must be called after that was put together.
+    /// Puts the late facts that are due ahead of the other outgoing messages. Call it after those have been
+    /// made.
     pub(super) fn send_late_facts(&mut self, host: &Host) -> Result<()> {
         let (view, has_room) = (host.view()?, self.outbox.has_room_for_news());
         let DueFacts { items, is_owed, left_out } =
@@ -86,7 +87,7 @@ impl Exchange {
         Ok(())
     }
 
-    /// They go ahead of all else that is said.
+    /// Puts any news of unvouched subtrees ahead of all other outgoing messages.
     pub(super) fn tell_unvouched(&mut self, host: &Host) -> Result<()> {
         if let Some(unvouched) = self.unvouched.update(host)? {
             self.outgoing.insert(0, unvouched);

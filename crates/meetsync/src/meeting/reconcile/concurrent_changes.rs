@@ -1,8 +1,8 @@
-//! What other meetings have changed in a span since the leader asked about it.
+//! Allows for what other meetings have changed in a span since the leader asked about it.
 //!
-//! The follower sizes its sketch for the difference as it was then. At a busy depot the leader has moved on by the
-//! time the answer comes, and every sketch would be too short. But the leader knows what has changed, so it guesses
-//! that the follower has yet to hear of it. `journal/depot.md` has the figures.
+//! The follower sizes its sketch for the difference at the time of the question. A busy leader has changed by
+//! the time the answer arrives, so every sketch would be too short. But the leader knows what has changed,
+//! and guesses that the follower lacks exactly that. `journal/depot.md` has the figures.
 
 use super::Context;
 use super::difference::held;
@@ -17,13 +17,14 @@ use crate::store::sums::{Sketch, Sum};
 const CELLS_FOR_MEMBERS: usize = 256;
 
 pub struct ConcurrentChanges {
-    /// Of the span, when the question left.
+    /// The sketch of the span when the question was sent.
     sketch: Sketch,
     facts_from_elsewhere: u64,
 }
 
 impl ConcurrentChanges {
-    /// Only for whole tiers, whose sketches are at hand. A part of one has only its share of the changes.
+    /// Starts tracking, but only for whole tiers, whose sketches are in memory. A part of a tier sees only
+    /// its share of the changes.
     pub fn from_now(context: &Context, view: &View, span: &Span) -> Result<Option<Self>> {
         if !is_whole_tiers(span) {
             return Ok(None);

@@ -1,4 +1,4 @@
-//! What two sides' items in a span differ by.
+//! Works out how two sides' items in a span differ, from a sketch or from a list.
 
 use std::collections::HashSet;
 
@@ -20,8 +20,8 @@ pub struct Difference {
 }
 
 impl Difference {
-    /// `None` if `theirs` has too few cells. They need only hold what is wrong or left out in `guess`, which are
-    /// items that seem to differ. Without cells, the guess is taken as it is.
+    /// `None` if `theirs` has too few cells. `guess` lists the items that seem to differ, so the sketch only
+    /// has to correct it. With no cells, the guess is taken as it is.
     pub fn from_sketch(
         view: &View,
         span: &Span,
@@ -51,8 +51,8 @@ impl Difference {
         Ok(Some(difference))
     }
 
-    /// `mine` are this side's first items, more than `most` beyond the number of `theirs` if it has that many. `None`
-    /// if more than `most` would be left over.
+    /// `mine` are this side's first items. If it has that many, they must exceed `theirs` by more than
+    /// `most`. Returns `None` if more than `most` items are only on this side.
     pub fn from_list(
         view: &View,
         span: &Span,
@@ -86,7 +86,7 @@ pub fn held(view: &View, span: &Span, short: &ShortId) -> Result<Vec<Item>> {
     Ok(view.items_named(short)?.into_iter().filter(|item| span.contains(&item.address)).collect())
 }
 
-/// Whether one of those is live.
+/// Whether a live item of `span` has this short id.
 pub fn is_item(view: &View, span: &Span, short: &ShortId) -> Result<bool> {
     held(view, span, short)?.last().map_or(Ok(false), |item| is_live(view, item))
 }

@@ -1,5 +1,5 @@
-//! How far the leader's questions run ahead of the link: enough that it never runs dry, and no more, since a cut
-//! meeting has searched the rest in vain.
+//! Decides how far the leader's questions run ahead of the link: far enough that the link never idles, and no
+//! further, since a cut meeting wastes the search for what did not cross.
 
 use std::collections::BTreeMap;
 
@@ -27,8 +27,8 @@ impl Lookahead {
         self.is_lopsided = true;
     }
 
-    /// Takes what has crossed off what is expected, whichever span it was for. So spans start at the link's own
-    /// rate, even while one that has huge facts is slow to end.
+    /// Subtracts the bytes that have crossed from those that are expected, whichever span they were for. So
+    /// new spans start at the link's rate, even while one with huge facts is slow to end.
     pub fn account(&mut self, context: &Context, open: &mut BTreeMap<SpanId, OpenSpan>) {
         let total = context.bytes_on_link();
         let mut crossed = total - std::mem::replace(&mut self.bytes_accounted, total);
@@ -42,7 +42,8 @@ impl Lookahead {
         }
     }
 
-    /// What the link carries in a short while. The outbox's window alone says nothing if the facts all come this way.
+    /// What the link carries in a short time. The send window alone says nothing if all the facts are
+    /// incoming.
     pub fn window(&self, context: &Context) -> u64 {
         context.outbox.window_bytes().max(self.throughput.bytes() as u64)
     }
@@ -52,8 +53,8 @@ impl Lookahead {
         (self.window(context) / BYTES_PER_ITEM).clamp(*SLICE_DIFFERENCE.start(), *SLICE_DIFFERENCE.end())
     }
 
-    /// Whether a task fits beside those that are `open`. A flood comes in full slices from deep in the tree, and must
-    /// not keep other slices from being asked about. So no deeper span counts against a slice.
+    /// Returns a test of whether a task fits beside those that are `open`. A flood comes in full slices from
+    /// deep in the tree, and must not block other slices. So deeper spans do not count against a slice.
     pub fn room_test(
         &self,
         context: &Context,

@@ -1,9 +1,10 @@
-//! Finding the difference, and proving that none is left.
+//! Range-based set reconciliation: finds the difference, and proves that none is left.
 //!
-//! The listener leads, and there is one step. It asks about a span. If little differs there, the follower answers
-//! with a sketch; the leader decodes it, the missing facts cross, and the digests show that the span is agreed.
-//! Otherwise the follower divides the span by child, the leader takes the parts that differ little together, and
-//! all go back into the fair queue. The usual meeting is this step once for each tier.
+//! The listener is the **leader**, and repeats one step: it asks about a span. If little differs there, the
+//! **follower** answers with a sketch. The leader decodes it, the missing facts cross, and the digests show
+//! that the span is agreed. Otherwise the follower divides the span by child, the leader joins the parts that
+//! differ little, and all go back into the fair queue. The usual meeting is this step once for each of three
+//! spans that together cover everything.
 
 mod concurrent_changes;
 mod difference;
@@ -48,7 +49,8 @@ pub struct Context<'a> {
     pub outbox: &'a Outbox,
     /// No fact or probe is left to send, or to be acknowledged.
     pub is_idle: bool,
-    /// Before the first questions are answered: the revocations that cross unasked have yet to leave.
+    /// Whether eagerly pushed revocations are still waiting to be sent. It matters only until the first
+    /// questions are answered.
     pub has_revocations_to_send: bool,
 }
 
@@ -61,7 +63,7 @@ pub enum Action {
         step: Step,
         items: Vec<Item>,
     },
-    /// The same for those that the peer has named.
+    /// Queue the items that the peer has asked for by name.
     Serve {
         id: SpanId,
         step: Step,
@@ -74,18 +76,18 @@ pub enum Action {
         peer_vouches: bool,
     },
     LeaveOutFull(Subtree),
-    /// Ask for the revocations of the keys that are trusted there.
+    /// Ask for the revocations of the keys that are trusted in this subtree.
     Probe(Subtree),
 }
 
-/// The revocations that cross unasked, while the first questions are on their way.
+/// What is known of the revocations that are pushed while the first questions are in flight.
 #[derive(Default)]
 pub struct EagerPush {
-    /// They are so many that a sketch would hold them up.
+    /// They are so many that a sketch would delay them.
     pub are_many: bool,
-    /// Some of the peer's have yet to come.
+    /// Some of the peer's have not arrived yet.
     pub are_awaited: bool,
-    /// The subtrees that this side's cut off.
+    /// The subtrees that this side's revocations cut off.
     pub cut_off: Vec<Subtree>,
 }
 
@@ -118,7 +120,7 @@ impl Reconciler {
         }
     }
 
-    /// To be called again once its actions are done, until there are none.
+    /// Call it again once its actions have been carried out, until it returns none.
     pub fn advance(&mut self, context: &Context) -> Result<Vec<Action>> {
         match self {
             Self::Leader(leader) => leader.advance(context),
@@ -132,7 +134,7 @@ impl Reconciler {
         }
     }
 
-    /// The follower waits for the leader, unless they had nothing to exchange.
+    /// The follower waits for the leader to hang up, unless they had the same items from the start.
     pub fn may_hang_up(&self) -> bool {
         !matches!(self, Self::Follower(follower) if !follower.is_same)
     }
@@ -167,7 +169,8 @@ impl Context<'_> {
     }
 }
 
-/// The fingerprint of all items that `side` sends. The two differ, so neither can be answered by repeating it.
+/// The fingerprint of all items that `side` sends. It differs by side, so a peer cannot answer by repeating
+/// it.
 fn fingerprint_of_all(digest: &Digest, salt: &[u8; 32], side: Side) -> [u8; 16] {
     digest.fingerprint(blake3::keyed_hash(salt, &[side as u8]).as_bytes())
 }

@@ -1,7 +1,8 @@
-//! One span, from the leader's question until it is agreed or has failed.
+//! The state of one span, from the leader's question until it is agreed or has failed.
 //!
-//! Agreement is an equation, not a state: the leader's digest, less what it sent, plus what it got, must be the
-//! digest that the follower had when it answered. So facts that arrive from other meetings meanwhile do no harm.
+//! A span is agreed when the leader's digest, minus the items that it sent, plus those that it received,
+//! equals the digest that the follower had when it answered. So facts that arrive from other meetings
+//! meanwhile do no harm.
 
 use itertools::Itertools;
 
@@ -53,14 +54,16 @@ pub struct DigestCheck {
 
 pub struct Moving {
     check: DigestCheck,
-    /// The follower's items that are not in the digest yet, as of this end of the log.
+    /// The follower's items that have not been added to the digest yet. `looked_at` is where the log ended
+    /// when they were last looked for.
     awaited: Vec<ShortId>,
     looked_at: Option<Position>,
     is_served: bool,
     /// What was asked for seems to be held already, so only the follower can say when it has come.
     must_be_served: bool,
     has_moved_facts: bool,
-    /// When so many bytes have crossed in the whole meeting, this is taking far longer than its items should.
+    /// Once the whole meeting has moved this many bytes, this span is taking far longer than its items
+    /// should.
     overdue_at: u64,
 }
 
@@ -129,7 +132,7 @@ impl OpenSpan {
         self.decode(context, contents)
     }
 
-    /// Of the hints in `contents`, only those that were right are left.
+    /// Tries to decode the difference. `contents` holds only the hints that were right.
     fn decode(&mut self, context: &Context, contents: Contents) -> Result<AfterAnswer> {
         let (view, span) = (context.view()?, &self.task.span);
         let difference = match &contents.items {
@@ -163,7 +166,8 @@ impl OpenSpan {
                     && difference.len() == 0
                     && digest.fingerprint(&context.parameters.salt) != theirs
                 {
-                    // Ids have been ground to begin alike, so no list tells them apart. These few are all swapped.
+                    // Some ids were chosen to share a prefix, so no list can tell them apart. Swap all of
+                    // these few items.
                     let Some(mine) = view.items_cheaply(span, MAX_LIST)? else {
                         return Ok(AfterAnswer::End(End::GivenUp));
                     };
@@ -209,7 +213,8 @@ impl OpenSpan {
         }
     }
 
-    /// Sets a difference that was found moving, behind `ahead` bytes that are expected for all spans.
+    /// Starts to transfer a difference that was found. `ahead` is the bytes that are expected for all open
+    /// spans.
     pub fn start(&mut self, id: SpanId, context: &Context, ahead: u64) -> Vec<Action> {
         let SpanState::Found(difference, check) = std::mem::replace(&mut self.state, SpanState::Asked) else {
             return Vec::new();
@@ -223,7 +228,7 @@ impl OpenSpan {
             step,
             items: List(in_only_one(&hints, &wanted)),
         }));
-        // Much rests on a whole tier, so it does not wait for the other spans as well.
+        // Many answers depend on a whole tier, so its deadline does not allow for the other spans.
         let ahead = if self.task.level == 0 { self.expected_bytes } else { ahead };
         let overdue_at = context.bytes_on_link() + 2 * ahead + context.outbox.window_bytes();
         let awaited = [missing, cut_off].concat();
@@ -240,7 +245,7 @@ impl OpenSpan {
         want.into_iter().chain([Action::Send { id, step, items: mine }]).collect()
     }
 
-    /// How it has ended, if it has.
+    /// How the span has ended, if it has.
     pub fn conclude(&mut self, id: SpanId, view: &View, context: &Context) -> Result<Option<End>> {
         let SpanState::Moving(moving) = &mut self.state else { return Ok(None) };
         if moving.looked_at.replace(view.end()) != Some(view.end()) {
@@ -275,7 +280,8 @@ impl OpenSpan {
     }
 }
 
-/// This side's latest facts, if it has more beyond the follower's than the sketch could hold.
+/// A guess that the follower lacks this side's latest facts, made if this side has more extra items than the
+/// sketch could hold.
 fn own_guess(view: &View, span: &Span, contents: &Contents, sketch: &Sketch) -> Result<Vec<ShortId>> {
     let theirs = contents.count.saturating_sub(contents.hints.0.len() as u64);
     let surplus = view.sum(span, &Counts::default())?.count.saturating_sub(theirs) as usize;

@@ -1,4 +1,5 @@
-//! What the answers about the two devices' own teams rest on. It is agreed apart where the rest may not be.
+//! Finds the spans that answers about the two devices' own teams rest on. They are reconciled separately
+//! whenever the rest may not finish.
 
 use std::collections::HashSet;
 
@@ -10,7 +11,7 @@ use crate::store::address::{self, Span, Spans, Tier};
 
 #[derive(Default)]
 pub struct OwnTeams {
-    /// The tiers that differ too much to be sure of.
+    /// The tiers that differ too much to be sure of finishing.
     within: Vec<Span>,
     needed: Spans,
     asked: HashSet<Span>,

@@ -1,7 +1,7 @@
-//! How the follower tells a difference in few bytes. `journal/sketches.md` has the reasons.
+//! How the follower describes a difference in few bytes. `journal/sketches.md` has the reasons.
 //!
-//! A sketch costs about 17 bytes for each differing item. But what one side lacks is mostly what came last to the
-//! other. So that side guesses, and the sketch only has to correct the guess.
+//! A sketch costs about 17 bytes for each differing item. But what one side lacks is mostly what reached the
+//! other last. So the other side guesses that, and the sketch only has to correct the guess.
 
 use std::collections::VecDeque;
 
@@ -15,7 +15,7 @@ use crate::store::View;
 use crate::store::address::{Span, Tier};
 use crate::store::sums::{Counts, Sketch, Sum};
 
-/// The cells of a sketch, as the numbers that have been sent after each message.
+/// How a sketch is split into messages. Each number is the total of cells sent after one message.
 pub struct Portions {
     /// There is at least one.
     unasked: Vec<usize>,
@@ -23,14 +23,14 @@ pub struct Portions {
 }
 
 impl Portions {
-    /// `mine` is without the items that are hinted.
+    /// `mine` does not include the hinted items.
     pub fn new(span: &Span, theirs: &Estimator, mine: &Counts) -> Self {
         let (difference, tier) = (theirs.difference(mine), Tier::of(&span.start));
         let usual = Sketch::cells_for(difference);
         if difference == 0 {
             Self { unasked: vec![0], on_request: Vec::new() }
         } else if tier == Tier::RevokedMembers {
-            // It gets no second chance, and its estimate is rough.
+            // This sketch is never extended, and its estimate is rough, so it gets spare cells.
             Self::ending_in_reserve(vec![Sketch::cells_for(difference + difference.min(64) + 4)], None)
         } else if is_whole_tiers(span) {
             // Nothing else is on the link yet, so asking for more would cost a whole round trip.

@@ -1,4 +1,5 @@
-//! Whether the leader, once its queue has run empty, goes over what was dropped or given up.
+//! Decides whether the leader, once its queue is empty, starts another **sweep** over the spans that were
+//! dropped or given up.
 
 use super::Context;
 use crate::meeting::limits::MAX_DISTURBED_SWEEPS;
@@ -19,7 +20,7 @@ struct SweepCounts {
 }
 
 impl Sweeps {
-    /// It does if anything has changed since the last time.
+    /// A sweep is due if anything has changed since the last one.
     pub fn is_due(&mut self, context: &Context, facts_held: u64) -> bool {
         let now = SweepCounts {
             changes: context.progress.changes,
@@ -29,9 +30,10 @@ impl Sweeps {
         };
         let before = std::mem::replace(&mut self.last, now);
         let has_moved = now.facts_moved != before.facts_moved;
-        // Agreeing again on what was thinned out is a change too, and could go on for ever.
+        // Agreeing again on spans that were dropped by the cap is a change too, and could go on for ever.
         let is_circling = now.thinnings > before.thinnings && before.changes > 0;
-        // But facts from elsewhere may have had a span divided, which the next sweep would agree on whole.
+        // But facts from other meetings may have caused a span to be divided, and the next sweep would agree
+        // on it whole.
         let was_disturbed = is_circling
             && now.facts_held > before.facts_held
             && !has_moved

@@ -1,4 +1,5 @@
-//! A span that waits for its turn, and how a divided span becomes new ones.
+//! A task is a span that waits in the leader's queue. This also has the rules for dividing one into smaller
+//! tasks.
 
 use std::cmp::Ordering;
 
@@ -20,7 +21,8 @@ pub struct Task {
     pub failures: u8,
     /// It has over a quarter of the difference of the span that it was part of.
     pub stands_out: bool,
-    /// It is one of many with the marks of one sponsor's keys. Probes find those that matter, so it is in no hurry.
+    /// It is one of many spans with the marks of one sponsor's keys. Probes find those that matter, so it is
+    /// not urgent.
     pub is_probed: bool,
     /// It is one of the first questions, asked for the second time.
     pub is_repeated: bool,
@@ -39,7 +41,7 @@ pub struct SpanSize {
 }
 
 impl Task {
-    /// A first failure is usually a race with another meeting. A second is taken for ground ids.
+    /// A first failure is usually a race with another meeting. A second is assumed to come from chosen ids.
     pub const FAILURES_TO_DIVIDE: u8 = 2;
 
     pub fn new(span: Span, step: Step) -> Self {
@@ -87,7 +89,8 @@ impl Task {
         (self.level, self.failures) == (1, 1)
     }
 
-    /// About how much will cross before the span is agreed. If it is to be divided, before its first slice is asked about.
+    /// About how many bytes will cross before the span is agreed. For a span that is to be divided, before
+    /// its first slice is asked about.
     pub fn expected_bytes(&self) -> u64 {
         let facts = match self.size.is_large {
             true if self.is_divided_at_once() => 0,
@@ -101,8 +104,9 @@ impl Task {
         self.expected_bytes() <= SMALL_SPAN_BYTES
     }
 
-    /// Whether the work beside a flood may be hidden in it. A backlog is spread evenly, and is divided only as the
-    /// link has room for it: a cut meeting would have searched all of it in vain. One key's own items hide nothing.
+    /// Whether to divide it without waiting for room, because it may hold honest work beside a flood. An
+    /// honest backlog is spread evenly, and is divided only as the link has room, since a cut meeting would
+    /// waste the search. One key's own items hold nobody else's work.
     fn is_divided_at_once(&self) -> bool {
         self.step == Step::OwnTeams || (!is_own(&self.span) && (self.stands_out || self.is_urgent()))
     }
@@ -114,8 +118,8 @@ impl Task {
         is_large && mine > 2 * theirs && theirs <= *SLICE_DIFFERENCE.start()
     }
 
-    /// The tasks for the parts of this one. Neighbours are taken together as long as `fits` says so of their
-    /// joint size and their number.
+    /// The tasks for the parts of this one. Neighbours are joined for as long as `fits` accepts their joint
+    /// size and their number.
     pub fn divide(&self, parts: Vec<(Span, SpanSize)>, fits: impl Fn(SpanSize, usize) -> bool) -> Vec<Self> {
         let mut tasks: Vec<(Self, usize)> = Vec::new();
         let all = parts.iter().map(|(_, size)| size.difference).fold(0, u64::saturating_add);
@@ -141,9 +145,9 @@ impl Task {
         tasks.into_iter().map(|(task, _)| task).collect()
     }
 
-    /// By tier. Then what can be finished goes before what must be divided further, so that the search stays
-    /// only a little ahead of the facts, and the lighter before the heavier. A team's rosters go by address alone,
-    /// which is highest version first.
+    /// Tasks sort by tier. Within a tier, those that can finish go before those that must be divided, so that
+    /// the search stays only a little ahead of the facts, and smaller ones go first. The own teams' rosters
+    /// sort by address alone, which is highest version first.
     fn rank(&self) -> impl Ord + use<'_> {
         let size = (self.step == Step::Rest).then_some((self.size.is_large, self.size.difference));
         (self.tier(), size, &self.span.start, &self.span.end)

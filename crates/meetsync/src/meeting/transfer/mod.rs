@@ -1,8 +1,9 @@
-//! Moving facts that are known to be missing.
+//! Transfers the facts that are known to be missing.
 //!
-//! The sender guesses what else the receiver needs to take a fact, and sends that along as a **group**. The
-//! receiver stores a group or asks for it again, and the sender then guesses less. So the receiver never
-//! parks anything, and its memory does not depend on the peer.
+//! The sender guesses what else the receiver needs in order to take a fact, and sends it all as one
+//! **group**. The receiver either stores a group or reports it as failed, and the sender then retries with
+//! fewer assumptions. So the receiver never buffers an incomplete group, and its memory does not depend on
+//! the peer.
 
 mod attempt;
 pub mod group;

@@ -1,9 +1,10 @@
-//! A block: sorted keys with values, each key stored as what it does not share with the one before.
+//! A block of sorted keys and their values, with prefix compression: each key leaves out what it shares with
+//! the one before.
 //!
-//! Most neighbours have the same length and no value, and also agree in a few bytes just before the last four: a
-//! state, a cost, the top of a position. Such an entry takes the **short form**, which has one byte besides what is
-//! new. It takes the bytes that it leaves out from the last entry in the long form, so that a search can pass entries
-//! without putting them together.
+//! Most neighbours have the same length and no value, and also agree in a few bytes just before the last four
+//! (a state, a cost, the top of a position). Such an entry takes the **short form**, with one byte of
+//! overhead. It copies the bytes that it leaves out from the last entry in the long form, so a search can
+//! skip entries without reassembling them.
 
 use std::sync::Arc;
 
@@ -12,18 +13,18 @@ use crate::store::error::{Result, StoreError, damaged};
 
 pub type Block = Arc<[u8]>;
 
-/// The two high bits of an entry's first byte say how many bytes it leaves out. None is the long form.
+/// The two high bits of an entry's first byte say how many bytes it leaves out. Zero means the long form.
 const LEFT_OUT: [usize; 4] = [0, 1, 2, 4];
 const LOW_BITS: u8 = 0x3f;
-/// A short entry always has these last bytes of its key.
+/// An entry in the short form always stores this many bytes from the end of its key.
 const LAST_BYTES: usize = 4;
-/// A long one with no value has these, for the short ones after it.
+/// A long entry with no value always stores this many, for the short entries after it to copy.
 const TAIL_BYTES: usize = 8;
 const HAS_VALUE: u8 = 0x20;
 /// In a long entry's first byte: the length of its suffix follows, since it does not fit here.
 const LONG_SUFFIX: u8 = HAS_VALUE - 1;
 
-/// The last entry in the long form.
+/// What short entries copy from the last entry in the long form.
 #[derive(Clone, Copy, Default)]
 struct Pattern {
     len: usize,
@@ -106,7 +107,7 @@ pub struct BlockReader {
 }
 
 impl BlockReader {
-    /// It stands before the first entry.
+    /// The reader starts before the first entry.
     pub fn new(block: Block) -> Self {
         Self { block, offset: 0, key: Bytes::new(), value_len: 0, pattern: Pattern::default() }
     }
@@ -137,8 +138,8 @@ impl BlockReader {
         if self.offset > 0 && self.key.as_slice() >= target {
             return self.advance();
         }
-        // While keys are below the target, only how much they share with it matters: most are passed over
-        // without being compared, and few are put together.
+        // While keys are below the target, only the length of their common prefix with it matters. So most
+        // are skipped without a comparison, and few are reassembled.
         let mut matched = shared_len(&self.key, target);
         let mut rest = &self.block[self.offset..];
         while !rest.is_empty() {
@@ -171,10 +172,10 @@ fn malformed() -> StoreError {
 
 /// An entry as it lies in a block. Its key is these parts, in order.
 struct Stored<'a> {
-    /// How much of the key before.
+    /// How many bytes come from the previous key.
     shared: usize,
     new: &'a [u8],
-    /// How much of the pattern.
+    /// How many bytes come from the pattern.
     left_out: usize,
     last: &'a [u8],
     value_len: usize,

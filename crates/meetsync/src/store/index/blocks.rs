@@ -25,7 +25,7 @@ impl BlockHandle {
     const BYTES: usize = 7;
     const MAX_LEN: u32 = 1 << 20;
 
-    /// For a block of under 64 KiB, as all are but a filter.
+    /// Only for a block of under 64 KiB, which all are except Bloom filters.
     pub fn to_bytes(self) -> [u8; Self::BYTES] {
         let [bytes @ .., _] = (self.offset << 16 | u64::from(self.len)).to_le_bytes();
         bytes
@@ -94,7 +94,7 @@ impl<K> quick_cache::Weighter<K, Block> for ByLength {
     }
 }
 
-/// What all the runs of a store share.
+/// What all the sorted tables of a store share: its health, and the block cache.
 pub struct ReadContext {
     pub health: Arc<Health>,
     /// By file and offset. Most leaves are left to the page cache, which processes share.
@@ -122,7 +122,7 @@ pub struct BlockSource {
 enum Reading {
     /// With the file's number in the cache.
     AtRandom(u64),
-    /// With the stretch of the file that was read last, and where that begins.
+    /// With the chunk of the file that was read last, and its offset.
     InOrder(Mutex<(u64, Vec<u8>)>),
 }
 
@@ -132,7 +132,7 @@ impl BlockSource {
         Self { file, salt, context, reading: Reading::AtRandom(NEXT_ID.fetch_add(1, Ordering::Relaxed)) }
     }
 
-    /// The same file, for one pass over its leaves. It reads them in long stretches, and has no part in the cache.
+    /// The same file, for one sequential pass. It reads leaves in large chunks, and bypasses the cache.
     pub fn in_order(&self) -> Self {
         let reading = Reading::InOrder(Mutex::default());
         Self { file: self.file.clone(), salt: self.salt, context: self.context.clone(), reading }

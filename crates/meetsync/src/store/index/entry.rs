@@ -12,7 +12,7 @@ use crate::store::subtree::Subtree;
 
 /// A terabyte.
 pub const POSITION_BYTES: usize = 5;
-/// Enough of an id that few others share it, and too few for anyone to make many that do.
+/// Long enough that few ids share it, and that nobody can grind many that do.
 pub const ID_BYTES: usize = 6;
 pub const SHORT_BYTES: usize = 8;
 

@@ -1,7 +1,7 @@
-//! Telling that a run has no entry with some hash, without searching it.
+//! Ways to tell that a sorted table has no entry with some hash, without searching it.
 //!
-//! A small table has a Bloom filter, which is loaded when it is first used. A large one has none: reading a piece of
-//! a filter from the disk costs as much as reading the leaf.
+//! A small keyspace has a Bloom filter, which is loaded on first use. A large one has only a negative cache,
+//! because reading a piece of a filter from disk costs as much as reading the leaf.
 
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
@@ -12,7 +12,7 @@ const BITS_PER_ENTRY: u64 = 12;
 const BITS_SET: u32 = 5;
 const WORD_BYTES: usize = size_of::<u64>();
 
-/// The first bytes of an entry in a table that is looked up by hash. Four, since no shorter prefix is.
+/// The first four bytes of a key in a keyspace that is looked up by hash. No lookup uses a shorter prefix.
 #[derive(Clone, Copy)]
 pub struct Hash {
     hash: u32,
@@ -20,7 +20,7 @@ pub struct Hash {
 }
 
 impl Hash {
-    /// With the table.
+    /// Includes the keyspace's byte.
     pub const PREFIX_BYTES: usize = 1 + size_of::<u32>();
 
     pub fn of(entry: &[u8]) -> Option<Self> {
@@ -39,7 +39,7 @@ impl Hash {
 pub struct Filter(pub Vec<u8>);
 
 impl Filter {
-    /// An empty one, if a table of so many entries is to have any.
+    /// An empty filter, unless this keyspace is not looked up by hash or has too many entries.
     pub fn for_keyspace(keyspace: Keyspace, entries: u64) -> Option<Self> {
         let most = match keyspace {
             // Every fact asks whether each key on its chain is revoked. This is room for 520,000 revocations.
@@ -65,19 +65,20 @@ impl Filter {
     }
 }
 
-/// The latest hashes that a large table was found to lack. A meeting asks about one id several times, and a commit's
-/// lookups are made beforehand on other threads. The file never changes, so nothing here can go stale.
+/// The latest hashes that a large keyspace was found not to have. A meeting asks about one id several times,
+/// and a commit's lookups are prefetched. The file never changes, so no entry can go stale.
 pub struct NegativeCache(Box<[AtomicU32]>);
 
 impl Default for NegativeCache {
     fn default() -> Self {
-        // A hash is kept in the slot that its low bits name, so one that belongs elsewhere stands for none.
+        // A hash is kept in the slot that its low bits name, so a value that belongs in another slot means
+        // "empty".
         Self((0..Self::SLOTS).map(|slot| (!slot).into()).collect())
     }
 }
 
 impl NegativeCache {
-    /// The facts of the largest commit, with room for few collisions.
+    /// Enough for the facts of the largest commit, with few collisions.
     const SLOTS: u32 = 32 << 10;
 
     pub fn contains(&self, hash: Hash) -> bool {

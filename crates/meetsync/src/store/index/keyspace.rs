@@ -1,4 +1,4 @@
-//! One table of one run: a tree, and what spares a search of it.
+//! One keyspace within one sorted table: a B-tree, with a Bloom filter or a negative cache in front of it.
 
 use std::sync::OnceLock;
 
@@ -10,7 +10,7 @@ use super::filter::{Filter, Hash, NegativeCache};
 use super::tree::{Cursor, Root, Tree, TreeWriter};
 use crate::store::error::Result;
 
-/// What a run's footer says of a table.
+/// What a sorted table's footer says of a keyspace.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Layout {
     pub entries: u64,
@@ -26,7 +26,8 @@ pub struct KeyspaceWriter {
 
 impl KeyspaceWriter {
     pub fn new(keyspace: Keyspace, entries: u64) -> Self {
-        // Each leaf spells out its first key, and an item's is long. Other leaves are read for one entry.
+        // Each leaf stores its first key in full, and an item's key is long. Other leaves are read for a
+        // single entry, so they are small.
         let leaf_bytes = if keyspace == Keyspace::Items { 4096 } else { 960 };
         Self { tree: TreeWriter::new(leaf_bytes), filter: Filter::for_keyspace(keyspace, entries), entries }
     }
@@ -49,7 +50,7 @@ pub struct KeyspaceReader {
     pub layout: Layout,
     tree: Tree,
     filter: OnceLock<Filter>,
-    /// For want of a filter.
+    /// Used if there is no filter.
     absent: OnceLock<NegativeCache>,
 }
 
@@ -59,7 +60,7 @@ impl KeyspaceReader {
         Self { layout, tree, filter: OnceLock::new(), absent: OnceLock::new() }
     }
 
-    /// A cursor at `start`, unless it is plain that no entry begins with `hash`, as `start` then does.
+    /// A cursor at `start`, unless no entry can begin with `hash`, which is the prefix of `start`.
     #[inline]
     pub fn seek<'a>(
         &'a self,
@@ -94,7 +95,7 @@ impl KeyspaceReader {
         Ok(Some(cursor))
     }
 
-    /// It is read if it `is_needed`.
+    /// The Bloom filter. It is loaded only if it `is_needed`.
     #[inline]
     pub fn filter(&self, source: &BlockSource, is_needed: bool) -> Result<Option<&Filter>> {
         if let Some(place) = self.layout.filter.filter(|_| is_needed && self.filter.get().is_none()) {

@@ -1,4 +1,4 @@
-//! The entries that are in memory only.
+//! The memtable: the index entries that have not been flushed to a sorted table yet.
 
 use std::cmp::Ordering;
 use std::ops::Bound;
@@ -6,11 +6,11 @@ use std::sync::Arc;
 
 use equivalent::{Comparable, Equivalent};
 
-/// A sorted set whose clones share what they have in common.
+/// A persistent sorted set, so a clone shares its nodes with the original.
 #[derive(Clone, Default)]
 pub struct Memtable(imbl::OrdSet<PrefixedEntry>);
 
-/// An entry behind its first bytes, so that most comparisons follow no pointer.
+/// An entry with its first eight bytes inline, so that most comparisons follow no pointer.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 struct PrefixedEntry(u64, Arc<[u8]>);
 

@@ -1,4 +1,5 @@
-//! The index: one sorted set of entries, most of it in runs on disk and the newest in memory.
+//! The index: one sorted set of keys, kept as an LSM tree. The newest keys are in a memtable, and the rest in
+//! immutable sorted tables on disk.
 //!
 //! It holds nothing that cannot be rebuilt from the log. Cloning it is cheap, and a clone never changes.
 
@@ -58,8 +59,8 @@ impl Index {
         Scan::new(self, &[Keyspace::Items as u8], &IndexKey::item(start))
     }
 
-    /// What `confirm` makes of the first position that it takes, among the entries that begin with `prefix`.
-    /// Unlike a scan it keeps no order, and so can stop early: it tries memory, and then the largest run first.
+    /// The first result of `confirm` among the entries that begin with `prefix`. Unlike a scan it keeps no
+    /// order, so it can stop early. It tries the memtable, and then the tables from the largest down.
     pub fn find<T>(
         &self,
         prefix: &[u8],
@@ -83,18 +84,18 @@ impl Index {
         Ok(None)
     }
 
-    /// A cursor at `start` in each run that may have entries that begin with `prefix`, oldest first.
+    /// A cursor at `start` in each table that may have entries that begin with `prefix`, oldest first.
     fn seek_each<'a>(&'a self, prefix: &[u8], start: &[u8]) -> impl Iterator<Item = Result<Cursor<'a>>> {
         let hash = Hash::of(prefix);
         self.tables.iter().filter_map(move |table| table.seek(hash, start).transpose())
     }
 
-    /// Searches the runs for `prefix`, so that they remember if they lack it.
+    /// Searches the tables for `prefix`, to warm their negative caches.
     pub fn prefetch(&self, prefix: &[u8]) -> Result<()> {
         self.seek_each(prefix, prefix).try_for_each(|cursor| cursor.map(drop))
     }
 
-    /// Takes the entries of `span` into `sum`.
+    /// Adds the entries of `span` to `sum`.
     pub fn add_to<S: Sum>(&self, sum: &mut S, span: &Span, empty: &S) -> Result<()> {
         work::note_read();
         let (start, end) = (IndexKey::item(&span.start), IndexKey::item(&span.end));
@@ -103,7 +104,8 @@ impl Index {
         self.tables.iter().try_for_each(|table| table.add_to(sum, &start, &end, empty))
     }
 
-    /// The entries of `span` in memory and in the newest runs, until there are `enough`, or would be over `most`.
+    /// The entries of `span` in the memtable and the newest tables. It stops once there are `enough`, or
+    /// before there would be more than `most`.
     pub fn newest_postings(&self, span: &Span, enough: usize, most: usize) -> Result<Vec<Posting>> {
         let (start, end) = (IndexKey::item(&span.start), IndexKey::item(&span.end));
         let memtable = self.memtable.starting_at(&start).take_while(|entry| **entry < *end);
@@ -129,12 +131,12 @@ impl Index {
         self.memtable.len()
     }
 
-    /// The part that is in memory.
+    /// An index of the memtable alone.
     pub fn unflushed(&self) -> Self {
         Self { memtable: self.memtable.clone(), ..Self::default() }
     }
 
-    /// Writes every entry into one new run. Sealing and merging are both this.
+    /// Writes every entry into one new sorted table. Both a flush and a merge do this.
     pub fn write_table(
         &self,
         disk: &dyn Disk,
@@ -163,13 +165,13 @@ impl Index {
         write().inspect_err(|_| drop(disk.remove(&TABLE_FILES.name(number))))
     }
 
-    /// Puts `table` in the place of the entries in memory that it was written from, which are those of `source`.
+    /// Replaces the entries of the memtable of `source` by the `table` that they were flushed to.
     pub fn flush(&mut self, table: Arc<SortedTable>, source: &Self) {
         self.tables = self.tables.iter().cloned().chain([table]).collect();
         self.memtable = self.memtable.without(&source.memtable);
     }
 
-    /// Puts `merged` in the place of the runs that it was made from.
+    /// Replaces the `inputs` by the table that they were `merged` into.
     pub fn replace(&mut self, inputs: &[u64], merged: &Arc<SortedTable>) {
         let kept = |table: &Arc<SortedTable>| match inputs.iter().position(|input| *input == table.number) {
             None => Some(table.clone()),

@@ -6,11 +6,11 @@ use crate::platform::work;
 use crate::store::error::Result;
 use crate::store::log::Position;
 
-/// Moves forward through the entries that share a prefix, over all the runs and the part in memory.
+/// A merging iterator over the entries that share a prefix, in the memtable and all the sorted tables.
 pub struct Scan<'a> {
     index: &'a Index,
     prefix: Bytes,
-    /// Those that still have entries, the one with the least last.
+    /// The sources that still have entries, sorted so that the one with the least entry is last.
     sources: Vec<ScanSource<'a>>,
 }
 
@@ -68,7 +68,7 @@ impl<'a> Scan<'a> {
         Ok(())
     }
 
-    /// Passes all entries that share `len` more bytes than the prefix with the current one, however many.
+    /// Skips all entries that have the same `len` bytes after the prefix as the current one.
     pub fn skip_group(&mut self, len: usize) -> Result<()> {
         let Some(entry) = self.entry() else { return Ok(()) };
         self.skip_to(&successor(&entry[..entry.len().min(self.prefix.len() + len)]))
@@ -87,7 +87,8 @@ impl<'a> Scan<'a> {
         Ok(())
     }
 
-    /// Passes all entries below `entry`, and says whether that one is next. It is quickest if it is close.
+    /// Skips all entries below `entry`, and returns whether `entry` is next. It is fastest when `entry` is
+    /// close.
     pub fn reaches(&mut self, entry: &[u8]) -> Result<bool> {
         if self.entry().is_some_and(|current| current < entry) {
             self.advance()?;
@@ -96,7 +97,7 @@ impl<'a> Scan<'a> {
         Ok(self.entry() == Some(entry))
     }
 
-    /// The position of the current entry's fact. Moves on.
+    /// Returns the position of the current entry's fact, and advances.
     pub fn next_position(&mut self) -> Result<Option<Position>> {
         let at = self.rest().map(|(_, at)| at);
         self.advance()?;

@@ -1,6 +1,7 @@
-//! A run: the index entries for one stretch of the log, in an immutable file.
+//! A sorted table: the index entries for one part of the log, in an immutable file.
 //!
-//! Beside the entries it keeps running totals of each [`Sum`] over the items in order of address.
+//! Beside the entries it keeps running totals of each [`Sum`] over the items, in order of address. The sum
+//! over any span is then the difference of two totals, corrected by the few entries at its edges.
 
 use std::sync::Arc;
 
@@ -24,7 +25,8 @@ pub const TABLE_FILES: Series = Series("index");
 
 /// The key of the grand totals. It is above every entry.
 const END: &[u8] = &[u8::MAX];
-/// Each tier begins with running totals, since a start adds up every tier, unless no more than this lies before it.
+/// Each tier begins with running totals, because a start adds up every tier. They are left out if at most
+/// this many entries come before the tier.
 const MAX_ENTRIES_WITHOUT_TOTALS: u64 = 256;
 const TOTALS_LEAF_BYTES: usize = 2048;
 
@@ -40,7 +42,7 @@ pub struct SortedTable {
     pub number: u64,
     pub bytes: u64,
     source: BlockSource,
-    /// Those that have entries.
+    /// `None` for a keyspace with no entries.
     keyspaces: [Option<KeyspaceReader>; Keyspace::COUNT],
     totals: [Tree; 3],
     footer: Footer,
@@ -64,13 +66,13 @@ impl SortedTable {
         Self { number, bytes, source, keyspaces: std::array::from_fn(keyspace), totals, footer }
     }
 
-    /// The same run for one pass over it, which reads every block from the disk.
+    /// The same table, for one sequential pass that bypasses the cache.
     pub fn in_order(&self) -> Self {
         Self::new(self.number, self.bytes, self.source.in_order(), self.footer.clone())
     }
 
-    /// Tells these runs from others of the same names, as in an old copy. It is a sum over their entries, so
-    /// merging does not change it.
+    /// Tells these tables from others with the same names, as in an old copy. It is a sum over their entries,
+    /// so a merge does not change it.
     pub fn fingerprint(tables: &[Arc<Self>]) -> u64 {
         tables.iter().fold(0, |sum, table| sum.wrapping_add(table.footer.fingerprint))
     }
@@ -79,7 +81,8 @@ impl SortedTable {
         self.footer.keyspaces[keyspace as usize].map_or(0, |layout| layout.entries)
     }
 
-    /// A cursor at `start` in its table, unless that is empty, or plainly has no entry that begins with `hash`.
+    /// A cursor at `start` in its keyspace. `None` if that is empty, or is known to have no entry that begins
+    /// with `hash`.
     #[inline]
     pub fn seek(&self, hash: Option<Hash>, start: &[u8]) -> Result<Option<Cursor<'_>>> {
         let keyspace =
@@ -87,7 +90,7 @@ impl SortedTable {
         keyspace.map_or(Ok(None), |keyspace| keyspace.seek(&self.source, hash, start))
     }
 
-    /// Reads every block from the disk, which checks its checksum, and takes in the items that it lists.
+    /// Reads every block from disk, which verifies its checksum, and adds the items to `listed`.
     pub fn read_whole(&self, listed: &mut Counts) -> Result<()> {
         let table = self.in_order();
         table.source.context.health.watch(table.source.footer())?;
@@ -119,9 +122,9 @@ impl SortedTable {
             .ok_or_else(|| damaged("an index lacks its usage"))
     }
 
-    /// Takes the entries from `start` up to `end` into `sum`. Its cost is bounded by the stride.
+    /// Adds the entries from `start` up to `end` to `sum`. Its cost is bounded by [`Sum::STRIDE`].
     pub fn add_to<S: Sum>(&self, sum: &mut S, start: &[u8], end: &[u8], empty: &S) -> Result<()> {
-        // Most ranges are short, and the running totals of a sketch are long to read.
+        // Most ranges are short, and adding their entries is cheaper than reading a sketch's running totals.
         const SHORT: usize = 96;
         let first: Vec<Posting> = self.postings(start, end)?.take(SHORT).collect::<Result<_>>()?;
         if first.len() < SHORT {
@@ -140,7 +143,8 @@ impl SortedTable {
         Ok(())
     }
 
-    /// The sum of all the entries before `key`, which are `count` at most. It walks to the nearer running total.
+    /// The sum of all the entries before `key`, of which there are at most `count`. It starts from the nearer
+    /// running total.
     fn before<S: Sum>(&self, key: &[u8], count: u64, empty: &S) -> Result<S> {
         let mut edge = empty.clone();
         let [behind, ahead] = steps_to_totals::<S>(count);
@@ -159,7 +163,7 @@ impl SortedTable {
         Ok(edge)
     }
 
-    /// The first mark at or after `target`: a key, and the sum of all the entries before that key.
+    /// The first running total at or after `target`: a key, and the sum of all the entries before that key.
     fn running_total<S: Sum>(&self, target: &[u8]) -> Result<(Vec<u8>, S)> {
         let cursor = Cursor::seek(&self.source, &self.totals[S::TREE], target)?;
         let running_total =
@@ -185,19 +189,20 @@ impl SortedTable {
     }
 }
 
-/// How many entries lie between a running total of the tally, at `count`, and those of `S` on either side.
+/// How many entries lie between the running total of [`Counts`] at `count` and the nearest totals of `S`,
+/// behind and ahead.
 fn steps_to_totals<S: Sum>(count: u64) -> [u64; 2] {
-    // One that is out of step begins a tier or ends the run, and there every sum has one.
+    // A total that is off the stride begins a tier or ends the table, and there every sum has one.
     let behind = if count.is_multiple_of(Counts::STRIDE) { count % S::STRIDE } else { 0 };
     [behind, (S::STRIDE - behind) % S::STRIDE]
 }
 
-/// Keeps one run's blocks from passing as another's.
+/// Mixed into the checksums, so that one table's block cannot pass for another's.
 fn salt(number: u64) -> u64 {
     number.rotate_right(24)
 }
 
-/// Takes one table after another, each in ascending order, in bounded memory.
+/// Writes one keyspace after another, each in ascending order, in bounded memory.
 pub struct SortedTableWriter {
     sink: BlockSink,
     keyspaces: [Option<Layout>; Keyspace::COUNT],
@@ -221,7 +226,7 @@ impl SortedTableWriter {
         })
     }
 
-    /// `scan` is over so many `entries`.
+    /// `scan` must yield exactly `entries` entries.
     pub fn push_keyspace(&mut self, keyspace: Keyspace, entries: u64, mut scan: Scan) -> Result<()> {
         let mut writer = KeyspaceWriter::new(keyspace, entries);
         while let Some(entry) = scan.entry() {

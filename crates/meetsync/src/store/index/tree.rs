@@ -1,7 +1,7 @@
-//! A sorted map that is written once, front to back, and read without being loaded.
+//! A static B-tree: written once, front to back, and read block by block.
 //!
-//! Leaves hold the entries. Above them, each entry is a block's place, under a key that lies between that block and
-//! the next. Several trees can be written into one file at the same time.
+//! Leaves hold the entries. In a branch, each entry is a block's handle, under a key that lies between that
+//! block and the next. Several trees can be written into one file at the same time.
 
 use std::sync::OnceLock;
 
@@ -35,7 +35,8 @@ impl TreeWriter {
     pub fn push(&mut self, sink: &mut BlockSink, key: &[u8], value: &[u8]) -> Result<()> {
         let leaf = &mut self.levels[0];
         if leaf.bytes.len() >= self.leaf_bytes {
-            // Short keys make small branches. But `key_before` needs whole ones, and is for trees that have values.
+            // Short separators keep branches small. But `key_before` needs whole keys, so trees with values
+            // keep those.
             let shortest_above = shared_len(&leaf.last_key, key) + 1;
             if value.is_empty() && shortest_above < key.len() {
                 key[..shortest_above].clone_into(&mut leaf.last_key);
@@ -91,7 +92,7 @@ impl Tree {
         Ok(BlockReader::new(top.clone()))
     }
 
-    /// The block that `branch` stands at.
+    /// The block that the current entry of `branch` points to.
     fn below(&self, source: &BlockSource, branch: &BlockReader, is_leaf: bool) -> Result<BlockReader> {
         let place = BlockHandle::from_bytes(branch.value())?;
         if is_leaf && !self.is_hot { source.read_leaf(place) } else { source.read_and_keep(place) }
@@ -129,7 +130,7 @@ pub struct Cursor<'a> {
 }
 
 impl<'a> Cursor<'a> {
-    /// Stands at the first entry whose key is at least `target`.
+    /// Starts at the first entry whose key is at least `target`.
     pub fn seek(source: &'a BlockSource, tree: &'a Tree, target: &[u8]) -> Result<Self> {
         let mut path = Vec::with_capacity(usize::from(tree.root.height) + 1);
         path.push(source.context.health.watch(tree.top(source))?);

@@ -1,6 +1,7 @@
-//! The records of store format 12: a length, flags, the checksum before, the whole fact and a checksum.
+//! Reads the records of store format 12: a length, flags, the previous checksum, the whole fact and a
+//! checksum.
 //!
-//! They are read wherever they lie, since a store that lacks the room to convert goes on with them.
+//! They can appear anywhere in the log, since a store that has no room for the conversion keeps them.
 
 use super::Position;
 use super::record::{BadRecord, Form, Record};

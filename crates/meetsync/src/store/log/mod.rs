@@ -1,7 +1,7 @@
-//! The log: every fact, in the order of arrival, written once and moved only by a compaction.
+//! The log: every fact in order of arrival, written once and moved only by a compaction.
 //!
-//! A record's **position** is its offset in the log, which runs on from one segment file to the next. A segment ends
-//! only when a snapshot shares it, or at a repair.
+//! The log is a series of segment files. A record's **position** is its offset in the whole log. A new
+//! segment begins only at a snapshot, a repair or a compaction.
 
 mod format_12;
 mod packing;
@@ -32,15 +32,16 @@ use unpacking::{RecordUnpacker, SignerSource, UnpackError};
 /// Where a fact is in this device's log. Later arrivals have higher positions.
 pub type Position = u64;
 
-/// Each is numbered by the position of its first byte.
+/// Each segment is numbered by the position of its first byte.
 pub(super) const SEGMENTS: Series = Series("facts");
 
-/// A meeting reads a fact to tell that it differs, and again to send it. This holds those of an ordinary one.
+/// A meeting reads a fact once to find that it differs, and again to send it. This holds the facts of an
+/// ordinary meeting.
 const CACHED_RECORDS_BYTES: u64 = 512 << 10;
-/// The members of the rosters that a meeting has under way.
+/// Enough for the members of the rosters that a meeting has in flight.
 const CACHED_CARDS: usize = 4096;
 
-/// A stretch of one segment that is all records. Damage leaves gaps between extents.
+/// A range of one segment that holds only intact records. Damage leaves gaps between extents.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Extent {
     pub segment: Position,
@@ -61,9 +62,11 @@ pub(super) struct Log {
     extents: Arc<[(Extent, Arc<dyn File>)]>,
     network: NetworkId,
     health: Arc<Health>,
-    /// With fixed hashes, so that the same reads reach the disk in every run of a test. It is too small to be flooded.
+    /// The hasher is fixed, so that a test makes the same disk reads every time. The cache is too small for
+    /// hash flooding to matter.
     records: Arc<Cache<Position, Record, BySize, BuildHasherDefault<DefaultHasher>>>,
-    /// Where the cards of some keys are. A new roster lists nearly the same as one that has just been read.
+    /// The positions of some keys' cards. A new roster usually lists nearly the same keys as one that was
+    /// just read.
     pub cards: Arc<Cache<Key, Position>>,
 }
 
@@ -116,14 +119,14 @@ impl Log {
             return Ok(record);
         }
         let FoundRecord { record, members } = self.health.watch(self.probe(at))?;
-        // A card in a record that a repair gave up is one copy short, so nothing new may rest on it.
+        // A card in a record that a repair gave up has lost its spare copy, so no new record may refer to it.
         let sound = members.into_iter().filter(|(_, card)| self.extent_of(*card).is_some());
         sound.for_each(|(key, card)| self.cards.insert(key, card));
         self.records.insert(at, record.clone());
         Ok(record)
     }
 
-    /// The records of a commit that has just been made. They are the ones that the next peers will lack.
+    /// Caches the records of a new commit, since they are the ones that the next peers will lack.
     pub fn cache(&self, records: Vec<Record>) {
         /// A larger commit is part of a backlog, and would only push out its own records.
         const MOST: usize = 320;
@@ -141,13 +144,13 @@ impl Log {
         self.extents.iter().map(|(extent, _)| extent.end.min(end).saturating_sub(extent.start)).sum()
     }
 
-    /// Whether reading can start at a position that came from outside. If not, that is no sign of damage.
+    /// Whether a record starts at `at`, a position that came from a caller. If none does, that is not damage.
     pub fn is_boundary(&self, at: Position) -> Result<bool> {
         Ok(self.extents.iter().any(|(extent, _)| extent.end == at)
             || unless_damaged(self.probe(at))?.is_some())
     }
 
-    /// The checksum of the record that ends at `end`, which speaks for all before it in its segment.
+    /// The checksum of the record that ends at `end`, which covers everything before it in its segment.
     pub fn log_checksum_before(&self, end: Position) -> Result<LogChecksum> {
         match self.extent_from(end.saturating_sub(1)).filter(|(extent, _)| extent.start < end) {
             Some((extent, file)) => log_checksum_at(&**file, end - extent.segment),
@@ -193,7 +196,8 @@ impl Log {
         })
     }
 
-    /// What lies at a position, up to the end of its segment. That may be in a damaged record, between two extents.
+    /// The raw bytes at a position, up to the end of its segment. They may lie in a damaged record, between
+    /// two extents.
     fn bytes_at<'a>(&self, at: Position, buffer: &'a mut [u8]) -> Result<&'a [u8]> {
         self.last_segment_from(at)
             .map_or(Ok(&[]), |(extent, file)| files::read_into(&**file, at - extent.segment, buffer))

@@ -1,8 +1,10 @@
-//! Facts on disk: their new keys and signatures, and references to what earlier records hold.
+//! Packs facts for the log: a record stores its new keys and signatures, and refers to earlier records for
+//! the rest.
 //!
-//! Thousands of facts can rest on one enrollment of an admin or a device. So its record has a **card** besides the
-//! fact, with all that they take from it, and they are lost only if both are damaged. The only other reference is
-//! from a subkey's first revocation to its enrollment. `journal/packing.md` has the reasons.
+//! Thousands of records can refer to one enrollment of an admin or a device. So its record also has a
+//! **card**, a second copy of all that they need from it, and they are lost only if both the fact and the
+//! card are damaged. The only other reference is from a subkey's first revocation to its enrollment.
+//! `journal/packing.md` has the reasons.
 
 use std::borrow::Cow;
 
@@ -18,7 +20,8 @@ use crate::fact::{
 /// How far before a record's own position something lies.
 pub type Distance = u64;
 
-/// A reader fetches the card of each member, and a peer pays only a few bytes to have a roster read.
+/// Unpacking reads each member's card, and a peer pays only a few bytes to have a roster read. So larger
+/// rosters are stored whole.
 pub const MAX_PACKED_MEMBERS: usize = 64;
 
 #[derive(Serialize, Deserialize)]
@@ -30,7 +33,7 @@ pub enum PackedRecord<'a> {
         fact: &'a [u8],
         card: Card<'a>,
     },
-    /// On the usual terms: its sponsor's scope, and no guardians, label or allowance.
+    /// `terms` is `None` in the usual case: the sponsor's scope, and no guardians, label or allowance.
     Subkey {
         signed: SignedPart,
         key: [u8; 32],
@@ -42,18 +45,19 @@ pub enum PackedRecord<'a> {
         signed: SignedPart,
         team: Option<Cow<'a, Scope>>,
         version: u64,
-        /// The members that have cards, nearest first: each is so much further back than the one before.
+        /// The members that have cards, nearest first. Each distance is relative to the one before.
         cards: Vec<Distance>,
         others: Vec<[u8; 32]>,
     },
-    /// By the sponsor of the subkey that `signed` refers to, with the consent there.
+    /// A subkey's revocation by its sponsor. It refers to the subkey's enrollment, which has the consent.
     Revocation(SignedPart),
 }
 
 /// A signature in a shape that is encoded without its length.
 pub type Halves = [[u8; 32]; 2];
 
-/// What every packed fact has. Unless it is a revocation, it rests on the card of its `via`.
+/// The fields that every packed fact has. `rests_on` points to the card of its `via`, or for a revocation to
+/// the subkey's enrollment.
 #[derive(Serialize, Deserialize)]
 pub struct SignedPart {
     pub rests_on: Distance,
@@ -62,7 +66,7 @@ pub struct SignedPart {
     pub signature: Halves,
 }
 
-/// Those of a subkey that differ from the usual.
+/// The terms of a subkey's enrollment, where they differ from the usual.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct SubkeyTerms {
     pub scope: Option<Scope>,
@@ -71,7 +75,7 @@ pub struct SubkeyTerms {
     pub allowance_mb: u32,
 }
 
-/// It comes straight after its fact. One of a fixed length could not hold a long scope.
+/// A card comes directly after its fact. Its length varies with the scope.
 #[derive(Serialize, Deserialize)]
 pub struct Card<'a> {
     /// Where to look first for the fact, if the rest of the card is damaged.
@@ -92,7 +96,7 @@ impl Card<'_> {
     }
 }
 
-/// What the log has that a fact can refer to.
+/// Finds the earlier records that a new one can refer to.
 pub trait EarlierRecords {
     type Error;
 
@@ -116,7 +120,7 @@ impl<'a> PackedRecord<'a> {
         }
     }
 
-    /// A valid fact that is to lie at `at`.
+    /// Packs a valid fact whose record will be at position `at`.
     pub fn of<E: EarlierRecords>(fact: &'a Fact, at: Position, earlier: &E) -> Result<Self, E::Error> {
         let signed = |rests_on: Position| SignedPart {
             rests_on: at - rests_on,

@@ -1,7 +1,8 @@
 //! A record of the log: flags, a packed fact and a checksum.
 //!
-//! The checksum covers the record's position, its bytes, and the fact as it unpacks. So what a record takes from
-//! others needs no check of its own. The last record of a commit also has the [`LogChecksum`] of all before it.
+//! The checksum covers the record's position, its bytes, and the unpacked fact. So what a record takes from
+//! other records needs no check of its own. The last record of a commit also includes the [`LogChecksum`] of
+//! all before it.
 
 use super::Position;
 use super::packing::PackedRecord;
@@ -16,17 +17,18 @@ const ENDS_COMMIT: u8 = 2;
 const EXCESS: u8 = 4;
 const OF_MEMBER: u8 = 8;
 const FLAGS: u8 = PENDING | ENDS_COMMIT | EXCESS | OF_MEMBER;
-/// The rest of the first byte. Most bytes that are no record are thus told at once.
+/// The other bits of the first byte. They rule out most bytes at once when a repair searches for records.
 const MARKER: u8 = 0xa0;
 
-/// Speaks for all that a segment holds up to some point, and is zero at its start. After a commit, it is the last checksum.
+/// A running checksum of a segment up to some point, and zero at its start. After a commit, it is the last
+/// record's checksum.
 pub type LogChecksum = [u8; CHECKSUM_BYTES];
 
 #[derive(Clone, Debug)]
 pub struct Record {
     pub fact: Fact,
     pub at: Position,
-    /// It was waiting for a fact that it names. If that came, it was written again.
+    /// Its `via` was missing. If that has arrived since, the fact has a second record.
     pub pending: bool,
     /// The operator handed it in over an allowance, so it counts against none.
     pub is_excess: bool,
@@ -37,14 +39,14 @@ pub struct Record {
     pub(in crate::store) len: u32,
 }
 
-/// How a record holds its fact, as far as that matters to others.
+/// How a record stores its fact, as far as that matters to records that refer to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Form {
     /// With a card at that position, for the facts that its key signs and the rosters that list it.
     Signer(Position),
     /// Its key's revocation can refer to it.
     Subkey,
-    /// It rests on no other record.
+    /// It refers to no other record.
     Whole,
     /// As format 12 wrote every fact.
     Unconverted,
@@ -100,7 +102,7 @@ impl Staged {
         self.record.end()
     }
 
-    /// `log_checksum` is that before the record, and becomes that after it.
+    /// Appends the record to `out`, and advances `log_checksum` past it.
     pub fn write(&self, log_checksum: &mut LogChecksum, out: &mut Vec<u8>) {
         let start = out.len();
         out.push(self.record.first_byte());
@@ -125,7 +127,7 @@ pub struct UncheckedRecord<'a> {
     checksum: &'a [u8; CHECKSUM_BYTES],
 }
 
-/// Why bytes do not have that shape.
+/// Why some bytes do not have the shape of a record.
 #[derive(PartialEq, Eq)]
 pub enum BadRecord {
     TooShort,

@@ -1,4 +1,4 @@
-//! Reading the log in order.
+//! Reads the log in order.
 
 use super::record::{MAX_RECORD_BYTES, Record};
 use super::{Log, Position, lost};
@@ -23,7 +23,7 @@ impl Records {
         self.position
     }
 
-    /// The next intact record, stepping only over bytes that were read and are not one.
+    /// The next intact record. It skips only bytes that were read successfully and are not a record.
     pub(in crate::store) fn salvage(&mut self) -> Result<Option<Record>> {
         while self.skip_gap() {
             match self.parse_here()? {

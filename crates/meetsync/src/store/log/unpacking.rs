@@ -1,4 +1,4 @@
-//! Rebuilding a packed fact. Only its record's checksum says whether that has come out right.
+//! Rebuilds a packed fact from its record. Only the record's checksum says whether the result is right.
 
 use super::packing::{Card, PackedRecord, SignedPart, SubkeyTerms, joined, sponsors_proof};
 use super::record::UncheckedRecord;
@@ -7,14 +7,15 @@ use crate::fact::limits::MAX_ENROLLMENT_BYTES;
 use crate::fact::{Body, Enrollment, Fact, FactId, Key, Revocation, Role, Roster, Scope, Statement, verify};
 use crate::store::error::StoreError;
 
-/// Cards that lie within so many bytes are fetched by one read. A team is often enrolled in one go.
+/// Cards within this many bytes of each other are fetched by one read. A team is often enrolled all at once.
 const NEARBY_CARDS_BYTES: u64 = 8 << 10;
 
-/// Which of an enrollment's two copies to go by.
+/// Which of an enrollment's two copies to read.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum SignerSource {
     Cards,
-    /// The fact where that is intact, and else the card. Each member of a roster may have lost either.
+    /// The fact if it is intact, and otherwise the card. For each member of a roster, either may be the
+    /// damaged one.
     FactsOrCards,
 }
 
@@ -116,7 +117,8 @@ impl RecordUnpacker<'_> {
         })
     }
 
-    /// The intact fact that ends at `end`. Any of its card may be wrong, so its signatures have the last word.
+    /// The intact fact that ends at `end`. Any part of its card may be damaged, so if the card's id does not
+    /// match, the signatures decide.
     fn fact_before(&self, end: Position, card: Option<&Card>) -> Result<Option<Fact>> {
         let start = end.saturating_sub(MAX_ENROLLMENT_BYTES as u64).max(self.log.segment_of(end));
         let mut buffer = vec![0; (end - start) as usize];

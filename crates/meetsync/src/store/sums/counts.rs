@@ -2,14 +2,15 @@ use super::{Sum, Totals};
 use crate::fact::FactId;
 use crate::store::index::entry::Posting;
 
-/// A cheap sum that says how large a set is, and by about how much it differs from another.
+/// A cheap sum that gives the size of a set, and the counters from which the size of its difference from
+/// another is estimated.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Counts {
     pub count: u64,
     /// For each of 64 bits of an id, how many ids have it set, modulo 256. Shared ids cancel between two sets, and
     /// the rest leave a random walk whose length is the size of the difference, even if the counts are equal.
     pub ones: [u8; Self::COUNTERS],
-    /// The index's entries and their cost, whether they count as items or not.
+    /// The number of index entries and their cost, including those that are not live items.
     pub(in crate::store) entries: u64,
     pub(in crate::store) cost: u64,
 }
@@ -24,7 +25,8 @@ impl Counts {
     pub const COUNTERS: usize = 64;
 
     fn step(&mut self, id: &FactId, by: i8) {
-        // The first word is the sketch's, and spans are cut by it, so it is not random within a part.
+        // Use the third word. The sketch uses the first, and spans are cut by it, so it is not random within
+        // a span.
         let bits = u64::from_le_bytes(id.0.as_chunks().0[2]);
         self.count = self.count.wrapping_add_signed(by.into());
         for (bit, ones) in self.ones.iter_mut().enumerate() {

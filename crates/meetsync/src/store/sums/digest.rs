@@ -17,7 +17,7 @@ const ZERO: Numbers = [u16x16::ZERO; 64];
 
 const _: () = assert!(cfg!(target_endian = "little"), "a digest's numbers are stored as they lie in memory");
 
-/// The only sum that holds against chosen ids, and so the only one that may say "equal".
+/// The only sum that resists chosen ids, and so the only one that may declare two sets equal.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Digest(Box<Numbers>);
 

@@ -1,7 +1,8 @@
-//! Sums over sets of ids, by which two devices compare what they hold.
+//! Summaries of sets of ids, by which two devices compare what they hold.
 //!
-//! Each can be added and subtracted. The index keeps running totals of them, so the sum over any span costs the
-//! same whatever the span's size.
+//! There are three: [`Counts`] estimate the size of the difference, a [`Sketch`] recovers it, and a
+//! [`Digest`] proves that none is left. Each can be added and subtracted. The index keeps running totals of
+//! them, so the sum over a span costs the same whatever the span's size.
 
 mod counts;
 mod digest;
@@ -15,9 +16,10 @@ use super::index::entry::{ItemState, Posting};
 use crate::fact::FactId;
 
 pub trait Sum: Clone {
-    /// The index keeps a running total after this many entries. More costs time, fewer cost disk.
+    /// The index keeps a running total after every so many entries. A longer stride costs time, and a shorter
+    /// one disk space.
     const STRIDE: u64;
-    /// Which of a run's trees holds those totals.
+    /// Which of a sorted table's trees holds those totals.
     const TREE: usize;
 
     fn insert(&mut self, id: &FactId);
@@ -26,10 +28,10 @@ pub trait Sum: Clone {
     fn subtract(&mut self, other: &Self);
     fn to_bytes(&self) -> Vec<u8>;
     fn from_bytes(bytes: &[u8]) -> Option<Self>;
-    /// This sum among the three.
+    /// Picks this kind of sum out of `totals`.
     fn of(totals: &Totals) -> &Self;
 
-    /// Takes in one entry of the index.
+    /// Adds one entry of the index.
     fn post(&mut self, posting: &Posting) {
         match posting.state {
             ItemState::Live => self.insert(&posting.id),
@@ -39,7 +41,7 @@ pub trait Sum: Clone {
         self.count_entry(posting);
     }
 
-    /// For a sum that also counts the entries that are no items.
+    /// For a sum that also counts tombstones and cut-off entries.
     fn count_entry(&mut self, _: &Posting) {}
 }
 

@@ -12,7 +12,7 @@ use crate::fact::FactId;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Sketch(Vec<Cell>);
 
-/// There is no count: whoever decodes an id looks in its own store to see which side has it.
+/// A cell has no count: whoever decodes an id looks in its own store to see which side has it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 struct Cell {
     ids: u64,
@@ -45,7 +45,7 @@ impl Sketch {
         self.0.len()
     }
 
-    /// In memory.
+    /// The memory that it takes.
     pub fn memory_bytes(&self) -> usize {
         size_of_val(&self.0[..])
     }
@@ -62,13 +62,14 @@ impl Sketch {
         cells_of(short, self.cells()).for_each(|index| self.0[index].toggle(cell));
     }
 
-    /// The short ids in this sketch, if it has cells enough.
+    /// The short ids in this sketch, if it has enough cells.
     pub fn decode(mut self) -> Option<Vec<u64>> {
         let len = self.cells();
         let mut found = Vec::new();
         let mut candidates: Vec<usize> = (0..len).collect();
         while let Some(short) = self.peel(&mut candidates).or_else(|| self.combine()) {
-            // Each id empties a cell for good, so more than that means crafted cells that peel for ever.
+            // Each id empties a cell for good. More ids than cells means crafted cells, which could peel for
+            // ever.
             if found.len() == len {
                 return None;
             }

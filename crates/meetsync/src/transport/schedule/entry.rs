@@ -9,7 +9,7 @@ use crate::transport::beacon::Beacon;
 
 /// A phone with its screen off scans about every ten seconds.
 const NEAR_FOR: Duration = Duration::from_secs(15);
-/// Not without end, or a thief's beacons could keep every other neighbour waiting.
+/// The head start is bounded, or a thief's beacons could keep every other neighbour waiting.
 const HEAD_START_IF_REVOCATIONS_DIFFER: Duration = Duration::from_secs(10);
 const TIME_FOR_THE_CARRIER_TO_CALL: Duration = Duration::from_secs(1);
 const LONGEST_WAIT_IN_A_TIE: Duration = Duration::from_millis(500);
@@ -21,9 +21,11 @@ pub struct AddressEntry {
     pub due: Option<Duration>,
     pub pause: Duration,
     pub last: Option<Attempt>,
-    /// The key that was admitted there. A key vouches for one address only, since a thief can have many.
+    /// The key that was admitted at this address. A key is recorded for one address only, since a thief can
+    /// have many.
     pub key: Option<Key>,
-    /// Anyone can say goodbye in its name, so it is forgotten only when a try fails too.
+    /// Its announcement was withdrawn. Anyone can forge that, so the address is forgotten only when a try
+    /// fails too.
     pub said_goodbye: bool,
 }
 
@@ -39,14 +41,15 @@ pub enum AddressSource {
 #[derive(Clone, Copy, PartialEq)]
 pub struct Sighting {
     pub at: Duration,
-    /// A meeting that brings a revocation makes the neighbour change its address. Dialing the old one would hold
-    /// a place until the radio gave up.
+    /// Whether it was heard since the last try. A meeting that brings a revocation makes the neighbour change
+    /// its address, and dialing the old one would hold a connection until the radio gave up.
     pub is_since_last_try: bool,
     pub beacon: Option<Beacon>,
     pub hint: Hint,
 }
 
-/// Each has its own places, so that neither false announcements nor peers that have left hold up a revocation.
+/// Each queue has its own limit on concurrent tries, so that neither false announcements nor absent peers
+/// hold up a revocation.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum DialQueue {
     Present,
@@ -94,7 +97,7 @@ impl AddressEntry {
         }
     }
 
-    /// When there are too many, the one that is worth least is forgotten.
+    /// When there are too many addresses, the one with the least worth is forgotten.
     pub fn worth(&self) -> impl Ord + use<> {
         (self.key.is_some(), self.sighting().map_or(self.since, |sighting| sighting.at))
     }

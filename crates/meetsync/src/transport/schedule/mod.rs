@@ -1,5 +1,5 @@
-//! When to dial whom, and when to advertise anew. It has no sockets and never waits: a transport tells it what
-//! was heard and what happened.
+//! Decides whom to dial and when, and when to renew the advertisement. It has no sockets and never waits: a
+//! transport tells it what was heard and what happened.
 
 mod entry;
 #[cfg(test)]
@@ -60,7 +60,7 @@ pub enum Next {
     Dial { address: String, psm: Option<u8> },
     /// Stop advertising, and start again from a new address with this beacon, or with none.
     Advertise { beacon: Option<Vec<u8>> },
-    /// Nothing for so long, or until the schedule is told something.
+    /// Nothing to do for `time`, or until the schedule is told something.
     Wait { time: Option<Duration> },
 }
 
@@ -127,7 +127,8 @@ impl Schedule {
         }
     }
 
-    /// An address that is tried for good, whether or not it answers.
+    /// Adds a configured address, which is tried for as long as the schedule lives, whether or not it
+    /// answers.
     pub fn listed(&mut self, address: String) {
         self.add(address, AddressSource::Listed);
     }
@@ -180,8 +181,9 @@ impl Schedule {
         self.advertising = Some(Advertising { psm, due: self.clock.uptime() });
     }
 
-    /// After a revocation everyone who may lack it is due now, and again after any try that is under way. Other
-    /// facts wait a little, so that a run of them shares a meeting.
+    /// Tells the schedule what the device now holds. After a revocation, every peer that may lack it is due
+    /// at once, and again after any try that is under way. Other facts wait a little, so that several share a
+    /// meeting.
     pub fn update(&mut self, holdings: Holdings) {
         let (now, before) = (self.clock.uptime(), self.holdings.take());
         let differs = |differs: fn(&Holdings, &Holdings) -> bool| {
@@ -230,11 +232,12 @@ impl Schedule {
         self.dialing.remove(address);
         self.entries
             .retain(|at, entry| !(at == address && entry.said_goodbye && attempt == Attempt::Unreachable));
-        // An address on the air is soon another, so no key vouches for it.
+        // A radio address soon changes, so no key is recorded for it.
         let is_lasting = self.entries.get(address).is_some_and(|entry| entry.sighting().is_none());
         let was_met = matches!(attempt, Attempt::News | Attempt::NothingNew);
         let mut admitted = report.and_then(|report| report.peer).filter(|_| was_met && is_lasting);
-        // A key stays with an address that still answers. Anyone can pass its meetings on from another.
+        // A key stays with an address that still answers, since anyone can relay its meetings from another
+        // address.
         for (_, other) in self.entries.iter_mut().filter(|(at, _)| *at != address) {
             if other.key == admitted && other.queue() == DialQueue::Present {
                 admitted = None;
@@ -309,7 +312,7 @@ impl Schedule {
         Some(Next::Dial { address, psm })
     }
 
-    /// Those that have only to wait until they are due.
+    /// The addresses that can be dialed as soon as they are due.
     fn waiting(&self, now: Duration) -> impl Iterator<Item = (Duration, &String, &AddressEntry)> {
         let busy = self.dialing.values().counts();
         self.entries.iter().filter_map(move |(address, entry)| {
@@ -320,13 +323,13 @@ impl Schedule {
         })
     }
 
-    /// From 0 to 1.
+    /// A random number from 0 to 1.
     fn jitter(&mut self) -> f64 {
         f64::from(self.random.next_u32()) / f64::from(u32::MAX)
     }
 }
 
-/// Takes up to a quarter off, so that a roomful of devices drifts apart.
+/// Takes up to a quarter off, so that devices in one room do not stay in step.
 fn shortened(time: Duration, jitter: f64) -> Duration {
     time.mul_f64(1.0 - jitter / 4.0)
 }

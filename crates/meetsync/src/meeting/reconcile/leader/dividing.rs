@@ -1,4 +1,4 @@
-//! How a span that differs too much becomes smaller ones.
+//! Turns a span that differs too much into tasks for its parts.
 
 use itertools::Itertools;
 
@@ -62,8 +62,8 @@ impl Leader {
         if task.level == 0 && (task.tier() <= Tier::Members || difference > OWN_TEAMS_FIRST_FROM) {
             self.own_teams.split_from(&task.span);
         }
-        // The parts' estimates are rough, and must not put the whole span together again.
-        // Where the sums have misled, each part that differs stands alone and the others are at least quartered.
+        // The parts' estimates are rough, and must not join the whole span together again. After a failure,
+        // each part that differs stands alone, and the others are joined into quarters at most.
         let (is_suspect, half, quarter) = (task.must_divide(), parts.len() / 2, parts.len() / 4);
         let fits = |size: SpanSize, count| match is_suspect {
             true => size.difference == 0 && count <= quarter,
@@ -83,7 +83,8 @@ impl Leader {
         Ok(())
     }
 
-    /// Divides a span of which nearly all lies on this side. The follower could not: it does not know those children.
+    /// Divides a span whose items are nearly all on this side, without asking. The follower could not divide
+    /// it, since it does not know those children.
     pub(super) fn divide_alone(&mut self, context: &Context, task: &Task) -> Result<bool> {
         let (theirs, slice) = (task.size.theirs, self.lookahead.slice(context));
         if !task.is_divided_alone() {
@@ -108,8 +109,9 @@ impl Leader {
     }
 
     fn push_parts(&mut self, tasks: Vec<Task>) {
-        // Several slices of marks under one sponsor: those that matter may be in any of them. A backlog has that
-        // many of subkeys in every region, so there it takes one key's own.
+        // Probe a sponsor with several large parts of marks, since those that matter may be in any of them.
+        // An honest backlog has that many marks of subkeys in every region, so those count only under a
+        // single sponsor.
         let has_marks =
             |task: &Task| task.is_urgent() || (task.tier().holds_marks() && address::is_own(&task.span));
         // Where a sketch has failed, the estimates may have been made to look small.

@@ -1,4 +1,4 @@
-//! The listener's part: it keeps the queue of spans, and decides what is asked about when.
+//! The leader, which is the listener: it keeps the queue of spans, and decides which to ask about when.
 
 mod dividing;
 
@@ -29,10 +29,12 @@ use crate::store::sums::{Counts, Digest};
 pub struct Leader {
     queue: FairQueue<Task>,
     open: BTreeMap<SpanId, OpenSpan>,
-    /// For each number, how many `Cells` the follower has yet to send unasked. They outlast the span.
+    /// For each span number, how many `Cells` the follower has yet to send unasked. They may arrive after the
+    /// span has ended.
     cells_to_come: [u8; MAX_OPEN_SPANS as usize],
     own_teams: OwnTeams,
-    /// What the follower answers if it has the same items as this side had to begin with, and their number.
+    /// The fingerprint that the follower answers with if it has the same items as this side had at the start,
+    /// and their number.
     if_same: ([u8; 16], u64),
     urgent_asks: usize,
     lookahead: Lookahead,
@@ -42,7 +44,7 @@ pub struct Leader {
     /// The follower had the same items to begin with, and answers no questions.
     is_same: bool,
     pub peer: PeerState,
-    /// What it wants done, until the call returns.
+    /// The actions that the current call will return.
     actions: Vec<Action>,
 }
 
@@ -112,7 +114,8 @@ impl Leader {
         Ok(std::mem::take(&mut self.actions))
     }
 
-    /// Concludes what can be, and starts what there is room for. Each step reads what the one before has changed.
+    /// Ends the spans that are done, and starts those that there is room for. It stops at the first step with
+    /// actions, since the next step reads their effects.
     pub fn advance(&mut self, context: &Context) -> Result<Vec<Action>> {
         self.lookahead.account(context, &mut self.open);
         for step in [Self::ask_again, Self::move_differences, Self::conclude, Self::ask_on] {
@@ -123,7 +126,8 @@ impl Leader {
         Ok(std::mem::take(&mut self.actions))
     }
 
-    /// Repeats the first questions that the follower has put off, behind this side's revocations.
+    /// Repeats the first questions that the follower has deferred, once this side's revocations have been
+    /// sent.
     fn ask_again(&mut self, context: &Context) -> Result<()> {
         let is_due = |_: &SpanId, open: &mut OpenSpan| {
             matches!(open.state, SpanState::Deferred) && !context.has_revocations_to_send
@@ -140,13 +144,14 @@ impl Leader {
             !matches!(open.state, SpanState::Found(..))
                 || !context.progress.outside_full(&open.task.span).is_empty()
         });
-        // Between an answer and the next question, the search would seem to be over.
+        // Ask the next questions first, or the search for revocations would seem to be over.
         if self.open.values().any(|open| matches!(open.state, SpanState::Found(..))) {
             self.start_tasks(context)?;
         }
         // Facts that arrive with a revocation are verified with it, and so hold it up.
         let is_searching = self.is_searching_for_revocations() || context.outbox.is_answering_first_probe();
-        // So would a new slice hold up the agreement on a whole tier that is asked about once more, and much rests on that.
+        // A new slice would also delay agreement on a whole tier that is being asked about again, and many
+        // answers depend on that.
         let is_rechecking = self.open.values().any(|open| open.is_unanswered() && open.task.is_tier_again());
         // Marks go first. A large fact that left just before them would use up its author's turn.
         for id in self.open.keys().copied().sorted_by_key(|id| !self.open[id].task.is_urgent()) {
@@ -241,7 +246,8 @@ impl Leader {
                 break;
             }
             let has_room = self.lookahead.room_test(context, &self.open);
-            // Dividing alone takes no airtime, so nothing else would keep a thief's many subtrees from taking the processor.
+            // Dividing without asking takes no airtime, so only this cap keeps a thief's many subtrees from
+            // taking the processor.
             let is_free = |task: &Task| {
                 task.is_small() && (self.divided_alone < DIVIDED_ALONE_AHEAD || !task.is_divided_alone())
             };
@@ -259,7 +265,8 @@ impl Leader {
             } else if self.divide_alone(context, &task)? {
                 0
             } else if task.size.is_large && !task.is_small() {
-                // Its slices will be charged, and are to move before the next span beside it is divided.
+                // Its slices will be charged later. Defer its line, so that they move before the next span
+                // beside it is divided.
                 self.queue.defer(&flow, self.lookahead.slice(context) * BYTES_PER_ITEM);
                 let bytes = task.answer_bytes();
                 self.ask(context, task)?;
@@ -274,8 +281,8 @@ impl Leader {
         Ok(())
     }
 
-    /// What was known of the parts of a subtree no longer holds once it is cut off, and one question settles them
-    /// all. `None` if that has been asked already.
+    /// Widens a task to the whole cut-off subtree around it, if there is one. The sizes of its parts no
+    /// longer hold, and one question settles them all. `None` if that question is already open.
     fn widened_if_cut_off(&self, context: &Context, task: Task) -> Result<Option<Task>> {
         let Some(span) = cut_off_around(&context.view()?, &task)? else { return Ok(Some(task)) };
         // If it has a full subtree, or its items still count, it would be cut up and each piece widened again.
@@ -353,7 +360,7 @@ impl Leader {
         Ok(())
     }
 
-    /// Whether other facts should stay off the link, where each next step of the search would wait behind them.
+    /// Whether other facts should stay off the link, since each step of the search would wait behind them.
     fn is_searching_for_revocations(&self) -> bool {
         self.urgent_asks <= URGENT_ASKS
             && self.open.values().any(|open| open.is_unanswered() && open.task.is_search_step())
