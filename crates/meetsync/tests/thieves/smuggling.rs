@@ -6,6 +6,7 @@ use std::sync::Arc;
 use meetsync::Device;
 use meetsync::fact::{Body, Fact, Role};
 use meetsync::platform::{Disk, MemoryDisk};
+use meetsync_admin::DeviceExt;
 
 use crate::bulk::{dock, says_yes};
 use crate::network::{Member, Network, give, is_revoked, settings};
