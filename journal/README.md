@@ -3,6 +3,7 @@
 Why meetsync is built as it is. Each entry is one key decision: what the problem was and how we knew, the options with their numbers, why one was chosen, and what we guessed wrong.
 
 An entry is written at the time of its decision, so its figures and file names are those of the commit that it names. [The architecture](../docs/architecture.md) describes the system as it is now, and [the results](../results/README.md) have the current figures.
+[The glossary](../docs/glossary.md) explains the terms, and [the older words](../docs/glossary.md#older-words) that early entries use.
 
 ## Start here
 

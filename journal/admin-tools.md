@@ -47,7 +47,7 @@ and so it stops after 4,096 settled teams and gives a cursor. That is more than 
 ## Bundles
 
 A plain fact file in the order of arrival has a stolen key's enrollment long before its revocation. Cut short between the two, it would make a device trust a key that it had not known.
-Putting revocations first is not enough either: one stays pending until its author's chain has come. So a bundle has checksummed parts, each one commit, and a revocation is brought
+Putting revocations first is not enough either: in the design of that time, one stayed pending until its author's chain had come. So a bundle has checksummed parts, each one commit, and a revocation is brought
 forward into the part that enrolls its key.
 
 Exporting 3.8 million facts (1.24 GiB) took 111 s on the same machine. Choosing the urgent revocations reads them all: 1.6 s with 100,000 junk ones.

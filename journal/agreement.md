@@ -18,6 +18,7 @@ A no needs nothing, since revocations are never taken back.
 
 A new device doubts its first witness's own branch until somebody outside it confirms. Else a thief could catch it up and leave out its own revocation.
 It follows that a further root can never be confirmed by meetings, since its first witness's branch is the whole network. It starts from a snapshot or a whole bundle.
+That doubt proved too wide, and [now applies](honest-teams.md#who-needs-confirming) only to a device that has lost its past.
 
 In `returning` and `returning-weak`, a device now answers for its own team, its peer's team and any member after one meeting of 3 s.
 
@@ -40,5 +41,4 @@ Mending the third showed that two of our own tests had passed only because of it
 The rule about a declined revocation went when [revocations came to prove themselves](revocations.md). [Later attacks](caps.md#the-attack) added others.
 
 - An enrollment that arrives after its span was agreed counts as agreed.
-
 - A device can catch up although its witness skipped a subtree that is full only there.

@@ -1,5 +1,7 @@
 # The phone's budget, and the alternatives
 
+> **The figures are of the first design**, but for those of the 64 hostile peers, which are of the second. The shared budget remains. [The results](../results/README.md#what-a-device-costs) have the current figures.
+
 ## The problem
 
 On a phone the device runs in the background, so its memory, CPU and start-up must be small, and must not grow with the store.

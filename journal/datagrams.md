@@ -1,6 +1,8 @@
 # A revocation in one datagram
 
-**The problem.** A revocation waits for a meeting, although a bystander could overhear it and a packet radio could carry it for miles. The usual one has 206 bytes, and one with a cosigner 368.
+## The problem
+
+A revocation waits for a meeting, although a bystander could overhear it and a packet radio could carry it for miles. The usual one has 206 bytes, and one with a cosigner 368.
 An iPhone hears 124, and Meshtastic carries 233. The hearer already holds the consents, so they can be left out. But the datagram must then say which ones, and anybody can send anything.
 
 ## What it names

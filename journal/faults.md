@@ -1,23 +1,30 @@
-# Faults: how we look for bugs, and what we found
+# The simulator, and the bugs that it found
 
-[docs/testing.md](../docs/testing.md) says what is simulated and checked. This is why, and what came of it.
+## The problem
+
+The promises must hold when the power fails at any write, files are damaged or replaced by old ones, and peers lie. The bugs there need several rare things at once: many of those below showed in fewer than one run in a thousand.
+So the simulator runs the real library on a simulated disk, link and clock, all drawn from one seed, and checks each promise after every step. [docs/testing.md](../docs/testing.md) says what it simulates, and names the checks.
+
+This entry covers the first two [designs](README.md#the-three-designs). [small-caps](small-caps.md) goes on with the third.
 
 ## Choices
 
-**Excuse a loss by the bytes.** A checker that forgives everything on a damaged device cannot test repair. So the simulator compares
+**A loss is excused only if its own bytes were damaged.** A checker that forgives everything on a damaged device cannot test repair. So the simulator compares
 the files before and after each injury, and excuses only the facts whose records changed. Bugs 1, 2, 5, 6 and 17 are all losses of *intact* facts.
 
-**Real collisions.** Short ids are 8 bytes. A build with weaker ids could leak into the product through Cargo's shared features, and a
+**Ids collide for real.** Short ids are 8 bytes. A build with weaker ids could leak into the product through Cargo's shared features, and a
 man in the middle would never put two equal short ids into one index. So we ground a real pair. With the nonce reused, a try is two hashes
 and one multiplication: 2.67 billion tries, 60 CPU-minutes, 6 minutes on 12 cores. That is also what the attack costs a thief. It found bug 8.
 
-**Liars without hooks.** The simulator hands each device its randomness, so it can rebuild both ends' Noise channels, and read and rewrite
+**Lying peers need no hooks in the product.** The simulator hands each device its randomness, so it can rebuild both ends' Noise channels, and read and rewrite
 an honest device's messages. The library only exposes its channel and message types, hidden from its documentation.
 
 **A wrong guess.** At first the simulator asked every session for bytes at every step. That hid bug 8, because a real app asks only after
 something arrives. A scripted test stalled; once the simulator asked as an app does, 137 of 5,000 seeds failed.
 
 ## Bugs found
+
+These were in the first design.
 
 | | bug | found by | fix |
 | --- | --- | --- | --- |
@@ -49,18 +56,8 @@ something arrives. A scripted test stalled; once the simulator asked as an app d
 | 26 | A repair took an old manifest's word that the device had caught up, though the head was older still. | `LossNoticed`, seed 113,860 | Such a head vouches for nothing. |
 | 27 | A meeting that was still in its handshake outlived a repair, which had lost the peer's revocation. | `Admission`, seed 193,155 | No meeting outlasts a repair. One that begins after it cannot know either. |
 
-Four failures were the simulator's own, and each changed what it excuses:
-
-- A key with no chain to show was expected to be let in, once somebody else had enrolled it.
-- A disk that filled and was freed within one meeting did not count as a fault in it.
-- After a whole rollback, a fact counted as intact if a *failed* commit had left the same bytes in the old copy. Now what was acknowledged since the copy is excused.
-- An old head together with a damaged log. This one is a limit of the store, not a mistake: nothing on the disk tells it from a torn write.
-
-Two changes went with bug 19. The checker now counts a peer whose chain is stored by the very call that ends the meeting (or that
-may have been, if the device dies or finds damage in that call), and it no longer lets any refused meeting refresh a device.
-
-Bugs 1 to 4, 7 to 10, 16, 18 and 21 to 27 have scripts, and the fuzzer's inputs are kept. Bugs 5, 6, 11, 17 and 19 are guarded only by the long run.
-An independent check took out the fixes of 25, 26 and 27 in turn: the tests of the first two failed, and so did that seed.
+Bugs 1 to 4, 7 to 10, 16, 18 and 21 to 27 got scripts, and the fuzzer's inputs are kept. Bugs 5, 6, 11, 17 and 19 are guarded only by the long run.
+Some other failures were the simulator's own mistakes: [replaced-tests](replaced-tests.md#the-simulator) has those.
 
 ## Reads that fail
 
@@ -89,9 +86,8 @@ Seeds 0 to 19,999 then passed, with reads failing in 62,522 starts, 16,146 repai
 
 The last needs an old head as well, which seeds seldom bring together with an outage. So it is not among the patches, and a test in that file catches it every time.
 
-**One failure was left open.** At `92f23f0`, seeds 20,000 to 49,999 had one: `LossNoticed` in seed 38,916, on a device none of whose reads were disturbed. It was wiped, its provisioning failed halfway,
-and then its manifest from before the wipe came back, saying that it had caught up. A manifest that has indexed nothing fits any log, so the half-filled store passed for a whole one.
-Nothing that it had acknowledged was lost. Since format 11 the manifest and the head are tied to one life of the store, by [a random number in both](keeping.md#one-life-of-a-store). The check is unchanged.
+One more failure, in seed 38,916, had nothing to do with reads. A device was wiped, its provisioning failed halfway, and its manifest from before the wipe came back, so a half-filled store passed for one that had caught up.
+[A random number in the manifest and the head](keeping.md#one-life-of-a-store) now ties both to one life of the store.
 
 ## The second design
 
@@ -131,59 +127,27 @@ The check is instead that no item which the answer rests on was held by *all* th
 | A tally was decoded with spare bytes in it. | the `sums` fuzz target | It is refused. |
 | A device with a second sponsor was refused when the only chain that its peer knew fell in the middle of the meeting. | `Progress`, 3 in 24,000 | The exchange waits while it is asked for its chain. A peer is asked only once. |
 
-Two failures of `CutOffTaken` in 8,000 seeds were the simulator's own. A repair keeps an intact record whose names are lost, as pending, and it may be cut off by the time they return.
-The simulator allowed for that only if it had seen the fact held and no compaction had been tried. Now it looks in the log's bytes after each repair.
-
-**Still open.** In 1 seed of 15,000 (111,863, just before `d9f6ef8`), `Progress` missed an enrollment outside a full subtree, whose key had revoked itself and was also enrolled inside it. The cause is not known.
-A meeting that is cut 60 KB into a flood ends partial, and the first design then named the flooder alone. Where the dialer holds a flood of revocations, this one has named the flooder's sponsor. The script does not demand more.
+One failure was never explained. In seed 111,863 an enrollment outside a full subtree did not cross. That part of the meeting has since been [replaced](revocations.md).
 
 ## Planted bugs
 
-`scripts/plant-bugs` applies each patch in `crates/meetsync-sim/planted` and runs seeds until one fails. These figures are from batches of 100 seeds, without the one in each that has a large pool.
-One more bug, that a device does not probe a full subtree, was **not** caught in 2,000 seeds, and is not kept: in stores this small the revocations cross before a subtree is found full.
+A check that cannot fail proves nothing. So `scripts/plant-bugs` applies each patch in `crates/meetsync-sim/planted`, and runs seeds until one fails. Of the second design's 36, 34 were caught within 100 seeds, and the others within 400.
+The rate differs widely. These are the extremes:
 
 | planted bug | seeds run | checks that failed (in how many seeds) |
 | --- | --- | --- |
-| A peer's facts are acknowledged though their commit failed. | 100 | Complete (2) |
-| Only devices are held to their allowances. | 400 | Allowance (1) |
-| A device has caught up as soon as it agrees on anything. | 100 | CatchingUp (22) |
-| Records and index blocks are used whatever their checksum. | 100 | LossNoticed (1), OnlyValid (19) |
-| A span is agreed on the sketch alone. | 100 | Agreement (2), Complete (3) |
-| A cut-off peer gets a full meeting on showing its chain. | 100 | Admission (19) |
-| A queued fact is sent though it has been cut off. | 100 | CutOffSent (3) |
-| Cut-off facts are taken from a peer. | 100 | CutOffTaken (2) |
-| An unconfirmed device says yes about its first witness's branch. | 100 | CatchingUp (49) |
-| An enrollment travels without the revocation that ends it. | 100 | RevokedOnArrival (8) |
-| A cut-off revocation is never taken as evidence. | 100 | Complete (4), Progress (2), RevokedOnArrival (13) |
-| A read that fails is taken for damage. | 100 | NoFalseDamage (35) |
-| Of two rosters at one version, one is put in force. | 100 | Rosters (18) |
-| A device does not doubt the branch of its first witness. | 100 | CatchingUp (49) |
-| A device that had caught up signs from its start. | 100 | Freshness (7) |
-| An agreement never expires. | 100 | Freshness (3) |
-| A commit does not sync the head. | 100 | Durable (3), LossNoticed (4), NoFalseDamage (2) |
-| Facts are shown as held before they are written. | 100 | Durable (2), NoFalseDamage (1) |
 | A commit does not sync the log. | 100 | Durable (34), NoFalseDamage (63) |
-| A log that is shorter than the head says is taken for a torn write. | 100 | Durable (10), LossNoticed (3) |
-| A new manifest's name is not synced. | 100 | NoFalseDamage (10), Progress (13) |
-| A full subtree keeps out what the revocation of a trusted key names. | 300 | RevocationKeptOut (1) |
-| A partial meeting names only the first subtree that is left. | 100 | Complete (2) |
-| A device withdraws its agreements where a peer says that a subtree is full. | 100 | Lapse (8) |
-| A repair steps over what it could not read. | 100 | Durable (1) |
-| A recording is reported as a peer. | 100 | Admission (21) |
-| A peer that is revoked in the middle of a meeting keeps it. | 100 | Admission (8) |
-| A revocation stops counting once its author is revoked. | 100 | RevocationFinal (18), Verdicts (2) |
-| An agreement outlasts its witness's revocation. | 100 | Freshness (9) |
-| An answer about a team does not rest on its rosters. | 100 | Agreement (2) |
-| The second copy of the revocations is not synced. | 100 | RevocationKept (4) |
 | A batch with a bad signature is taken whole. | 100 | OnlyValid (56) |
-| Any message keeps a meeting open. | 100 | Bounded (3) |
-| A device that is not confirmed vouches for its peer. | 100 | CatchingUp (17), Freshness (23) |
-| An unknown key is denied after any meeting. | 100 | Agreement (38) |
+| A device does not doubt the branch of its first witness. | 100 | CatchingUp (49) |
 | A key is called trusted on an agreement about anything. | 100 | Agreement (1), Lapse (1) |
+| A full subtree keeps out what the revocation of a trusted key names. | 300 | RevocationKeptOut (1) |
+| Only devices are held to their allowances. | 400 | Allowance (1) |
+
+One more, that a device does not probe a full subtree, was **not** caught in 2,000 seeds: in stores this small the revocations cross before a subtree is found full. [The later simulator](small-caps.md#planted-bugs) catches it.
 
 ## The long runs
 
-All with overflow checks on. 100,000 seeds take 80 CPU-minutes. A change to the sources reshuffles the seeds' stories, so a clean run vouches only for its own commit.
+These are of the first design, with overflow checks on. 100,000 seeds take 80 CPU-minutes. A change to the sources reshuffles the seeds' stories, so a clean run vouches only for its own commit.
 
 | commit | seeds | failed |
 | --- | --- | --- |
@@ -196,39 +160,12 @@ All with overflow checks on. 100,000 seeds take 80 CPU-minutes. A change to the 
 
 Nobody had run the last 100,000 of those before. Bugs 24 to 27 each showed in one seed of 100,000 or more, so rarer ones may remain.
 
-| at `4bf7b3e`, in seeds 0 to 99,999 | |
-| --- | --- |
-| meetings | 1,357,891 |
-| with a lying peer; recordings played back | 74,766; 114,675 |
-| power losses; deaths in the middle of a call | 1,131,864; 163,906 |
-| injuries; repairs; times that facts were lost to them | 477,982; 166,419; 109,045 |
-| commits in the middle of a job | 117,570 |
-| steps of a descent, and of a careful one, that were overheard | 5,844; 56,119 |
-| sides of meetings that ended `honest` | 724 |
-| fleets that ended with two or more trusted devices, one caught up, and so had to answer | 52,094 |
+Seeds 0 to 99,999 of the last run had 1.36 million meetings (74,766 with a lying peer), 1.13 million power losses, and 477,982 cases of damage with 166,419 repairs.
 
-**That check found one test failing at `4bf7b3e`.** The test of 500 seeds demands that some meeting end `honest`, and none did. Only seed 361 had reached that at `c797c89`, and by accident:
-a liar got a tiny lane set aside, and the link fell silent. Since the fix of bug 25 that hint is rejected. No promise was broken, but the short run covers floods thinly.
-That one demand is now a script, which cuts a meeting inside each of the four floods, with each side as the holder, under all the checks. The seeds are the same.
-Someone who did not write it planted seven bugs, and found it stricter than the demand but blind to three: a sponsor's or a region's lane set aside, and a revocation that waits behind its flood.
-It now has honest news from every other key that may enroll, and demands that both sides blame the flooder alone and that the hidden revocation crosses first. All seven fail.
-The other four were a root's lane set aside, `honest` too early, `honest` never, and `complete` with a live flood left.
+**Random seeds covered floods thinly.** Of the 500 seeds in the tests, only one had a meeting end beside a flood, and by accident. So a script now cuts a meeting inside each kind of flood.
+That was still not enough: this design passed all of the above, and [was then broken in ten ways](blind-spots.md).
 
-At `4bf7b3e` each fuzz target ran for 10 CPU-minutes from fresh first inputs, with **no finding**. Only `store` has ever had any (bugs 13, 14 and 20).
-It is also by far the slowest, since each input opens a store, mends it and holds two meetings, so it is the likeliest to have more.
+## The fuzzers
 
-| target | inputs, at the fuzzer's last report | edges covered |
-| --- | --- | --- |
-| `fact` | 4,368,603 | 4,571 |
-| `message` | 62,354,679 | 851 |
-| `sums` | 41,246,182 | 170 |
-| `handshake` | 332,862 | 4,952 |
-| `dialer` | 169,203 | 10,768 |
-| `listener` | 164,296 | 11,432 |
-| `snapshot` | 247,542 | 4,217 |
-| `store` | 21,871 | 11,456 |
-
-## Left open in the second design
-
-- Seeds 40824 and 41349 failed `CutOffTaken` near `40c6d83`, by reading because a record that a repair left pending took effect later, which is right. We widened the check's excuse for that. An independent check found the new one too wide, so it was taken back, and such a false alarm can come again.
-- Seed 111863 failed `Progress` once, just before `d9f6ef8`: a root's enrollment stayed behind, outside any full subtree. The cause is unknown. The 20,000 seeds run at `75d1dbf` showed nothing like it.
+At `4bf7b3e` each fuzz target ran for 10 CPU-minutes from fresh first inputs, with **no finding**. Until then only `store` had had any (bugs 13, 14 and 20).
+It is also by far the slowest, since each input opens a store, mends it and holds two meetings, so it is the likeliest to have more. It tried 21,871 inputs, where the others tried 164,296 to 62 million.

@@ -1,6 +1,8 @@
 # Labels, lists and batches
 
-**Problem.** A coordinator saw 14 rows of hex and had to revoke one for good. There was no batch enrollment, and no list.
+## The problem
+
+A coordinator saw 14 rows of hex and had to revoke one for good. There was no batch enrollment, and no list.
 
 ## Labels
 

@@ -1,8 +1,12 @@
-# Searching for floods
+# Searching for the worst flood
+
+## The problem
 
 Our tests replayed floods that we had thought of, and [missed the ones that broke the meeting](blind-spots.md). So the simulator now draws the thief's whole shape
 and climbs towards the most harm. [Testing](../docs/testing.md#the-flood-search) has its objectives and limits. Before we trust it on a new meeting, it had to find the known breaks
 in the old one (that of `7e9863d`), from random starts. It knew none of their shapes, and none of the product's constants.
+
+The sections follow [the three designs](README.md#the-three-designs) of the meeting. For today's state, go to [what is still broken](#what-is-still-broken).
 
 ## What it found in the first meeting
 
@@ -59,39 +63,14 @@ Rules for the leader's queue were compared on ten cases, by the time that the ho
 | A task is charged its answer, not its facts | Mixed: a shallow flood then gets six slices for one honest question |
 | Probes wait until the search for revocations ends | Worse: up to 15 round trips, since probes were what found some revocations |
 
-### The worst shapes after those changes
-
-Each row is `meetsync-sim floods --seed 4 --starts 5 --max-facts 10000 --budget 200 --objective NAME`, at the commit "Put the search for revocations before the two devices' own teams".
-Two hundred trials are few: the last column has worse cases, from other runs, replayed on the same meeting unless it says otherwise.
-
-| objective | worst in its own run | limit | the shape | worst known |
-| --- | --- | --- | --- | --- |
-| `own-revocation` | 1.8 round trips | 6 to 8 | No climber got past the eager push | 4.6 (limit 6) |
-| `other-revocation` | 6.4 round trips | 8 | An admin with two sponsors revokes 887 admins of its own, which both sides trust | **7.7** (limit 7) |
-| `revocation-below-thief` | 11.7 round trips | none, for this newcomer | Its admin signs 511 rosters, and 141 admins that revoke themselves | 29.0 (a newcomer) |
-| `honest-facts` | stopped unfinished after 5 minutes | 2 s | Seen in another row's run: **5.3 s**, by three thieves, two with 95 facts of 33 KB, half on each side | **5.8 s** |
-| `slowdown-once-revoked` | 0 | 0.5 | | 0 |
-| `cut-off-facts` | 0 | 0 | | 0 |
-| `wrong-yes` | 0 | 0 | | 0 |
-| `unanswered` | **147 questions** | 0 | A coordinator and an admin below it revoke 1,410 keys of their own, half on each side (`unanswered.json`) | **147** |
-| `bytes-taken` | 96.8% | 100% | A device revokes each of 181 subkeys 7 times | 99.7%, on an earlier meeting |
-
-Samples of the run that was stopped were in the question for a team's roster, which checks each admin's chain against the agreements. That cost has not been measured.
-
 ### What the second meeting left
 
-This was the state before [the scheduler was finished](scheduler.md#what-is-left), which left five of these 13 misses.
+After those changes, 200 trials for each objective found no wrong yes and no cut-off fact that crossed. But the worst known cases took 7.7 round trips for a revocation (limit 7) and 5.8 s for honest facts (limit 2), and left 147 questions refused.
+The saved cases had 13 such misses, of which [finishing the scheduler](scheduler.md#what-is-left) left five. Two of their pinned figures were raised once (from 3.3 s to 4.3 and 3.5), for a fix that brought a revocation within its bound. The main causes were these:
 
-The test of the saved cases listed them with their figures.
-Two of those figures were raised once (from 3.3 s to 4.3 and 3.5), for a fix that brought a revocation beside two stolen coordinators within its bound.
-
-- **Huge facts** (`huge-facts*.json`). From 35 facts of 33 KB, honest facts take 2.1 to 6.2 s, and up to 22 questions are refused. The huge fact wins the tie in the sender's queue,
-  its span is divided only once it is overdue, and each further level waits to be overdue again. Sending it in pieces brought the first case down from 9.8 s.
-- **A flood in both directions** (`own-revocation.json`, `six-thieves-both-ways.json`): 4.3 and about 2.9 s. Each side shares only what it sends, so the flood has all of one direction and its share of the other.
-- **A whole tier waits on the junk in it** (`unanswered.json`). The members fit one sketch, whose 172 junk items queue behind the thief's marks. Honest facts take 3.5 s, and up to 61 questions are refused.
-- **A large first answer** (`coordinator-beside-a-thief.json`): the revocation waits behind 12.8 KB about other tiers, and takes 6.2 round trips against 6.
-- **Behind a slice** (`revocation-behind-a-slice.json`): honest facts take 2.1 s.
-- **Six small floods** (`six-small-floods.json`): one question is refused.
+- **Huge facts.** From 35 facts of 33 KB, honest facts took 2.1 to 6.2 s. A span with such a fact is divided only once it is overdue, and each further level waits to be overdue again. Sending huge facts in pieces brought the first case down from 9.8 s.
+- **A flood in both directions**: up to 4.3 s. Each side shares out only what it sends, so the flood has all of one direction and its share of the other.
+- **A whole tier waits for the junk in it**, if it fits one sketch: 3.5 s, and up to 61 questions refused.
 
 ## What it found in the third meeting
 

@@ -9,7 +9,7 @@ An independent check did that with 68 bytes. Refusing until caught up does not h
 | --- | --- |
 | a mirror of the log | No: it doubles the disk, and a flood fills it. |
 | a list of revoked keys | No: that is a verdict written down. It cannot be verified, shown to the thief or passed on. |
-| **each revocation of a root, admin or device, with all that it names** | Chosen. They go back in through the usual checks. Subkeys meet nobody, so a lost revocation of one comes back from any witness. |
+| **each revocation of a root, admin or device, with all that it names** | Chosen. (Since [revocations prove themselves](revocations.md), one names nothing.) They go back in through the usual checks. Subkeys meet nobody, so a lost revocation of one comes back from any witness. |
 
 **When.** After the store's commit is in force, and before the call returns. So the time to revocation has no further sync, and the acknowledgement has one. A call that finds the revocation already held waits for the copy too.
 If the copy cannot be written, the revocation is still acknowledged, with an error in the log, and maintenance tries again: a second disk that fails must not keep revocations out of the first.
@@ -48,6 +48,8 @@ A manifest that has indexed nothing fits any log, so one from before a wipe [mad
 A repair that finds them different draws a new one. Otherwise it would write a head that fits the old manifest, which could come back again.
 
 ## Converting
+
+> **Superseded.** Stores older than format 12 no longer open, and [packing](packing.md#converting) describes the present conversion.
 
 The log has not changed since format 9, and all else can be worked out from it, but for a few things: which parts of which files are the log, and whether the device had caught up. Those are now the manifest's header, which is frozen.
 A release that finds an older format ignores all after the header, and indexes the log again. Formats 9 and 10 had no header, and have a small reader each.

@@ -1,5 +1,7 @@
 # One reconciler and one fair scheduler
 
+> **Partly superseded.** The step and the fair queue remain. The rules for searching ahead, and the figures, are those of the second design: see [scheduler](scheduler.md) and [sketches](sketches.md).
+
 ## The problem
 
 The first meeting had a judge of floods, hints, offers and a separate search for revocations. Each was added for a case, and a thief could steer each. We wanted one step that finds any difference, and one rule for who goes next.

@@ -1,6 +1,8 @@
 # Packages
 
-**The problem.** An app had to gather generated sources and a native library by hand. The Swift source had never been compiled, nor the service started.
+## The problem
+
+An app had to gather generated sources and a native library by hand. The Swift source had never been compiled, nor the service started.
 
 | decision | options | why |
 | --- | --- | --- |

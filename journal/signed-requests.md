@@ -1,6 +1,8 @@
 # Signed requests, and keys at rest
 
-**The problem.** Tried as a new user would, an app needed 31 lines, another library and the raw seed to sign a request, and the result could be replayed. Root keys lay on disk as hex.
+## The problem
+
+Tried as a new user would, an app needed 31 lines, another library and the raw seed to sign a request, and the result could be replayed. Root keys lay on disk as hex.
 
 ## Freshness without a clock
 

@@ -1,7 +1,10 @@
 # Small caps: making the simulator find what an independent check found
 
+## The problem
+
 An independent check got six wrong answers from the second design, and froze, filled or silenced a device with one stolen key.
-The simulator had found only one of these (W2), in 3 of 132,000 seeds. [docs/testing.md](../docs/testing.md) says what it does now. This is why, and what came of it.
+Below, W1 to W6 are those wrong answers, and T1 to T4 are a thief's other attacks; [revocations](revocations.md) and [caps](caps.md) tell how they were mended.
+The simulator had found only one of them (W2), in 3 of 132,000 seeds. [docs/testing.md](../docs/testing.md) says what it does now. This is why, and what came of it.
 
 ## Why it had missed them
 
