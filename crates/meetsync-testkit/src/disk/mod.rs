@@ -1,4 +1,4 @@
-//! A disk in memory that keeps only the promises that [`Disk`](meetsync::platform::Disk) states. It works perfectly
+//! A disk in memory that keeps only the promises that [`Disk`] states. It works perfectly
 //! until a test asks for a fault, and counts what it is asked to do.
 
 mod file;
@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
+use meetsync::platform::Disk;
 use parking_lot::Mutex;
 
 use file::{Contents, SECTOR};
@@ -100,8 +101,8 @@ impl FaultyDisk {
     }
 
     /// What is left if all that is unsynced is lost.
-    pub fn durable_image(&self) -> Image {
-        image_of(&self.0.lock().durable_names, |file| &file.durable)
+    pub fn durable(&self) -> Arc<dyn Disk> {
+        Arc::new(Self::holding(image_of(&self.0.lock().durable_names, |file| &file.durable)))
     }
 
     /// Replaces all the files, durably.
@@ -163,6 +164,12 @@ impl FaultyDisk {
         let mut state = self.0.lock();
         state.capacity_changes += 1;
         state.capacity = Some(state.used() + bytes);
+    }
+
+    /// Leaves no room even for a revocation, by taking the store's reserve too.
+    pub fn fill_up(&self) {
+        self.remove("reserve").expect("the store has a reserve");
+        self.leave_free(0);
     }
 
     /// Gives that room back.
@@ -261,9 +268,13 @@ impl FaultyDisk {
     }
 
     /// Every state since the last call, with or without the unsynced bytes, and with or without the unsynced names.
-    pub fn crashes(&self) -> Vec<Self> {
+    pub fn crashes(&self) -> Vec<Arc<dyn Disk>> {
         let images = self.0.lock().crashes.as_mut().map(std::mem::take);
-        images.expect("it records crashes").into_iter().map(Self::holding).collect()
+        images
+            .expect("it records crashes")
+            .into_iter()
+            .map(|image| Arc::new(Self::holding(image)) as _)
+            .collect()
     }
 }
 

@@ -68,7 +68,7 @@ impl State {
     }
 
     fn free(&self) -> u64 {
-        self.capacity.map_or(1 << 40, |capacity| capacity.saturating_sub(self.used()))
+        self.capacity.map_or(u64::MAX, |capacity| capacity.saturating_sub(self.used()))
     }
 }
 
@@ -158,7 +158,8 @@ impl File for Handle {
             Some((_, left)) => *left -= 1,
             None => {}
         }
-        let room = (self.size()? + state.free()).saturating_sub(offset).min(bytes.len() as u64) as usize;
+        let room =
+            self.size()?.saturating_add(state.free()).saturating_sub(offset).min(bytes.len() as u64) as usize;
         let (written, result) = match state.operate() {
             Err(error) => (state.rng.0.usize(..=room), Err(error)),
             Ok(()) if room == bytes.len() => (room, Ok(())),

@@ -9,10 +9,11 @@ use meetsync::ingest::Allowances;
 use meetsync::meeting::Outcome;
 use meetsync::platform::MemoryDisk;
 use meetsync::{Device, Error, Settings};
+use meetsync_testkit::link::both_ways;
+use meetsync_testkit::network::{TEAMS, count_held, give, held, is_revoked, settings};
+use meetsync_testkit::{Member, Network};
 
 use crate::junk::{SHAPES, enrollments, revocations, rosters, sybils};
-use crate::link::both_ways;
-use crate::network::{Member, Network, TEAMS, count_held, give, held, is_revoked, settings};
 
 const SMALL: Allowances = Allowances { device_bytes: 60_000, team_bytes: 200_000, region_bytes: 900_000 };
 

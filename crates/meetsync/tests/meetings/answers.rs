@@ -6,12 +6,13 @@ use std::time::Duration;
 use meetsync::device::{Staleness, WhenStale};
 use meetsync::fact::{Key, Role};
 use meetsync::meeting::Outcome;
-use meetsync::platform::{Clock, MemoryDisk};
+use meetsync::platform::MemoryDisk;
 use meetsync::{Device, Error};
+use meetsync_testkit::link::both_ways;
+use meetsync_testkit::network::{TEAMS, give, settings};
+use meetsync_testkit::{Member, Network};
 
 use crate::junk::{SHAPES, enrollments, revocations, rosters};
-use crate::link::both_ways;
-use crate::network::{Member, Network, TEAMS, give, settings};
 
 const HOUR: Duration = Duration::from_secs(3600);
 
@@ -32,7 +33,7 @@ fn allowed(device: &Device, team: &[Member]) -> Result<bool, Error> {
 }
 
 fn wait(net: &Network, time: Duration) {
-    net.clock.set(net.clock.uptime() + time);
+    net.clock.advance(time);
 }
 
 /// It once refused everything until it had the whole backlog.

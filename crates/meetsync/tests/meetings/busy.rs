@@ -3,16 +3,15 @@
 use meetsync::Device;
 use meetsync::fact::{Fact, Role};
 use meetsync::meeting::Outcome;
-use meetsync::platform::Clock;
-
-use crate::link::Meeting;
-use crate::network::{Network, count_held, give, is_revoked};
+use meetsync_testkit::Network;
+use meetsync_testkit::link::Meeting;
+use meetsync_testkit::network::{count_held, give, is_revoked};
 
 /// `news` reach the depot from elsewhere after it has asked, and before the answer is back.
 fn meet_while(net: &Network, visitor: &Device, depot: &Device, news: &[Fact]) -> Meeting {
-    let (start, mut news) = (net.clock.uptime(), Some(news));
+    let (start, mut news) = (net.clock.now(), Some(news));
     let meeting = net.meet_until(visitor, depot, 30.0, || {
-        let has_asked = (net.clock.uptime() - start).as_millis() > 70;
+        let has_asked = (net.clock.now() - start).as_millis() > 70;
         news.take_if(|_| has_asked).inspect(|news| give(depot, news)).is_some()
     });
     assert!(meeting.reached.is_some());

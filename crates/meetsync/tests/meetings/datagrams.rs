@@ -6,10 +6,9 @@ use itertools::Itertools;
 use meetsync::device::{Broadcast, Heard};
 use meetsync::fact::{Fact, Guardians, Role};
 use meetsync::{Device, Error, Identity, Settings};
+use meetsync_testkit::network::{give, is_revoked};
+use meetsync_testkit::{Member, Network, key, roots};
 use proptest::prelude::*;
-
-use crate::common::{key, roots};
-use crate::network::{Member, Network, give, is_revoked};
 
 const IPHONE_BYTES: usize = 124;
 const MESHTASTIC_BYTES: usize = 233;

@@ -2,10 +2,11 @@
 
 use meetsync::fact::{Fact, Role};
 use meetsync::meeting::Outcome;
+use meetsync_testkit::link::both_ways;
+use meetsync_testkit::network::{count_held, give, held, is_revoked};
+use meetsync_testkit::{Member, Network};
 
 use crate::junk::{SHAPES, enrollments, revocations};
-use crate::link::both_ways;
-use crate::network::{Member, Network, count_held, give, held, is_revoked};
 
 /// A dead flood once spread if it was in enough pieces, or in small enough ones.
 #[test]

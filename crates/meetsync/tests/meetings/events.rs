@@ -7,10 +7,10 @@ use std::time::Duration;
 use meetsync::device::Staleness;
 use meetsync::device::events::{Event, Watcher};
 use meetsync::fact::{Fact, Role};
-use meetsync::platform::{Clock, Disk, MemoryDisk};
+use meetsync::platform::{Disk, MemoryDisk};
 use meetsync::{Device, Error, Platform, Settings};
-
-use crate::network::{Network, give, settings};
+use meetsync_testkit::Network;
+use meetsync_testkit::network::{give, settings};
 
 fn drain(watcher: &mut Watcher) -> Vec<Event> {
     let mut events = Vec::new();
@@ -68,7 +68,7 @@ fn a_meeting_without_news_wakes_the_watcher_which_knows_when_freshness_ends() {
     let changes = watcher.poll().unwrap();
     assert!(matches!(changes.events[..], [Event::Fresh { .. }]), "{changes:?}");
 
-    let deadline = net.clock.uptime() + changes.wake_in.unwrap();
+    let deadline = net.clock.now() + changes.wake_in.unwrap();
     net.clock.set(deadline - Duration::from_millis(1));
     assert_eq!(drain(&mut watcher), []);
     net.clock.set(deadline);

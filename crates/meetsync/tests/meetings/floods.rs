@@ -3,11 +3,12 @@
 use meetsync::Error;
 use meetsync::fact::{Fact, Guardians, Role};
 use meetsync::meeting::Outcome;
+use meetsync_testkit::link::both_ways;
+use meetsync_testkit::network::{TEAMS, count_held, give, held, is_revoked};
+use meetsync_testkit::{Member, Network};
 use proptest::prelude::*;
 
 use crate::junk::{SHAPES, Shape, enrollments, huge_rosters, revocations, rosters, sybils};
-use crate::link::both_ways;
-use crate::network::{Member, Network, TEAMS, count_held, give, held, is_revoked};
 
 const JUNK: usize = 6000;
 

@@ -7,14 +7,13 @@ use std::time::Duration;
 use itertools::Itertools;
 use meetsync::device::{Provenance, Staleness, provision};
 use meetsync::fact::{Fact, Role};
-use meetsync::platform::{Clock, Disk, MemoryDisk};
+use meetsync::platform::{Disk, MemoryDisk};
 use meetsync::{Device, Error, Identity, Platform, Settings};
+use meetsync_testkit::network::give;
+use meetsync_testkit::{Member, Network, roots, scope};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
-
-use crate::common::{Member, roots, scope};
-use crate::network::{Network, give};
 
 const TEAM: &str = "north/team-17";
 const MEETINGS_A_DAY: u32 = 30;
@@ -66,7 +65,7 @@ impl Field {
     fn refusals_on_the_third_day(&self, devices: &[Device]) -> Vec<Staleness> {
         let (mut random, mut refusals) = (StdRng::seed_from_u64(17), Vec::new());
         for meeting in 0..3 * MEETINGS_A_DAY {
-            self.net.clock.set(self.net.clock.uptime() + DAY / MEETINGS_A_DAY);
+            self.net.clock.advance(DAY / MEETINGS_A_DAY);
             let [a, b] = devices.sample_array(&mut random).unwrap();
             self.net.meet(&a, &b, 3.0);
             for (asker, peer) in [(&a, &b), (&b, &a)] {

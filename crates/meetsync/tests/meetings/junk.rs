@@ -1,8 +1,7 @@
 //! What a thief signs.
 
 use meetsync::fact::{Body, Fact, FactId, Key, Role, Roster};
-
-use crate::network::{Member, Network};
+use meetsync_testkit::{Member, Network};
 
 pub fn enrollments(net: &Network, by: &Member, count: usize) -> Vec<Fact> {
     let role = if by.chain.len() > 2 { Role::Subkey } else { Role::Device };

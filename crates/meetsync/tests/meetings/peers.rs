@@ -3,9 +3,9 @@
 use meetsync::fact::Role;
 use meetsync::meeting::{Outcome, Side};
 use meetsync::{Device, Error};
-
-use crate::link::both_ways;
-use crate::network::{Network, count_held, give, held, is_revoked};
+use meetsync_testkit::Network;
+use meetsync_testkit::link::both_ways;
+use meetsync_testkit::network::{count_held, give, held, is_revoked};
 
 fn is_stale(device: &Device) -> bool {
     matches!(device.is_trusted(&device.key()), Err(Error::Stale(_)))

@@ -3,10 +3,9 @@
 use meetsync::Device;
 use meetsync::fact::{Key, Role};
 use meetsync::meeting::Outcome;
-
-use crate::common::Member;
-use crate::link::both_ways;
-use crate::network::{Network, give, is_revoked};
+use meetsync_testkit::link::both_ways;
+use meetsync_testkit::network::{give, is_revoked};
+use meetsync_testkit::{Member, Network};
 
 fn reached(device: &Device, stolen: &Member) -> Option<Vec<Key>> {
     let peers = device.reached_by_revocation(&stolen.key()).unwrap()?;

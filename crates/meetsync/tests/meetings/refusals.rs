@@ -4,9 +4,8 @@ use meetsync::device::Staleness;
 use meetsync::fact::Key;
 use meetsync::meeting::Outcome;
 use meetsync::{Device, Error, Settings};
-
-use crate::common::roots;
-use crate::network::{Member, Network, give};
+use meetsync_testkit::network::give;
+use meetsync_testkit::{Member, Network, roots};
 
 /// The refusals among questions about every admin, every team and a stranger, which the status must foretell.
 #[track_caller]

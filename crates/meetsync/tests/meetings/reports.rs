@@ -5,10 +5,9 @@ use std::time::Duration;
 use meetsync::Error;
 use meetsync::device::Staleness;
 use meetsync::meeting::Outcome;
-use meetsync::platform::Clock;
-
-use crate::link::both_ways;
-use crate::network::{Network, give};
+use meetsync_testkit::Network;
+use meetsync_testkit::link::both_ways;
+use meetsync_testkit::network::give;
 
 #[test]
 fn the_two_reports_of_a_meeting_match() {
@@ -28,7 +27,7 @@ fn the_two_reports_of_a_meeting_match() {
             assert_eq!(a.bytes_sent + b.bytes_sent, meeting.bytes);
             assert_eq!([a.facts_sent, b.facts_sent], [b.facts_received, a.facts_received]);
             assert_eq!(a.facts_sent + b.facts_sent, news.len() as u64);
-            assert_eq!(u128::from(a.millis), net.clock.uptime().as_millis());
+            assert_eq!(u128::from(a.millis), net.clock.now().as_millis());
             // A revocation counts twice, as a fact and as a mark.
             for (report, held) in [a, b].into_iter().zip(held) {
                 assert!((held - 1..=held * 5 / 4).contains(&report.peer_facts), "{report:?} of {held}");

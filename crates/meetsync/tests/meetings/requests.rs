@@ -9,11 +9,11 @@ use meetsync::fact::limits::{MAX_CHAIN, MAX_GUARDIANS, MAX_MEMBERS, MAX_REQUEST_
 use meetsync::fact::{Body, Consent, Enrollment, Fact, Guardians, Key, Role, Roster, Scope, Signer};
 use meetsync::ingest::Allowances;
 use meetsync::meeting::Outcome;
-use meetsync::platform::Clock;
 use meetsync::{Device, Error, Settings};
+use meetsync_testkit::network::{count_held, give, held, settings};
+use meetsync_testkit::{Member, Network};
 
 use crate::junk::revocations;
-use crate::network::{Member, Network, count_held, give, held, settings};
 
 const BODY: &[u8] = b"release 20 blankets";
 
@@ -81,7 +81,7 @@ impl Scene {
     }
 
     fn wait(&self, seconds: u64) {
-        self.net.clock.set(self.net.clock.uptime() + Duration::from_secs(seconds));
+        self.net.clock.advance(Duration::from_secs(seconds));
     }
 }
 
@@ -153,7 +153,7 @@ fn a_request_is_good_once_here_and_now() {
     // Nor does a stranger who has overheard a challenge use it up.
     let sign = |by: &Device| by.sign_request(scene.depot.key(), challenge, &scene.team, BODY, false).unwrap();
     assert_eq!(scene.verify(&sign(&net.new_device(&scene.newcomer().0)), Need::Member), Err(Denial::Unknown));
-    let abroad = net.new_device(&Member::found(member.secret.clone()));
+    let abroad = net.new_device(&Member::founder(member.secret.clone()));
     assert_eq!(scene.verify(&sign(&abroad), Need::Member), Err(Denial::BadlySigned));
     assert_eq!(scene.verify(&sign(&signer), Need::Member), Ok(member.key()));
 

@@ -4,9 +4,9 @@ use meetsync::Settings;
 use meetsync::fact::{Fact, Role};
 use meetsync::ingest::Allowances;
 use meetsync::meeting::Outcome;
-
-use crate::link::both_ways;
-use crate::network::{Network, count_held, give, settings};
+use meetsync_testkit::Network;
+use meetsync_testkit::link::both_ways;
+use meetsync_testkit::network::{count_held, give, settings};
 
 /// Nothing calls `maintain` while these devices meet, and an app need not either.
 #[test]

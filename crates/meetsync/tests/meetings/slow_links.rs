@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use meetsync::meeting::Outcome;
 use meetsync::{Device, Identity};
-
-use crate::link::both_ways;
-use crate::network::{Network, give, settings};
+use meetsync_testkit::Network;
+use meetsync_testkit::link::both_ways;
+use meetsync_testkit::network::{give, settings};
 
 /// With a start bit and a stop bit.
 const BYTE: Duration = Duration::from_nanos(10 * 1_000_000_000 / 1200);

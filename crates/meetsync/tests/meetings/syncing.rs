@@ -7,9 +7,9 @@ use meetsync::fact::{Fact, Role};
 use meetsync::meeting::Outcome;
 use meetsync::platform::MemoryDisk;
 use meetsync_admin::DeviceExt;
-
-use crate::link::both_ways;
-use crate::network::{Member, Network, count_held, give, held, is_revoked, settings};
+use meetsync_testkit::link::both_ways;
+use meetsync_testkit::network::{count_held, give, held, is_revoked, settings};
+use meetsync_testkit::{Member, Network};
 
 #[test]
 fn devices_with_nothing_to_exchange_are_done_in_two_round_trips_and_2_500_bytes() {

@@ -7,12 +7,12 @@ use meetsync::device::Staleness;
 use meetsync::fact::{Fact, Role, file};
 use meetsync::meeting::wire::{Message, WireSpan};
 use meetsync::meeting::{Outcome, Side};
-use meetsync::platform::Clock;
 use meetsync::store::address;
+use meetsync_testkit::Network;
+use meetsync_testkit::network::{count_held, give, is_revoked};
 
 use crate::by_hand::{Call, assert_ended_because, last_words, raw, tell};
 use crate::leading::facts_heard;
-use crate::network::{Network, count_held, give, is_revoked};
 
 fn forged(fact: &Fact) -> Fact {
     let mut bytes = fact.bytes().to_vec();
@@ -214,7 +214,7 @@ fn a_strangers_bytes_buy_time_on_a_slow_link_and_an_admitted_peers_talk_buys_non
     {
         let mut call = Call::new(&net, &peer, Side::Listener, &device);
         let mut is_given_up = |_: &u64| {
-            net.clock.set(net.clock.uptime() + Duration::from_secs(1));
+            net.clock.advance(Duration::from_secs(1));
             call.session.receive(&call.channel.write_encoded(vec![vec![64; 100]]).unwrap());
             call.session.is_over()
         };

@@ -5,10 +5,11 @@ use itertools::iproduct;
 use meetsync::Device;
 use meetsync::fact::{Fact, Role};
 use meetsync::meeting::Outcome;
+use meetsync_testkit::link::both_ways;
+use meetsync_testkit::network::{REGIONS, give, is_revoked};
+use meetsync_testkit::{Member, Network};
 
 use crate::bulk::{MB, ballast, device, dock, dock_with, later_news, says_yes};
-use crate::link::both_ways;
-use crate::network::{Member, Network, REGIONS, give, is_revoked};
 
 /// A device that has agreed with a bystander, and has since been filled with `tablet`'s junk.
 fn filled_by(net: &Network, tablet: &Member, history: &[Fact]) -> Device {

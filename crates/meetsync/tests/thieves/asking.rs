@@ -5,11 +5,12 @@ use meetsync::meeting::Side;
 use meetsync::meeting::wire::{Ask, Estimator, Items, Message, WireSpan};
 use meetsync::store::address::{self, Span, Tier};
 use meetsync::store::sums::Counts;
+use meetsync_testkit::Network;
+use meetsync_testkit::network::{give, settings};
 
 use crate::by_hand::{Call, assert_ended_because, subtree_of};
 use crate::guessing::{answer, question, subkeys};
 use crate::leading::{REST, asks, false_list, follow, following, huge, parts};
-use crate::network::{Network, give, settings};
 use crate::sending::leading;
 
 fn counting(count: u64) -> Estimator {

@@ -10,11 +10,12 @@ use meetsync::platform::{Disk, MemoryDisk};
 use meetsync::store::address::Tier;
 use meetsync::store::sums::Counts;
 use meetsync::{Device, Settings};
+use meetsync_testkit::network::{give, settings};
+use meetsync_testkit::{FaultyDisk, Network};
 
+use crate::bulk::work_of;
 use crate::bulk::{catches_up_from, device, dock};
 use crate::by_hand::Call;
-use crate::network::{Network, give, settings};
-use crate::spy::{SpyDisk, work_of};
 
 const SUBTREES: usize = 4000;
 /// The leader's third question takes in the enrollments of subkeys.
@@ -65,7 +66,7 @@ fn a_list_of_items_does_not_cost_a_read_for_each_dead_subtree_between_them() {
 /// Maintenance takes nothing out of the sums while the disk is down to its reserve.
 #[test]
 fn a_sum_does_not_cost_a_read_for_each_subtree_that_waits_for_maintenance() {
-    let (net, disk) = (Network::new(), Arc::<SpyDisk>::default());
+    let (net, disk) = (Network::new(), Arc::<FaultyDisk>::default());
     let (facts, revocations) = puppets(&net, SUBTREES);
     let victim = net.device_on(disk.clone(), &net.teams[21][4], &facts);
     disk.leave_free(settings().disk_reserve_bytes - 1);
@@ -77,7 +78,7 @@ fn a_sum_does_not_cost_a_read_for_each_subtree_that_waits_for_maintenance() {
 /// One revocation cuts off a subtree below each of a key's sponsors. A manifest of 16 MiB cannot be read back.
 #[test]
 fn the_manifest_stays_small_and_a_restart_loses_none_of_the_subtrees_that_wait() {
-    let (net, disk) = (Network::new(), Arc::<SpyDisk>::default());
+    let (net, disk) = (Network::new(), Arc::<FaultyDisk>::default());
     let (thief, owner) = (&net.teams[0][0], &net.teams[21][4]);
     let key = net.enroll(thief, Role::Device);
     let (mut live, mut cut_off) = (vec![key.enrollment()], Vec::new());
@@ -110,7 +111,7 @@ fn the_manifest_stays_small_and_a_restart_loses_none_of_the_subtrees_that_wait()
 /// The snapshot finishes the marking, which changes the index although no fact has come since it was sealed.
 #[test]
 fn a_snapshot_that_is_taken_before_a_key_has_all_its_marks_catches_a_device_up() {
-    let (net, disk) = (Network::new(), Arc::<SpyDisk>::default());
+    let (net, disk) = (Network::new(), Arc::<FaultyDisk>::default());
     let (thief, owner) = (&net.teams[0][0], &net.teams[21][4]);
     let key = net.enroll(thief, Role::Device);
     let slot = |_| {

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use meetsync::device::{Provenance, Staleness, provision};
 use meetsync::fact::{Body, Fact};
-use meetsync::meeting::{Report, Side};
-use meetsync::platform::{Clock, Disk};
+use meetsync::meeting::Report;
+use meetsync::platform::{Disk, work};
 use meetsync::{Device, Error, Settings};
-
-use crate::network::{Member, Network};
+use meetsync_testkit::link::meet_through;
+use meetsync_testkit::network::maintain;
+use meetsync_testkit::{Member, Network};
 
 pub const MB: usize = 1_000_000;
 
@@ -51,7 +52,7 @@ pub fn later_news(net: &Network) -> Vec<Fact> {
 
 /// Lets every agreement expire.
 pub fn wait_a_day(net: &Network) {
-    net.clock.set(net.clock.uptime() + Duration::from_secs(25 * 60 * 60));
+    net.clock.advance(Duration::from_secs(25 * 60 * 60));
 }
 
 /// A meeting over a link that takes no time.
@@ -61,20 +62,19 @@ pub fn dock(dialer: &Device, listener: &Device) -> [Report; 2] {
 
 /// `meanwhile` is called with the number of each flight, before that arrives.
 pub fn dock_with(dialer: &Device, listener: &Device, mut meanwhile: impl FnMut(usize)) -> [Report; 2] {
-    let mut sessions = [dialer.meet(Side::Dialer).unwrap(), listener.meet(Side::Listener).unwrap()];
-    let (mut flights, mut silent_turns) = (0, 0);
-    for from in [0, 1].into_iter().cycle() {
-        silent_turns += 1;
-        while let Some(bytes) = sessions[from].transmit() {
-            meanwhile(flights);
-            sessions[1 - from].receive(&bytes);
-            (flights, silent_turns) = (flights + 1, 0);
-        }
-        if silent_turns == 2 {
-            break;
-        }
-    }
-    let reports = sessions.map(|session| session.finish());
-    while dialer.maintain().unwrap() || listener.maintain().unwrap() {}
+    let mut flights = 0;
+    let reports = meet_through(dialer, listener, |to, bytes| {
+        meanwhile(flights);
+        to.receive(bytes);
+        flights += 1;
+    });
+    [dialer, listener].into_iter().for_each(maintain);
     reports
+}
+
+/// The store's reads on this thread, with those that a cache keeps from reaching the disk.
+pub fn work_of(task: impl FnOnce()) -> usize {
+    let before = work::so_far().reads;
+    task();
+    (work::so_far().reads - before) as usize
 }

@@ -6,9 +6,7 @@ use meetsync::fact::Fact;
 use meetsync::meeting::wire::{Channel, Message, Packed};
 use meetsync::meeting::{LinkKey, Report, Side};
 use meetsync::store::Subtree;
-
-use crate::common::members_secret;
-use crate::network::{Member, Network};
+use meetsync_testkit::{Member, Network, members_secret};
 
 /// The thief's end of a link, and the victim's session at the other.
 pub struct Call {

@@ -6,11 +6,12 @@ use meetsync::meeting::wire::{Ask, Contents, Estimator, Items, List, Message, Om
 use meetsync::meeting::{Outcome, Side};
 use meetsync::store::address::{self, Tier};
 use meetsync::store::sums::Counts;
+use meetsync_testkit::link::both_ways;
+use meetsync_testkit::network::give;
+use meetsync_testkit::{Member, Network};
 
 use crate::bulk::{MB, ballast, device, dock};
 use crate::by_hand::{Call, raw, subtree_of, tell};
-use crate::link::both_ways;
-use crate::network::{Member, Network, give};
 
 /// From both ends of a link, `liar` says all that can be said against `accused`: that their subtrees are full,
 /// crowded with revocations, and a billion facts ahead.
@@ -58,7 +59,7 @@ fn assert_answers(net: &Network, device: &Device) {
         device.is_trusted(&team[1].key()).unwrap();
         device.is_allowed(&team[1].key(), &team[0].scope).unwrap();
     }
-    assert!(!device.is_trusted(&crate::common::key("never heard of")).unwrap());
+    assert!(!device.is_trusted(&meetsync_testkit::key("never heard of")).unwrap());
     let status = device.status().unwrap();
     assert_eq!((status.stale, status.allowances.len()), (None, 0));
 }

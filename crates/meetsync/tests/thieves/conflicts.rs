@@ -4,14 +4,13 @@ use std::sync::Arc;
 
 use meetsync::fact::{Fact, Scope};
 use meetsync_admin::DeviceExt;
-
-use crate::network::{Member, Network, give};
-use crate::spy::SpyDisk;
+use meetsync_testkit::network::give;
+use meetsync_testkit::{FaultyDisk, Member, Network};
 
 #[test]
 fn a_revoked_admins_made_up_teams_are_not_gone_through_in_every_list_of_conflicts() {
     const TEAMS: usize = 1000;
-    let (net, disk) = (Network::new(), Arc::<SpyDisk>::default());
+    let (net, disk) = (Network::new(), Arc::<FaultyDisk>::default());
     let team = |number: usize| -> Scope { format!("r0/t0/{number:04}").parse().unwrap() };
     let conflict = |admin: &Member, number| {
         let admin = Member { scope: team(number), ..admin.clone() };

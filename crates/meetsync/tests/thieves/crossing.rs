@@ -4,11 +4,12 @@ use meetsync::fact::{Fact, Role};
 use meetsync::meeting::Side;
 use meetsync::meeting::wire::{Announcement, Ask, Estimator, List, Message};
 use meetsync::store::sums::Sketch;
+use meetsync_testkit::network::{count_held, settings};
+use meetsync_testkit::{Member, Network};
 
 use crate::by_hand::{Call, assert_ended_because, tell};
 use crate::guessing::{answer, cell_count, question, subkeys};
 use crate::leading::{REST, asks, false_list, following};
-use crate::network::{Member, Network, count_held, settings};
 use crate::sending::{is_facts, leading, take_all};
 
 /// That of a device with `history`.

@@ -6,12 +6,12 @@ use meetsync::Settings;
 use meetsync::fact::{Fact, Role};
 use meetsync::meeting::wire::{List, Message, Step};
 use meetsync::meeting::{Outcome, Side};
+use meetsync_testkit::network::{count_held, settings};
+use meetsync_testkit::{FaultyDisk, Member, Network};
 
 use crate::by_hand::{Call, assert_ended_because, packed, tell};
 use crate::memory::{copy_of, largest_roster};
-use crate::network::{Member, Network, count_held, settings};
 use crate::signatures::batches_verified_during;
-use crate::spy::SpyDisk;
 
 const BUDGET: usize = 6 << 20;
 const PIECE: usize = 100_000;
@@ -94,7 +94,7 @@ fn strangers_count_as_one() {
 
 #[test]
 fn a_meeting_that_takes_the_last_turn_works_in_small_pieces() {
-    let (net, disk) = (Network::new(), Arc::<SpyDisk>::default());
+    let (net, disk) = (Network::new(), Arc::<FaultyDisk>::default());
     let thief = &net.teams[3][0];
     let roster = largest_roster(&net, thief);
     let victim = net.device_on(disk.clone(), &net.teams[20][4], std::slice::from_ref(&roster));

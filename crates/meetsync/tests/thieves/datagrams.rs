@@ -9,12 +9,12 @@ use meetsync::device::{Broadcast, Heard};
 use meetsync::fact::{Fact, Guardians, Role, Signer};
 use meetsync::platform::work;
 use meetsync::{Device, Error};
+use meetsync_testkit::network::{give, is_revoked};
+use meetsync_testkit::{FaultyDisk, Member, Network, members_secret};
 use proptest::prelude::*;
 
+use crate::bulk::work_of;
 use crate::bulk::{dock, says_yes};
-use crate::common::members_secret;
-use crate::network::{Member, Network, give, is_revoked};
-use crate::spy::{SpyDisk, work_of};
 
 const SMALL: usize = 124;
 
@@ -242,7 +242,7 @@ fn a_thiefs_revocation_goes_before_those_of_the_keys_below_it() {
 
 #[test]
 fn a_revocation_that_the_disk_cannot_hold_is_not_acknowledged_and_ends_the_yes() {
-    let (net, disk) = (Network::new(), Arc::<SpyDisk>::default());
+    let (net, disk) = (Network::new(), Arc::<FaultyDisk>::default());
     let (thief, victim) = (&net.teams[0][4], net.device_on(disk.clone(), &net.teams[20][4], &[]));
     dock(&victim, &net.device(&net.teams[21][4], &[]));
     assert!(says_yes(&victim, thief));

@@ -4,18 +4,18 @@ use std::sync::Arc;
 
 use meetsync::fact::{Fact, Role};
 use meetsync::{Device, Settings};
+use meetsync_testkit::network::give;
+use meetsync_testkit::{FaultyDisk, Member, Network};
 
 use crate::bulk::{device, dock};
 use crate::by_hand::{last_words, raw, tell};
-use crate::network::{Member, Network, give};
-use crate::spy::SpyDisk;
 
 const SPONSORS: usize = 1000;
 /// Going through them takes a read for each.
 const ONCE: usize = 2 * SPONSORS;
 
 struct Planted {
-    disk: Arc<SpyDisk>,
+    disk: Arc<FaultyDisk>,
     victim: Device,
     /// Under its last sponsor, who has signed this revocation of it.
     key: Member,
@@ -34,7 +34,7 @@ fn plant(net: &Network) -> Planted {
         last = Some((sponsor, slot));
     }
     junk.push(net.revoke(thief, &top));
-    let disk = Arc::<SpyDisk>::default();
+    let disk = Arc::<FaultyDisk>::default();
     drop(net.device_on(disk.clone(), &net.teams[21][4], &junk));
     let (victim, (sponsor, key)) =
         (net.restart(disk.clone(), &net.teams[21][4], Settings::default()), last.unwrap());

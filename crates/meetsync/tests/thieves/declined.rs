@@ -9,17 +9,18 @@ use meetsync::meeting::{Outcome, Side};
 use meetsync::platform::MemoryDisk;
 use meetsync::{Device, Error};
 use meetsync_admin::DeviceExt;
+use meetsync_testkit::link::both_ways;
+use meetsync_testkit::network::{give, is_revoked};
+use meetsync_testkit::{FaultyDisk, Member, Network};
 
 use crate::admission::all_agreed;
+use crate::bulk::work_of;
 use crate::bulk::{catches_up_from, device, dock, dock_with, says_yes, wait_a_day};
 use crate::by_hand::{Call, raw, tell};
-use crate::link::both_ways;
-use crate::network::{Member, Network, give, is_revoked};
-use crate::spy::{SpyDisk, work_of};
 
 /// A device that has agreed on `history` with a bystander, its disk, and the bystander.
-fn up_to_date(net: &Network, history: &[Fact]) -> (Device, Arc<SpyDisk>, Device) {
-    let disk = Arc::<SpyDisk>::default();
+fn up_to_date(net: &Network, history: &[Fact]) -> (Device, Arc<FaultyDisk>, Device) {
+    let disk = Arc::<FaultyDisk>::default();
     let victim = net.device_on(disk.clone(), &net.teams[21][4], history);
     let bystander = device(net, &net.teams[22][4], history);
     dock(&bystander, &victim);
@@ -31,10 +32,10 @@ fn decline(device: &Device, revocations: &[Fact]) {
     assert!(revocations.iter().all(|fact| device.fact(&fact.id()).unwrap().is_none()));
 }
 
-fn decline_and_make_room(device: &Device, disk: &SpyDisk, revocations: &[Fact]) {
+fn decline_and_make_room(device: &Device, disk: &FaultyDisk, revocations: &[Fact]) {
     disk.fill_up();
     decline(device, revocations);
-    disk.leave_free(u64::MAX / 2);
+    disk.make_room();
 }
 
 #[track_caller]
@@ -50,7 +51,7 @@ fn a_disk_that_has_turned_read_only_does_not_make_a_device_forget_a_revocation()
     let revocation = [net.revoke(admin, stolen)];
     for is_from_a_peer in [true, false] {
         let (victim, disk, bystander) = up_to_date(&net, &[]);
-        disk.turn_read_only();
+        disk.fail_writes_after(0, std::io::ErrorKind::ReadOnlyFilesystem);
         if is_from_a_peer {
             dock(&victim, &device(&net, &net.teams[20][4], &revocation));
         } else {
@@ -77,7 +78,7 @@ fn a_device_is_no_witness_for_a_key_until_it_has_stored_its_revocation() {
         dock(dialer, listener);
         assert!(!says_yes(&victim, stolen));
 
-        disk.leave_free(u64::MAX / 2);
+        disk.make_room();
         give(&witness, &revocation);
         dock(dialer, listener);
         assert!(is_revoked(&victim, stolen) && says_yes(&victim, honest));
@@ -112,7 +113,7 @@ fn a_crowd_of_declined_revocations_does_not_make_a_device_a_witness_for_the_thie
     disk.fill_up();
     decline(&witness, &[net.depose(0)]);
     decline(&witness, &crowd.iter().map(|key| net.revoke(thief, key)).collect::<Vec<_>>());
-    disk.leave_free(u64::MAX / 2);
+    disk.make_room();
     let peer = device(&net, &net.teams[20][4], &history);
     dock(&peer, &witness);
     assert!(!says_yes(&peer, thief));
@@ -164,7 +165,7 @@ fn a_compaction_does_not_make_a_device_forget_a_crowd_of_declined_revocations() 
     assert_refuses(&victim, &stolen);
     assert!(matches!(victim.status().unwrap().partly_stale, Some(Staleness::RevocationDeclined { .. })));
 
-    disk.leave_free(u64::MAX / 2);
+    disk.make_room();
     victim.compact(&mut |_, _| {}).unwrap();
     dock(&victim, &bystander);
     assert_refuses(&victim, &stolen);
@@ -343,7 +344,7 @@ fn empty_flights_do_not_have_the_declined_keys_gone_through() {
 
 #[test]
 fn a_witness_that_changed_sponsors_midway_falls_with_the_declined_revocation_of_the_second() {
-    let (net, disk) = (Network::new(), Arc::<SpyDisk>::default());
+    let (net, disk) = (Network::new(), Arc::<FaultyDisk>::default());
     let (peer, device) = (&net.teams[3][3], net.device_on(disk.clone(), &net.teams[21][4], &[]));
     let mut call = Call::new(&net, peer, Side::Listener, &device);
     give(&device, &[net.enroll_again(&net.teams[6][0], peer, Role::Device).enrollment(), net.depose(3)]);

@@ -2,10 +2,9 @@
 
 use itertools::iproduct;
 use meetsync::fact::{Cosignature, Fact, Guardians, Role};
-
-use crate::common::key;
-use crate::link::both_ways;
-use crate::network::{Member, Network, give, is_revoked};
+use meetsync_testkit::link::both_ways;
+use meetsync_testkit::network::{give, is_revoked};
+use meetsync_testkit::{Member, Network, key};
 
 /// An accomplice enrolls `key` as an admin under so many new admins.
 fn decoys(net: &Network, key: &Member, count: usize, guardians: &Guardians) -> Vec<Fact> {

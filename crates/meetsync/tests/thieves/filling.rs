@@ -4,11 +4,12 @@ use meetsync::fact::{Body, Enrollment, Fact, Key, Role, Signer};
 use meetsync::ingest::Allowances;
 use meetsync::meeting::Outcome;
 use meetsync::{Caps, Device, Settings};
+use meetsync_testkit::link::both_ways;
+use meetsync_testkit::network::{REGIONS, TEAMS, count_held, give, is_revoked};
+use meetsync_testkit::{Member, Network};
 
 use crate::bulk::{MB, ballast, bytes_held, device, dock, wait_a_day};
 use crate::by_hand::{raw, tell};
-use crate::link::both_ways;
-use crate::network::{Member, Network, REGIONS, TEAMS, count_held, give, is_revoked};
 
 /// Whether a device answers for every team but the first, which is the thief's.
 fn answers_for_the_others(net: &Network, device: &Device) -> bool {

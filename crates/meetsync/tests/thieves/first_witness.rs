@@ -3,9 +3,9 @@
 use meetsync::Error;
 use meetsync::device::Staleness;
 use meetsync::fact::Role;
+use meetsync_testkit::Network;
 
 use crate::bulk::{device, dock};
-use crate::network::Network;
 
 #[test]
 fn a_wiped_device_does_not_trust_its_first_witness_under_a_sponsor_in_another_branch() {

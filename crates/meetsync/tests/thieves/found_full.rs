@@ -3,10 +3,11 @@
 use meetsync::Settings;
 use meetsync::fact::Body;
 use meetsync::ingest::Allowances;
+use meetsync_testkit::Network;
+use meetsync_testkit::link::both_ways;
+use meetsync_testkit::network::settings;
 
 use crate::bulk::{dock, dock_with, says_yes};
-use crate::link::both_ways;
-use crate::network::{Network, settings};
 
 #[test]
 fn a_running_meeting_does_not_bring_back_what_it_agreed_before_a_subtree_was_found_full() {

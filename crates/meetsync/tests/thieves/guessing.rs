@@ -6,10 +6,11 @@ use meetsync::fact::{Fact, Role};
 use meetsync::meeting::wire::{Ask, Contents, Estimator, Items, List, Message, Step, WireSpan};
 use meetsync::store::address::Tier;
 use meetsync::store::sums::{Counts, Sketch, Sum};
+use meetsync_testkit::Network;
+use meetsync_testkit::network::settings;
 
 use crate::by_hand::{Call, assert_ended_because};
 use crate::leading::{REST, asks, facts_heard, following, parts};
-use crate::network::{Network, settings};
 use crate::sending::{leading, take_all};
 
 /// Each is one item, and they are all the items of their tier.

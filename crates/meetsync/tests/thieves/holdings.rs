@@ -6,9 +6,10 @@ use meetsync::meeting::wire::{Ask, Estimator, List, Message, Step, WireSpan};
 use meetsync::store::address::Tier;
 use meetsync::store::sums::Counts;
 use meetsync::{Device, Settings};
+use meetsync_testkit::Network;
+use meetsync_testkit::network::{count_held, give, settings};
 
 use crate::by_hand::{Call, assert_ended_because, channel_of, raw, subtree_of};
-use crate::network::{Network, count_held, give, settings};
 
 /// A meeting that holds nothing takes a third of this.
 const BUDGET: usize = 150_000;

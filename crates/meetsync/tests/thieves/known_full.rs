@@ -7,11 +7,12 @@ use meetsync::meeting::{Outcome, Side};
 use meetsync::store::Subtree;
 use meetsync::store::address::{self, Tier};
 use meetsync::{Caps, Device, Settings};
+use meetsync_testkit::Network;
+use meetsync_testkit::network::{give, settings};
 
 use crate::by_hand::{Call, raw, subtree_of};
 use crate::guessing::{question, subkeys};
 use crate::leading::{REST, huge};
-use crate::network::{Network, give, settings};
 use crate::probing::want_mark;
 use crate::sending::{is_facts, leading, want};
 

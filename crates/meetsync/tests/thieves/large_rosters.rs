@@ -5,9 +5,9 @@ use meetsync::fact::Fact;
 use meetsync::fact::limits::MAX_MEMBERS;
 use meetsync::ingest::Allowances;
 use meetsync::meeting::Outcome;
-
-use crate::link::both_ways;
-use crate::network::{Member, Network, count_held, give, settings};
+use meetsync_testkit::link::both_ways;
+use meetsync_testkit::network::{count_held, give, settings};
+use meetsync_testkit::{Member, Network};
 
 #[test]
 fn a_flood_of_the_largest_rosters_takes_no_more_room_than_the_allowance() {

@@ -6,9 +6,10 @@ use meetsync::meeting::Side;
 use meetsync::meeting::wire::{Ask, Bound, Contents, Estimator, Items, List, Message};
 use meetsync::store::address::{self, Span, Tier};
 use meetsync::store::sums::{Counts, Sketch};
+use meetsync_testkit::Network;
+use meetsync_testkit::network::settings;
 
 use crate::by_hand::{Call, assert_ended_because, subtree_of};
-use crate::network::{Network, settings};
 
 /// The number of the leader's first question about ordinary facts.
 pub const REST: u8 = 2;

@@ -3,11 +3,12 @@
 use meetsync::meeting::wire::{Contents, Items, Message};
 use meetsync::meeting::{Outcome, Side};
 use meetsync::store::sums::Sketch;
+use meetsync_testkit::Network;
+use meetsync_testkit::link::both_ways;
+use meetsync_testkit::network::{count_held, give, held};
 
 use crate::by_hand::{Call, assert_ended_because};
 use crate::claims::accuse;
-use crate::link::both_ways;
-use crate::network::{Network, count_held, give, held};
 
 #[test]
 fn a_false_accusation_does_not_keep_a_later_backlog_from_crossing() {

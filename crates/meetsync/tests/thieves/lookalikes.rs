@@ -3,11 +3,12 @@
 
 use meetsync::fact::{Body, Fact, Key, Role, Roster};
 use meetsync::meeting::Outcome;
+use meetsync_testkit::network::{count_held, give};
+use meetsync_testkit::{Member, Network};
 
+use crate::bulk::work_of;
 use crate::bulk::{device, dock};
 use crate::by_hand::{last_words, tell};
-use crate::network::{Member, Network, count_held, give};
-use crate::spy::work_of;
 
 /// So many enrollments of one puppet.
 fn crowd(net: &Network, thief: &Member, enrollments: usize) -> (Key, Vec<Fact>) {

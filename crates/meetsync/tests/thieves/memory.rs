@@ -4,9 +4,9 @@ use meetsync::fact::limits::MAX_MEMBERS;
 use meetsync::fact::{Fact, Role};
 use meetsync::meeting::Side;
 use meetsync::meeting::wire::{Bound, Estimator, List, Members, Message, Packed};
+use meetsync_testkit::{Member, Network};
 
 use crate::by_hand::{Call, assert_ended_because, packed, tell};
-use crate::network::{Member, Network};
 use crate::signatures::verified_during;
 
 /// 8 KB each, and over 100 KB once decoded.

@@ -5,11 +5,12 @@ use std::collections::VecDeque;
 use itertools::iproduct;
 use meetsync::fact::{Fact, Role};
 use meetsync::meeting::{Outcome, Side};
+use meetsync_testkit::link::both_ways;
+use meetsync_testkit::network::{give, is_revoked};
+use meetsync_testkit::{Member, Network};
 
 use crate::bulk::{device, dock_with, later_news, says_yes};
 use crate::by_hand::{raw, tell};
-use crate::link::both_ways;
-use crate::network::{Member, Network, give, is_revoked};
 
 /// Dead enrollments sort ahead of the live one, so that its mark is made in mid-meeting, or later still.
 #[test]

@@ -8,9 +8,10 @@ use meetsync::meeting::wire::{Channel, Message};
 use meetsync::meeting::{LinkKey, Outcome, Side};
 use meetsync::platform::MemoryDisk;
 use meetsync::{Device, Identity, Platform};
+use meetsync_testkit::network::{held, settings};
+use meetsync_testkit::{Member, Network};
 
 use crate::by_hand::Call;
-use crate::network::{Member, Network, held, settings};
 
 /// Devices that would each have something else to say to `caller`: all is well, here are my latest revocations,
 /// you are revoked, your admin is, show me your chain, you have my own key.

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use meetsync::fact::{Fact, Role, file};
 use meetsync::meeting::wire::Message;
+use meetsync_testkit::network::{count_held, is_revoked};
+use meetsync_testkit::{FaultyDisk, Member, Network};
 
 use crate::by_hand::{last_words, tell};
-use crate::network::{Member, Network, count_held, is_revoked};
-use crate::spy::SpyDisk;
 
 #[test]
 fn a_revoked_admin_cannot_slip_a_new_key_in_beside_a_members_revocation() {
@@ -35,7 +35,7 @@ fn a_revoked_admin_cannot_slip_a_new_key_in_beside_a_members_revocation() {
 #[test]
 fn last_words_about_a_key_with_very_many_sponsors_hold_up_no_commit() {
     let net = Network::new();
-    let (thief, disk) = (&net.teams[3][0], Arc::<SpyDisk>::default());
+    let (thief, disk) = (&net.teams[3][0], Arc::<FaultyDisk>::default());
     let decoy = net.enroll(thief, Role::Device);
     let sponsored = |_| {
         let sybil = net.enroll(thief, Role::Admin);

@@ -5,14 +5,14 @@ use std::time::Duration;
 use meetsync::fact::Role;
 use meetsync::meeting::Side;
 use meetsync::meeting::wire::{Fault, List, Message, Step};
-use meetsync::platform::Clock;
 use meetsync::store::{Subtree, address};
+use meetsync_testkit::network::{give, is_revoked, settings};
+use meetsync_testkit::{Member, Network};
 
 use crate::by_hand::{Call, raw, subtree_of, tell};
 use crate::crossing::{announcement, lost, prefix};
 use crate::guessing::subkeys;
 use crate::leading::{REST, facts_heard, false_list, following};
-use crate::network::{Member, Network, give, is_revoked, settings};
 use crate::sending::{ack, bytes_of_facts, is_facts, leading, want};
 
 fn probe(device: &Member) -> Message {
@@ -103,7 +103,7 @@ fn facts_that_go_only_one_way_keep_a_meeting_going() {
     let (mut sender, mut taker) = (leading(&net, &facts), leading(&net, &[]));
     sender.say([want(&facts)]).listen();
     for some in facts.chunks(50).take(8) {
-        net.clock.set(net.clock.uptime() + Duration::from_secs(10));
+        net.clock.advance(Duration::from_secs(10));
         assert!(!sender.say([ack(1)]).listen().session.is_over());
         assert!(!taker.say([raw(some)]).listen().session.is_over());
     }

@@ -3,10 +3,11 @@
 use meetsync::Device;
 use meetsync::device::{AccessError, Denial, Need};
 use meetsync::fact::Role;
+use meetsync_testkit::network::give;
+use meetsync_testkit::{Member, Network};
 
 use crate::bulk::dock;
-use crate::network::{Member, Network, give};
-use crate::spy::work_of;
+use crate::bulk::work_of;
 
 /// An accomplice enrolls the thief's key again and again, half of the time under a puppet that it then revokes.
 #[test]

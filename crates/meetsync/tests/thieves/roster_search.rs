@@ -8,10 +8,11 @@ use meetsync::meeting::Side;
 use meetsync::meeting::wire::{Estimator, List, Message};
 use meetsync::store::sums::Counts;
 use meetsync::trust::Trust;
+use meetsync_testkit::network::give;
+use meetsync_testkit::{FaultyDisk, Network};
 
+use crate::bulk::work_of;
 use crate::by_hand::{Call, raw};
-use crate::network::{Network, give};
-use crate::spy::{SpyDisk, work_of};
 
 const SIGNERS: usize = 300;
 /// Half of what a search that passes them all takes.
@@ -20,7 +21,7 @@ const FEW_READS: usize = 10;
 #[test]
 fn many_revocations_of_a_key_with_many_sponsors_cost_no_more_than_their_sum() {
     const EACH: usize = 200;
-    let (net, disk) = (Network::new(), Arc::<SpyDisk>::default());
+    let (net, disk) = (Network::new(), Arc::<FaultyDisk>::default());
     let thief = &net.teams[0][0];
     let decoy = net.enroll(thief, Role::Admin);
     let three_facts = |version| {
@@ -40,7 +41,7 @@ fn many_revocations_of_a_key_with_many_sponsors_cost_no_more_than_their_sum() {
 }
 
 /// A device that holds a roster by each of 300 made-up admins, two for each version, and has searched them once.
-fn searched(net: &Network, disk: &Arc<SpyDisk>) -> Device {
+fn searched(net: &Network, disk: &Arc<FaultyDisk>) -> Device {
     let signed = |number: usize| {
         let sybil = net.enroll(&net.teams[0][0], Role::Admin);
         [sybil.enrollment(), net.roster(&sybil, 10 + number as u64 / 2, &net.teams[number % 2])]

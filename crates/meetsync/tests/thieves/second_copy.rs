@@ -5,16 +5,17 @@ use std::sync::Arc;
 use meetsync::fact::{Fact, Role};
 use meetsync::platform::Disk;
 use meetsync::{Device, Platform, Settings};
+use meetsync_testkit::network::{give, is_revoked, settings};
+use meetsync_testkit::{FaultyDisk, Member, Network};
 
+use crate::bulk::work_of;
 use crate::bulk::{device, dock};
-use crate::network::{Member, Network, give, is_revoked, settings};
-use crate::spy::{SpyDisk, work_of};
 
 /// Room for several of the batches in which maintenance fills the copy.
 const COPY_BYTES: u64 = 512 << 10;
 
 /// A device with an empty store, beside `copy`.
-fn wiped(net: &Network, copy: &Arc<SpyDisk>) -> Device {
+fn wiped(net: &Network, copy: &Arc<FaultyDisk>) -> Device {
     let platform = Platform { second_disk: Some(copy.clone()), ..net.platform() };
     let settings = Settings { max_second_copy_bytes: COPY_BYTES, ..settings() };
     let device = Device::open(platform, net.teams[21][4].identity(), settings).unwrap();
@@ -22,7 +23,7 @@ fn wiped(net: &Network, copy: &Arc<SpyDisk>) -> Device {
     device
 }
 
-fn size(copy: &SpyDisk) -> u64 {
+fn size(copy: &FaultyDisk) -> u64 {
     copy.list().unwrap().iter().map(|name| copy.open(name).unwrap().size().unwrap()).sum()
 }
 
@@ -32,7 +33,7 @@ fn revoked_puppet(net: &Network, thief: &Member) -> [Fact; 2] {
 }
 
 /// The admin of team 0 has filled seven eighths of the copy. Then it and two keys of team 1 were revoked.
-fn nearly_full(net: &Network) -> (Device, Arc<SpyDisk>, [&Member; 3]) {
+fn nearly_full(net: &Network) -> (Device, Arc<FaultyDisk>, [&Member; 3]) {
     let (thief, admin, tablet) = (&net.teams[0][0], &net.teams[1][0], &net.teams[1][4]);
     let copy = Arc::default();
     let victim = wiped(net, &copy);
@@ -45,7 +46,7 @@ fn nearly_full(net: &Network) -> (Device, Arc<SpyDisk>, [&Member; 3]) {
 }
 
 #[track_caller]
-fn assert_survive_a_wipe(net: &Network, copy: &Arc<SpyDisk>, revoked: [&Member; 3]) {
+fn assert_survive_a_wipe(net: &Network, copy: &Arc<FaultyDisk>, revoked: [&Member; 3]) {
     let device = wiped(net, copy);
     assert_eq!(revoked.map(|key| is_revoked(&device, key)), [true; 3]);
 }
@@ -82,7 +83,7 @@ fn a_full_second_disk_does_not_make_each_revocation_go_through_the_whole_copy() 
 /// Each further enrollment of a revoked key has its revocation appended again.
 #[test]
 fn repeats_do_not_have_a_nearly_full_copy_rewritten_again_and_again() {
-    let (net, copy) = (Network::new(), Arc::<SpyDisk>::default());
+    let (net, copy) = (Network::new(), Arc::<FaultyDisk>::default());
     let (victim, thief) = (wiped(&net, &copy), &net.teams[0][0]);
     dock(&victim, &device(&net, &net.teams[20][0], &[]));
     let puppet = net.enroll(thief, Role::Device);

@@ -8,9 +8,10 @@ use meetsync::meeting::wire::{
 use meetsync::store::Subtree;
 use meetsync::store::address::{self, Tier};
 use meetsync::store::sums::{Counts, Sketch};
+use meetsync_testkit::Network;
+use meetsync_testkit::network::{count_held, give};
 
 use crate::by_hand::{Call, subtree_of, tell};
-use crate::network::{Network, count_held, give};
 
 pub fn leading(net: &Network, history: &[Fact]) -> Call {
     Call::new(net, &net.teams[3][3], Side::Listener, &net.device(&net.teams[20][4], history))

@@ -6,10 +6,9 @@ use meetsync::fact::{Fact, Role};
 use meetsync::ingest::Allowances;
 use meetsync::meeting::Outcome;
 use meetsync::{Device, Settings};
-
-use crate::link::both_ways;
-use crate::network::{Member, Network, give, is_revoked, settings};
-use crate::spy::SpyDisk;
+use meetsync_testkit::link::both_ways;
+use meetsync_testkit::network::{give, is_revoked, settings};
+use meetsync_testkit::{FaultyDisk, Member, Network};
 
 const KEYS: usize = 2000;
 
@@ -39,7 +38,7 @@ fn revocations_of_thieves(net: &Network) -> Vec<Fact> {
 fn assert_sharing_costs_nothing(history: fn(&Network) -> Vec<Fact>, outcome: Outcome, many: usize) {
     both_ways(|order| {
         let measure = |(keys, are_shared)| {
-            let (net, disk) = (Network::new(), Arc::<SpyDisk>::default());
+            let (net, disk) = (Network::new(), Arc::<FaultyDisk>::default());
             let allowances = Allowances { device_bytes: 0, ..Allowances::default() };
             let (history, takes_none) = (history(&net), Settings { allowances, ..settings() });
             let holder = net.device_on(disk.clone(), &net.teams[20][4], &history);
@@ -51,8 +50,8 @@ fn assert_sharing_costs_nothing(history: fn(&Network) -> Vec<Fact>, outcome: Out
             give(&other, &net.filler_in(2..20, 20));
             // The cache of records would hide more of a small flood's reads than of a large one's.
             holder.release_memory().unwrap();
-            let before = disk.log_bytes_read();
-            (disk.reads_during(meet), disk.log_bytes_read() - before)
+            let before = disk.usage().log_bytes_read;
+            (disk.reads_during(meet), disk.usage().log_bytes_read - before)
         };
         let cases = [(many, false), (many, true), (KEYS, true), (4 * KEYS, true)];
         let [(apart, _), (many_shared, _), (shared, log_bytes), (larger, more_log_bytes)] =

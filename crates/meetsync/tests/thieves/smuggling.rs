@@ -7,9 +7,10 @@ use meetsync::Device;
 use meetsync::fact::{Body, Fact, Role};
 use meetsync::platform::{Disk, MemoryDisk};
 use meetsync_admin::DeviceExt;
+use meetsync_testkit::network::{give, is_revoked, settings};
+use meetsync_testkit::{Member, Network};
 
 use crate::bulk::{dock, says_yes};
-use crate::network::{Member, Network, give, is_revoked, settings};
 
 /// `fact` as a whole record that is to lie at `at`.
 fn record(at: u64, fact: &Fact) -> Vec<u8> {

@@ -4,11 +4,12 @@ use std::collections::HashMap;
 
 use meetsync::fact::{Body, Fact, Guardians, Role, Roster, Signer};
 use meetsync::meeting::Outcome;
+use meetsync_testkit::link::both_ways;
+use meetsync_testkit::network::{TEAMS, count_held, give, is_revoked};
+use meetsync_testkit::{Member, Network};
 
 use crate::bulk::{device, dock_with};
 use crate::by_hand::{raw, tell};
-use crate::link::both_ways;
-use crate::network::{Member, Network, TEAMS, count_held, give, is_revoked};
 
 /// An enrollment by each of two admins, whose ids begin with the same four bytes. The thief's is the lower.
 fn twins(net: &Network, honest: &Member, thief: &Member) -> (Member, Fact) {

@@ -6,13 +6,13 @@ use std::time::Duration;
 use meetsync::fact::{Fact, Role};
 use meetsync::meeting::Side;
 use meetsync::meeting::wire::{Contents, Items, List, Message, WireSpan};
-use meetsync::platform::Clock;
 use meetsync::store::address::{self, Tier};
+use meetsync_testkit::network::{count_held, give, is_revoked};
+use meetsync_testkit::{FaultyDisk, Member, Network};
 
+use crate::bulk::work_of;
 use crate::bulk::{device, dock};
 use crate::by_hand::{Call, raw, subtree_of};
-use crate::network::{Member, Network, count_held, give, is_revoked};
-use crate::spy::{SpyDisk, work_of};
 
 /// A new device that has caught up from team 3 looks for a second witness outside that team's region. The thief's
 /// last enrollment is inside it, and each change of its list of full subtrees has the agreement judged again.
@@ -54,7 +54,7 @@ fn drawing_the_same_revocations_again_does_not_hold_a_meeting_open() {
         let answers = call.say([raw(&enrollments)]).listen().count_heard(|m| matches!(m, Message::Facts(_)));
         call.say([Message::Ack { messages: answers as u32, failed: List(vec![]), full: List(vec![]) }])
             .listen();
-        net.clock.set(net.clock.uptime() + Duration::from_secs(5));
+        net.clock.advance(Duration::from_secs(5));
         rounds += 1;
     }
     assert!(rounds > 5, "it ended for another reason: {:?}", call.session.finish());
@@ -63,7 +63,7 @@ fn drawing_the_same_revocations_again_does_not_hold_a_meeting_open() {
 #[test]
 fn facts_that_come_during_a_compaction_are_copied_without_holding_up_commits() {
     const JUNK: usize = 3000;
-    let (net, disk) = (Network::new(), Arc::<SpyDisk>::default());
+    let (net, disk) = (Network::new(), Arc::<FaultyDisk>::default());
     let (thief, junk) = (&net.teams[0][0], net.teams[0][0].subkeys(JUNK));
     let victim = net.device_on(disk.clone(), &net.teams[21][4], &[net.depose(5)]);
     let (outcome, committed) = mpsc::channel();

@@ -5,10 +5,11 @@ use meetsync::ingest::Allowances;
 use meetsync::meeting::wire::{Message, Offer};
 use meetsync::meeting::{Outcome, Side};
 use meetsync::{Device, Settings};
+use meetsync_testkit::link::both_ways;
+use meetsync_testkit::network::{count_held, give, is_revoked, settings};
+use meetsync_testkit::{Member, Network};
 
 use crate::by_hand::{Call, assert_ended_because, channel_of, raw};
-use crate::link::both_ways;
-use crate::network::{Member, Network, count_held, give, is_revoked, settings};
 
 /// One release cannot be both ends, so each device meets the other's key on a channel that offers only a later
 /// version, and gets the other's very messages.

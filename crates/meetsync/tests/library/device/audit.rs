@@ -4,8 +4,9 @@ use meetsync::Error;
 use meetsync::fact::Role;
 use meetsync::trust::Standing;
 use meetsync_admin::DeviceExt;
+use meetsync_testkit::roots;
 
-use crate::support::{Phone, roots, tamper};
+use crate::support::{Phone, tamper};
 
 #[test]
 fn a_revoked_keys_flood_changes_only_the_digest_of_valid_facts() {

@@ -4,8 +4,10 @@ use meetsync::device::{ConsentRefusal, WhenStale};
 use meetsync::fact::{Guardians, Role};
 use meetsync::ticket::{Invitation, TicketError};
 use meetsync::{Device, Error};
+use meetsync_testkit::link::meet;
+use meetsync_testkit::{Member, key, roots};
 
-use crate::support::{Member, Phone, key, meet, roots};
+use crate::support::Phone;
 
 fn invitation_of(sponsor: &Member) -> Invitation {
     Invitation::new(&sponsor.charter, &sponsor.secret, Guardians::default()).unwrap()

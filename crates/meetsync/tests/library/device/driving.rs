@@ -8,9 +8,10 @@ use meetsync::Device;
 use meetsync::fact::Role;
 use meetsync::meeting::{Outcome, Report, Side};
 use meetsync::transport::{Driver, Hint, Next};
+use meetsync_testkit::Member;
+use meetsync_testkit::link::meet;
 
-use crate::common::Member;
-use crate::support::{Phone, meet};
+use crate::support::Phone;
 
 const FACTS: usize = 300;
 

@@ -4,8 +4,10 @@ use meetsync::device::Staleness;
 use meetsync::fact::{Guardians, Role};
 use meetsync::trust::Standing;
 use meetsync_admin::{Authority, DeviceExt};
+use meetsync_testkit::link::meet;
+use meetsync_testkit::{key, roots, scope};
 
-use crate::support::{Phone, key, meet, roots, scope};
+use crate::support::Phone;
 
 #[test]
 fn keys_are_found_by_their_first_digits() {

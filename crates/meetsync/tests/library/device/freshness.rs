@@ -8,8 +8,10 @@ use meetsync::fact::{Consent, Guardians, Role};
 use meetsync::meeting::Outcome;
 use meetsync::platform::Folder;
 use meetsync::{Error, Settings};
+use meetsync_testkit::link::meet;
+use meetsync_testkit::{Member, roots, scope};
 
-use crate::support::{Member, Phone, meet, roots, scope, settings, tamper};
+use crate::support::{Phone, settings, tamper};
 
 const SECOND: Duration = Duration::from_secs(1);
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);

@@ -6,8 +6,10 @@ use meetsync::fact::{Body, Consent, Fact, Guardians, Key, Role};
 use meetsync::ticket::Invitation;
 use meetsync::trust::Standing;
 use meetsync_admin::DeviceExt;
+use meetsync_testkit::link::meet;
+use meetsync_testkit::{Member, key, roots, scope, secret};
 
-use crate::support::{Member, Phone, key, meet, roots, scope, secret};
+use crate::support::Phone;
 
 const TEAM: &str = "n/t";
 

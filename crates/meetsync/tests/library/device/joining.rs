@@ -8,8 +8,10 @@ use meetsync::meeting::{Outcome, Side};
 use meetsync::platform::MemoryDisk;
 use meetsync::ticket::Welcome;
 use meetsync::{Device, Error, Identity, Platform};
+use meetsync_testkit::link::meet;
+use meetsync_testkit::{Member, members_secret, roots};
 
-use crate::support::{Member, Phone, meet, members_secret, roots, settings};
+use crate::support::{Phone, settings};
 
 fn open(identity: Identity) -> Result<Device, Error> {
     Device::open(Platform::on(Arc::new(MemoryDisk::default())), identity, settings())

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use meetsync::fact::{Fact, Role};
 use meetsync::platform::{Disk, MemoryDisk};
 use meetsync::{Device, Error, Identity, Platform};
+use meetsync_testkit::roots;
 
-use crate::support::{Phone, roots, settings, tamper};
+use crate::support::{Phone, settings, tamper};
 
 #[test]
 fn a_bad_charter_leaves_the_folder_as_it_was() {

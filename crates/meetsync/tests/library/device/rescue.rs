@@ -2,8 +2,9 @@
 
 use meetsync::fact::{Handover, Role};
 use meetsync_admin::DeviceExt;
+use meetsync_testkit::{key, roots, scope, secret};
 
-use crate::support::{Phone, key, roots, scope, secret};
+use crate::support::Phone;
 
 #[test]
 fn the_successor_roster_takes_nobody_from_a_roster_that_a_thief_may_have_signed() {

@@ -5,8 +5,9 @@ use meetsync::device::WhenStale::SignAnyway;
 use meetsync::device::{Terms, WhenStale};
 use meetsync::fact::{Consent, Enrollment, Guardians, Role};
 use meetsync::trust::Standing;
+use meetsync_testkit::{key, roots, scope};
 
-use crate::support::{Phone, key, roots, scope};
+use crate::support::Phone;
 
 #[test]
 fn guardians_revoke_an_admin_once_a_quorum_has_signed() {
@@ -81,7 +82,7 @@ fn a_sponsor_raises_an_allowance_without_the_key_and_changes_nothing_else() {
     let [root, second, _] = roots();
     let (sponsor, tablet) = (Phone::of(&root), Phone::of(&second.enroll("tablet", Role::Device, "n")));
     let consent = Consent::sign(
-        &crate::support::secret("tablet"),
+        &meetsync_testkit::secret("tablet"),
         tablet.network(),
         root.key(),
         Guardians::new([second.key()], 1),

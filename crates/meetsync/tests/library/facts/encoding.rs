@@ -5,10 +5,11 @@ use std::sync::LazyLock;
 use meetsync::fact::limits::{MAX_FACT_BYTES, MAX_MEMBERS, MAX_SCOPE_BYTES};
 use meetsync::fact::{Body, Enrollment, Fact, Guardians, Key, Role, Roster, file};
 use meetsync::ingest::Intake;
+use meetsync_testkit::{roots, scope};
 use proptest::prelude::*;
 use proptest::sample::Index;
 
-use crate::support::{Phone, roots, scope};
+use crate::support::Phone;
 
 /// One valid fact of each kind and form, with every optional part.
 static SAMPLES: LazyLock<[Fact; 12]> = LazyLock::new(|| {

@@ -2,8 +2,9 @@
 
 use meetsync::fact::{Body, Enrollment, Fact, FormatError, Label, Role};
 use meetsync_admin::DeviceExt;
+use meetsync_testkit::roots;
 
-use crate::support::{Phone, roots};
+use crate::support::Phone;
 
 fn labelled(label: &str) -> Fact {
     let [root, ..] = roots();

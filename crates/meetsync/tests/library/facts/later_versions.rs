@@ -5,8 +5,10 @@ use meetsync::fact::{Author, Body, Fact, Key, Role, SecretKey, SignError, Signat
 use meetsync::ingest::{Intake, Refusal};
 use meetsync::meeting::Outcome;
 use meetsync::trust::Unauthorised;
+use meetsync_testkit::link::meet;
+use meetsync_testkit::{Member, roots};
 
-use crate::support::{Member, Phone, meet, roots};
+use crate::support::Phone;
 
 const ENVELOPE_BYTES: usize = 141;
 

@@ -10,9 +10,10 @@ use meetsync::fact::{
 };
 use meetsync::trust::Standing;
 use meetsync_admin::bundle;
+use meetsync_testkit::{Member, key, members_secret, roots, secret};
 
 use super::bad_input::{check, edited, refused, undecodable};
-use crate::support::{Member, Phone, key, members_secret, roots, secret, tamper};
+use crate::support::{Phone, tamper};
 
 /// Where a revocation's proof starts: after a header without `via`, and the key.
 const PROOF: usize = 2 + 4 + 1 + 32 + 4 + 32;

@@ -8,10 +8,11 @@ use meetsync::platform::{Disk, MemoryDisk};
 use meetsync::trust::Standing;
 use meetsync::{Device, Error, Platform, Settings};
 use meetsync_admin::DeviceExt;
+use meetsync_testkit::{FaultyDisk, key, roots};
 
 use super::stores::{CLOSED_FACTS, FIRST_FORMAT, REVOKED, frozen, frozen_copy, old_snapshot, stamped, story};
+use crate::support::Phone;
 use crate::support::tamper::{self, Image};
-use crate::support::{CrashingDisk, FailingDisk, Phone, key, roots};
 
 const LAST_SEGMENT: u64 = 0x1000_133f;
 
@@ -63,7 +64,7 @@ fn it_tells_its_progress_and_happens_once() {
 
 #[test]
 fn a_crash_or_a_power_loss_at_any_write_loses_nothing() {
-    let (facts, disk) = (story().0, CrashingDisk::holding(frozen(FIRST_FORMAT)));
+    let (facts, disk) = (story().0, FaultyDisk::holding(frozen(FIRST_FORMAT)).recording_crashes());
     let with_copy = |disk| Phone::with_copy(disk, frozen_copy(FIRST_FORMAT), &roots()[0], settings());
     with_copy(Arc::new(disk.clone()));
     let crashes = disk.crashes();
@@ -77,7 +78,7 @@ fn a_crash_or_a_power_loss_at_any_write_loses_nothing() {
 
 #[test]
 fn a_crash_of_the_second_copy_meanwhile_loses_no_revocation() {
-    let copy = CrashingDisk::holding(tamper::contents(&*frozen_copy(FIRST_FORMAT)));
+    let copy = FaultyDisk::holding(tamper::contents(&*frozen_copy(FIRST_FORMAT))).recording_crashes();
     Phone::with_copy(old_store(), Arc::new(copy.clone()), &roots()[0], settings()).tidy();
     for crashed in copy.crashes().into_iter().chain([copy.durable()]) {
         let wiped = Phone::with_copy(Arc::new(MemoryDisk::default()), crashed, &roots()[0], settings());
@@ -108,12 +109,13 @@ fn reads_that_fail_from_any_point_on_lose_nothing() {
     // Few enough that what follows works, and so many that nothing does.
     for bad in [3, usize::MAX] {
         for good in 0.. {
-            let disk = FailingDisk::over(old_store());
+            let disk = FaultyDisk::holding(tamper::contents(&*old_store()));
             disk.time_out(good, bad);
             let opened =
                 Device::open(Platform::on(Arc::new(disk.clone())), roots()[0].identity(), settings());
             assert!(matches!(opened, Ok(_) | Err(Error::Disk(_))), "after {good} reads");
-            if !disk.recover() {
+            disk.stop_failing();
+            if !disk.has_failed() {
                 break;
             }
             let phone = open(Arc::new(disk));
@@ -127,12 +129,13 @@ fn reads_that_fail_from_any_point_on_lose_nothing() {
 fn a_disk_that_fills_up_at_any_write_loses_nothing() {
     let (facts, mut worked_unpacked) = (story().0, false);
     for writes in 0.. {
-        let disk = FailingDisk::over(old_store());
-        disk.fill_up_after(writes);
+        let disk = FaultyDisk::holding(tamper::contents(&*old_store()));
+        disk.fail_writes_after(writes, std::io::ErrorKind::StorageFull);
         let opened = Device::open(Platform::on(Arc::new(disk.clone())), roots()[0].identity(), settings());
         assert!(matches!(opened, Ok(_) | Err(Error::DiskFull)), "after {writes} writes");
         worked_unpacked |= opened.is_ok_and(|device| device.status().is_ok()) && !is_packed(&disk);
-        if !disk.recover() {
+        disk.stop_failing();
+        if !disk.has_failed() {
             break;
         }
         let phone = open(Arc::new(disk));

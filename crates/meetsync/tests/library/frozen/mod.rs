@@ -22,9 +22,10 @@ use meetsync::ticket::{Cosigned, Invitation, Petition, Request, Ticket, TicketEr
 use meetsync::trust::Standing;
 use meetsync::{Device, Identity, Platform};
 use meetsync_admin::bundle::{self, Bundle, Paper};
+use meetsync_testkit::{key, members_secret, roots, scope, secret};
 use serde::{Deserialize, Serialize};
 
-use crate::support::{Phone, key, members_secret, roots, scope, secret, settings};
+use crate::support::{Phone, settings};
 
 #[derive(Serialize, Deserialize)]
 struct Frozen<F = Fact> {

@@ -12,10 +12,11 @@ use meetsync::store::Subtree;
 use meetsync::trust::Standing;
 use meetsync::{Device, Error, Platform, STORE_FORMAT, Settings};
 use meetsync_admin::DeviceExt;
+use meetsync_testkit::{Member, key, roots};
 
 use super::path_of;
 use crate::support::tamper::{self, Image};
-use crate::support::{Member, Phone, key, roots, settings};
+use crate::support::{Phone, settings};
 
 pub const FIRST_FORMAT: u32 = 12;
 /// So many of the story's facts lie in a closed segment.

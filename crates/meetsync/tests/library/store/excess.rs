@@ -9,9 +9,11 @@ use meetsync::ingest::Allowances;
 use meetsync::meeting::Outcome;
 use meetsync::platform::{MemoryDisk, Platform};
 use meetsync::store::{Subtree, cost_of};
+use meetsync_testkit::link::meet;
+use meetsync_testkit::{Member, roots};
 
 use super::{assert_holds, fill};
-use crate::support::{Member, Phone, meet, roots, settings, tamper};
+use crate::support::{Phone, settings, tamper};
 
 const DEVICE_BYTES: u64 = 5_000;
 

@@ -8,9 +8,10 @@ use meetsync::platform::{Disk, MemoryDisk};
 use meetsync::trust::Standing;
 use meetsync::{Device, Error, Platform};
 use meetsync_admin::DeviceExt;
+use meetsync_testkit::{FaultyDisk, Member};
 
 use super::{assert_holds, fill, history};
-use crate::support::{FailingDisk, Member, Phone, settings, tamper};
+use crate::support::{Phone, settings, tamper};
 
 /// A store that has caught up, with facts in runs and in the log's tail.
 fn sound_store(devices: usize) -> (Member, Vec<Fact>, Arc<dyn Disk>) {
@@ -19,7 +20,7 @@ fn sound_store(devices: usize) -> (Member, Vec<Fact>, Arc<dyn Disk>) {
     (root, facts, disk)
 }
 
-fn open(disk: &FailingDisk, owner: &Member) -> Result<Device, Error> {
+fn open(disk: &FaultyDisk, owner: &Member) -> Result<Device, Error> {
     Device::open(Platform::on(Arc::new(disk.clone())), owner.identity(), settings())
 }
 
@@ -36,10 +37,11 @@ fn check_every_read(
 ) {
     for outage in [4, usize::MAX] {
         for first in 0.. {
-            let disk = FailingDisk::over(tamper::copy_of(&**store));
+            let disk = FaultyDisk::holding(tamper::contents(&**store));
             disk.time_out(first, outage);
             let result = open(&disk, owner).and_then(|device| work(&device));
-            if !disk.recover() {
+            disk.stop_failing();
+            if !disk.has_failed() {
                 result.unwrap();
                 assert!(first > 0);
                 break;
@@ -59,12 +61,12 @@ fn reads_that_time_out_cost_no_acknowledged_revocation() {
     let stolen = root.enroll("stolen", Role::Device, "n");
     facts.extend([stolen.enrollment(), root.revoke(&stolen)]);
     for outage in [1, 2, 3, 4, 5, 8, 1000] {
-        let disk = FailingDisk::over(tamper::copy_of(&*store));
+        let disk = FaultyDisk::holding(tamper::contents(&*store));
         let phone = Phone::on(Arc::new(disk.clone()), &root, settings()).holding(&facts);
         disk.time_out(0, outage);
         let answer = phone.fact(&facts[1].id());
         let tidied = tidy(&phone);
-        disk.recover();
+        disk.stop_failing();
         phone.tidy();
         let mended = phone.status().unwrap().mended;
 
@@ -80,11 +82,11 @@ fn reads_that_time_out_cost_no_acknowledged_revocation() {
 #[test]
 fn a_single_failed_read_goes_unnoticed() {
     let (root, facts, store) = sound_store(3);
-    let disk = FailingDisk::over(store);
+    let disk = FaultyDisk::holding(tamper::contents(&*store));
     let device = open(&disk, &root).unwrap();
     disk.time_out(0, 1);
     assert_eq!(device.fact(&facts[1].id()).unwrap().as_ref(), Some(&facts[1]));
-    assert!(disk.recover());
+    assert!(disk.has_failed());
 }
 
 #[test]
@@ -152,7 +154,7 @@ fn a_bad_sector_is_named_and_revocations_are_still_taken() {
     let (root, mut facts, store) = sound_store(12);
     let (stolen, hidden) = (root.enroll("stolen", Role::Device, "n"), facts[20].clone());
     let (segment, offset) = tamper::locate(&*store, &hidden);
-    let disk = FailingDisk::over(store);
+    let disk = FaultyDisk::holding(tamper::contents(&*store));
     let phone = Phone::on(Arc::new(disk.clone()), &root, settings());
     phone.tidy();
     disk.spoil(&segment, offset);
@@ -164,7 +166,7 @@ fn a_bad_sector_is_named_and_revocations_are_still_taken() {
     let phone = phone.holding(&news).restart();
     assert_eq!(phone.standing(stolen.key()), Standing::Revoked);
 
-    disk.recover();
+    disk.stop_failing();
     facts.extend(news);
     assert_holds(&phone, &facts);
 }
@@ -173,7 +175,7 @@ fn a_bad_sector_is_named_and_revocations_are_still_taken() {
 fn a_bad_sector_in_either_copy_of_the_head_stops_nothing() {
     for offset in [0, 4096] {
         let (root, facts) = history(2);
-        let disk = FailingDisk::over(Phone::caught_up(&root).disk);
+        let disk = FaultyDisk::holding(tamper::contents(&*Phone::caught_up(&root).disk));
         disk.spoil("head", offset);
         assert_holds(&Phone::on(Arc::new(disk), &root, settings()).holding(&facts).restart(), &facts);
     }
@@ -184,12 +186,12 @@ fn removing_an_index_file_with_a_bad_sector_costs_nothing() {
     let (root, facts, store) = sound_store(3);
     let (name, bytes) =
         tamper::contents(&*store).into_iter().find(|(name, _)| name.starts_with("index-")).unwrap();
-    let disk = FailingDisk::over(store);
+    let disk = FaultyDisk::holding(tamper::contents(&*store));
     disk.spoil(&name, bytes.len() - 1);
     assert!(open(&disk, &root).is_err_and(|error| error.to_string().contains(&name)));
 
     disk.remove(&name).unwrap();
-    disk.recover();
+    disk.stop_failing();
     let phone = Phone::on(Arc::new(disk), &root, settings());
     phone.tidy();
     assert_holds(&phone, &facts);
@@ -202,13 +204,13 @@ fn a_repair_waits_for_a_bad_sector_until_it_is_replaced_by_zeros() {
     let (last, rest) = facts.split_last().unwrap();
     let (segment, offset) = tamper::locate(&*store, last);
     tamper::remove_index(&*store);
-    let disk = FailingDisk::over(store);
+    let disk = FaultyDisk::holding(tamper::contents(&*store));
     disk.spoil(&segment, offset);
     let phone = Phone::on(Arc::new(disk.clone()), &root, settings());
     assert!(tidy(&phone).is_err_and(|error| error.to_string().contains(&segment)));
     assert!(!phone.needs_maintenance(), "it would spin");
 
-    disk.recover();
+    disk.stop_failing();
     disk.open(&segment).unwrap().write_at(&[0; 16], offset as u64).unwrap();
     let phone = phone.restart();
     phone.tidy();

@@ -10,9 +10,10 @@ use meetsync::ingest::{Intake, Refusal};
 use meetsync::platform::Folder;
 use meetsync::{Device, Error, Platform, Settings};
 use meetsync_admin::DeviceExt;
+use meetsync_testkit::Member;
 
 use super::{assert_holds, fill, history};
-use crate::support::{Member, Phone, settings, tamper};
+use crate::support::{Phone, settings, tamper};
 
 #[test]
 fn facts_come_back_from_a_real_folder_after_it_is_reopened() {

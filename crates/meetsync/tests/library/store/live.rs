@@ -7,11 +7,12 @@ use meetsync::Settings;
 use meetsync::fact::{Fact, Key, Role};
 use meetsync::platform::work;
 use meetsync::store::{EnrollmentFilter, EnrollmentLink, View};
+use meetsync_testkit::{FaultyDisk, Member, key, roots};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
-use crate::support::{FailingDisk, Member, Phone, key, rng, roots, settings, tamper};
+use crate::support::{Phone, rng, settings, tamper};
 
 const TARGETS: [&str; 3] = ["ana", "ben", "eve"];
 const SEARCHES: [EnrollmentFilter; 3] = [
@@ -143,12 +144,13 @@ fn a_search_that_a_failed_read_cuts_short_leaves_no_wrong_memory() {
     // With no maintenance, so that each dead enrollment takes a read.
     let phone = Phone::of(&root).holding(&facts);
     for first in 0.. {
-        let disk = FailingDisk::over(tamper::copy_of(&*phone.disk));
+        let disk = FaultyDisk::holding(tamper::contents(&*phone.disk));
         let phone = Phone::on(Arc::new(disk.clone()), &root, settings());
         let view = phone.trust().unwrap().view().clone();
         disk.time_out(first, usize::MAX);
         assert!(!matches!(view.is_enrolled(&key("victim")), Ok(false)));
-        let was_cut_short = disk.recover();
+        disk.stop_failing();
+        let was_cut_short = disk.has_failed();
         assert!(view.is_enrolled(&key("victim")).unwrap());
         if !was_cut_short {
             return assert!(first > 12);

@@ -12,8 +12,9 @@ mod snapshots;
 mod sums;
 
 use meetsync::fact::{Fact, Role};
+use meetsync_testkit::{Member, roots};
 
-use crate::support::{Member, Phone, roots};
+use crate::support::Phone;
 
 /// A root, and a history of every kind of fact below it, each after its `via`.
 fn history(devices: usize) -> (Member, Vec<Fact>) {

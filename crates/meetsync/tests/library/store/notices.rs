@@ -8,8 +8,10 @@ use meetsync::fact::{Fact, Kind, Role};
 use meetsync::platform::{Disk, MemoryDisk};
 use meetsync::trust::Standing;
 use meetsync_admin::{DeviceExt, UrgentChoice};
+use meetsync_testkit::link::meet;
+use meetsync_testkit::{Member, roots};
 
-use crate::support::{Member, Phone, meet, roots, settings, tamper};
+use crate::support::{Phone, settings, tamper};
 
 /// A tablet was stolen together with its admin. A coordinator has revoked both, and the tablet by a notice alone.
 struct Scene {

@@ -10,11 +10,12 @@ use meetsync::fact::limits::{MAX_GUARDIANS, MAX_LABEL_BYTES, MAX_SCOPE_BYTES};
 use meetsync::fact::{Body, Consent, Enrollment, Fact, FactId, Guardians, Key, Role, Roster};
 use meetsync::platform::{Disk, MemoryDisk};
 use meetsync_admin::DeviceExt;
+use meetsync_testkit::{FaultyDisk, Member, key, roots, scope, secret};
 use proptest::prelude::*;
 
 use super::assert_holds;
 use crate::support::tamper::{self, copy_of};
-use crate::support::{FailingDisk, Member, Phone, key, roots, scope, secret, settings};
+use crate::support::{Phone, settings};
 
 /// A card is the length of the fact before it, then the key, the id and the scope.
 const CARD_KEY: usize = 2;
@@ -42,7 +43,7 @@ fn enroll(sponsor: &Member, name: &str, role: Role, extras: &Extras) -> Member {
     let (label, allowance_mb) = ("l".repeat(extras.label_bytes).parse().ok(), extras.allowance_mb);
     let body = Enrollment { label, allowance_mb, ..Enrollment::new(consent, role, scope.clone()) };
     let chain = [&sponsor.chain[..], &[sponsor.sign(Body::Enrollment(body))]].concat();
-    Member { secret: secret(name), charter: sponsor.charter.clone(), chain, scope }
+    Member { chain, scope, ..Member::without_chain(name, &sponsor.charter) }
 }
 
 fn is_stored_whole(disk: &dyn Disk, fact: &Fact) -> bool {
@@ -213,11 +214,11 @@ fn a_segment_from_another_history_hides_no_card_and_a_bad_sector_in_it_ends_the_
     let disk = copy_of(&*scene.phone.disk);
     disk.create(&name).unwrap().write_at(&tamper::contents(&*astray.disk)[&name], 0).unwrap();
     tamper::remove_index(&*disk);
-    let disk = Arc::new(FailingDisk::over(disk));
+    let disk = Arc::new(FaultyDisk::holding(tamper::contents(&*disk)));
     let phone = Phone::on(disk.clone(), &scene.root, settings());
     disk.spoil(&name, offset);
     assert!(matches!(phone.maintain(), Err(Error::Disk(_))));
-    disk.recover();
+    disk.stop_failing();
     phone.tidy();
     assert_holds(&phone.restart(), &[scene.facts, foreign].concat());
 }

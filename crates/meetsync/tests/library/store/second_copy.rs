@@ -11,10 +11,12 @@ use meetsync::platform::{Disk, MemoryDisk};
 use meetsync::trust::Standing;
 use meetsync::{Device, Error, Platform, Settings};
 use meetsync_admin::DeviceExt;
+use meetsync_testkit::link::meet;
+use meetsync_testkit::{FaultyDisk, Member, roots};
 use parking_lot::Mutex;
 
 use crate::support::tamper::{self, Image};
-use crate::support::{CrashingDisk, FailingDisk, Member, Phone, meet, roots, settings};
+use crate::support::{Phone, settings};
 
 fn empty() -> Arc<dyn Disk> {
     Arc::new(MemoryDisk::default())
@@ -140,8 +142,10 @@ fn a_copy_that_is_lost_or_damaged_is_made_again_from_the_store() {
 #[test]
 fn a_revocation_is_in_force_before_it_is_copied_and_copied_before_it_is_acknowledged() {
     let scene = Scene::new();
-    let (copy, other) =
-        (CrashingDisk::holding(scene.copy.clone()), roots()[0].enroll("other", Role::Device, "n"));
+    let (copy, other) = (
+        FaultyDisk::holding(scene.copy.clone()).recording_crashes(),
+        roots()[0].enroll("other", Role::Device, "n"),
+    );
     let phone =
         scene.open(tamper::disk_with(scene.store.clone()), Arc::new(copy.clone())).holding(&other.chain);
     phone.tidy();
@@ -200,14 +204,14 @@ fn a_sound_disk_is_at_no_moment_of_a_repair_said_to_have_failed() {
 #[test]
 fn a_device_that_cannot_read_the_copy_neither_answers_nor_meets() {
     let scene = Scene::new();
-    let copy = FailingDisk::over(tamper::disk_with(scene.copy.clone()));
+    let copy = FaultyDisk::holding(scene.copy.clone());
     copy.time_out(0, usize::MAX);
     let phone = scene.open(tamper::disk_with(scene.store_before.clone()), Arc::new(copy.clone()));
     assert!(matches!(phone.meet(meetsync::meeting::Side::Listener), Err(Error::Disk(_))));
     assert!(matches!(phone.is_trusted(&scene.stolen.key()), Err(Error::Disk(_))));
     while phone.maintain().is_ok_and(|worked| worked) {}
     assert!(phone.trust().is_err() && !phone.needs_maintenance());
-    copy.recover();
+    copy.stop_failing();
     assert!(!scene.thief_gets_back_in(&phone));
 }
 
@@ -298,14 +302,13 @@ fn ten_thousand_revocations_fit_and_a_start_reads_none_of_them() {
         .iter()
         .flat_map(|admin| [admin.chain.clone(), revoked_devices(admin, 200).1].concat())
         .collect_vec();
-    let (store, copy) =
-        (Phone::with(&root, Settings::default()).holding(&facts).disk, FailingDisk::over(empty()));
+    let (store, copy) = (Phone::with(&root, Settings::default()).holding(&facts).disk, FaultyDisk::default());
     let open = |store| Phone::with_copy(store, Arc::new(copy.clone()), &root, Settings::default());
     open(store.clone()).tidy();
 
-    copy.recover();
+    copy.reset_usage();
     let phone = open(store);
-    assert!(copy.bytes_read() < size(&copy) / 15, "a start read more than the last batch");
+    assert!(copy.usage().bytes_read < size(&copy) / 15, "a start read more than the last batch");
     let before = tamper::contents(&copy);
     assert!(phone.maintain().unwrap() && !phone.needs_maintenance(), "only the check of the copy is due");
     assert!(tamper::contents(&copy) == before);
@@ -368,7 +371,7 @@ fn a_flipped_bit_anywhere_in_the_copy_is_mended_after_a_restart_or_within_an_hou
 
 #[test]
 fn the_copy_is_checked_every_hour_and_a_sound_one_is_left_alone() {
-    let ([root, ..], copy) = (roots(), FailingDisk::over(empty()));
+    let ([root, ..], copy) = (roots(), FaultyDisk::default());
     // More than is copied in one go.
     let (devices, facts) = revoked_devices(&root, 600);
     let phone = Phone::with_copy(empty(), Arc::new(copy.clone()), &root, Settings::default()).holding(&facts);
@@ -381,10 +384,10 @@ fn the_copy_is_checked_every_hour_and_a_sound_one_is_left_alone() {
         assert!(tamper::contents(&copy) == sound);
 
         tamper::flip_bit(&copy, &name, offset);
-        copy.recover();
+        copy.reset_usage();
         phone.wait(HOUR - Duration::from_secs(1));
         maintain_if_asked(&phone);
-        assert_eq!(copy.bytes_read(), 0);
+        assert_eq!(copy.usage().bytes_read, 0);
         phone.wait(Duration::from_secs(1));
         maintain_if_asked(&phone);
         assert!(survive_a_wipe(&copy, &devices));
@@ -404,7 +407,7 @@ fn a_crash_while_the_copy_is_mended_is_made_up_for_after_the_next_start() {
     let oldest = bytes.windows(facts[1].bytes().len()).position(|window| window == facts[1].bytes()).unwrap();
     tamper::flip_bit(&*copy, &name, oldest);
     assert!(!survive_a_wipe(&*copy, &devices));
-    let copy = CrashingDisk::holding(tamper::contents(&*copy));
+    let copy = FaultyDisk::holding(tamper::contents(&*copy)).recording_crashes();
     maintain_if_asked(&open(tamper::copy_of(&*phone.disk), Arc::new(copy.clone())));
     for crashed in copy.crashes() {
         assert!(survive_a_wipe(&*crashed, &devices[1..]));
@@ -446,10 +449,10 @@ fn the_revocation_of_a_cut_off_key_is_copied_again_although_its_enrollment_is_go
 /// A rewrite looks up every key in the copy, so a peer that could have it tried again and again would pay for none of it.
 #[test]
 fn beside_a_bad_sector_new_revocations_are_copied_without_trying_the_rewrite_again() {
-    let ([root, ..], copy) = (roots(), FailingDisk::over(empty()));
+    let ([root, ..], copy) = (roots(), FaultyDisk::default());
     let (devices, facts) = revoked_devices(&root, 310);
     let (old, new) = facts.split_at(600);
-    let disk = FailingDisk::over(empty());
+    let disk = FaultyDisk::default();
     let phone = Phone::with_copy(Arc::new(disk.clone()), Arc::new(copy.clone()), &root, Settings::default());
     let phone = phone.holding(old);
     phone.tidy();
@@ -464,21 +467,21 @@ fn beside_a_bad_sector_new_revocations_are_copied_without_trying_the_rewrite_aga
     assert!(phone.needs_maintenance());
     while phone.maintain().is_ok_and(|worked| worked) {}
     for (n, news) in new.chunks(2).enumerate().skip(1) {
-        copy.recover();
+        copy.reset_usage();
         phone = phone.holding(news);
-        assert!(copy.bytes_read() < 1000, "it read {} bytes of the copy", copy.bytes_read());
+        assert!(copy.usage().bytes_read < 1000, "it read {} bytes of the copy", copy.usage().bytes_read);
         assert!(!phone.needs_maintenance());
         assert!(survive_a_wipe(&copy, &devices[..=300 + n]));
     }
 
-    disk.recover();
+    disk.stop_failing();
     phone.wait(Duration::from_secs(60));
     let phone = phone.holding(&root.subkeys(1));
     assert!(phone.needs_maintenance());
     maintain_if_asked(&phone);
     assert!(survive_a_wipe(&copy, &devices));
     let whole = size(&copy);
-    copy.recover();
+    copy.reset_usage();
     phone.restart();
-    assert!(copy.bytes_read() < whole, "the copy was not rewritten, so a start read all of it");
+    assert!(copy.usage().bytes_read < whole, "the copy was not rewritten, so a start read all of it");
 }

@@ -5,9 +5,10 @@ use meetsync::device::{Provenance, Staleness, provision};
 use meetsync::fact::{Fact, Role};
 use meetsync::platform::{Disk, Folder, MemoryDisk};
 use meetsync::{Error, Platform};
+use meetsync_testkit::Member;
 
 use super::{assert_holds, fill, history};
-use crate::support::{Member, Phone, settings, tamper};
+use crate::support::{Phone, settings, tamper};
 
 fn snapshot_of(phone: &Phone) -> Arc<dyn Disk> {
     let snapshot = Arc::new(MemoryDisk::default());
@@ -83,7 +84,7 @@ fn a_snapshot_from_outside_with_a_bad_fact_is_refused() {
     let (root, mut facts) = history(5);
     let roster = root.roster("n", 99, &[]);
     let unauthorised =
-        Member { secret: crate::support::secret("stranger"), ..root.clone() }.roster("n", 99, &[]);
+        Member { secret: meetsync_testkit::secret("stranger"), ..root.clone() }.roster("n", 99, &[]);
     facts.insert(10, roster.clone());
     for (bytes, code) in
         [(tamper::forged(&roster), "badly_signed"), (unauthorised.bytes().to_vec(), "unauthorised")]
@@ -152,7 +153,7 @@ fn only_a_trusted_root_admin_or_device_can_vouch_for_a_snapshot() {
     let (device, cut_off) =
         (admin.enroll("device", Role::Device, "n"), stolen.enroll("cut", Role::Device, "n"));
     let subkey = device.enroll("subkey", Role::Subkey, "n");
-    let stranger = Member { secret: crate::support::secret("stranger"), ..root.clone() };
+    let stranger = Member { secret: meetsync_testkit::secret("stranger"), ..root.clone() };
     let facts = [&subkey.chain[..], &cut_off.chain, &[root.revoke(&stolen)]].concat();
     for (signers, counts) in
         [(&[&root, &admin, &device][..], true), (&[&subkey, &stolen, &cut_off, &stranger], false)]

@@ -1,14 +1,9 @@
-//! What the tests share: people who sign facts, and phones that hold them.
+//! What these tests need beyond the test kit: a device that can restart, and ways to change its files.
 
-mod crashing_disk;
-mod failing_disk;
 mod phone;
 pub mod tamper;
 
-pub use crate::common::{Member, key, members_secret, roots, scope, secret};
-pub use crashing_disk::CrashingDisk;
-pub use failing_disk::FailingDisk;
-pub use phone::{Phone, meet, settings};
+pub use phone::{Phone, settings};
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;

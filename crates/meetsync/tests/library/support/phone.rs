@@ -6,13 +6,11 @@ use std::time::Duration;
 
 use meetsync::fact::{Fact, Key};
 use meetsync::ingest::Intake;
-use meetsync::meeting::{Report, Side};
-use meetsync::platform::{Clock, Disk, MemoryDisk};
+use meetsync::platform::{Disk, MemoryDisk};
 use meetsync::trust::Standing;
 use meetsync::{Device, Identity, Platform, Settings};
 use meetsync_admin::{Audit, DeviceExt};
-
-use crate::common::{Member, VirtualClock, secret};
+use meetsync_testkit::{Member, VirtualClock, secret};
 
 /// It seals early, so that even a small test reads from runs on disk.
 pub fn settings() -> Settings {
@@ -23,7 +21,7 @@ pub struct Phone {
     pub disk: Arc<dyn Disk>,
     second_disk: Option<Arc<dyn Disk>>,
     device: Device,
-    clock: Arc<VirtualClock>,
+    clock: VirtualClock,
     identity: Identity,
     settings: Settings,
 }
@@ -39,12 +37,12 @@ impl Phone {
     }
 
     pub fn on(disk: Arc<dyn Disk>, owner: &Member, settings: Settings) -> Self {
-        Self::open(disk, None, Arc::default(), owner.identity(), settings)
+        Self::open(disk, None, VirtualClock::default(), owner.identity(), settings)
     }
 
     /// With a second copy of the revocations.
     pub fn with_copy(disk: Arc<dyn Disk>, copy: Arc<dyn Disk>, owner: &Member, settings: Settings) -> Self {
-        Self::open(disk, Some(copy), Arc::default(), owner.identity(), settings)
+        Self::open(disk, Some(copy), VirtualClock::default(), owner.identity(), settings)
     }
 
     /// A device that counts as caught up: it takes over a store that the charter's author founded.
@@ -60,12 +58,15 @@ impl Phone {
     fn open(
         disk: Arc<dyn Disk>,
         second_disk: Option<Arc<dyn Disk>>,
-        clock: Arc<VirtualClock>,
+        clock: VirtualClock,
         identity: Identity,
         settings: Settings,
     ) -> Self {
-        let platform =
-            Platform { second_disk: second_disk.clone(), clock: clock.clone(), ..Platform::on(disk.clone()) };
+        let platform = Platform {
+            second_disk: second_disk.clone(),
+            clock: Arc::new(clock.clone()),
+            ..Platform::on(disk.clone())
+        };
         let device = Device::open(platform, identity.clone(), settings.clone()).unwrap();
         Self { disk, second_disk, device, clock, identity, settings }
     }
@@ -94,7 +95,7 @@ impl Phone {
     }
 
     pub fn wait(&self, time: Duration) {
-        self.clock.set(self.clock.uptime() + time);
+        self.clock.advance(time);
     }
 
     /// Does all the sealing, merging and mending that is due.
@@ -121,19 +122,4 @@ impl Deref for Phone {
     fn deref(&self) -> &Device {
         &self.device
     }
-}
-
-/// A meeting over a perfect link, until neither side has more to say. The dialer's report comes first.
-pub fn meet(dialer: &Device, listener: &Device) -> [Report; 2] {
-    let mut sessions = [dialer.meet(Side::Dialer).unwrap(), listener.meet(Side::Listener).unwrap()];
-    let mut moved = true;
-    while std::mem::take(&mut moved) {
-        for from in [0, 1] {
-            while let Some(bytes) = sessions[from].transmit() {
-                sessions[1 - from].receive(&bytes);
-                moved = true;
-            }
-        }
-    }
-    sessions.map(|session| session.finish())
 }

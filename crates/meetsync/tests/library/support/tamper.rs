@@ -1,13 +1,11 @@
 //! Reading and changing a store's files behind its back.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use meetsync::fact::Fact;
-use meetsync::platform::{Disk, MemoryDisk};
-
-/// Every file's bytes, by name.
-pub type Image = BTreeMap<String, Vec<u8>>;
+use meetsync::platform::Disk;
+use meetsync_testkit::FaultyDisk;
+pub use meetsync_testkit::disk::Image;
 
 pub fn contents(disk: &dyn Disk) -> Image {
     let read = |name: String| {
@@ -24,11 +22,7 @@ pub fn copy_of(disk: &dyn Disk) -> Arc<dyn Disk> {
 }
 
 pub fn disk_with(image: Image) -> Arc<dyn Disk> {
-    let copy = MemoryDisk::default();
-    for (name, bytes) in image {
-        copy.create(&name).unwrap().write_at(&bytes, 0).unwrap();
-    }
-    Arc::new(copy)
+    Arc::new(FaultyDisk::holding(image))
 }
 
 pub fn flip_bit(disk: &dyn Disk, name: &str, offset: usize) {

@@ -4,7 +4,8 @@
 use itertools::{Itertools, iproduct};
 use meetsync::Error;
 use meetsync::fact::{Fact, Role};
-use meetsync::meeting::Side;
+use meetsync_testkit::link::meet_through;
+use meetsync_testkit::{key, roots, scope};
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use proptest::strategy::ValueTree;
@@ -12,10 +13,10 @@ use proptest::test_runner::TestRunner;
 use rand::RngExt;
 use rayon::prelude::*;
 
-use super::reference::{Reference, TEAMS, Verdicts};
+use super::judge::{TEAMS, Verdicts, model_of, verdicts};
 use super::script::cast;
 use super::worlds::{Step, World, steps};
-use crate::support::{Phone, key, rng, roots, scope};
+use crate::support::{Phone, rng};
 
 /// More than fits one sketch, so that a meeting agrees on some subtrees long before others.
 const FLOOD: usize = 500;
@@ -63,18 +64,10 @@ fn check(phone: &Phone, (trusted, teams): &Verdicts) -> bool {
 fn meet_and_check(phones: &[Phone; 2], union: &Verdicts) -> bool {
     let mut was_hard = false;
     let mut check_both = || phones.iter().for_each(|phone| was_hard |= check(phone, union));
-    let mut sessions = [phones[0].meet(Side::Dialer).unwrap(), phones[1].meet(Side::Listener).unwrap()];
-    let mut moved = true;
-    while std::mem::take(&mut moved) {
-        for from in [0, 1] {
-            while let Some(bytes) = sessions[from].transmit() {
-                sessions[1 - from].receive(&bytes);
-                check_both();
-                moved = true;
-            }
-        }
-    }
-    drop(sessions.map(|session| session.finish()));
+    meet_through(&phones[0], &phones[1], |to, bytes| {
+        to.receive(bytes);
+        check_both();
+    });
     check_both();
     was_hard
 }
@@ -93,13 +86,13 @@ fn agreement_is_enough() {
         let mut sides = [(); 2].map(|()| world.facts().iter().filter(&mut is_held).cloned().collect_vec());
         sides[seed % 2].extend(world.flood(*flooder, *role, FLOOD, seed % 4 < 2));
         let sides = sides.map(|facts| {
-            let valid = Reference::of(&facts).valid;
+            let valid = model_of(&facts).valid;
             facts.into_iter().filter(|fact| valid.contains_key(&fact.id())).collect_vec()
         });
         let phones =
             [0, 1].map(|side| Phone::caught_up(&roots()[side]).holding(&sides[side]).holding(&old_news));
         phones.iter().for_each(Phone::tidy);
-        meet_and_check(&phones, &Reference::of(&sides.concat()).verdicts())
+        meet_and_check(&phones, &verdicts(&model_of(&sides.concat())))
     };
     let hard = cases.into_par_iter().enumerate().filter(is_hard).count();
     assert!(hard >= 10, "only {hard} meetings had a hard moment");

@@ -4,11 +4,12 @@ use itertools::Itertools;
 use meetsync::fact::{Fact, Role, Scope};
 use meetsync::trust::Conflict;
 use meetsync_admin::DeviceExt;
+use meetsync_testkit::{roots, scope};
 use proptest::prelude::*;
 
 use super::deliver_roughly;
-use super::reference::{Reference, TEAMS};
-use crate::support::{Phone, roots, scope};
+use super::judge::{TEAMS, Team, check_audit, check_phone, model_of};
+use crate::support::Phone;
 
 fn paged(phone: &Phone, team: Option<&Scope>, limit: usize) -> Vec<Conflict> {
     let mut page = phone.conflicts(team, None, limit).unwrap();
@@ -47,18 +48,18 @@ proptest! {
         seed: u64,
     ) {
         let facts = history(&rosters, revoked);
-        let (phone, reference) = (deliver_roughly(&facts, seed, |_, _| {}), Reference::of(&facts));
-        reference.judge(&phone);
-        reference.judge_audit(&phone.sound_audit());
+        let (phone, model) = (deliver_roughly(&facts, seed, |_, _| {}), model_of(&facts));
+        check_phone(&model, &phone);
+        check_audit(&model, &phone.sound_audit());
 
         let all = paged(&phone, None, limit);
-        let expected = TEAMS.iter().flat_map(|team| reference.team(team).conflicts.into_iter().map(|version| (*team, version)));
+        let expected = TEAMS.iter().flat_map(|team| Team::of(&model, team).conflicts.into_iter().map(|version| (*team, version)));
         prop_assert_eq!(all.iter().map(|c| (c.team.as_str(), c.version)).collect_vec(), expected.collect_vec());
         prop_assert_eq!(&all, &TEAMS.map(|team| paged(&phone, Some(&scope(team)), limit)).concat());
         for conflict in all {
-            let lists = &reference.documents(conflict.team.as_str())[&conflict.version];
-            let shown = conflict.documents.iter().map(|document| reference.live.iter().find(|fact| fact.id() == document.id).unwrap());
-            let shown = shown.map(|fact| &fact.as_roster().unwrap().members).filter(|list| lists.contains(*list));
+            let lists = &model.versions(&conflict.team)[&conflict.version];
+            let shown = conflict.documents.iter().map(|document| model.live().find(|fact| fact.id() == document.id).unwrap());
+            let shown = shown.map(|fact| &fact.as_roster().unwrap().members).filter(|list| lists.contains(&list[..]));
             prop_assert_eq!([shown.unique().count(), conflict.documents.len()], [lists.len().min(8); 2]);
         }
     }
@@ -97,7 +98,7 @@ proptest! {
             phone.add(std::slice::from_ref(&fact));
             facts.push(fact);
             let in_force = phone.trust().unwrap().apparent_roster(&scope(TEAMS[0])).unwrap();
-            prop_assert_eq!(in_force.map(|roster| roster.version), Reference::of(&facts).team(TEAMS[0]).in_force.map(|(version, _)| version));
+            prop_assert_eq!(in_force.map(|roster| roster.version), Team::of(&model_of(&facts), TEAMS[0]).in_force.map(|(version, _)| version));
         }
     }
 }
@@ -120,7 +121,7 @@ proptest! {
         for batch in rest.chunks(batch) {
             phone.add(batch);
             facts.extend_from_slice(batch);
-            views.push((phone.trust().unwrap(), Reference::of(&facts).team(TEAMS[0]).in_force));
+            views.push((phone.trust().unwrap(), Team::of(&model_of(&facts), TEAMS[0]).in_force));
             for (trust, expected) in views.iter().rev().take(3) {
                 let found = trust.apparent_roster(&scope(TEAMS[0])).unwrap();
                 prop_assert_eq!(&found.map(|roster| (roster.version, roster.members)), expected);

@@ -1,12 +1,12 @@
-//! The trust rules, judged twice over: by the cases of a model in Python, and by a plain evaluation here.
+//! The trust rules, judged twice over: by the cases of a model in Python, and by the test kit's model.
 
 mod agreement;
 mod conflicts;
+mod judge;
 mod laws;
 mod model;
 mod preview;
 mod properties;
-mod reference;
 mod script;
 mod signers;
 mod who_may_revoke;
@@ -14,10 +14,11 @@ mod worlds;
 
 use meetsync::Settings;
 use meetsync::fact::Fact;
+use meetsync_testkit::roots;
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
-use crate::support::{Phone, rng, roots, settings};
+use crate::support::{Phone, rng, settings};
 
 /// Gives `facts` to a new phone as life might: shuffled, some twice, in uneven batches, between restarts and
 /// pieces of maintenance. `after_batch` sees the phone, and all that it has been given so far.

@@ -3,8 +3,9 @@
 use meetsync::fact::Role;
 use meetsync::trust::Standing;
 use meetsync_admin::DeviceExt;
+use meetsync_testkit::{roots, scope};
 
-use crate::support::{Phone, roots, scope};
+use crate::support::Phone;
 
 #[test]
 fn a_preview_tells_what_the_revocation_then_does() {

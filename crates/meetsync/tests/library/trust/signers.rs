@@ -3,10 +3,11 @@
 use itertools::Itertools;
 use meetsync::fact::{Fact, Role};
 use meetsync_admin::DeviceExt;
+use meetsync_testkit::{roots, scope};
 
 use super::deliver_roughly;
-use super::reference::Reference;
-use crate::support::{Phone, roots, scope};
+use super::judge::{check_phone, model_of};
+use crate::support::Phone;
 
 const SIGNERS: u64 = 300;
 
@@ -49,7 +50,7 @@ fn a_signer_falls_whichever_consent_its_revocation_carries_and_whichever_came_fi
         assert_eq!(in_force(&phone), Some(1), "way {n}");
         facts.extend(first.into_iter().chain(then));
     }
-    Reference::of(&facts).judge(&deliver_roughly(&facts, 1, |_, _| {}));
+    check_phone(&model_of(&facts), &deliver_roughly(&facts, 1, |_, _| {}));
 }
 
 #[test]

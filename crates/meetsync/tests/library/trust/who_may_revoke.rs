@@ -3,10 +3,11 @@
 use itertools::Itertools;
 use meetsync::ingest::Intake;
 use meetsync::trust::Standing;
+use meetsync_testkit::{key, roots};
 
-use super::reference::Reference;
+use super::judge::{check_audit, model_of};
 use super::script::{Consenting, Revoking, Script};
-use crate::support::{Phone, key, roots};
+use crate::support::Phone;
 
 fn consent(key: &str, sponsor: &str, guardians: &[&str], quorum: u8) -> Consenting {
     let guardians = guardians.iter().map(|name| name.to_string()).collect();
@@ -72,9 +73,9 @@ fn each_case_is_judged_as_in_the_model_bare_or_in_a_notice() {
             let phone = Phone::of(&root);
             assert_eq!(phone.add(&facts).contains(&Intake::Stored), is_valid, "{case:?}");
             assert_eq!(phone.standing(key(&case.key)) == Standing::Revoked, is_valid, "{case:?}");
-            let reference = Reference::of(&facts);
-            assert_eq!(reference.revoked.len(), usize::from(is_valid), "{case:?}");
-            reference.judge_audit(&phone.sound_audit());
+            let model = model_of(&facts);
+            assert_eq!(model.revoked.len(), usize::from(is_valid), "{case:?}");
+            check_audit(&model, &phone.sound_audit());
         }
     }
 }

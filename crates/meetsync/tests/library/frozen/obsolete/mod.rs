@@ -10,9 +10,10 @@ use meetsync::platform::MemoryDisk;
 use meetsync::ticket::{Cosigned, Invitation, Petition, Request, Ticket, TicketError, Welcome};
 use meetsync::{Device, Error, Platform};
 use meetsync_admin::bundle::{Bundle, Paper};
+use meetsync_testkit::roots;
 
 use super::{Frozen, stores};
-use crate::support::{Phone, roots, settings, tamper};
+use crate::support::{Phone, settings, tamper};
 
 static OBSOLETE: LazyLock<Frozen<String>> =
     LazyLock::new(|| serde_json::from_str(include_str!("version-2.json")).unwrap());

@@ -5,10 +5,10 @@ use meetsync::meeting::wire::{
 };
 use meetsync::store::Subtree;
 use meetsync::store::sums::Counts;
+use meetsync_testkit::key;
 use serde_bytes::ByteBuf;
 
 use super::{Section, assert_is_frozen, assert_is_read_and_written_back, encode, frozen, variants};
-use crate::support::key;
 
 fn examples() -> Vec<Message> {
     let bytes = |text: &str| ByteBuf::from(text);

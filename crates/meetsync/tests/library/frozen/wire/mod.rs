@@ -16,10 +16,9 @@ use std::sync::LazyLock;
 
 use meetsync::meeting::wire::{Channel, Offer};
 use meetsync::meeting::{LinkKey, Side};
+use meetsync_testkit::{Member, members_secret};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-
-use crate::support::{Member, members_secret};
 
 const TEXT: &str = include_str!("../wire-3.json");
 

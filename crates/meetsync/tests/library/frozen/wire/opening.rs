@@ -6,9 +6,9 @@
 use itertools::Itertools;
 use meetsync::meeting::Side;
 use meetsync::meeting::wire::{Announcement, Message};
+use meetsync_testkit::roots;
 
 use super::{Section, assert_is_frozen, channel, encode, frozen};
-use crate::support::roots;
 
 fn announcement(text: &str) -> Message {
     Message::Announcement(Announcement {

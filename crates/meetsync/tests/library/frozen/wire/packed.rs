@@ -3,10 +3,11 @@
 use meetsync::fact::{Body, Cosignature, Date, Enrollment, Fact, Guardians, Role, Roster, Signature};
 use meetsync::meeting::Side;
 use meetsync::meeting::wire::{List, Member, Members, Message, Packed, Revoker};
+use meetsync_testkit::{key, roots, scope};
 
 use super::old_peer::Link;
 use super::{Section, assert_is_frozen, assert_is_read_and_written_back, encode, frozen, variants};
-use crate::support::{Phone, key, roots, scope};
+use crate::support::Phone;
 
 fn first<const N: usize>(bytes: &[u8]) -> [u8; N] {
     *bytes.first_chunk().unwrap()

@@ -4,10 +4,11 @@ use meetsync::fact::{Fact, Role};
 use meetsync::meeting::wire::Estimator;
 use meetsync::store::address::{self, Tier};
 use meetsync::store::sums::{Counts, Digest, Sketch, Sum};
+use meetsync_testkit::roots;
 
 use super::{Section, assert_is_frozen, encode};
 use crate::frozen::FROZEN;
-use crate::support::{Phone, roots};
+use crate::support::Phone;
 
 pub fn today() -> Section {
     let [root, ..] = roots();

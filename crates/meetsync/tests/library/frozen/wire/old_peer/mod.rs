@@ -19,9 +19,10 @@ use meetsync::store::View;
 use meetsync::store::address::{self, Span};
 use meetsync::store::sums::{Digest, Sum};
 use meetsync::trust::Standing;
+use meetsync_testkit::{Member, key, roots};
 
 use super::{channel, encode};
-use crate::support::{Member, Phone, key, roots};
+use crate::support::Phone;
 
 type Short = [u8; 8];
 
