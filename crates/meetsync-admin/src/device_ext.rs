@@ -39,7 +39,7 @@ pub trait DeviceExt: Borrow<Device> {
     /// Verifies every fact, recomputes every verdict, and checks the index against both.
     ///
     /// `progress` gets the bytes of the log done and the bytes in all. Damage that nothing had read yet gives
-    /// [`Error::Damaged`], and is then mended like any other.
+    /// [`DiskError::Damaged`](meetsync::DiskError::Damaged), and is then mended like any other.
     fn audit(&self, progress: &mut dyn FnMut(u64, u64)) -> Result<Audit, Error> {
         audit::audit(self.borrow(), progress)
     }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use meetsync::fact::{Fact, Key, file};
 use meetsync::store::{Position, Record, in_fair_order};
 use meetsync::trust::Trust;
-use meetsync::{Device, Error};
+use meetsync::{CallerError, Device, Error};
 
 use crate::bundle;
 
@@ -57,7 +57,7 @@ pub struct UrgentExport {
 pub fn export(device: &Device, after: Position) -> Result<ExportPart, Error> {
     let trust = device.trust()?;
     let view = trust.view();
-    view.arrivals(after, 0)?.ok_or(Error::UnknownCursor)?;
+    view.arrivals(after, 0)?.ok_or(CallerError::UnknownCursor)?;
     let (mut part, mut bytes) = (Vec::new(), 0);
     let (mut records, took_effect) = (view.records_from(after), view.took_effect()?);
     while bytes < PART_BYTES
@@ -77,7 +77,7 @@ pub fn export(device: &Device, after: Position) -> Result<ExportPart, Error> {
 
 pub fn export_urgent(device: &Device, choice: &UrgentChoice) -> Result<UrgentExport, Error> {
     let trust = device.trust()?;
-    let named = |key: &Key| trust.revocation(key)?.ok_or(Error::NotRevoked(*key));
+    let named = |key: &Key| trust.revocation(key)?.ok_or(Error::Caller(CallerError::NotRevoked(*key)));
     let mut facts = match &choice.keys[..] {
         [] => latest(&trust)?,
         keys => keys.iter().unique().map(named).try_collect()?,

@@ -2,7 +2,7 @@
 
 use meetsync::fact::{Fact, Scope};
 use meetsync::trust::{Conflict, ConflictCursor};
-use meetsync::{Device, Error};
+use meetsync::{CallerError, Device, Error};
 use serde::{Deserialize, Serialize};
 
 /// The facts that became durable and in force since a cursor.
@@ -35,7 +35,7 @@ pub fn conflicts(
 }
 
 pub fn arrivals(device: &Device, after: u64, limit: usize) -> Result<Arrivals, Error> {
-    let (facts, next) = device.trust()?.view().arrivals(after, limit)?.ok_or(Error::UnknownCursor)?;
+    let (facts, next) = device.trust()?.view().arrivals(after, limit)?.ok_or(CallerError::UnknownCursor)?;
     Ok(Arrivals { facts, next })
 }
 

@@ -13,7 +13,7 @@ use meetsync::store::address::Tier;
 use meetsync::store::sums::Counts;
 use meetsync::store::{Record, Result, Subtree};
 use meetsync::trust::{Grant, Memos, Trust};
-use meetsync::{Device, Error, InForce, Standing};
+use meetsync::{CallerError, Device, Error, InForce, Standing};
 
 const MAX_FACTS_READ: usize = 40_000;
 /// So that one flooding key leaves room for the others.
@@ -89,7 +89,11 @@ impl HandoverProgress {
 
 pub fn preview(device: &Device, key: &Key) -> Result<Preview, Error> {
     let preview = look(&device.trust()?, key, 1)?.preview;
-    if preview.standing == Standing::Unknown { Err(Error::UnknownKey(*key)) } else { Ok(preview) }
+    if preview.standing == Standing::Unknown {
+        Err(Error::Caller(CallerError::UnknownKey(*key)))
+    } else {
+        Ok(preview)
+    }
 }
 
 pub fn handover_progress(device: &Device, leaver: &Key) -> Result<HandoverProgress, Error> {

@@ -5,7 +5,7 @@ use std::io;
 
 use meetsync::fact::SignError;
 use meetsync::ticket::TicketError;
-use meetsync::{AccessError, ConsentRefusal, Denial, Error, Staleness};
+use meetsync::{AccessError, CallerError, ConsentRefusal, Denial, DiskError, Error, Staleness};
 
 pub type Result<T, E = MeetsyncError> = std::result::Result<T, E>;
 
@@ -81,14 +81,18 @@ impl From<Error> for MeetsyncError {
         let reason = error.to_string();
         match error {
             Error::Stale(why) => Self::Stale { why, reason },
-            Error::Damaged(_) => Self::Damaged { reason },
-            Error::DiskFull => Self::DiskFull { reason },
-            Error::Disk(_) | Error::Entropy(_) => Self::Platform { reason },
-            Error::StoreTooNew(format) | Error::StoreTooOld(format) => Self::StoreFormat { format, reason },
-            Error::UnknownKey(_) => Self::UnknownKey { reason },
-            Error::NotEntitled => Self::NotEntitled { reason },
-            Error::NoConsent(why) => Self::NoConsent { why, reason },
-            Error::Refused(refusal) => Self::Refused { code: refusal.code().into(), reason },
+            Error::Disk(DiskError::Damaged(_)) => Self::Damaged { reason },
+            Error::Disk(DiskError::Full) => Self::DiskFull { reason },
+            Error::Disk(DiskError::Io(_)) | Error::Entropy(_) => Self::Platform { reason },
+            Error::Disk(DiskError::FormatTooNew(format)) | Error::Disk(DiskError::FormatTooOld(format)) => {
+                Self::StoreFormat { format, reason }
+            }
+            Error::Caller(CallerError::UnknownKey(_)) => Self::UnknownKey { reason },
+            Error::Caller(CallerError::NotEntitled) => Self::NotEntitled { reason },
+            Error::Caller(CallerError::NoConsent(why)) => Self::NoConsent { why, reason },
+            Error::Caller(CallerError::Refused(refusal)) => {
+                Self::Refused { code: refusal.code().into(), reason }
+            }
             Error::Sign(SignError::KeyStore(_)) => Self::Signing { reason },
             _ => Self::InvalidArgument { reason },
         }

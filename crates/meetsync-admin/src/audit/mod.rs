@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use meetsync::fact::{self, FactId};
 use meetsync::store::{Record, Records, Result, View};
-use meetsync::{Device, Error};
+use meetsync::{CallerError, Device, Error};
 use valid_set::{Says, ValidSet};
 use verdicts::Verdicts;
 
@@ -60,7 +60,7 @@ impl Audit {
 pub fn audit(device: &Device, progress: &mut dyn FnMut(u64, u64)) -> Result<Audit, Error> {
     let trust = device.trust()?;
     let (view, threads) = (trust.view(), device.settings().verify_threads.max(1));
-    let mut set = ValidSet::new(device.charter()).ok_or(Error::BadCharter)?;
+    let mut set = ValidSet::new(device.charter()).ok_or(CallerError::BadCharter)?;
     let mut disagreements = read_log(view, device.network(), threads, &mut set, progress)?;
     let verdicts = Verdicts::of(&set);
     let (audit, in_index) = side_by_side(

@@ -1,4 +1,4 @@
-use meetsync::{ConsentRefusal, Error, Refusal, Staleness};
+use meetsync::{CallerError, ConsentRefusal, DiskError, Error, Refusal, Staleness};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -72,20 +72,26 @@ impl From<Error> for ApiError {
             Error::Stale(why) => {
                 return Self { stale: Some(why.clone()), ..ErrorCode::Stale.because(&error) };
             }
-            Error::DiskFull | Error::Refused(Refusal::DiskFull) => ErrorCode::DiskFull,
-            Error::Refused(refusal) => {
+            Error::Disk(DiskError::Full) | Error::Caller(CallerError::Refused(Refusal::DiskFull)) => {
+                ErrorCode::DiskFull
+            }
+            Error::Caller(CallerError::Refused(refusal)) => {
                 return Self { refusal: Some(refusal.code().into()), ..ErrorCode::Refused.because(&error) };
             }
-            Error::Damaged(_) => ErrorCode::Damaged,
-            Error::NotEmpty => ErrorCode::NotEmpty,
-            Error::UnknownCursor => ErrorCode::UnknownCursor,
-            Error::NotRevoked(_) => ErrorCode::NotFound,
-            Error::UnknownKey(_) => ErrorCode::UnknownKey,
-            Error::NoConsent(ConsentRefusal::BadInvitation) => ErrorCode::BadRequest,
-            Error::NoConsent(ConsentRefusal::NotAgreed) => ErrorCode::AskOwner,
-            Error::NotEntitled | Error::NoConsent(_) => ErrorCode::NotEntitled,
-            Error::TooMuchToTakeOver => ErrorCode::BadRequest,
-            Error::NoNextVersion | Error::Sign(meetsync::fact::SignError::Format(_)) => ErrorCode::BadRequest,
+            Error::Disk(DiskError::Damaged(_)) => ErrorCode::Damaged,
+            Error::Caller(CallerError::NotEmpty) => ErrorCode::NotEmpty,
+            Error::Caller(CallerError::UnknownCursor) => ErrorCode::UnknownCursor,
+            Error::Caller(CallerError::NotRevoked(_)) => ErrorCode::NotFound,
+            Error::Caller(CallerError::UnknownKey(_)) => ErrorCode::UnknownKey,
+            Error::Caller(CallerError::NoConsent(ConsentRefusal::BadInvitation)) => ErrorCode::BadRequest,
+            Error::Caller(CallerError::NoConsent(ConsentRefusal::NotAgreed)) => ErrorCode::AskOwner,
+            Error::Caller(CallerError::NotEntitled) | Error::Caller(CallerError::NoConsent(_)) => {
+                ErrorCode::NotEntitled
+            }
+            Error::Caller(CallerError::TooMuchToTakeOver) => ErrorCode::BadRequest,
+            Error::Caller(CallerError::NoNextVersion) | Error::Sign(meetsync::fact::SignError::Format(_)) => {
+                ErrorCode::BadRequest
+            }
             _ => ErrorCode::Failed,
         };
         code.because(error)

@@ -28,7 +28,7 @@ use std::sync::Arc;
 use meetsync::fact::{NetworkId, SecretKey};
 use meetsync::platform::Folder;
 use meetsync::ticket::{Request, Ticket};
-use meetsync::{Device, Error, Identity, Platform, Provenance, Settings, provision};
+use meetsync::{CallerError, Device, Error, Identity, Platform, Provenance, Settings, provision};
 use zeroize::Zeroizing;
 
 use crate::Config;
@@ -150,7 +150,9 @@ impl DeviceFolder {
         }
         let device = match Device::join(platform.clone(), identity.clone(), settings.clone()) {
             // The power failed last time, before the record was removed.
-            Err(Error::NotEmpty) => Device::open_with_progress(platform, identity, settings, progress),
+            Err(Error::Caller(CallerError::NotEmpty)) => {
+                Device::open_with_progress(platform, identity, settings, progress)
+            }
             joined => joined,
         }?;
         self.unmark_fresh().map(|()| device)

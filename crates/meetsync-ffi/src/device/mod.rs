@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meetsync::fact::{Charter, FactId, Key, MembersSecret};
-use meetsync::{Identity, Platform, Side};
+use meetsync::{CallerError, DiskError, Identity, Platform, Side};
 use parking_lot::Mutex;
 
 use crate::background::Background;
@@ -107,8 +107,8 @@ impl Device {
         settings: Option<Settings>,
     ) -> Result<Self> {
         let platform = platform(&folder)?;
-        if !platform.disk.list().map_err(meetsync::Error::Disk)?.is_empty() {
-            return Err(meetsync::Error::NotEmpty.into());
+        if !platform.disk.list().map_err(|error| meetsync::Error::from(DiskError::Io(error)))?.is_empty() {
+            return Err(meetsync::Error::Caller(CallerError::NotEmpty).into());
         }
         let secret = MembersSecret::from_bytes(platform.entropy.seed().map_err(meetsync::Error::Entropy)?);
         let charter = Charter::new(other_roots.into_iter().chain([signer.key()]), quorum, &secret);

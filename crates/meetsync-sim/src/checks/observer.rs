@@ -7,7 +7,7 @@ use std::time::Duration;
 use itertools::Itertools;
 use meetsync::fact::{Fact, FactId, Key};
 use meetsync::ingest::{Allowances, Intake, Refusal};
-use meetsync::{Caps, Device, Error, Settings};
+use meetsync::{CallerError, Caps, Device, DiskError, Error, Settings};
 use meetsync_admin::DeviceExt;
 
 use super::allowances::{Accounts, Overflow};
@@ -252,7 +252,7 @@ impl Observer {
             Err(error) => {
                 demand!(
                     Durable,
-                    matches!(error, Error::Damaged(_) | Error::Disk(_)),
+                    matches!(error, Error::Disk(DiskError::Damaged(_)) | Error::Disk(DiskError::Io(_))),
                     "its facts cannot be read: {error}"
                 );
                 if !was_blind {
@@ -306,7 +306,7 @@ impl Observer {
         let cursor = self.cursor.take().filter(|(_, generation)| *generation == view.generation());
         let new = match cursor.map(|(at, _)| device.arrivals(at, usize::MAX)) {
             Some(Ok(new)) if (self.model.valid.len() + new.facts.len()) as u64 == view.len() => Some(new),
-            None | Some(Ok(_) | Err(Error::UnknownCursor)) => None,
+            None | Some(Ok(_) | Err(Error::Caller(CallerError::UnknownCursor))) => None,
             Some(Err(error)) => return Err(error),
         };
         let is_all = new.is_none();

@@ -9,7 +9,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use meetsync::fact::{Fact, FactId, Key, Role, Scope};
 use meetsync::ingest::Intake;
-use meetsync::{Device, Error, Identity, Platform, Settings};
+use meetsync::{Device, DiskError, Error, Identity, Platform, Settings};
 
 use crate::checks::{Checked, Model, Observer, Question, Violation, demand};
 use crate::machine::{DeviceClock, Failure, Image, LyingDisk, SeededEntropy, Time};
@@ -185,7 +185,7 @@ impl Node {
             self.observer.expect_second_copy();
         }
         if let Err(error) = device.trust() {
-            if matches!(error, Error::Damaged(_)) {
+            if matches!(error, Error::Disk(DiskError::Damaged(_))) {
                 let has_cause = self.is_injured || self.disk.errors() > 0;
                 demand!(NoFalseDamage, has_cause, "{} was never harmed, but says: {error}", self.name());
             } else {
@@ -199,7 +199,7 @@ impl Node {
                 self.event("damage found in use", &error.to_string());
             }
         }
-        self.is_unchecked = matches!(device.trust(), Err(Error::Disk(_)));
+        self.is_unchecked = matches!(device.trust(), Err(Error::Disk(DiskError::Io(_))));
         if self.observer.losses > losses {
             self.event("facts lost to damage", "");
         }
@@ -221,7 +221,9 @@ impl Node {
             Some(Err(error)) => {
                 let is_readable =
                     self.disk.failed_reads() == failed_reads && !self.observer.is_blind && !self.is_injured;
-                if is_readable && (matches!(error, Error::DiskFull) || self.disk.errors() > errors) {
+                if is_readable
+                    && (matches!(error, Error::Disk(DiskError::Full)) || self.disk.errors() > errors)
+                {
                     known.iter().for_each(|fact| self.observer.note_declined(fact));
                 }
                 self.excuse(troubles, &error)

@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use zeroize::Zeroizing;
 
-use super::{Device, Error, Identity, Settings};
+use super::{CallerError, Device, Error, Identity, Settings};
 use crate::fact::{Fact, FormatError, Key, MembersSecret, Signer, file};
 use crate::ingest::Intake;
 use crate::platform::{MemoryDisk, Platform};
@@ -44,7 +44,8 @@ impl Device {
     /// Takes the chain and the members' secret of credentials that have come since the device was opened.
     pub fn adopt(&self, credentials: &Credentials) -> Result<Vec<Intake>, Error> {
         if let Some(secret) = &credentials.members_secret {
-            let secret = MembersSecret::checked(secret.expose(), self.charter()).ok_or(Error::BadCharter)?;
+            let secret =
+                MembersSecret::checked(secret.expose(), self.charter()).ok_or(CallerError::BadCharter)?;
             self.0.members_secret.get_or_init(|| secret);
         }
         self.add_facts(&credentials.chain)

@@ -1,3 +1,5 @@
+//! Why a call failed, by who is at fault.
+
 use std::io;
 
 use super::{ConsentRefusal, Staleness};
@@ -6,68 +8,119 @@ use crate::ingest::Refusal;
 use crate::store::{STORE_FORMAT, StoreError};
 
 /// Why a device gave no answer. None of these means yes or no.
+///
+/// A peer cannot make a call fail. Its mistakes end only its own meeting, as [`Fault::Peer`](crate::Fault::Peer) in
+/// the [`Report`](crate::Report).
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    /// Nobody is at fault, but the device may have missed a revocation. A meeting usually cures it.
     #[error("this device is stale: {0}")]
     Stale(Staleness),
-    #[error("the store is damaged ({0}); it answers again once it is mended and has met a peer")]
-    Damaged(String),
-    #[error("the disk is full; free some space and try again")]
-    DiskFull,
-    #[error("the disk failed ({0}); check the disk and its permissions, and try again")]
-    Disk(#[source] io::Error),
-    #[error("the store belongs to another network; give this device a folder of its own")]
-    ForeignStore,
-    #[error(
-        "the store has format {0}, from a later release, and this one reads up to {STORE_FORMAT}; upgrade meetsync. Nothing was changed"
-    )]
-    StoreTooNew(u32),
-    #[error(
-        "the store has format {0}, from before the first release, and its facts are no longer read; found the network anew in another folder. Nothing was changed"
-    )]
-    StoreTooOld(u32),
-    #[error("the folder is not empty; choose one that is")]
-    NotEmpty,
-    #[error(
-        "the charter is badly signed, or the members' secret is not its own; get them again from a device of the network"
-    )]
-    BadCharter,
-    #[error("the cursor is not from this store; start again from 0")]
-    UnknownCursor,
-    #[error("no enrollment of {0} is held; meet a device that knows the key, or add its enrollment")]
-    UnknownKey(Key),
-    #[error("no revocation of {0} is held; revoke the key, or meet a device that has its revocation")]
-    NotRevoked(Key),
-    #[error("this device's key has no enrollment that lets it sign that; ask an admin above it")]
-    NotEntitled,
-    #[error(
-        "a live roster of that team has the last version there is; revoke its signer if that key is stolen, or name a version"
-    )]
-    NoNextVersion,
-    #[error(
-        "the leaver has signed thousands of notices, repeated enrollments or contested rosters, as a stolen key would; revoke it, and rescue its keys"
-    )]
-    TooMuchToTakeOver,
-    #[error("the fact was refused, and nothing changed ({0}); check what was given, and sign again")]
-    Refused(#[from] Refusal),
+    /// The call cannot be done as it was asked, and changed nothing.
     #[error(transparent)]
-    NoConsent(#[from] ConsentRefusal),
+    Caller(#[from] CallerError),
+    /// The call was in order, but the disk or what is on it was not.
+    #[error(transparent)]
+    Disk(#[from] DiskError),
+    /// The app's [`Signer`](crate::fact::Signer) failed, or what it was to sign has no valid encoding.
     #[error(transparent)]
     Sign(#[from] SignError),
+    /// The app's [`Entropy`](crate::platform::Entropy) failed.
     #[error("the system gave no randomness ({0}); restart the device, and try again")]
     Entropy(#[source] io::Error),
 }
 
+/// What was wrong with a call.
+#[derive(Debug, thiserror::Error)]
+pub enum CallerError {
+    /// The disk holds a store with another charter.
+    #[error("the store belongs to another network; give this device a folder of its own")]
+    ForeignStore,
+    /// A new store or a snapshot needs an empty disk.
+    #[error("the folder is not empty; choose one that is")]
+    NotEmpty,
+    /// The parts of the [`Identity`](crate::Identity) do not belong together.
+    #[error(
+        "the charter is badly signed, or the members' secret is not its own; get them again from a device of the network"
+    )]
+    BadCharter,
+    /// The cursor is from another device, or from before a repair or a compaction.
+    #[error("the cursor is not from this store; start again from 0")]
+    UnknownCursor,
+    /// The call needs an enrollment of this key.
+    #[error("no enrollment of {0} is held; meet a device that knows the key, or add its enrollment")]
+    UnknownKey(Key),
+    /// The call needs a revocation of this key.
+    #[error("no revocation of {0} is held; revoke the key, or meet a device that has its revocation")]
+    NotRevoked(Key),
+    /// The device's role or scope does not cover what it was to sign.
+    #[error("this device's key has no enrollment that lets it sign that; ask an admin above it")]
+    NotEntitled,
+    /// A roster's version cannot be counted up.
+    #[error(
+        "a live roster of that team has the last version there is; revoke its signer if that key is stolen, or name a version"
+    )]
+    NoNextVersion,
+    /// A handover is only for a leaver who is trusted.
+    #[error(
+        "the leaver has signed thousands of notices, repeated enrollments or contested rosters, as a stolen key would; revoke it, and rescue its keys"
+    )]
+    TooMuchToTakeOver,
+    /// The fact that was to be signed or provisioned is not valid.
+    #[error("the fact was refused, and nothing changed ({0}); check what was given, and sign again")]
+    Refused(#[source] Refusal),
+    /// This device's key does not consent to that sponsor.
+    #[error(transparent)]
+    NoConsent(ConsentRefusal),
+}
+
+/// What was wrong with the disk.
+#[derive(Debug, thiserror::Error)]
+pub enum DiskError {
+    /// Something came back changed. [`Device::maintain`](crate::Device::maintain) repairs the store.
+    #[error("the store is damaged ({0}); it answers again once it is mended and has met a peer")]
+    Damaged(String),
+    /// Revocations may still be taken, from the room that is kept for them.
+    #[error("the disk is full; free some space and try again")]
+    Full,
+    /// A read or a write failed. That is not damage, and nothing was dropped.
+    #[error("the disk failed ({0}); check the disk and its permissions, and try again")]
+    Io(#[source] io::Error),
+    /// The store has this format, which is later than [`STORE_FORMAT`].
+    #[error(
+        "the store has format {0}, from a later release, and this one reads up to {STORE_FORMAT}; upgrade meetsync. Nothing was changed"
+    )]
+    FormatTooNew(u32),
+    /// The store has this format, which no release has used.
+    #[error(
+        "the store has format {0}, from before the first release, and its facts are no longer read; found the network anew in another folder. Nothing was changed"
+    )]
+    FormatTooOld(u32),
+}
+
+impl From<Refusal> for Error {
+    fn from(refusal: Refusal) -> Self {
+        CallerError::Refused(refusal).into()
+    }
+}
+
+impl From<ConsentRefusal> for Error {
+    fn from(refusal: ConsentRefusal) -> Self {
+        CallerError::NoConsent(refusal).into()
+    }
+}
+
+#[doc(hidden)]
 impl From<StoreError> for Error {
     fn from(error: StoreError) -> Self {
         match error {
-            StoreError::Damaged(what) => Self::Damaged(what),
-            StoreError::Full => Self::DiskFull,
-            StoreError::Io(error) => Self::Disk(error),
-            StoreError::Foreign => Self::ForeignStore,
-            StoreError::TooNew(format) => Self::StoreTooNew(format),
-            StoreError::TooOld(format) => Self::StoreTooOld(format),
-            StoreError::NotEmpty => Self::NotEmpty,
+            StoreError::Damaged(what) => DiskError::Damaged(what).into(),
+            StoreError::Full => DiskError::Full.into(),
+            StoreError::Io(error) => DiskError::Io(error).into(),
+            StoreError::TooNew(format) => DiskError::FormatTooNew(format).into(),
+            StoreError::TooOld(format) => DiskError::FormatTooOld(format).into(),
+            StoreError::Foreign => CallerError::ForeignStore.into(),
+            StoreError::NotEmpty => CallerError::NotEmpty.into(),
         }
     }
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::{AllowanceWarning, Device, Error, Staleness};
+use super::{AllowanceWarning, CallerError, Device, DiskError, Error, Staleness};
 use crate::fact::{Fact, FactId, Key, Roster, Scope};
 use crate::store::{Generation, Position};
 use crate::trust::Trust;
@@ -92,7 +92,7 @@ impl Device {
     /// As [`Device::watch`], but going on from an earlier [`Watcher::cursor`].
     pub fn watch_from(&self, cursor: Position) -> Result<Watcher, Error> {
         let view = self.store().view()?;
-        view.arrivals(cursor, 0)?.ok_or(Error::UnknownCursor)?;
+        view.arrivals(cursor, 0)?.ok_or(CallerError::UnknownCursor)?;
         Ok(Watcher { device: self.clone(), place: Some((view.generation(), cursor)), told: Told::default() })
     }
 }
@@ -107,7 +107,7 @@ impl Watcher {
     /// an error nothing has been skipped.
     pub fn poll(&mut self) -> Result<Changes, Error> {
         match self.look() {
-            Err(Error::Damaged(what)) => {
+            Err(Error::Disk(DiskError::Damaged(what))) => {
                 let is_news = !std::mem::replace(&mut self.told.damaged, true);
                 Ok(Changes {
                     events: Vec::from_iter(is_news.then_some(Event::Damaged { what })),
@@ -125,7 +125,8 @@ impl Watcher {
         let view = trust.view();
         let (mut events, cursor) = match self.place {
             Some((generation, cursor)) if generation == view.generation() => {
-                let (facts, next) = view.arrivals(cursor, FACTS_PER_POLL)?.ok_or(Error::UnknownCursor)?;
+                let (facts, next) =
+                    view.arrivals(cursor, FACTS_PER_POLL)?.ok_or(CallerError::UnknownCursor)?;
                 (events_of(&trust, &facts)?, next)
             }
             _ => {

@@ -45,7 +45,7 @@ pub use consenting::ConsentRefusal;
 pub use credentials::{Credentials, CredentialsError};
 use datagram::Substitutes;
 pub use datagram::{Broadcast, Heard};
-pub use error::Error;
+pub use error::{CallerError, DiskError, Error};
 pub use freshness::Staleness;
 pub use handover::Takeover;
 use knock::Knocker;
@@ -95,7 +95,7 @@ impl Device {
     /// Opens the store on the platform's disk. The device starts stale. If there is no store, it makes an empty one
     /// and takes it that the key has lost its past: a key's first store is made by [`Device::join`].
     ///
-    /// A damaged store opens too: it gives [`Error::Damaged`] until [`Device::maintain`] has mended it.
+    /// A damaged store opens too: it gives [`DiskError::Damaged`] until [`Device::maintain`] has mended it.
     /// That of an earlier release is converted first, which can take minutes.
     pub fn open(platform: Platform, identity: Identity, settings: Settings) -> Result<Self, Error> {
         Self::open_with_progress(platform, identity, settings, &mut |_, _| {})
@@ -119,7 +119,7 @@ impl Device {
     /// once, when the key is made, and never because the store is missing: a wiped device calls `open`.
     pub fn join(platform: Platform, identity: Identity, settings: Settings) -> Result<Self, Error> {
         if !platform.disk.list().map_err(StoreError::from)?.is_empty() {
-            return Err(Error::NotEmpty);
+            return Err(Error::Caller(CallerError::NotEmpty));
         }
         let device = Self::assemble(platform, identity, settings, &mut |_, _| {})?;
         // First, so that a second copy which shows an earlier life takes it back.
@@ -138,7 +138,7 @@ impl Device {
         let is_foreign =
             |secret: &MembersSecret| MembersSecret::checked(secret.expose(), &identity.charter).is_none();
         if identity.members_secret.as_ref().is_some_and(is_foreign) {
-            return Err(Error::BadCharter);
+            return Err(Error::Caller(CallerError::BadCharter));
         }
         let ledger = open_ledger(&platform, &identity.charter, &settings, progress)?;
         let seed = || platform.entropy.seed().map_err(Error::Entropy);
@@ -168,13 +168,19 @@ impl Device {
     /// As [`Device::open`], for the founder of a new network, who has nothing to catch up on. The key must be
     /// a root of the charter, and the store hold nothing else. A root whose store was lost calls `open`.
     pub fn found(platform: Platform, identity: Identity, settings: Settings) -> Result<Self, Error> {
-        if !identity.charter.as_charter().ok_or(Error::BadCharter)?.roots.contains(&identity.signer.key()) {
-            return Err(Error::NotEntitled);
+        if !identity
+            .charter
+            .as_charter()
+            .ok_or(CallerError::BadCharter)?
+            .roots
+            .contains(&identity.signer.key())
+        {
+            return Err(Error::Caller(CallerError::NotEntitled));
         }
         let device = Self::open(platform, identity, settings)?;
         let view = device.store().view()?;
         if view.end() > 0 {
-            return Err(Error::NotEmpty);
+            return Err(Error::Caller(CallerError::NotEmpty));
         }
         device.store().mark_caught_up(&view)?;
         Ok(device)
@@ -356,7 +362,7 @@ fn open_ledger(
     progress: &mut dyn FnMut(u64, u64),
 ) -> Result<Ledger, Error> {
     let verified = fact::verify(charter.id(), std::slice::from_ref(charter)).into_iter().flatten().next();
-    let charter = verified.filter(|fact| fact.as_charter().is_some()).ok_or(Error::BadCharter)?;
+    let charter = verified.filter(|fact| fact.as_charter().is_some()).ok_or(CallerError::BadCharter)?;
     let options = settings.store(&charter, new_store_id(platform)?);
     Ok(Ledger::new(
         Store::open(platform.disk.clone(), charter.id(), options, progress)?,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{Error, Settings, Voucher, new_store_id, open_ledger};
+use super::{CallerError, Error, Settings, Voucher, new_store_id, open_ledger};
 use crate::fact::Fact;
 use crate::ingest::{Intake, Ledger, Refusal};
 use crate::platform::{Disk, Platform};
@@ -31,7 +31,7 @@ pub fn provision(
     progress: &mut dyn FnMut(u64, u64),
 ) -> Result<Fact, Error> {
     if !platform.disk.list().map_err(StoreError::from)?.is_empty() {
-        return Err(Error::NotEmpty);
+        return Err(Error::Caller(CallerError::NotEmpty));
     }
     let snapshot = Snapshot::open(snapshot)?;
     let voucher = Voucher::of(&snapshot)?;

@@ -110,7 +110,7 @@ impl Session {
         report.bytes_sent += self.prelude.bytes_sent;
         report.witnessed = self.witnessed.load(Ordering::Relaxed);
         if let Some(refusal) = self.prelude.refusal.filter(|_| report.peer.is_none()) {
-            report.outcome = Outcome::Refused;
+            (report.outcome, report.fault) = (Outcome::Refused, None);
             report.reason = Some(refusal.into());
         }
         report

@@ -18,6 +18,7 @@ use snow::types::{Cipher, Dh, Hash, Random};
 use snow::{Builder, HandshakeState, TransportState};
 use zeroize::Zeroizing;
 
+use super::Fault;
 use super::limits::{
     ANNOUNCEMENT_BYTES, FIRST_FLIGHT_BYTES, FIRST_OPTIONAL_MESSAGE, MAX_LIST, MAX_MESSAGE_BYTES,
     MAX_WAITING_BYTES, VERSIONS,
@@ -69,7 +70,7 @@ impl Offer {
     }
 }
 
-const UNENCODABLE: Failure = Failure::GaveUp("a message could not be encoded");
+const UNENCODABLE: Failure = Failure::GaveUp(Fault::Limit, "a message could not be encoded");
 
 /// A Noise static key that lasts while the device runs, so that the device's own key signs once instead of at
 /// every meeting.
@@ -359,7 +360,7 @@ impl Channel {
                 self.is_confirmed = self.side == Side::Dialer;
                 self.advance_handshake()
             }
-            NoiseState::Broken => Err(Failure::GaveUp("the link could not be secured")),
+            NoiseState::Broken => Err(Failure::GaveUp(Fault::Peer, "the link could not be secured")),
         }
     }
 

@@ -1,6 +1,7 @@
+use super::Fault;
 use crate::store::StoreError;
 
-/// Why a meeting ended early. It reaches the app only as the reason in a report.
+/// Why a meeting ended early. It reaches the app only as the reason and the fault in a report.
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
     #[error(transparent)]
@@ -9,14 +10,23 @@ pub enum Failure {
     Noise(#[from] snow::Error),
     #[error("the peer broke the protocol: {0}")]
     Protocol(&'static str),
-    #[error("{0}")]
-    GaveUp(&'static str),
+    #[error("{1}")]
+    GaveUp(Fault, &'static str),
 }
 
 impl Failure {
-    pub const NO_MEMORY: Self = Self::GaveUp("this device's meetings took too much memory; meet it again");
+    pub const NO_MEMORY: Self =
+        Self::GaveUp(Fault::Limit, "this device's meetings took too much memory; meet it again");
     pub const TOO_FAST: Self = Self::Protocol("it asks faster than it listens");
     pub const OUT_OF_TURN: Self = Self::Protocol("a message came out of turn");
+
+    pub fn fault(&self) -> Fault {
+        match self {
+            Self::Store(_) => Fault::Disk,
+            Self::Noise(_) | Self::Protocol(_) => Fault::Peer,
+            Self::GaveUp(fault, _) => *fault,
+        }
+    }
 }
 
 pub type Result<T, E = Failure> = std::result::Result<T, E>;

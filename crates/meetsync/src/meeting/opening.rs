@@ -9,6 +9,7 @@ use chacha20poly1305::aead::{Aead, Payload};
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit};
 use zeroize::Zeroizing;
 
+use super::Fault;
 use super::limits::ANNOUNCEMENT_BYTES;
 use super::{Failure, Result, Side};
 use crate::fact::MembersSecret;
@@ -19,7 +20,7 @@ pub const SEALED_BYTES: usize = NONCE_BYTES + ANNOUNCEMENT_BYTES + TAG_BYTES;
 pub const ECHO_BYTES: usize = TAG_BYTES;
 
 const FOREIGN: Failure =
-    Failure::GaveUp("the link is not secure; the peer may be of another network or version");
+    Failure::GaveUp(Fault::Peer, "the link is not secure; the peer may be of another network or version");
 
 type Nonce = [u8; NONCE_BYTES];
 

@@ -36,5 +36,6 @@ fn a_meeting_is_not_complete_if_the_store_fails_just_after_the_last_agreement() 
             }
         });
         assert_eq!(meeting.report.outcome, outcome);
+        assert_eq!(meeting.report.fault, fails.then_some(Fault::Disk));
     }
 }

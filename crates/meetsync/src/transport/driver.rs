@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::time::Duration;
 
 use crate::device::Session;
-use crate::meeting::{Outcome, Report};
+use crate::meeting::{Fault, Outcome, Report};
 
 /// All the facts in one read share one commit, so the larger the read, the faster a backlog goes. An honest peer
 /// has about this much in flight at most.
@@ -144,6 +144,7 @@ impl Driver {
         let mut report = self.session.finish();
         if report.outcome == Outcome::Cut {
             report.reason.get_or_insert_with(|| why_ended.into());
+            report.fault.get_or_insert(Fault::Link);
         }
         report
     }

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use itertools::Itertools;
 use meetsync::device::{Broadcast, Heard};
 use meetsync::fact::{Fact, Guardians, Role};
-use meetsync::{Device, Error, Identity, Settings};
+use meetsync::{CallerError, Device, Error, Identity, Settings};
 use meetsync_testkit::network::{give, is_revoked};
 use meetsync_testkit::{Member, Network, key, roots};
 use proptest::prelude::*;
@@ -112,7 +112,7 @@ fn a_sender_without_the_enrollment_sends_the_whole_revocation() {
         net.new_device(tablet).hear_datagram(&datagram).unwrap(),
         Heard::Revoked { key: tablet.key() }
     );
-    assert!(matches!(sender.datagram(&admin.key(), 999), Err(Error::NotRevoked(_))));
+    assert!(matches!(sender.datagram(&admin.key(), 999), Err(Error::Caller(CallerError::NotRevoked(_)))));
 }
 
 #[test]

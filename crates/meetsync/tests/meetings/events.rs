@@ -8,7 +8,7 @@ use meetsync::device::Staleness;
 use meetsync::device::events::{Event, Watcher};
 use meetsync::fact::{Fact, Role};
 use meetsync::platform::{Disk, MemoryDisk};
-use meetsync::{Device, Error, Platform, Settings};
+use meetsync::{CallerError, Device, Error, Platform, Settings};
 use meetsync_testkit::Network;
 use meetsync_testkit::network::{give, settings};
 
@@ -52,7 +52,7 @@ fn revocations_and_live_rosters_are_reported_once() {
     assert_eq!(drain(&mut watcher), []);
 
     assert_eq!(drain(&mut device.watch_from(cursor).unwrap())[0], revoked);
-    assert!(matches!(device.watch_from(cursor + 1), Err(Error::UnknownCursor)));
+    assert!(matches!(device.watch_from(cursor + 1), Err(Error::Caller(CallerError::UnknownCursor))));
 }
 
 #[test]

@@ -8,7 +8,7 @@ use itertools::Itertools;
 use meetsync::device::{Provenance, Staleness, provision};
 use meetsync::fact::{Fact, Role};
 use meetsync::platform::{Disk, MemoryDisk};
-use meetsync::{Device, Error, Identity, Platform, Settings};
+use meetsync::{CallerError, Device, Error, Identity, Platform, Settings};
 use meetsync_testkit::network::give;
 use meetsync_testkit::{Member, Network, roots, scope};
 use rand::SeedableRng;
@@ -170,5 +170,8 @@ fn only_a_store_that_was_made_with_the_key_and_has_lost_nothing_needs_no_confirm
 fn a_key_cannot_join_on_a_store_that_is_there() {
     let (platform, identity) = (Network::new().platform(), roots()[1].identity());
     Device::open(platform.clone(), identity.clone(), Settings::default()).unwrap();
-    assert!(matches!(Device::join(platform, identity, Settings::default()), Err(Error::NotEmpty)));
+    assert!(matches!(
+        Device::join(platform, identity, Settings::default()),
+        Err(Error::Caller(CallerError::NotEmpty))
+    ));
 }

@@ -8,7 +8,7 @@ use itertools::Itertools;
 use meetsync::device::{Broadcast, Heard};
 use meetsync::fact::{Fact, Guardians, Role, Signer};
 use meetsync::platform::work;
-use meetsync::{Device, Error};
+use meetsync::{Device, DiskError, Error};
 use meetsync_testkit::network::{give, is_revoked};
 use meetsync_testkit::{FaultyDisk, Member, Network, members_secret};
 use proptest::prelude::*;
@@ -248,7 +248,7 @@ fn a_revocation_that_the_disk_cannot_hold_is_not_acknowledged_and_ends_the_yes()
     assert!(says_yes(&victim, thief));
     disk.fill_up();
     let heard = victim.hear_datagram(&whole(&net.revoke(&net.teams[0][0], thief)));
-    assert!(matches!(heard, Err(Error::DiskFull)), "{heard:?}");
+    assert!(matches!(heard, Err(Error::Disk(DiskError::Full))), "{heard:?}");
     assert!(!says_yes(&victim, thief));
 }
 

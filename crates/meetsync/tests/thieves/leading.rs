@@ -1,11 +1,11 @@
 //! What a leader asks, and when it stops, as a follower that is played by hand sees it.
 
-use meetsync::Settings;
 use meetsync::fact::{Fact, Role};
 use meetsync::meeting::Side;
 use meetsync::meeting::wire::{Ask, Bound, Contents, Estimator, Items, List, Message};
 use meetsync::store::address::{self, Span, Tier};
 use meetsync::store::sums::{Counts, Sketch};
+use meetsync::{Fault, Report, Settings};
 use meetsync_testkit::Network;
 use meetsync_testkit::network::settings;
 
@@ -111,7 +111,8 @@ fn endless_parts_fill_a_queue_that_is_bounded_and_counted() {
     for (meeting_memory_bytes, is_enough) in [(1 << 20, true), (200 << 10, false)] {
         let mut call = following(&net, &[], Settings { meeting_memory_bytes, ..settings() });
         follow(&mut call, 200, |ask| parts(ask, vec![huge(); 250]));
-        let reason = call.session.finish().reason;
+        let Report { reason, fault, .. } = call.session.finish();
+        assert_eq!(fault, (!is_enough).then_some(Fault::Limit));
         assert_eq!(
             reason.as_ref().map(|why| why.contains("memory")),
             (!is_enough).then_some(true),

@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use indicatif::{HumanBytes, HumanCount};
 use meetsync::platform::Folder;
-use meetsync::{Device, Error, Intake, Platform, Provenance, Refusal, Settings, Standing, Status};
+use meetsync::{
+    CallerError, Device, DiskError, Error, Intake, Platform, Provenance, Refusal, Settings, Standing, Status,
+};
 use meetsync_admin::{Audit, DeviceExt, SnapshotInfo};
 use meetsync_cli::FolderError;
 use meetsync_cli::api::Activity;
@@ -142,11 +144,11 @@ fn copy_pending_facts(from: &Device, to: &Device) -> std::result::Result<(), Err
 
 fn unusable(snapshot: &Path, error: Error) -> Failure {
     let why = match error {
-        Error::Damaged(what) => what,
-        Error::StoreTooOld(_) => "it is from before the first release of meetsync".into(),
-        Error::StoreTooNew(_) => "a later release of meetsync wrote it".into(),
-        Error::Refused(Refusal::DiskFull) => return Error::DiskFull.into(),
-        Error::Refused(refusal) => format!("a fact in it was refused: {refusal}"),
+        Error::Disk(DiskError::Damaged(what)) => what,
+        Error::Disk(DiskError::FormatTooOld(_)) => "it is from before the first release of meetsync".into(),
+        Error::Disk(DiskError::FormatTooNew(_)) => "a later release of meetsync wrote it".into(),
+        Error::Caller(CallerError::Refused(Refusal::DiskFull)) => return Error::Disk(DiskError::Full).into(),
+        Error::Caller(CallerError::Refused(refusal)) => format!("a fact in it was refused: {refusal}"),
         error => return error.into(),
     };
     Failure::Usage(format!("{} is not a sound snapshot ({why}); take or copy it again", snapshot.display()))

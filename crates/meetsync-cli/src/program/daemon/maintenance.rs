@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use meetsync::DiskError;
 use meetsync_admin::DeviceExt;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -54,7 +55,9 @@ pub fn work(node: &Node) -> Result<(), meetsync::Error> {
 
 /// A store that could not be checked against the second copy answers nothing, so that is too urgent for the timer.
 pub fn retry_if_unusable(node: &Node) -> Result<(), meetsync::Error> {
-    while matches!(node.device.inspect(), Err(meetsync::Error::Disk(_))) && node.device.maintain()? {}
+    while matches!(node.device.inspect(), Err(meetsync::Error::Disk(DiskError::Io(_))))
+        && node.device.maintain()?
+    {}
     Ok(())
 }
 

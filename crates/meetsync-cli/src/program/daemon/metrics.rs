@@ -6,7 +6,7 @@ use std::time::Instant;
 use axum::extract::{MatchedPath, Request, State};
 use axum::middleware::Next;
 use axum::response::Response;
-use meetsync::{Outcome, Report, Side, Standing};
+use meetsync::{DiskError, Outcome, Report, Side, Standing};
 use meetsync_admin::DeviceExt;
 use meetsync_cli::api::{self, ApiError, ErrorCode};
 use prometheus_client::encoding::{EncodeLabelSet, text};
@@ -106,7 +106,7 @@ type Reading = (&'static str, &'static str, u64);
 /// A damaged store is when metrics are wanted most, so it only leaves some out.
 fn gauges(node: &Node) -> Result<Vec<Reading>, ApiError> {
     let stored = match store_gauges(node) {
-        Err(meetsync::Error::Damaged(_)) => Vec::new(),
+        Err(meetsync::Error::Disk(DiskError::Damaged(_))) => Vec::new(),
         stored => stored?,
     };
     let always = vec![

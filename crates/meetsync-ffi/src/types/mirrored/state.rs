@@ -2,7 +2,7 @@
 
 use meetsync::fact::{Date, FactId, Key, NetworkId, Scope};
 use meetsync::transport::Hint;
-use meetsync::{AllowanceWarning, Event, Outcome, Report, Side, Staleness, Standing, Status};
+use meetsync::{AllowanceWarning, Event, Fault, Outcome, Report, Side, Staleness, Standing, Status};
 
 /// Why a device refuses a privileged request. With the first four it refuses all of them.
 #[uniffi::remote(Enum)]
@@ -122,11 +122,25 @@ enum Outcome {
     Refused,
 }
 
+#[uniffi::remote(Enum)]
+enum Fault {
+    /// The peer broke the protocol, or is of another network.
+    Peer,
+    /// The link went down, or nothing moved on it for too long.
+    Link,
+    /// This device's disk failed, or its store was damaged or rewritten meanwhile.
+    Disk,
+    /// This device reached a limit of its own, such as the memory for meetings.
+    Limit,
+}
+
 #[uniffi::remote(Record)]
 struct Report {
     outcome: Outcome,
     /// Why it was not complete, where that is known.
     reason: Option<String>,
+    /// Who or what is at fault, if it was cut and that is known.
+    fault: Option<Fault>,
     /// The key that the peer proved. Without one this was no meeting: the caller may have been a recording.
     peer: Option<Key>,
     /// Whether anything that was agreed counts for this device's answers.

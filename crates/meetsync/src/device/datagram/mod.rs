@@ -12,7 +12,7 @@ use std::collections::HashMap;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::{Device, Error};
+use super::{CallerError, Device, DiskError, Error};
 use crate::fact::{Fact, Key};
 use crate::ingest::{Obstacle, Refusal};
 use crate::store::View;
@@ -93,7 +93,7 @@ impl Device {
     fn hear_first(&self, key: Key, revocation: Fact) -> Result<Heard, Error> {
         let delivery = self.0.ledger.deliver(&[vec![revocation]], || {})?.pop().unwrap_or_default();
         match delivery.obstacle {
-            Some(Obstacle::Refused(Refusal::DiskFull)) => Err(Error::DiskFull),
+            Some(Obstacle::Refused(Refusal::DiskFull)) => Err(Error::Disk(DiskError::Full)),
             Some(_) => Ok(Heard::Invalid),
             None if delivery.new > 0 => Ok(Heard::Revoked { key }),
             // A meeting has revoked it, or cut it off, in the meantime.
@@ -116,7 +116,7 @@ impl Device {
 
     /// The stored revocation of `key`, and its substitute if it has one.
     fn packed_revocations(&self, view: &View, key: &Key) -> Result<Vec<Packed>, Error> {
-        let stored = view.revocation(key)?.ok_or(Error::NotRevoked(*key))?;
+        let stored = view.revocation(key)?.ok_or(CallerError::NotRevoked(*key))?;
         let mut all = vec![packing::pack(view, &stored)?];
         if let Some(bytes) = self.0.substitutes.get(key)
             && let Unpacked::Revocation(_, _, substitute) = packing::unpack(view, &bytes)?

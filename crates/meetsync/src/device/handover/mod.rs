@@ -13,7 +13,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::answers::Grounds;
-use super::{ConsentRefusal, Device, Error, WhenStale};
+use super::{CallerError, ConsentRefusal, Device, Error, WhenStale};
 use crate::fact::limits::MAX_CHAIN;
 use crate::fact::{Author, Body, Enrollment, Fact, Key, Role, Scope};
 use crate::ticket::Invitation;
@@ -125,7 +125,7 @@ impl Device {
         let mut grants = live_chains(trust, &own)?.concat();
         grants.retain(|grant| grant.role == Role::Admin && !grant.subtree().contains(leaver));
         if grants.is_empty() || *leaver == own || !grounds.verdict(leaver, None)?.value {
-            return Err(Error::NotEntitled);
+            return Err(Error::Caller(CallerError::NotEntitled));
         }
         let leavers_grants = trust.live_grants(leaver)?;
         let (theirs, ours) =

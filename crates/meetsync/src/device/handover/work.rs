@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use itertools::Itertools;
 
-use crate::Error;
 use crate::fact::{Body, Date, Enrollment, Fact, FactId, Key, Notice, Role, Roster, Scope};
 use crate::store::Subtree;
 use crate::store::address::notices_and_unknown;
 use crate::trust::{Grant, Trust};
+use crate::{CallerError, Error};
 
 /// A successor is shown each key and team once. This many further facts may come with them: notices, more enrollments
 /// of a key, more rosters of a team. A stolen leaver could otherwise have its flood copied, and so outlast it.
@@ -52,8 +52,11 @@ impl Work {
 
     fn of(trust: &Trust, author: &Key, grants: &[Grant], mut room: usize) -> Result<Self, Error> {
         let (mut work, mut revoked) = (Self::default(), BTreeSet::new());
-        let mut count_unlisted =
-            |facts: usize| room.checked_sub(facts).map(|left| room = left).ok_or(Error::TooMuchToTakeOver);
+        let mut count_unlisted = |facts: usize| {
+            room.checked_sub(facts)
+                .map(|left| room = left)
+                .ok_or(Error::Caller(CallerError::TooMuchToTakeOver))
+        };
         for record in trust.view().enrollments_by(author)? {
             let fact = record?.fact;
             let Some(enrollment) = fact.as_enrollment().filter(|_| fact.author() == *author) else {

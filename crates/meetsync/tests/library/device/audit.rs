@@ -1,8 +1,8 @@
 //! The audit can fail, and its digests say what they should. The trust tests check its counts.
 
-use meetsync::Error;
 use meetsync::fact::Role;
 use meetsync::trust::Standing;
+use meetsync::{DiskError, Error};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::roots;
 
@@ -78,7 +78,10 @@ fn damage_to_a_running_devices_index_is_found_even_where_it_is_cached() {
             tamper::contents(&*phone.disk).into_iter().filter(|(name, _)| name.starts_with("index-"));
         let (name, bytes) = indexes.max_by_key(|(_, bytes)| bytes.len()).unwrap();
         tamper::flip_bit(&*phone.disk, &name, bytes.len() - from_end);
-        assert!(matches!(phone.audit(&mut |_, _| {}), Err(Error::Damaged(_))), "{from_end} from the end");
+        assert!(
+            matches!(phone.audit(&mut |_, _| {}), Err(Error::Disk(DiskError::Damaged(_)))),
+            "{from_end} from the end"
+        );
         phone.tidy();
         assert_eq!(phone.sound_audit(), expected);
     }

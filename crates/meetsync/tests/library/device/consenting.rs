@@ -3,7 +3,7 @@
 use meetsync::device::{ConsentRefusal, WhenStale};
 use meetsync::fact::{Guardians, Role};
 use meetsync::ticket::{Invitation, TicketError};
-use meetsync::{Device, Error};
+use meetsync::{CallerError, Device, Error};
 use meetsync_testkit::link::meet;
 use meetsync_testkit::{Member, key, roots};
 
@@ -17,7 +17,7 @@ fn invitation_of(sponsor: &Member) -> Invitation {
 fn refusal(device: &Device, invitation: &Invitation) -> ConsentRefusal {
     let ask_owner = || panic!("the owner was asked");
     match device.consent(invitation, invitation.guardians.clone(), WhenStale::SignAnyway, ask_owner) {
-        Err(Error::NoConsent(refusal)) => refusal,
+        Err(Error::Caller(CallerError::NoConsent(refusal))) => refusal,
         other => panic!("{other:?}"),
     }
 }
@@ -32,7 +32,7 @@ fn a_second_sponsor_gets_a_consent_only_from_a_fresh_device_whose_owner_agrees()
 
     assert!(matches!(consent(true), Err(Error::Stale(_))));
     meet(&phone, &sponsor);
-    assert!(matches!(consent(false), Err(Error::NoConsent(ConsentRefusal::NotAgreed))));
+    assert!(matches!(consent(false), Err(Error::Caller(CallerError::NoConsent(ConsentRefusal::NotAgreed)))));
     sponsor.enroll(consent(true).unwrap(), Role::Device, None, WhenStale::Refuse).unwrap();
 }
 

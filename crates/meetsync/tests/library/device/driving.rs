@@ -4,10 +4,10 @@ use std::os::unix::net::UnixStream;
 use std::thread;
 use std::time::Duration;
 
-use meetsync::Device;
 use meetsync::fact::Role;
 use meetsync::meeting::{Outcome, Report, Side};
 use meetsync::transport::{Driver, Hint, Next};
+use meetsync::{Device, Fault};
 use meetsync_testkit::Member;
 use meetsync_testkit::link::meet;
 
@@ -54,7 +54,12 @@ fn a_cut_meeting_says_why() {
     let limited = Driver::new(device.meet(Side::Dialer).unwrap(), Some(Duration::ZERO));
     assert_eq!(limited.run(&near, |_| {}).reason.unwrap(), "its time was up");
     drop(far);
-    assert_eq!(driver(&device, Side::Dialer).run(&near, |_| {}).reason.unwrap(), "the link went down");
+    let report = driver(&device, Side::Dialer).run(&near, |_| {});
+    assert_eq!((report.reason.as_deref(), report.fault), (Some("the link went down"), Some(Fault::Link)));
+
+    let mut listener = device.meet(Side::Listener).unwrap();
+    listener.receive(&[7; 100_000]);
+    assert_eq!(listener.finish().fault, Some(Fault::Peer));
 }
 
 #[tokio::test]

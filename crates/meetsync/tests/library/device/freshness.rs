@@ -7,7 +7,7 @@ use meetsync::device::{Staleness, WhenStale};
 use meetsync::fact::{Consent, Guardians, Role};
 use meetsync::meeting::Outcome;
 use meetsync::platform::Folder;
-use meetsync::{Error, Settings};
+use meetsync::{DiskError, Error, Settings};
 use meetsync_testkit::link::meet;
 use meetsync_testkit::{Member, roots, scope};
 
@@ -155,8 +155,8 @@ fn a_device_that_lost_a_revocation_answers_nothing_until_a_peer_has_brought_it_b
 
     // The index still knows of it, so the damage is found only when the fact is read.
     assert!(!phone.is_trusted(&tablet.key()).unwrap());
-    assert!(matches!(phone.fact(&revocation.id()), Err(Error::Damaged(_))));
-    assert!(matches!(phone.is_trusted(&tablet.key()), Err(Error::Damaged(_))));
+    assert!(matches!(phone.fact(&revocation.id()), Err(Error::Disk(DiskError::Damaged(_)))));
+    assert!(matches!(phone.is_trusted(&tablet.key()), Err(Error::Disk(DiskError::Damaged(_)))));
     phone.tidy();
     assert_eq!(staleness(&phone), Some(Staleness::NotCaughtUp));
     meet(&phone, &peer);

@@ -1,10 +1,10 @@
 //! An admin leaves, and its keys go to a successor. The thieves here try to make devices sign by themselves.
 
-use meetsync::Error;
 use meetsync::device::{ConsentRefusal, WhenStale};
 use meetsync::fact::{Body, Consent, Fact, Guardians, Key, Role};
 use meetsync::ticket::Invitation;
 use meetsync::trust::Standing;
+use meetsync::{CallerError, Error};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::link::meet;
 use meetsync_testkit::{Member, key, roots, scope, secret};
@@ -204,8 +204,14 @@ fn the_keys_of_a_revoked_leaver_are_not_handed_over() {
     meet(&region.phone(&region.root), &successor);
     let revocation = [region.root.revoke(&region.leaver)];
     let (successor, admin) = (successor.holding(&revocation), admin.holding(&revocation));
-    assert!(matches!(successor.take_over(&region.leaver.key(), &[admin.key()]), Err(Error::NotEntitled)));
-    assert!(matches!(region.consent(&admin), Err(Error::NoConsent(ConsentRefusal::NotEnrolled))));
+    assert!(matches!(
+        successor.take_over(&region.leaver.key(), &[admin.key()]),
+        Err(Error::Caller(CallerError::NotEntitled))
+    ));
+    assert!(matches!(
+        region.consent(&admin),
+        Err(Error::Caller(CallerError::NoConsent(ConsentRefusal::NotEnrolled)))
+    ));
 }
 
 #[test]
@@ -222,7 +228,10 @@ fn a_successor_that_would_fall_too_or_cannot_enroll_the_key_gets_no_consent() {
             WhenStale::SignAnyway,
             ask_owner,
         );
-        assert!(matches!(refused, Err(Error::NoConsent(ConsentRefusal::UnfitSuccessor))), "{refused:?}");
+        assert!(
+            matches!(refused, Err(Error::Caller(CallerError::NoConsent(ConsentRefusal::UnfitSuccessor)))),
+            "{refused:?}"
+        );
     }
 }
 
@@ -350,7 +359,7 @@ fn a_stolen_leaver_cannot_hide_a_flood_behind_the_plan() {
         let outcome = successor.take_over(&key("leaver"), &[admin.key()]);
         assert_eq!(successor.status().unwrap().facts - before, 0, "{outcome:?}");
         for outcome in [outcome, successor.plan_takeover(&key("leaver"))] {
-            assert!(matches!(outcome, Err(Error::TooMuchToTakeOver)));
+            assert!(matches!(outcome, Err(Error::Caller(CallerError::TooMuchToTakeOver))));
         }
     }
 }

@@ -7,7 +7,7 @@ use meetsync::fact::{Key, MembersSecret, Role, SecretKey, SignError, Signature, 
 use meetsync::meeting::{Outcome, Side};
 use meetsync::platform::MemoryDisk;
 use meetsync::ticket::Welcome;
-use meetsync::{Device, Error, Identity, Platform};
+use meetsync::{CallerError, Device, Error, Identity, Platform};
 use meetsync_testkit::link::meet;
 use meetsync_testkit::{Member, members_secret, roots};
 
@@ -137,7 +137,7 @@ fn a_wrong_secret_is_refused() {
     let members_secret = Some(MembersSecret::from_bytes([2; 32]));
     assert!(matches!(
         open(Identity { members_secret: members_secret.clone(), ..root.identity() }),
-        Err(Error::BadCharter)
+        Err(Error::Caller(CallerError::BadCharter))
     ));
     let forged = Credentials { charter: root.charter.clone(), chain: Vec::new(), members_secret };
     assert_eq!(Credentials::decode(&forged.encode()), Err(CredentialsError::Damaged));

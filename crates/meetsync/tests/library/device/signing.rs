@@ -1,10 +1,10 @@
 //! Signing with a device's own key.
 
-use meetsync::Error;
-use meetsync::device::WhenStale::SignAnyway;
-use meetsync::device::{Terms, WhenStale};
+use meetsync::device::Terms;
+use meetsync::device::WhenStale::{self, SignAnyway};
 use meetsync::fact::{Consent, Enrollment, Guardians, Role};
 use meetsync::trust::Standing;
+use meetsync::{CallerError, Error};
 use meetsync_testkit::{key, roots, scope};
 
 use crate::support::Phone;
@@ -18,7 +18,7 @@ fn guardians_revoke_an_admin_once_a_quorum_has_signed() {
 
     let plan = first.plan_revocation(admin.key()).unwrap();
     assert_eq!(plan.cosignatures_needed, 1);
-    assert!(matches!(first.revoke(&plan, Vec::new()), Err(Error::Refused(_))));
+    assert!(matches!(first.revoke(&plan, Vec::new()), Err(Error::Caller(CallerError::Refused(_)))));
     first.revoke(&plan, vec![second.cosign(&plan).unwrap()]).unwrap();
     assert_eq!(
         [admin.key(), first.key()].map(|key| first.standing(key)),
@@ -33,7 +33,7 @@ fn a_revocation_for_later_is_checked_but_not_stored_and_works_on_any_device() {
     let [ana, ben] = ["ana", "ben"].map(|name| Phone::of(&admin.enroll(name, Role::Device, "n")));
     let (plan, held) = (ana.plan_revocation(admin.key()).unwrap(), ana.sound_audit());
 
-    assert!(matches!(ana.revoke_later(&plan, Vec::new()), Err(Error::Refused(_))));
+    assert!(matches!(ana.revoke_later(&plan, Vec::new()), Err(Error::Caller(CallerError::Refused(_)))));
     let paper = ana.revoke_later(&plan, vec![ben.cosign(&plan).unwrap()]).unwrap();
     assert_eq!(ana.sound_audit().valid_digest, held.valid_digest);
     assert_eq!(Phone::of(&other).holding(&paper).standing(admin.key()), Standing::Revoked);
@@ -49,8 +49,8 @@ fn a_device_signs_under_an_enrollment_that_is_live_and_wide_enough() {
 
     let [one, two] = [sign("n/a").unwrap(), sign("n/a").unwrap()];
     assert_eq!((one.via(), two.as_roster().unwrap().version), (Some(ways[1].enrollment().id()), 2));
-    assert!(matches!(sign("s"), Err(Error::NotEntitled)));
-    assert!(matches!(phone.plan_revocation(key("stranger")), Err(Error::UnknownKey(_))));
+    assert!(matches!(sign("s"), Err(Error::Caller(CallerError::NotEntitled))));
+    assert!(matches!(phone.plan_revocation(key("stranger")), Err(Error::Caller(CallerError::UnknownKey(_)))));
 }
 
 /// It would conflict with the thief's, and outlive it as a version that nothing can follow.
@@ -61,7 +61,7 @@ fn no_roster_follows_the_last_version_unasked() {
     let phone = Phone::of(&root).holding(&[thief.enrollment(), thief.roster("n", u64::MAX, &[])]);
     let sign = || phone.sign_roster(scope("n"), None, vec![root.key()], SignAnyway);
 
-    assert!(matches!(sign(), Err(Error::NoNextVersion)));
+    assert!(matches!(sign(), Err(Error::Caller(CallerError::NoNextVersion))));
     phone.add(&[root.revoke(&thief)]);
     assert_eq!(sign().unwrap().as_roster().unwrap().version, 1);
 }
@@ -73,7 +73,7 @@ fn a_revocation_without_the_consent_that_it_needs_is_an_error() {
     let plan = Phone::of(&root).holding(&[tablet.enrollment()]).plan_revocation(tablet.key()).unwrap();
     let wiped = Phone::of(&root);
 
-    assert!(matches!(wiped.revoke(&plan, Vec::new()), Err(Error::UnknownKey(_))));
+    assert!(matches!(wiped.revoke(&plan, Vec::new()), Err(Error::Caller(CallerError::UnknownKey(_)))));
     assert_eq!(wiped.status().unwrap().pending_facts, 0);
 }
 
@@ -99,7 +99,10 @@ fn a_sponsor_raises_an_allowance_without_the_key_and_changes_nothing_else() {
     assert_eq!(raised.as_enrollment(), Some(&expected));
     assert_eq!(raise(&sponsor, 20).unwrap(), raised, "it is never lowered");
 
-    assert!(matches!(raise(&Phone::of(&second).holding(&[first]), 99), Err(Error::NotEntitled)));
+    assert!(matches!(
+        raise(&Phone::of(&second).holding(&[first]), 99),
+        Err(Error::Caller(CallerError::NotEntitled))
+    ));
     sponsor.revoke(&sponsor.plan_revocation(tablet.key()).unwrap(), Vec::new()).unwrap();
-    assert!(matches!(raise(&sponsor, 99), Err(Error::NotEntitled)));
+    assert!(matches!(raise(&sponsor, 99), Err(Error::Caller(CallerError::NotEntitled))));
 }

@@ -6,7 +6,7 @@ use meetsync::device::{Provenance, provision};
 use meetsync::fact::{Fact, FactId, Role};
 use meetsync::platform::{Disk, MemoryDisk};
 use meetsync::trust::Standing;
-use meetsync::{Device, Error, Platform, Settings};
+use meetsync::{Device, DiskError, Error, Platform, Settings};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::{FaultyDisk, key, roots};
 
@@ -113,7 +113,7 @@ fn reads_that_fail_from_any_point_on_lose_nothing() {
             disk.time_out(good, bad);
             let opened =
                 Device::open(Platform::on(Arc::new(disk.clone())), roots()[0].identity(), settings());
-            assert!(matches!(opened, Ok(_) | Err(Error::Disk(_))), "after {good} reads");
+            assert!(matches!(opened, Ok(_) | Err(Error::Disk(DiskError::Io(_)))), "after {good} reads");
             disk.stop_failing();
             if !disk.has_failed() {
                 break;
@@ -132,7 +132,7 @@ fn a_disk_that_fills_up_at_any_write_loses_nothing() {
         let disk = FaultyDisk::holding(tamper::contents(&*old_store()));
         disk.fail_writes_after(writes, std::io::ErrorKind::StorageFull);
         let opened = Device::open(Platform::on(Arc::new(disk.clone())), roots()[0].identity(), settings());
-        assert!(matches!(opened, Ok(_) | Err(Error::DiskFull)), "after {writes} writes");
+        assert!(matches!(opened, Ok(_) | Err(Error::Disk(DiskError::Full))), "after {writes} writes");
         worked_unpacked |= opened.is_ok_and(|device| device.status().is_ok()) && !is_packed(&disk);
         disk.stop_failing();
         if !disk.has_failed() {

@@ -10,7 +10,7 @@ use meetsync::ingest::Allowances;
 use meetsync::platform::{Disk, Folder, MemoryDisk};
 use meetsync::store::Subtree;
 use meetsync::trust::Standing;
-use meetsync::{Device, Error, Platform, STORE_FORMAT, Settings};
+use meetsync::{Device, DiskError, Error, Platform, STORE_FORMAT, Settings};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::{Member, key, roots};
 
@@ -167,7 +167,7 @@ fn relabelled(format: u32) -> Image {
 fn the_store_of_a_later_release_is_refused_and_left_alone() {
     let (later, disk) = (STORE_FORMAT + 1, tamper::disk_with(relabelled(STORE_FORMAT + 1)));
     let opened = Device::open(Platform::on(disk.clone()), roots()[0].identity(), settings());
-    assert!(matches!(opened, Err(Error::StoreTooNew(format)) if format == later));
+    assert!(matches!(opened, Err(Error::Disk(DiskError::FormatTooNew(format))) if format == later));
     assert!(tamper::contents(&*disk) == relabelled(later));
 }
 
@@ -177,7 +177,7 @@ fn an_old_store_with_a_damaged_fact_is_repaired_and_has_not_caught_up() {
     let (segment, offset) = tamper::locate(&*disk, &facts[11]);
     tamper::flip_bit(&*disk, &segment, offset);
     let phone = Phone::on(disk, &roots()[0], settings());
-    assert!(matches!(phone.audit(&mut |_, _| {}), Err(Error::Damaged(_))));
+    assert!(matches!(phone.audit(&mut |_, _| {}), Err(Error::Disk(DiskError::Damaged(_)))));
     phone.tidy();
     let status = phone.status().unwrap();
     assert_eq!((status.caught_up, status.facts), (false, facts.len() as u64));

@@ -1,8 +1,8 @@
 //! Damage is found, never answered from, and mended.
 
-use meetsync::Error;
 use meetsync::fact::Fact;
 use meetsync::platform::Disk;
+use meetsync::{DiskError, Error};
 use meetsync_admin::DeviceExt;
 
 use super::{assert_holds, fill, history};
@@ -42,7 +42,7 @@ fn assert_right_or_silent(phone: &Phone, whole: &Phone, facts: &[Fact]) {
     for fact in facts {
         match phone.fact(&fact.id()) {
             Ok(held) => assert_eq!(held.as_ref(), Some(fact)),
-            Err(error) => assert!(matches!(error, Error::Damaged(_))),
+            Err(error) => assert!(matches!(error, Error::Disk(DiskError::Damaged(_)))),
         }
         let key = fact.as_enrollment().map_or(fact.author(), |enrollment| enrollment.key);
         assert!(phone.explain(&key, None).ok().is_none_or(|found| found.standing == whole.standing(key)));
@@ -77,7 +77,7 @@ fn a_log_from_another_history_that_ends_at_the_same_byte() {
         disk.create(&name).unwrap().write_at(&bytes, 0).unwrap();
     }
     let phone = Phone::on(disk, &root, settings());
-    assert!(matches!(phone.fact(&facts[0].id()), Err(Error::Damaged(_))));
+    assert!(matches!(phone.fact(&facts[0].id()), Err(Error::Disk(DiskError::Damaged(_)))));
     phone.tidy();
     assert!(!phone.status().unwrap().caught_up);
 }

@@ -6,7 +6,7 @@ use meetsync::device::{Provenance, provision};
 use meetsync::fact::{Fact, Role};
 use meetsync::platform::{Disk, MemoryDisk};
 use meetsync::trust::Standing;
-use meetsync::{Device, Error, Platform};
+use meetsync::{Device, DiskError, Error, Platform};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::{FaultyDisk, Member};
 
@@ -50,7 +50,10 @@ fn check_every_read(
             phone.tidy();
             assert_holds(&phone, facts);
             assert!(phone.status().unwrap().caught_up, "an outage at read {first} passed for a loss");
-            assert!(matches!(result, Ok(()) | Err(Error::Disk(_))), "at read {first}: {result:?}");
+            assert!(
+                matches!(result, Ok(()) | Err(Error::Disk(DiskError::Io(_)))),
+                "at read {first}: {result:?}"
+            );
         }
     }
 }
@@ -74,8 +77,8 @@ fn reads_that_time_out_cost_no_acknowledged_revocation() {
         assert_holds(&phone, &facts);
         assert_eq!(phone.standing(stolen.key()), Standing::Revoked);
         assert_eq!(mended, None);
-        assert!(matches!(answer, Ok(Some(_)) | Err(Error::Disk(_))), "{answer:?}");
-        assert!(matches!(tidied, Ok(()) | Err(Error::Disk(_))), "{tidied:?}");
+        assert!(matches!(answer, Ok(Some(_)) | Err(Error::Disk(DiskError::Io(_)))), "{answer:?}");
+        assert!(matches!(tidied, Ok(()) | Err(Error::Disk(DiskError::Io(_)))), "{tidied:?}");
     }
 }
 
@@ -160,7 +163,10 @@ fn a_bad_sector_is_named_and_revocations_are_still_taken() {
     disk.spoil(&segment, offset);
 
     for error in [phone.fact(&hidden.id()).unwrap_err(), phone.audit(&mut |_, _| {}).unwrap_err()] {
-        assert!(matches!(error, Error::Disk(_)) && error.to_string().contains(&segment), "{error}");
+        assert!(
+            matches!(error, Error::Disk(DiskError::Io(_))) && error.to_string().contains(&segment),
+            "{error}"
+        );
     }
     let news = [stolen.enrollment(), root.revoke(&stolen)];
     let phone = phone.holding(&news).restart();

@@ -8,7 +8,7 @@ use itertools::Itertools;
 use meetsync::fact::{Fact, Role};
 use meetsync::ingest::{Intake, Refusal};
 use meetsync::platform::Folder;
-use meetsync::{Device, Error, Platform, Settings};
+use meetsync::{CallerError, Device, Error, Platform, Settings};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::Member;
 
@@ -56,7 +56,7 @@ fn another_networks_store_is_refused_and_left_alone() {
     let disk = fill(Phone::of(&root), &facts).disk;
     let before = tamper::contents(&*disk);
     let opened = Device::open(Platform::on(disk.clone()), Member::founder("other").identity(), settings());
-    assert!(matches!(opened, Err(Error::ForeignStore)));
+    assert!(matches!(opened, Err(Error::Caller(CallerError::ForeignStore))));
     assert!(tamper::contents(&*disk) == before);
 }
 
@@ -91,7 +91,7 @@ fn a_cursor_goes_on_where_it_stopped_across_a_restart() {
     let phone = fill(phone, &facts[20..]).restart();
     assert_eq!(arrivals(&phone, &mut cursor, 100), facts[20..]);
     for stray in [1, cursor - 1, cursor + 1, u64::MAX] {
-        assert!(matches!(phone.arrivals(stray, 1), Err(Error::UnknownCursor)));
+        assert!(matches!(phone.arrivals(stray, 1), Err(Error::Caller(CallerError::UnknownCursor))));
     }
     assert_holds(&phone, &facts);
 }

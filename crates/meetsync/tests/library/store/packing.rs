@@ -4,11 +4,11 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use meetsync::Error;
 use meetsync::device::WhenStale;
 use meetsync::fact::limits::{MAX_GUARDIANS, MAX_LABEL_BYTES, MAX_SCOPE_BYTES};
 use meetsync::fact::{Body, Consent, Enrollment, Fact, FactId, Guardians, Key, Role, Roster};
 use meetsync::platform::{Disk, MemoryDisk};
+use meetsync::{DiskError, Error};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::{FaultyDisk, Member, key, roots, scope, secret};
 use proptest::prelude::*;
@@ -104,10 +104,10 @@ impl Scene {
         for fact in &self.facts {
             match phone.fact(&fact.id()) {
                 Ok(held) => assert_eq!(held.as_ref().map(Fact::bytes), Some(fact.bytes())),
-                Err(error) => assert!(matches!(error, Error::Damaged(_))),
+                Err(error) => assert!(matches!(error, Error::Disk(DiskError::Damaged(_)))),
             }
         }
-        assert!(matches!(phone.audit(&mut |_, _| {}), Err(Error::Damaged(_))));
+        assert!(matches!(phone.audit(&mut |_, _| {}), Err(Error::Disk(DiskError::Damaged(_)))));
         phone.tidy();
         let lost = lacking(&phone, &self.facts);
         assert!(!phone.status().unwrap().caught_up);
@@ -217,7 +217,7 @@ fn a_segment_from_another_history_hides_no_card_and_a_bad_sector_in_it_ends_the_
     let disk = Arc::new(FaultyDisk::holding(tamper::contents(&*disk)));
     let phone = Phone::on(disk.clone(), &scene.root, settings());
     disk.spoil(&name, offset);
-    assert!(matches!(phone.maintain(), Err(Error::Disk(_))));
+    assert!(matches!(phone.maintain(), Err(Error::Disk(DiskError::Io(_)))));
     disk.stop_failing();
     phone.tidy();
     assert_holds(&phone.restart(), &[scene.facts, foreign].concat());

@@ -9,7 +9,7 @@ use meetsync::fact::{Fact, Role};
 use meetsync::meeting::Outcome;
 use meetsync::platform::{Disk, MemoryDisk};
 use meetsync::trust::Standing;
-use meetsync::{Device, Error, Platform, Settings};
+use meetsync::{Device, DiskError, Error, Platform, Settings};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::link::meet;
 use meetsync_testkit::{FaultyDisk, Member, roots};
@@ -196,7 +196,7 @@ fn a_sound_disk_is_at_no_moment_of_a_repair_said_to_have_failed() {
     phone.tidy();
     let errors = errors.lock();
     assert!(
-        !errors.is_empty() && errors.iter().all(|error| matches!(error, Error::Damaged(_))),
+        !errors.is_empty() && errors.iter().all(|error| matches!(error, Error::Disk(DiskError::Damaged(_)))),
         "{errors:?}"
     );
 }
@@ -207,8 +207,8 @@ fn a_device_that_cannot_read_the_copy_neither_answers_nor_meets() {
     let copy = FaultyDisk::holding(scene.copy.clone());
     copy.time_out(0, usize::MAX);
     let phone = scene.open(tamper::disk_with(scene.store_before.clone()), Arc::new(copy.clone()));
-    assert!(matches!(phone.meet(meetsync::meeting::Side::Listener), Err(Error::Disk(_))));
-    assert!(matches!(phone.is_trusted(&scene.stolen.key()), Err(Error::Disk(_))));
+    assert!(matches!(phone.meet(meetsync::meeting::Side::Listener), Err(Error::Disk(DiskError::Io(_)))));
+    assert!(matches!(phone.is_trusted(&scene.stolen.key()), Err(Error::Disk(DiskError::Io(_)))));
     while phone.maintain().is_ok_and(|worked| worked) {}
     assert!(phone.trust().is_err() && !phone.needs_maintenance());
     copy.stop_failing();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use meetsync::device::{Provenance, Staleness, provision};
 use meetsync::fact::{Fact, Role};
 use meetsync::platform::{Disk, Folder, MemoryDisk};
-use meetsync::{Error, Platform};
+use meetsync::{CallerError, Error, Platform};
 use meetsync_testkit::Member;
 
 use super::{assert_holds, fill, history};
@@ -92,7 +92,10 @@ fn a_snapshot_from_outside_with_a_bad_fact_is_refused() {
         let snapshot = snapshot_of(&fill(Phone::caught_up(&root), &facts));
         tamper::substitute(&*snapshot, &roster, &bytes);
         let result = provisioned(&snapshot, Provenance::Outside, &root).err();
-        assert!(matches!(&result, Some(Error::Refused(refusal)) if refusal.code() == code), "{result:?}");
+        assert!(
+            matches!(&result, Some(Error::Caller(CallerError::Refused(refusal))) if refusal.code() == code),
+            "{result:?}"
+        );
     }
 }
 
@@ -130,7 +133,7 @@ fn neither_a_snapshot_nor_a_device_is_written_over() {
     let (root, facts) = history(1);
     let phone = fill(Phone::of(&root), &facts);
     let snapshot = snapshot_of(&phone);
-    assert!(matches!(phone.snapshot(&*snapshot), Err(Error::NotEmpty)));
+    assert!(matches!(phone.snapshot(&*snapshot), Err(Error::Caller(CallerError::NotEmpty))));
     let result: Result<Fact, _> = provision(
         &Platform::on(phone.disk.clone()),
         snapshot,
@@ -138,7 +141,7 @@ fn neither_a_snapshot_nor_a_device_is_written_over() {
         &settings(),
         &mut |_, _| {},
     );
-    assert!(matches!(result, Err(Error::NotEmpty)));
+    assert!(matches!(result, Err(Error::Caller(CallerError::NotEmpty))));
 }
 
 fn counts_as_caught_up(snapshot: &Arc<dyn Disk>, owner: &Member) -> [bool; 2] {

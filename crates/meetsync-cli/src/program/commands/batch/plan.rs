@@ -5,9 +5,9 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use itertools::Itertools;
-use meetsync::Standing;
 use meetsync::fact::limits::MAX_MEMBERS;
 use meetsync::fact::{Consent, Key, Label, NetworkId, Role, Scope};
+use meetsync::{CallerError, Standing};
 use meetsync_cli::api::{KeySummary, TeamView};
 use meetsync_cli::folder::AtPath;
 use serde::Serialize;
@@ -153,7 +153,7 @@ fn check_reach(context: &Context, own: Key, rows: &[Row]) -> Result<()> {
     let grants = chains.iter().filter(|chain| chain.live).filter_map(|chain| chain.links.last());
     let scopes = grants.filter(|own| own.role == Role::Admin).map(|own| &own.scope).collect_vec();
     if scopes.is_empty() {
-        return Err(meetsync::Error::NotEntitled.into());
+        return Err(meetsync::Error::Caller(CallerError::NotEntitled).into());
     }
     let mistake = |row: &Row| {
         let outside =

@@ -8,7 +8,7 @@ use meetsync::fact::{Fact, FormatError};
 use meetsync::ingest::Intake;
 use meetsync::platform::MemoryDisk;
 use meetsync::ticket::{Cosigned, Invitation, Petition, Request, Ticket, TicketError, Welcome};
-use meetsync::{Device, Error, Platform};
+use meetsync::{Device, DiskError, Error, Platform};
 use meetsync_admin::bundle::{Bundle, Paper};
 use meetsync_testkit::roots;
 
@@ -56,14 +56,14 @@ fn an_obsolete_store_is_refused_and_left_alone() {
     for open in [Device::open, Device::found] {
         assert!(matches!(
             open(platform.clone(), roots()[0].identity(), settings()),
-            Err(Error::StoreTooOld(11))
+            Err(Error::Disk(DiskError::FormatTooOld(11)))
         ));
     }
     // A snapshot begins with the same manifest.
     for provenance in [Provenance::ThisMachine, Provenance::Outside] {
         let taken =
             provision(&Platform::on(empty.clone()), disk.clone(), provenance, &settings(), &mut |_, _| {});
-        assert!(matches!(taken, Err(Error::StoreTooOld(11))));
+        assert!(matches!(taken, Err(Error::Disk(DiskError::FormatTooOld(11)))));
     }
     assert!(tamper::contents(&*disk) == image && tamper::contents(&*empty).is_empty());
 }
