@@ -5,10 +5,10 @@
 //!
 //! | module | what it does |
 //! | --- | --- |
-//! | [`machine`] | the disk, clock and randomness that a device is handed |
+//! | [`machine`] | a device's clock and randomness, and damage to its disk |
 //! | [`world`] | the network's keys, and the facts that they sign, good and bad |
-//! | [`record`] | counts what happens in a run, and prints it when tracing |
-//! | [`checks`] | the trust rules from scratch, and what each device has promised |
+//! | [`recorder`] | counts what happens in a run, and prints it when tracing |
+//! | [`checks`] | what each device has promised, held against the test kit's model of the rules |
 //! | [`node`] | a device on its machine, watched after every call |
 //! | [`link`] | a meeting between two nodes, one of which may lie |
 //! | [`fleet`] | draws what happens next; then ends the faults and demands agreement |
@@ -21,14 +21,14 @@ pub mod fuzzing;
 pub mod link;
 pub mod machine;
 pub mod node;
-pub mod record;
+pub mod recorder;
 pub mod search;
 pub mod world;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use checks::{Check, Violation};
-use record::{Counts, Record};
+use recorder::{Counts, Recorder};
 
 /// What one seed came to.
 #[derive(Debug, PartialEq, Eq)]
@@ -41,11 +41,11 @@ pub struct Run {
 
 /// Runs one seed. With `trace`, it prints each event as it happens.
 pub fn run(seed: u64, trace: bool) -> Run {
-    let record = Record::new(trace);
-    let verdict = catch_unwind(AssertUnwindSafe(|| fleet::run(seed, &record))).unwrap_or_else(|panic| {
+    let recorder = Recorder::new(trace);
+    let verdict = catch_unwind(AssertUnwindSafe(|| fleet::run(seed, &recorder))).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
         Err(Violation { check: Check::NoPanic, detail: text.unwrap_or_default().to_owned() })
     });
-    let (counts, fingerprint) = record.finish();
+    let (counts, fingerprint) = recorder.finish();
     Run { verdict, counts, fingerprint }
 }

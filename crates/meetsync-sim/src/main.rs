@@ -2,7 +2,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use indicatif::{ParallelProgressIterator, ProgressBar};
-use meetsync_sim::record::Counts;
+use meetsync_sim::recorder::Counts;
 use meetsync_sim::search;
 use rayon::prelude::*;
 
@@ -26,7 +26,7 @@ struct Options {
 #[derive(clap::Subcommand)]
 enum Command {
     /// Searches for the floods that do the most harm. Exits with 1 if one breaks a contract.
-    Floods(search::command::Options),
+    Floods(search::command::FloodOptions),
 }
 
 fn main() -> ExitCode {

@@ -8,7 +8,8 @@ use meetsync::platform::MemoryDisk;
 use meetsync::{Platform, Settings};
 use meetsync_sim::link::wire;
 use meetsync_sim::node::open_caught_up;
-use meetsync_sim::world::cast::{CAST, Member};
+use meetsync_sim::world::genesis::GENESIS;
+use meetsync_testkit::Member;
 use rayon::prelude::*;
 
 /// Up to a million messages, or 20 MB.
@@ -19,7 +20,7 @@ const MOST_MEMORY: u64 = 4 << 20;
 /// The most memory that the victim needed while `speaker` repeated `message`.
 fn peak_memory(speaker: &Member, side: Side, message: &Message, listens: bool) -> u64 {
     let platform = Platform::on(Arc::new(MemoryDisk::default()));
-    let victim = open_caught_up(platform, CAST.member("north").identity(), Settings::default()).unwrap();
+    let victim = open_caught_up(platform, GENESIS.member("north").identity(), Settings::default()).unwrap();
     let mut session = victim.meet(if side == Side::Dialer { Side::Listener } else { Side::Dialer }).unwrap();
     let mut channel = wire::channel(speaker, [1; 32], side, [2; 32]);
     wire::shake_hands(&mut channel, &mut session);
@@ -45,7 +46,7 @@ fn no_endless_stream_grows_a_meetings_memory() {
     let cases =
         itertools::iproduct!(messages, ["root-1", "stranger"], [Side::Dialer, Side::Listener], [false, true]);
     cases.par_bridge().for_each(|(message, speaker, side, listens)| {
-        let peak = peak_memory(CAST.member(speaker), side, &message, listens);
+        let peak = peak_memory(GENESIS.member(speaker), side, &message, listens);
         assert!(peak < MOST_MEMORY, "{peak} bytes for {message:?} from {speaker} as {side:?}");
     });
 }

@@ -57,6 +57,12 @@ impl From<&str> for NamedKey {
     }
 }
 
+impl From<&String> for NamedKey {
+    fn from(name: &String) -> Self {
+        Self::new(name)
+    }
+}
+
 impl From<SecretKey> for NamedKey {
     fn from(secret: SecretKey) -> Self {
         Self { name: String::new(), secret }
@@ -196,7 +202,7 @@ impl Member {
     /// `count` enrollments of new subkeys.
     pub fn subkeys(&self, count: usize) -> Vec<Fact> {
         let name = |n| format!("{}/{n}", self.key());
-        (0..count).map(|n| self.recruit_on(self.date(), &*name(n), Role::Subkey).enrollment()).collect()
+        (0..count).map(|n| self.recruit_on(self.date(), &name(n), Role::Subkey).enrollment()).collect()
     }
 
     pub fn revoke(&self, target: &Self) -> Fact {

@@ -4,7 +4,8 @@ use itertools::{Itertools, iproduct};
 use meetsync::device::Status;
 use meetsync::fact::Key;
 
-use super::{Checked, Contact, Observer, demand, with_crowds};
+use super::{Checked, Contact, Observer, ensure, with_crowds};
+use crate::checks::Items;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum CatchUp {
@@ -28,7 +29,7 @@ impl Observer {
         self.catch_up = match (&self.catch_up, status.caught_up, status.confirmed) {
             (CatchUp::Confirmed, true, true) | (CatchUp::Unconfirmed(_), true, false) => return Ok(()),
             (_, false, confirmed) => {
-                demand!(CatchingUp, !confirmed, "it is confirmed, but has not caught up");
+                ensure!(CatchingUp, !confirmed, "it is confirmed, but has not caught up");
                 CatchUp::Not
             }
             (CatchUp::Unseen, true, true) => CatchUp::Confirmed,
@@ -68,8 +69,8 @@ impl Observer {
             let shown = (!held.is_empty()).then(|| contact.chain.clone());
             held.into_iter().chain(shown).unique()
         });
-        let chains = chains.filter(|chain| self.before.spares(chain)).collect_vec();
-        demand!(
+        let chains = chains.filter(|chain| self.before.none_revoked(chain)).collect_vec();
+        ensure!(
             CatchingUp,
             !chains.is_empty(),
             "it has caught up without {:?}",
@@ -104,7 +105,7 @@ impl Observer {
                 |first: &FirstWitness| !chain.starts_with(&first.branch) && !chain.contains(&first.key);
             own.iter().any(|own| own.starts_with(chain)) || firsts.is_empty() || firsts.iter().any(is_other)
         };
-        demand!(CatchingUp, chains.iter().any(confirms), "{chains:?} confirmed it, after {firsts:?}");
+        ensure!(CatchingUp, chains.iter().any(confirms), "{chains:?} confirmed it, after {firsts:?}");
         Ok(CatchUp::Confirmed)
     }
 

@@ -6,8 +6,9 @@ use std::time::Duration;
 use meetsync::Caps;
 use meetsync::fact::{Fact, Key, Role, Scope};
 use meetsync::trust::Standing;
+use meetsync_testkit::Model;
 
-use super::{Item, Model, Observer, Question, Says, with_crowds};
+use super::{Item, Observer, Question, Says, with_crowds};
 
 /// An answer that was given, and so must be given again while nothing that it rests on changes.
 #[derive(Clone)]

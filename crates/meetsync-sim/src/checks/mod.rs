@@ -5,7 +5,6 @@ mod answers;
 mod catching_up;
 mod crowding;
 mod lapses;
-mod model;
 mod news;
 mod observer;
 mod second_copy;
@@ -16,10 +15,9 @@ mod work;
 pub use answers::Question;
 pub use catching_up::CatchUp;
 pub use crowding::{crowds, with_crowds};
-pub use model::{Facts, Model, proved_key};
-pub use news::{Contact, Item, Says};
+pub use news::{Contact, Item, Items, Says};
 pub use observer::Observer;
-pub use work::Bill;
+pub use work::WorkBudget;
 
 /// Each belongs to one of the five promises, or to the limits on a liar. `docs/testing.md` has the list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,7 +86,7 @@ pub struct Violation {
 pub type Checked<T = ()> = Result<T, Violation>;
 
 /// Returns a [`Violation`] of the named check unless the condition holds.
-macro_rules! demand {
+macro_rules! ensure {
     ($check:ident, $holds:expr, $($detail:tt)+) => {
         let holds: bool = $holds;
         if !holds {
@@ -97,4 +95,4 @@ macro_rules! demand {
         }
     };
 }
-pub(crate) use demand;
+pub(crate) use ensure;

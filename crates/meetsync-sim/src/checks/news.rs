@@ -5,8 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use meetsync::fact::{Fact, Key};
-
-use super::Model;
+use meetsync_testkit::Model;
 
 /// One thing on which two devices can differ.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -63,26 +62,33 @@ impl Contact {
     }
 }
 
-impl Model {
-    pub fn items(&self) -> impl Iterator<Item = Item> + use<'_> {
-        let live = self.valid.values().filter(|fact| fact.via().is_some() && self.is_live(fact));
-        let facts =
-            live.map(|fact| Item { chain: self.chain(fact).collect(), says: Says::Fact(fact.clone()) });
+/// A set of facts, seen as the items on which two devices can differ.
+pub trait Items {
+    fn items(&self) -> impl Iterator<Item = Item>;
+    /// One for each live enrollment of a key that is revoked.
+    fn marks_of(&self, key: Key) -> impl Iterator<Item = Item>;
+    /// Whether an item is missing here, and is not known to be cut off.
+    fn lacks(&self, item: &Item) -> bool;
+}
+
+impl Items for Model {
+    fn items(&self) -> impl Iterator<Item = Item> {
+        let facts = self
+            .live()
+            .map(|fact| Item { chain: self.chain(fact).collect(), says: Says::Fact(fact.clone()) });
         facts.chain(self.revoked.iter().flat_map(|key| self.marks_of(*key)))
     }
 
-    /// One for each live enrollment of a key that is revoked.
-    pub fn marks_of(&self, key: Key) -> impl Iterator<Item = Item> + use<'_> {
+    fn marks_of(&self, key: Key) -> impl Iterator<Item = Item> {
         self.live_grants(key).map(move |grant| Item { chain: grant.above.clone(), says: Says::Revoked(key) })
     }
 
-    /// Whether an item is missing here, and is not known to be cut off.
-    pub fn lacks(&self, item: &Item) -> bool {
+    fn lacks(&self, item: &Item) -> bool {
         let is_held = match &item.says {
             Says::Fact(fact) => self.holds(fact),
             Says::Revoked(key) => self.revoked.contains(key),
         };
-        !is_held && self.spares(&item.chain)
+        !is_held && self.none_revoked(&item.chain)
     }
 }
 

@@ -9,14 +9,17 @@ use meetsync::fact::{Fact, FactId, Key};
 use meetsync::ingest::{Allowances, Intake, Refusal};
 use meetsync::{CallerError, Caps, Device, DiskError, Error, Settings};
 use meetsync_admin::DeviceExt;
+use meetsync_testkit::model::Facts;
+use meetsync_testkit::{Model, VirtualClock};
 
 use super::allowances::{Accounts, Overflow};
 use super::lapses::Given;
-use super::{CatchUp, Checked, Contact, Facts, Model, Question, demand, proved_key};
+use super::{CatchUp, Checked, Contact, Question, ensure};
+use crate::machine::Corruption;
 use crate::machine::log::Position;
-use crate::machine::{Injury, Time};
-use crate::world::cast::CAST;
-use crate::world::{Destroyed, Notary};
+use crate::world::genesis::GENESIS;
+use crate::world::genesis::model_of;
+use crate::world::{Destroyed, Registry};
 
 /// A subkey's enrollment, and the revocation that rests on it.
 const MAX_FACTS_LOST_TO_A_FLIP: usize = 2;
@@ -25,7 +28,7 @@ const MAX_FACTS_LOST_TO_A_FLIP: usize = 2;
 pub struct Observer {
     pub(super) key: Key,
     pub(super) period: Duration,
-    pub(super) time: Time,
+    pub(super) time: VirtualClock,
     pub allowances: Allowances,
     pub caps: Caps,
     /// Over all that the device has shown as durable and in force.
@@ -68,9 +71,9 @@ pub struct Observer {
     /// next succeeds, or the device has caught up.
     overdue: BTreeSet<FactId>,
     /// Their records were destroyed on this disk. They may be lost, and with them all below them.
-    pub doomed: BTreeSet<FactId>,
+    pub may_be_lost: BTreeSet<FactId>,
     /// The positions by which other records refer to those.
-    pub doomed_anchors: BTreeSet<Position>,
+    pub lost_anchors: BTreeSet<Position>,
     /// An old head is in place, which knows nothing of these. That is harmless unless the log is damaged as
     /// well: then nothing can tell the damage from a write that was torn before it was acknowledged.
     pub exposed: BTreeSet<FactId>,
@@ -79,11 +82,11 @@ pub struct Observer {
     /// The roots, admins and devices whose revocations must be in the second copy.
     pub(super) kept_twice: BTreeSet<Key>,
     /// Since the store was last read through.
-    injuries: Vec<Injury>,
+    corruptions: Vec<Corruption>,
     /// How far its arrivals have been read, and in which generation of the store.
     cursor: Option<(u64, u32)>,
     /// The device is down or damaged, so it may hold more or less than the model.
-    pub is_blind: bool,
+    pub is_unreadable: bool,
     pub catch_up: CatchUp,
     /// What its meetings bore out when a write failed in one. That may be on its disk, and show after a restart.
     pub(super) maybe_written: Vec<CatchUp>,
@@ -108,14 +111,14 @@ struct Reading {
 }
 
 impl Observer {
-    pub fn new(key: Key, settings: &Settings, time: Time) -> Self {
+    pub fn new(key: Key, settings: &Settings, time: VirtualClock) -> Self {
         Self {
             key,
             period: settings.stale_after,
             time,
             allowances: settings.allowances,
-            model: Rc::new(Model::of([])),
-            before: Rc::new(Model::of([])),
+            model: Rc::new(model_of([])),
+            before: Rc::new(model_of([])),
             caps: settings.caps,
             accounts: Rc::default(),
             accounts_before: Rc::default(),
@@ -136,14 +139,14 @@ impl Observer {
             owed: Facts::new(),
             has_failed_read: false,
             overdue: BTreeSet::new(),
-            doomed: BTreeSet::new(),
-            doomed_anchors: BTreeSet::new(),
+            may_be_lost: BTreeSet::new(),
+            lost_anchors: BTreeSet::new(),
             exposed: BTreeSet::new(),
             droppable: BTreeSet::new(),
             kept_twice: BTreeSet::new(),
-            injuries: Vec::new(),
+            corruptions: Vec::new(),
             cursor: None,
-            is_blind: true,
+            is_unreadable: true,
             catch_up: CatchUp::Not,
             maybe_written: Vec::new(),
             contacts: Vec::new(),
@@ -177,11 +180,11 @@ impl Observer {
         // A snapshot is of valid facts. What is pending was acknowledged by the source alone.
         self.owed.clear();
         (self.accounts, self.may_be_fresh) = Default::default();
-        self.model = source.map_or_else(|| Rc::new(Model::of([])), |source| source.model.clone());
-        (self.doomed, self.exposed, self.injuries) = source.map_or_else(Default::default, |source| {
-            (source.doomed.clone(), source.exposed.clone(), source.injuries.clone())
+        self.model = source.map_or_else(|| Rc::new(model_of([])), |source| source.model.clone());
+        (self.may_be_lost, self.exposed, self.corruptions) = source.map_or_else(Default::default, |source| {
+            (source.may_be_lost.clone(), source.exposed.clone(), source.corruptions.clone())
         });
-        self.doomed_anchors = source.map_or_else(Default::default, |source| source.doomed_anchors.clone());
+        self.lost_anchors = source.map_or_else(Default::default, |source| source.lost_anchors.clone());
         let is_vouched_for = source.is_some_and(Self::is_confirmed);
         self.catch_up = if is_vouched_for { CatchUp::Unseen } else { CatchUp::Not };
     }
@@ -189,7 +192,7 @@ impl Observer {
     /// A compaction is about to run. It must keep what is live, every revocation, and the chains of pending facts.
     pub fn expect_compaction(&mut self) {
         // It can take facts while it cannot be read.
-        let model = &Model::of(self.model.valid.values().chain(self.owed.values()));
+        let model = &self.model.with(self.owed.values());
         let pending = self.owed.values().filter(|fact| !model.holds(fact));
         let stays = model.with_chains(model.valid.values().filter(|fact| model.is_live(fact)).chain(pending));
         self.droppable.extend(model.valid.keys().filter(|id| !stays.contains(id)));
@@ -204,27 +207,27 @@ impl Observer {
         self.model.valid.keys().chain(self.owed.keys()).copied().collect()
     }
 
-    pub fn injured(&mut self, injury: Injury, destroyed: Destroyed) {
-        self.doomed.extend(destroyed.facts);
-        self.doomed_anchors.extend(destroyed.anchors);
-        self.injuries.push(injury);
-        if matches!(injury, Injury::OldFile | Injury::OldDisk) {
+    pub fn corrupted(&mut self, corruption: Corruption, destroyed: Destroyed) {
+        self.may_be_lost.extend(destroyed.facts);
+        self.lost_anchors.extend(destroyed.anchors);
+        self.corruptions.push(corruption);
+        if matches!(corruption, Corruption::OldFile | Corruption::OldDisk) {
             self.cursor = None;
             self.catch_up = CatchUp::Unseen;
             self.may_be_fresh = self.was_ever_fresh;
         }
     }
 
-    pub fn acknowledged(&mut self, notary: &Notary, bytes: &[u8], intake: &Intake) -> Checked {
-        match (notary.find(bytes), intake) {
+    pub fn acknowledged(&mut self, registry: &Registry, bytes: &[u8], intake: &Intake) -> Checked {
+        match (registry.find(bytes), intake) {
             (Some(fact), Intake::Refused(Refusal::DiskFull)) => self.note_declined(&fact),
             (None, Intake::Refused(_)) | (_, Intake::Refused(Refusal::TooManyPending)) => {}
             (None, _) => {
-                demand!(OnlyValid, false, "a forgery was taken as {intake:?}");
+                ensure!(OnlyValid, false, "a forgery was taken as {intake:?}");
             }
             (Some(fact), Intake::Refused(why)) => {
-                let is_invalid = !Model::of(self.model.valid.values().chain([&fact])).holds(&fact);
-                demand!(OnlyValid, is_invalid, "the valid {fact:?} was refused: {why}");
+                let is_invalid = !self.model.with([&fact]).holds(&fact);
+                ensure!(OnlyValid, is_invalid, "the valid {fact:?} was refused: {why}");
             }
             (Some(fact), _) => self.owed.extend((!self.model.holds(&fact)).then(|| (fact.id(), fact))),
         }
@@ -233,14 +236,17 @@ impl Observer {
 
     /// Its disk was too full for `fact`, or failed to write it.
     pub fn note_declined(&mut self, fact: &Fact) {
-        self.declined
-            .extend(fact.revocation().and_then(proved_key).filter(|key| self.model.is_trusted(*key)));
+        self.declined.extend(
+            fact.revocation()
+                .and_then(|fact| self.model.proved_key(fact))
+                .filter(|key| self.model.is_trusted(*key)),
+        );
     }
 
     /// Reads what has arrived, checks it, and returns it.
-    pub fn observe(&mut self, device: &Device, notary: &Notary) -> Checked<Vec<Fact>> {
-        let (read, was_blind) = (self.read(device), self.is_blind);
-        (self.is_blind, self.before) = (read.is_err(), self.model.clone());
+    pub fn observe(&mut self, device: &Device, registry: &Registry) -> Checked<Vec<Fact>> {
+        let (read, was_unreadable) = (self.read(device), self.is_unreadable);
+        (self.is_unreadable, self.before) = (read.is_err(), self.model.clone());
         (self.accounts_before, self.pending_before) = (self.accounts.clone(), self.pending.clone());
         self.calls += 1;
         if !matches!(read, Ok(Reading { is_all: false, .. })) {
@@ -250,12 +256,12 @@ impl Observer {
         let Reading { stored, pending, is_all } = match read {
             Ok(read) => read,
             Err(error) => {
-                demand!(
+                ensure!(
                     Durable,
                     matches!(error, Error::Disk(DiskError::Damaged(_)) | Error::Disk(DiskError::Io(_))),
                     "its facts cannot be read: {error}"
                 );
-                if !was_blind {
+                if !was_unreadable {
                     self.note_unseen_overflows();
                 }
                 return Ok(Vec::new());
@@ -265,13 +271,17 @@ impl Observer {
         self.pending = pending.map_or(self.pending.clone(), Rc::new);
         let new: Vec<Fact> = facts.iter().filter(|fact| !self.model.holds(fact)).cloned().collect();
         for fact in &new {
-            demand!(OnlyValid, notary.find(fact.bytes()).is_some(), "it holds {fact:?}, which nobody signed");
+            ensure!(
+                OnlyValid,
+                registry.find(fact.bytes()).is_some(),
+                "it holds {fact:?}, which nobody signed"
+            );
         }
         let before = self.before.clone();
         if is_all || !new.is_empty() {
-            self.model = Rc::new(Model::of(facts.iter().chain(before.valid.values().filter(|_| !is_all))));
+            self.model = Rc::new(model_of(facts.iter().chain(before.valid.values().filter(|_| !is_all))));
             let invalid = facts.iter().find(|fact| !self.model.holds(fact));
-            demand!(OnlyValid, invalid.is_none(), "it holds {invalid:?}, which is not valid");
+            ensure!(OnlyValid, invalid.is_none(), "it holds {invalid:?}, which is not valid");
             self.changes += u64::from(!new.is_empty());
         }
         self.keep_accounts(&stored, is_all)?;
@@ -283,14 +293,14 @@ impl Observer {
             self.account_for_losses(&before, device)?;
         }
         if is_all || !new.is_empty() {
-            self.collect_debts()?;
+            self.check_owed()?;
         }
         self.check_kept_twice()?;
         // The status is costly, and once the device is confirmed only its store can change what is checked of it.
         let is_settled = self.is_confirmed() && !is_all && new.is_empty() && self.unseen_contacts.is_empty();
         if !is_settled && let Ok(status) = device.status() {
             if status.caught_up {
-                self.collect_overdue()?;
+                self.check_overdue()?;
             }
             self.check_warnings(&status)?;
             self.follow_catching_up(&status)?;
@@ -330,8 +340,8 @@ impl Observer {
             let was_other = |(fact, is_excess): &&(Fact, bool)| {
                 self.accounts.is_excess(fact) == Some(!is_excess) && !self.droppable.contains(&fact.id())
             };
-            let moved = stored.iter().find(was_other).filter(|_| self.injuries.is_empty());
-            demand!(Allowance, moved.is_none(), "who pays for {moved:?} has changed");
+            let moved = stored.iter().find(was_other).filter(|_| self.corruptions.is_empty());
+            ensure!(Allowance, moved.is_none(), "who pays for {moved:?} has changed");
             self.accounts = Rc::new(Accounts::of(&self.model, stored));
         } else if !stored.is_empty() {
             Rc::make_mut(&mut self.accounts).follow(&self.model, &self.allowances, stored)?;
@@ -366,26 +376,27 @@ impl Observer {
         let lost: Vec<&Fact> = before.valid.values().filter(is_lost).collect();
         self.owed.extend(lost.iter().map(|fact| (fact.id(), (*fact).clone())));
         let forgotten = before.revoked.difference(&self.model.revoked).next();
-        let is_whole = lost.is_empty() && self.injuries.is_empty() && self.doomed.is_empty();
-        demand!(
+        let is_whole = lost.is_empty() && self.corruptions.is_empty() && self.may_be_lost.is_empty();
+        ensure!(
             Durable,
             !is_whole || forgotten.is_none(),
             "a compaction dropped the revocation of {forgotten:?}"
         );
-        // What is doomed follows from the log's format, so the format itself is held to the promised bound.
-        demand!(
+        // What may be lost follows from the log's format, so the format itself is held to the promised bound.
+        ensure!(
             Durable,
-            self.injuries != [Injury::FlippedBit] || self.doomed_anchors.len() <= MAX_FACTS_LOST_TO_A_FLIP,
+            self.corruptions != [Corruption::FlippedBit]
+                || self.lost_anchors.len() <= MAX_FACTS_LOST_TO_A_FLIP,
             "one flipped bit destroyed the records at {:?}",
-            self.doomed_anchors
+            self.lost_anchors
         );
         let exposed = std::mem::take(&mut self.exposed);
-        if !self.doomed.is_empty() {
-            self.doomed.extend(exposed);
+        if !self.may_be_lost.is_empty() {
+            self.may_be_lost.extend(exposed);
         }
-        self.owed.retain(|id, _| !self.doomed.contains(id) && !droppable.contains(id));
-        (self.doomed, self.doomed_anchors) = Default::default();
-        let injuries = std::mem::take(&mut self.injuries);
+        self.owed.retain(|id, _| !self.may_be_lost.contains(id) && !droppable.contains(id));
+        (self.may_be_lost, self.lost_anchors) = Default::default();
+        let corruptions = std::mem::take(&mut self.corruptions);
         if lost.is_empty() {
             return Ok(());
         }
@@ -393,39 +404,45 @@ impl Observer {
             let overdue = device.trust().and_then(|trust| Ok(trust.view().overdue()?));
             self.overdue.extend(overdue.iter().flatten().map(Fact::id));
         }
-        self.collect_debts()?;
+        self.check_owed()?;
         (self.changes, self.losses) = (self.changes + 1, self.losses + 1);
         self.contacts.clear();
         self.maybe_written.clear();
-        // An old copy of the evidence, beside another injury, can add up to a store as it once was.
-        let may_look_whole = injuries.contains(&Injury::OldDisk)
-            || (injuries.contains(&Injury::OldFile) && injuries.len() > 1);
+        // An old copy of the evidence, beside another corruption, can add up to a store as it once was.
+        let may_look_whole = corruptions.contains(&Corruption::OldDisk)
+            || (corruptions.contains(&Corruption::OldFile) && corruptions.len() > 1);
         if !may_look_whole {
             self.may_be_fresh = false;
             let is_caught_up = device.status().is_ok_and(|status| status.caught_up);
-            demand!(LossNoticed, !is_caught_up, "it lost {:?} to {injuries:?} and has not noticed", lost[0]);
+            ensure!(
+                LossNoticed,
+                !is_caught_up,
+                "it lost {:?} to {corruptions:?} and has not noticed",
+                lost[0]
+            );
         }
         Ok(())
     }
 
-    pub fn collect_overdue(&mut self) -> Checked {
-        if std::mem::take(&mut self.overdue).is_empty() { Ok(()) } else { self.collect_debts() }
+    pub fn check_overdue(&mut self) -> Checked {
+        if std::mem::take(&mut self.overdue).is_empty() { Ok(()) } else { self.check_owed() }
     }
 
     /// Every fact that is owed must be held, if what is held and owed makes it valid.
-    pub fn collect_debts(&mut self) -> Checked {
+    pub fn check_owed(&mut self) -> Checked {
         self.owed.retain(|id, _| !self.model.valid.contains_key(id));
         let has_its_via = |fact: &&Fact| {
-            fact.via().is_none_or(|id| self.model.valid.contains_key(&id) || id == CAST.charter.id())
+            fact.via().is_none_or(|id| self.model.valid.contains_key(&id) || id == GENESIS.charter.id())
         };
-        let is_due = |fact: &&Fact| !self.doomed.contains(&fact.id()) && !self.overdue.contains(&fact.id());
+        let is_due =
+            |fact: &&Fact| !self.may_be_lost.contains(&fact.id()) && !self.overdue.contains(&fact.id());
         let ripe: Vec<&Fact> = self.owed.values().filter(is_due).filter(has_its_via).collect();
-        if self.is_blind || ripe.is_empty() {
+        if self.is_unreadable || ripe.is_empty() {
             return Ok(());
         }
-        let due = Model::of(self.model.valid.values().chain(ripe.iter().copied()));
+        let due = self.model.with(ripe.iter().copied());
         let missing = ripe.iter().find(|fact| due.holds(fact));
-        demand!(Durable, missing.is_none(), "it acknowledged {missing:?} and does not hold it");
+        ensure!(Durable, missing.is_none(), "it acknowledged {missing:?} and does not hold it");
         // The rest are invalid, and validity never changes.
         let invalid: Vec<FactId> = ripe.iter().map(|fact| fact.id()).collect();
         self.owed.retain(|id, _| !invalid.contains(id));

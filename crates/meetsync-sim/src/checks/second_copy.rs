@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use meetsync::fact::Key;
+use meetsync_testkit::Model;
 
-use super::{Checked, Model, Observer, demand};
+use super::{Checked, Observer, ensure};
 
 impl Observer {
     /// The last call has returned, so the roots, admins and devices that it showed to be revoked are in the copy too.
@@ -26,7 +27,7 @@ impl Observer {
 
     pub(super) fn check_kept_twice(&self) -> Checked {
         let forgotten = self.kept_twice.difference(&self.model.revoked).next();
-        demand!(RevocationKept, forgotten.is_none(), "it has forgotten the revocation of {forgotten:?}");
+        ensure!(RevocationKept, forgotten.is_none(), "it has forgotten the revocation of {forgotten:?}");
         Ok(())
     }
 }

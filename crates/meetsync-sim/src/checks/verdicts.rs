@@ -5,7 +5,7 @@ use meetsync::fact::{Key, Scope};
 use meetsync::trust::Standing;
 use meetsync_admin::DeviceExt;
 
-use super::{Checked, Observer, demand};
+use super::{Checked, Observer, ensure};
 
 impl Observer {
     pub fn look(&self, device: &Device, keys: &[Key], team: &Scope) -> Checked {
@@ -13,28 +13,26 @@ impl Observer {
         let roster = self.model.roster(team);
         if let Ok(given) = trust.apparent_roster(team) {
             let given = given.map(|roster| (roster.version, roster.members));
-            demand!(Rosters, given == roster, "{team} has {given:?} in force, not {roster:?}");
+            ensure!(Rosters, given == roster, "{team} has {given:?} in force, not {roster:?}");
         }
         if let Ok(page) = device.conflicts(Some(team), None, usize::MAX >> 1) {
             let given: Vec<u64> = page.conflicts.iter().map(|conflict| conflict.version).collect();
-            let versions = self.model.versions(team).into_iter().rev();
-            let right: Vec<u64> =
-                versions.filter(|(_, lists)| lists.len() > 1).map(|(version, _)| version).collect();
-            demand!(Rosters, given == right, "{team} has conflicts at {given:?}, not {right:?}");
+            let right = self.model.conflicts(team);
+            ensure!(Rosters, given == right, "{team} has conflicts at {given:?}, not {right:?}");
         }
         let members = roster.map(|(_, members)| members).unwrap_or_default();
         for key in keys {
             let (standing, is_allowed) = (self.model.standing(*key), self.model.is_allowed(*key, &members));
             if let Ok(given) = trust.standing(key) {
-                demand!(
+                ensure!(
                     RevocationFinal,
                     standing != Standing::Revoked || given == standing,
                     "{key:?} is {given:?}"
                 );
-                demand!(Verdicts, given == standing, "{key:?} is {given:?}, not {standing:?}");
+                ensure!(Verdicts, given == standing, "{key:?} is {given:?}, not {standing:?}");
             }
             if let Ok(given) = trust.looks_allowed(key, team) {
-                demand!(Verdicts, given == is_allowed, "{key:?} is allowed in {team}: {given}");
+                ensure!(Verdicts, given == is_allowed, "{key:?} is allowed in {team}: {given}");
             }
         }
         Ok(())

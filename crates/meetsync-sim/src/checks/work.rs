@@ -2,7 +2,7 @@
 
 use meetsync::platform::work::{self, Work};
 
-use super::{Checked, Observer, demand};
+use super::{Checked, Observer, ensure};
 
 /// A packed revocation has 72 bytes, and up to nine signatures once it is rebuilt.
 const BYTES_PER_SIGNATURE: u64 = 8;
@@ -12,7 +12,7 @@ const READS_PER_STORED_FACT: u64 = 20;
 
 /// One end of one meeting.
 #[derive(Default)]
-pub struct Bill {
+pub struct WorkBudget {
     pub bytes_received: u64,
     /// Of messages that carry facts. The peer pays for those with its airtime.
     pub bytes_served: u64,
@@ -21,7 +21,7 @@ pub struct Bill {
     credited: u64,
 }
 
-impl Bill {
+impl WorkBudget {
     pub fn charge<T>(&mut self, call: impl FnOnce() -> T) -> T {
         let (before, result, after) = (work::so_far(), call(), work::so_far());
         self.done.reads += after.reads - before.reads;
@@ -31,9 +31,9 @@ impl Bill {
 }
 
 impl Observer {
-    pub fn settle(&mut self, bill: &mut Bill) -> Checked {
-        let Bill { bytes_received, bytes_served, done: Work { reads, signatures }, credited } = bill;
-        demand!(
+    pub fn settle(&mut self, budget: &mut WorkBudget) -> Checked {
+        let WorkBudget { bytes_received, bytes_served, done: Work { reads, signatures }, credited } = budget;
+        ensure!(
             Work,
             *signatures <= *bytes_received / BYTES_PER_SIGNATURE,
             "it checked {signatures} signatures for {bytes_received} bytes"
@@ -41,7 +41,7 @@ impl Observer {
         let paid = READS_PER_BYTE * (*bytes_received + *bytes_served + HANDSHAKE_BYTES);
         let unpaid = reads.saturating_sub(paid + *credited);
         (*credited, self.reads_credited) = (*credited + unpaid, self.reads_credited + unpaid);
-        demand!(
+        ensure!(
             Work,
             unpaid == 0
                 || self.reads_credited

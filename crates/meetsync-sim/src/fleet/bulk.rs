@@ -3,17 +3,18 @@
 use meetsync::fact::Fact;
 
 use super::Fleet;
-use crate::checks::{Checked, Model};
+use crate::checks::Checked;
 use crate::machine::{one_in, pick};
-use crate::world::cast::CAST;
-use crate::world::pools::{POOLS, Pool, TWINS};
+use crate::world::genesis::GENESIS;
+use crate::world::genesis::model_of;
+use crate::world::pools::{COLLIDING, POOLS, Pool};
 
 impl Fleet {
     pub(super) fn hand_out_pools(&mut self) -> Checked {
-        let pools: Vec<&Pool> = (0..self.dice.usize(1..=2)).map(|_| pick(&mut self.dice, &POOLS)).collect();
-        let cast = self.scribe.facts.clone();
+        let pools: Vec<&Pool> = (0..self.rng.usize(1..=2)).map(|_| pick(&mut self.rng, &POOLS)).collect();
+        let cast = self.generator.facts.clone();
         for pool in pools {
-            self.stage.notary.register(&*pool.facts);
+            self.env.registry.register(&*pool.facts);
             self.hand_out(pool, &cast)?;
         }
         Ok(())
@@ -21,28 +22,28 @@ impl Fleet {
 
     /// One node gets it all, or two get halves, which may be equal in number and have nothing in common.
     fn hand_out(&mut self, pool: &'static Pool, cast: &[Fact]) -> Checked {
-        let cut = *pick(&mut self.dice, &[0, 0, 50, pool.facts.len() / 2]);
+        let cut = *pick(&mut self.rng, &[0, 0, 50, pool.facts.len() / 2]);
         for share in [&pool.facts[..cut], &pool.facts[cut..]] {
             let index = self.running()?;
             self.nodes[index].event(pool.name, &share.len().to_string());
-            let model = Model::of(cast.iter().chain(share));
+            let model = model_of(cast.iter().chain(share));
             let valid: Vec<&Fact> = cast.iter().chain(share).filter(|fact| model.holds(fact)).collect();
             self.nodes[index].add(&valid)?;
         }
-        if let Some(flooder) = pool.flooder.filter(|_| one_in(&mut self.dice, 2)) {
+        if let Some(flooder) = pool.flooder.filter(|_| one_in(&mut self.rng, 2)) {
             let index = self.running()?;
             self.nodes[index].event("flooder revoked", flooder);
-            self.nodes[index].add(&self.scribe.revocation(CAST.member(flooder), None))?;
+            self.nodes[index].add(&self.generator.revocation(GENESIS.member(flooder), None))?;
         }
         Ok(())
     }
 
     /// They cancel in every sketch, whether one node gets both or two get one each.
-    pub(super) fn hand_out_twins(&mut self) -> Checked {
-        for twin in TWINS.iter() {
-            self.stage.notary.register(&twin.chain);
-            self.scribe.actors.push(twin.clone());
-            self.scribe.facts.extend_from_slice(&twin.chain);
+    pub(super) fn hand_out_collision(&mut self) -> Checked {
+        for twin in COLLIDING.iter() {
+            self.env.registry.register(&twin.chain);
+            self.generator.actors.push(twin.clone());
+            self.generator.facts.extend_from_slice(&twin.chain);
             let index = self.running()?;
             self.nodes[index].event("twin added", "");
             self.nodes[index].add(&twin.chain)?;

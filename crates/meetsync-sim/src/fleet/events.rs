@@ -6,11 +6,13 @@ use fastrand::Rng;
 use meetsync::device::WhenStale;
 use meetsync::fact::{Fact, Key, Scope};
 use meetsync::ingest::Intake;
+use meetsync_testkit::disk::DiskFault;
+use meetsync_testkit::scope;
 
 use super::Fleet;
 use crate::checks::Checked;
-use crate::machine::{Failure, Injury, one_in, pick, up_to_bits};
-use crate::world::cast::{TEAMS, scope};
+use crate::machine::{Corruption, one_in, pick, up_to_bits};
+use crate::world::genesis::TEAMS;
 
 type Event = fn(&mut Fleet) -> Checked;
 
@@ -24,25 +26,25 @@ const ORDINARY: [(Event, usize); 5] = [
 ];
 
 const TROUBLES: [Event; 34] = [
-    |fleet| fleet.fail_soon(Failure::PowerLoss),
-    |fleet| fleet.fail_soon(Failure::Kill),
-    |fleet| fleet.fail_soon(Failure::Error),
-    |fleet| fleet.stop(Failure::PowerLoss),
-    |fleet| fleet.stop(Failure::Kill),
-    |fleet| fleet.injure(Injury::FlippedBit),
-    |fleet| fleet.injure(Injury::Truncation),
-    |fleet| fleet.injure(Injury::MissingFile),
-    |fleet| fleet.injure(Injury::OldFile),
-    |fleet| fleet.injure(Injury::OldDisk),
+    |fleet| fleet.fail_soon(DiskFault::PowerLoss),
+    |fleet| fleet.fail_soon(DiskFault::Kill),
+    |fleet| fleet.fail_soon(DiskFault::Error),
+    |fleet| fleet.stop(DiskFault::PowerLoss),
+    |fleet| fleet.stop(DiskFault::Kill),
+    |fleet| fleet.corrupt(Corruption::FlippedBit),
+    |fleet| fleet.corrupt(Corruption::Truncation),
+    |fleet| fleet.corrupt(Corruption::MissingFile),
+    |fleet| fleet.corrupt(Corruption::OldFile),
+    |fleet| fleet.corrupt(Corruption::OldDisk),
     Fleet::fail_reads,
     Fleet::fail_reads_in_a_job,
     Fleet::slow_reads,
-    Fleet::spoil_sector,
+    Fleet::spoil_any_sector,
     Fleet::evict_cache,
     Fleet::fill_disk,
     Fleet::compact,
     Fleet::fail_in_second_copy,
-    Fleet::injure_second_copy,
+    Fleet::corrupt_second_copy,
     Fleet::wipe,
     Fleet::provision,
     Fleet::sleep,
@@ -60,13 +62,13 @@ const TROUBLES: [Event; 34] = [
     Fleet::replay,
 ];
 
-/// Each seed has only some of the troubles, so that they do not always mask one another.
-pub fn draw_mix(dice: &mut Rng) -> Vec<Event> {
-    let rarity = dice.u32(2..=4);
-    let troubles = TROUBLES.map(|event| (event, if one_in(dice, rarity) { dice.usize(1..=3) } else { 0 }));
+/// Each seed has only some of the kinds of fault, so that they do not always mask one another.
+pub fn draw_mix(rng: &mut Rng) -> Vec<Event> {
+    let rarity = rng.u32(2..=4);
+    let fault_count = TROUBLES.map(|event| (event, if one_in(rng, rarity) { rng.usize(1..=3) } else { 0 }));
     ORDINARY
         .into_iter()
-        .chain(troubles)
+        .chain(fault_count)
         .flat_map(|(event, times)| std::iter::repeat_n(event, times))
         .collect()
 }
@@ -75,23 +77,23 @@ impl Fleet {
     /// New facts and old ones, in any order, sometimes without their chains, sometimes with forgeries.
     fn add_facts(&mut self) -> Checked {
         let mut facts: Vec<Fact> =
-            (0..up_to_bits(&mut self.dice, 2)).flat_map(|_| self.scribe.anything()).collect();
-        facts.push(pick(&mut self.dice, &self.scribe.facts).clone());
-        if one_in(&mut self.dice, 4) {
-            facts.retain(|_| self.dice.bool());
+            (0..up_to_bits(&mut self.rng, 2)).flat_map(|_| self.generator.anything()).collect();
+        facts.push(pick(&mut self.rng, &self.generator.facts).clone());
+        if one_in(&mut self.rng, 4) {
+            facts.retain(|_| self.rng.bool());
         }
-        self.dice.shuffle(&mut facts);
+        self.rng.shuffle(&mut facts);
         let index = self.running()?;
-        self.stage.record.event("facts added", format_args!("{} {facts:?}", self.nodes[index].name()));
+        self.env.recorder.event("facts added", format_args!("{} {facts:?}", self.nodes[index].name()));
         let mut raw: Vec<Vec<u8>> = facts.iter().map(|fact| fact.bytes().to_vec()).collect();
-        raw.extend(one_in(&mut self.dice, 8).then(|| self.scribe.forgery()));
+        raw.extend(one_in(&mut self.rng, 8).then(|| self.generator.forgery()));
         self.nodes[index].add(&raw)
     }
 
     fn sign_on_device(&mut self) -> Checked {
         let (team, key) = (self.any_team(), self.any_key());
-        let (index, revokes) = (self.running()?, one_in(&mut self.dice, 4));
-        let (node, asked_at) = (&mut self.nodes[index], self.stage.time.now());
+        let (index, revokes) = (self.running()?, one_in(&mut self.rng, 4));
+        let (node, asked_at) = (&mut self.nodes[index], self.env.time.now());
         node.offer(revokes.then_some(key));
         let signed = node.call(|device| match revokes {
             true => device.revoke(&device.plan_revocation(key)?, Vec::new()),
@@ -108,10 +110,10 @@ impl Fleet {
 
     fn maintain(&mut self) -> Checked {
         let index = self.running()?;
-        if one_in(&mut self.dice, 4) {
-            return self.nodes[index].maintain_beside(&self.scribe.anything());
+        if one_in(&mut self.rng, 4) {
+            return self.nodes[index].maintain_beside(&self.generator.anything());
         }
-        self.nodes[index].maintain(self.dice.usize(1..4))
+        self.nodes[index].maintain(self.rng.usize(1..4))
     }
 
     fn question(&mut self) -> Checked {
@@ -122,15 +124,15 @@ impl Fleet {
     }
 
     fn any_team(&mut self) -> Scope {
-        scope(TEAMS[self.dice.usize(..TEAMS.len())])
+        scope(TEAMS[self.rng.usize(..TEAMS.len())])
     }
 
     fn any_key(&mut self) -> Key {
-        pick(&mut self.dice, &self.scribe.actors).key()
+        pick(&mut self.rng, &self.generator.actors).key()
     }
 
-    fn fail_soon(&mut self, failure: Failure) -> Checked {
-        let operations = up_to_bits(&mut self.dice, 6) - 1;
+    fn fail_soon(&mut self, failure: DiskFault) -> Checked {
+        let operations = up_to_bits(&mut self.rng, 6) - 1;
         let node = self.any_node();
         node.event("fault armed", &format!("{failure:?} after {operations}"));
         node.disk.fail_after(operations, failure);
@@ -139,7 +141,7 @@ impl Fleet {
 
     fn fail_in_second_copy(&mut self) -> Checked {
         let (operations, failure) =
-            (self.dice.usize(..6), *pick(&mut self.dice, &[Failure::PowerLoss, Failure::Kill]));
+            (self.rng.usize(..6), *pick(&mut self.rng, &[DiskFault::PowerLoss, DiskFault::Kill]));
         let node = self.any_node();
         node.event("fault armed in the second copy", &format!("{failure:?} after {operations}"));
         node.second_disk.iter().for_each(|disk| disk.fail_after(operations, failure));
@@ -148,38 +150,39 @@ impl Fleet {
 
     /// With something to drop, and half the time with a fault at one of its writes.
     fn compact(&mut self) -> Checked {
-        let (index, thief) = (self.running()?, pick(&mut self.dice, &self.scribe.actors).clone());
+        let (index, thief) = (self.running()?, pick(&mut self.rng, &self.generator.actors).clone());
         if thief.chain.len() > 2 {
-            let facts = [self.scribe.abuse(&thief), self.scribe.revocation(&thief, None)].concat();
+            let facts = [self.generator.abuse(&thief), self.generator.revocation(&thief, None)].concat();
             self.nodes[index].add(&facts)?;
         }
-        if self.dice.bool() {
-            let failure = *pick(&mut self.dice, &[Failure::PowerLoss, Failure::Kill, Failure::Error]);
+        if self.rng.bool() {
+            let failure = *pick(&mut self.rng, &[DiskFault::PowerLoss, DiskFault::Kill, DiskFault::Error]);
             self.nodes[index].event("fault armed in a compaction", &format!("{failure:?}"));
-            self.nodes[index].disk.fail_after(self.dice.usize(..48), failure);
+            self.nodes[index].disk.fail_after(self.rng.usize(..48), failure);
         }
         self.nodes[index].compact()
     }
 
-    fn stop(&mut self, how: Failure) -> Checked {
+    fn stop(&mut self, how: DiskFault) -> Checked {
         self.any_node().stop(how);
         Ok(())
     }
 
-    fn injure(&mut self, injury: Injury) -> Checked {
-        let needs_backup = matches!(injury, Injury::OldFile | Injury::OldDisk) && self.dice.bool();
+    fn corrupt(&mut self, corruption: Corruption) -> Checked {
+        let needs_backup = matches!(corruption, Corruption::OldFile | Corruption::OldDisk) && self.rng.bool();
         let node = self.any_node();
         if needs_backup {
             node.back_up()
         } else {
-            node.injure(injury)
+            node.corrupt(corruption)
         }
         Ok(())
     }
 
-    fn injure_second_copy(&mut self) -> Checked {
-        let injury = *pick(&mut self.dice, &[Injury::FlippedBit, Injury::Truncation, Injury::MissingFile]);
-        self.any_node().injure_second_copy(injury);
+    fn corrupt_second_copy(&mut self) -> Checked {
+        let corruption =
+            *pick(&mut self.rng, &[Corruption::FlippedBit, Corruption::Truncation, Corruption::MissingFile]);
+        self.any_node().corrupt_second_copy(corruption);
         Ok(())
     }
 
@@ -191,10 +194,13 @@ impl Fleet {
     }
 
     fn fill_disk(&mut self) -> Checked {
-        let room = self.dice.bool().then(|| up_to_bits(&mut self.dice, 16) - 1);
+        let room = self.rng.bool().then(|| up_to_bits(&mut self.rng, 16) - 1);
         let node = self.any_node();
         node.event(if room.is_some() { "disk filled" } else { "disk freed" }, &format!("{room:?}"));
-        node.disk.leave_room(room);
+        match room {
+            Some(bytes) => node.disk.leave_free(bytes as u64),
+            None => node.disk.make_room(),
+        }
         Ok(())
     }
 
@@ -205,15 +211,15 @@ impl Fleet {
 
     /// From a second to hours, in the middle of whatever meetings are open.
     fn sleep(&mut self) -> Checked {
-        let time = Duration::from_secs(up_to_bits(&mut self.dice, 15) as u64);
-        self.stage.record.event("sleep", format_args!("{time:?}"));
-        self.stage.time.pass(time);
+        let time = Duration::from_secs(up_to_bits(&mut self.rng, 15) as u64);
+        self.env.recorder.event("sleep", format_args!("{time:?}"));
+        self.env.time.advance(time);
         self.links.iter_mut().for_each(|link| link.sleep(time));
         self.nodes.iter_mut().try_for_each(|node| node.call(|_| ()).map(drop))
     }
 
     fn set_date(&mut self) -> Checked {
-        let date = self.dice.u32(..);
+        let date = self.rng.u32(..);
         let node = self.any_node();
         node.event("date set", &date.to_string());
         node.clock.set_date(date);

@@ -5,13 +5,16 @@ use meetsync::fact::Key;
 use meetsync::ingest::Allowances;
 use meetsync::meeting::Outcome;
 use meetsync::{Caps, Device};
+use meetsync_testkit::disk::DiskFault;
+use meetsync_testkit::{FaultyDisk, scope};
 
 use super::Fleet;
-use crate::checks::{Checked, Model, Observer, demand};
-use crate::link::Fate;
-use crate::machine::{Failure, LyingDisk};
+use crate::checks::Items;
+use crate::checks::{Checked, Observer, ensure};
+use crate::link::LinkFaults;
 use crate::node::Node;
-use crate::world::cast::{TEAMS, scope};
+use crate::world::genesis::TEAMS;
+use crate::world::genesis::model_of;
 
 /// Each can turn up damage, a revocation or a pending fact that calls for another.
 const MAX_SWEEPS: usize = 10;
@@ -21,8 +24,8 @@ const MAX_JOBS_WITH_SMALL_CAPS: usize = 10_000;
 
 impl Fleet {
     pub(super) fn heal(&mut self) -> Checked {
-        self.stage.record.event("faults end", format_args!(""));
-        self.nodes.iter().flat_map(Node::disks).for_each(LyingDisk::stop_failing);
+        self.env.recorder.event("faults end", format_args!(""));
+        self.nodes.iter().flat_map(Node::disks).for_each(FaultyDisk::stop_failing);
         while !self.links.is_empty() {
             self.step_links()?;
         }
@@ -33,10 +36,10 @@ impl Fleet {
             complaint = self.sweep()?;
             match &complaint {
                 None => return self.pull_the_plug(),
-                Some(complaint) => self.stage.record.remark(format_args!("not yet: {complaint}")),
+                Some(complaint) => self.env.recorder.remark(format_args!("not yet: {complaint}")),
             }
         }
-        demand!(Convergence, false, "{}", complaint.unwrap_or_default());
+        ensure!(Convergence, false, "{}", complaint.unwrap_or_default());
         Ok(())
     }
 
@@ -45,7 +48,7 @@ impl Fleet {
         if self.nodes.iter().any(|node| node.settings.allowances != Allowances::default()) {
             self.sweep()?;
             for node in &mut self.nodes {
-                node.stop(Failure::Kill);
+                node.stop(DiskFault::Kill);
                 (node.settings.allowances, node.observer.allowances) = Default::default();
                 // What it stored in its last call, if that was not seen, was charged under the old figures.
                 node.observer.read_through_next();
@@ -58,11 +61,11 @@ impl Fleet {
     fn sweep(&mut self) -> Checked<Option<String>> {
         self.mend_all()?;
         let before = self.progress();
-        let known = Model::of(self.nodes.iter().flat_map(|node| node.observer.model.valid.values()));
+        let known = model_of(self.nodes.iter().flat_map(|node| node.observer.model.valid.values()));
         let members = self.nodes.iter().positions(|node| node.is_member(&known)).collect_vec();
         let mut complaint = None;
         for [first, other] in members.iter().copied().array_combinations() {
-            let pair = if self.dice.bool() { [first, other] } else { [other, first] };
+            let pair = if self.rng.bool() { [first, other] } else { [other, first] };
             let outcomes = self.meet_to_the_end(pair)?;
             if outcomes != Some([Outcome::Complete; 2]) {
                 complaint = Some(format!("a meeting with {} ended {outcomes:?}", self.nodes[other].name()));
@@ -72,7 +75,7 @@ impl Fleet {
             return Ok(complaint.or(Some("facts are still moving".into())));
         }
         let items = |member: &usize| self.nodes[*member].observer.model.items().collect_vec();
-        demand!(
+        ensure!(
             Complete,
             members.iter().map(items).all_equal(),
             "members differ in their accepted facts after complete meetings"
@@ -86,10 +89,10 @@ impl Fleet {
             let Observer { maybe_declined, model, caps, .. } = &node.observer;
             if !maybe_declined.is_subset(&model.revoked) || maybe_declined.len() > caps.declined_revocations {
                 // A kill before the repair would make it forget the damage too, and the next sweep would go the same way.
-                if node.observer.is_blind {
+                if node.observer.is_unreadable {
                     mend(node)?;
                 }
-                node.stop(Failure::Kill);
+                node.stop(DiskFault::Kill);
             }
             mend(node)?;
         }
@@ -101,7 +104,7 @@ impl Fleet {
     }
 
     fn meet_to_the_end(&mut self, pair: [usize; 2]) -> Checked<Option<[Outcome; 2]>> {
-        let Some(mut link) = self.connect(pair, Fate::default())? else { return Ok(None) };
+        let Some(mut link) = self.connect(pair, LinkFaults::default())? else { return Ok(None) };
         while link.is_open() {
             let moved = link.step(&mut self.nodes)?;
             self.pass_step(moved);
@@ -117,7 +120,7 @@ impl Fleet {
             .filter(|member| self.nodes[*member].observer.is_confirmed())
             .collect_vec();
         let must_answer = members.len() > 1;
-        let keys: Vec<Key> = self.scribe.actors.iter().map(|actor| actor.key()).unique().collect();
+        let keys: Vec<Key> = self.generator.actors.iter().map(|actor| actor.key()).unique().collect();
         let mut complaint = None;
         for (index, node) in self.nodes.iter_mut().enumerate() {
             for (turn, team) in TEAMS.into_iter().enumerate() {
@@ -129,7 +132,7 @@ impl Fleet {
             }
         }
         if must_answer && complaint.is_none() {
-            self.stage.record.event("fleet agreed and answered", format_args!("{} members", members.len()));
+            self.env.recorder.event("fleet agreed and answered", format_args!("{} members", members.len()));
         }
         Ok(complaint)
     }
@@ -137,7 +140,7 @@ impl Fleet {
     /// Whatever was acknowledged and is not durable shows now, if it has not before.
     fn pull_the_plug(&mut self) -> Checked {
         for node in &mut self.nodes {
-            node.stop(Failure::PowerLoss);
+            node.stop(DiskFault::PowerLoss);
             node.observer.read_through_next();
         }
         self.mend_all()?;
@@ -154,6 +157,6 @@ fn mend(node: &mut Node) -> Checked {
     node.start(Device::open)?;
     node.call(|_| ())?;
     node.maintain(if node.settings.caps == Caps::default() { MAX_JOBS } else { MAX_JOBS_WITH_SMALL_CAPS })?;
-    demand!(Convergence, !node.observer.is_blind, "{} does not mend itself", node.name());
+    ensure!(Convergence, !node.observer.is_unreadable, "{} does not mend itself", node.name());
     Ok(())
 }

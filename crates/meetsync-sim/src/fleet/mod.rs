@@ -13,43 +13,44 @@ use std::time::Duration;
 use fastrand::Rng;
 use meetsync::ingest::Allowances;
 use meetsync::{Caps, Device, Settings};
+use meetsync_testkit::FaultyDisk;
 
 use crate::checks::{CatchUp, Checked};
 use crate::link::Link;
 use crate::link::replay::Recording;
-use crate::machine::{LyingDisk, one_in, pick, up_to_bits};
-use crate::node::{Node, Stage, open_caught_up};
-use crate::record::Record;
-use crate::world::Scribe;
-use crate::world::cast::CAST;
+use crate::machine::{one_in, pick, up_to_bits};
+use crate::node::{Environment, Node, open_caught_up};
+use crate::recorder::Recorder;
+use crate::world::Generator;
+use crate::world::genesis::GENESIS;
 
 /// Backlogs and floods cost fifty times as much as all else in a seed, so only every hundredth has them.
 const BULK_EVERY: u64 = 100;
 
 struct Fleet {
-    stage: Stage,
-    dice: Rng,
-    scribe: Scribe,
+    env: Environment,
+    rng: Rng,
+    generator: Generator,
     nodes: Vec<Node>,
     links: Vec<Link>,
     recordings: Vec<Recording>,
     has_bulk: bool,
 }
 
-pub fn run(seed: u64, record: &Record) -> Checked {
+pub fn run(seed: u64, recorder: &Recorder) -> Checked {
     let has_bulk = seed.is_multiple_of(BULK_EVERY);
-    let mut fleet = Fleet::new(seed, has_bulk, record);
+    let mut fleet = Fleet::new(seed, has_bulk, recorder);
     fleet.begin()?;
     if has_bulk {
         fleet.hand_out_pools()?;
     }
-    if one_in(&mut fleet.dice, 8) {
-        fleet.hand_out_twins()?;
+    if one_in(&mut fleet.rng, 8) {
+        fleet.hand_out_collision()?;
     }
-    let events = events::draw_mix(&mut fleet.dice);
-    for _ in 0..fleet.dice.usize(20..140) {
-        pick(&mut fleet.dice, &events)(&mut fleet)?;
-        for _ in 1..up_to_bits(&mut fleet.dice, if has_bulk { 7 } else { 5 }) {
+    let events = events::draw_mix(&mut fleet.rng);
+    for _ in 0..fleet.rng.usize(20..140) {
+        pick(&mut fleet.rng, &events)(&mut fleet)?;
+        for _ in 1..up_to_bits(&mut fleet.rng, if has_bulk { 7 } else { 5 }) {
             fleet.step_links()?;
         }
     }
@@ -57,52 +58,50 @@ pub fn run(seed: u64, record: &Record) -> Checked {
 }
 
 impl Fleet {
-    fn new(seed: u64, has_bulk: bool, record: &Record) -> Self {
-        let mut dice = Rng::with_seed(seed);
-        let stage = Stage::new(record.clone());
-        let mut members = CAST.members.clone();
-        dice.shuffle(&mut members);
-        members.truncate(if has_bulk { 3 } else { dice.usize(2..=6) });
-        let is_cramped = one_in(&mut dice, 3);
+    fn new(seed: u64, has_bulk: bool, recorder: &Recorder) -> Self {
+        let mut rng = Rng::with_seed(seed);
+        let env = Environment::new(recorder.clone());
+        let mut members = GENESIS.members.clone();
+        rng.shuffle(&mut members);
+        members.truncate(if has_bulk { 3 } else { rng.usize(2..=6) });
+        let is_cramped = one_in(&mut rng, 3);
         // A follower that kept fewer stretches of agreement than its leader would not know the meeting to be complete.
-        let agreed_spans = (dice.u8(..5) < 2).then(|| small_caps(&mut dice).agreed_spans);
+        let agreed_spans = (rng.u8(..5) < 2).then(|| small_caps(&mut rng).agreed_spans);
         let node = |member| {
             // From a handful of facts for each device, so that the cast's own enrollments nearly fill a team.
-            let unit = dice.u64(600..3000) * if has_bulk { 16 } else { 1 };
+            let unit = rng.u64(600..3000) * if has_bulk { 16 } else { 1 };
             let small = Allowances { device_bytes: unit, team_bytes: 2 * unit, region_bytes: 6 * unit };
             let settings = Settings {
                 stale_after: Duration::from_secs(3600),
                 allowances: if is_cramped { small } else { Allowances::default() },
-                max_pending_facts: *pick(&mut dice, &[3, 10_000]),
-                disk_reserve_bytes: *pick(&mut dice, &[0, 4096]),
+                max_pending_facts: *pick(&mut rng, &[3, 10_000]),
+                disk_reserve_bytes: *pick(&mut rng, &[0, 4096]),
                 verify_threads: 1,
-                seal_after_facts: up_to_bits(&mut dice, 5) * if has_bulk { 32 } else { 1 },
-                caps: agreed_spans.map_or_else(Caps::default, |agreed_spans| Caps {
-                    agreed_spans,
-                    ..small_caps(&mut dice)
-                }),
+                seal_after_facts: up_to_bits(&mut rng, 5) * if has_bulk { 32 } else { 1 },
+                caps: agreed_spans
+                    .map_or_else(Caps::default, |agreed_spans| Caps { agreed_spans, ..small_caps(&mut rng) }),
                 ..Settings::default()
             };
-            let mut node = Node::new(member, settings, stage.clone(), dice.fork());
-            node.second_disk = dice.bool().then(|| LyingDisk::new(dice.fork()));
+            let mut node = Node::new(member, settings, env.clone(), rng.fork());
+            node.second_disk = rng.bool().then(|| FaultyDisk::new(rng.fork()));
             node
         };
         Self {
             nodes: members.into_iter().map(node).collect(),
-            scribe: Scribe::new(dice.fork(), stage.notary.clone()),
+            generator: Generator::new(rng.fork(), env.registry.clone()),
             links: Vec::new(),
             recordings: Vec::new(),
             has_bulk,
-            stage,
-            dice,
+            env,
+            rng,
         }
     }
 
     /// Most start caught up, as if provisioned. The rest have yet to, and have a fresh key or a lost past.
     fn begin(&mut self) -> Checked {
         for node in &mut self.nodes {
-            if one_in(&mut self.dice, 4) {
-                let is_fresh = self.dice.bool();
+            if one_in(&mut self.rng, 4) {
+                let is_fresh = self.rng.bool();
                 (node.observer.may_be_fresh, node.observer.was_ever_fresh) = (is_fresh, is_fresh);
                 node.start(if is_fresh { Device::join } else { Device::open })?;
             } else {
@@ -115,21 +114,20 @@ impl Fleet {
 
     /// Any node, started if need be. It may still be down, if that failed.
     fn running(&mut self) -> Checked<usize> {
-        let index = self.dice.usize(..self.nodes.len());
+        let index = self.rng.usize(..self.nodes.len());
         self.nodes[index].start(Device::open)?;
         Ok(index)
     }
 
     fn any_node(&mut self) -> &mut Node {
-        let index = self.dice.usize(..self.nodes.len());
+        let index = self.rng.usize(..self.nodes.len());
         &mut self.nodes[index]
     }
 }
 
 /// Most are from 1 to 4. Some are left as they are, so that one overflow does not always hide another.
-fn small_caps(dice: &mut Rng) -> Caps {
-    let (mut draw, usual) =
-        (|usual| if one_in(dice, 4) { usual } else { dice.usize(1..=4) }, Caps::default());
+fn small_caps(rng: &mut Rng) -> Caps {
+    let (mut draw, usual) = (|usual| if one_in(rng, 4) { usual } else { rng.usize(1..=4) }, Caps::default());
     Caps {
         marks_per_commit: draw(usual.marks_per_commit),
         marks_per_step: draw(usual.marks_per_step),

@@ -4,25 +4,27 @@ use std::sync::Arc;
 
 use meetsync::Platform;
 use meetsync::device::{Provenance, provision};
+use meetsync_testkit::FaultyDisk;
+use meetsync_testkit::disk::DiskFault;
 
 use super::Fleet;
-use crate::checks::{Checked, demand};
-use crate::machine::{Failure, LyingDisk, pick};
+use crate::checks::{Checked, ensure};
+use crate::machine::pick;
 
 impl Fleet {
     pub(super) fn provision(&mut self) -> Checked {
-        let (source, target) = (self.running()?, self.dice.usize(..self.nodes.len()));
-        let snapshot = LyingDisk::new(self.dice.fork());
+        let (source, target) = (self.running()?, self.rng.usize(..self.nodes.len()));
+        let snapshot = FaultyDisk::new(self.rng.fork());
         let source = &mut self.nodes[source];
         source.event("snapshot", "");
-        let troubles = source.troubles();
+        let fault_count = source.fault_count();
         match source.call(|device| device.snapshot(&snapshot))? {
-            Some(Ok(())) => snapshot.recover_from(Failure::PowerLoss),
-            Some(Err(error)) => return source.excuse(troubles, &error),
+            Some(Ok(())) => snapshot.recover_from(DiskFault::PowerLoss),
+            Some(Err(error)) => return source.excuse(fault_count, &error),
             None => return Ok(()),
         }
-        let (mut promised, is_injured) = (source.observer.clone(), source.is_injured);
-        let provenance = *pick(&mut self.dice, &[Provenance::ThisMachine, Provenance::Outside]);
+        let (mut promised, is_corrupted) = (source.observer.clone(), source.is_corrupted);
+        let provenance = *pick(&mut self.rng, &[Provenance::ThisMachine, Provenance::Outside]);
         let target = &mut self.nodes[target];
         target.wipe();
         let (errors, failed_reads) = (target.disk.errors(), target.disk.failed_reads());
@@ -32,18 +34,18 @@ impl Fleet {
         target.event("provisioning", &format!("{provenance:?} {result:?}"));
         let halted = target.disk.halted();
         if result.is_err() || halted.is_some() {
-            let has_excuse = is_injured
+            let has_excuse = is_corrupted
                 || halted.is_some()
                 || target.disk.errors() > errors
                 || target.disk.failed_reads() > failed_reads
-                || target.disk.troubles().is_none();
-            demand!(Progress, has_excuse, "{} refused a sound snapshot: {result:?}", target.name());
+                || target.disk.fault_count().is_none();
+            ensure!(Progress, has_excuse, "{} refused a sound snapshot: {result:?}", target.name());
             // Half of a snapshot promises no fact, but must not pass for the whole.
-            promised.doomed.extend(promised.model.valid.keys());
+            promised.may_be_lost.extend(promised.model.valid.keys());
         }
         target.observer.replace_store(Some(&promised));
-        target.is_injured = is_injured || result.is_err();
-        target.stop(halted.unwrap_or(Failure::PowerLoss));
+        target.is_corrupted = is_corrupted || result.is_err();
+        target.stop(halted.unwrap_or(DiskFault::PowerLoss));
         Ok(())
     }
 }

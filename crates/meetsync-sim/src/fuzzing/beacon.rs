@@ -6,22 +6,22 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use meetsync::transport::{Hint, Next, Schedule};
+use meetsync_testkit::{VirtualClock, members_secret};
 
 use super::fixture::{self, FIXTURE, OWNER};
-use crate::machine::Time;
-use crate::world::cast::{CAST, members_secret};
+use crate::world::genesis::GENESIS;
 
 const OWN_PSM: u8 = 0x80;
 /// More than one for each address that an input can name.
 const MAX_TASKS: usize = 300;
 
 pub fn hear(input: &[u8]) {
-    let time = Time::default();
+    let time = VirtualClock::default();
     let (mut schedule, own) = schedule(&time);
     let mut psms = HashMap::new();
     assert_eq!(schedule.heard("outsider", Some(input)), None);
     for [address, seconds, plaintext @ ..] in input.as_chunks::<11>().0 {
-        time.pass(Duration::from_secs((*seconds).into()));
+        time.advance(Duration::from_secs((*seconds).into()));
         let (address, sealed) = (address.to_string(), seal(plaintext));
         let hint = schedule.heard(&address, Some(&sealed)).expect("it is of this network");
         let count = |plaintext: &[u8]| u16::from_be_bytes([plaintext[3], plaintext[4]]);
@@ -55,13 +55,14 @@ pub fn hear(input: &[u8]) {
 
 /// The device's own beacon, from two addresses.
 pub fn seeds() -> Vec<Vec<u8>> {
-    let own = schedule(&Time::default()).1;
+    let own = schedule(&VirtualClock::default()).1;
     vec![[&[1, 0], &own[..], &[2, 5], &own, &[1, 1], &own].concat()]
 }
 
 /// With the plaintext of its first beacon.
-fn schedule(time: &Time) -> (Schedule, Vec<u8>) {
-    let device = fixture::open(CAST.member(OWNER), FIXTURE.store.clone(), time).expect("the fixture opens");
+fn schedule(time: &VirtualClock) -> (Schedule, Vec<u8>) {
+    let device =
+        fixture::open(GENESIS.member(OWNER), FIXTURE.store.clone(), time).expect("the fixture opens");
     let mut schedule = device.schedule(Duration::from_secs(60)).expect("there is randomness");
     schedule.update(device.holdings().expect("the store is sound"));
     schedule.advertise(Some(OWN_PSM));

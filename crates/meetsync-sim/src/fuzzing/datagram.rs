@@ -9,17 +9,20 @@ use meetsync::device::{Heard, Staleness};
 use meetsync::fact::Fact;
 use meetsync::platform::work;
 use meetsync_admin::DeviceExt;
+use meetsync_testkit::members_secret;
 
 use super::fixture::{FIXTURE, owner};
-use crate::world::cast::{CAST, members_secret};
+use crate::world::genesis::GENESIS;
 
 const NONCE: [u8; 12] = [0; 12];
 
 /// By every member of every member, whether or not it has the right.
 static REVOCATIONS: LazyLock<Vec<Fact>> = LazyLock::new(|| {
-    let everyone = CAST.members.iter().collect_vec();
+    let everyone = GENESIS.members.iter().collect_vec();
     let pairs = everyone.iter().cartesian_product(&everyone);
-    FIXTURE.notary.registered(pairs.map(|(author, target)| author.revoke(0, target, &everyone)).collect())
+    FIXTURE
+        .registry
+        .registered(pairs.map(|(author, target)| author.revoke_on(0, target, &everyone)).collect())
 });
 
 fn cipher() -> ChaCha20Poly1305 {

@@ -4,10 +4,11 @@ use meetsync::device::Credentials;
 use meetsync::fact::{self, Fact, Key, Label, Scope, file};
 use meetsync::store::sums::{Counts, Digest, Sketch, Sum, Totals};
 use meetsync_admin::bundle;
+use meetsync_testkit::members_secret;
 
 use super::fixture::FIXTURE;
 use crate::link::wire;
-use crate::world::cast::{CAST, members_secret};
+use crate::world::genesis::GENESIS;
 
 /// As a fact, as a fact file, as credentials, and as the text of a scope, a label or a key.
 pub fn fact(input: &[u8]) {
@@ -18,8 +19,8 @@ pub fn fact(input: &[u8]) {
         let Ok(fact) = Fact::decode(bytes) else { continue };
         let again = Fact::assemble(fact.statement().clone(), &fact.signature());
         assert_eq!(again.as_ref().map(Fact::bytes), Ok(bytes), "a fact has a second encoding");
-        let is_genuine = fact == CAST.charter || FIXTURE.notary.find(bytes).is_some();
-        assert_eq!(fact::verify(CAST.charter.id(), &[fact])[0].is_ok(), is_genuine);
+        let is_genuine = fact == GENESIS.charter || FIXTURE.registry.find(bytes).is_some();
+        assert_eq!(fact::verify(GENESIS.charter.id(), &[fact])[0].is_ok(), is_genuine);
     }
     assert!(Credentials::decode(input).ok().is_none_or(|credentials| *credentials.encode() == input));
     if let Ok(text) = str::from_utf8(input) {
@@ -31,10 +32,11 @@ pub fn fact(input: &[u8]) {
 
 pub fn fact_seeds() -> Vec<Vec<u8>> {
     let facts =
-        FIXTURE.news.iter().chain(&FIXTURE.held).chain([&CAST.charter]).map(|fact| fact.bytes().to_vec());
-    let key = CAST.charter.author().to_string().into_bytes();
-    let (charter, members_secret) = (CAST.charter.clone(), Some(members_secret()));
-    let credentials = Credentials { charter, chain: CAST.member("phone-a1").chain.clone(), members_secret };
+        FIXTURE.news.iter().chain(&FIXTURE.held).chain([&GENESIS.charter]).map(|fact| fact.bytes().to_vec());
+    let key = GENESIS.charter.author().to_string().into_bytes();
+    let (charter, members_secret) = (GENESIS.charter.clone(), Some(members_secret()));
+    let credentials =
+        Credentials { charter, chain: GENESIS.member("phone-a1").chain.clone(), members_secret };
     facts
         .chain([
             file::encode(&FIXTURE.held[..3]),

@@ -1,17 +1,18 @@
 //! Writes a store as the first release did, less its index, which a conversion does not read.
 
-use crate::machine::Image;
+use meetsync_testkit::disk::Image;
+
 use crate::machine::log::Log;
-use crate::world::Notary;
-use crate::world::cast::CAST;
+use crate::world::Registry;
+use crate::world::genesis::GENESIS;
 
 const FLAGS: u8 = 0x0f;
 const ENDS_COMMIT: u8 = 2;
 const STORE_ID: u64 = 1;
 
-/// The records of `store`, in a closed segment and in an open one. `notary` must know their facts.
-pub fn rewritten(store: &Image, notary: &Notary) -> Image {
-    let records = Log::of(store, Some(notary)).records();
+/// The records of `store`, in a closed segment and in an open one. `registry` must know their facts.
+pub fn rewritten(store: &Image, registry: &Registry) -> Image {
+    let records = Log::of(store, Some(registry)).records();
     let (mut log, mut closed_end) = (Vec::new(), 0);
     for (number, record) in records.iter().enumerate() {
         let flags = store[&segment_name(record.segment)][record.bytes.start] & FLAGS;
@@ -26,7 +27,7 @@ pub fn rewritten(store: &Image, notary: &Notary) -> Image {
     let (segment, history) = (closed_end as u64, u32::from_le_bytes(last_checksum(closed)));
     let (extents, discarded, indexed, rebuilt_at) = (vec![[0, 0, segment]], Vec::<u64>::new(), segment, 0u64);
     let (caught_up, doubted_made_with_and_damage) = (true, [None::<()>; 3]);
-    let header = (CAST.charter.id(), STORE_ID, extents, segment, discarded, indexed, history, rebuilt_at);
+    let header = (GENESIS.charter.id(), STORE_ID, extents, segment, discarded, indexed, history, rebuilt_at);
     let manifest = postcard::to_stdvec(&(12u32, header, caught_up, doubted_made_with_and_damage));
 
     let end = [&(log.len() as u64).to_le_bytes()[..], &last_checksum(open), &STORE_ID.to_le_bytes()].concat();

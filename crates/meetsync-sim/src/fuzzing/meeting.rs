@@ -11,12 +11,13 @@ use meetsync::meeting::wire::{Channel, Message};
 use meetsync::meeting::{Outcome, Side};
 use meetsync::platform::Entropy;
 use meetsync::{Device, Identity, Settings};
+use meetsync_testkit::disk::Image;
+use meetsync_testkit::{FaultyDisk, Member, VirtualClock, members_secret};
 
 use super::fixture::{self, FIXTURE, OWNER};
 use crate::link::wire;
-use crate::machine::{Image, Time};
-use crate::world::cast::{CAST, Member, members_secret};
-use crate::world::pools::TWINS;
+use crate::world::genesis::GENESIS;
+use crate::world::pools::COLLIDING;
 
 /// Trusted, cut off, revoked, and unknown.
 const PEERS: [&str; 4] = ["root-1", "phone-c1", "admin-c", "stranger"];
@@ -28,7 +29,7 @@ type Flight = (Vec<u8>, Vec<Message>);
 
 /// Bytes from someone without a key.
 pub fn handshake(input: &[u8]) {
-    let device = victim(&Time::default());
+    let device = victim(&VirtualClock::default());
     for side in [Side::Dialer, Side::Listener] {
         let mut session = device.meet(side).expect("the store is sound");
         for piece in input.chunks(97) {
@@ -68,18 +69,18 @@ pub fn knock_seeds() -> Vec<Vec<u8>> {
 }
 
 fn newcomer() -> Device {
-    let platform = fixture::platform(&fixture::disk_with(Image::new()), &Time::default());
-    let identity = Identity { members_secret: None, ..CAST.member("phone-a2").identity() };
+    let platform = fixture::platform(&FaultyDisk::default(), &VirtualClock::default());
+    let identity = Identity { members_secret: None, ..GENESIS.member("phone-a2").identity() };
     Device::open(platform, identity, fixture::settings()).expect("an empty disk opens")
 }
 
 /// `side` is the device's.
 pub fn talk_to(side: Side, input: &[u8]) {
     let Some((peer, mut rest)) = input.split_first() else { return };
-    let (peer, time) = (usize::from(*peer) % PEERS.len(), Time::default());
+    let (peer, time) = (usize::from(*peer) % PEERS.len(), VirtualClock::default());
     let device = victim(&time);
     let mut session = device.meet(side).expect("the store is sound");
-    let mut channel = channel_of(CAST.member(PEERS[peer]), opposite(side));
+    let mut channel = channel_of(GENESIS.member(PEERS[peer]), opposite(side));
     wire::shake_hands(&mut channel, &mut session);
     while let Some((len, after)) = rest.split_first_chunk() {
         let bytes;
@@ -87,11 +88,11 @@ pub fn talk_to(side: Side, input: &[u8]) {
         match wire::decode(bytes) {
             Some(message) => session.receive(&channel.write([message].into_iter()).expect("it is connected")),
             None if bytes.is_empty() => drop(drain(&mut session)),
-            None => time.pass(Duration::from_secs(1)),
+            None => time.advance(Duration::from_secs(1)),
         }
     }
     drain(&mut session);
-    time.pass(Settings::default().meeting_patience);
+    time.advance(Settings::default().meeting_patience);
     assert!(session.is_over(), "a silent peer holds the meeting open");
     let report = session.finish();
     let got_nothing = report.facts_sent == 0 && matches!(report.outcome, Outcome::Cut | Outcome::Refused);
@@ -131,7 +132,7 @@ pub fn handshake_seeds() -> Vec<Vec<u8>> {
 /// Each peer's number, and what it sends.
 fn conversations(side: Side) -> impl Iterator<Item = (u8, Vec<Flight>)> {
     let (held, news) = (&FIXTURE.held[..], &FIXTURE.news[..]);
-    let other_twin = held.iter().filter(|fact| **fact != TWINS[0].chain[0]).chain(&TWINS[1].chain);
+    let other_twin = held.iter().filter(|fact| **fact != COLLIDING[0].chain[0]).chain(&COLLIDING[1].chain);
     let stores = [
         Vec::new(),
         held.to_vec(),
@@ -141,11 +142,11 @@ fn conversations(side: Side) -> impl Iterator<Item = (u8, Vec<Flight>)> {
         [held, &FIXTURE.bulk].concat(),
     ];
     stores.into_iter().cartesian_product(0..PEERS.len()).map(move |(facts, peer)| {
-        let time = Time::default();
+        let time = VirtualClock::default();
         let speaker =
-            fixture::open(CAST.member(PEERS[peer]), Image::new(), &time).expect("an empty disk opens");
+            fixture::open(GENESIS.member(PEERS[peer]), Image::new(), &time).expect("an empty disk opens");
         speaker.add_facts(&facts).expect("the disk is sound");
-        let mut ears = channel_of(CAST.member(OWNER), side);
+        let mut ears = channel_of(GENESIS.member(OWNER), side);
         ears.write(std::iter::empty()).expect("the handshake is honest");
         let overhear = |bytes: Vec<u8>| {
             let mut messages = Vec::new();
@@ -175,8 +176,8 @@ pub fn meet(device: &Device, side: Side, peer: &Device) -> Vec<Vec<u8>> {
     }
 }
 
-fn victim(time: &Time) -> Device {
-    fixture::open(CAST.member(OWNER), FIXTURE.store.clone(), time).expect("the fixture opens")
+fn victim(time: &VirtualClock) -> Device {
+    fixture::open(GENESIS.member(OWNER), FIXTURE.store.clone(), time).expect("the fixture opens")
 }
 
 /// With the secrets that a device of the fixture draws for its first meeting.

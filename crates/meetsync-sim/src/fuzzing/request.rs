@@ -6,33 +6,34 @@ use meetsync::Device;
 use meetsync::device::{AccessError, Denial, Need, WhenStale};
 use meetsync::fact::{Challenge, Key, Scope};
 use meetsync::meeting::Side;
+use meetsync_testkit::disk::Image;
+use meetsync_testkit::{Member, VirtualClock, scope};
 
 use super::fixture::{FIXTURE, OWNER, open};
 use super::meeting::meet;
-use crate::machine::{Image, Time};
-use crate::world::cast::{CAST, Member, scope};
+use crate::world::genesis::GENESIS;
 
 const BODY: &[u8] = b"release 20 blankets";
 
 /// Every key's request, with and without what it can carry.
 static GENUINE: LazyLock<Vec<(Key, Vec<u8>)>> = LazyLock::new(|| {
     let (verifier, challenge) = verifier();
-    let admin = new_device(CAST.member("north"));
-    let members = CAST.members.iter().map(Member::key).collect();
+    let admin = new_device(GENESIS.member("north"));
+    let members = GENESIS.members.iter().map(Member::key).collect();
     let roster =
         admin.sign_roster(team(), Some(1 << 62), members, WhenStale::SignAnyway).expect("it is an admin");
     let mut requests = Vec::new();
-    for member in &CAST.members {
+    for member in &GENESIS.members {
         let signer = new_device(member);
         signer
-            .add_facts(&[&CAST.member("north").chain[..], std::slice::from_ref(&roster)].concat())
+            .add_facts(&[&GENESIS.member("north").chain[..], std::slice::from_ref(&roster)].concat())
             .expect("the disk is sound");
         for carry in [false, true] {
             let request = signer.sign_request(verifier.key(), challenge, &team(), BODY, carry);
             requests.push((member.key(), request.expect("the body is small")));
         }
     }
-    FIXTURE.notary.register([&roster]);
+    FIXTURE.registry.register([&roster]);
     requests
 });
 
@@ -63,15 +64,16 @@ pub fn seeds() -> Vec<Vec<u8>> {
 
 /// Its randomness is seeded, so the challenge is the same each time.
 fn verifier() -> (Device, Challenge) {
-    let [device, witness] = [OWNER, "root-1"]
-        .map(|name| open(CAST.member(name), FIXTURE.store.clone(), &Time::default()).expect("it opens"));
+    let [device, witness] = [OWNER, "root-1"].map(|name| {
+        open(GENESIS.member(name), FIXTURE.store.clone(), &VirtualClock::default()).expect("it opens")
+    });
     meet(&device, Side::Dialer, &witness);
     let challenge = device.challenge().expect("there is randomness");
     (device, challenge)
 }
 
 fn new_device(member: &Member) -> Device {
-    open(member, Image::new(), &Time::default()).expect("an empty disk opens")
+    open(member, Image::new(), &VirtualClock::default()).expect("an empty disk opens")
 }
 
 fn team() -> Scope {

@@ -6,11 +6,12 @@ use std::sync::Arc;
 
 use meetsync::fact::file;
 use meetsync::{Device, Platform};
+use meetsync_testkit::disk::Image;
+use meetsync_testkit::{FaultyDisk, VirtualClock};
 
 use super::fixture::{self, FIXTURE, OWNER};
 use super::format_12::stamped;
-use crate::machine::{Image, LyingDisk, Time};
-use crate::world::cast::CAST;
+use crate::world::genesis::GENESIS;
 
 pub fn restore(input: &[u8]) {
     let entry = |fact: &[u8]| {
@@ -19,8 +20,8 @@ pub fn restore(input: &[u8]) {
     };
     let entries: Result<Vec<_>, _> = file::entries(input).map(|fact| fact.map(entry)).collect();
     let bytes = entries.map_or(input.to_vec(), |entries| entries.concat());
-    let name = format!("revocations-{:016x}", CAST.charter.id().short());
-    let copy = fixture::disk_with(Image::from([(name, bytes)]));
+    let name = format!("revocations-{:016x}", GENESIS.charter.id().short());
+    let copy = FaultyDisk::holding(Image::from([(name, bytes)]));
     let device = open(Image::new(), &copy);
     FIXTURE.assert_genuine(&device);
     assert!(!device.status().expect("the store is sound").caught_up);
@@ -28,17 +29,17 @@ pub fn restore(input: &[u8]) {
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
-    let copy = fixture::disk_with(Image::new());
+    let copy = FaultyDisk::default();
     open(FIXTURE.store.clone(), &copy);
     assert!(revoked(&open(Image::new(), &copy)).contains(&true), "the fuzzer would never see a revocation");
     let revocations = FIXTURE.held.iter().filter(|fact| fact.revoked_key().is_some());
     copy.image().into_values().chain([file::encode(revocations)]).collect()
 }
 
-fn open(store: Image, copy: &LyingDisk) -> Device {
-    let platform = fixture::platform(&fixture::disk_with(store), &Time::default());
+fn open(store: Image, copy: &FaultyDisk) -> Device {
+    let platform = fixture::platform(&FaultyDisk::holding(store), &VirtualClock::default());
     let platform = Platform { second_disk: Some(Arc::new(copy.clone())), ..platform };
-    let device = Device::open(platform, CAST.member(OWNER).identity(), fixture::settings());
+    let device = Device::open(platform, GENESIS.member(OWNER).identity(), fixture::settings());
     let device = device.expect("no copy keeps a device from starting");
     while device.maintain().expect("the disks are sound") {}
     device
@@ -46,5 +47,9 @@ fn open(store: Image, copy: &LyingDisk) -> Device {
 
 fn revoked(device: &Device) -> Vec<bool> {
     let trust = device.trust().expect("the store is sound");
-    CAST.members.iter().map(|member| trust.is_revoked(&member.key()).expect("the store is sound")).collect()
+    GENESIS
+        .members
+        .iter()
+        .map(|member| trust.is_revoked(&member.key()).expect("the store is sound"))
+        .collect()
 }

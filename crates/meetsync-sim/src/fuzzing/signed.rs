@@ -6,17 +6,18 @@
 use itertools::Itertools;
 use meetsync::Device;
 use meetsync::device::WhenStale;
-use meetsync::fact::{Author, Body, Consent, Fact, Guardians, Key, Revocation, Roster, file};
+use meetsync::fact::{Body, Consent, Fact, Guardians, Key, Revocation, Roster, file};
 use meetsync::meeting::Side;
 use meetsync::trust::Standing;
 use meetsync_admin::DeviceExt;
+use meetsync_testkit::{FaultyDisk, Member, VirtualClock};
 
 use super::fixture::{self, FIXTURE, OWNER};
 use super::format_12;
 use super::meeting::meet;
-use crate::machine::Time;
-use crate::world::Notary;
-use crate::world::cast::{CAST, Member};
+use crate::world::Registry;
+use crate::world::genesis::GENESIS;
+use crate::world::genesis::unenrolled;
 
 const MAX_FACTS: usize = 12;
 const PEER: &str = "root-1";
@@ -25,22 +26,22 @@ const LEAVER: &str = "north";
 const HANDED_OVER: &str = "admin-b";
 
 pub fn add(input: &[u8]) {
-    let notary = Notary::default();
-    notary.register(&FIXTURE.held);
-    let facts = notary.registered(sign_all(input));
-    let (disk, time) = (fixture::disk_with(FIXTURE.store.clone()), Time::default());
-    let device = fixture::open_on(CAST.member(OWNER), &disk, &time).expect("the fixture opens");
+    let registry = Registry::default();
+    registry.register(&FIXTURE.held);
+    let facts = registry.registered(sign_all(input));
+    let (disk, time) = (FaultyDisk::holding(FIXTURE.store.clone()), VirtualClock::default());
+    let device = fixture::open_on(GENESIS.member(OWNER), &disk, &time).expect("the fixture opens");
     for commit in facts.chunks(3) {
         device.add_facts(commit).expect("the disk is sound");
     }
     let held = all_facts(&device);
-    assert!(held.iter().all(|fact| notary.find(fact.bytes()).is_some()), "a fact came back changed");
-    for image in [disk.image(), format_12::rewritten(&disk.image(), &notary)] {
-        let restarted = fixture::open(CAST.member(OWNER), image, &time).expect("the store is sound");
+    assert!(held.iter().all(|fact| registry.find(fact.bytes()).is_some()), "a fact came back changed");
+    for image in [disk.image(), format_12::rewritten(&disk.image(), &registry)] {
+        let restarted = fixture::open(GENESIS.member(OWNER), image, &time).expect("the store is sound");
         assert_eq!(all_facts(&restarted), held);
     }
 
-    let peer = fixture::open(CAST.member(PEER), FIXTURE.store.clone(), &time).expect("the fixture opens");
+    let peer = fixture::open(GENESIS.member(PEER), FIXTURE.store.clone(), &time).expect("the fixture opens");
     meet(&device, Side::Dialer, &peer);
     let [own, peers] = [&device, &peer].map(|it| it.audit(&mut |_, _| {}).expect("the store is sound"));
     assert!(own.is_sound() && peers.is_sound(), "{own:?} {peers:?}");
@@ -49,23 +50,25 @@ pub fn add(input: &[u8]) {
         assert_eq!(own.accepted_digest, peers.accepted_digest);
     }
 
-    let everyone = CAST.members.iter().map(Member::key).collect_vec();
-    if let Ok(takeover) = device.take_over(&CAST.member(LEAVER).key(), &everyone) {
+    let everyone = GENESIS.members.iter().map(Member::key).collect_vec();
+    if let Ok(takeover) = device.take_over(&GENESIS.member(LEAVER).key(), &everyone) {
         assert!(
-            takeover.keys.iter().all(|key| *key == CAST.member(HANDED_OVER).key()),
+            takeover.keys.iter().all(|key| *key == GENESIS.member(HANDED_OVER).key()),
             "it has not consented"
         );
     }
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
-    let (owner, admin) = (fixture::owner(), CAST.member(HANDED_OVER));
-    let device = fixture::open(admin, FIXTURE.store.clone(), &Time::default()).expect("the fixture opens");
+    let (owner, admin) = (fixture::owner(), GENESIS.member(HANDED_OVER));
+    let device =
+        fixture::open(admin, FIXTURE.store.clone(), &VirtualClock::default()).expect("the fixture opens");
     let invitation = owner.invite(Guardians::default()).expect("it has no guardians to be wrong");
-    let (leaver, anyway) = (CAST.member(LEAVER).key(), WhenStale::SignAnyway);
+    let (leaver, anyway) = (GENESIS.member(LEAVER).key(), WhenStale::SignAnyway);
     let consent = device.consent_to_successor(&leaver, &invitation, anyway, || true).expect("a root is fit");
     owner.add_facts(&[&consent]).expect("the disk is sound");
-    let peer = fixture::open(CAST.member(PEER), FIXTURE.store.clone(), &Time::default()).expect("it opens");
+    let peer = fixture::open(GENESIS.member(PEER), FIXTURE.store.clone(), &VirtualClock::default())
+        .expect("it opens");
     meet(&owner, Side::Dialer, &peer);
     let planned = owner.plan_takeover(&leaver).expect("it is fresh");
     assert_eq!(planned.keys, [admin.key()], "the fuzzer would never see a handover");
@@ -83,7 +86,7 @@ fn all_facts(device: &Device) -> Vec<Fact> {
 struct Thief(Vec<(Key, Member)>);
 
 fn sign_all(input: &[u8]) -> Vec<Fact> {
-    let mut thief = Thief(CAST.members.iter().map(|member| (member.key(), member.clone())).collect());
+    let mut thief = Thief(GENESIS.members.iter().map(|member| (member.key(), member.clone())).collect());
     let drafts = file::entries(input).flatten().filter_map(|bytes| Fact::decode(bytes).ok());
     drafts.take(MAX_FACTS).filter_map(|draft| thief.sign(&draft)).collect()
 }
@@ -99,13 +102,13 @@ impl Thief {
     }
 
     fn sign(&mut self, draft: &Fact) -> Option<Fact> {
-        let (network, author) = (CAST.charter.id(), self.some_member(&draft.author()).clone());
+        let (network, author) = (GENESIS.charter.id(), self.some_member(&draft.author()).clone());
         let (mut body, mut enrolled) = (draft.body().clone(), None);
         match &mut body {
             Body::Enrollment(terms) => {
                 let known = self.find(&terms.key).cloned();
-                let member = known.unwrap_or_else(|| Member::named(&terms.key.to_string()));
-                let consent = Consent::sign(&*member.secret, network, author.key(), terms.guardians.clone());
+                let member = known.unwrap_or_else(|| unenrolled(&terms.key.to_string()));
+                let consent = Consent::sign(&member.secret, network, author.key(), terms.guardians.clone());
                 terms.consent = consent.ok()?.signature;
                 enrolled = Some((std::mem::replace(&mut terms.key, member.key()), member));
             }
@@ -116,12 +119,11 @@ impl Thief {
             // Half keep the proof that the input gives.
             Body::Revocation(revocation) if draft.date().is_multiple_of(2) => {
                 let target = self.some_member(&revocation.key);
-                *revocation = Revocation::by(author.key(), target.key(), CAST.terms(), &target.chain, []);
+                *revocation = Revocation::by(author.key(), target.key(), GENESIS.terms(), &target.chain, []);
             }
             _ => {}
         }
-        let fact =
-            Author { signer: &*author.secret, network, via: author.via() }.sign(draft.date(), body).ok()?;
+        let fact = author.author().sign(draft.date(), body).ok()?;
         if let Some((alias, member)) = enrolled {
             self.0.push((alias, Member { chain: [author.chain, vec![fact.clone()]].concat(), ..member }));
         }

@@ -11,13 +11,14 @@ use meetsync::device::{Provenance, provision};
 use meetsync::meeting::Side;
 use meetsync::trust::Standing;
 use meetsync_admin::DeviceExt;
+use meetsync_testkit::disk::Image;
+use meetsync_testkit::{FaultyDisk, VirtualClock, scope};
 
 use super::fixture::{self, FIXTURE, OWNER};
 use super::format_12;
 use super::meeting::meet;
 use crate::machine::log::{Log, Stored, segment_named};
-use crate::machine::{Image, Time};
-use crate::world::cast::{CAST, TEAMS, scope};
+use crate::world::genesis::{GENESIS, TEAMS};
 
 const MAX_EDITS: usize = 12;
 const MAX_JOBS: usize = 20;
@@ -25,7 +26,7 @@ const MAX_JOBS: usize = 20;
 static STORE: LazyLock<Vec<Block>> = LazyLock::new(|| blocks_of(&FIXTURE.store));
 static SNAPSHOT: LazyLock<Vec<Block>> = LazyLock::new(|| blocks_of(&FIXTURE.snapshot));
 static OLD_STORE: LazyLock<Vec<Block>> = LazyLock::new(|| {
-    let image = format_12::rewritten(&FIXTURE.store, &FIXTURE.notary);
+    let image = format_12::rewritten(&FIXTURE.store, &FIXTURE.registry);
     image.iter().flat_map(|(file, bytes)| stamped_blocks(file, bytes)).collect()
 });
 static VERDICTS: LazyLock<Vec<Option<Standing>>> =
@@ -68,7 +69,7 @@ fn open_edited(blocks: &[Block], input: &[u8]) {
 }
 
 pub fn provision_from_outside(input: &[u8]) {
-    let (disk, snapshot) = (fixture::disk_with(Image::new()), fixture::disk_with(edit(&SNAPSHOT, input).0));
+    let (disk, snapshot) = (FaultyDisk::default(), FaultyDisk::holding(edit(&SNAPSHOT, input).0));
     let (to, from) = (Arc::new(disk.clone()), Arc::new(snapshot));
     let charter = provision(
         &meetsync::Platform::on(to),
@@ -77,7 +78,7 @@ pub fn provision_from_outside(input: &[u8]) {
         &fixture::settings(),
         &mut |_, _| {},
     );
-    assert!(charter.ok().is_none_or(|charter| charter == CAST.charter));
+    assert!(charter.ok().is_none_or(|charter| charter == GENESIS.charter));
     open_image(disk.image()).inspect(|device| FIXTURE.assert_genuine(device));
 }
 
@@ -89,11 +90,11 @@ pub fn seeds() -> Vec<Vec<u8>> {
 }
 
 fn open_image(image: Image) -> Option<Device> {
-    fixture::open(CAST.member(OWNER), image, &Time::default()).ok()
+    fixture::open(GENESIS.member(OWNER), image, &VirtualClock::default()).ok()
 }
 
 fn standings(device: &Device) -> Vec<Option<Standing>> {
-    CAST.members.iter().map(|member| device.trust().ok()?.standing(&member.key()).ok()).collect()
+    GENESIS.members.iter().map(|member| device.trust().ok()?.standing(&member.key()).ok()).collect()
 }
 
 /// Any of these may fail.
@@ -103,11 +104,11 @@ fn exercise(device: &Device) {
     }
     device.conflicts(None, None, 100).ok();
     device.status().ok();
-    device.explain(&CAST.member("phone-c1").key(), None).ok();
+    device.explain(&GENESIS.member("phone-c1").key(), None).ok();
     device.arrivals(0, 1000).ok();
     device.add_facts(&FIXTURE.news[..4]).ok();
-    let peer =
-        fixture::open(CAST.member("root-1"), Image::new(), &Time::default()).expect("an empty disk opens");
+    let peer = fixture::open(GENESIS.member("root-1"), Image::new(), &VirtualClock::default())
+        .expect("an empty disk opens");
     meet(device, Side::Listener, &peer);
     FIXTURE.assert_genuine(&peer);
 }
@@ -147,7 +148,7 @@ fn edit(blocks: &[Block], input: &[u8]) -> (Image, bool) {
 }
 
 fn blocks_of(image: &Image) -> Vec<Block> {
-    let records = Log::of(image, Some(&FIXTURE.notary)).records();
+    let records = Log::of(image, Some(&FIXTURE.registry)).records();
     let mut blocks = Vec::new();
     for (file, bytes) in image {
         let Some(segment) = segment_named(file) else {
@@ -217,13 +218,13 @@ mod tests {
         let mut forms = std::collections::BTreeSet::new();
         for (index, block) in SNAPSHOT.iter().enumerate().filter(|(_, it)| segment_named(&it.file).is_some())
         {
-            let is_tail = |bytes: &[u8]| FIXTURE.notary.ending_in(bytes).is_some();
+            let is_tail = |bytes: &[u8]| FIXTURE.registry.ending_in(bytes).is_some();
             let in_signature = block.bytes.windows(8).rposition(is_tail).expect("it has a signature");
             let [low, high] = (in_signature as u16).to_le_bytes();
             let image = edit(&SNAPSHOT, &[FORGES, index as u8, low, high, XOR, 1]).0;
-            let snapshot = meetsync::store::Snapshot::open(Arc::new(fixture::disk_with(image))).unwrap();
+            let snapshot = meetsync::store::Snapshot::open(Arc::new(FaultyDisk::holding(image))).unwrap();
             let facts: Vec<_> = snapshot.records().unwrap().map(|record| record.unwrap().fact).collect();
-            assert!(facts.iter().any(|fact| FIXTURE.notary.find(fact.bytes()).is_none()));
+            assert!(facts.iter().any(|fact| FIXTURE.registry.find(fact.bytes()).is_none()));
             forms.insert(block.bytes[1]);
         }
         assert_eq!(forms, (0..5).collect());

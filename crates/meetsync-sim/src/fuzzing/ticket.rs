@@ -13,10 +13,12 @@ use meetsync::ticket::{self, Cosigned, Invitation, Petition, Request, Ticket, We
 use meetsync::trust::Standing;
 use meetsync_admin::DeviceExt;
 use meetsync_admin::bundle::{self, Bundle, Paper};
+use meetsync_testkit::{Member, members_secret};
 
 use super::decoders;
 use super::fixture::{FIXTURE, OWNER, owner};
-use crate::world::cast::{CAST, Member, members_secret};
+use crate::world::genesis::GENESIS;
+use crate::world::genesis::unenrolled;
 
 const KINDS: [&str; 7] = [
     Invitation::KIND,
@@ -34,7 +36,7 @@ const ROOT: &str = "root-2";
 const WELCOMED: &str = "phone-a2";
 const RESCUED: &str = "phone-c1";
 
-static NEWCOMER: LazyLock<Member> = LazyLock::new(|| Member::named("newcomer"));
+static NEWCOMER: LazyLock<Member> = LazyLock::new(|| unenrolled("newcomer"));
 
 pub fn take(input: &[u8]) {
     let Some((kind, payload)) = input.split_first() else { return };
@@ -74,14 +76,14 @@ fn check_request(given: Request) {
 }
 
 fn check_welcome(given: Welcome) {
-    let Ok(credentials) = given.credentials_for(CAST.member(WELCOMED).secret.clone()) else { return };
-    assert_eq!(credentials.charter, CAST.charter);
-    assert!(credentials.chain.iter().all(|fact| FIXTURE.notary.find(fact.bytes()).is_some()));
+    let Ok(credentials) = given.credentials_for(GENESIS.member(WELCOMED).identity().signer) else { return };
+    assert_eq!(credentials.charter, GENESIS.charter);
+    assert!(credentials.chain.iter().all(|fact| FIXTURE.registry.find(fact.bytes()).is_some()));
     assert!(credentials.members_secret.is_none_or(|secret| secret == members_secret()));
 }
 
 fn check_petition(given: Petition) {
-    let Ok(plan) = given.plan_in(CAST.charter.id()) else { return };
+    let Ok(plan) = given.plan_in(GENESIS.charter.id()) else { return };
     let device = owner();
     device.preview(&plan.key).ok();
     device.cosign(&plan).expect("a key in memory always signs");
@@ -90,18 +92,18 @@ fn check_petition(given: Petition) {
 /// The plan is unsigned, so it must not decide what a revocation needs.
 fn check_cosigned(Cosigned { plan, cosignature }: Cosigned) {
     let device = owner();
-    let is_genuine = cosignature == cosigned().cosignature && plan.key == CAST.member(ROOT).key();
+    let is_genuine = cosignature == cosigned().cosignature && plan.key == GENESIS.member(ROOT).key();
     let Ok(revocation) = device.revoke(&plan, vec![cosignature]) else { return };
     assert_eq!(revocation.as_revocation().map(|body| body.key), Some(plan.key));
     assert_eq!(device.trust().and_then(|trust| Ok(trust.standing(&plan.key)?)).ok(), Some(Standing::Revoked));
-    let is_other_root = plan.key != device.key() && CAST.terms().roots.contains(&plan.key);
+    let is_other_root = plan.key != device.key() && GENESIS.terms().roots.contains(&plan.key);
     assert!(is_genuine || !is_other_root, "a root was revoked without its cosigner");
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
-    let (device, welcomed) = (owner(), CAST.member(WELCOMED).key());
+    let (device, welcomed) = (owner(), GENESIS.member(WELCOMED).key());
     let bytes = bundle::encode(&FIXTURE.news[..3]).expect("it is small");
-    let plan = device.plan_revocation(CAST.member(WARD).key()).expect("the owner is its guardian");
+    let plan = device.plan_revocation(GENESIS.member(WARD).key()).expect("the owner is its guardian");
     let Cosigned { plan: of_root, cosignature } = cosigned();
     owner().revoke(&of_root, vec![cosignature]).expect("the fuzzer must see a revocation");
     let texts = [
@@ -122,23 +124,24 @@ pub fn seeds() -> Vec<Vec<u8>> {
 }
 
 fn guardians() -> Guardians {
-    Guardians::new(["north", "south"].map(|name| CAST.member(name).key()), 1)
+    Guardians::new(["north", "south"].map(|name| GENESIS.member(name).key()), 1)
 }
 
 fn invitation() -> Invitation {
-    Invitation::new(&CAST.charter, &*CAST.member(OWNER).secret, guardians()).expect("the guardians are sound")
+    Invitation::new(&GENESIS.charter, &GENESIS.member(OWNER).secret, guardians())
+        .expect("the guardians are sound")
 }
 
 fn request() -> Request {
-    let (network, sponsor) = (CAST.charter.id(), CAST.member(OWNER).key());
-    let consent = Consent::sign(&*NEWCOMER.secret, network, sponsor, guardians()).expect("they are sound");
-    let handover = Handover::sign(&*CAST.member(RESCUED).secret, network, NEWCOMER.key()).ok();
+    let (network, sponsor) = (GENESIS.charter.id(), GENESIS.member(OWNER).key());
+    let consent = Consent::sign(&NEWCOMER.secret, network, sponsor, guardians()).expect("they are sound");
+    let handover = Handover::sign(&GENESIS.member(RESCUED).secret, network, NEWCOMER.key()).ok();
     Request { network, sponsor, consent, name: "tablet-3".parse().ok(), handover }
 }
 
 fn cosigned() -> Cosigned {
-    let plan = owner().plan_revocation(CAST.member(ROOT).key()).expect("roots guard each other");
-    let cosigner = &*CAST.member("root-1").secret;
-    let cosignature = Cosignature::sign(cosigner, CAST.charter.id(), plan.author, plan.key);
+    let plan = owner().plan_revocation(GENESIS.member(ROOT).key()).expect("roots guard each other");
+    let cosigner = &GENESIS.member("root-1").secret;
+    let cosignature = Cosignature::sign(cosigner, GENESIS.charter.id(), plan.author, plan.key);
     Cosigned { plan, cosignature: cosignature.expect("a key in memory always signs") }
 }

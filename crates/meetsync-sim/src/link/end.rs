@@ -7,9 +7,10 @@ use meetsync::device::Session;
 use meetsync::fact::Key;
 use meetsync::meeting::wire::Channel;
 use meetsync::meeting::{Report, Side};
+use meetsync_testkit::Model;
 
 use super::traffic::Traffic;
-use crate::checks::{Bill, Checked, Contact, Item, Model};
+use crate::checks::{Checked, Contact, Item, WorkBudget};
 use crate::node::Node;
 
 const RECORDED_BYTES: usize = 4096;
@@ -33,7 +34,7 @@ pub struct End {
     pub pieces: Option<(Vec<u8>, Rc<Model>)>,
     /// The facts and questions that have been sent to it.
     pub traffic: Traffic,
-    pub bill: Bill,
+    pub budget: WorkBudget,
     /// How often it has sent messages, its announcement aside.
     pub flights: usize,
     /// What it must know once it has received so many bytes.
@@ -45,7 +46,7 @@ pub struct End {
 
 pub struct Start {
     pub model: Rc<Model>,
-    pub troubles: Option<u64>,
+    pub fault_count: Option<u64>,
     pub is_confirmed: bool,
     pub losses: u64,
     pub calls: u64,
@@ -74,12 +75,12 @@ impl End {
             contact: None,
             pieces: None,
             traffic: Traffic::default(),
-            bill: Bill::default(),
+            budget: WorkBudget::default(),
             flights: 0,
             late_news: VecDeque::new(),
             at_start: Start {
                 model: observer.model.clone(),
-                troubles: node.troubles(),
+                fault_count: node.fault_count(),
                 is_confirmed: observer.is_confirmed(),
                 losses: observer.losses,
                 calls: observer.calls,
@@ -119,12 +120,13 @@ impl End {
     pub fn take(&mut self, len: usize) -> Vec<u8> {
         self.is_waiting = false;
         let bytes: Vec<u8> = self.arriving.drain(..len).collect();
-        self.bill.bytes_received += len as u64;
+        self.budget.bytes_received += len as u64;
         // A leader that has hung up hears nothing more.
         if self.session.as_ref().is_none_or(Session::is_over) {
             self.late_news.clear();
         }
-        while let Some((_, item)) = self.late_news.pop_front_if(|(due, _)| *due <= self.bill.bytes_received) {
+        while let Some((_, item)) = self.late_news.pop_front_if(|(due, _)| *due <= self.budget.bytes_received)
+        {
             self.contact.iter().for_each(|contact| contact.late_news.borrow_mut().push(item.clone()));
         }
         self.heard.extend(bytes.iter().take(RECORDED_BYTES - self.heard.len()));

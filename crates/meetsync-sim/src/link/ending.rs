@@ -5,7 +5,7 @@ use meetsync::fact::{Fact, Key};
 use meetsync::meeting::Outcome;
 
 use super::Link;
-use crate::checks::{CatchUp, Checked, Question, demand, with_crowds};
+use crate::checks::{CatchUp, Checked, Question, ensure, with_crowds};
 use crate::node::Node;
 
 const PROBES_PER_SPONSOR: usize = 256;
@@ -29,7 +29,7 @@ impl Link {
                 peer.report.outcome == Outcome::Complete
                     && nodes[end.node].observer.late.len() > end.at_start.late
             };
-            demand!(Progress, (!left_out.is_empty() || (0..2).any(still_owes)) && !has_failed, "{story}");
+            ensure!(Progress, (!left_out.is_empty() || (0..2).any(still_owes)) && !has_failed, "{story}");
             let is_full = self
                 .ends
                 .iter()
@@ -55,9 +55,9 @@ impl Link {
             };
             let kept_out = giver.at_start.model.revoked.iter().find(|key| {
                 let mut chains = before.live_grants(**key).map(|grant| grant.chain_to(**key));
-                chains.any(|chain| now.spares(&chain) && !is_beyond_probes(&chain))
+                chains.any(|chain| now.none_revoked(&chain) && !is_beyond_probes(&chain))
             });
-            demand!(
+            ensure!(
                 RevocationKeptOut,
                 kept_out.is_none(),
                 "{story}, and {} trusts {kept_out:?}",
@@ -65,7 +65,7 @@ impl Link {
             );
             let mut untold = giver.traffic.must_tell.difference(&giver.traffic.has_told);
             let untold = untold.find(|key| now.is_trusted(**key));
-            demand!(
+            ensure!(
                 RevocationUntold,
                 untold.is_none(),
                 "{story}, and {} got no answer about {untold:?}",
@@ -73,17 +73,17 @@ impl Link {
             );
         }
         let missing = self.left_behind(nodes, |item| !item.lies_in_any(&left_out));
-        demand!(Progress, missing.is_none(), "{story}, and outside {left_out:?} {missing:?}");
+        ensure!(Progress, missing.is_none(), "{story}, and outside {left_out:?} {missing:?}");
         (0..2).try_for_each(|index| self.check_agreed(nodes, index, is_complete))
     }
 
     fn was_unhindered(&self, nodes: &[Node]) -> bool {
         let [dialer, listener] = self.ends.each_ref().map(|end| &nodes[end.node].observer.model);
-        let known = dialer.union(listener);
+        let known = dialer.with(listener.valid.values());
         let is_sound = |end: &super::End| {
             let node = &nodes[end.node];
             let had_chain = node.member.chain.iter().all(|link| end.at_start.model.holds(link));
-            node.is_untroubled_since(end.at_start.troubles) && had_chain && node.is_member(&known)
+            node.had_no_fault_since(end.at_start.fault_count) && had_chain && node.is_member(&known)
         };
         let may_refuse = |index: usize| {
             let (declined, peer) =
@@ -109,10 +109,10 @@ impl Link {
             node.event("not confirmed, for a passing doubt", "");
             return Ok(());
         }
-        demand!(Progress, node.observer.catch_up != CatchUp::Not, "{} has not caught up", node.name());
+        ensure!(Progress, node.observer.catch_up != CatchUp::Not, "{} has not caught up", node.name());
         if !node.observer.is_confirmed() {
             node.event("caught up, but unconfirmed", "");
-            demand!(
+            ensure!(
                 Progress,
                 !node.observer.must_be_confirmed_by(witness),
                 "{} is not confirmed",
@@ -130,7 +130,7 @@ impl Link {
         let has_excuse = is_pushed_out
             || observer.model.member_chains(witness).any(is_doubted)
             || observer.may_withhold(&question, self.ends[index].at_start.calls);
-        demand!(Progress, answers || has_excuse, "{} does not answer", node.name());
+        ensure!(Progress, answers || has_excuse, "{} does not answer", node.name());
         Ok(())
     }
 }

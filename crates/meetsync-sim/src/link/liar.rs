@@ -11,7 +11,7 @@ use meetsync::store::sums::Counts;
 
 use super::wire;
 use crate::machine::{one_in, pick, up_to_bits};
-use crate::world::cast::CAST;
+use crate::world::genesis::GENESIS;
 
 /// About how much a liar repeats in one go.
 const REPEATED_BYTES: usize = 8 << 10;
@@ -87,14 +87,14 @@ pub struct Liar {
     overheard: Vec<Message>,
     /// For endless talk: what it repeats, and when next.
     refrain: Option<(Message, Duration)>,
-    dice: Rng,
+    rng: Rng,
 }
 
 impl Liar {
-    pub fn new(lie: Lie, own: Channel, mut victim: Channel, material: Vec<Vec<u8>>, dice: Rng) -> Self {
+    pub fn new(lie: Lie, own: Channel, mut victim: Channel, material: Vec<Vec<u8>>, rng: Rng) -> Self {
         // A dialer's channel cannot read until it has spoken.
         victim.write(std::iter::empty()).ok();
-        Self { lie, own, victim, material, overheard: Vec::new(), refrain: None, dice }
+        Self { lie, own, victim, material, overheard: Vec::new(), refrain: None, rng }
     }
 
     /// Whether the meeting must keep every promise of an honest one.
@@ -146,40 +146,40 @@ impl Liar {
     }
 
     fn rewrite_one(&mut self, mut message: Message, now: Duration) -> Vec<Message> {
-        let is_due = one_in(&mut self.dice, 4);
+        let is_due = one_in(&mut self.rng, 4);
         match self.lie {
             Lie::Jam => sketch_in(&mut message)
                 .and_then(|cells| cells.get_mut(10))
                 .into_iter()
                 .for_each(|check| *check ^= 1),
-            Lie::FalseSums if self.dice.bool() => self.falsify_sums(&mut message),
+            Lie::FalseSums if self.rng.bool() => self.falsify_sums(&mut message),
             Lie::FalseAgreements => return self.claim_agreement(message),
-            Lie::FalseAlarms if self.dice.bool() => return self.raise_alarm(message),
-            Lie::Pry if self.dice.bool() => return self.pry(message),
+            Lie::FalseAlarms if self.rng.bool() => return self.raise_alarm(message),
+            Lie::Pry if self.rng.bool() => return self.pry(message),
             Lie::Withhold => match &message {
-                Message::Facts(_) | Message::Probe(_) if self.dice.bool() => return Vec::new(),
+                Message::Facts(_) | Message::Probe(_) if self.rng.bool() => return Vec::new(),
                 Message::Contents(contents) if is_due => message = Message::AskAgain(contents.id),
                 _ => {}
             },
             Lie::Plant if is_due => return vec![self.planted(), message],
             Lie::Garble if is_due => message = self.garbled(&message).unwrap_or(message),
             Lie::Disorder if is_due => {
-                let extras = (0..self.dice.u8(..3)).map(|_| pick(&mut self.dice, &self.overheard).clone());
+                let extras = (0..self.rng.u8(..3)).map(|_| pick(&mut self.rng, &self.overheard).clone());
                 return extras
                     .collect::<Vec<_>>()
                     .into_iter()
-                    .chain(self.dice.bool().then_some(message))
+                    .chain(self.rng.bool().then_some(message))
                     .collect();
             }
             Lie::Repeat if is_due => {
-                let again = if self.dice.bool() { self.planted_many_times() } else { message.clone() };
-                let times = up_to_bits(&mut self.dice, 6).min(1 + REPEATED_BYTES / again.size());
+                let again = if self.rng.bool() { self.planted_many_times() } else { message.clone() };
+                let times = up_to_bits(&mut self.rng, 6).min(1 + REPEATED_BYTES / again.size());
                 return [message].into_iter().chain(std::iter::repeat_n(again, times)).collect();
             }
             Lie::Endless if self.refrain.is_some() => return Vec::new(),
             Lie::Endless if is_due => {
                 let choices = [message.clone(), Message::ShowChain, self.planted()];
-                self.refrain = Some((pick(&mut self.dice, &choices).clone(), now));
+                self.refrain = Some((pick(&mut self.rng, &choices).clone(), now));
             }
             _ => {}
         }
@@ -187,30 +187,30 @@ impl Liar {
     }
 
     fn falsify_sums(&mut self, message: &mut Message) {
-        let dice = &mut self.dice;
-        match (dice.u8(..7), &mut *message) {
-            (5, Message::Contents(contents)) => contents.cells_to_come = dice.u8(..4),
+        let rng = &mut self.rng;
+        match (rng.u8(..7), &mut *message) {
+            (5, Message::Contents(contents)) => contents.cells_to_come = rng.u8(..4),
             (6, Message::Contents(contents)) => {
                 contents.hints =
                     self.material.iter().map(|fact| FactId::of(fact).short().to_be_bytes()).collect();
             }
-            (0, Message::Contents(contents)) => dice.fill(&mut contents.fingerprint),
-            (1, Message::Contents(contents)) => contents.count = false_count(dice),
+            (0, Message::Contents(contents)) => rng.fill(&mut contents.fingerprint),
+            (1, Message::Contents(contents)) => contents.count = false_count(rng),
             (2, Message::Contents(contents)) => {
-                let made_up = (0..dice.u8(..4)).map(|_| dice.u64(..).to_be_bytes());
+                let made_up = (0..rng.u8(..4)).map(|_| rng.u64(..).to_be_bytes());
                 contents.items = Items::Listed(made_up.collect());
             }
-            (0 | 1, Message::Ask(ask)) => ask.estimator = false_estimator(dice),
-            (2, Message::Ask(ask)) => (ask.most, ask.divide) = (false_count(dice) as u16, dice.bool()),
-            (_, Message::Parts { parts, .. }) => parts.0.fill_with(|| false_estimator(dice)),
+            (0 | 1, Message::Ask(ask)) => ask.estimator = false_estimator(rng),
+            (2, Message::Ask(ask)) => (ask.most, ask.divide) = (false_count(rng) as u16, rng.bool()),
+            (_, Message::Parts { parts, .. }) => parts.0.fill_with(|| false_estimator(rng)),
             (3, _) => sketch_in(message).into_iter().for_each(|cells| cells.fill(0)),
-            _ => sketch_in(message).into_iter().for_each(|cells| dice.fill(cells)),
+            _ => sketch_in(message).into_iter().for_each(|cells| rng.fill(cells)),
         }
     }
 
     fn claim_agreement(&mut self, mut message: Message) -> Vec<Message> {
-        let subtree = pick(&mut self.dice, &Tier::ALL).subtree(&any_subtree(&mut self.dice));
-        let span = if one_in(&mut self.dice, 4) { address::everything() } else { subtree };
+        let subtree = pick(&mut self.rng, &Tier::ALL).subtree(&any_subtree(&mut self.rng));
+        let span = if one_in(&mut self.rng, 4) { address::everything() } else { subtree };
         let claim = match &mut message {
             Message::Ask(_) => Some(Message::Agreed { span: WireSpan::of(&span), vouches: true }),
             Message::Agreed { vouches, .. } => {
@@ -223,20 +223,20 @@ impl Liar {
             }
             _ => None,
         };
-        [message].into_iter().chain(claim.filter(|_| self.dice.bool())).collect()
+        [message].into_iter().chain(claim.filter(|_| self.rng.bool())).collect()
     }
 
     fn raise_alarm(&mut self, mut message: Message) -> Vec<Message> {
-        let framed = any_subtree(&mut self.dice);
+        let framed = any_subtree(&mut self.rng);
         match &mut message {
             Message::Ack { failed, full, .. } => {
                 full.0.push(framed);
-                if failed.0.is_empty() && self.dice.bool() {
+                if failed.0.is_empty() && self.rng.bool() {
                     failed.0.push((0, Fault::Declined));
                 }
                 vec![message]
             }
-            Message::Ask(_) | Message::Contents(_) if self.dice.bool() => {
+            Message::Ask(_) | Message::Contents(_) if self.rng.bool() => {
                 let alarms = [
                     Message::Crowded(framed.clone()),
                     Message::KnownFull(List(vec![framed.clone()])),
@@ -244,7 +244,7 @@ impl Liar {
                     Message::LeftOut(Omission::Unvouched, List(vec![framed.clone()])),
                     Message::LeftOut(Omission::Changed, List(vec![framed])),
                 ];
-                vec![message, pick(&mut self.dice, &alarms).clone()]
+                vec![message, pick(&mut self.rng, &alarms).clone()]
             }
             Message::Ask(_) | Message::Contents(_) => {
                 vec![
@@ -261,7 +261,7 @@ impl Liar {
         let keys = self.material.iter().filter_map(|bytes| Fact::decode(bytes).ok()?.subject());
         let keys = keys.filter_map(|key| key.0.first_chunk().copied()).collect();
         match &message {
-            Message::Ask(_) | Message::Contents(_) if one_in(&mut self.dice, 4) => {
+            Message::Ask(_) | Message::Contents(_) if one_in(&mut self.rng, 4) => {
                 vec![Message::Revoked(keys), message]
             }
             Message::Ask(ask) => vec![Message::Want { id: ask.id, step: Step::Rest, items }, message],
@@ -272,19 +272,19 @@ impl Liar {
 
     fn planted(&mut self) -> Message {
         // The order is kept, so that a fact often comes after its `via`.
-        let some: Vec<_> = self.material.iter().filter(|_| !one_in(&mut self.dice, 3)).cloned().collect();
+        let some: Vec<_> = self.material.iter().filter(|_| !one_in(&mut self.rng, 3)).cloned().collect();
         let [facts, others @ ..] = wire::carrying(&some);
-        if self.dice.bool() { facts } else { pick(&mut self.dice, &others).clone() }
+        if self.rng.bool() { facts } else { pick(&mut self.rng, &others).clone() }
     }
 
     /// One fact over and over in one message, or a question about its key.
     fn planted_many_times(&mut self) -> Message {
-        let (bytes, times) = (pick(&mut self.dice, &self.material), up_to_bits(&mut self.dice, 5));
+        let (bytes, times) = (pick(&mut self.rng, &self.material), up_to_bits(&mut self.rng, 5));
         let key = Fact::decode(bytes).ok().and_then(|fact| fact.subject()?.0.first_chunk().copied());
         let [facts, _, others @ ..] = wire::carrying(&vec![bytes.clone(); times]);
-        match self.dice.u8(..4) {
+        match self.rng.u8(..4) {
             0 => Message::Probe(List(key.into_iter().cycle().take(8 * times).collect())),
-            1 => pick(&mut self.dice, &others).clone(),
+            1 => pick(&mut self.rng, &others).clone(),
             _ => facts,
         }
     }
@@ -293,8 +293,8 @@ impl Liar {
         let honest = wire::encode(message);
         (0..8).find_map(|_| {
             let mut bytes = honest.clone();
-            let at = (up_to_bits(&mut self.dice, 12) - 1) % bytes.len();
-            bytes[at] = if self.dice.bool() { self.dice.u8(..) } else { bytes[at] ^ 1 };
+            let at = (up_to_bits(&mut self.rng, 12) - 1) % bytes.len();
+            bytes[at] = if self.rng.bool() { self.rng.u8(..) } else { bytes[at] ^ 1 };
             wire::decode(&bytes)
         })
     }
@@ -313,19 +313,19 @@ fn sketch_in(message: &mut Message) -> Option<&mut [u8]> {
 }
 
 /// That of an honest key or of one above it, or the whole network.
-fn any_subtree(dice: &mut Rng) -> Subtree {
-    let member = pick(dice, &CAST.members);
+fn any_subtree(rng: &mut Rng) -> Subtree {
+    let member = pick(rng, &GENESIS.members);
     let keys = member.chain.iter().map(|link| link.author()).chain([member.key()]);
-    keys.take(dice.usize(..6)).collect()
+    keys.take(rng.usize(..6)).collect()
 }
 
-fn false_estimator(dice: &mut Rng) -> Estimator {
+fn false_estimator(rng: &mut Rng) -> Estimator {
     let mut tally = Counts::default();
-    tally.count = false_count(dice);
-    dice.fill(&mut tally.ones);
-    Estimator::of(&tally, dice.usize(..=Estimator::FINE))
+    tally.count = false_count(rng);
+    rng.fill(&mut tally.ones);
+    Estimator::of(&tally, rng.usize(..=Estimator::FINE))
 }
 
-fn false_count(dice: &mut Rng) -> u64 {
-    u64::MAX.checked_shr(dice.u32(..=64)).unwrap_or(0)
+fn false_count(rng: &mut Rng) -> u64 {
+    u64::MAX.checked_shr(rng.u32(..=64)).unwrap_or(0)
 }

@@ -16,9 +16,10 @@ use fastrand::Rng;
 use meetsync::meeting::wire::Message;
 use meetsync::meeting::{Outcome, Side};
 
-use crate::checks::{Checked, Contact, demand};
+use crate::checks::Items;
+use crate::checks::{Checked, Contact, ensure};
 use crate::machine::up_to_bits;
-use crate::node::{Node, Stage};
+use crate::node::{Environment, Node};
 use end::End;
 use liar::{Liar, Lie};
 
@@ -27,7 +28,7 @@ const BUFFER_BYTES: usize = 32 << 10;
 
 /// What is in store for a meeting.
 #[derive(Default)]
-pub struct Fate {
+pub struct LinkFaults {
     pub cut_after_bytes: Option<usize>,
     /// After this many bytes, nothing arrives for this long.
     pub stall: Option<(usize, Duration)>,
@@ -45,7 +46,7 @@ pub struct Link {
     ends: [End; 2],
     liar: Liar,
     lying_end: usize,
-    fate: Fate,
+    faults: LinkFaults,
     carried: usize,
     silent_until: Duration,
     began: Duration,
@@ -56,8 +57,8 @@ pub struct Link {
     stalled: Duration,
     /// Nothing has happened to the link that would excuse a meeting that does not finish.
     is_calm: bool,
-    stage: Stage,
-    dice: Rng,
+    env: Environment,
+    rng: Rng,
 }
 
 impl Link {
@@ -65,30 +66,30 @@ impl Link {
     pub fn open(
         nodes: &mut [Node],
         pair: [usize; 2],
-        fate: Fate,
-        stage: &Stage,
-        mut dice: Rng,
+        faults: LinkFaults,
+        env: &Environment,
+        mut rng: Rng,
     ) -> Checked<Option<Self>> {
         let Some(dialer) = End::open(nodes, pair[0], Side::Dialer)? else { return Ok(None) };
         let Some(listener) = End::open(nodes, pair[1], Side::Listener)? else { return Ok(None) };
         nodes[pair[0]].event("meeting", &format!("dials {}", nodes[pair[1]].name()));
-        let (ends, lying_end) = ([dialer, listener], fate.lying_end.unwrap_or(dice.usize(..2)));
-        nodes[pair[lying_end]].event(fate.lie.name(), "");
+        let (ends, lying_end) = ([dialer, listener], faults.lying_end.unwrap_or(rng.usize(..2)));
+        nodes[pair[lying_end]].event(faults.lie.name(), "");
         let [own, victim] = [lying_end, 1 - lying_end].map(|end| ends[end].twin_channel(nodes));
         let mut link = Self {
             ends,
-            liar: Liar::new(fate.lie, own, victim, fate.material.clone(), dice.fork()),
+            liar: Liar::new(faults.lie, own, victim, faults.material.clone(), rng.fork()),
             lying_end,
             is_calm: true,
-            fate,
+            faults,
             carried: 0,
             silent_until: Duration::ZERO,
-            began: stage.time.now(),
+            began: env.time.now(),
             opening: Duration::ZERO,
             slept: Duration::ZERO,
-            stalled: stage.time.stalled(),
-            stage: stage.clone(),
-            dice,
+            stalled: env.time.stalled(),
+            env: env.clone(),
+            rng,
         };
         link.note_contacts(nodes);
         (0..2).try_for_each(|end| link.interrogate(nodes, end))?;
@@ -96,14 +97,14 @@ impl Link {
     }
 
     fn note_contacts(&mut self, nodes: &mut [Node]) {
-        let union = self.ends[0].at_start.model.union(&self.ends[1].at_start.model);
+        let union = self.ends[0].at_start.model.with(self.ends[1].at_start.model.valid.values());
         for index in 0..2 {
             let (end, peer) = (&self.ends[index], &self.ends[1 - index]);
             let declined =
                 nodes[peer.node].observer.surely_declined().into_iter().filter(|_| self.is_truthful());
             let contact = Rc::new(Contact {
                 peer: nodes[peer.node].member.key(),
-                chain: nodes[peer.node].member.keys(),
+                chain: nodes[peer.node].member.subtree(),
                 peer_holds: peer.at_start.model.clone().into(),
                 began: self.began,
                 news: union
@@ -154,21 +155,21 @@ impl Link {
 
     /// Lets each end send and receive once, and says whether anything happened.
     pub fn step(&mut self, nodes: &mut [Node]) -> Checked<bool> {
-        let first = self.dice.usize(..2);
+        let first = self.rng.usize(..2);
         let mut moved = false;
         for end in [first, 1 - first] {
             self.ends[end].drop_if_down(nodes);
-            if self.dice.bool() {
+            if self.rng.bool() {
                 self.ends[end].wake_for_news(nodes);
             }
             moved |= self.send(nodes, end)? | self.deliver(nodes, end)? | self.hang_up_if_done(nodes, end)?;
             let node = &mut nodes[self.ends[end].node];
-            let settled = node.observer.settle(&mut self.ends[end].bill);
+            let settled = node.observer.settle(&mut self.ends[end].budget);
             node.blame(settled)?;
         }
         self.sleep_through_slow_reads();
-        let (age, limit) = (self.stage.time.now() - self.began, self.time_limit(nodes));
-        demand!(Bounded, !self.is_open() || age <= limit, "a meeting is still open after {age:?}");
+        let (age, limit) = (self.env.time.now() - self.began, self.time_limit(nodes));
+        ensure!(Bounded, !self.is_open() || age <= limit, "a meeting is still open after {age:?}");
         if !self.is_open() {
             self.check_ending(nodes)?;
         }
@@ -193,7 +194,7 @@ impl Link {
             }
             let is_news = |message: &Message| !matches!(message, Message::Announcement(_));
             self.ends[end].flights += usize::from(said.iter().flatten().any(is_news));
-            let said = if is_liar { self.liar.rewrite(said, self.stage.time.now()) } else { said };
+            let said = if is_liar { self.liar.rewrite(said, self.env.time.now()) } else { said };
             // The liar's channel hears bytes before its device does, and may have held messages back until then.
             let is_silent = said.is_none();
             let said = said.unwrap_or_default();
@@ -203,7 +204,7 @@ impl Link {
                 .any(|message| !message.is_about_peer() && !matches!(message, Message::Announcement(_)));
             let bytes = if is_liar { self.liar.seal(said) } else { honest };
             let Some(bytes) = bytes.filter(|bytes| !(is_silent && bytes.is_empty())) else { break };
-            self.stage.record.bytes(&bytes);
+            self.env.recorder.bytes(&bytes);
             self.ends[1 - end].arriving.extend(bytes);
             if is_in_exchange && self.is_truthful() {
                 self.note_late_news(nodes, end);
@@ -214,18 +215,18 @@ impl Link {
     }
 
     fn deliver(&mut self, nodes: &mut [Node], end: usize) -> Checked<bool> {
-        let now = self.stage.time.now();
-        if let Some((_, silence)) = self.fate.stall.take_if(|(after, _)| self.carried >= *after) {
-            self.stage.record.event("link stalled", format_args!("{silence:?}"));
+        let now = self.env.time.now();
+        if let Some((_, silence)) = self.faults.stall.take_if(|(after, _)| self.carried >= *after) {
+            self.env.recorder.event("link stalled", format_args!("{silence:?}"));
             (self.silent_until, self.is_calm) = (now + silence, false);
         }
-        let mut len = if self.dice.bool() { usize::MAX } else { up_to_bits(&mut self.dice, 13) };
-        len = len.min(self.fate.cut_after_bytes.map_or(len, |after| after - self.carried));
+        let mut len = if self.rng.bool() { usize::MAX } else { up_to_bits(&mut self.rng, 13) };
+        len = len.min(self.faults.cut_after_bytes.map_or(len, |after| after - self.carried));
         len = len.min(self.ends[end].arriving.len());
         if len == 0 || now < self.silent_until {
             return Ok(false);
         }
-        if self.fate.dribbles && self.carried > self.dice.usize(..4000) {
+        if self.faults.dribbles && self.carried > self.rng.usize(..4000) {
             (len, self.silent_until, self.is_calm) = (1, now + Duration::from_secs(1), false);
         }
         self.carried += len;
@@ -252,7 +253,7 @@ impl Link {
     }
 
     fn is_cut(&self) -> bool {
-        self.fate.cut_after_bytes == Some(self.carried)
+        self.faults.cut_after_bytes == Some(self.carried)
     }
 
     /// A meeting has its patience, and earns time only by moving facts, at no less than a slow radio's rate.
@@ -272,7 +273,7 @@ impl Link {
 
     /// No meeting runs while any device waits for its disk.
     fn sleep_through_slow_reads(&mut self) {
-        let before = std::mem::replace(&mut self.stalled, self.stage.time.stalled());
+        let before = std::mem::replace(&mut self.stalled, self.env.time.stalled());
         if self.stalled > before {
             self.sleep(self.stalled - before);
         }

@@ -5,11 +5,13 @@ use meetsync::device::Session;
 use meetsync::fact::Fact;
 use meetsync::meeting::wire::{Message, Omission};
 use meetsync::meeting::{Outcome, Report, Side};
+use meetsync_testkit::Model;
 
 use super::{Link, wire};
-use crate::checks::{Checked, Item, Model, Question, Says, demand};
+use crate::checks::Items;
+use crate::checks::{Checked, Item, Question, Says, ensure};
 use crate::node::Node;
-use crate::world::cast::CAST;
+use crate::world::genesis::GENESIS;
 
 /// How many of the peer's news a device is asked about after each call.
 const QUESTIONS_PER_CALL: usize = 4;
@@ -51,12 +53,12 @@ impl Link {
             return Ok(None);
         }
         let node = &mut nodes[end.node];
-        let (was_confirmed, was_blind) = (node.observer.is_confirmed(), node.observer.is_blind);
+        let (was_confirmed, was_unreadable) = (node.observer.is_confirmed(), node.observer.is_unreadable);
         end.was_witness |= was_confirmed && !end.was_confirmed_here;
         node.offer(end.traffic.offered.iter().filter_map(Fact::revoked_key));
         node.observer.offered.clone_from(&end.traffic.offered);
         let errors = node.disk.errors();
-        let (result, report) = end.bill.charge(|| call(&mut end.session));
+        let (result, report) = end.budget.charge(|| call(&mut end.session));
         let before = std::mem::replace(&mut end.report, report.unwrap_or_default());
         let Some(result) = node.call(|_| result)? else {
             end.session = None;
@@ -71,7 +73,7 @@ impl Link {
         let full = node.observer.full_since(end.at_start.calls);
         self.contact(1 - index).full_at_peer.replace(full);
         self.contact(1 - index).peer_holds.replace(node.observer.model.clone());
-        if was_blind || node.observer.is_blind {
+        if was_unreadable || node.observer.is_unreadable {
             return Ok(Some(result));
         }
         self.ends[index].traffic.offered.retain(|fact| !node.observer.model.holds(fact));
@@ -101,7 +103,7 @@ impl Link {
         // Revocations come last.
         let late = contact.late_news.borrow();
         let news = contact.news.iter().chain(&*late).rev().filter(|item| model.lacks(item));
-        let usual = [contact.peer, CAST.member("stranger").key()].map(Question::Trusted);
+        let usual = [contact.peer, GENESIS.member("stranger").key()].map(Question::Trusted);
         let mut questions = news.filter_map(about).unique().take(QUESTIONS_PER_CALL).chain(usual);
         node.disk.clone().undisturbed(|| questions.try_for_each(|question| node.ask(&question).map(drop)))
     }
@@ -117,7 +119,7 @@ impl Link {
             _ => "message overheard",
         };
         let (from, to) = (nodes[self.ends[index].node].name(), nodes[self.ends[1 - index].node].name());
-        self.stage.record.event(what, format_args!("{from} to {to}: {}", Brief(message)));
+        self.env.recorder.event(what, format_args!("{from} to {to}: {}", Brief(message)));
     }
 
     /// One end's device has just given this message to send.
@@ -136,12 +138,12 @@ impl Link {
             bytes.extend(piece.iter());
             self.ends[index].pieces = (!is_last).then(|| (std::mem::take(&mut bytes), known.clone()));
         }
-        let (end, facts) = (&mut self.ends[index], self.stage.notary.spot(&bytes));
+        let (end, facts) = (&mut self.ends[index], self.env.registry.spot(&bytes));
         end.traffic.has_told.extend(facts.iter().filter_map(Fact::revoked_key));
-        end.bill.bytes_served += if message.carries_facts() { message.size() as u64 } else { 0 };
+        end.budget.bytes_served += if message.carries_facts() { message.size() as u64 } else { 0 };
         let end = &self.ends[index];
         for fact in &facts {
-            self.stage.record.remark(format_args!(
+            self.env.recorder.remark(format_args!(
                 "  {} sends {fact:?}, about {:?}",
                 node.name(),
                 fact.subject()
@@ -150,7 +152,7 @@ impl Link {
         node.blame(match message {
             // It goes to anyone who has the members' secret.
             Message::Announcement(_) => {
-                demand!(
+                ensure!(
                     Admission,
                     facts.iter().all(|fact| fact.as_revocation().is_some()),
                     "it announces {facts:?}"
@@ -172,14 +174,14 @@ impl Link {
     /// One end is in a full meeting. Its peer must have a member's chain of which no key was `known` to be revoked.
     fn check_admission(&self, nodes: &[Node], index: usize, known: &Model) -> Checked {
         let (contact, observer) = (self.contact(index), &nodes[self.ends[index].node].observer);
-        let admits = |held: &Model| held.member_chains(contact.peer).any(|chain| known.spares(&chain));
+        let admits = |held: &Model| held.member_chains(contact.peer).any(|chain| known.none_revoked(&chain));
         // A full disk or subtree may decline the chain that was shown.
-        let with_shown = || Model::of(observer.model.valid.values().chain(&self.ends[index].traffic.offered));
+        let with_shown = || observer.model.with(&self.ends[index].traffic.offered);
         // More revocations may have been declined between opening the link and hearing who the peer is.
         let is_declined =
             self.ends[index].at_start.declined.contains(&contact.peer) && observer.knows_declined_singly();
-        demand!(Admission, !is_declined, "it meets {:?}, whose revocation it has declined", contact.peer);
-        demand!(Admission, admits(&observer.model) || admits(&with_shown()), "it meets {:?}", contact.peer);
+        ensure!(Admission, !is_declined, "it meets {:?}, whose revocation it has declined", contact.peer);
+        ensure!(Admission, admits(&observer.model) || admits(&with_shown()), "it meets {:?}", contact.peer);
         Ok(())
     }
 
@@ -187,14 +189,14 @@ impl Link {
     fn check_outcome(&self, nodes: &[Node], index: usize) -> Checked {
         let Report { outcome, unsettled, .. } = &self.ends[index].report;
         if matches!(outcome, Outcome::Complete | Outcome::Partial) {
-            demand!(
+            ensure!(
                 Complete,
                 unsettled.is_empty() == (*outcome == Outcome::Complete),
                 "{outcome:?} leaves {unsettled:?}"
             );
             let missing =
                 self.left_behind(nodes, |item| !item.chain.iter().any(|key| unsettled.contains(key)));
-            demand!(
+            ensure!(
                 Complete,
                 missing.is_none(),
                 "it says {outcome:?} but for {unsettled:?}, yet {missing:?}"
@@ -206,15 +208,15 @@ impl Link {
     /// An item that `is_due` and has not crossed, and who lacks it. One that has been cut off meanwhile need not.
     pub(super) fn left_behind(&self, nodes: &[Node], is_due: impl Fn(&Item) -> bool) -> Option<String> {
         let observers = self.ends.each_ref().map(|end| &nodes[end.node].observer);
-        if (0..2)
-            .any(|end| observers[end].is_blind || observers[end].losses != self.ends[end].at_start.losses)
-        {
+        if (0..2).any(|end| {
+            observers[end].is_unreadable || observers[end].losses != self.ends[end].at_start.losses
+        }) {
             return None;
         }
         (0..2).find_map(|taker| {
             let is_missing = |item: &&Item| {
                 observers[taker].model.lacks(item)
-                    && observers[1 - taker].model.spares(&item.chain)
+                    && observers[1 - taker].model.none_revoked(&item.chain)
                     && is_due(item)
             };
             let item = self.contact(taker).news.iter().find(is_missing)?;

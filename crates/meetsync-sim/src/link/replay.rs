@@ -3,7 +3,7 @@
 use meetsync::fact::Key;
 use meetsync::meeting::{Outcome, Side};
 
-use crate::checks::{Checked, demand};
+use crate::checks::{Checked, ensure};
 use crate::node::Node;
 
 const MOST_ANNOUNCED: usize = 4;
@@ -39,7 +39,7 @@ impl Recording {
             // An announcement is read before anyone can tell that it is old, and its revocations are as good as any.
             let is_harmless = node.arrived.len() <= MOST_ANNOUNCED
                 && node.arrived.iter().all(|fact| fact.as_revocation().is_some());
-            demand!(Admission, !is_fooled && is_harmless, "{} met a recording: {report:?}", node.name());
+            ensure!(Admission, !is_fooled && is_harmless, "{} met a recording: {report:?}", node.name());
             node.blame(node.observer.check_taken(&node.arrived, None))?;
         }
         Ok(())

@@ -7,9 +7,11 @@ use itertools::Itertools;
 use meetsync::fact::{Fact, Key};
 use meetsync::meeting::wire::{Fault, Message, Omission};
 use meetsync::store::Subtree;
+use meetsync_testkit::Model;
 
 use super::{End, Link, wire};
-use crate::checks::{Checked, Item, Model, crowds, demand, with_crowds};
+use crate::checks::Items;
+use crate::checks::{Checked, Item, crowds, ensure, with_crowds};
 use crate::node::Node;
 
 #[derive(Default)]
@@ -27,7 +29,7 @@ pub struct Traffic {
     /// The keys that it was asked about, knew to be revoked and has acknowledged, and the keys whose revocations it has sent.
     pub must_tell: BTreeSet<Key>,
     pub has_told: BTreeSet<Key>,
-    unacknowledged: VecDeque<Parcel>,
+    unacknowledged: VecDeque<SentMessage>,
     pieces: Vec<u8>,
     /// How many bytes it must receive to hear its peer take part in the exchange.
     joined_at: Option<u64>,
@@ -36,7 +38,7 @@ pub struct Traffic {
 }
 
 /// A message that calls for an acknowledgement, as its receiver stood when it was sent.
-struct Parcel {
+struct SentMessage {
     /// Those of keys that it trusted.
     revocations: Vec<Fact>,
     /// The keys that it knew to be revoked, and that the message enrolls or asks about.
@@ -68,14 +70,14 @@ impl Link {
             Message::Piece { bytes, .. } => [&std::mem::take(&mut traffic.pieces), &bytes[..]].concat(),
             _ => wire::encode(message),
         };
-        let facts = self.stage.notary.spot(&bytes);
+        let facts = self.env.registry.spot(&bytes);
         let enrolled = facts.iter().filter_map(|fact| fact.as_enrollment()?.key.0.first_chunk().copied());
         let asked: Vec<[u8; 8]> =
             if let Message::Probe(keys) = message { keys.0.clone() } else { enrolled.collect() };
         if message.is_acknowledged() {
             let is_named = |key: &&Key| asked.iter().any(|short| key.0.starts_with(short));
             let matters = |fact: &&Fact| fact.as_revocation().is_some_and(|body| model.is_trusted(body.key));
-            traffic.unacknowledged.push_back(Parcel {
+            traffic.unacknowledged.push_back(SentMessage {
                 revocations: facts.iter().filter(matters).cloned().collect(),
                 revoked: model.revoked.iter().filter(is_named).copied().collect(),
             });
@@ -94,10 +96,10 @@ impl Link {
     /// at link-up, its peer must know of by the time that it has heard this.
     pub(super) fn note_late_news(&mut self, nodes: &[Node], index: usize) {
         let peer = &mut self.ends[1 - index];
-        peer.traffic.joined_at.get_or_insert(peer.bill.bytes_received + peer.arriving.len() as u64);
+        peer.traffic.joined_at.get_or_insert(peer.budget.bytes_received + peer.arriving.len() as u64);
         // Until then its peer may still be waiting for its chain, and could take no facts.
         let end = &self.ends[index];
-        if end.traffic.joined_at.is_none_or(|bytes| end.bill.bytes_received < bytes) {
+        if end.traffic.joined_at.is_none_or(|bytes| end.budget.bytes_received < bytes) {
             return;
         }
         let (known, holds) =
@@ -105,7 +107,7 @@ impl Link {
         let peer = &mut self.ends[1 - index];
         let searched = peer.traffic.searched.replace(holds.clone()).unwrap_or(known.clone());
         if !Rc::ptr_eq(&searched, holds) {
-            let due = peer.bill.bytes_received + peer.arriving.len() as u64;
+            let due = peer.budget.bytes_received + peer.arriving.len() as u64;
             let new = |key: &Key| {
                 let old = searched.marks_of(*key).collect_vec();
                 holds.marks_of(*key).filter(move |item: &Item| !old.contains(item))
@@ -126,20 +128,21 @@ impl Link {
         };
         let may_be = with_crowds(node.observer.full_since(end.at_start.calls), node.observer.caps.left_out);
         let phantom = full.iter().find(|full| !may_be.contains(&full.to_vec()));
-        demand!(Allowance, phantom.is_none(), "{} calls {phantom:?} full, and all would fit", node.name());
+        ensure!(Allowance, phantom.is_none(), "{} calls {phantom:?} full, and all would fit", node.name());
 
         let Message::Ack { messages, failed, .. } = message else { return Ok(()) };
         let unacknowledged = &mut end.traffic.unacknowledged;
-        let parcels = unacknowledged.drain(..unacknowledged.len().min(*messages as usize)).collect_vec();
+        let sent_messages =
+            unacknowledged.drain(..unacknowledged.len().min(*messages as usize)).collect_vec();
         // Any other fault asks for the group again.
         if is_truthful && failed.0.iter().all(|(_, fault)| *fault == Fault::Declined) {
-            end.traffic.must_tell.extend(parcels.iter().flat_map(|parcel| &parcel.revoked));
-            for fact in parcels.iter().flat_map(|parcel| &parcel.revocations) {
+            end.traffic.must_tell.extend(sent_messages.iter().flat_map(|sent_message| &sent_message.revoked));
+            for fact in sent_messages.iter().flat_map(|sent_message| &sent_message.revocations) {
                 let Some(key) = fact.revoked_key().filter(|key| node.observer.model.is_trusted(*key)) else {
                     continue;
                 };
                 let has_excuse = node.observer.maybe_declined.contains(&key);
-                demand!(
+                ensure!(
                     RevocationDeclined,
                     has_excuse,
                     "{} declined {fact:?}, and trusts {key:?}",

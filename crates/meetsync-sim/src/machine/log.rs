@@ -1,4 +1,4 @@
-//! The store's log, read by other code than the library's: to say what an injury has cost, and to forge records.
+//! The store's log, read by other code than the library's: to say what a corruption has cost, and to forge records.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -7,11 +7,11 @@ use meetsync::fact::{
     Body, Enrollment, Fact, FactId, Guardians, Key, Label, PathConsent, Proof, Revocation, Role, Roster,
     Scope, Signature, Statement,
 };
+use meetsync_testkit::disk::Image;
 use serde::Deserialize;
 
-use super::Image;
-use crate::world::Notary;
-use crate::world::cast::CAST;
+use crate::world::Registry;
+use crate::world::genesis::GENESIS;
 
 pub type Position = u64;
 type Halves = [[u8; 32]; 2];
@@ -26,7 +26,7 @@ enum Packed<'a> {
     Whole(&'a [u8]),
     /// A card follows.
     Signer(&'a [u8]),
-    Subkey(Signed, [u8; 32], Halves, Option<Terms>),
+    Subkey(Signed, [u8; 32], Halves, Option<PackedTerms>),
     /// With its team, its version, the steps back from card to card, and the members that have none.
     Roster(Signed, Option<Scope>, u64, Vec<u64>, Vec<[u8; 32]>),
     Revocation(Signed),
@@ -40,7 +40,7 @@ struct Signed {
 }
 
 #[derive(Clone, Default, Deserialize)]
-struct Terms {
+struct PackedTerms {
     scope: Option<Scope>,
     guardians: Guardians,
     label: Option<Label>,
@@ -56,7 +56,7 @@ struct Card<'a> {
 }
 
 /// Bytes that have the shape of a record.
-struct Shape<'a> {
+struct Candidate<'a> {
     at: Position,
     packed: Packed<'a>,
     /// The position by which others refer to it.
@@ -80,7 +80,7 @@ pub struct Stored {
 pub struct Log<'a> {
     segments: BTreeMap<Position, &'a [u8]>,
     /// Tells an intact enrollment from a damaged one. Without it, only cards are read.
-    notary: Option<&'a Notary>,
+    registry: Option<&'a Registry>,
 }
 
 /// Where the segment of that name begins.
@@ -89,9 +89,9 @@ pub fn segment_named(name: &str) -> Option<Position> {
 }
 
 impl<'a> Log<'a> {
-    pub fn of(image: &'a Image, notary: Option<&'a Notary>) -> Self {
+    pub fn of(image: &'a Image, registry: Option<&'a Registry>) -> Self {
         let segments = image.iter().filter_map(|(name, bytes)| Some((segment_named(name)?, &bytes[..])));
-        Self { segments: segments.collect(), notary }
+        Self { segments: segments.collect(), registry }
     }
 
     /// In the order of their positions, segment by segment.
@@ -110,14 +110,14 @@ impl<'a> Log<'a> {
 
     /// The checksum under which the library would take `bytes` for a record at `at`, if there is one.
     pub fn forge(&self, at: Position, bytes: &[u8]) -> Option<[u8; CHECKSUM_BYTES]> {
-        let shape = Shape::parse(at, bytes)?;
+        let shape = Candidate::parse(at, bytes)?;
         Some(shape.checksum(&self.unpack(&shape, at)?))
     }
 
     fn record(&self, segment: Position, offset: usize) -> Option<Stored> {
         let file = self.segments[&segment].get(offset..)?;
-        let shape = Shape::parse(segment + offset as u64, file)?;
-        let fact = self.notary?.ending_in(shape.signed_bytes())?;
+        let shape = Candidate::parse(segment + offset as u64, file)?;
+        let fact = self.registry?.ending_in(shape.signed_bytes())?;
         file[shape.bytes.len()..].starts_with(&shape.checksum(&fact)).then(|| Stored {
             segment,
             bytes: offset..offset + shape.bytes.len(),
@@ -129,13 +129,13 @@ impl<'a> Log<'a> {
     }
 
     /// It may refer to the segments that begin at `last` or before.
-    fn unpack(&self, shape: &Shape, last: Position) -> Option<Fact> {
+    fn unpack(&self, shape: &Candidate, last: Position) -> Option<Fact> {
         let rests_on = shape.rests_on();
         let (signed, author, via, body) = match &shape.packed {
             Packed::Whole(fact) | Packed::Signer(fact) => return Fact::decode(fact).ok(),
             Packed::Subkey(signed, key, consent, terms) => {
                 let (author, via, sponsors) = self.signer(rests_on[0], last)?;
-                let Terms { scope, guardians, label, allowance_mb } = terms.clone().unwrap_or_default();
+                let PackedTerms { scope, guardians, label, allowance_mb } = terms.clone().unwrap_or_default();
                 let (key, role, scope, consent) =
                     (Key(*key), Role::Subkey, scope.unwrap_or(sponsors), joined(consent));
                 let body = Enrollment { key, role, scope, guardians, label, allowance_mb, consent };
@@ -160,14 +160,14 @@ impl<'a> Log<'a> {
                 )
             }
         };
-        let (network_tag, date) = (CAST.charter.id().network_tag(), u32::from_le_bytes(signed.date));
+        let (network_tag, date) = (GENESIS.charter.id().network_tag(), u32::from_le_bytes(signed.date));
         Fact::assemble(Statement { network_tag, author, via, date, body }, &joined(&signed.signature)).ok()
     }
 
     fn signer(&self, card: Position, last: Position) -> Option<(Key, FactId, Scope)> {
         let from_fact = |(segment, offset): (Position, usize)| {
             let before = &self.segments[&segment][..offset];
-            let fact = self.notary?.ending_in(before).filter(|fact| before.ends_with(fact.bytes()))?;
+            let fact = self.registry?.ending_in(before).filter(|fact| before.ends_with(fact.bytes()))?;
             fact.as_enrollment().map(|body| (body.key, fact.id(), body.scope.clone()))
         };
         let from_card = |(segment, offset): (Position, usize)| {
@@ -180,8 +180,8 @@ impl<'a> Log<'a> {
 
     fn subkey(&self, at: Position, last: Position) -> Option<Fact> {
         self.places(at, last).find_map(|(segment, offset)| {
-            let shape = Shape::parse(at, &self.segments[&segment][offset..])?;
-            let is_intact = || self.notary.is_none() || self.record(segment, offset).is_some();
+            let shape = Candidate::parse(at, &self.segments[&segment][offset..])?;
+            let is_intact = || self.registry.is_none() || self.record(segment, offset).is_some();
             (matches!(shape.packed, Packed::Subkey(..)) && is_intact())
                 .then(|| self.unpack(&shape, segment))?
         })
@@ -195,7 +195,7 @@ impl<'a> Log<'a> {
     }
 }
 
-impl<'a> Shape<'a> {
+impl<'a> Candidate<'a> {
     fn parse(at: Position, bytes: &'a [u8]) -> Option<Self> {
         let (first, body) = bytes.split_first().filter(|(first, _)| *first >> 4 == MARKER)?;
         let (packed, mut rest) = postcard::take_from_bytes(body).ok()?;

@@ -1,64 +1,28 @@
-//! What a simulated device is handed in place of the real world.
+//! What a simulated device is handed in place of the real world, beyond the test kit's disk and clock.
 
-mod disk;
-mod file;
-mod injury;
+mod corruption;
 pub mod log;
-mod reads;
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use fastrand::Rng;
 use meetsync::platform::{Clock, Entropy};
+use meetsync_testkit::VirtualClock;
 use parking_lot::Mutex;
 
-pub use disk::{Failure, Image, LyingDisk};
-pub use injury::Injury;
-pub use reads::Outage;
-
-/// True time, which the whole fleet shares. It runs while a device sleeps.
-#[derive(Clone, Default)]
-pub struct Time(Arc<Mutex<Elapsed>>);
-
-#[derive(Default)]
-struct Elapsed {
-    total: Duration,
-    stalled: Duration,
-}
-
-impl Time {
-    pub fn now(&self) -> Duration {
-        self.0.lock().total
-    }
-
-    pub fn pass(&self, time: Duration) {
-        self.0.lock().total += time;
-    }
-
-    /// Lets time pass in the middle of a call.
-    pub fn stall(&self, time: Duration) {
-        self.pass(time);
-        self.0.lock().stalled += time;
-    }
-
-    /// How much has passed in that way.
-    pub fn stalled(&self) -> Duration {
-        self.0.lock().stalled
-    }
-}
+pub use corruption::Corruption;
 
 /// Its uptime starts again at each boot, and its date is whatever its user set.
 pub struct DeviceClock {
-    time: Time,
+    time: VirtualClock,
     booted: Duration,
     date: AtomicU32,
 }
 
 impl DeviceClock {
-    pub fn boot(time: &Time) -> Self {
+    pub fn boot(time: &VirtualClock) -> Self {
         Self { time: time.clone(), booted: time.now(), date: 1_800_000_000.into() }
     }
 
@@ -81,8 +45,8 @@ impl Clock for DeviceClock {
 pub struct SeededEntropy(Mutex<(Rng, [u8; 32])>);
 
 impl SeededEntropy {
-    pub fn new(dice: Rng) -> Self {
-        Self(Mutex::new((dice, [0; 32])))
+    pub fn new(rng: Rng) -> Self {
+        Self(Mutex::new((rng, [0; 32])))
     }
 
     pub fn last(&self) -> [u8; 32] {
@@ -92,23 +56,23 @@ impl SeededEntropy {
 
 impl Entropy for SeededEntropy {
     fn seed(&self) -> io::Result<[u8; 32]> {
-        let (dice, last) = &mut *self.0.lock();
-        dice.fill(last);
+        let (rng, last) = &mut *self.0.lock();
+        rng.fill(last);
         Ok(*last)
     }
 }
 
 /// True once in `times`.
-pub fn one_in(dice: &mut Rng, times: u32) -> bool {
-    dice.u32(..times) == 0
+pub fn one_in(rng: &mut Rng, times: u32) -> bool {
+    rng.u32(..times) == 0
 }
 
-pub fn pick<'a, T>(dice: &mut Rng, items: &'a [T]) -> &'a T {
-    &items[dice.usize(..items.len())]
+pub fn pick<'a, T>(rng: &mut Rng, items: &'a [T]) -> &'a T {
+    &items[rng.usize(..items.len())]
 }
 
 /// From 1 to 2^`bits`, with each order of magnitude as likely as any other.
-pub fn up_to_bits(dice: &mut Rng, bits: u32) -> usize {
-    let most = 1 << dice.u32(..=bits);
-    dice.usize(1..=most)
+pub fn up_to_bits(rng: &mut Rng, bits: u32) -> usize {
+    let most = 1 << rng.u32(..=bits);
+    rng.usize(1..=most)
 }

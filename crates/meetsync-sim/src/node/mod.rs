@@ -1,6 +1,6 @@
 //! A device on its machine. Every call goes through [`Node::call`], which sees what became of it.
 
-mod harm;
+mod damage;
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, mpsc};
@@ -10,27 +10,29 @@ use fastrand::Rng;
 use meetsync::fact::{Fact, FactId, Key, Role, Scope};
 use meetsync::ingest::Intake;
 use meetsync::{Device, DiskError, Error, Identity, Platform, Settings};
+use meetsync_testkit::disk::{DiskFault, Image};
+use meetsync_testkit::{FaultyDisk, Member, Model, VirtualClock};
 
-use crate::checks::{Checked, Model, Observer, Question, Violation, demand};
-use crate::machine::{DeviceClock, Failure, Image, LyingDisk, SeededEntropy, Time};
-use crate::record::Record;
-use crate::world::Notary;
-use crate::world::cast::{CAST, Member};
+use crate::checks::{Checked, Observer, Question, Violation, ensure};
+use crate::machine::{DeviceClock, SeededEntropy};
+use crate::recorder::Recorder;
+use crate::world::Registry;
+use crate::world::genesis::GENESIS;
 
 /// What all the parts of one run share.
 #[derive(Clone)]
-pub struct Stage {
-    pub time: Time,
-    pub notary: Notary,
-    pub record: Record,
+pub struct Environment {
+    pub time: VirtualClock,
+    pub registry: Registry,
+    pub recorder: Recorder,
 }
 
 pub struct Node {
     pub member: Member,
     pub settings: Settings,
-    pub disk: LyingDisk,
+    pub disk: FaultyDisk,
     /// For the second copy of the revocations, if it keeps one. It fails only with the whole machine.
-    pub second_disk: Option<LyingDisk>,
+    pub second_disk: Option<FaultyDisk>,
     pub clock: Arc<DeviceClock>,
     pub entropy: Arc<SeededEntropy>,
     pub device: Option<Device>,
@@ -45,8 +47,8 @@ pub struct Node {
     compactions: u64,
     failed_reads_seen: u64,
     /// Its disk may have damage that nothing has read yet.
-    pub is_injured: bool,
-    /// The keys whose revocations the call that is under way may bring, and the troubles when it began.
+    pub is_corrupted: bool,
+    /// The keys whose revocations the call that is under way may bring, and the count of faults when it began.
     on_offer: (Vec<Key>, Option<u64>),
     /// Its second copy is damaged, and maintenance has not been through it since.
     has_damaged_copy: bool,
@@ -56,8 +58,8 @@ pub struct Node {
     copy_is_due: Duration,
     /// Each with the facts that had been acknowledged by then.
     backups: Vec<(Image, BTreeSet<FactId>)>,
-    stage: Stage,
-    dice: Rng,
+    env: Environment,
+    rng: Rng,
 }
 
 /// Opens a new device that has caught up. Only a root can found, so it takes over the store that one founded.
@@ -66,28 +68,28 @@ pub fn open_caught_up(platform: Platform, identity: Identity, settings: Settings
     let entropy = Arc::new(SeededEntropy::new(Rng::with_seed(0)));
     Device::found(
         Platform { entropy, ..platform.clone() },
-        CAST.member("root-0").identity(),
+        GENESIS.member("root-0").identity(),
         settings.clone(),
     )?;
     Device::open(platform, identity, settings)
 }
 
-impl Stage {
-    pub fn new(record: Record) -> Self {
-        Self { time: Time::default(), notary: Notary::default(), record }
+impl Environment {
+    pub fn new(recorder: Recorder) -> Self {
+        Self { time: VirtualClock::default(), registry: Registry::default(), recorder }
     }
 }
 
 impl Node {
-    pub fn new(member: Member, settings: Settings, stage: Stage, mut dice: Rng) -> Self {
-        let observer = Observer::new(member.key(), &settings, stage.time.clone());
+    pub fn new(member: Member, settings: Settings, env: Environment, mut rng: Rng) -> Self {
+        let observer = Observer::new(member.key(), &settings, env.time.clone());
         Self {
             member,
             settings,
-            disk: LyingDisk::new(dice.fork()),
+            disk: FaultyDisk::new(rng.fork()),
             second_disk: None,
-            clock: Arc::new(DeviceClock::boot(&stage.time)),
-            entropy: Arc::new(SeededEntropy::new(dice.fork())),
+            clock: Arc::new(DeviceClock::boot(&env.time)),
+            entropy: Arc::new(SeededEntropy::new(rng.fork())),
             device: None,
             observer,
             arrived: Vec::new(),
@@ -95,14 +97,14 @@ impl Node {
             starts: 0,
             compactions: 0,
             failed_reads_seen: 0,
-            is_injured: false,
+            is_corrupted: false,
             on_offer: Default::default(),
             has_damaged_copy: false,
             is_unchecked: false,
             copy_is_due: Duration::ZERO,
             backups: vec![Default::default()],
-            stage,
-            dice,
+            env,
+            rng,
         }
     }
 
@@ -116,41 +118,41 @@ impl Node {
             return Ok(());
         }
         self.event("start", "");
-        self.clock = Arc::new(DeviceClock::boot(&self.stage.time));
+        self.clock = Arc::new(DeviceClock::boot(&self.env.time));
         let platform = Platform {
             disk: Arc::new(self.disk.clone()),
             second_disk: self.second_disk.clone().map(|disk| Arc::new(disk) as _),
             clock: self.clock.clone(),
             entropy: self.entropy.clone(),
         };
-        let signer = self.stage.notary.watch(self.member.secret.clone());
+        let signer = self.env.registry.watch(self.member.identity().signer);
         let (errors, failed_reads) = (self.disk.errors(), self.disk.failed_reads());
         let opened = open(platform, Identity { signer, ..self.member.identity() }, self.settings.clone());
         (self.link_seed, self.starts) = (self.entropy.last(), self.starts + 1);
         self.copy_is_due = Duration::ZERO;
-        self.observer.restarted(self.dice.bool());
+        self.observer.restarted(self.rng.bool());
         let has_failed_read = self.note_failed_reads(failed_reads, "read failed at a start");
         if let Err(error) = &opened {
             let has_excuse = self.disk.errors() > errors || has_failed_read || self.halted().is_some();
-            demand!(Progress, has_excuse, "{} does not start: {error}", self.name());
+            ensure!(Progress, has_excuse, "{} does not start: {error}", self.name());
         }
         self.device = opened.ok();
         self.watch().map(drop)
     }
 
-    pub fn stop(&mut self, how: Failure) {
-        self.event(if how == Failure::PowerLoss { "power loss" } else { "kill" }, "");
+    pub fn stop(&mut self, how: DiskFault) {
+        self.event(if how == DiskFault::PowerLoss { "power loss" } else { "kill" }, "");
         self.device = None;
-        self.observer.is_blind = true;
+        self.observer.is_unreadable = true;
         self.disks().for_each(|disk| disk.recover_from(how));
     }
 
-    pub fn disks(&self) -> impl Iterator<Item = &LyingDisk> {
+    pub fn disks(&self) -> impl Iterator<Item = &FaultyDisk> {
         [&self.disk].into_iter().chain(&self.second_disk)
     }
 
-    fn halted(&self) -> Option<Failure> {
-        self.disks().find_map(LyingDisk::halted)
+    fn halted(&self) -> Option<DiskFault> {
+        self.disks().find_map(FaultyDisk::halted)
     }
 
     /// `None` if the device is down, or went down before the call could return.
@@ -170,32 +172,32 @@ impl Node {
             self.event("died in a call", "");
             self.stop(how);
         }
-        let (offered, troubles) = std::mem::take(&mut self.on_offer);
-        if !self.is_untroubled_since(troubles) {
+        let (offered, fault_count) = std::mem::take(&mut self.on_offer);
+        if !self.had_no_fault_since(fault_count) {
             self.observer.maybe_declined.extend(offered);
         }
-        self.doom_orphans();
+        self.excuse_orphans();
         let Some(device) = &self.device else { return Ok(false) };
-        let (was_blind, losses) = (self.observer.is_blind, self.observer.losses);
+        let (was_unreadable, losses) = (self.observer.is_unreadable, self.observer.losses);
         self.observer.has_failed_read = self.failed_reads_seen < self.disk.failed_reads();
-        let observed = self.observer.observe(device, &self.stage.notary);
+        let observed = self.observer.observe(device, &self.env.registry);
         self.arrived = self.blame(observed)?;
         let failed_reads = std::mem::replace(&mut self.failed_reads_seen, self.disk.failed_reads());
-        if !was_blind && self.second_disk.is_some() && !self.has_damaged_copy {
+        if !was_unreadable && self.second_disk.is_some() && !self.has_damaged_copy {
             self.observer.expect_second_copy();
         }
         if let Err(error) = device.trust() {
             if matches!(error, Error::Disk(DiskError::Damaged(_))) {
-                let has_cause = self.is_injured || self.disk.errors() > 0;
-                demand!(NoFalseDamage, has_cause, "{} was never harmed, but says: {error}", self.name());
+                let has_cause = self.is_corrupted || self.disk.errors() > 0;
+                ensure!(NoFalseDamage, has_cause, "{} was never harmed, but says: {error}", self.name());
             } else {
                 // It must check a store that it has just opened or rewritten against the second copy.
                 let has_failed =
-                    failed_reads < self.failed_reads_seen || self.disk.errors() > 0 || self.is_injured;
+                    failed_reads < self.failed_reads_seen || self.disk.errors() > 0 || self.is_corrupted;
                 let is_unchecked = self.second_disk.is_some() && (has_failed || self.is_unchecked);
-                demand!(Progress, is_unchecked, "{} cannot be read, for no reason: {error}", self.name());
+                ensure!(Progress, is_unchecked, "{} cannot be read, for no reason: {error}", self.name());
             }
-            if !was_blind {
+            if !was_unreadable {
                 self.event("damage found in use", &error.to_string());
             }
         }
@@ -209,24 +211,25 @@ impl Node {
 
     pub fn add<F: AsRef<[u8]>>(&mut self, facts: &[F]) -> Checked {
         let known =
-            facts.iter().filter_map(|bytes| self.stage.notary.find(bytes.as_ref())).collect::<Vec<_>>();
+            facts.iter().filter_map(|bytes| self.env.registry.find(bytes.as_ref())).collect::<Vec<_>>();
         self.offer(known.iter().filter_map(Fact::revoked_key));
         let (errors, failed_reads) = (self.disk.errors(), self.disk.failed_reads());
-        let troubles = self.troubles();
+        let fault_count = self.fault_count();
         match self.call(|device| device.add_facts(facts))? {
             Some(Ok(intakes)) => {
-                self.stage.record.remark(format_args!("  {:?}", &intakes[..intakes.len().min(12)]));
+                self.env.recorder.remark(format_args!("  {:?}", &intakes[..intakes.len().min(12)]));
                 self.acknowledged(facts, &intakes)
             }
             Some(Err(error)) => {
-                let is_readable =
-                    self.disk.failed_reads() == failed_reads && !self.observer.is_blind && !self.is_injured;
+                let is_readable = self.disk.failed_reads() == failed_reads
+                    && !self.observer.is_unreadable
+                    && !self.is_corrupted;
                 if is_readable
                     && (matches!(error, Error::Disk(DiskError::Full)) || self.disk.errors() > errors)
                 {
                     known.iter().for_each(|fact| self.observer.note_declined(fact));
                 }
-                self.excuse(troubles, &error)
+                self.excuse(fault_count, &error)
             }
             None => Ok(()),
         }
@@ -234,14 +237,13 @@ impl Node {
 
     /// It may be handed revocations of `keys` in the next call. A disk that is full or fails in it may decline them.
     pub fn offer(&mut self, keys: impl IntoIterator<Item = Key>) {
-        self.on_offer = (keys.into_iter().collect(), self.troubles());
+        self.on_offer = (keys.into_iter().collect(), self.fault_count());
     }
 
     pub fn acknowledged<F: AsRef<[u8]>>(&mut self, facts: &[F], intakes: &[Intake]) -> Checked {
         let note =
-            |(bytes, intake): (&F, _)| self.observer.acknowledged(&self.stage.notary, bytes.as_ref(), intake);
-        let checked =
-            facts.iter().zip(intakes).try_for_each(note).and_then(|()| self.observer.collect_debts());
+            |(bytes, intake): (&F, _)| self.observer.acknowledged(&self.env.registry, bytes.as_ref(), intake);
+        let checked = facts.iter().zip(intakes).try_for_each(note).and_then(|()| self.observer.check_owed());
         self.blame(checked)
     }
 
@@ -265,18 +267,18 @@ impl Node {
     /// Does up to `jobs` of sealing, merging and repair.
     pub fn maintain(&mut self, jobs: usize) -> Checked {
         for _ in 0..jobs {
-            let (troubles, is_repair) = (self.troubles(), self.observer.is_blind);
-            let (failed_reads, began) = (self.disk.failed_reads(), self.stage.time.now());
+            let (fault_count, is_repair) = (self.fault_count(), self.observer.is_unreadable);
+            let (failed_reads, began) = (self.disk.failed_reads(), self.env.time.now());
             let maintained = self.call(Device::maintain)?;
             let what = if is_repair { "read failed in a repair" } else { "read failed in a seal or merge" };
             self.note_failed_reads(failed_reads, what);
             if matches!(maintained, Some(Ok(_))) {
-                let collected = self.observer.collect_overdue();
+                let collected = self.observer.check_overdue();
                 self.blame(collected)?;
             }
             match maintained {
                 Some(Ok(true)) => self.event(if is_repair { "repair" } else { "seal or merge" }, ""),
-                Some(Err(error)) => self.excuse(troubles, &error)?,
+                Some(Err(error)) => self.excuse(fault_count, &error)?,
                 Some(Ok(false)) if self.second_disk.is_some() && began >= self.copy_is_due => {
                     if std::mem::take(&mut self.has_damaged_copy) {
                         self.event("second copy mended", "");
@@ -292,11 +294,11 @@ impl Node {
 
     pub fn compact(&mut self) -> Checked {
         self.compactions += 1;
-        let troubles = self.troubles();
+        let fault_count = self.fault_count();
         self.observer.expect_compaction();
         match self.call(|device| device.compact(&mut |_, _| {}))? {
             Some(Ok(done)) if done.dropped_facts > 0 => self.event("compaction", &format!("{done:?}")),
-            Some(Err(error)) => self.excuse(troubles, &error)?,
+            Some(Err(error)) => self.excuse(fault_count, &error)?,
             Some(Ok(_)) => {}
             None => self.event("no end to a compaction", ""),
         }
@@ -309,16 +311,17 @@ impl Node {
         self.blame(self.observer.look(device, keys, team))?;
         let says_all =
             |device: &Device| device.status().is_ok_and(|it| it.stale.is_none() && it.partly_stale.is_none());
-        let (troubles, promises_all) = (self.troubles(), says_all(device));
+        let (fault_count, promises_all) = (self.fault_count(), says_all(device));
         let mut answered = self.ask(&Question::Roster(team.clone()))?;
         for key in keys {
             answered &=
                 self.ask(&Question::Trusted(*key))? & self.ask(&Question::Allowed(*key, team.clone()))?;
         }
         // A slow read may have let the period run out.
-        let is_promised =
-            promises_all && self.is_untroubled_since(troubles) && self.device.as_ref().is_some_and(says_all);
-        demand!(
+        let is_promised = promises_all
+            && self.had_no_fault_since(fault_count)
+            && self.device.as_ref().is_some_and(says_all);
+        ensure!(
             Lapse,
             answered || !is_promised,
             "{} refuses, though its status says that it does not",
@@ -331,26 +334,29 @@ impl Node {
     /// Says whether it answered.
     pub fn ask(&mut self, question: &Question) -> Checked<bool> {
         let Some(device) = &self.device else { return Ok(false) };
-        let answered = self.observer.ask(device, question, self.stage.time.now());
+        let answered = self.observer.ask(device, question, self.env.time.now());
         self.blame(answered)
     }
 
     /// Changes with every fault. `None` while the disk has one that lasts.
-    pub fn troubles(&self) -> Option<u64> {
-        let is_sound = self.device.is_some() && !self.observer.is_blind && !self.is_injured;
-        self.disk.troubles().filter(|_| is_sound).map(|troubles| troubles + self.starts + self.compactions)
+    pub fn fault_count(&self) -> Option<u64> {
+        let is_sound = self.device.is_some() && !self.observer.is_unreadable && !self.is_corrupted;
+        self.disk
+            .fault_count()
+            .filter(|_| is_sound)
+            .map(|fault_count| fault_count + self.starts + self.compactions)
     }
 
-    /// Whether a call that began at `troubles` had no reason to fail.
-    pub fn is_untroubled_since(&self, troubles: Option<u64>) -> bool {
-        troubles.is_some() && troubles == self.troubles()
+    /// Whether a call that began at `fault_count` had no reason to fail.
+    pub fn had_no_fault_since(&self, fault_count: Option<u64>) -> bool {
+        fault_count.is_some() && fault_count == self.fault_count()
     }
 
-    pub fn excuse(&self, troubles: Option<u64>, error: &Error) -> Checked {
+    pub fn excuse(&self, fault_count: Option<u64>, error: &Error) -> Checked {
         self.event("call failed", &error.to_string());
-        demand!(
+        ensure!(
             Progress,
-            !self.is_untroubled_since(troubles),
+            !self.had_no_fault_since(fault_count),
             "{} failed for no reason: {error}",
             self.name()
         );
@@ -377,7 +383,7 @@ impl Node {
     }
 
     pub fn event(&self, what: &'static str, detail: &str) {
-        self.stage.record.event(what, format_args!("{} {detail}", self.name()));
+        self.env.recorder.event(what, format_args!("{} {detail}", self.name()));
     }
 
     pub fn blame<T>(&self, checked: Checked<T>) -> Checked<T> {

@@ -9,9 +9,9 @@ use rayon::prelude::*;
 use super::draw::{Draw, simplifications};
 use super::judge::{Finding, Objective};
 use super::processor::Processor;
-use super::radio::Radio;
+use super::radio::RadioSettings;
 use super::shape::Shape;
-use super::trial::{Case, Lab, TrialError};
+use super::trial::{Case, TrialError, TrialRunner};
 
 /// A climber spends this fraction of its trials on random shapes, and climbs from the worst of them.
 const RANDOM_SHARE: u32 = 4;
@@ -35,7 +35,7 @@ pub struct Search {
     #[arg(long, default_value = "4")]
     pub meetings: NonZeroU8,
     #[command(flatten)]
-    pub radio: Radio,
+    pub radio: RadioSettings,
     /// Set by the command, whose option also applies to a replay.
     #[arg(skip = Processor::SERVER)]
     pub processor: Processor,
@@ -93,14 +93,19 @@ impl Scored {
 
 impl Search {
     /// `on_trial` is called after each trial, from any thread.
-    pub fn run(&self, lab: &Lab, objective: Objective, on_trial: &(dyn Fn() + Sync)) -> Result<Worst> {
+    pub fn run(
+        &self,
+        runner: &TrialRunner,
+        objective: Objective,
+        on_trial: &(dyn Fn() + Sync),
+    ) -> Result<Worst> {
         let mut seeds = Rng::with_seed(self.seed.rotate_left(8) ^ objective as u64);
         let mut origins = self.origins.iter().filter(|shape| self.is_playable(shape, objective));
-        let mut climber = |dice| {
-            let draw = Draw { dice, max_facts: self.max_facts };
+        let mut climber = |rng| {
+            let draw = Draw { rng, max_facts: self.max_facts };
             Climber {
                 search: self,
-                lab,
+                runner,
                 objective,
                 on_trial,
                 origin: origins.next(),
@@ -112,7 +117,7 @@ impl Search {
         let climbs: Vec<[Scored; 2]> = climbers.par_iter_mut().map(Climber::climb).collect::<Result<_>>()?;
         let summits = climbs.iter().map(|[_, summit]| summit);
         let highest = summits.reduce(|a, b| if b.harm(objective) > a.harm(objective) { b } else { a });
-        let scored = self.simplify(lab, objective, highest.expect("there is a climber").clone())?;
+        let scored = self.simplify(runner, objective, highest.expect("there is a climber").clone())?;
         let mut other_breaches = Vec::new();
         for (finding, case) in climbers.iter().flat_map(|climber| &climber.breaches) {
             keep_if_worst(&mut other_breaches, *finding, case);
@@ -122,13 +127,13 @@ impl Search {
     }
 
     /// Takes out, in one pass, whatever does not add to the harm, so that a person can see what does.
-    fn simplify(&self, lab: &Lab, objective: Objective, mut worst: Scored) -> Result<Scored> {
+    fn simplify(&self, runner: &TrialRunner, objective: Objective, mut worst: Scored) -> Result<Scored> {
         let mut rejected = 0;
         loop {
             let untried = simplifications(&worst.case.shape).into_par_iter().enumerate().skip(rejected);
             let played = untried
                 .filter(|(_, shape)| self.is_playable(shape, objective))
-                .map(|(index, shape)| Ok((index, self.play(lab, shape)?)));
+                .map(|(index, shape)| Ok((index, self.play(runner, shape)?)));
             let is_milder = |(_, simpler): &(usize, Scored)| simpler.harm(objective) < worst.harm(objective);
             match played.find_first(|played: &Result<_>| !played.as_ref().is_ok_and(is_milder)) {
                 Some(simpler) => (rejected, worst) = simpler?,
@@ -141,9 +146,9 @@ impl Search {
         shape.cost() <= self.max_facts.into() && objective.applies_to(shape) && shape.check().is_ok()
     }
 
-    fn play(&self, lab: &Lab, shape: Shape) -> Result<Scored> {
+    fn play(&self, runner: &TrialRunner, shape: Shape) -> Result<Scored> {
         let case = Case { radio: self.radio, processor: self.processor, meetings: self.meetings, shape };
-        match catch_unwind(AssertUnwindSafe(|| lab.play(&case))).unwrap_or(Err(TrialError::Panicked)) {
+        match catch_unwind(AssertUnwindSafe(|| runner.play(&case))).unwrap_or(Err(TrialError::Panicked)) {
             Ok(trial) => Ok(Scored { case, findings: trial.findings, near_miss: trial.near_miss }),
             Err(error) => Err(Box::new(FailedCase { error, case })),
         }
@@ -162,7 +167,7 @@ pub fn keep_if_worst(breaches: &mut Vec<(Finding, Case)>, finding: Finding, case
 
 struct Climber<'a> {
     search: &'a Search,
-    lab: &'a Lab,
+    runner: &'a TrialRunner,
     objective: Objective,
     on_trial: &'a (dyn Fn() + Sync),
     origin: Option<&'a Shape>,
@@ -192,7 +197,7 @@ impl Climber<'_> {
         loop {
             let shape = next(&mut self.draw);
             if self.search.is_playable(&shape, self.objective) {
-                let scored = self.search.play(self.lab, shape)?;
+                let scored = self.search.play(self.runner, shape)?;
                 let others = scored.findings.iter().filter(|finding| finding.objective != self.objective);
                 for breach in others.filter(|finding| finding.breaks_contract()) {
                     keep_if_worst(&mut self.breaches, *breach, &scored.case);

@@ -11,10 +11,10 @@ use itertools::Itertools;
 use super::climb::{Search, keep_if_worst};
 use super::judge::{Finding, GIVER, Objective, TAKER};
 use super::processor::Processor;
-use super::trial::{Case, Lab};
+use super::trial::{Case, TrialRunner};
 
 #[derive(clap::Args)]
-pub struct Options {
+pub struct FloodOptions {
     /// What to climb towards. It can be given more than once; by default, all in turn.
     #[arg(long)]
     objective: Vec<Objective>,
@@ -35,14 +35,18 @@ pub struct Options {
     search: Search,
 }
 
-impl Options {
+impl FloodOptions {
     /// Returns whether every contract held.
     pub fn run(&self) -> Result<bool, Box<dyn Error>> {
-        let lab = Lab::new()?;
+        let runner = TrialRunner::new()?;
         let findings = if self.replay.is_empty() {
-            self.search(&lab)?
+            self.search(&runner)?
         } else {
-            self.replay.iter().map(|file| replay(&lab, file, self.processor())).flatten_ok().try_collect()?
+            self.replay
+                .iter()
+                .map(|file| replay(&runner, file, self.processor()))
+                .flatten_ok()
+                .try_collect()?
         };
         Ok(!findings.iter().any(Finding::breaks_contract))
     }
@@ -51,7 +55,7 @@ impl Options {
         self.slowness.map(|slowness| Processor { slowness })
     }
 
-    fn search(&self, lab: &Lab) -> Result<Vec<Finding>, Box<dyn Error>> {
+    fn search(&self, runner: &TrialRunner) -> Result<Vec<Finding>, Box<dyn Error>> {
         let search = Search {
             processor: self.processor().unwrap_or(self.search.processor),
             origins: self.from.iter().map(|file| read(file).map(|case| case.shape)).try_collect()?,
@@ -62,7 +66,7 @@ impl Options {
         let (mut worst_cases, mut other_breaches) = (Vec::new(), Vec::new());
         for objective in objectives {
             let progress = ProgressBar::new(search.budget.get().into());
-            let worst = search.run(lab, *objective, &|| progress.inc(1)).inspect_err(|failed| {
+            let worst = search.run(runner, *objective, &|| progress.inc(1)).inspect_err(|failed| {
                 eprintln!("this case failed: {}", serde_json::json!(failed.case));
             })?;
             progress.finish_and_clear();
@@ -92,11 +96,15 @@ fn read(file: &Path) -> Result<Case, Box<dyn Error>> {
     Ok(serde_json::from_slice(&fs::read(file)?)?)
 }
 
-fn replay(lab: &Lab, file: &Path, processor: Option<Processor>) -> Result<Vec<Finding>, Box<dyn Error>> {
+fn replay(
+    runner: &TrialRunner,
+    file: &Path,
+    processor: Option<Processor>,
+) -> Result<Vec<Finding>, Box<dyn Error>> {
     println!("{}", file.display());
     let mut case = read(file)?;
     case.processor = processor.unwrap_or(case.processor);
-    let trial = lab.play(&case)?;
+    let trial = runner.play(&case)?;
     for (number, hop) in (1..).zip(&trial.hops) {
         println!(
             "  hop {number}: the giver holds {} facts, the taker {}",

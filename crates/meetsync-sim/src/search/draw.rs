@@ -5,7 +5,7 @@
 use fastrand::Rng;
 use itertools::Itertools;
 
-use super::network::{DEVICES, Enrolled, NETWORK, NEWCOMER, REGIONS, Seat, TEAMS, TRAVELLERS};
+use super::network::{DEVICES, Enrolled, HONEST, NEWCOMER, REGIONS, Seat, TEAMS, TRAVELLERS};
 use super::shape::{
     Allowance, Dates, Flood, Grinding, Holders, Ids, Junk, KeyRole, Lookalike, MAX_BODY_BYTES,
     MAX_GROUND_BITS, MAX_HOPS, MAX_JAMMED_CELLS, MAX_LEVELS, MAX_ROSTER_MEMBERS, RevokedOn, Revoker, Shape,
@@ -20,7 +20,7 @@ const MAX_FLOODS: usize = 3;
 const KEY_POOLS: u8 = 3;
 
 pub struct Draw {
-    pub dice: Rng,
+    pub rng: Rng,
     pub max_facts: u32,
 }
 
@@ -32,13 +32,13 @@ impl Draw {
             revoker: self.one_of([Revoker::Sponsor, Revoker::Root, Revoker::Guardians, Revoker::Itself]),
             later_revocations: self.one_of([0, 0, 8, 100]),
             thieves: (0..self.size(MAX_THIEVES as u32)).map(|_| self.thief(target)).collect(),
-            giver_dials: (0..self.size(MAX_HOPS as u32)).map(|_| self.dice.bool()).collect(),
-            docked: one_in(&mut self.dice, 4).then(|| Allowance {
+            giver_dials: (0..self.size(MAX_HOPS as u32)).map(|_| self.rng.bool()).collect(),
+            docked: one_in(&mut self.rng, 4).then(|| Allowance {
                 device_kb: Allowance::LEAST.device_kb
                     * self.size(Allowance::STANDARD.device_kb / Allowance::LEAST.device_kb),
             }),
         };
-        if one_in(&mut self.dice, 3) {
+        if one_in(&mut self.rng, 3) {
             self.recruit_gang(&mut shape, 0);
         }
         shape
@@ -49,7 +49,7 @@ impl Draw {
         let mut shape = shape.clone();
         loop {
             self.vary_shape(&mut shape);
-            if self.dice.bool() {
+            if self.rng.bool() {
                 return shape;
             }
         }
@@ -58,10 +58,10 @@ impl Draw {
     /// One in six is a subkey.
     fn target(&mut self, near: Option<Seat>) -> Seat {
         let seat = self.seat(near);
-        let Some(team) = seat.team().filter(|_| one_in(&mut self.dice, 5)) else { return seat };
+        let Some(team) = seat.team().filter(|_| one_in(&mut self.rng, 5)) else { return seat };
         let device = match seat {
             Seat::Device { number, .. } if number < DEVICES => number,
-            _ => self.dice.usize(..DEVICES),
+            _ => self.rng.usize(..DEVICES),
         };
         Seat::Subkey { team, device, enrolled: self.one_of(Enrolled::ALL) }
     }
@@ -86,16 +86,16 @@ impl Draw {
                     .any(|sponsor| holds_up(sponsor) || seat.sponsor() == Some(*sponsor))
                 && (thief.revoked_on == RevokedOn::Nobody || !must_stay_trusted)
         };
-        let mut free = NETWORK.seats().filter(is_free).collect_vec();
-        self.dice.shuffle(&mut free);
-        if self.dice.bool() {
+        let mut free = HONEST.seats().filter(is_free).collect_vec();
+        self.rng.shuffle(&mut free);
+        if self.rng.bool() {
             free.sort_by_key(|seat| (seat.region() != target.region(), seat.team() != target.team()));
         }
         let most = free.len().min(MAX_STOLEN_KEYS.saturating_sub(taken.len()));
         // Evenly, and not by orders of magnitude: thieves without a gang are the small cases.
-        free.truncate(self.dice.usize(..=most + most / 4).min(most));
+        free.truncate(self.rng.usize(..=most + most / 4).min(most));
         thief.gang = free;
-        if !one_in(&mut self.dice, 4) {
+        if !one_in(&mut self.rng, 4) {
             let after = thief.seats().count() as u32;
             for flood in &mut thief.floods {
                 let largest = flood.fan_out.iter_mut().chain([&mut flood.each]).max();
@@ -107,16 +107,16 @@ impl Draw {
     /// Where a key sits matters mostly in relation to another, so half are on that key's chain, and half of
     /// the rest in its team or region.
     fn seat(&mut self, near: Option<Seat>) -> Seat {
-        if let Some(seat) = near.filter(|_| self.dice.bool()) {
-            return seat.chain().nth(self.dice.usize(..seat.depth())).unwrap_or(seat);
+        if let Some(seat) = near.filter(|_| self.rng.bool()) {
+            return seat.chain().nth(self.rng.usize(..seat.depth())).unwrap_or(seat);
         }
-        let team = match near.filter(|_| self.dice.bool()) {
+        let team = match near.filter(|_| self.rng.bool()) {
             Some(seat) => {
-                seat.team().unwrap_or_else(|| seat.region() + REGIONS * self.dice.usize(..TEAMS / REGIONS))
+                seat.team().unwrap_or_else(|| seat.region() + REGIONS * self.rng.usize(..TEAMS / REGIONS))
             }
-            None => self.dice.usize(..TEAMS),
+            None => self.rng.usize(..TEAMS),
         };
-        let number = self.dice.usize(..NEWCOMER);
+        let number = self.rng.usize(..NEWCOMER);
         self.one_of([
             Seat::Coordinator { region: team % REGIONS },
             Seat::Admin { team },
@@ -129,9 +129,9 @@ impl Draw {
         let mut thief = Thief {
             seat: self.seat(Some(target)),
             gang: Vec::new(),
-            second_sponsor: one_in(&mut self.dice, 3).then(|| self.seat(Some(target))),
+            second_sponsor: one_in(&mut self.rng, 3).then(|| self.seat(Some(target))),
             revoked_on: self.one_of([RevokedOn::Nobody, RevokedOn::Carrier, RevokedOn::Everyone]),
-            revoked_first: self.dice.bool(),
+            revoked_first: self.rng.bool(),
             floods: Vec::new(),
         };
         thief.floods = (0..self.size(MAX_FLOODS as u32)).map(|_| self.flood_for(&thief)).collect();
@@ -159,21 +159,21 @@ impl Draw {
         };
         Flood {
             fan_out: (0..levels).map(&mut level).collect(),
-            each: if one_in(&mut self.dice, 10) { 0 } else { size },
-            under_second_sponsor: self.dice.bool(),
+            each: if one_in(&mut self.rng, 10) { 0 } else { size },
+            under_second_sponsor: self.rng.bool(),
             leaf_role: self.role(),
             grinding: Grinding {
-                bits: if self.dice.bool() { 0 } else { self.dice.u8(1..=MAX_GROUND_BITS) },
+                bits: if self.rng.bool() { 0 } else { self.rng.u8(1..=MAX_GROUND_BITS) },
                 like: self.one_of([
                     Lookalike::Target,
                     Lookalike::Revoker,
                     Lookalike::LowestKey,
                     Lookalike::HighestKey,
                 ]),
-                junk_too: one_in(&mut self.dice, 4),
+                junk_too: one_in(&mut self.rng, 4),
             },
-            key_pool: self.dice.u8(..KEY_POOLS),
-            shares_keys: one_in(&mut self.dice, 4),
+            key_pool: self.rng.u8(..KEY_POOLS),
+            shares_keys: one_in(&mut self.rng, 4),
             junk: self.junk(),
             holders: self.one_of([
                 Holders::Carrier,
@@ -181,10 +181,10 @@ impl Draw {
                 Holders::Everyone,
                 Holders::Alternating,
             ]),
-            keys_are_known: one_in(&mut self.dice, 3),
+            keys_are_known: one_in(&mut self.rng, 3),
             late_percent: self.one_of([0, 1, 10, 50, 100]),
-            at_every_level: one_in(&mut self.dice, 4),
-            ids: match self.dice.u8(..8) {
+            at_every_level: one_in(&mut self.rng, 4),
+            ids: match self.rng.u8(..8) {
                 0 => Ids::Jamming { cells: self.size(MAX_JAMMED_CELLS.into()) as u16 },
                 1 => Ids::Cancelling,
                 _ => Ids::Random,
@@ -193,13 +193,13 @@ impl Draw {
         }
     }
 
-    /// With dice of their own, so that a seed still gives the shapes that it gave before they had dates.
+    /// With random numbers of their own, so that a seed still gives the shapes that it gave before they had dates.
     fn dates(&self) -> Dates {
-        [Dates::Same, Dates::Later, Dates::Scattered][Rng::with_seed(!self.dice.get_seed()).usize(..3)]
+        [Dates::Same, Dates::Later, Dates::Scattered][Rng::with_seed(!self.rng.get_seed()).usize(..3)]
     }
 
     fn junk(&mut self) -> Junk {
-        let (role, flag) = (self.role(), self.dice.bool());
+        let (role, flag) = (self.role(), self.rng.bool());
         let members = self.size(MAX_ROSTER_MEMBERS.into()) as u16;
         let bytes = self.size(MAX_BODY_BYTES.into()) as u16;
         let bytes = self.one_of([bytes, MAX_BODY_BYTES]);
@@ -215,9 +215,9 @@ impl Draw {
     }
 
     fn vary_shape(&mut self, shape: &mut Shape) {
-        let (index, other) = (self.dice.usize(..shape.thieves.len()), self.shape());
+        let (index, other) = (self.rng.usize(..shape.thieves.len()), self.shape());
         let may_add = shape.thieves.len() < MAX_THIEVES && shape.seats_of_thieves().count() < MAX_STOLEN_KEYS;
-        match self.dice.u8(..23) {
+        match self.rng.u8(..23) {
             0 => shape.target = self.target(Some(shape.thieves[index].seat)),
             1 => shape.revoker = other.revoker,
             2 => shape.giver_dials = other.giver_dials,
@@ -236,8 +236,8 @@ impl Draw {
     }
 
     fn vary_thief(&mut self, thief: &mut Thief, target: Seat) {
-        let (index, other) = (self.dice.usize(..thief.floods.len()), self.thief(target));
-        match self.dice.u8(..20) {
+        let (index, other) = (self.rng.usize(..thief.floods.len()), self.thief(target));
+        match self.rng.u8(..20) {
             0 => thief.seat = other.seat,
             1 => thief.second_sponsor = other.second_sponsor,
             2 => (thief.revoked_on, thief.revoked_first) = (other.revoked_on, other.revoked_first),
@@ -250,10 +250,10 @@ impl Draw {
 
     fn vary_flood(&mut self, flood: &mut Flood) {
         let other = self.flood();
-        let factor = (self.dice.f64() * 6.0 - 2.5).exp2();
+        let factor = (self.rng.f64() * 6.0 - 2.5).exp2();
         let scaled = |count: u32, factor: f64| ((f64::from(count.max(1)) * factor).round() as u32).max(1);
-        let level = self.dice.usize(..flood.fan_out.len().max(1));
-        match (self.dice.u8(..22), flood.fan_out.get_mut(level)) {
+        let level = self.rng.usize(..flood.fan_out.len().max(1));
+        match (self.rng.u8(..22), flood.fan_out.get_mut(level)) {
             (0, _) => flood.under_second_sponsor ^= true,
             (1, _) => flood.leaf_role = other.leaf_role,
             (2, _) => flood.grinding = other.grinding,
@@ -264,7 +264,7 @@ impl Draw {
             (8, _) => (flood.late_percent, flood.dates) = (other.late_percent, other.dates),
             (9, _) => {
                 let fan_out = self.size(flood.each.max(1));
-                flood.fan_out.insert(self.dice.usize(..=flood.fan_out.len()), fan_out);
+                flood.fan_out.insert(self.rng.usize(..=flood.fan_out.len()), fan_out);
                 flood.each /= fan_out;
             }
             (10, Some(_)) => flood.each = flood.each.saturating_mul(flood.fan_out.remove(level)),
@@ -285,19 +285,19 @@ impl Draw {
 
     /// From 1 to `most`.
     fn size(&mut self, most: u32) -> u32 {
-        let size = (f64::from(most) + 1.0).powf(self.dice.f64()) as u32;
-        let size = if size > 8 && one_in(&mut self.dice, 3) { self.beside_round_number(size) } else { size };
+        let size = (f64::from(most) + 1.0).powf(self.rng.f64()) as u32;
+        let size = if size > 8 && one_in(&mut self.rng, 3) { self.beside_round_number(size) } else { size };
         size.clamp(1, most.max(1))
     }
 
     /// At most one away from 1, 1.25, 1.5 or 2 times the power of two below `size`.
     fn beside_round_number(&mut self, size: u32) -> u32 {
         let quarter = 1u32 << (size.max(4).ilog2() - 2);
-        quarter.saturating_mul(self.one_of([4, 5, 6, 8])).saturating_add_signed(self.dice.i32(-1..=1))
+        quarter.saturating_mul(self.one_of([4, 5, 6, 8])).saturating_add_signed(self.rng.i32(-1..=1))
     }
 
     fn one_of<T: Copy, const N: usize>(&mut self, choices: [T; N]) -> T {
-        choices[self.dice.usize(..N)]
+        choices[self.rng.usize(..N)]
     }
 }
 
@@ -344,14 +344,14 @@ mod tests {
     use std::mem::discriminant;
 
     use super::*;
-    use crate::checks::Model;
     use crate::search::handout::Handout;
-    use crate::search::junk::Forge;
+    use crate::search::junk::JunkSigner;
+    use crate::world::genesis::model_of;
 
     /// Devices would drop invalid junk, and the search would pass with nothing in its way.
     #[test]
     fn every_kind_of_junk_is_drawn_and_all_of_it_is_valid() {
-        let (mut draw, forge) = (Draw { dice: Rng::with_seed(0), max_facts: 100 }, Forge::new());
+        let (mut draw, signer) = (Draw { rng: Rng::with_seed(0), max_facts: 100 }, JunkSigner::new());
         let varied = std::iter::repeat_with(|| {
             let shape = draw.shape();
             draw.variation(&shape)
@@ -360,11 +360,11 @@ mod tests {
         for shape in varied.filter(|shape| shape.cost() <= 100.0 && shape.check().is_ok()).take(200) {
             let floods = shape.thieves.iter().flat_map(|thief| &thief.floods);
             kinds.extend(floods.map(|flood| discriminant(&flood.junk)));
-            let handout = Handout::sign(&shape, &forge);
+            let handout = Handout::sign(&shape, &signer);
             for traveller in 0..2 {
                 let facts =
                     handout.batches(traveller).into_iter().flat_map(|batch| batch.facts).collect::<Vec<_>>();
-                let model = Model::of(NETWORK.history.iter().chain(&facts));
+                let model = model_of(HONEST.history.iter().chain(&facts));
                 assert!(facts.iter().all(|fact| model.holds(fact)), "{shape:?}");
                 assert!(
                     TRAVELLERS.iter().all(|seat| model.is_trusted_peer(seat.member().key())),
@@ -376,7 +376,7 @@ mod tests {
     }
 
     fn sound_shapes(count: usize) -> impl Iterator<Item = Shape> {
-        let mut draw = Draw { dice: Rng::with_seed(0), max_facts: 1000 };
+        let mut draw = Draw { rng: Rng::with_seed(0), max_facts: 1000 };
         let shapes = std::iter::repeat_with(move || draw.shape());
         shapes.filter(|shape| shape.cost() <= 1000.0 && shape.check().is_ok()).take(count)
     }
@@ -395,15 +395,16 @@ mod tests {
     /// Devices send their latest revocations first, so this is how a thief would crowd an honest one out.
     #[test]
     fn some_thieves_revoke_many_members_after_the_carrier_got_the_honest_revocation() {
-        let forge = Forge::new();
+        let signer = JunkSigner::new();
         let crowds_out = |shape: Shape| {
-            let handout = Handout::sign(&shape, &forge);
+            let handout = Handout::sign(&shape, &signer);
             let facts = handout.batches(0).into_iter().flat_map(|batch| batch.facts).collect_vec();
             let honest = facts.iter().position(|fact| fact.id() == handout.revocation.id()).unwrap();
-            let model = Model::of(NETWORK.history.iter().chain(&facts));
+            let model = model_of(HONEST.history.iter().chain(&facts));
             let later = facts[honest + 1..].iter().filter_map(|fact| fact.revoked_key()).unique();
-            let is_member =
-                |key: &_| model.member_chains(*key).any(|chain| model.spares(&chain[..chain.len() - 1]));
+            let is_member = |key: &_| {
+                model.member_chains(*key).any(|chain| model.none_revoked(&chain[..chain.len() - 1]))
+            };
             later.filter(is_member).count() >= 100
         };
         assert!(sound_shapes(500).filter(|shape| shape.later_revocations == 0).any(crowds_out));

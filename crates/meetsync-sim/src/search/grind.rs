@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use super::library::{self, FactId};
+use super::device::{self, FactId};
 use super::shape::{Flood, Holders, Ids, TRIES_TO_CANCEL};
 
 /// The serial numbers of one leaf's items, given the id that each would have.
@@ -18,7 +18,7 @@ pub fn serials(flood: &Flood, id_of: impl Fn(u32) -> FactId) -> Vec<u32> {
 fn jamming(cells: usize, id_of: impl Fn(u32) -> FactId) -> impl Iterator<Item = u32> {
     let mut single = HashMap::new();
     let pair = move |serial| {
-        let pattern = library::cells_of(&id_of(serial), cells);
+        let pattern = device::cells_of(&id_of(serial), cells);
         let twin = single.remove(&pattern);
         if twin.is_none() {
             single.insert(pattern, serial);
@@ -34,7 +34,7 @@ fn cancelling(count: u32, sides_alternate: bool, id_of: impl Fn(u32) -> FactId) 
     let pick = |index: u32| {
         let side = if sides_alternate && index % 2 == 1 { -1 } else { 1 };
         let after = |serial| {
-            let steps = library::steps_of(&id_of(serial));
+            let steps = device::steps_of(&id_of(serial));
             let from = walk.iter().chain(std::iter::repeat(&0));
             (serial, steps.iter().zip(from).map(|(step, at)| at + side * step).collect::<Vec<i64>>())
         };

@@ -6,12 +6,12 @@
 use std::collections::HashSet;
 
 use itertools::Itertools;
+use meetsync_testkit::Member;
 
-use super::junk::{Forge, Item, Setting};
-use super::library::{self, Fact, FactId, Role};
-use super::network::{Enrolled, NETWORK, Seat, TEAMS};
+use super::device::{Fact, FactId, Role};
+use super::junk::{JunkItem, JunkSigner, Setting};
+use super::network::{Enrolled, HONEST, Seat, TEAMS};
 use super::shape::{Flood, Holders, Lookalike, RevokedOn, Revoker, Shape, Thief};
-use crate::world::cast::Member;
 
 /// Facts that a traveller gets in one go.
 pub struct Batch {
@@ -26,11 +26,11 @@ pub struct Handout<'a> {
     pub news: Vec<Fact>,
     later: Vec<Fact>,
     /// With the items of each thief in the gang.
-    floods: Vec<(&'a Flood, Vec<Vec<Item>>)>,
+    floods: Vec<(&'a Flood, Vec<Vec<JunkItem>>)>,
 }
 
 impl<'a> Handout<'a> {
-    pub fn sign(shape: &'a Shape, forge: &Forge) -> Self {
+    pub fn sign(shape: &'a Shape, signer: &JunkSigner) -> Self {
         let (revoker, cosigners) = revokers(shape.target, shape.revoker);
         let mut floods = Vec::new();
         for (index, thief) in shape.thieves.iter().enumerate() {
@@ -49,16 +49,16 @@ impl<'a> Handout<'a> {
                             Lookalike::HighestKey => u8::MAX,
                         },
                     };
-                    forge.sign(flood, &setting)
+                    signer.sign(flood, &setting)
                 };
                 floods.push((flood, thief.each_alone().map(sign).collect()));
             }
         }
-        let revocation = library::revoke(revoker, shape.target.member(), &cosigners, 0);
+        let revocation = revoker.revoke_on(0, shape.target.member(), &cosigners);
         Self {
             shape,
             revocation,
-            news: NETWORK.news(&shape.stolen()),
+            news: HONEST.news(&shape.stolen()),
             later: later_revocations(shape),
             floods,
         }
@@ -90,7 +90,7 @@ impl<'a> Handout<'a> {
             shares.map(|facts| Batch { facts, is_junk: true })
         };
         let [opening, middle] = [opening, middle].map(|facts| Batch { facts, is_junk: false });
-        let mut handed: HashSet<FactId> = NETWORK.history.iter().map(Fact::id).collect();
+        let mut handed: HashSet<FactId> = HONEST.history.iter().map(Fact::id).collect();
         let batches = [opening].into_iter().chain(junk(false)).chain([middle]).chain(junk(true));
         batches
             .update(|batch| batch.facts.retain(|fact| handed.insert(fact.id())))
@@ -104,13 +104,13 @@ impl<'a> Handout<'a> {
             RevokedOn::Carrier => traveller == 0 && thief.revoked_first == first,
             RevokedOn::Everyone => thief.revoked_first == first,
         };
-        let revoke = |seat: Seat| library::revoke(sponsor(seat), seat.member(), &[], 0);
+        let revoke = |seat: Seat| sponsor(seat).revoke_on(0, seat.member(), &[]);
         self.shape.thieves.iter().filter(is_handed).flat_map(Thief::seats).map(revoke).collect()
     }
 }
 
 /// A traveller's part of the early or the late items, each after its chain.
-fn share(flood: &Flood, items: &[Item], traveller: usize, is_late: bool) -> Vec<Fact> {
+fn share(flood: &Flood, items: &[JunkItem], traveller: usize, is_late: bool) -> Vec<Fact> {
     let early = items.len() - items.len() * usize::from(flood.late_percent) / 100;
     let mut facts = Vec::new();
     for (index, item) in items.iter().enumerate().filter(|(index, _)| (*index >= early) == is_late) {
@@ -120,8 +120,7 @@ fn share(flood: &Flood, items: &[Item], traveller: usize, is_late: bool) -> Vec<
             Holders::Everyone => true,
             Holders::Alternating => index % 2 == traveller % 2,
         };
-        let is_handed =
-            |fact: &&Fact| is_holder || (flood.keys_are_known && library::enrolled_key(fact).is_some());
+        let is_handed = |fact: &&Fact| is_holder || (flood.keys_are_known && fact.as_enrollment().is_some());
         facts.extend(item.leaf.chain.iter().chain(&*item.facts).filter(is_handed).cloned());
     }
     facts
@@ -133,15 +132,15 @@ fn later_revocations(shape: &Shape) -> Vec<Fact> {
     let is_honest = |admin: &Seat| !stolen.iter().any(|seat| admin.is_at_or_below(*seat));
     let admins = (0..TEAMS).map(|team| Seat::Admin { team }).filter(is_honest).map(Seat::member);
     let sign = |(number, admin): (u8, &Member)| {
-        let device = library::enroll(admin, &Member::named(&format!("lost-{number}")), Role::Device, 0);
-        let revocation = library::revoke(admin, &device, &[], 0);
+        let device = admin.recruit_on(0, &format!("lost-{number}"), Role::Device);
+        let revocation = admin.revoke_on(0, &device, &[]);
         device.chain.into_iter().chain([revocation])
     };
     (0..shape.later_revocations).zip(admins.cycle()).flat_map(sign).collect()
 }
 
 fn second_enrollment(thief: &Thief) -> Option<Member> {
-    Some(library::enroll(thief.second_sponsor?.member(), thief.seat.member(), thief.role().into(), 0))
+    Some(thief.second_sponsor?.member().recruit_on(0, thief.seat.member(), thief.role().into()))
 }
 
 fn sponsor(seat: Seat) -> &'static Member {

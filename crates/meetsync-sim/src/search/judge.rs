@@ -8,14 +8,15 @@ use std::fmt;
 use std::time::Duration;
 
 use itertools::Itertools;
+use meetsync_testkit::Model;
 use serde::{Deserialize, Serialize};
 
-use super::library::{Fact, FactId, Key, enrolled_key, revoked_key};
-use super::network::NETWORK;
-use super::radio::Radio;
-use super::shape::{Question, RevokedOn, Shape};
+use super::device::{Fact, FactId, Key};
+use super::network::HONEST;
+use super::radio::RadioSettings;
+use super::shape::{Query, RevokedOn, Shape};
 use super::tap::Named;
-use crate::checks::Model;
+use crate::world::genesis::model_of;
 
 /// A revocation must be in force within this many round trips, plus its key's depth.
 const REVOCATION_ROUND_TRIPS: usize = 5;
@@ -32,11 +33,11 @@ pub const TAKER: usize = 1;
 pub struct Hop {
     /// What each side held before the first meeting.
     pub held: [Vec<Fact>; 2],
-    pub meetings: Vec<Meeting>,
+    pub meetings: Vec<MeetingRecord>,
 }
 
 #[derive(Clone, Default)]
-pub struct Meeting {
+pub struct MeetingRecord {
     /// What each side came to hold, and how long after link-up.
     pub arrivals: [Vec<(Duration, Fact)>; 2],
     /// For each side, the keys that the other asked about or sent enrollments of, unprompted, before it got their
@@ -47,7 +48,7 @@ pub struct Meeting {
     /// When the taker first gave an answer about the carrier's key, instead of refusing.
     pub first_answer: Option<Duration>,
     /// What the taker refused to answer at the end.
-    pub refused: Vec<Question>,
+    pub refused: Vec<Query>,
     pub bytes: usize,
 }
 
@@ -108,7 +109,7 @@ impl Objective {
         }
     }
 
-    fn limit(self, shape: &Shape, radio: &Radio) -> Option<f64> {
+    fn limit(self, shape: &Shape, radio: &RadioSettings) -> Option<f64> {
         match self {
             Self::OwnRevocation | Self::OtherRevocation => {
                 Some((REVOCATION_ROUND_TRIPS + shape.target.depth()) as f64)
@@ -181,7 +182,7 @@ struct Delay {
 
 pub struct Judge<'a> {
     pub shape: &'a Shape,
-    pub radio: &'a Radio,
+    pub radio: &'a RadioSettings,
     pub news: &'a [Fact],
 }
 
@@ -195,7 +196,7 @@ impl Judge<'_> {
             limit: objective.limit(self.shape, self.radio),
         };
         let round_trips = |time: Duration| time.div_duration_f64(self.radio.round_trip());
-        let modelled = hops.iter().map(|hop| (hop, Model::of(hop.held.iter().flatten()))).collect_vec();
+        let modelled = hops.iter().map(|hop| (hop, model_of(hop.held.iter().flatten()))).collect_vec();
         let revocation = modelled.iter().filter_map(|(hop, all)| self.revocation_delay(hop, all)).max();
         let news = hops.iter().filter_map(|hop| self.news_delay(hop)).max();
         let slowdowns = hops.iter().zip(control).filter_map(|(flooded, calm)| {
@@ -222,13 +223,14 @@ impl Judge<'_> {
 
     fn unanswered(&self, hops: &[Hop]) -> usize {
         let refused = hops.iter().flat_map(|hop| hop.meetings.first()).flat_map(|meeting| &meeting.refused);
-        let is_of_subkey = |question| matches!(question, Question::IsTrusted(seat) if seat.is_subkey());
+        let is_of_subkey = |question| matches!(question, Query::IsTrusted(seat) if seat.is_subkey());
         refused.filter(|question| !is_of_subkey(**question) && !self.shape.may_silence(**question)).count()
     }
 
     /// A yes that rests on agreement with a peer must also be a yes on all that the two of them held.
     fn wrong_yeses(&self, hop: &Hop, all: &Model) -> usize {
-        let is_wrong = |meeting: &&Meeting| meeting.called_trusted.iter().any(|key| !self.trusts(all, *key));
+        let is_wrong =
+            |meeting: &&MeetingRecord| meeting.called_trusted.iter().any(|key| !self.trusts(all, *key));
         hop.meetings.iter().filter(is_wrong).count()
     }
 
@@ -241,7 +243,7 @@ impl Judge<'_> {
     /// In percent. `None` unless all junk came through meetings.
     fn bytes_taken(&self, modelled: &[(&Hop, Model)]) -> Option<f64> {
         let allowance = self.shape.docked?;
-        let history: HashSet<FactId> = NETWORK.history.iter().map(Fact::id).collect();
+        let history: HashSet<FactId> = HONEST.history.iter().map(Fact::id).collect();
         let thieves = self.shape.each_thief().collect_vec();
         let percents = |((hop, all), side): (&(&Hop, Model), usize)| {
             let arrived = hop.meetings.iter().flat_map(|meeting| &meeting.arrivals[side]);
@@ -262,7 +264,7 @@ impl Judge<'_> {
     pub fn near_miss(&self, hops: &[Hop], findings: &[Finding]) -> Option<f64> {
         let timed = Objective::of_revocation(self.shape);
         let revocation = findings.iter().find(|finding| finding.objective == timed)?;
-        let answered = |(earlier, meeting): (u32, &Meeting)| {
+        let answered = |(earlier, meeting): (u32, &MeetingRecord)| {
             Some(self.radio.cut_after() * earlier + meeting.first_answer?)
         };
         let first_answer = (0..).zip(&hops.first()?.meetings).find_map(answered)?;
@@ -275,7 +277,7 @@ impl Judge<'_> {
         let relevant = deciding_trust_in(target, all);
         let trusts = |side: usize, arrived: &[(Duration, &Fact)]| {
             let held = hop.held[side].iter().chain(arrived.iter().map(|(_, fact)| *fact));
-            self.trusts(&Model::of(held.filter(|fact| relevant.contains(&fact.id()))), target)
+            self.trusts(&model_of(held.filter(|fact| relevant.contains(&fact.id()))), target)
         };
         if trusts(GIVER, &[]) || !trusts(TAKER, &[]) {
             return None;
@@ -303,7 +305,7 @@ impl Judge<'_> {
 
     /// What the taker got, timed from the first link-up.
     fn timeline<'a>(&self, hop: &'a Hop) -> Vec<(Duration, &'a Fact)> {
-        let timed = |(earlier, meeting): (u32, &'a Meeting)| {
+        let timed = |(earlier, meeting): (u32, &'a MeetingRecord)| {
             let start = self.radio.cut_after() * earlier;
             meeting.arrivals[TAKER].iter().map(move |(time, fact)| (start + *time, fact))
         };
@@ -316,18 +318,22 @@ impl Judge<'_> {
     }
 }
 
+fn enrolled_key(fact: &Fact) -> Option<Key> {
+    Some(fact.as_enrollment()?.key)
+}
+
 /// The facts that can bear on whether a key is trusted. Modelling only these keeps a trial quick.
 fn deciding_trust_in(key: Key, all: &Model) -> BTreeSet<FactId> {
     let mut facts = all.valid.values().filter(|fact| enrolled_key(fact) == Some(key)).collect_vec();
     let on_chains: HashSet<Key> = facts.iter().flat_map(|fact| all.chain(fact)).chain([key]).collect();
     facts.extend(
-        all.valid.values().filter(|fact| revoked_key(fact).is_some_and(|key| on_chains.contains(&key))),
+        all.valid.values().filter(|fact| fact.revoked_key().is_some_and(|key| on_chains.contains(&key))),
     );
     all.with_chains(facts)
 }
 
 fn cut_off_facts(hop: &Hop, all: &Model) -> usize {
-    let revoked_by = |fact: &Fact| revoked_key(fact).filter(|_| all.holds(fact));
+    let revoked_by = |fact: &Fact| fact.revoked_key().filter(|_| all.holds(fact));
     let mut revoked: [HashSet<Key>; 2] =
         hop.held.each_ref().map(|held| held.iter().filter_map(revoked_by).collect());
     let mut count = 0;

@@ -3,12 +3,13 @@
 use std::sync::{Arc, LazyLock};
 
 use itertools::Itertools;
+use meetsync_testkit::Member;
 
 use super::cache::Cache;
+use super::device::{self, Fact, FactId, Key, Role};
 use super::grind;
-use super::library::{self, Fact, FactId, Key, Role};
 use super::shape::{Dates, Flood, Junk, KeyRole, MAX_ROSTER_MEMBERS};
-use crate::world::cast::Member;
+use crate::world::genesis::unenrolled;
 
 const CACHE_BYTES: u64 = 1 << 30;
 /// Roughly what a key or a decoded fact takes in memory, beside the fact's own bytes.
@@ -16,10 +17,10 @@ const OVERHEAD_BYTES: u64 = 600;
 
 /// One more than a roster holds, so that two full rosters can differ.
 static LISTED: LazyLock<Vec<Key>> =
-    LazyLock::new(|| (0..=MAX_ROSTER_MEMBERS).map(|n| Member::named(&format!("listed-{n}")).key()).collect());
+    LazyLock::new(|| (0..=MAX_ROSTER_MEMBERS).map(|n| unenrolled(&format!("listed-{n}")).key()).collect());
 
 /// Junk that is valid on any device that also holds its leaf's chain.
-pub struct Item {
+pub struct JunkItem {
     pub leaf: Arc<Member>,
     pub facts: Arc<[Fact]>,
 }
@@ -48,31 +49,31 @@ struct ItemId {
 }
 
 /// The facts of an item, and the id by which devices first reconcile it.
-type Signed = (Arc<[Fact]>, FactId);
+type SignedItem = (Arc<[Fact]>, FactId);
 
-pub struct Forge {
+pub struct JunkSigner {
     keys: Cache<(String, Prefix), Member>,
     /// By the sponsor's enrollment, the key and its role.
     puppets: Cache<(FactId, Key, KeyRole), Arc<Member>>,
-    items: Cache<ItemId, Signed>,
+    items: Cache<ItemId, SignedItem>,
 }
 
-impl Forge {
+impl JunkSigner {
     pub fn new() -> Self {
         let part = CACHE_BYTES / 4;
         Self { keys: Cache::new(part), puppets: Cache::new(part), items: Cache::new(2 * part) }
     }
 
-    pub fn sign(&self, flood: &Flood, setting: &Setting) -> Vec<Item> {
+    pub fn sign(&self, flood: &Flood, setting: &Setting) -> Vec<JunkItem> {
         let mut items = Vec::new();
         for (sponsor, leaf) in self.leaves(flood, setting) {
             // A leaf that signs nothing is still enrolled.
             if flood.each == 0 {
-                items.push(Item { leaf: leaf.clone(), facts: Arc::default() });
+                items.push(JunkItem { leaf: leaf.clone(), facts: Arc::default() });
             }
             let item = |serial| self.item(flood, setting, &sponsor, &leaf, serial);
             for serial in grind::serials(flood, |serial| item(serial).1) {
-                items.push(Item { leaf: leaf.clone(), facts: item(serial).0 });
+                items.push(JunkItem { leaf: leaf.clone(), facts: item(serial).0 });
             }
         }
         items
@@ -98,18 +99,25 @@ impl Forge {
 
     fn key(&self, name: String, prefix: Prefix) -> Member {
         self.keys.get_or_make((name.clone(), prefix), || {
-            let mut tries = (0u64..).map(|attempt| Member::named(&format!("{name}#{attempt}")));
+            let mut tries = (0u64..).map(|attempt| unenrolled(&format!("{name}#{attempt}")));
             let key = tries.find(|key| leading(prefix.0, key.key().0[0]) == prefix.1);
             (key.expect("the tries never end"), OVERHEAD_BYTES)
         })
     }
 
     fn puppet(&self, sponsor: &Member, key: &Member, role: KeyRole) -> Arc<Member> {
-        let enroll = || (Arc::new(library::enroll(sponsor, key, role.into(), 0)), 2 * OVERHEAD_BYTES);
+        let enroll = || (Arc::new(sponsor.recruit_on(0, key, role.into())), 2 * OVERHEAD_BYTES);
         self.puppets.get_or_make((sponsor.via(), key.key(), role), enroll)
     }
 
-    fn item(&self, flood: &Flood, setting: &Setting, sponsor: &Member, leaf: &Member, serial: u32) -> Signed {
+    fn item(
+        &self,
+        flood: &Flood,
+        setting: &Setting,
+        sponsor: &Member,
+        leaf: &Member,
+        serial: u32,
+    ) -> SignedItem {
         let victim = || setting.victims[serial as usize % setting.victims.len()];
         let subject = match flood.junk {
             Junk::Enrollments(_) | Junk::RevokedKeys { .. } => key_name(flood, leaf, &format!("j{serial}")),
@@ -119,8 +127,8 @@ impl Forge {
         };
         let prefix = flood.grinding.junk_too.then(|| prefix(flood, setting));
         let recruit = |role: KeyRole| {
-            let key = prefix.map_or_else(|| Member::named(&subject), |bits| self.key(subject.clone(), bits));
-            library::enroll(leaf, &key, role.into(), 0)
+            let key = prefix.map_or_else(|| unenrolled(&subject), |bits| self.key(subject.clone(), bits));
+            leaf.recruit_on(0, &key, role.into())
         };
         let mut mark = None;
         let enrollment = |member: &Member| member.chain[member.chain.len() - 1].clone();
@@ -128,27 +136,26 @@ impl Forge {
             Junk::Enrollments(role) => vec![enrollment(&recruit(role))],
             Junk::RevokedKeys { role, by_themselves } => {
                 let key = recruit(role);
-                mark = Some(library::id_of_mark(&key));
+                mark = Some(device::id_of_mark(&key));
                 let author = if by_themselves { &key } else { leaf };
-                vec![enrollment(&key), library::revoke(author, &key, &[], flood.dates.of_item(serial))]
+                vec![enrollment(&key), author.revoke_on(flood.dates.of_item(serial), &key, &[])]
             }
             Junk::RepeatedRevocations { by_itself } => {
-                vec![library::revoke(if by_itself { leaf } else { sponsor }, leaf, &[], serial)]
+                vec![(if by_itself { leaf } else { sponsor }).revoke_on(serial, leaf, &[])]
             }
             Junk::Rosters { members, conflicting } => {
                 let (version, skipped) = if conflicting { (serial / 2, serial % 2) } else { (serial, 0) };
-                vec![library::roster(leaf, version.into(), &LISTED[skipped as usize..][..members.into()])]
+                vec![leaf.roster_on(
+                    0,
+                    version.into(),
+                    LISTED[skipped as usize..][..members.into()].iter().copied(),
+                )]
             }
-            Junk::HonestKeysRevoked => vec![library::revoke(leaf, victim(), &[], serial)],
+            Junk::HonestKeysRevoked => vec![leaf.revoke_on(serial, victim(), &[])],
             Junk::AccompliceEnrolled => {
-                vec![enrollment(&library::enroll(
-                    leaf,
-                    setting.accomplice,
-                    setting.accomplice.role(),
-                    serial,
-                ))]
+                vec![enrollment(&leaf.recruit_on(serial, setting.accomplice, setting.accomplice.role()))]
             }
-            Junk::Unknown { bytes } => vec![library::unknown(leaf, bytes, serial)],
+            Junk::Unknown { bytes } => vec![device::unknown(leaf, bytes, serial)],
         };
         let id = ItemId {
             leaf: leaf.via(),
@@ -165,7 +172,7 @@ impl Forge {
         let bytes = facts.iter().map(|fact| 2 * fact.bytes().len() as u64 + OVERHEAD_BYTES).sum();
         let reconciled_as = mark.unwrap_or(facts[0].id());
         let signed = (facts.into(), reconciled_as);
-        self.items.insert(id, Signed::clone(&signed), bytes);
+        self.items.insert(id, SignedItem::clone(&signed), bytes);
         signed
     }
 }

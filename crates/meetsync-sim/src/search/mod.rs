@@ -2,16 +2,15 @@
 //!
 //! A [`Shape`] says what some thieves sign and who holds it. A trial hands that to real devices and lets them
 //! meet over a virtual radio, along a chain of up to three hops. The judge compares what they then hold and
-//! answer with the simulator's own model. It knows no constant of the product, and reads no device's report.
+//! answer with the test kit's model. It knows no constant of the product, and reads no device's report.
 //!
 //! Each module uses only those listed before it:
 //!
 //! | module | what it does |
 //! | --- | --- |
 //! | [`processor`] | what a device's work costs in time |
-//! | `meter` | counts a disk's writes and syncs |
 //! | `tap` | reads which keys a device's peer has named |
-//! | `library` | every call into the library: signing, opening a device, meeting, asking |
+//! | `device` | a device in a trial: opening it, meeting, asking, and what each call costs |
 //! | `cache` | keeps signed facts and loaded disks, which candidates mostly share |
 //! | `network` | the honest keys and facts, and the devices that meet |
 //! | [`shape`] | what the thieves do, as data that can be saved and replayed |
@@ -29,13 +28,12 @@
 mod cache;
 pub mod climb;
 pub mod command;
+mod device;
 mod draw;
 mod grind;
 mod handout;
 pub mod judge;
 mod junk;
-mod library;
-mod meter;
 mod network;
 pub mod processor;
 pub mod radio;
@@ -45,9 +43,9 @@ mod tap;
 pub mod trial;
 
 pub use climb::{Search, Worst};
+pub use device::DeviceError;
 pub use judge::{Finding, Objective};
-pub use library::DeviceError;
 pub use processor::Processor;
-pub use radio::Radio;
+pub use radio::RadioSettings;
 pub use shape::Shape;
-pub use trial::{Case, Lab, TrialError};
+pub use trial::{Case, TrialError, TrialRunner};

@@ -5,10 +5,12 @@ use std::sync::LazyLock;
 
 use fastrand::Rng;
 use itertools::Itertools;
+use meetsync::fact::{Fact, Guardians, Role};
+use meetsync_testkit::{Member, scope};
 use serde::{Deserialize, Serialize};
 
-use super::library::{self, Fact, Role};
-use crate::world::cast::{CAST, Member};
+use crate::world::genesis::GENESIS;
+use crate::world::genesis::unenrolled;
 
 pub const REGIONS: usize = 4;
 pub const TEAMS: usize = 24;
@@ -23,7 +25,7 @@ pub const TRAVELLERS: [Seat; 4] = [traveller(0), traveller(1), traveller(4), tra
 pub const NEWS_FACTS: usize = 300;
 const HISTORY_FACTS: usize = 1000;
 
-pub static NETWORK: LazyLock<Network> = LazyLock::new(Network::new);
+pub static HONEST: LazyLock<HonestNetwork> = LazyLock::new(HonestNetwork::new);
 
 /// A place in the honest network. Team `n` lies in region `n % REGIONS`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -122,11 +124,11 @@ impl Seat {
     }
 
     pub fn exists(self) -> bool {
-        NETWORK.members.contains_key(&self)
+        HONEST.members.contains_key(&self)
     }
 
     pub fn member(self) -> &'static Member {
-        &NETWORK.members[&self]
+        &HONEST.members[&self]
     }
 
     pub fn root(self) -> &'static Member {
@@ -135,10 +137,10 @@ impl Seat {
 }
 
 fn root_of(region: usize) -> &'static Member {
-    CAST.member(&format!("root-{}", region % 3))
+    GENESIS.member(&format!("root-{}", region % 3))
 }
 
-pub struct Network {
+pub struct HonestNetwork {
     members: BTreeMap<Seat, Member>,
     /// What every device holds at first, each fact after its `via`.
     pub history: Vec<Fact>,
@@ -146,29 +148,29 @@ pub struct Network {
     recent: Vec<(Seat, Fact)>,
 }
 
-impl Network {
+impl HonestNetwork {
     fn new() -> Self {
         let mut members = BTreeMap::new();
         for region in 0..REGIONS {
             let name = format!("r{region}");
             let coordinator =
-                library::enroll_in_team(root_of(region), &Member::named(&name), Role::Admin, &name, &[]);
+                root_of(region).enroll_on(0, &name, Role::Admin, scope(&name), Guardians::default());
             members.insert(Seat::Coordinator { region }, coordinator);
         }
         for team in 0..TEAMS {
             let region = team % REGIONS;
             let name = format!("r{region}/t{team}");
-            let keys = (0..=NEWCOMER).map(|number| Member::named(&format!("{name}/d{number}"))).collect_vec();
+            let keys = (0..=NEWCOMER).map(|number| unenrolled(&format!("{name}/d{number}"))).collect_vec();
             let coordinator = &members[&Seat::Coordinator { region }];
-            let admin =
-                library::enroll_in_team(coordinator, &Member::named(&name), Role::Admin, &name, &keys[..2]);
+            let guardians = Guardians::new(keys[..2].iter().map(Member::key), 2);
+            let admin = coordinator.enroll_on(0, &name, Role::Admin, scope(&name), guardians);
             for (number, key) in keys.iter().enumerate() {
-                members.insert(Seat::Device { team, number }, library::enroll(&admin, key, Role::Device, 0));
+                members.insert(Seat::Device { team, number }, admin.recruit_on(0, key, Role::Device));
             }
             for (device, enrolled) in itertools::iproduct!(0..DEVICES, Enrolled::ALL) {
-                let key = Member::named(&format!("{name}/d{device}/subkey"));
+                let key = unenrolled(&format!("{name}/d{device}/subkey"));
                 let subkey =
-                    library::enroll(&members[&Seat::Device { team, number: device }], &key, Role::Subkey, 0);
+                    members[&Seat::Device { team, number: device }].recruit_on(0, &key, Role::Subkey);
                 members.insert(Seat::Subkey { team, device, enrolled }, subkey);
             }
             members.insert(Seat::Admin { team }, admin);
@@ -195,20 +197,19 @@ impl Network {
 
     /// Rosters, subkeys and a few revocations of subkeys, each with its author.
     fn everyday_facts(&self, first_serial: u32, count: usize) -> Vec<(Seat, Fact)> {
-        let mut dice = Rng::with_seed(first_serial.into());
+        let mut rng = Rng::with_seed(first_serial.into());
         let step = |serial: u32| {
-            let team = dice.usize(..TEAMS);
+            let team = rng.usize(..TEAMS);
             if serial.is_multiple_of(3) {
                 let admin = Seat::Admin { team };
                 let devices = (0..DEVICES).map(|number| self.members[&Seat::Device { team, number }].key());
-                let roster = library::roster(&self.members[&admin], serial.into(), &devices.collect_vec());
+                let roster = self.members[&admin].roster_on(0, serial.into(), devices);
                 return vec![(admin, roster)];
             }
-            let seat = Seat::Device { team, number: dice.usize(..DEVICES) };
+            let seat = Seat::Device { team, number: rng.usize(..DEVICES) };
             let device = &self.members[&seat];
-            let subkey =
-                library::enroll(device, &Member::named(&format!("subkey-{serial}")), Role::Subkey, 0);
-            let revocation = (serial % 9 == 1).then(|| library::revoke(device, &subkey, &[], 0));
+            let subkey = device.recruit_on(0, &format!("subkey-{serial}"), Role::Subkey);
+            let revocation = (serial % 9 == 1).then(|| device.revoke_on(0, &subkey, &[]));
             subkey.chain.last().cloned().into_iter().chain(revocation).map(|fact| (seat, fact)).collect()
         };
         (first_serial..).flat_map(step).take(count).collect()

@@ -1,25 +1,23 @@
 //! One meeting over a virtual radio. Bytes, distance and the devices' work take time.
 
-use std::collections::VecDeque;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
+use meetsync_testkit::VirtualClock;
+use meetsync_testkit::radio::{Radio, Speed};
 use serde::{Deserialize, Serialize};
 
-use super::library::{DeviceError, LinkEnd};
+use super::device::{DeviceError, LinkEnd};
 use super::processor::Processor;
 use super::station::Station;
-use crate::machine::Time;
 
-/// The payload of a Bluetooth LE packet.
-const PACKET_BYTES: usize = 244;
 /// How often an idle link asks its ends again, in case they wait for a timer.
 const IDLE_TICK: Duration = Duration::from_millis(5);
 
 /// The defaults are the standard link, for which the contracts give their figures.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, clap::Args)]
 #[serde(deny_unknown_fields)]
-pub struct Radio {
+pub struct RadioSettings {
     /// The rate that both directions share.
     #[arg(long, default_value_t = Self::STANDARD.kbit)]
     pub kbit: NonZeroU32,
@@ -33,13 +31,7 @@ pub struct Radio {
     pub cut_after_ms: u32,
 }
 
-struct Packet {
-    arrival: Duration,
-    to: usize,
-    bytes: Vec<u8>,
-}
-
-impl Radio {
+impl RadioSettings {
     pub const STANDARD: Self = Self {
         kbit: NonZeroU32::new(1000).expect("it is not zero"),
         round_trip_ms: NonZeroU32::new(50).expect("it is not zero"),
@@ -63,8 +55,12 @@ impl Radio {
         Duration::from_millis(self.cut_after_ms.into())
     }
 
-    fn airtime(&self, bytes: usize) -> Duration {
-        Duration::from_millis(8 * bytes as u64) / self.kbit.get()
+    fn speed(&self) -> Speed {
+        Speed {
+            byte: Duration::from_millis(8) / self.kbit.get(),
+            round_trip: self.round_trip(),
+            ..Speed::STANDARD
+        }
     }
 
     /// Runs until both ends are over or the link goes, and returns the bytes that crossed. `watch` is called
@@ -74,40 +70,31 @@ impl Radio {
         &self,
         ends: [LinkEnd; 2],
         processor: Processor,
-        time: &Time,
+        time: &VirtualClock,
         mut watch: impl FnMut([Duration; 2]) -> Result<(), DeviceError>,
     ) -> Result<usize, DeviceError> {
         let link_up = time.now();
         let mut stations = ends.map(|end| Station::new(end, processor));
-        let mut in_flight: VecDeque<Packet> = VecDeque::new();
-        let (mut now, mut air_is_free_at, mut last_sender, mut crossed) =
-            (Duration::ZERO, Duration::ZERO, 1, 0);
+        let (mut radio, mut now, mut crossed) = (Radio::new(self.speed(), 0), Duration::ZERO, 0);
         while now < self.cut_after() {
-            while let Some(packet) = in_flight.pop_front_if(|packet| packet.arrival <= now) {
+            while let Some(packet) = radio.receive(now) {
                 crossed += packet.bytes.len();
                 stations[packet.to].received.extend(packet.bytes);
             }
-            stations.iter_mut().for_each(|station| station.work(now, self.buffer_bytes));
+            for (side, station) in stations.iter_mut().enumerate() {
+                let output = station.work(now, radio.queued(side), self.buffer_bytes);
+                radio.queue(side, &output, now);
+            }
             watch(stations.each_ref().map(|station| station.settled_at(now)))?;
-            if in_flight.is_empty() && stations.iter().all(Station::is_over) {
+            let is_sending = radio.next_packet().is_some();
+            if !is_sending && radio.next_arrival().is_none() && stations.iter().all(Station::is_over) {
                 break;
             }
-            let sender =
-                [1 - last_sender, last_sender].into_iter().find(|side| !stations[*side].unsent.is_empty());
-            if let Some(sender) = sender.filter(|_| air_is_free_at <= now) {
-                let unsent = &mut stations[sender].unsent;
-                let bytes: Vec<u8> = unsent.drain(..unsent.len().min(PACKET_BYTES)).collect();
-                (air_is_free_at, last_sender) = (now + self.airtime(bytes.len()), sender);
-                in_flight.push_back(Packet {
-                    arrival: air_is_free_at + self.round_trip() / 2,
-                    to: 1 - sender,
-                    bytes,
-                });
-            }
-            let on_link = [in_flight.front().map(|packet| packet.arrival), sender.map(|_| air_is_free_at)];
+            radio.send(now);
+            let on_link = [radio.next_arrival(), is_sending.then(|| radio.free_at())];
             let events = on_link.into_iter().chain(stations.iter().map(Station::due_at)).flatten();
             now = events.fold(self.cut_after().min(now + IDLE_TICK), Duration::min);
-            time.pass(link_up + now - time.now());
+            time.set(link_up + now);
         }
         watch(stations.map(|station| station.hang_up(now)))?;
         Ok(crossed)

@@ -4,7 +4,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 pub use super::network::{Enrolled, Seat};
-use super::network::{NETWORK, NEWS_FACTS, TRAVELLERS};
+use super::network::{HONEST, NEWS_FACTS, TRAVELLERS};
 
 pub const MAX_HOPS: usize = TRAVELLERS.len() - 1;
 /// The rules allow a chain eight authors, of which one is a root.
@@ -280,7 +280,7 @@ impl Shape {
         require(!self.seats_of_thieves().any(|seat| TRAVELLERS.contains(&seat)), "a traveller is stolen")?;
         let has_room = |allowance: Allowance| allowance.device_kb >= Allowance::LEAST.device_kb;
         require(self.docked.is_none_or(has_room), "the allowances leave no room for honest facts")?;
-        require(NETWORK.news(&self.stolen()).len() == NEWS_FACTS, "too little of the network is honest")?;
+        require(HONEST.news(&self.stolen()).len() == NEWS_FACTS, "too little of the network is honest")?;
         for (index, thief) in self.thieves.iter().enumerate() {
             thief.each_alone().try_for_each(|alone| self.check_thief(&alone, self.accomplice_of(index)))?;
         }
@@ -327,15 +327,15 @@ impl Shape {
     }
 
     /// Whether a thief could change the answer to a question, and so may keep it from being given.
-    pub fn may_silence(&self, question: Question) -> bool {
+    pub fn may_silence(&self, question: Query) -> bool {
         self.each_thief().any(|thief| {
             let is_under =
                 |seat: Seat| thief.second_sponsor.is_some_and(|sponsor| seat.is_at_or_below(sponsor));
             match question {
-                Question::IsTrusted(seat) => {
+                Query::IsTrusted(seat) => {
                     seat.is_at_or_below(thief.seat) || (self.docked.is_some() && is_under(seat))
                 }
-                Question::Roster { team } => {
+                Query::Roster { team } => {
                     let admin = Seat::Admin { team };
                     thief.seat.is_admin() && (admin.is_at_or_below(thief.seat) || is_under(admin))
                 }
@@ -350,7 +350,7 @@ impl Shape {
     /// The keys below a thief that it can revoke without ending the trial.
     pub fn victims_of(&self, thief: Seat) -> Vec<Seat> {
         let is_needed = |seat| TRAVELLERS.iter().chain([&self.target]).any(|key| key.is_at_or_below(seat));
-        NETWORK
+        HONEST
             .seats()
             .filter(|seat| *seat != thief && seat.is_at_or_below(thief) && !is_needed(*seat))
             .collect()
@@ -381,7 +381,7 @@ impl Shape {
 
 /// What an app may ask a device.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Question {
+pub enum Query {
     IsTrusted(Seat),
     Roster { team: usize },
 }

@@ -1,9 +1,8 @@
 //! One end of the radio: a device that neither hears nor sends anything new while it computes.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::library::LinkEnd;
+use super::device::LinkEnd;
 use super::processor::{Effort, Processor};
 
 pub struct Station {
@@ -17,8 +16,6 @@ pub struct Station {
     owes_answer: bool,
     /// What the last call gave, until it has returned.
     unfinished: Vec<u8>,
-    /// What the radio may send.
-    pub unsent: VecDeque<u8>,
 }
 
 impl Station {
@@ -30,15 +27,16 @@ impl Station {
             received: Vec::new(),
             owes_answer: false,
             unfinished: Vec::new(),
-            unsent: VecDeque::new(),
         }
     }
 
-    /// Makes all the calls that begin at `now`. It asks for bytes only while at most `buffer_bytes` are unsent.
-    pub fn work(&mut self, now: Duration, buffer_bytes: usize) {
+    /// Makes all the calls that begin at `now`, and returns what the radio may send from then on. It asks for bytes
+    /// only while those and the ones already `queued` are at most `buffer_bytes`.
+    pub fn work(&mut self, now: Duration, queued: usize, buffer_bytes: usize) -> Vec<u8> {
+        let mut output = Vec::new();
         while self.busy_until <= now {
-            self.unsent.extend(self.unfinished.drain(..));
-            let has_room = self.unsent.len() <= buffer_bytes;
+            output.append(&mut self.unfinished);
+            let has_room = queued + output.len() <= buffer_bytes;
             let answers_first = std::mem::take(&mut self.owes_answer) && has_room;
             if !self.received.is_empty() && !answers_first {
                 let effort = self.end.receive(&std::mem::take(&mut self.received));
@@ -47,12 +45,13 @@ impl Station {
             } else if has_room {
                 let (bytes, effort) = self.end.transmit();
                 self.spend(now, effort);
-                let Some(bytes) = bytes else { return };
+                let Some(bytes) = bytes else { break };
                 self.unfinished = bytes;
             } else {
-                return;
+                break;
             }
         }
+        output
     }
 
     /// When it must work again, even if nothing happens on the link.
@@ -67,7 +66,7 @@ impl Station {
     }
 
     pub fn is_over(&self) -> bool {
-        self.due_at().is_none() && self.unsent.is_empty() && self.end.is_over()
+        self.due_at().is_none() && self.end.is_over()
     }
 
     /// Returns when the device has wound up. Bytes that it had no time to look at are lost.

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use meetsync::fact::Key;
 use meetsync::meeting::wire::{Channel, Message};
 
-use crate::world::Notary;
+use crate::world::Registry;
 
 /// The keys that a device was asked about, or sent enrollments of. A question gives only their first bytes.
 #[derive(Clone, Default)]
@@ -42,8 +42,8 @@ impl Tap {
         Self { channel, unread: Rc::default(), pieces: Vec::new(), named, listed_as_revoked }
     }
 
-    /// `notary` knows the enrollments that the peer could have sent. What cannot be read excuses nothing.
-    pub fn read(&mut self, notary: &Notary) {
+    /// `registry` knows the enrollments that the peer could have sent. What cannot be read excuses nothing.
+    pub fn read(&mut self, registry: &Registry) {
         let mut messages = Vec::new();
         // The channel refuses to read very much in one call.
         for part in self.unread.take().chunks(1024) {
@@ -53,12 +53,12 @@ impl Tap {
             match message {
                 Message::Probe(keys) => self.named.0.extend(keys.0),
                 Message::Revoked(keys) => self.listed_as_revoked.0.extend(keys.0),
-                Message::Facts(bytes) => self.note_enrollments(&bytes, notary),
+                Message::Facts(bytes) => self.note_enrollments(&bytes, registry),
                 Message::Piece { bytes, is_last } => {
                     self.pieces.extend(bytes);
                     if is_last {
                         let whole = std::mem::take(&mut self.pieces);
-                        self.note_enrollments(&whole, notary);
+                        self.note_enrollments(&whole, registry);
                     }
                 }
                 _ => {}
@@ -72,8 +72,8 @@ impl Tap {
         self.named.contains(key) && !peer.listed_as_revoked.contains(key)
     }
 
-    fn note_enrollments(&mut self, packed: &[u8], notary: &Notary) {
-        let sent = notary.spot(packed);
+    fn note_enrollments(&mut self, packed: &[u8], registry: &Registry) {
+        let sent = registry.spot(packed);
         sent.iter().filter_map(|fact| fact.as_enrollment()).for_each(|body| self.named.insert(body.key));
     }
 }

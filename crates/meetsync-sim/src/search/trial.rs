@@ -2,22 +2,24 @@
 
 use std::collections::HashSet;
 use std::num::NonZeroU8;
+use std::sync::Arc;
 use std::time::Duration;
 
 use itertools::Itertools;
+use meetsync_testkit::disk::Image;
+use meetsync_testkit::{FaultyDisk, VirtualClock};
 use serde::{Deserialize, Serialize};
 
 use super::cache::Cache;
+use super::device::{DeviceError, Fact, FactId, Storage, TrialDevice};
 use super::handout::{Batch, Handout};
-use super::judge::{Finding, GIVER, Hop, Judge, Meeting, Objective, TAKER};
-use super::junk::Forge;
-use super::library::{DeviceError, Fact, FactId, Running, Storage, enrolled_key, revoked_key};
-use super::network::{NETWORK, Seat, TEAMS, TRAVELLERS};
+use super::judge::{Finding, GIVER, Hop, Judge, MeetingRecord, Objective, TAKER};
+use super::junk::JunkSigner;
+use super::network::{HONEST, Seat, TEAMS, TRAVELLERS};
 use super::processor::Processor;
-use super::radio::Radio;
-use super::shape::{Allowance, Question, Shape, Unsound};
-use crate::machine::Time;
-use crate::world::Notary;
+use super::radio::RadioSettings;
+use super::shape::{Allowance, Query, Shape, Unsound};
+use crate::world::Registry;
 
 const STORAGE_CACHE_BYTES: u64 = 1 << 30;
 /// A smaller batch is loaded again sooner than a disk is copied.
@@ -30,7 +32,7 @@ const BETWEEN_QUESTIONS: Duration = Duration::from_millis(5);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Case {
-    pub radio: Radio,
+    pub radio: RadioSettings,
     /// Where a case names none, work takes no time.
     #[serde(default)]
     pub processor: Processor,
@@ -62,24 +64,24 @@ pub enum TrialError {
 }
 
 /// What all trials share.
-pub struct Lab {
-    forge: Forge,
+pub struct TrialRunner {
+    signer: JunkSigner,
     /// Each traveller's disk once it has caught up with the history.
-    caught_up: Vec<Storage>,
+    caught_up: Vec<Arc<Image>>,
     /// By traveller, and by a hash of all the batches that it was handed.
-    loaded: Cache<(usize, Option<Allowance>, FactId), Storage>,
+    loaded: Cache<(usize, Option<Allowance>, FactId), Arc<Image>>,
 }
 
-impl Lab {
+impl TrialRunner {
     pub fn new() -> Result<Self, TrialError> {
-        let time = Time::default();
+        let time = VirtualClock::default();
         // Each catches up from its own root. After any other first witness it would be no witness itself.
         let catch_up = |seat: &Seat| {
-            let founder = Running::found(seat.root(), &time)?;
-            founder.add(&NETWORK.history)?;
+            let founder = TrialDevice::found(seat.root(), &time)?;
+            founder.add(&HONEST.history)?;
             let storage = Storage::default();
-            let traveller = Running::open(seat.member(), &storage, &time, Allowance::STANDARD)?;
-            let unhurried = Radio { cut_after_ms: 60_000, ..Radio::STANDARD };
+            let traveller = TrialDevice::open(seat.member(), &storage, &time, Allowance::STANDARD)?;
+            let unhurried = RadioSettings { cut_after_ms: 60_000, ..RadioSettings::STANDARD };
             unhurried.carry(
                 [founder.meet(false)?, traveller.meet(true)?],
                 Processor::INSTANT,
@@ -88,21 +90,21 @@ impl Lab {
             )?;
             traveller.maintain()?;
             let answer = traveller.is_trusted(TRAVELLERS[0].member().key())?;
-            if answer == Some(true) { Ok(storage) } else { Err(TrialError::NeverAnswers) }
+            if answer == Some(true) { Ok(Arc::new(storage.0.image())) } else { Err(TrialError::NeverAnswers) }
         };
         let caught_up = TRAVELLERS.iter().map(catch_up).try_collect()?;
-        Ok(Self { forge: Forge::new(), caught_up, loaded: Cache::new(STORAGE_CACHE_BYTES) })
+        Ok(Self { signer: JunkSigner::new(), caught_up, loaded: Cache::new(STORAGE_CACHE_BYTES) })
     }
 
     pub fn play(&self, case: &Case) -> Result<Trial, TrialError> {
         case.shape.check()?;
-        let handout = Handout::sign(&case.shape, &self.forge);
+        let handout = Handout::sign(&case.shape, &self.signer);
         let hops = self.travel(case, &handout)?;
         let mut control = Vec::new();
         if Objective::SlowdownOnceRevoked.applies_to(&case.shape) {
             let mut calm = case.shape.clone();
             calm.thieves.iter_mut().for_each(|thief| thief.floods.clear());
-            control = self.travel(case, &Handout::sign(&calm, &self.forge))?;
+            control = self.travel(case, &Handout::sign(&calm, &self.signer))?;
         }
         let judge = Judge { shape: &case.shape, radio: &case.radio, news: &handout.news };
         let findings = judge.findings(&hops, &control);
@@ -110,11 +112,11 @@ impl Lab {
     }
 
     fn travel(&self, case: &Case, handout: &Handout) -> Result<Vec<Hop>, TrialError> {
-        let time = Time::default();
+        let time = VirtualClock::default();
         let start = |index: usize| -> Result<_, DeviceError> {
             let storage = self.load(index, &handout.batches(index), case.shape.docked)?;
             let mut device =
-                Running::open(TRAVELLERS[index].member(), &storage, &time, case.shape.allowance())?;
+                TrialDevice::open(TRAVELLERS[index].member(), &storage, &time, case.shape.allowance())?;
             Ok((device.newly_held()?, device))
         };
         let cargo: HashSet<FactId> = handout.news.iter().chain([&handout.revocation]).map(Fact::id).collect();
@@ -128,10 +130,10 @@ impl Lab {
             let (mut taker_holds, mut taker) = start(index + 1)?;
             let due = carried(&giver_holds);
             let mut hop = Hop { held: [giver_holds, taker_holds.clone()], meetings: Vec::new() };
-            let notary = Notary::default();
-            notary.register(hop.held.iter().flatten().filter(|fact| enrolled_key(fact).is_some()));
+            let registry = Registry::default();
+            registry.register(hop.held.iter().flatten().filter(|fact| fact.as_enrollment().is_some()));
             for _ in 0..case.meetings.get() {
-                let meeting = meet(case, [&mut giver, &mut taker], *giver_dials, &notary, &time)?;
+                let meeting = meet(case, [&mut giver, &mut taker], *giver_dials, &registry, &time)?;
                 taker_holds.extend(meeting.arrivals[TAKER].iter().map(|(_, fact)| fact.clone()));
                 hop.meetings.push(meeting);
                 if carried(&taker_holds) >= due {
@@ -161,16 +163,16 @@ impl Lab {
         let cached =
             keys.iter().enumerate().rev().find_map(|(last, key)| Some((last + 1, self.loaded.get(key)?)));
         let (done, origin) = cached.unwrap_or_else(|| (0, self.caught_up[traveller].clone()));
-        let storage = origin.copy()?;
+        let storage = Storage(FaultyDisk::holding(Image::clone(&origin)));
         for (index, (batch, key)) in batches.iter().zip(keys).enumerate().skip(done) {
-            let (seat, time) = (TRAVELLERS[traveller], Time::default());
+            let (seat, time) = (TRAVELLERS[traveller], VirtualClock::default());
             let device =
-                Running::open(seat.member(), &storage, &time, docked.unwrap_or(Allowance::STANDARD))?;
+                TrialDevice::open(seat.member(), &storage, &time, docked.unwrap_or(Allowance::STANDARD))?;
             if docked.is_some() && batch.is_junk {
-                let dock = Running::found(seat.root(), &time)?;
-                dock.add(&NETWORK.history)?;
+                let dock = TrialDevice::found(seat.root(), &time)?;
+                dock.add(&HONEST.history)?;
                 batches[..=index].iter().try_for_each(|batch| dock.add(&batch.facts))?;
-                Radio::DOCK.carry(
+                RadioSettings::DOCK.carry(
                     [dock.meet(true)?, device.meet(false)?],
                     Processor::INSTANT,
                     &time,
@@ -182,7 +184,9 @@ impl Lab {
             }
             drop(device);
             if batch.facts.len() >= WORTH_CACHING_FACTS {
-                self.loaded.insert(key, storage.copy()?, storage.bytes()?);
+                let image = storage.0.image();
+                let bytes = image.values().map(|file| file.len() as u64).sum();
+                self.loaded.insert(key, Arc::new(image), bytes);
             }
         }
         Ok(storage)
@@ -191,22 +195,22 @@ impl Lab {
 
 fn meet(
     case: &Case,
-    sides: [&mut Running; 2],
+    sides: [&mut TrialDevice; 2],
     giver_dials: bool,
-    notary: &Notary,
-    time: &Time,
-) -> Result<Meeting, DeviceError> {
+    registry: &Registry,
+    time: &VirtualClock,
+) -> Result<MeetingRecord, DeviceError> {
     let [target, carrier] = [case.shape.target, TRAVELLERS[0]].map(|seat| seat.member().key());
     let (givers_end, givers_tap) = sides[GIVER].meet_with_tap(giver_dials)?;
     let (takers_end, takers_tap) = sides[TAKER].meet_with_tap(!giver_dials)?;
     let mut taps = [givers_tap, takers_tap];
-    let (mut meeting, mut next_question) = (Meeting::default(), Duration::ZERO);
+    let (mut meeting, mut next_question) = (MeetingRecord::default(), Duration::ZERO);
     meeting.bytes = case.radio.carry([givers_end, takers_end], case.processor, time, |times| {
-        taps.iter_mut().for_each(|tap| tap.read(notary));
+        taps.iter_mut().for_each(|tap| tap.read(registry));
         for (receiver, sender) in [(GIVER, TAKER), (TAKER, GIVER)] {
             for fact in sides[receiver].newly_held()? {
                 // A key that is named only after its revocation has arrived was not asked about.
-                if let Some(key) = revoked_key(&fact)
+                if let Some(key) = fact.revoked_key()
                     && taps[sender].was_asked(key, &taps[receiver])
                 {
                     meeting.named_to[sender].insert(key);
@@ -226,19 +230,19 @@ fn meet(
         }
         Ok(())
     })?;
-    for seat in NETWORK.seats().chain([case.shape.target]).unique() {
+    for seat in HONEST.seats().chain([case.shape.target]).unique() {
         match sides[TAKER].is_trusted(seat.member().key())? {
             Some(true) => _ = meeting.called_trusted.insert(seat.member().key()),
             Some(false) => {}
-            None => meeting.refused.push(Question::IsTrusted(seat)),
+            None => meeting.refused.push(Query::IsTrusted(seat)),
         }
     }
     for team in 0..TEAMS {
         if !sides[TAKER].answers_for_team_of(Seat::Admin { team }.member())? {
-            meeting.refused.push(Question::Roster { team });
+            meeting.refused.push(Query::Roster { team });
         }
     }
     sides.iter().try_for_each(|side| side.maintain())?;
-    time.pass(BETWEEN_MEETINGS);
+    time.advance(BETWEEN_MEETINGS);
     Ok(meeting)
 }

@@ -1,10 +1,10 @@
 //! The network's keys, and the facts that they sign.
 
-pub mod cast;
-mod notary;
+mod generator;
+pub mod genesis;
 pub mod pools;
+mod registry;
 mod schemes;
-mod scribe;
 
-pub use notary::{Destroyed, Notary};
-pub use scribe::Scribe;
+pub use generator::Generator;
+pub use registry::{Destroyed, Registry};

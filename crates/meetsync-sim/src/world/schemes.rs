@@ -1,27 +1,28 @@
 //! What a thief signs in order to overflow a device's lists, or to get more than its allowance.
 
 use itertools::Itertools;
-use meetsync::fact::{Body, Fact, Guardians, Role};
+use meetsync::fact::{Body, Fact, Role};
+use meetsync_testkit::Member;
 
-use super::Scribe;
-use super::cast::Member;
+use super::Generator;
 use crate::machine::{one_in, pick, up_to_bits};
+use crate::world::genesis::unenrolled;
 
-impl Scribe {
+impl Generator {
     /// One of the schemes below. Those of a key that may not enroll others come to nothing.
     pub fn scheme(&mut self, thief: &Member) -> Vec<Fact> {
-        let scheme = *pick(&mut self.dice, &[Self::overstate, Self::fill_puppets, Self::share_a_key]);
+        let scheme = *pick(&mut self.rng, &[Self::overstate, Self::fill_puppets, Self::share_a_key]);
         scheme(self, thief).into_iter().unique_by(Fact::id).collect()
     }
 
     /// Enrolls one puppet again and again, with differing figures and roles, and has it sign all the while.
     fn overstate(&mut self, thief: &Member) -> Vec<Fact> {
         let (first, mut facts) = (self.puppet(thief), Vec::new());
-        let times = if one_in(&mut self.dice, 30) { 70 } else { up_to_bits(&mut self.dice, 3) };
+        let times = if one_in(&mut self.rng, 30) { 70 } else { up_to_bits(&mut self.rng, 3) };
         for left in (0..times).rev() {
-            let allowance_mb = *pick(&mut self.dice, &[0, 0, 1, 1000, u32::MAX]);
+            let allowance_mb = *pick(&mut self.rng, &[0, 0, 1, 1000, u32::MAX]);
             let role = self.role_below(thief);
-            let again = thief.enroll_again(&first, self.dice.u32(..), |terms| {
+            let again = thief.amend_on(self.rng.u32(..), &first, |terms| {
                 (terms.allowance_mb, terms.role) = (allowance_mb, role);
             });
             self.keep(again.chain.last());
@@ -33,9 +34,9 @@ impl Scribe {
     /// Several puppets, of which each signs nothing or enough to fill a small allowance.
     fn fill_puppets(&mut self, thief: &Member) -> Vec<Fact> {
         let mut facts = Vec::new();
-        for _ in 0..self.dice.usize(2..=6) {
+        for _ in 0..self.rng.usize(2..=6) {
             let puppet = self.puppet(thief);
-            facts.extend((0..self.dice.u8(..3)).flat_map(|_| self.ballast(&puppet)));
+            facts.extend((0..self.rng.u8(..3)).flat_map(|_| self.ballast(&puppet)));
             facts.extend(puppet.chain);
         }
         facts
@@ -44,14 +45,14 @@ impl Scribe {
     /// Gives one key many sponsors, revokes some of them, and perhaps the key.
     fn share_a_key(&mut self, thief: &Member) -> Vec<Fact> {
         let (key, mut facts) = (self.fresh_key(), Vec::new());
-        for left in (0..self.dice.usize(2..=6)).rev() {
+        for left in (0..self.rng.usize(2..=6)).rev() {
             let sponsor = self.puppet(thief);
             let enrolled = self.admit(&sponsor, &key);
-            facts.extend(if self.dice.bool() { self.ballast(&enrolled) } else { enrolled.chain.clone() });
-            if self.dice.bool() {
+            facts.extend(if self.rng.bool() { self.ballast(&enrolled) } else { enrolled.chain.clone() });
+            if self.rng.bool() {
                 facts.extend(self.revocation(&sponsor, Some(thief)));
             }
-            if left == 0 && self.dice.bool() {
+            if left == 0 && self.rng.bool() {
                 facts.extend(self.revocation(&enrolled, None));
             }
         }
@@ -61,7 +62,7 @@ impl Scribe {
     /// Keys that have revoked themselves: those revocations, and then enrollments of them below `thief`.
     pub fn revoked_recruits(&mut self, thief: &Member) -> [Vec<Fact>; 2] {
         let (mut revocations, mut enrollments) = (Vec::new(), thief.chain.clone());
-        for _ in 0..self.dice.u8(1..=6) {
+        for _ in 0..self.rng.u8(1..=6) {
             let key = self.fresh_key();
             revocations.push(self.plain_revocation(&key, &key));
             enrollments.extend(self.admit(thief, &key).chain.pop());
@@ -73,12 +74,12 @@ impl Scribe {
     /// and that of its live sponsor.
     pub fn hidden_slot(&mut self, thief: &Member) -> [Vec<Fact>; 3] {
         let (key, mut facts) = (self.fresh_key(), Vec::new());
-        for _ in 0..self.dice.u8(..6) {
+        for _ in 0..self.rng.u8(..6) {
             let dead = self.admin_below(thief);
             let first = self.admit_as(&dead, &key, Role::Admin);
             facts.extend_from_slice(&first.chain);
-            for date in 1..up_to_bits(&mut self.dice, 4) as u32 {
-                facts.extend(dead.enroll_again(&first, date, |_| ()).chain.pop());
+            for date in 1..up_to_bits(&mut self.rng, 4) as u32 {
+                facts.extend(dead.amend_on(date, &first, |_| ()).chain.pop());
                 self.keep(facts.last());
             }
             facts.push(self.plain_revocation(thief, &dead));
@@ -101,7 +102,7 @@ impl Scribe {
     }
 
     fn plain_revocation(&mut self, author: &Member, target: &Member) -> Fact {
-        let revocation = author.revoke(0, target, &[]);
+        let revocation = author.revoke_on(0, target, &[]);
         self.keep(Some(&revocation));
         revocation
     }
@@ -118,7 +119,7 @@ impl Scribe {
     }
 
     fn fresh_key(&self) -> Member {
-        Member::named(&format!("extra-{}-{}", self.actors.len(), self.facts.len()))
+        unenrolled(&format!("extra-{}-{}", self.actors.len(), self.facts.len()))
     }
 
     fn admit(&mut self, sponsor: &Member, key: &Member) -> Member {
@@ -129,21 +130,21 @@ impl Scribe {
     }
 
     fn admit_as(&mut self, sponsor: &Member, key: &Member, role: Role) -> Member {
-        let enrolled = sponsor.enroll(key, role, sponsor.scope(), Guardians::default());
+        let enrolled = sponsor.recruit_on(0, key, role);
         self.keep(enrolled.chain.last());
         enrolled
     }
 
     fn role_below(&mut self, sponsor: &Member) -> Role {
         match sponsor.role() {
-            Role::Admin => *pick(&mut self.dice, &[Role::Admin, Role::Admin, Role::Device, Role::Subkey]),
+            Role::Admin => *pick(&mut self.rng, &[Role::Admin, Role::Admin, Role::Device, Role::Subkey]),
             Role::Device | Role::Subkey => Role::Subkey,
         }
     }
 
     /// A fact that only takes room, after its author's chain.
     fn ballast(&mut self, author: &Member) -> Vec<Fact> {
-        let bytes = vec![0; self.dice.usize(..2500)];
+        let bytes = vec![0; self.rng.usize(..2500)];
         self.sign(author, Body::Unknown { kind: u8::MAX, bytes })
     }
 }

@@ -4,10 +4,10 @@ use std::num::NonZero;
 use std::path::PathBuf;
 
 use meetsync_sim::search::shape::{Revoker, Seat};
-use meetsync_sim::search::{Case, Finding, Lab, Objective, Processor, Radio, Search, Shape};
+use meetsync_sim::search::{Case, Finding, Objective, Processor, RadioSettings, Search, Shape, TrialRunner};
 use rayon::prelude::*;
 
-fn without_thieves(radio: Radio) -> Case {
+fn without_thieves(radio: RadioSettings) -> Case {
     let target = Seat::Device { team: 2, number: 3 };
     let shape = Shape {
         target,
@@ -31,7 +31,7 @@ fn small_search() -> Search {
         starts: NonZero::new(4).unwrap(),
         max_facts: 1000,
         meetings: NonZero::new(2).unwrap(),
-        radio: Radio::STANDARD,
+        radio: RadioSettings::STANDARD,
         processor: Processor::SERVER,
         origins: Vec::new(),
     }
@@ -39,15 +39,15 @@ fn small_search() -> Search {
 
 #[test]
 fn with_no_flood_every_contract_holds_and_every_taker_answers() {
-    let trial = Lab::new().unwrap().play(&without_thieves(Radio::STANDARD)).unwrap();
+    let trial = TrialRunner::new().unwrap().play(&without_thieves(RadioSettings::STANDARD)).unwrap();
     assert_eq!((trial.findings.len(), broken(&trial.findings)), (6, vec![]));
     assert!(trial.hops.iter().all(|hop| !hop.meetings[0].called_trusted.is_empty()));
 }
 
 #[test]
 fn the_radio_holds_to_its_rate_and_its_cut() {
-    let radio = Radio { kbit: NonZero::new(40).unwrap(), ..Radio::STANDARD };
-    let trial = Lab::new().unwrap().play(&without_thieves(radio)).unwrap();
+    let radio = RadioSettings { kbit: NonZero::new(40).unwrap(), ..RadioSettings::STANDARD };
+    let trial = TrialRunner::new().unwrap().play(&without_thieves(radio)).unwrap();
     let most_bytes = 3 * 40_000 / 8;
     assert!(
         trial.hops[0].meetings.iter().all(|meeting| (most_bytes / 2..=most_bytes).contains(&meeting.bytes))
@@ -59,10 +59,10 @@ fn the_radio_holds_to_its_rate_and_its_cut() {
 
 #[test]
 fn work_delays_a_revocation_and_a_slow_enough_processor_breaks_its_limit() {
-    let lab = Lab::new().unwrap();
+    let runner = TrialRunner::new().unwrap();
     let revocation = |slowness| {
-        let case = Case { processor: Processor { slowness }, ..without_thieves(Radio::STANDARD) };
-        let findings = lab.play(&case).unwrap().findings;
+        let case = Case { processor: Processor { slowness }, ..without_thieves(RadioSettings::STANDARD) };
+        let findings = runner.play(&case).unwrap().findings;
         findings.into_iter().find(|finding| finding.objective == Objective::OtherRevocation).unwrap()
     };
     let [instant, server, slow] = [0, 1, 1000].map(revocation);
@@ -72,41 +72,41 @@ fn work_delays_a_revocation_and_a_slow_enough_processor_breaks_its_limit() {
 
 #[test]
 fn a_search_climbs_and_its_worst_case_replays_from_json() {
-    let search = |lab: &Lab| small_search().run(lab, Objective::HonestFacts, &|| ()).unwrap();
-    let lab = Lab::new().unwrap();
-    let worst = search(&lab);
+    let search = |runner: &TrialRunner| small_search().run(runner, Objective::HonestFacts, &|| ()).unwrap();
+    let runner = TrialRunner::new().unwrap();
+    let worst = search(&runner);
     let gains: Vec<f64> =
         worst.climbs.iter().map(|[from, to]| to.unwrap().value - from.unwrap().value).collect();
     assert!(gains.iter().all(|gain| *gain >= 0.0) && gains.iter().any(|gain| *gain > 0.0), "{gains:?}");
-    assert_eq!(search(&lab), worst, "the caches changed a result");
+    assert_eq!(search(&runner), worst, "the caches changed a result");
 
     let saved = serde_json::to_string(&worst.scored.case).unwrap();
-    let replayed = Lab::new().unwrap().play(&serde_json::from_str(&saved).unwrap()).unwrap();
+    let replayed = TrialRunner::new().unwrap().play(&serde_json::from_str(&saved).unwrap()).unwrap();
     assert_eq!(replayed.findings, worst.scored.findings);
 }
 
 #[test]
 fn a_climber_goes_on_from_a_saved_case() {
     let mut case: Case = serde_json::from_str(include_str!("../../floods/two-slices.json")).unwrap();
-    let (lab, one) = (Lab::new().unwrap(), NonZero::new(1).unwrap());
+    let (runner, one) = (TrialRunner::new().unwrap(), NonZero::new(1).unwrap());
     let origins = vec![case.shape.clone()];
     let search = Search { budget: one, starts: one, max_facts: 30_000, origins, ..small_search() };
     (case.processor, case.meetings) = (search.processor, search.meetings);
-    let start = search.run(&lab, Objective::HonestFacts, &|| ()).unwrap().climbs[0][0].unwrap();
-    assert!(lab.play(&case).unwrap().findings.contains(&start));
+    let start = search.run(&runner, Objective::HonestFacts, &|| ()).unwrap().climbs[0][0].unwrap();
+    assert!(runner.play(&case).unwrap().findings.contains(&start));
 }
 
 /// In the first meeting, this same search found junk that honest devices passed on.
 #[test]
 fn a_search_from_random_starts_finds_no_junk_that_honest_devices_pass_on() {
-    let worst = small_search().run(&Lab::new().unwrap(), Objective::CutOffFacts, &|| ()).unwrap();
+    let worst = small_search().run(&TrialRunner::new().unwrap(), Objective::CutOffFacts, &|| ()).unwrap();
     assert_eq!(worst.scored.finding(Objective::CutOffFacts).map(|finding| finding.value), Some(0.0));
 }
 
 #[test]
 fn junk_from_a_dock_fills_an_allowance_and_no_more() {
     let case = serde_json::from_str(include_str!("../../floods/full-subtree.json")).unwrap();
-    let trial = Lab::new().unwrap().play(&case).unwrap();
+    let trial = TrialRunner::new().unwrap().play(&case).unwrap();
     let taken = trial.findings.iter().find(|finding| finding.objective == Objective::BytesTaken).unwrap();
     assert!((80.0..=100.0).contains(&taken.value), "{taken}");
 }
@@ -115,7 +115,7 @@ fn junk_from_a_dock_fills_an_allowance_and_no_more() {
 #[test]
 fn a_revocation_below_thieves_crosses_although_their_junk_is_spread_thin() {
     let case = serde_json::from_str(include_str!("junk-spread-thin.json")).unwrap();
-    let trial = Lab::new().unwrap().play(&case).unwrap();
+    let trial = TrialRunner::new().unwrap().play(&case).unwrap();
     let late =
         trial.findings.iter().find(|finding| finding.objective == Objective::RevocationBelowThief).unwrap();
     assert!(!late.breaks_contract(), "{late}");
@@ -132,7 +132,7 @@ const KNOWN_MISSES: &[(&str, Objective, f64)] = &[
 
 #[test]
 fn no_saved_case_breaks_a_contract_beyond_the_known_misses() {
-    let lab = Lab::new().unwrap();
+    let runner = TrialRunner::new().unwrap();
     let files = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/floods")).unwrap();
     let files: Vec<_> = files.map(|entry| entry.unwrap().path()).collect();
     let replay = |file: &PathBuf| -> Vec<String> {
@@ -147,7 +147,7 @@ fn no_saved_case_breaks_a_contract_beyond_the_known_misses() {
                 _ => Some(format!("{name}: {finding}")),
             }
         };
-        lab.play(&case).unwrap().findings.into_iter().filter_map(surprise).collect()
+        runner.play(&case).unwrap().findings.into_iter().filter_map(surprise).collect()
     };
     let surprises: Vec<String> = files.par_iter().flat_map(replay).collect();
     assert!(surprises.is_empty(), "{}", surprises.join("\n"));

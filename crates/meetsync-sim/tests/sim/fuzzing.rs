@@ -15,12 +15,12 @@ const MUTANTS: usize = 300;
 #[test]
 fn every_target_survives_its_seeds_and_some_mutants() {
     TARGETS.par_iter().for_each(|target| {
-        let (seeds, mut dice) = ((target.seeds)(), Rng::with_seed(0));
+        let (seeds, mut rng) = ((target.seeds)(), Rng::with_seed(0));
         seeds.iter().for_each(|seed| (target.run)(seed));
         for _ in 0..MUTANTS {
-            let mut input = pick(&mut dice, &seeds).clone();
-            let at = dice.usize(..input.len());
-            input[at] = dice.u8(..);
+            let mut input = pick(&mut rng, &seeds).clone();
+            let at = rng.usize(..input.len());
+            input[at] = rng.u8(..);
             (target.run)(&input);
         }
     });

@@ -1,8 +1,8 @@
 use meetsync::fact;
 use meetsync_sim::link::liar::Lie;
 use meetsync_sim::run;
-use meetsync_sim::world::cast::CAST;
-use meetsync_sim::world::pools::TWINS;
+use meetsync_sim::world::genesis::GENESIS;
+use meetsync_sim::world::pools::COLLIDING;
 use rayon::prelude::*;
 
 /// A simulator that stopped reaching one of these would pass without showing anything.
@@ -63,8 +63,8 @@ fn a_seed_replays_exactly() {
 
 #[test]
 fn the_twins_are_well_signed_and_share_a_short_id() {
-    let twins = [0, 1].map(|index| TWINS[index].chain[0].clone());
-    assert!(fact::verify(CAST.charter.id(), &twins).iter().all(Result::is_ok));
+    let twins = [0, 1].map(|index| COLLIDING[index].chain[0].clone());
+    assert!(fact::verify(GENESIS.charter.id(), &twins).iter().all(Result::is_ok));
     assert_eq!(twins[0].id().short(), twins[1].id().short());
     assert_ne!(twins[0].id(), twins[1].id());
 }

@@ -1,27 +1,29 @@
 //! Each contract fails on a record that was made up to break it, whatever the product does.
 
 use super::*;
-use crate::search::library::{Role, enroll, revoke, roster, unknown};
+use crate::search::device::{Fact, Role, unknown};
 use crate::search::network::Seat;
 use crate::search::shape::{Allowance, Enrolled, Revoker, Thief};
-use crate::world::cast::Member;
+use crate::world::genesis::unenrolled;
 
 const TARGET: Seat = Seat::Device { team: 2, number: 3 };
 const TARGETS_ADMIN: Seat = Seat::Admin { team: 2 };
 const THIEF: Seat = Seat::Admin { team: 3 };
 
 fn revocation_of(seat: Seat) -> Fact {
-    revoke(seat.root(), seat.member(), &[], 0)
+    seat.root().revoke_on(0, seat.member(), &[])
 }
 
 fn news() -> Vec<Fact> {
-    NETWORK.news(&[TARGET, THIEF])
+    HONEST.news(&[TARGET, THIEF])
 }
 
 /// The giver has the target's revocation and the news, and they arrive after so many milliseconds.
 fn hop(revocation_ms: u64, news_ms: u64) -> Hop {
-    let mut hop =
-        Hop { held: [NETWORK.history.clone(), NETWORK.history.clone()], meetings: vec![Meeting::default()] };
+    let mut hop = Hop {
+        held: [HONEST.history.clone(), HONEST.history.clone()],
+        meetings: vec![MeetingRecord::default()],
+    };
     cross(&mut hop, GIVER, revocation_ms, &[revocation_of(TARGET)]);
     cross(&mut hop, GIVER, news_ms, &news());
     hop
@@ -58,7 +60,7 @@ fn shape(thieves: &[Seat]) -> Shape {
 }
 
 fn breaches_of(shape: &Shape, hops: &[Hop], control: &[Hop]) -> Vec<(Objective, f64)> {
-    let findings = Judge { shape, radio: &Radio::STANDARD, news: &news() }.findings(hops, control);
+    let findings = Judge { shape, radio: &RadioSettings::STANDARD, news: &news() }.findings(hops, control);
     let broken = findings.into_iter().filter(Finding::breaks_contract);
     broken.map(|finding| (finding.objective, finding.value)).collect()
 }
@@ -81,7 +83,7 @@ fn a_late_revocation_or_late_news_is_a_breach_on_any_hop() {
 #[test]
 fn an_earlier_meeting_counts_in_full_and_what_never_crosses_is_a_miss() {
     let mut second_time = hop(100, 500);
-    second_time.meetings.insert(0, Meeting::default());
+    second_time.meetings.insert(0, MeetingRecord::default());
     assert_eq!(breaches(second_time), [(Objective::OtherRevocation, 62.0), (Objective::HonestFacts, 3.5)]);
     let mut one_fact_short = hop(100, 500);
     one_fact_short.meetings[0].arrivals[TAKER].pop();
@@ -98,7 +100,7 @@ fn one_more_flight_than_without_the_flood_is_a_breach() {
 fn one_cut_off_fact_is_a_breach_whichever_side_knew_and_whichever_sent_it() {
     for (sender, knower) in itertools::iproduct!([GIVER, TAKER], [None, Some(GIVER), Some(TAKER)]) {
         let mut hop = hop(100, 500);
-        cross(&mut hop, sender, 600, &[roster(THIEF.member(), 1 << 40, &[])]);
+        cross(&mut hop, sender, 600, &[THIEF.member().roster_on(0, 1 << 40, [])]);
         knower.into_iter().for_each(|side| hop.held[side].push(revocation_of(THIEF)));
         assert_eq!(breaches(hop), Vec::from_iter(knower.map(|_| (Objective::CutOffFacts, 1.0))));
     }
@@ -106,9 +108,9 @@ fn one_cut_off_fact_is_a_breach_whichever_side_knew_and_whichever_sent_it() {
 
 #[test]
 fn a_revocation_may_cross_alone_once_and_only_for_a_key_with_a_live_enrollment() {
-    let key = Member::named("shared");
-    let puppet = enroll(THIEF.member(), &Member::named("puppet"), Role::Admin, 0);
-    let below_thief = enroll(&puppet, &key, Role::Device, 0);
+    let key = unenrolled("shared");
+    let puppet = THIEF.member().recruit_on(0, "puppet", Role::Admin);
+    let below_thief = puppet.recruit_on(0, &key, Role::Device);
     let chain = &below_thief.chain[THIEF.depth()..];
     let cut_off = |live_enrollments: &[Fact], chain: &[Fact], revocations: u32| {
         let mut hop = hop(100, 500);
@@ -117,10 +119,10 @@ fn a_revocation_may_cross_alone_once_and_only_for_a_key_with_a_live_enrollment()
             .for_each(|held| held.extend(live_enrollments.iter().cloned().chain([revocation_of(THIEF)])));
         cross(&mut hop, GIVER, 600, chain);
         (0..revocations)
-            .for_each(|serial| cross(&mut hop, GIVER, 600, &[revoke(&puppet, &below_thief, &[], serial)]));
+            .for_each(|serial| cross(&mut hop, GIVER, 600, &[puppet.revoke_on(serial, &below_thief, &[])]));
         breaches(hop)
     };
-    let live = enroll(TARGETS_ADMIN.member(), &key, Role::Device, 0).chain;
+    let live = TARGETS_ADMIN.member().recruit_on(0, &key, Role::Device).chain;
     assert_eq!(cut_off(&live, &[], 1), []);
     assert_eq!(cut_off(&live, &[], 2), [(Objective::CutOffFacts, 1.0)]);
     assert_eq!(cut_off(&[], &[], 1), [(Objective::CutOffFacts, 1.0)]);
@@ -129,8 +131,8 @@ fn a_revocation_may_cross_alone_once_and_only_for_a_key_with_a_live_enrollment()
 
 #[test]
 fn only_the_senders_answer_about_a_named_key_is_excused() {
-    let puppet = enroll(THIEF.member(), &Member::named("puppet"), Role::Device, 0);
-    let revocation = |serial| revoke(THIEF.member(), &puppet, &[], serial);
+    let puppet = THIEF.member().recruit_on(0, "puppet", Role::Device);
+    let revocation = |serial| THIEF.member().revoke_on(serial, &puppet, &[]);
     let cut_off = |knower: usize, named_to: usize, named: Key, sent: &[Fact]| {
         let mut hop = hop(100, 500);
         hop.held.iter_mut().for_each(|held| held.extend(puppet.chain.clone()));
@@ -164,11 +166,11 @@ fn a_subkey_is_judged_for_a_wrong_yes_and_for_nothing_else() {
     let subkey = Seat::Subkey { team: 2, device: 3, enrolled: Enrolled::BeforeTheFloods };
     let shape = Shape { target: subkey, ..shape(&[THIEF]) };
     let breaches = |is_revoked: bool, says_yes: bool| {
-        let held = [&NETWORK.history[..], &subkey.member().chain].concat();
-        let mut hop = Hop { held: [held.clone(), held], meetings: vec![Meeting::default()] };
+        let held = [&HONEST.history[..], &subkey.member().chain].concat();
+        let mut hop = Hop { held: [held.clone(), held], meetings: vec![MeetingRecord::default()] };
         hop.held[GIVER].extend(is_revoked.then(|| revocation_of(subkey)));
         hop.meetings[0].called_trusted.extend(says_yes.then(|| subkey.member().key()));
-        hop.meetings[0].refused.push(Question::IsTrusted(subkey));
+        hop.meetings[0].refused.push(Query::IsTrusted(subkey));
         breaches_of(&shape, &[hop], &[])
     };
     assert_eq!(breaches(false, true), []);
@@ -192,7 +194,7 @@ fn each_of_a_gang_is_a_thief() {
 fn a_key_below_a_thief_must_be_revoked_in_the_first_meeting() {
     let mut late = hop(100, 500);
     let revocation = late.meetings[0].arrivals[TAKER].remove(0);
-    late.meetings.push(Meeting { arrivals: [vec![], vec![revocation]], ..Meeting::default() });
+    late.meetings.push(MeetingRecord { arrivals: [vec![], vec![revocation]], ..MeetingRecord::default() });
     let shape = shape(&[TARGETS_ADMIN]);
     assert_eq!(breaches_of(&shape, &[hop(2900, 500)], &[]), []);
     assert_eq!(breaches_of(&shape, &[late], &[]), [(Objective::RevocationBelowThief, 62.0)]);
@@ -202,11 +204,11 @@ fn a_key_below_a_thief_must_be_revoked_in_the_first_meeting() {
 fn a_refusal_is_a_breach_unless_a_thief_could_change_the_answer() {
     let device = Seat::Device { team: 3, number: 0 };
     for (thief, question, is_breach) in [
-        (THIEF, Question::Roster { team: 3 }, false),
-        (THIEF, Question::IsTrusted(device), false),
-        (THIEF, Question::Roster { team: 7 }, true),
-        (THIEF, Question::IsTrusted(Seat::Coordinator { region: 3 }), true),
-        (device, Question::Roster { team: 3 }, true),
+        (THIEF, Query::Roster { team: 3 }, false),
+        (THIEF, Query::IsTrusted(device), false),
+        (THIEF, Query::Roster { team: 7 }, true),
+        (THIEF, Query::IsTrusted(Seat::Coordinator { region: 3 }), true),
+        (device, Query::Roster { team: 3 }, true),
     ] {
         let mut hop = hop(100, 500);
         hop.meetings[0].refused.push(question);

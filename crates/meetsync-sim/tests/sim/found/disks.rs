@@ -5,7 +5,7 @@ use meetsync_admin::DeviceExt;
 
 fn mend_after_losing_the_manifest(node: &mut Node) -> Checked {
     node.disk.remove("manifest").unwrap();
-    node.is_injured = true;
+    node.is_corrupted = true;
     node.start(Device::open)?;
     node.maintain(10)
 }
@@ -15,10 +15,10 @@ fn what_a_repair_keeps_survives_a_power_loss() -> Checked {
     for seed in 0..40 {
         let mut script = Script::new(seed);
         let mut node = script.node("north")?;
-        node.disk.fail_after(1, Failure::Kill);
+        node.disk.fail_after(1, DiskFault::Kill);
         node.add(&[script.roster("north", 1)])?;
         mend_after_losing_the_manifest(&mut node)?;
-        node.stop(Failure::PowerLoss);
+        node.stop(DiskFault::PowerLoss);
         node.start(Device::open)?;
         node.maintain(10)?;
     }
@@ -31,8 +31,8 @@ fn half_a_commit_does_not_leave_a_pending_fact_waiting() -> Checked {
         let mut script = Script::new(seed);
         let mut node = script.node("north")?;
         node.add(&[script.roster("admin-a", 1)])?;
-        node.disk.fail_after(0, Failure::Kill);
-        node.add(&CAST.member("admin-a").chain)?;
+        node.disk.fail_after(0, DiskFault::Kill);
+        node.add(&GENESIS.member("admin-a").chain)?;
         mend_after_losing_the_manifest(&mut node)?;
     }
     Ok(())
@@ -40,13 +40,13 @@ fn half_a_commit_does_not_leave_a_pending_fact_waiting() -> Checked {
 
 #[test]
 fn two_crashes_do_not_tear_both_copies_of_the_head() -> Checked {
-    for (seed, failure) in itertools::iproduct!(0..2000, [Failure::Kill, Failure::PowerLoss]) {
+    for (seed, failure) in itertools::iproduct!(0..2000, [DiskFault::Kill, DiskFault::PowerLoss]) {
         let mut script = Script::new(seed);
         let mut node = script.node("north")?;
-        node.disk.fail_after(script.dice.usize(2..4), failure);
+        node.disk.fail_after(script.rng.usize(2..4), failure);
         node.add(&[script.roster("north", 1)])?;
-        node.disk.fail_after(script.dice.usize(..5), failure);
-        node.stop(Failure::Kill);
+        node.disk.fail_after(script.rng.usize(..5), failure);
+        node.stop(DiskFault::Kill);
         node.start(Device::open)?;
         node.start(Device::open)?;
     }
@@ -73,13 +73,13 @@ fn put_back_from_before_a_wipe(kind: &str, histories: [&[u64]; 2]) -> Checked {
         node.maintain(1)?;
         images.push(node.disk.image());
     }
-    node.stop(Failure::Kill);
+    node.stop(DiskFault::Kill);
     let old = images[0].clone().into_iter().filter(|(name, _)| name.starts_with(kind));
     node.disk.restore(images[1].clone().into_iter().chain(old).collect());
-    node.observer.injured(Injury::OldFile, Default::default());
-    node.is_injured = true;
+    node.observer.corrupted(Corruption::OldFile, Default::default());
+    node.is_corrupted = true;
     node.start(Device::open)?;
-    assert!(node.observer.is_blind, "old {kind}");
+    assert!(node.observer.is_unreadable, "old {kind}");
     Ok(())
 }
 
@@ -87,22 +87,24 @@ fn put_back_from_before_a_wipe(kind: &str, histories: [&[u64]; 2]) -> Checked {
 fn a_meeting_does_not_outlast_a_repair_that_lost_its_peers_revocation() -> Checked {
     let mut script = Script::new(0);
     let mut nodes = [script.node("north")?, script.node("admin-a")?];
-    let thief = CAST.member("admin-a");
+    let thief = GENESIS.member("admin-a");
     nodes[0].add(&thief.chain)?;
     nodes[0].add(&script.revocation("north", thief))?;
     nodes[0].maintain(10)?;
     let mut link =
-        Link::open(&mut nodes, [0, 1], Fate::default(), &script.stage, script.dice.fork())?.unwrap();
+        Link::open(&mut nodes, [0, 1], LinkFaults::default(), &script.env, script.rng.fork())?.unwrap();
 
     let victim = &mut nodes[0];
     let image = victim.disk.image();
     let log = victim.disk.open("facts-000000000000").unwrap();
     log.truncate(log.size().unwrap() - 8).unwrap();
-    victim.observer.injured(Injury::Truncation, script.stage.notary.destroyed(&image, &victim.disk.image()));
-    victim.is_injured = true;
+    victim
+        .observer
+        .corrupted(Corruption::Truncation, script.env.registry.destroyed(&image, &victim.disk.image()));
+    victim.is_corrupted = true;
     victim.call(|device| device.audit(&mut |_, _| {}).is_err())?;
     victim.maintain(10)?;
-    assert!(!victim.observer.is_blind && !victim.observer.model.revoked.contains(&thief.key()));
+    assert!(!victim.observer.is_unreadable && !victim.observer.model.revoked.contains(&thief.key()));
 
     while link.is_open() && link.step(&mut nodes)? {}
     assert_eq!(link.outcomes()[0], Outcome::Cut);
@@ -113,18 +115,18 @@ fn a_meeting_does_not_outlast_a_repair_that_lost_its_peers_revocation() -> Check
 fn a_second_copy_that_a_killed_process_left_unsynced_is_not_built_on() -> Checked {
     for (seed, operations) in itertools::iproduct!(0..10, 0..8) {
         let mut script = Script::new(seed);
-        let (mut node, thief) = (script.node("root-0")?, CAST.member("north"));
+        let (mut node, thief) = (script.node("root-0")?, GENESIS.member("north"));
         node.add(&thief.chain)?;
-        node.stop(Failure::Kill);
-        let second_disk = node.second_disk.insert(LyingDisk::new(script.dice.fork())).clone();
-        second_disk.fail_after(operations, Failure::Kill);
+        node.stop(DiskFault::Kill);
+        let second_disk = node.second_disk.insert(FaultyDisk::new(script.rng.fork())).clone();
+        second_disk.fail_after(operations, DiskFault::Kill);
         node.start(Device::open)?;
         node.maintain(10)?;
         second_disk.stop_failing();
         node.start(Device::open)?;
         node.add(&script.revocation("root-0", thief))?;
 
-        node.stop(Failure::PowerLoss);
+        node.stop(DiskFault::PowerLoss);
         node.wipe();
         node.start(Device::open)?;
         assert!(node.observer.model.revoked.contains(&thief.key()), "killed after {operations}");
@@ -136,14 +138,14 @@ fn a_second_copy_that_a_killed_process_left_unsynced_is_not_built_on() -> Checke
 fn a_revocation_reaches_the_second_copy_although_the_store_cannot_be_read() -> Checked {
     for after in 0..40 {
         let mut script = Script::new(0);
-        let (mut node, thief) = (script.node("root-0")?, CAST.member("north"));
+        let (mut node, thief) = (script.node("root-0")?, GENESIS.member("north"));
         node.add(&thief.chain)?;
-        node.stop(Failure::Kill);
-        node.second_disk = Some(LyingDisk::new(script.dice.fork()));
+        node.stop(DiskFault::Kill);
+        node.second_disk = Some(FaultyDisk::new(script.rng.fork()));
         node.start(Device::open)?;
         node.maintain(10)?;
-        let (error, time) = (Some(ErrorKind::Other), script.stage.time.clone());
-        node.disk.disturb_reads(Outage { after, reads: 1000, delay: Duration::ZERO, error, time });
+        let (error, time) = (Some(ErrorKind::Other), script.env.time.clone());
+        node.disk.disturb_reads(Outage { after, reads: 1000, delay: Duration::ZERO, error, clock: time });
         node.add(&script.revocation("root-0", thief))?;
         node.disk.stop_failing();
         node.wipe();
@@ -157,14 +159,14 @@ fn a_second_copy_that_is_damaged_while_it_is_filled_is_not_called_a_damaged_stor
     for jobs in 0..4 {
         let mut script = Script::new(jobs as u64);
         let mut node = script.node("root-0")?;
-        node.add(&script.revocation("root-0", CAST.member("north")))?;
+        node.add(&script.revocation("root-0", GENESIS.member("north")))?;
         node.maintain(10)?;
-        node.stop(Failure::Kill);
-        node.second_disk = Some(LyingDisk::new(script.dice.fork()));
+        node.stop(DiskFault::Kill);
+        node.second_disk = Some(FaultyDisk::new(script.rng.fork()));
         node.start(Device::open)?;
-        node.add(&script.revocation("root-1", CAST.member("south")))?;
+        node.add(&script.revocation("root-1", GENESIS.member("south")))?;
         node.maintain(jobs)?;
-        node.injure_second_copy(Injury::Truncation);
+        node.corrupt_second_copy(Corruption::Truncation);
         node.maintain(10)?;
     }
     Ok(())
@@ -174,18 +176,19 @@ fn a_second_copy_that_is_damaged_while_it_is_filled_is_not_called_a_damaged_stor
 fn a_compaction_keeps_the_record_with_which_a_fact_took_effect() -> Checked {
     let mut script = Script::new(0);
     let mut node = script.node_with("root-0", Allowances { team_bytes: 1000, ..Allowances::default() })?;
-    let admin = CAST.member("admin-a");
+    let admin = GENESIS.member("admin-a");
     let (lost, excess) = (script.ballast(admin, 700), script.ballast(admin, 701));
     node.add(&[lost, excess.clone()].concat())?;
     // The second loses its `via`, and fits when that comes back without the first.
     let (image, log) = (node.disk.image(), node.disk.open("facts-000000000000").unwrap());
-    node.stop(Failure::Kill);
+    node.stop(DiskFault::Kill);
     log.write_at(&[0; 600], admin.chain[0].bytes().len() as u64 + 100).unwrap();
-    node.observer.injured(Injury::FlippedBit, script.stage.notary.destroyed(&image, &node.disk.image()));
+    node.observer
+        .corrupted(Corruption::FlippedBit, script.env.registry.destroyed(&image, &node.disk.image()));
     mend_after_losing_the_manifest(&mut node)?;
     node.add(&admin.chain)?;
     assert!(node.observer.model.holds(&excess[2]));
-    node.add(&script.revocation("root-1", CAST.member("admin-c")))?;
-    node.add(&script.revocation("root-1", CAST.member("south")))?;
+    node.add(&script.revocation("root-1", GENESIS.member("admin-c")))?;
+    node.add(&script.revocation("root-1", GENESIS.member("south")))?;
     node.compact()
 }

@@ -7,14 +7,14 @@ fn a_key_with_an_unlimited_enrollment_is_not_full_under_a_lesser_one() -> Checke
     let mut script = Script::new(0);
     let small = Allowances { device_bytes: 1000, ..Allowances::default() };
     let mut nodes = [script.node("root-0")?, script.node_with("root-2", small)?];
-    let (sponsor, twice) = (CAST.member("root-0"), Member::named("twice"));
+    let (sponsor, twice) = (GENESIS.member("root-0"), unenrolled("twice"));
     let [as_admin, as_device] = [Role::Admin, Role::Device]
-        .map(|role| sponsor.enroll(&twice, role, Scope::ALL, Guardians::default()));
-    let subkeys = (0..10).map(|n| Member::named(&format!("subkey-{n}")));
-    let subkeys =
-        subkeys.flat_map(|key| as_device.enroll(&key, Role::Subkey, Scope::ALL, Guardians::default()).chain);
+        .map(|role| sponsor.enroll_on(0, &twice, role, Scope::ALL, Guardians::default()));
+    let subkeys = (0..10).map(|n| unenrolled(&format!("subkey-{n}")));
+    let subkeys = subkeys
+        .flat_map(|key| as_device.enroll_on(0, &key, Role::Subkey, Scope::ALL, Guardians::default()).chain);
     let facts: Vec<Fact> = as_admin.chain.iter().cloned().chain(subkeys).collect();
-    script.stage.notary.register(&facts);
+    script.env.registry.register(&facts);
     nodes[0].add(&facts)?;
     nodes[1].add(&as_admin.chain)?;
     assert_eq!(script.meet(&mut nodes, |_| Ok(()))?, [Outcome::Complete; 2]);
@@ -28,8 +28,8 @@ fn a_revocation_is_taken_though_the_enrollment_that_it_comes_with_is_declined() 
         let small = Allowances { team_bytes: 1000, ..Allowances::default() };
         let mut nodes = [script.node("root-0")?, script.node_with("root-1", small)?];
         let [declined, trusted] =
-            ["admin-a", "admin-c"].map(|by| script.enroll(CAST.member(by), "twice", Role::Device));
-        nodes[1].add(&[script.ballast(CAST.member("admin-a"), 800), trusted.chain.clone()].concat())?;
+            ["admin-a", "admin-c"].map(|by| script.enroll(GENESIS.member(by), "twice", Role::Device));
+        nodes[1].add(&[script.ballast(GENESIS.member("admin-a"), 800), trusted.chain.clone()].concat())?;
         nodes[0].add(&script.revocation("admin-a", &declined))?;
         nodes[0].add(if has_both { &trusted.chain[..] } else { &[] })?;
         nodes.swap(0, giver);
@@ -46,13 +46,13 @@ fn the_revocation_of_a_trusted_key_brings_nothing_else_over_an_allowance() -> Ch
         let mut script = Script::new(0);
         let small = Allowances { team_bytes: 1000, ..Allowances::default() };
         let mut nodes = [script.node("root-0")?, script.node_with("root-1", small)?];
-        let thief = CAST.member("admin-a");
+        let thief = GENESIS.member("admin-a");
         let puppet =
             (0..4).fold(thief.clone(), |above, n| script.enroll(&above, &format!("puppet-{n}"), Role::Admin));
         let [below, trusted] =
-            [&puppet, CAST.member("admin-c")].map(|by| script.enroll(by, "twice", Role::Device));
-        let revocation = puppet.revoke(0, &below, &[]);
-        script.stage.notary.register([&revocation]);
+            [&puppet, GENESIS.member("admin-c")].map(|by| script.enroll(by, "twice", Role::Device));
+        let revocation = puppet.revoke_on(0, &below, &[]);
+        script.env.registry.register([&revocation]);
         nodes[0].add(&[&below.chain[..], &trusted.chain, &[revocation]].concat())?;
         nodes[1].add(&[script.ballast(thief, 800), trusted.chain.clone()].concat())?;
         nodes.swap(0, giver);
@@ -69,10 +69,10 @@ fn a_commit_that_fails_fills_no_subtree() -> Checked {
     let mut script = Script::new(0);
     let small = Allowances { team_bytes: 1000, ..Allowances::default() };
     let mut nodes = [script.node("root-0")?, script.node_with("root-1", small)?];
-    let admin = CAST.member("admin-a");
+    let admin = GENESIS.member("admin-a");
     nodes[0].add(&[script.ballast(admin, 600), script.ballast(admin, 601)].concat())?;
     nodes[1].add(&admin.chain)?;
-    nodes[1].disk.fail_after(0, Failure::Error);
+    nodes[1].disk.fail_after(0, DiskFault::Error);
     assert_eq!(script.meet(&mut nodes, |_| Ok(()))?[1], Outcome::Cut);
     nodes[1].disk.stop_failing();
     script.meet(&mut nodes, |_| Ok(()))?;
@@ -82,15 +82,15 @@ fn a_commit_that_fails_fills_no_subtree() -> Checked {
 
 /// The second node has revoked some keys, and both get their enrollments after so many steps of a meeting.
 fn enroll_revoked_keys_midway(script: &mut Script, nodes: &mut [Node; 2], steps: u64) -> Checked {
-    let keys = (0..3).map(|n| script.enroll(CAST.member("admin-a"), &format!("late-{n}"), Role::Device));
+    let keys = (0..3).map(|n| script.enroll(GENESIS.member("admin-a"), &format!("late-{n}"), Role::Device));
     let (mut revocations, mut enrollments) = (Vec::new(), Vec::new());
     for key in keys {
-        revocations.push(key.revoke(0, &key, &[]));
+        revocations.push(key.revoke_on(0, &key, &[]));
         enrollments.extend(key.chain);
     }
-    script.stage.notary.register(&revocations);
+    script.env.registry.register(&revocations);
     // A long stream of other facts keeps the meeting open after the members are agreed.
-    let stream = (0..40).flat_map(|n| script.ballast(CAST.member("root-2"), 2000 + n));
+    let stream = (0..40).flat_map(|n| script.ballast(GENESIS.member("root-2"), 2000 + n));
     nodes[1].add(&stream.chain(revocations).collect::<Vec<_>>())?;
     let mut steps = 0..steps;
     let enroll = |nodes: &mut [Node]| nodes.iter_mut().try_for_each(|node| node.add(&enrollments));
@@ -113,10 +113,10 @@ fn a_meeting_is_not_complete_if_a_full_disk_declined_the_answer_about_a_key() ->
     for (seed, holder) in itertools::iproduct!(0..20, 0..2) {
         let mut script = Script::new(seed);
         let mut nodes = [script.node("root-0")?, script.node("root-1")?];
-        let key = script.enroll(CAST.member("root-0"), "subkey", Role::Subkey);
+        let key = script.enroll(GENESIS.member("root-0"), "subkey", Role::Subkey);
         nodes[holder].add(&script.revocation("root-0", &key)[1..])?;
         nodes[1 - holder].add(&key.chain)?;
-        nodes[1 - holder].disk.leave_room(Some(0));
+        nodes[1 - holder].disk.leave_free(0);
         assert_ne!(script.meet(&mut nodes, |_| Ok(()))?[1 - holder], Outcome::Complete);
     }
     Ok(())
@@ -128,17 +128,17 @@ fn a_subtree_that_gets_room_in_the_middle_of_a_meeting_is_agreed_on_after_all() 
         let mut script = Script::new(seed);
         let small = Allowances { team_bytes: 500, ..Allowances::default() };
         let mut nodes = [script.node("root-0")?, script.node_with("root-1", small)?];
-        let admin = CAST.member("admin-a");
-        let raised = CAST.member("north").enroll_again(admin, 0, |terms| terms.allowance_mb = 1);
-        script.stage.notary.register(&raised.chain);
-        let stream = (0..20).flat_map(|n| script.ballast(CAST.member("root-2"), 2000 + n));
+        let admin = GENESIS.member("admin-a");
+        let raised = GENESIS.member("north").amend_on(0, admin, |terms| terms.allowance_mb = 1);
+        script.env.registry.register(&raised.chain);
+        let stream = (0..20).flat_map(|n| script.ballast(GENESIS.member("root-2"), 2000 + n));
         nodes[0].add(&script.ballast(admin, 600).into_iter().chain(stream).collect::<Vec<_>>())?;
         nodes.swap(1, taker);
         let mut steps = 0..seed % 10;
         let raise = |nodes: &mut [Node]| nodes.iter_mut().try_for_each(|node| node.add(&raised.chain));
         let outcomes =
             script.meet(&mut nodes, |nodes| if steps.next().is_none() { raise(nodes) } else { Ok(()) })?;
-        let answers = nodes[taker].ask(&Question::Trusted(CAST.member("stranger").key()))?;
+        let answers = nodes[taker].ask(&Question::Trusted(GENESIS.member("stranger").key()))?;
         assert_eq!(answers, outcomes[taker] == Outcome::Complete);
     }
     Ok(())
@@ -153,12 +153,12 @@ fn revocations_are_asked_for_in_all_that_is_left_out_for_too_many_full_subtrees(
         script.caps.left_out = 1;
         nodes.push(script.node_with("root-1", small)?);
         for (node, bytes) in nodes.iter_mut().zip([600, 601]) {
-            node.add(&["admin-a", other].map(|name| script.ballast(CAST.member(name), bytes)).concat())?;
+            node.add(&["admin-a", other].map(|name| script.ballast(GENESIS.member(name), bytes)).concat())?;
         }
         script.meet(&mut nodes, |_| Ok(()))?;
         // So many that the span is divided, and the two full subtrees come up before any of these is sent.
-        let keys =
-            (0..100).map(|n| script.enroll(CAST.member("standby-a"), &format!("subkey-{n}"), Role::Subkey));
+        let keys = (0..100)
+            .map(|n| script.enroll(GENESIS.member("standby-a"), &format!("subkey-{n}"), Role::Subkey));
         let keys: Vec<Member> = keys.collect();
         nodes[taker].add(&keys.iter().flat_map(|key| &key.chain).collect::<Vec<_>>())?;
         nodes[1 - taker].add(&script.revocation("standby-a", &keys[0])[keys[0].chain.len()..])?;
@@ -179,12 +179,12 @@ fn a_dialer_that_hears_of_too_many_full_subtrees_holds_back_no_revocation_outsid
         // Revocations go first, and these take along enrollments for which the listener has no room.
         for admin in ["admin-a", other] {
             for n in 0..4 {
-                let key = script.enroll(CAST.member(admin), &format!("{admin}-{n}"), Role::Device);
+                let key = script.enroll(GENESIS.member(admin), &format!("{admin}-{n}"), Role::Device);
                 nodes[0].add(&script.revocation(admin, &key))?;
             }
         }
-        let keys =
-            (0..100).map(|n| script.enroll(CAST.member("standby-a"), &format!("subkey-{n}"), Role::Subkey));
+        let keys = (0..100)
+            .map(|n| script.enroll(GENESIS.member("standby-a"), &format!("subkey-{n}"), Role::Subkey));
         let keys: Vec<Member> = keys.collect();
         nodes[1].add(&keys.iter().flat_map(|key| &key.chain).collect::<Vec<_>>())?;
         for key in &keys {
@@ -202,7 +202,7 @@ fn a_probe_is_answered_although_the_same_revocation_has_just_failed_to_cross() -
         let mut script = Script::new(seed);
         let small = Allowances { team_bytes: 1000, ..Allowances::default() };
         let mut nodes = [script.node_with("root-0", small)?, script.node_with("root-1", small)?];
-        let admin = CAST.member("admin-a");
+        let admin = GENESIS.member("admin-a");
         let [old, new] = ["old", "new"].map(|name| script.enroll(admin, name, Role::Admin));
         let [trusted, declined] = [&old, &new].map(|sponsor| script.enroll(sponsor, "twice", role));
         nodes[1].add(&trusted.chain)?;
@@ -226,7 +226,7 @@ fn a_peer_whose_enrollment_is_declined_is_no_witness() -> Checked {
     let small = Allowances { team_bytes: 100, ..Allowances::default() };
     let mut nodes = [script.node("phone-a1")?, script.node_with("root-1", small)?];
     script.meet(&mut nodes, |_| Ok(()))?;
-    assert!(!nodes[1].ask(&Question::Trusted(CAST.member("north").key()))?);
+    assert!(!nodes[1].ask(&Question::Trusted(GENESIS.member("north").key()))?);
     Ok(())
 }
 
@@ -236,7 +236,7 @@ fn a_leader_does_not_ask_for_ever_about_agreement_that_it_cannot_keep() -> Check
     script.caps.agreed_spans = 1;
     let small = Allowances { team_bytes: 500, ..Allowances::default() };
     let mut nodes = [script.node("root-0")?, script.node_with("root-1", small)?];
-    nodes[0].add(&["admin-a", "admin-c"].map(|name| script.ballast(CAST.member(name), 600)).concat())?;
+    nodes[0].add(&["admin-a", "admin-c"].map(|name| script.ballast(GENESIS.member(name), 600)).concat())?;
     let mut steps = 0..1000;
     script.meet(&mut nodes, |_| {
         assert!(steps.next().is_some(), "the meeting does not end");

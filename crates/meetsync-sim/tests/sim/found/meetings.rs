@@ -6,12 +6,12 @@ use super::*;
 fn a_device_with_two_sponsors_is_let_in_when_either_is_revoked() -> Checked {
     for (above, sponsor) in [("north", "admin-a"), ("north", "standby-a")] {
         let mut script = Script::new(0);
-        let (phone, standby) = (CAST.member("phone-a1"), CAST.member("standby-a"));
-        let again = standby.enroll(phone, Role::Device, phone.scope(), Guardians::default());
-        script.stage.notary.register(&again.chain);
+        let (phone, standby) = (GENESIS.member("phone-a1"), GENESIS.member("standby-a"));
+        let again = standby.enroll_on(0, phone, Role::Device, phone.scope.clone(), Guardians::default());
+        script.env.registry.register(&again.chain);
         let mut nodes = [script.node("phone-a1")?, script.node("south")?];
         nodes[0].add(&again.chain)?;
-        nodes[1].add(&script.revocation(above, CAST.member(sponsor)))?;
+        nodes[1].add(&script.revocation(above, GENESIS.member(sponsor)))?;
         assert_eq!(script.meet(&mut nodes, |_| Ok(()))?, [Outcome::Complete; 2]);
     }
     Ok(())
@@ -22,7 +22,7 @@ fn news_that_must_be_sent_again_does_not_spoil_a_closing_round() -> Checked {
     for seed in 0..200 {
         let mut script = Script::new(seed);
         let mut nodes = [script.node("root-0")?, script.node("root-1")?];
-        let news = script.revocation("admin-c", CAST.member("phone-c1"));
+        let news = script.revocation("admin-c", GENESIS.member("phone-c1"));
         let mut steps = 0..seed % 8;
         script.meet(&mut nodes, |nodes| if steps.next().is_none() { nodes[1].add(&news) } else { Ok(()) })?;
     }
@@ -34,12 +34,12 @@ fn a_revocation_that_drops_out_of_a_retried_group_is_still_sent() -> Checked {
     for seed in 0..400 {
         let mut script = Script::new(seed);
         let mut nodes = [script.node("root-0")?, script.node("root-1")?];
-        let admin = CAST.member("admin-a");
+        let admin = GENESIS.member("admin-a");
         let mut revocations = ["root-0", "north", "admin-a"].map(|author| script.revocation(author, admin));
-        script.dice.shuffle(&mut revocations);
+        script.rng.shuffle(&mut revocations);
         // It makes the admin's enrollment look recent, so that the first attempt has that but not its sponsor's.
-        nodes[1].add(&CAST.member("north").chain)?;
-        nodes[1].add(&script.revocation("root-1", CAST.member("south")))?;
+        nodes[1].add(&GENESIS.member("north").chain)?;
+        nodes[1].add(&script.revocation("root-1", GENESIS.member("south")))?;
         nodes[1].add(&revocations[1..].concat())?;
         let mut steps = 0..seed % 10;
         script.meet(&mut nodes, |nodes| {
@@ -54,7 +54,7 @@ fn ids_that_cancel_in_every_sketch_still_cross() -> Checked {
     for holders in [[0, 0], [0, 1], [1, 1]] {
         let mut script = Script::new(0);
         let mut nodes = [script.node("root-0")?, script.node("root-1")?];
-        for (holder, twin) in holders.into_iter().zip(&*TWINS) {
+        for (holder, twin) in holders.into_iter().zip(&*COLLIDING) {
             nodes[holder].add(&twin.chain)?;
         }
         assert_eq!(script.meet(&mut nodes, |_| Ok(()))?, [Outcome::Complete; 2]);
@@ -66,23 +66,23 @@ fn ids_that_cancel_in_every_sketch_still_cross() -> Checked {
 #[test]
 fn a_meeting_that_is_cut_inside_a_flood_ends_partial() -> Checked {
     for (pool, holder) in itertools::iproduct!(&POOLS, 0..2) {
-        let Some(flooder) = pool.flooder.map(|name| CAST.member(name)) else { continue };
+        let Some(flooder) = pool.flooder.map(|name| GENESIS.member(name)) else { continue };
         let mut script = Script::new(holder as u64);
-        script.stage.notary.register(&*pool.facts);
+        script.env.registry.register(&*pool.facts);
         let mut nodes = [script.node("root-0")?, script.node("root-1")?];
         for (node, author) in nodes.iter_mut().zip(["root-0", "root-1"]) {
-            node.add(&CAST.members.iter().flat_map(|member| &member.chain).collect::<Vec<_>>())?;
+            node.add(&GENESIS.members.iter().flat_map(|member| &member.chain).collect::<Vec<_>>())?;
             node.add(&[script.roster(author, 1)])?;
             // Honest facts above and beside the flood, all of which must cross.
             node.add(&script.news_from_all_but(flooder, author))?;
         }
         nodes[holder].add(&pool.facts)?;
-        let fate = Fate { cut_after_bytes: Some(60_000), ..Fate::default() };
+        let faults = LinkFaults { cut_after_bytes: Some(60_000), ..LinkFaults::default() };
         let crossed = |node: &Node| pool.facts.iter().filter(|fact| node.observer.model.holds(fact)).count();
         let mut is_revocation_first = false;
-        let outcomes = script.meet_with(fate, &mut nodes, |nodes| {
+        let outcomes = script.meet_with(faults, &mut nodes, |nodes| {
             // The first fact of a flood to cross is the revocation that is hidden in it, and it comes alone.
-            let knows = |node: &Node| node.observer.model.revoked.contains(&CAST.member("phone-a2").key());
+            let knows = |node: &Node| node.observer.model.revoked.contains(&GENESIS.member("phone-a2").key());
             let taker = &nodes[1 - holder];
             is_revocation_first |= crossed(taker) == 1 && knows(taker);
             assert!(!knows(&nodes[holder]) || crossed(taker) == 0 || is_revocation_first, "junk went first");
@@ -100,13 +100,12 @@ fn a_revocation_travels_when_another_meeting_brings_its_keys_live_enrollment() -
         let mut script = Script::new(seed);
         let mut nodes = [script.node("root-0")?, script.node("root-1")?];
         let sponsors = if role == Role::Device { ["admin-a", "admin-c"] } else { ["phone-a1", "phone-c1"] };
-        let [dead, live] = sponsors.map(|name| CAST.member(name)).map(|sponsor| {
-            sponsor.enroll(&Member::named("twice"), role, sponsor.scope(), Guardians::default())
-        });
-        script.stage.notary.register(dead.chain.iter().chain(&live.chain));
+        let [dead, live] =
+            sponsors.map(|name| GENESIS.member(name)).map(|sponsor| sponsor.recruit_on(0, "twice", role));
+        script.env.registry.register(dead.chain.iter().chain(&live.chain));
         for node in &mut nodes {
-            node.add(&script.revocation("root-0", CAST.member("north")))?;
-            node.add(&CAST.member(sponsors[1]).chain)?;
+            node.add(&script.revocation("root-0", GENESIS.member("north")))?;
+            node.add(&GENESIS.member(sponsors[1]).chain)?;
         }
         nodes[holder].add(&script.revocation(sponsors[0], &dead))?;
         nodes[1 - holder].add(&live.chain)?;
@@ -124,11 +123,10 @@ fn a_second_revocation_that_goes_along_does_not_keep_out_that_of_a_trusted_key()
     let mut script = Script::new(0);
     let small = Allowances { team_bytes: 500, ..Allowances::default() };
     let mut nodes = [script.node("root-0")?, script.node_with("root-1", small)?];
-    let (admin, phone) = (CAST.member("admin-a"), CAST.member("phone-a1"));
-    let [dead, live] = [phone, CAST.member("phone-c1")]
-        .map(|by| by.enroll(&Member::named("twice"), Role::Subkey, by.scope(), Guardians::default()));
-    script.stage.notary.register(dead.chain.iter().chain(&live.chain));
-    for (node, author) in nodes.iter_mut().zip([admin, CAST.member("north")]) {
+    let (admin, phone) = (GENESIS.member("admin-a"), GENESIS.member("phone-a1"));
+    let [dead, live] = [phone, GENESIS.member("phone-c1")].map(|by| by.recruit_on(0, "twice", Role::Subkey));
+    script.env.registry.register(dead.chain.iter().chain(&live.chain));
+    for (node, author) in nodes.iter_mut().zip([admin, GENESIS.member("north")]) {
         node.add(&live.chain)?;
         node.add(&script.revocation(&author.name, phone))?;
     }
@@ -142,9 +140,9 @@ fn a_second_revocation_that_goes_along_does_not_keep_out_that_of_a_trusted_key()
 fn a_peer_whose_known_chain_falls_midway_may_show_its_other_one() -> Checked {
     for (seed, twice) in itertools::iproduct!(0..20, 0..2) {
         let mut script = Script::new(seed);
-        let (phone, standby) = (CAST.member("phone-a1"), CAST.member("standby-a"));
-        let again = standby.enroll(phone, Role::Device, phone.scope(), Guardians::default());
-        script.stage.notary.register(&again.chain);
+        let (phone, standby) = (GENESIS.member("phone-a1"), GENESIS.member("standby-a"));
+        let again = standby.enroll_on(0, phone, Role::Device, phone.scope.clone(), Guardians::default());
+        script.env.registry.register(&again.chain);
         let mut nodes = [script.node("phone-a1")?, script.node("south")?];
         nodes[0].add(&script.revocation("north", standby))?;
         nodes[0].add(&script.news_from_all_but(standby, "news"))?;

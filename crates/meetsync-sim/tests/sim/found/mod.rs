@@ -15,16 +15,19 @@ use meetsync::meeting::Outcome;
 use meetsync::platform::Disk;
 use meetsync::{Caps, Device, Settings};
 use meetsync_sim::checks::{CatchUp, Checked, Question};
-use meetsync_sim::link::{Fate, Link};
-use meetsync_sim::machine::{Failure, Injury, LyingDisk, Outage};
-use meetsync_sim::node::{Node, Stage, open_caught_up};
-use meetsync_sim::record::Record;
-use meetsync_sim::world::cast::{CAST, Member, scope};
-use meetsync_sim::world::pools::{POOLS, TWINS};
+use meetsync_sim::link::{Link, LinkFaults};
+use meetsync_sim::machine::Corruption;
+use meetsync_sim::node::{Environment, Node, open_caught_up};
+use meetsync_sim::recorder::Recorder;
+use meetsync_sim::world::genesis::GENESIS;
+use meetsync_sim::world::genesis::unenrolled;
+use meetsync_sim::world::pools::{COLLIDING, POOLS};
+use meetsync_testkit::disk::{DiskFault, Outage};
+use meetsync_testkit::{FaultyDisk, Member, scope};
 
 struct Script {
-    stage: Stage,
-    dice: Rng,
+    env: Environment,
+    rng: Rng,
     /// It differs by seed, and so does the order of ids.
     date: u32,
     caps: Caps,
@@ -32,9 +35,9 @@ struct Script {
 
 impl Script {
     fn new(seed: u64) -> Self {
-        let stage = Stage::new(Record::new(false));
-        stage.notary.register(CAST.members.iter().chain(&*TWINS).flat_map(|member| &member.chain));
-        Self { stage, dice: Rng::with_seed(seed), date: seed as u32, caps: Caps::default() }
+        let env = Environment::new(Recorder::new(false));
+        env.registry.register(GENESIS.members.iter().chain(&*COLLIDING).flat_map(|member| &member.chain));
+        Self { env, rng: Rng::with_seed(seed), date: seed as u32, caps: Caps::default() }
     }
 
     fn node(&mut self, name: &str) -> Checked<Node> {
@@ -49,14 +52,14 @@ impl Script {
             caps: self.caps,
             ..Settings::default()
         };
-        let mut node = Node::new(CAST.member(name).clone(), settings, self.stage.clone(), self.dice.fork());
+        let mut node = Node::new(GENESIS.member(name).clone(), settings, self.env.clone(), self.rng.fork());
         node.observer.catch_up = CatchUp::Unseen;
         node.start(open_caught_up).map(|()| node)
     }
 
     fn sign(&self, author: &str, body: Body) -> Fact {
-        let fact = CAST.member(author).sign(self.date, body);
-        self.stage.notary.register([&fact]);
+        let fact = GENESIS.member(author).sign_on(self.date, body);
+        self.env.registry.register([&fact]);
         fact
     }
 
@@ -68,32 +71,32 @@ impl Script {
     fn news_from_all_but(&self, silent: &Member, label: &str) -> Vec<Fact> {
         let signs = |m: &&Member| m.key() != silent.key() && !m.is_stranger() && m.role() != Role::Subkey;
         let enroll = |sponsor: &Member| {
-            let recruit = Member::named(&format!("{label}-{}", sponsor.name));
+            let recruit = unenrolled(&format!("{label}-{}", sponsor.name));
             let role = if sponsor.role() == Role::Admin { Role::Device } else { Role::Subkey };
-            sponsor.enroll(&recruit, role, sponsor.scope(), Guardians::default()).chain.pop()
+            sponsor.recruit_on(0, &recruit, role).chain.pop()
         };
-        let news: Vec<Fact> = CAST.members.iter().filter(signs).filter_map(enroll).collect();
-        self.stage.notary.register(&news);
+        let news: Vec<Fact> = GENESIS.members.iter().filter(signs).filter_map(enroll).collect();
+        self.env.registry.register(&news);
         news
     }
 
     /// After the chain of its key.
     fn revocation(&self, author: &str, target: &Member) -> Vec<Fact> {
-        let fact = CAST.member(author).revoke(self.date, target, &[]);
-        self.stage.notary.register([&fact]);
+        let fact = GENESIS.member(author).revoke_on(self.date, target, &[]);
+        self.env.registry.register([&fact]);
         [&target.chain[..], &[fact]].concat()
     }
 
     fn enroll(&self, sponsor: &Member, key: &str, role: Role) -> Member {
-        let enrolled = sponsor.enroll(&Member::named(key), role, sponsor.scope(), Guardians::default());
-        self.stage.notary.register(&enrolled.chain);
+        let enrolled = sponsor.recruit_on(0, key, role);
+        self.env.registry.register(&enrolled.chain);
         enrolled
     }
 
     /// After the chain of its author.
     fn ballast(&self, author: &Member, bytes: usize) -> Vec<Fact> {
-        let fact = author.sign(self.date, Body::Unknown { kind: u8::MAX, bytes: vec![0; bytes] });
-        self.stage.notary.register([&fact]);
+        let fact = author.sign_on(self.date, Body::Unknown { kind: u8::MAX, bytes: vec![0; bytes] });
+        self.env.registry.register([&fact]);
         [&author.chain[..], &[fact]].concat()
     }
 
@@ -103,16 +106,16 @@ impl Script {
         nodes: &mut [Node],
         between: impl FnMut(&mut [Node]) -> Checked,
     ) -> Checked<[Outcome; 2]> {
-        self.meet_with(Fate::default(), nodes, between)
+        self.meet_with(LinkFaults::default(), nodes, between)
     }
 
     fn meet_with(
         &mut self,
-        fate: Fate,
+        faults: LinkFaults,
         nodes: &mut [Node],
         mut between: impl FnMut(&mut [Node]) -> Checked,
     ) -> Checked<[Outcome; 2]> {
-        let mut link = Link::open(nodes, [0, 1], fate, &self.stage, self.dice.fork())?.unwrap();
+        let mut link = Link::open(nodes, [0, 1], faults, &self.env, self.rng.fork())?.unwrap();
         while link.is_open() {
             assert!(link.step(nodes)?, "the meeting stalled");
             between(nodes)?;

@@ -10,12 +10,12 @@ pub type Counts = BTreeMap<&'static str, u64>;
 
 /// Clones share it.
 #[derive(Clone)]
-pub struct Record {
+pub struct Recorder {
     trace: bool,
     sums: Rc<RefCell<(Counts, DefaultHasher)>>,
 }
 
-impl Record {
+impl Recorder {
     pub fn new(trace: bool) -> Self {
         Self { trace, sums: Rc::default() }
     }

@@ -1,8 +1,8 @@
 //! Plays the attacker: finds two valid enrollments whose ids share their first eight bytes.
 //!
-//! It takes about 2^32 tries. The result is kept in `src/world/twins.hex`, and has to be found again only if
+//! It takes about 2^32 tries. The result is kept in `src/world/collision.hex`, and has to be found again only if
 //! the cast's charter or the encoding of facts changes:
-//! `cargo run --release --example grind_twins THREADS > crates/meetsync-sim/src/world/twins.hex`
+//! `cargo run --release --example grind_collision THREADS > crates/meetsync-sim/src/world/collision.hex`
 
 use std::collections::HashMap;
 use std::sync::mpsc;
@@ -10,7 +10,8 @@ use std::sync::mpsc;
 use curve25519_dalek::scalar::clamp_integer;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use meetsync::fact::{FactId, Guardians, Role};
-use meetsync_sim::world::cast::{CAST, Member, scope};
+use meetsync_sim::world::genesis::GENESIS;
+use meetsync_testkit::scope;
 use sha2::{Digest, Sha512};
 
 const BLANK: &str = "0000000000000000";
@@ -30,8 +31,8 @@ struct Grinder {
 
 impl Grinder {
     fn new() -> Self {
-        let root = CAST.member("root-2");
-        let twin = root.enroll(&Member::named("twin"), Role::Admin, scope(BLANK), Guardians::default());
+        let root = GENESIS.member("root-2");
+        let twin = root.enroll_on(0, "twin", Role::Admin, scope(BLANK), Guardians::default());
         let mut fact = twin.chain[0].bytes().to_vec();
         let blank_at = fact.windows(BLANK.len()).position(|bytes| bytes == BLANK.as_bytes()).unwrap();
         let expanded = Sha512::digest(root.secret.seed());
@@ -40,7 +41,7 @@ impl Grinder {
         let commitment = EdwardsPoint::mul_base(&nonce).compress().0;
         let signed = fact.len() - 64;
         fact[signed..signed + 32].copy_from_slice(&commitment);
-        let prefix = [&commitment[..], &root.key().0, b"meetsync\x01", &CAST.charter.id().0].concat();
+        let prefix = [&commitment[..], &root.key().0, b"meetsync\x01", &GENESIS.charter.id().0].concat();
         let challenge = Sha512::new().chain_update(prefix).chain_update(&fact[..blank_at]);
         Self { fact, blank_at, secret, nonce, challenge }
     }
@@ -84,7 +85,7 @@ fn main() {
     let mut grinder = Grinder::new();
     grinder.step(1);
     let sample = meetsync::fact::Fact::decode(&grinder.fact).unwrap();
-    assert!(meetsync::fact::verify(CAST.charter.id(), &[sample])[0].is_ok(), "the encoding has changed");
+    assert!(meetsync::fact::verify(GENESIS.charter.id(), &[sample])[0].is_ok(), "the encoding has changed");
 
     let (finished, walks) = mpsc::channel();
     for thread in 0..threads {

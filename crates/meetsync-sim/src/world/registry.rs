@@ -4,16 +4,16 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use meetsync::fact::{Fact, FactId, Key, SignError, Signature, Signer};
+use meetsync_testkit::disk::Image;
 use parking_lot::Mutex;
 
-use crate::machine::Image;
 use crate::machine::log::{Log, Position, Stored};
 
 /// Facts by their last eight bytes. Clones share it.
 #[derive(Clone, Default)]
-pub struct Notary(Arc<Mutex<HashMap<[u8; 8], Fact>>>);
+pub struct Registry(Arc<Mutex<HashMap<[u8; 8], Fact>>>);
 
-/// What an injury has taken from a log.
+/// What a corruption has taken from a log.
 #[derive(Default)]
 pub struct Destroyed {
     pub facts: BTreeSet<FactId>,
@@ -21,9 +21,9 @@ pub struct Destroyed {
     pub anchors: BTreeSet<Position>,
 }
 
-struct Watched(Arc<dyn Signer>, Notary);
+struct Watched(Arc<dyn Signer>, Registry);
 
-impl Notary {
+impl Registry {
     pub fn register<'a>(&self, facts: impl IntoIterator<Item = &'a Fact>) {
         let by_tail = facts.into_iter().filter_map(|fact| Some((*fact.bytes().last_chunk()?, fact.clone())));
         self.0.lock().extend(by_tail);

@@ -1,11 +1,13 @@
 //! Harm to bytes that were safely written.
 
 use fastrand::Rng;
+use meetsync_testkit::FaultyDisk;
+use meetsync_testkit::disk::Image;
 
-use super::{Image, LyingDisk, pick, up_to_bits};
+use super::{pick, up_to_bits};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Injury {
+pub enum Corruption {
     FlippedBit,
     Truncation,
     MissingFile,
@@ -13,24 +15,24 @@ pub enum Injury {
     OldDisk,
 }
 
-impl Injury {
+impl Corruption {
     /// Whether it is done by someone who has the device switched off.
     pub fn needs_stop(self) -> bool {
         !matches!(self, Self::FlippedBit | Self::Truncation)
     }
 
     /// Says where it struck, if there was anything to strike. `old` is an earlier image of the disk.
-    pub fn inflict(self, disk: &LyingDisk, old: &Image, dice: &mut Rng) -> Option<String> {
+    pub fn apply(self, disk: &FaultyDisk, old: &Image, rng: &mut Rng) -> Option<String> {
         let mut image = disk.image();
         let source = if self == Self::OldFile { old } else { &image };
         let files: Vec<_> = source.iter().filter(|(_, bytes)| !bytes.is_empty()).collect();
-        let (name, bytes) = (!files.is_empty()).then(|| *pick(dice, &files))?;
+        let (name, bytes) = (!files.is_empty()).then(|| *pick(rng, &files))?;
         let (name, len) = (name.clone(), bytes.len());
         // What matters most in a file tends to lie at one of its ends.
-        let near_an_end = (up_to_bits(dice, 12) - 1) % len;
-        let anywhere = dice.usize(..len);
-        let at = *pick(dice, &[near_an_end, len - 1 - near_an_end, anywhere]);
-        let bit = 1 << dice.u8(..8);
+        let near_an_end = (up_to_bits(rng, 12) - 1) % len;
+        let anywhere = rng.usize(..len);
+        let at = *pick(rng, &[near_an_end, len - 1 - near_an_end, anywhere]);
+        let bit = 1 << rng.u8(..8);
         match self {
             Self::FlippedBit => {
                 disk.corrupt(&name, |file| file.get_mut(at).into_iter().for_each(|b| *b ^= bit))

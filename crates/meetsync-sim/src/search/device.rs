@@ -1,77 +1,40 @@
-//! Every call that the search makes into the library, so that a change there is mended in one place.
-//! Keys and plain enrollments come from the simulator's own [`Member`].
+//! A device in a trial, and the little else that the search needs of the library.
 
 use std::cell::RefCell;
-use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use fastrand::Rng;
 use meetsync::device::Session;
-use meetsync::fact::{Body, Consent, Enrollment, Guardians, Roster};
+use meetsync::fact::Body;
 pub use meetsync::fact::{Fact, FactId, Key, Role};
 use meetsync::ingest::Allowances;
 use meetsync::meeting::Side;
-use meetsync::platform::{Disk, work};
+use meetsync::platform::work;
 use meetsync::store::address::mark_id;
 use meetsync::store::sums::{Counts, Sketch, Sum};
 use meetsync::{Device, Platform, Settings};
 use meetsync_admin::DeviceExt;
+use meetsync_testkit::{FaultyDisk, Member, VirtualClock};
 
-use super::meter::MeteredDisk;
 use super::processor::Effort;
 use super::shape::Allowance;
 use super::tap::Tap;
 use crate::link::wire;
-use crate::machine::{DeviceClock, SeededEntropy, Time};
-use crate::world::cast::{CAST, Member, scope};
+use crate::machine::{DeviceClock, SeededEntropy};
 
 /// An app would hand over a large import in parts, and let maintenance run between them.
 const IMPORT_FACTS: usize = 4096;
 
 /// A device failed, although nothing in a search makes its disk or clock fail.
-#[derive(Debug, thiserror::Error)]
-pub enum DeviceError {
-    #[error(transparent)]
-    Library(#[from] meetsync::Error),
-    #[error(transparent)]
-    Disk(#[from] io::Error),
-}
+pub type DeviceError = meetsync::Error;
 
 type Result<T> = std::result::Result<T, DeviceError>;
 
-/// Enrolls `key` for `team`. All of its `guardians` together may revoke it.
-pub fn enroll_in_team(
-    sponsor: &Member,
-    key: &Member,
-    role: Role,
-    team: &str,
-    guardians: &[Member],
-) -> Member {
-    let guardians = Guardians::new(guardians.iter().map(Member::key), guardians.len() as u8);
-    sponsor.enroll(key, role, scope(team), guardians)
-}
-
-/// Enrolls `key` in its sponsor's scope. Each `serial` gives a different fact, here and below.
-pub fn enroll(sponsor: &Member, key: &Member, role: Role, serial: u32) -> Member {
-    let consent = Consent::sign(&*key.secret, CAST.charter.id(), sponsor.key(), Guardians::default());
-    let body = Enrollment::new(consent.expect("it names no guardians"), role, sponsor.scope());
-    let enrollment = sponsor.sign(serial, Body::Enrollment(body));
-    Member { chain: sponsor.chain.iter().cloned().chain([enrollment]).collect(), ..key.clone() }
-}
-
-pub fn revoke(author: &Member, target: &Member, cosigners: &[&Member], serial: u32) -> Fact {
-    author.revoke(serial, target, cosigners)
-}
-
-pub fn roster(admin: &Member, version: u64, members: &[Key]) -> Fact {
-    admin.sign(0, Body::Roster(Roster::new(admin.scope(), version, members.iter().copied())))
-}
-
 /// A fact of a kind that no version defines yet, with a body that cannot be packed.
 pub fn unknown(author: &Member, bytes: u16, serial: u32) -> Fact {
-    let mut dice = Rng::with_seed(author.via().short() ^ u64::from(serial));
-    author.sign(serial, Body::Unknown { kind: u8::MAX, bytes: (0..bytes).map(|_| dice.u8(..)).collect() })
+    let mut rng = Rng::with_seed(author.via().short() ^ u64::from(serial));
+    author.sign_on(serial, Body::Unknown { kind: u8::MAX, bytes: (0..bytes).map(|_| rng.u8(..)).collect() })
 }
 
 /// The id under which devices reconcile that `member` is revoked.
@@ -94,44 +57,21 @@ pub fn steps_of(id: &FactId) -> Vec<i64> {
     tally.ones.iter().map(|one| 2 * i64::from(*one) - 1).collect()
 }
 
-pub fn enrolled_key(fact: &Fact) -> Option<Key> {
-    fact.as_enrollment().map(|enrollment| enrollment.key)
-}
-
-pub fn revoked_key(fact: &Fact) -> Option<Key> {
-    fact.revoked_key()
-}
-
 /// All that a device has on disk.
 #[derive(Clone, Default)]
-pub struct Storage(Arc<MeteredDisk>);
+pub struct Storage(pub FaultyDisk);
 
 impl Storage {
-    pub fn copy(&self) -> Result<Self> {
-        let copy = Self::default();
-        for name in self.0.list()? {
-            let file = self.0.open(&name)?;
-            let mut bytes = vec![0; file.size()? as usize];
-            file.read_at(&mut bytes, 0)?;
-            copy.0.create(&name)?.write_at(&bytes, 0)?;
-        }
-        Ok(copy)
-    }
-
-    pub fn bytes(&self) -> Result<u64> {
-        self.0.list()?.iter().map(|name| Ok(self.0.open(name)?.size()?)).sum()
-    }
-
     /// Makes a call into the device that has this disk.
     fn measure<T>(&self, call: impl FnOnce() -> T) -> (T, Effort) {
-        let (before, syncs, bytes_written) = (work::so_far(), self.0.syncs(), self.0.bytes_written());
+        let (before, disk_before) = (work::so_far(), self.0.usage());
         let result = call();
-        let after = work::so_far();
+        let (after, disk_after) = (work::so_far(), self.0.usage());
         let effort = Effort {
             reads: after.reads - before.reads,
             signatures: after.signatures - before.signatures,
-            syncs: self.0.syncs() - syncs,
-            bytes_written: self.0.bytes_written() - bytes_written,
+            syncs: disk_after.syncs - disk_before.syncs,
+            bytes_written: disk_after.bytes_written - disk_before.bytes_written,
             link_bytes: 0,
         };
         (result, effort)
@@ -139,7 +79,7 @@ impl Storage {
 }
 
 /// A device with the default settings, but for its allowances, whose clock and randomness are the simulator's.
-pub struct Running {
+pub struct TrialDevice {
     device: Device,
     storage: Storage,
     /// How far its list of facts has been read.
@@ -149,8 +89,13 @@ pub struct Running {
     link_seed: [u8; 32],
 }
 
-impl Running {
-    pub fn open(member: &Member, storage: &Storage, time: &Time, allowance: Allowance) -> Result<Self> {
+impl TrialDevice {
+    pub fn open(
+        member: &Member,
+        storage: &Storage,
+        time: &VirtualClock,
+        allowance: Allowance,
+    ) -> Result<Self> {
         let allowances = Allowances {
             device_bytes: allowance.device_bytes(),
             team_bytes: allowance.team_bytes(),
@@ -163,7 +108,7 @@ impl Running {
     }
 
     /// A root that starts the network, and so has caught up.
-    pub fn found(root: &Member, time: &Time) -> Result<Self> {
+    pub fn found(root: &Member, time: &VirtualClock) -> Result<Self> {
         Self::start(root, Storage::default(), time, |platform| {
             Device::found(platform, root.identity(), settings())
         })
@@ -172,16 +117,17 @@ impl Running {
     fn start(
         member: &Member,
         storage: Storage,
-        time: &Time,
-        open: impl FnOnce(Platform) -> std::result::Result<Device, meetsync::Error>,
+        time: &VirtualClock,
+        open: impl FnOnce(Platform) -> Result<Device>,
     ) -> Result<Self> {
         let entropy = Arc::new(SeededEntropy::new(Rng::with_seed(member.via().short())));
         let clock = Arc::new(DeviceClock::boot(time));
-        let device = open(Platform { clock, entropy: entropy.clone(), ..Platform::on(storage.0.clone()) })?;
+        let device =
+            open(Platform { clock, entropy: entropy.clone(), ..Platform::on(Arc::new(storage.0.clone())) })?;
         Ok(Self { device, storage, cursor: 0, member: member.clone(), link_seed: entropy.last(), entropy })
     }
 
-    /// It may decline some. Only [`Running::newly_held`] says what it holds.
+    /// It may decline some. Only [`TrialDevice::newly_held`] says what it holds.
     pub fn add(&self, facts: &[Fact]) -> Result<()> {
         for part in facts.chunks(IMPORT_FACTS) {
             self.device.add_facts(part)?;
@@ -209,7 +155,7 @@ impl Running {
 
     /// Whether it says which roster is in force for an admin's team, instead of refusing as stale.
     pub fn answers_for_team_of(&self, admin: &Member) -> Result<bool> {
-        Ok(unless_stale(self.device.roster(&admin.scope()))?.is_some())
+        Ok(unless_stale(self.device.roster(&admin.scope))?.is_some())
     }
 
     pub fn meet(&self, dials: bool) -> Result<LinkEnd> {
@@ -225,7 +171,7 @@ impl Running {
     }
 }
 
-fn unless_stale<T>(answer: std::result::Result<T, meetsync::Error>) -> Result<Option<T>> {
+fn unless_stale<T>(answer: Result<T>) -> Result<Option<T>> {
     match answer {
         Err(meetsync::Error::Stale(_)) => Ok(None),
         answer => Ok(Some(answer?)),

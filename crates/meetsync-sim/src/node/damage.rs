@@ -1,0 +1,69 @@
+//! What is done to a node's store behind its back.
+
+use std::time::Duration;
+
+use meetsync_testkit::disk::{DiskFault, Image};
+
+use super::Node;
+use crate::machine::{Corruption, pick};
+
+impl Node {
+    pub fn back_up(&mut self) {
+        self.event("backup", "");
+        self.backups.push((self.disk.image(), self.observer.promised()));
+    }
+
+    pub fn corrupt(&mut self, corruption: Corruption) {
+        if corruption.needs_stop() || self.rng.bool() {
+            self.stop(DiskFault::PowerLoss);
+        }
+        let before = self.disk.image();
+        let (backup, promised_then) = pick(&mut self.rng, &self.backups);
+        if let Some(place) = corruption.apply(&self.disk, backup, &mut self.rng) {
+            self.event("injury", &format!("{corruption:?}, {place}"));
+            self.observer.corrupted(corruption, self.env.registry.destroyed(&before, &self.disk.image()));
+            let since = &self.observer.promised() - promised_then;
+            match corruption {
+                Corruption::OldDisk => self.observer.may_be_lost.extend(since),
+                Corruption::OldFile if place.starts_with("head") => {
+                    self.observer
+                        .exposed
+                        .extend(since.into_iter().chain(self.env.registry.destroyed(&before, backup).facts));
+                }
+                _ => {}
+            }
+            self.is_corrupted = true;
+        }
+    }
+
+    /// What it wrote after a corruption is lost too, if it rests on a record that the corruption destroyed.
+    pub(super) fn excuse_orphans(&mut self) {
+        if !self.observer.lost_anchors.is_empty() {
+            let orphans = self.env.registry.orphans(&self.disk.image(), &self.observer.lost_anchors);
+            self.observer.may_be_lost.extend(orphans.facts);
+            self.observer.lost_anchors.extend(orphans.anchors);
+        }
+    }
+
+    /// Maintenance must find that after the next start, or within the hour.
+    pub fn corrupt_second_copy(&mut self, corruption: Corruption) {
+        if corruption.needs_stop() {
+            self.stop(DiskFault::PowerLoss);
+        }
+        let Some(disk) = &self.second_disk else { return };
+        if let Some(place) = corruption.apply(disk, &Image::new(), &mut self.rng) {
+            self.event("injury to the second copy", &format!("{corruption:?}, {place}"));
+            (self.has_damaged_copy, self.copy_is_due) =
+                (true, self.env.time.now() + Duration::from_secs(3601));
+            self.observer.doubt_second_copy();
+        }
+    }
+
+    pub fn wipe(&mut self) {
+        self.stop(DiskFault::Kill);
+        self.event("wipe", "");
+        self.disk.restore(Image::new());
+        self.observer.replace_store(None);
+        self.is_corrupted = false;
+    }
+}
