@@ -1,7 +1,8 @@
 //! Looks up admins by their scope.
 
 use super::error::{Result, damaged};
-use super::index::entry::{IndexKey, Keyspace, successor};
+use super::index::entry::successor;
+use super::index::schema;
 use super::subtree::{Subtree, own_chain};
 use super::view::View;
 use crate::fact::Scope;
@@ -17,11 +18,7 @@ pub enum ScanControl {
 impl View {
     /// Whether the key of `subtree`, or one below it, is enrolled there as an admin of exactly `scope`.
     pub fn has_admin_in(&self, subtree: &Subtree, scope: &Scope) -> Result<bool> {
-        Ok(self
-            .index
-            .scan(&IndexKey::of(Keyspace::Admins).team(scope).bytes(&subtree.path().0))?
-            .entry()
-            .is_some())
+        Ok(self.index.scan(&schema::admins().with(scope).within(subtree))?.entry().is_some())
     }
 
     /// Visits the subtrees of the admins whose scope is exactly `scope`, live or not. No root is among them.
@@ -30,17 +27,17 @@ impl View {
         scope: &Scope,
         mut visit: impl FnMut(&Subtree) -> Result<ScanControl>,
     ) -> Result<()> {
-        let admins = IndexKey::of(Keyspace::Admins).team(scope);
+        let admins = schema::admins().with(scope);
         let mut scan = self.index.scan(&admins)?;
         while let Some((fields, _)) = scan.rest() {
             let found = own_chain(fields).ok_or_else(|| damaged("an index entry is malformed"));
             let (subtree, _) = self.context.health.watch(found)?;
             let passed = match visit(&subtree)? {
-                ScanControl::Next => subtree.own_path(),
-                ScanControl::Past(depth) => subtree.up_to(depth).path(),
+                ScanControl::Next => admins.clone().with(&subtree).into_search(),
+                ScanControl::Past(depth) => admins.clone().within(&subtree.up_to(depth)),
                 ScanControl::Stop => break,
             };
-            scan.skip_to(&successor(&admins.clone().bytes(&passed.0)))?;
+            scan.skip_to(&successor(&passed))?;
         }
         Ok(())
     }

@@ -4,8 +4,9 @@
 use super::error::{Result, damaged};
 use super::health::Health;
 use super::index::Scan;
-use super::index::entry::{self, IndexKey, Keyspace};
-use super::indexer::version_entry;
+use super::index::entry;
+use super::index::key::{Bytes, Chain, Descending, Field, IndexKey};
+use super::index::schema;
 use super::log::{Position, Record};
 use super::subtree::{STEP_BYTES, Subtree, own_chain};
 use super::view::View;
@@ -22,7 +23,7 @@ pub struct RosterScan<'a> {
     health: &'a Health,
     /// The prefix of the current subtree's entries. Its first `team_len` bytes are the same for every
     /// subtree.
-    chain: IndexKey,
+    chain: Bytes,
     team_len: usize,
     /// The scan's entry, if it is in the current subtree.
     next: Option<Listing>,
@@ -52,26 +53,22 @@ impl Listing {
 
 impl View {
     pub fn rosters(&self, team: &Scope) -> Result<RosterScan<'_>> {
-        self.roster_scan(Keyspace::Rosters, team)
+        self.roster_scan(schema::rosters().with(team))
     }
 
     pub fn has_rosters_in(&self, team: &Scope, chain: &Subtree) -> Result<bool> {
-        Ok(self
-            .index
-            .scan(&IndexKey::of(Keyspace::Rosters).team(team).bytes(&chain.path().0))?
-            .entry()
-            .is_some())
+        Ok(self.index.scan(&schema::rosters().with(team).within(chain))?.entry().is_some())
     }
 
     /// A scan over only the rosters that the last key of `chain` signed.
     pub fn rosters_by(&self, team: &Scope, chain: &Subtree) -> Result<RosterScan<'_>> {
-        let chain = IndexKey::of(Keyspace::Rosters).team(team).chain(chain);
-        RosterScan::new(self, chain.clone(), chain)
+        let chain = schema::rosters().with(team).with(chain);
+        RosterScan::new(self, &chain, chain.clone().into_bytes())
     }
 
     /// The rosters that were not the first of their version. Every conflict involves at least one of them.
     pub fn contested_rosters(&self, team: &Scope) -> Result<RosterScan<'_>> {
-        self.roster_scan(Keyspace::Contested, team)
+        self.roster_scan(schema::contested().with(team))
     }
 
     /// The first valid roster to arrive with that team and version. This point lookup is cheaper than a scan,
@@ -80,13 +77,13 @@ impl View {
         let is_same = |first: &Roster| (&first.team, first.version) == (team, version);
         let confirm =
             |at| Ok(Some(self.read(at)?).filter(|first| first.fact.as_roster().is_some_and(is_same)));
-        self.index.find(&version_entry(team, version), confirm)
+        self.index.find(&schema::versions().with((team, version)), confirm)
     }
 
     /// The teams that have contested rosters, by name, from `first` on.
     pub fn contested_teams(&self, first: &Scope) -> Result<impl Iterator<Item = Result<Scope>> + use<'_>> {
-        let mut scan = self.index.scan(&IndexKey::of(Keyspace::Contested))?;
-        scan.skip_to(&IndexKey::of(Keyspace::Contested).team(first))?;
+        let mut scan = self.index.scan(&schema::contested())?;
+        scan.skip_to(&schema::contested().with(first))?;
         Ok(std::iter::from_fn(move || {
             let team = team_at(scan.rest()?.0)?;
             Some(scan.skip_group(team.as_str().len() + 1).map(|()| team))
@@ -99,12 +96,12 @@ impl View {
         chain: &Subtree,
         scope: &Scope,
     ) -> Result<impl Iterator<Item = Result<Scope>> + use<'_>> {
-        let mut scan = self.index.scan(&IndexKey::of(Keyspace::Rosters).bytes(scope.as_str().as_bytes()))?;
-        let path = chain.path();
+        let mut scan = self.index.scan(&schema::rosters().starting_with(scope.as_str().as_bytes()))?;
+        let chain = chain.clone();
         let mut next = move || {
             while let Some(team) = scan.entry().and_then(|entry| team_at(&entry[1..])) {
-                let rosters = IndexKey::of(Keyspace::Rosters).team(&team);
-                let in_chain = rosters.clone().bytes(&path.0);
+                let rosters = schema::rosters().with(&team);
+                let in_chain = rosters.clone().within(&chain);
                 scan.skip_to(&in_chain)?;
                 let is_signed = scan.entry().is_some_and(|entry| entry.starts_with(&in_chain));
                 scan.skip_to(&entry::successor(&rosters))?;
@@ -119,7 +116,7 @@ impl View {
 
     /// The revoked keys that have been enrolled as admins, in order. It reads only the index.
     pub fn revoked_admins(&self) -> Result<Vec<Key>> {
-        let (mut scan, mut keys) = (self.index.scan(&IndexKey::of(Keyspace::RevokedAdmins))?, Vec::new());
+        let (mut scan, mut keys) = (self.index.scan(&schema::revoked_admins())?, Vec::new());
         while let Some((key, _)) = scan.rest() {
             let key = key.try_into().map(Key).map_err(|_| damaged("an index entry is malformed"));
             let key = self.context.health.watch(key)?;
@@ -133,9 +130,9 @@ impl View {
         Ok(keys)
     }
 
-    fn roster_scan(&self, keyspace: Keyspace, team: &Scope) -> Result<RosterScan<'_>> {
-        let team = IndexKey::of(keyspace).team(team);
-        RosterScan::new(self, team.clone(), team.byte(0))
+    fn roster_scan<Rest>(&self, team: IndexKey<(Chain, Rest)>) -> Result<RosterScan<'_>> {
+        // No roster has the empty chain, so the scan starts outside every subtree.
+        RosterScan::new(self, &team, team.clone().with(&Subtree::default()).into_bytes())
     }
 }
 
@@ -145,8 +142,8 @@ fn team_at(fields: &[u8]) -> Option<Scope> {
 }
 
 impl<'a> RosterScan<'a> {
-    fn new(view: &'a View, team: IndexKey, chain: IndexKey) -> Result<Self> {
-        let scan = view.index.scan(&team)?;
+    fn new<Rest>(view: &'a View, team: &IndexKey<Rest>, chain: Bytes) -> Result<Self> {
+        let scan = view.index.scan(team)?;
         let mut this = Self { scan, health: &view.context.health, team_len: team.len(), chain, next: None };
         this.read_next();
         Ok(this)
@@ -159,8 +156,8 @@ impl<'a> RosterScan<'a> {
         // A malformed entry must be an error, or the scan would never get past it.
         let (chain, own_path) =
             self.health.watch(own_chain(fields).ok_or_else(|| damaged("an index entry is malformed")))?;
-        self.chain.0.truncate(self.team_len);
-        self.chain.0.extend_from_slice(own_path);
+        self.chain.truncate(self.team_len);
+        self.chain.extend_from_slice(own_path);
         self.read_next();
         Ok(Some(chain))
     }
@@ -180,7 +177,9 @@ impl<'a> RosterScan<'a> {
             if step < STEPS_PER_SKIP {
                 self.scan.advance()?;
             } else {
-                self.scan.skip_to(&self.chain.clone().descending(version))?;
+                let mut target = self.chain.clone();
+                Descending::write(version, &mut target);
+                self.scan.skip_to(&target)?;
             }
             self.read_next();
         }

@@ -5,12 +5,14 @@ use std::sync::Arc;
 use super::address::{self, Tier};
 use super::by_team::Listing;
 use super::error::Result;
-use super::index::entry::{ID_BYTES, IndexKey, ItemState, Keyspace, Posting};
+use super::index::entry::{ItemState, Posting};
+use super::index::key::{IndexKey, SearchOnly};
+use super::index::schema;
 use super::log::{Position, Record};
 use super::subtree::Subtree;
 use super::usage::{Entitlement, cost_of};
 use super::view::View;
-use crate::fact::{Body, Enrollment, Fact, Key, Role, Roster, Scope};
+use crate::fact::{Body, Enrollment, Fact, Key, Role, Roster};
 
 impl View {
     /// Indexes the record that comes next in the log. It must be readable already.
@@ -19,9 +21,9 @@ impl View {
         // A repair may have brought back the `via` of a pending record. Index it as pending all the same, so
         // that it is found and released later.
         match self.missing(fact)?.or(fact.via().filter(|_| record.pending)) {
-            Some(via) => {
-                self.index.insert(IndexKey::waiting(&via).id(&fact.id()).bytes(&fact.author().0), record.at)
-            }
+            Some(via) => self
+                .index
+                .insert(schema::pending().with(&via).with(&fact.id()).with(&fact.author()), record.at),
             None => self.index_valid(record)?,
         }
         self.end = record.end();
@@ -29,7 +31,7 @@ impl View {
         Ok(())
     }
 
-    /// Adds an entry to [`Keyspace::Items`], and updates the sums.
+    /// Adds an entry to [`schema::items`], and updates the sums.
     pub(super) fn post(&mut self, address: &[u8], posting: Posting) {
         self.index.insert(posting.entry(address), posting.at);
         Arc::make_mut(&mut self.totals[Tier::of(address) as usize]).post(&posting);
@@ -39,7 +41,7 @@ impl View {
     fn index_valid(&mut self, &Record { ref fact, at, is_excess, is_of_member, .. }: &Record) -> Result<()> {
         let chain = self.chain_of(fact)?;
         if self.link_above(fact)?.is_some_and(|via| via.enrollment().role == Role::Subkey) {
-            self.index.insert(IndexKey::of(Keyspace::BySubkeys).key(&fact.author()), at);
+            self.index.insert(schema::by_subkeys().with(&fact.author()), at);
         }
         if let Some(key) = fact.revoked_key() {
             self.index_revoked(&key, at)?;
@@ -66,9 +68,9 @@ impl View {
             );
             self.post(&address::of_fact(&chain, fact), Posting { id: fact.id(), state, cost, at });
         }
-        self.index.insert(id_entry(Keyspace::Ids, fact), at);
+        self.index.insert(schema::ids().with(&fact.id()).with(false), at);
         if fact.as_enrollment().is_some_and(|enrollment| enrollment.role != Role::Subkey) {
-            self.index.insert(id_entry(Keyspace::Signers, fact), at);
+            self.index.insert(schema::signers().with(&fact.id()), at);
         }
         Arc::make_mut(&mut self.usage).facts += 1;
         Ok(())
@@ -81,25 +83,21 @@ impl View {
         is_live: bool,
         at: Position,
     ) -> Result<()> {
-        self.index.insert(IndexKey::of(Keyspace::Keys).key(&body.key).byte(body.role as u8), at);
+        self.index.insert(schema::enrollments().with(&body.key).with(body.role), at);
         if !is_live {
-            self.index.insert(IndexKey::dead(&body.key.0, body.role as u8), at);
+            self.index.insert(schema::cut_off_enrollments().with(&body.key.0).with(body.role), at);
         }
         if let Some(sponsor) = chain.last() {
-            self.index.insert(
-                IndexKey::of(Keyspace::Children).key(sponsor).byte((body.role == Role::Subkey).into()),
-                at,
-            );
+            self.index.insert(schema::children().with(sponsor).with(body.role), at);
         }
         if body.role == Role::Admin {
-            self.index
-                .insert(IndexKey::of(Keyspace::Admins).team(&body.scope).chain(&chain.child(body.key)), at);
+            self.index.insert(schema::admins().with(&body.scope).with(&chain.child(body.key)), at);
         }
         Entitlement::of(body).entries(chain, &body.key).for_each(|entry| self.index.insert(entry, at));
         if self.is_revoked(&body.key)? {
             if is_live {
                 self.mark(chain, body.role, &body.key, at)?;
-                self.index.insert(IndexKey::of(Keyspace::LateEnrollments), at);
+                self.index.insert(schema::late_enrollments(), at);
             }
             self.index_revoked_role(&body.key, body.role, at);
         }
@@ -111,7 +109,7 @@ impl View {
         if self.is_revoked(key)? {
             return Ok(());
         }
-        self.index.insert(IndexKey::revoked(key), at);
+        self.index.insert(schema::revocations().with(key), at);
         self.last_live_chain = Subtree::default();
         let is_root = self.roots.contains(key);
         if is_root {
@@ -122,7 +120,7 @@ impl View {
         let Some(role) = is_root.then_some(Role::Admin).or(highest) else { return Ok(()) };
         self.index_revoked_role(key, role, at);
         if role != Role::Subkey {
-            self.index.insert(IndexKey::of(Keyspace::Latest).descending(at), at);
+            self.index.insert(schema::latest_revocations().with(at), at);
             let first_subtree = self.first_subtree(key)?.unwrap_or_default();
             Arc::make_mut(&mut self.recently_revoked).add(first_subtree);
         }
@@ -132,44 +130,33 @@ impl View {
     /// The fact at `at` has made `key` both revoked and enrolled in `role`.
     fn index_revoked_role(&mut self, key: &Key, role: Role, at: Position) {
         if role != Role::Subkey {
-            self.index.insert(IndexKey::of(Keyspace::RevokedMembers).descending(at), at);
+            self.index.insert(schema::revoked_members().with(at), at);
         }
         if role == Role::Admin {
-            self.index.insert(IndexKey::of(Keyspace::RevokedAdmins).bytes(&key.0), at);
+            self.index.insert(schema::revoked_admins().with(key), at);
         }
     }
 
     fn roster_entries(&self, roster: &Roster, chain: &Subtree) -> Result<Vec<IndexKey>> {
-        let in_keyspace =
-            |keyspace| IndexKey::of(keyspace).team(&roster.team).chain(chain).descending(roster.version);
-        let first = self.first_of_version(&roster.team, roster.version)?;
+        let (team, version) = (&roster.team, roster.version);
+        let first = self.first_of_version(team, version)?;
         let is_like_first = first.as_ref().is_none_or(|first| first.fact.as_roster() == Some(roster));
-        let listing = in_keyspace(Keyspace::Rosters).bytes(&Listing::members_of(roster, is_like_first));
+        let members = Listing::members_of(roster, is_like_first);
         Ok(vec![
-            listing,
+            schema::rosters().with(team).with(chain).with(version).with(&members),
             if first.is_some() {
-                in_keyspace(Keyspace::Contested)
+                schema::contested().with(team).with(chain).with(version)
             } else {
-                version_entry(&roster.team, roster.version)
+                schema::versions().with((team, version))
             },
         ])
     }
 }
 
 /// The keys that are looked up when `fact` is added.
-pub(super) fn lookups(fact: &Fact) -> impl Iterator<Item = IndexKey> {
-    let key = fact.subject().map(|key| IndexKey::revoked(&key));
-    [id_entry(Keyspace::Ids, fact)]
-        .into_iter()
-        .chain(key)
-        .chain(fact.as_roster().map(|roster| version_entry(&roster.team, roster.version)))
-}
-
-fn id_entry(keyspace: Keyspace, fact: &Fact) -> IndexKey {
-    IndexKey::of(keyspace).bytes(&fact.id().0[..ID_BYTES])
-}
-
-pub(super) fn version_entry(team: &Scope, version: u64) -> IndexKey {
-    let hash = blake3::hash(&IndexKey::of(Keyspace::Versions).team(team).descending(version));
-    IndexKey::of(Keyspace::Versions).bytes(&hash.as_bytes()[..ID_BYTES])
+pub(super) fn lookups(fact: &Fact) -> impl Iterator<Item = IndexKey<SearchOnly>> {
+    let revocation = fact.subject().map(|key| schema::revocations().with(&key).into_search());
+    let version =
+        fact.as_roster().map(|roster| schema::versions().with((&roster.team, roster.version)).into_search());
+    [schema::ids().with(&fact.id()).into_search()].into_iter().chain(revocation).chain(version)
 }

@@ -9,11 +9,10 @@ use std::sync::Arc;
 use quick_cache::UnitWeighter;
 use quick_cache::sync::Cache;
 
-use super::address::SLOT_BYTES;
 use super::cache;
 use super::error::Result;
 use super::index::Scan;
-use super::index::entry::{IndexKey, Keyspace};
+use super::index::schema;
 use super::log::Position;
 use super::view::{EnrollmentLink, View};
 use crate::fact::{Key, Role};
@@ -95,21 +94,22 @@ impl View {
         from: &mut [Position; 3],
     ) -> Result<(Vec<Arc<EnrollmentLink>>, usize)> {
         from[..wanted.highest as usize].fill(Position::MAX);
-        let entries = IndexKey::of(Keyspace::Keys).key(key);
+        let entries = schema::enrollments().with(key);
         let (mut scan, mut links, mut passed) = (self.index.scan(&entries)?, Vec::new(), 0);
         let mut dead: Option<Scan> = None;
         while let Some((&[role], at)) = scan.rest()
-            && let Some(&start) = from.get(usize::from(role))
+            && let Some(role) = Role::from_byte(role)
         {
+            let start = from[role as usize];
             if at < start {
-                scan.skip_to(&entries.clone().byte(role).position(start))?;
+                scan.skip_to(&entries.clone().with(role).at(start))?;
                 continue;
             }
             // The first is nearly always live, so the list of cut-off ones is opened only for the second.
             if passed == 1 && dead.is_none() {
-                dead = Some(self.index.scan(&IndexKey::dead(&key.0, 0)[..1 + SLOT_BYTES])?);
+                dead = Some(self.index.scan(&schema::cut_off_enrollments().with(&key.0))?);
             }
-            let entry = IndexKey::dead(&key.0, role).position(at);
+            let entry = schema::cut_off_enrollments().with(&key.0).with(role).at(at);
             let is_dead = dead.as_mut().map_or(Ok(false), |dead| dead.reaches(&entry))?;
             let link = if is_dead { None } else { self.link_from(self.read(at)?)? };
             if link.as_ref().is_some_and(|link| link.enrollment().key != *key) && links.is_empty() {
@@ -120,7 +120,7 @@ impl View {
             match link.filter(|link| link.enrollment().key == *key && (wanted.test)(link)) {
                 Some(link) if self.first_revoked(&link.chain)?.is_none() => links.push(link),
                 _ if links.is_empty() => {
-                    let from = &mut from[usize::from(role)];
+                    let from = &mut from[role as usize];
                     (*from, passed) = ((at + 1).max(*from), passed + 1);
                 }
                 _ => {}

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use itertools::Itertools;
 
 use super::error::Result;
-use super::index::entry::{IndexKey, Keyspace};
+use super::index::schema;
 use super::log::{Position, Record};
 use super::view::View;
 use crate::fact::{Fact, FactId, Key};
@@ -13,18 +13,18 @@ use crate::fact::{Fact, FactId, Key};
 impl View {
     /// Whether any fact has ever been pending.
     pub fn has_waiting(&self) -> Result<bool> {
-        Ok(self.index.scan(&IndexKey::of(Keyspace::Waiting))?.entry().is_some())
+        Ok(self.index.scan(&schema::pending())?.entry().is_some())
     }
 
     /// The facts that were pending for want of `missing`.
     pub fn waiting_for(&self, missing: &FactId) -> Result<impl Iterator<Item = Result<Record>> + use<'_>> {
-        self.listed(IndexKey::waiting(missing))
+        self.listed(schema::pending().with(missing))
     }
 
     /// The pending facts whose `via` has arrived. Some may be invalid.
     pub fn overdue(&self) -> Result<Vec<Fact>> {
         let mut facts = Vec::new();
-        let mut scan = self.index.scan(&IndexKey::of(Keyspace::Waiting))?;
+        let mut scan = self.index.scan(&schema::pending())?;
         while let Some((fields, at)) = scan.rest() {
             if !self.has_come(fields)? {
                 scan.skip_group(size_of::<FactId>())?;
@@ -39,14 +39,14 @@ impl View {
 
     /// Whether `fact`, which lacks `missing`, is stored as pending.
     pub fn is_waiting(&self, fact: &Fact, missing: &FactId) -> Result<bool> {
-        let listed = self.listed(IndexKey::waiting(missing).id(&fact.id()))?;
+        let listed = self.listed(schema::pending().with(missing).with(&fact.id()))?;
         listed.process_results(|mut records| records.any(|record| record.fact == *fact))
     }
 
     /// The facts that still wait: where each is, and its author.
     pub fn pending(&self) -> Result<BTreeMap<Position, Key>> {
         let mut pending = BTreeMap::new();
-        let mut scan = self.index.scan(&IndexKey::of(Keyspace::Waiting))?;
+        let mut scan = self.index.scan(&schema::pending())?;
         while let Some((fields, _)) = scan.rest() {
             let missing = fields[..size_of::<FactId>().min(fields.len())].to_vec();
             if self.has_come(&missing)? {

@@ -4,7 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use super::error::Result;
 use super::index::Index;
-use super::index::entry::{IndexKey, Keyspace};
+use super::index::key::{Ascending, IndexKey, Payload};
+
+type QueueKey = IndexKey<(Ascending, (Payload, ()))>;
 
 /// Entries are numbered in order. Those below `head` have been popped.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -18,16 +20,16 @@ impl PersistentQueue {
         self.head >= self.tail
     }
 
-    pub fn push(&mut self, index: &mut Index, keyspace: Keyspace, bytes: &[u8]) {
-        index.insert(IndexKey::of(keyspace).bytes(&self.tail.to_be_bytes()).bytes(bytes), 0);
+    pub fn push(&mut self, index: &mut Index, keyspace: QueueKey, bytes: &[u8]) {
+        index.insert(keyspace.with(self.tail).with(bytes), 0);
         self.tail = self.tail.saturating_add(1);
     }
 
-    pub fn pop(&mut self, index: &Index, keyspace: Keyspace) -> Result<Option<Vec<u8>>> {
+    pub fn pop(&mut self, index: &Index, keyspace: QueueKey) -> Result<Option<Vec<u8>>> {
         if self.is_empty() {
             return Ok(None);
         }
-        let scan = index.scan(&IndexKey::of(keyspace).bytes(&self.head.to_be_bytes()))?;
+        let scan = index.scan(&keyspace.with(self.head))?;
         let bytes = scan.rest().map(|(bytes, _)| bytes.to_vec());
         // If the entry is missing, the index does not match this queue. Empty the queue rather than wait for
         // ever.

@@ -11,7 +11,8 @@ use quick_cache::sync::Cache;
 
 use super::cache;
 use super::error::Result;
-use super::index::entry::{IndexKey, Keyspace, SHORT_BYTES};
+use super::index::key::{IndexKey, SHORT_BYTES};
+use super::index::schema;
 use super::log::{Position, Record};
 use super::view::View;
 use crate::fact::{Key, Role};
@@ -42,11 +43,11 @@ impl Default for Twins {
 
 impl View {
     /// The enrollments of `key` among the entries that begin with `prefix`, which is the key's, or that and a role.
-    pub(super) fn enrollments_among(
+    pub(super) fn enrollments_among<Rest>(
         &self,
-        prefix: IndexKey,
+        prefix: IndexKey<Rest>,
         key: Key,
-    ) -> Result<impl Iterator<Item = Result<Record>> + use<'_>> {
+    ) -> Result<impl Iterator<Item = Result<Record>> + use<'_, Rest>> {
         let mut scan = self.index.scan(&prefix)?;
         let mut next = move || {
             while let Some(((_, at), entry)) = scan.rest().zip(scan.entry()) {
@@ -55,9 +56,10 @@ impl View {
                 if record.fact.subject() == Some(key) {
                     return Ok(Some(record));
                 }
-                let in_role = IndexKey::of(Keyspace::Keys).key(&key).byte(role);
-                let first = self.first_positions(&key)?.get(usize::from(role)).copied().flatten();
-                scan.skip_to(&in_role.position(first.unwrap_or(Position::MAX)))?;
+                let Some(role) = Role::from_byte(role) else { continue };
+                let in_role = schema::enrollments().with(&key).with(role);
+                let first = self.first_positions(&key)?[role as usize];
+                scan.skip_to(&in_role.at(first.unwrap_or(Position::MAX)))?;
             }
             Ok(None)
         };
@@ -71,9 +73,9 @@ impl View {
         let known = self.twins.0.get(&short);
         let (mut walk, mut seen) = (known.as_deref().cloned().unwrap_or_default(), 0);
         for role in ROLES {
-            let in_role = IndexKey::of(Keyspace::Keys).key(key).byte(role as u8);
+            let in_role = schema::enrollments().with(key).with(role);
             let mut scan = self.index.scan(&in_role)?;
-            scan.skip_to(&in_role.position(walk.end))?;
+            scan.skip_to(&in_role.at(walk.end))?;
             while let Some(at) = scan.next_position()? {
                 if let Some(twin) = self.read(at)?.fact.subject() {
                     walk.firsts.entry(twin).or_default()[role as usize].get_or_insert(at);

@@ -8,7 +8,7 @@
 
 use std::sync::Arc;
 
-use super::entry::Bytes;
+use super::key::Bytes;
 use crate::store::error::{Result, StoreError, damaged};
 
 pub type Block = Arc<[u8]>;

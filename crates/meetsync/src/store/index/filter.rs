@@ -5,7 +5,7 @@
 
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-use super::entry::Keyspace;
+use super::schema::Keyspace;
 
 /// Twelve bits an entry, of which each sets five in one word: about one false hit in a hundred.
 const BITS_PER_ENTRY: u64 = 12;

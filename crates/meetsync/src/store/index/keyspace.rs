@@ -5,8 +5,8 @@ use std::sync::OnceLock;
 use serde::{Deserialize, Serialize};
 
 use super::blocks::{BlockHandle, BlockSink, BlockSource};
-use super::entry::Keyspace;
 use super::filter::{Filter, Hash, NegativeCache};
+use super::schema::Keyspace;
 use super::tree::{Cursor, Root, Tree, TreeWriter};
 use crate::store::error::Result;
 

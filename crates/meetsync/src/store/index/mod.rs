@@ -7,9 +7,11 @@ mod block;
 mod blocks;
 pub(super) mod entry;
 mod filter;
+pub(super) mod key;
 mod keyspace;
 mod memtable;
 mod scan;
+pub(super) mod schema;
 mod sorted_table;
 #[cfg(test)]
 mod tests;
@@ -25,10 +27,12 @@ use super::log::Position;
 use super::sums::{Counts, Sum};
 use crate::platform::{Disk, work};
 pub(super) use blocks::ReadContext;
-use entry::{IndexKey, Keyspace, Posting};
+use entry::Posting;
 use filter::Hash;
+use key::IndexKey;
 use memtable::Memtable;
 pub(super) use scan::Scan;
+use schema::Keyspace;
 use sorted_table::SortedTableWriter;
 pub(super) use sorted_table::{SortedTable, TABLE_FILES};
 use tree::Cursor;
@@ -46,24 +50,24 @@ impl Index {
     }
 
     pub fn insert(&mut self, entry: IndexKey, at: Position) {
-        self.memtable.insert(&entry.position(at));
+        self.memtable.insert(&entry.at(at));
     }
 
     /// The entries that begin with `prefix`, in order.
-    pub fn scan(&self, prefix: &[u8]) -> Result<Scan<'_>> {
+    pub fn scan<Rest>(&self, prefix: &IndexKey<Rest>) -> Result<Scan<'_>> {
         Scan::new(self, prefix, prefix)
     }
 
     /// The entries of [`Keyspace::Items`], from an address on.
     pub fn scan_items(&self, start: &[u8]) -> Result<Scan<'_>> {
-        Scan::new(self, &[Keyspace::Items as u8], &IndexKey::item(start))
+        Scan::new(self, &[Keyspace::Items as u8], &schema::items().with(start))
     }
 
     /// The first result of `confirm` among the entries that begin with `prefix`. Unlike a scan it keeps no
     /// order, so it can stop early. It tries the memtable, and then the tables from the largest down.
-    pub fn find<T>(
+    pub fn find<Rest, T>(
         &self,
-        prefix: &[u8],
+        prefix: &IndexKey<Rest>,
         confirm: impl Fn(Position) -> Result<Option<T>>,
     ) -> Result<Option<T>> {
         work::note_read();
@@ -91,14 +95,14 @@ impl Index {
     }
 
     /// Searches the tables for `prefix`, to warm their negative caches.
-    pub fn prefetch(&self, prefix: &[u8]) -> Result<()> {
+    pub fn prefetch<Rest>(&self, prefix: &IndexKey<Rest>) -> Result<()> {
         self.seek_each(prefix, prefix).try_for_each(|cursor| cursor.map(drop))
     }
 
     /// Adds the entries of `span` to `sum`.
     pub fn add_to<S: Sum>(&self, sum: &mut S, span: &Span, empty: &S) -> Result<()> {
         work::note_read();
-        let (start, end) = (IndexKey::item(&span.start), IndexKey::item(&span.end));
+        let (start, end) = (schema::items().with(&span.start), schema::items().with(&span.end));
         let memtable = self.memtable.starting_at(&start).take_while(|entry| **entry < *end);
         memtable.filter_map(Posting::parse).for_each(|(_, posting)| sum.post(&posting));
         self.tables.iter().try_for_each(|table| table.add_to(sum, &start, &end, empty))
@@ -107,7 +111,7 @@ impl Index {
     /// The entries of `span` in the memtable and the newest tables. It stops once there are `enough`, or
     /// before there would be more than `most`.
     pub fn newest_postings(&self, span: &Span, enough: usize, most: usize) -> Result<Vec<Posting>> {
-        let (start, end) = (IndexKey::item(&span.start), IndexKey::item(&span.end));
+        let (start, end) = (schema::items().with(&span.start), schema::items().with(&span.end));
         let memtable = self.memtable.starting_at(&start).take_while(|entry| **entry < *end);
         let mut postings: Vec<_> = memtable.filter_map(Posting::parse).map(|(_, posting)| posting).collect();
         for table in self.tables.iter().rev() {
@@ -155,7 +159,11 @@ impl Index {
                     .map(|table| table.entries_in(keyspace))
                     .fold(in_memory, u64::saturating_add);
                 if entries > 0 {
-                    writer.push_keyspace(keyspace, entries, all.scan(&[keyspace as u8])?)?;
+                    writer.push_keyspace(
+                        keyspace,
+                        entries,
+                        Scan::new(&all, &[keyspace as u8], &[keyspace as u8])?,
+                    )?;
                 }
             }
             writer.finish()?;

@@ -1,5 +1,6 @@
 use super::Index;
-use super::entry::{self, Bytes, successor};
+use super::entry::{self, successor};
+use super::key::Bytes;
 use super::memtable::MemtableIter;
 use super::tree::Cursor;
 use crate::platform::work;

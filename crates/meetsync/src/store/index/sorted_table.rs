@@ -10,10 +10,11 @@ use serde::{Deserialize, Serialize};
 use strum::{EnumCount, IntoEnumIterator};
 
 use super::blocks::{BlockHandle, BlockSink, BlockSource, ReadContext};
-use super::entry::{self, Keyspace, Posting};
+use super::entry::{self, Posting};
 use super::filter::Hash;
 use super::keyspace::{KeyspaceReader, KeyspaceWriter, Layout};
 use super::scan::Scan;
+use super::schema::Keyspace;
 use super::tree::{Cursor, Root, Tree, TreeWriter};
 use crate::platform::Disk;
 use crate::store::error::{Result, damaged};

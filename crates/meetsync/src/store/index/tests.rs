@@ -8,12 +8,18 @@ use proptest::prelude::*;
 
 use super::block::{BlockReader, BlockWriter};
 use super::blocks::{BlockSink, BlockSource};
-use super::entry::{IndexKey, Keyspace};
+use super::key::{IndexKey, Payload};
+use super::schema::Keyspace;
 use super::tree::{Cursor, Tree, TreeWriter};
 use super::{Index, ReadContext};
 use crate::platform::{Disk, MemoryDisk};
 
 type Map = BTreeMap<Vec<u8>, Vec<u8>>;
+
+/// A key with any bytes, in a keyspace that has a Bloom filter.
+fn any_key(bytes: &[u8]) -> IndexKey {
+    IndexKey::<(Payload, ())>::start(Keyspace::Ids).with(bytes)
+}
 
 /// Few different bytes, so that keys share prefixes and are prefixes of each other.
 fn bytes(most: usize) -> impl Strategy<Value = Vec<u8>> {
@@ -112,17 +118,17 @@ proptest! {
             let at = all.len() as u64;
             index.flush(index.unflushed().write_table(&disk, number, context.clone()).unwrap(), &index.clone());
             for (at, key) in (at..).zip(batch) {
-                index.insert(IndexKey::of(Keyspace::Ids).bytes(key), at);
-                all.insert(IndexKey::of(Keyspace::Ids).bytes(key).position(at).to_vec());
+                index.insert(any_key(key), at);
+                all.insert(any_key(key).at(at).to_vec());
             }
         }
-        let prefix = IndexKey::of(Keyspace::Ids).bytes(&prefix);
+        let prefix = any_key(&prefix);
         let mut scan = index.scan(&prefix).unwrap();
         let mut expected = all.iter().map(Vec::as_slice).filter(|entry| entry.starts_with(&prefix)).peekable();
         for (kind, key, len) in moves {
             prop_assert_eq!(scan.entry(), expected.peek().copied());
             let Some(here) = expected.peek().copied() else { break };
-            let (target, group) = (prefix.clone().bytes(&key), &here[..here.len().min(prefix.len() + len)]);
+            let (target, group) = ([&prefix[..], &key].concat(), &here[..here.len().min(prefix.len() + len)]);
             match kind {
                 0 => scan.advance().unwrap(),
                 1 => scan.skip_to(&target).unwrap(),
