@@ -57,3 +57,14 @@ fn is_weak(mut y: [u8; 32]) -> bool {
     let y = [half(16), half(0)];
     y <= [0, 1] || y >= MINUS_ONE || ORDER_8.contains(&y)
 }
+
+/// A signature as two arrays. Packed facts use it, because postcard then writes no length before it.
+pub type Halves = [[u8; 32]; 2];
+
+pub(crate) fn halves(signature: Signature) -> Halves {
+    std::array::from_fn(|half| signature.0.as_chunks().0[half])
+}
+
+pub(crate) fn joined(halves: Halves) -> Signature {
+    Signature(std::array::from_fn(|i| halves[i / 32][i % 32]))
+}

@@ -158,7 +158,7 @@ impl CommitBuilder<'_> {
 
     /// Whether the key of `revocation` was trusted when the delivery began, or has been enrolled since.
     fn is_trusted(&self, revocation: &Fact, searched: &mut Searched) -> Result<bool> {
-        let Some(key) = revocation.revoked_key() else { return Ok(false) };
+        let key = revocation.revoked_key().expect("a group's revocations each name a key");
         if self.transaction.is_revoked(&key)? {
             return Ok(false);
         }

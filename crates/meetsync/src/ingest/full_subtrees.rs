@@ -61,7 +61,9 @@ impl Ledger {
             let busiest_subtree = busiest_subtree(known.overflows.iter().map(|known| &known.subtree));
             let inside =
                 known.overflows.iter().enumerate().filter(|(_, known)| busiest_subtree.holds(&known.subtree));
-            let narrowest = inside.max_by_key(|(_, known)| known.subtree.len()).map_or(0, |(place, _)| place);
+            let (narrowest, _) = inside
+                .max_by_key(|(_, known)| known.subtree.len())
+                .expect("the busiest subtree has an entry");
             known.overflows.remove(narrowest);
         }
     }

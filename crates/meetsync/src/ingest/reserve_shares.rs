@@ -91,7 +91,7 @@ impl<'a> ReserveShares<'a> {
     /// revocation. For a subkey the sponsor's charges count twice, so subkeys stop sooner and leave space for
     /// admins and devices.
     pub fn take(&mut self, view: &View, revocation: &Fact) -> Result<bool> {
-        let Some(key) = revocation.revoked_key() else { return Ok(false) };
+        let key = revocation.revoked_key().expect("the reserve is asked only for revocations");
         let Some(payers) = view.first_subtree(&key)? else { return Ok(false) };
         let highest = view.enrollments(&key)?.next().transpose()?;
         let is_subkey = highest.is_some_and(|link| link.enrollment().role == Role::Subkey);

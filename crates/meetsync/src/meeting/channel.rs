@@ -341,7 +341,7 @@ impl Channel {
             }
             NoiseState::Handshake(handshake) => {
                 handshake.read_message(frame, &mut payload)?;
-                let link_key = handshake.get_remote_static().unwrap_or_default();
+                let link_key = handshake.get_remote_static().expect("both messages of IX carry a static key");
                 let claim = Claim {
                     key: Key(std::array::from_fn(|i| payload[i])),
                     signature: Signature(std::array::from_fn(|i| payload[32 + i])),

@@ -60,7 +60,11 @@ impl Estimator {
             without.remove(id);
             self.likely_difference(&without)
         });
-        [self.likely_difference(mine)].into_iter().chain(after_each).position_min().unwrap_or(0)
+        [self.likely_difference(mine)]
+            .into_iter()
+            .chain(after_each)
+            .position_min()
+            .expect("there is a first estimate")
     }
 
     pub fn counters(&self) -> usize {

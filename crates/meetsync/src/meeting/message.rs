@@ -184,7 +184,8 @@ impl Contents {
 impl Message {
     /// Its encoded size.
     pub fn size(&self) -> usize {
-        postcard::serialize_with_flavor(self, postcard::ser_flavors::Size::default()).unwrap_or(0)
+        postcard::serialize_with_flavor(self, postcard::ser_flavors::Size::default())
+            .expect("messages hold only plain data")
     }
 
     /// About how much memory it takes.

@@ -50,7 +50,11 @@ impl Probes {
         });
         if self.started.len() > MAX_WALKS {
             let busiest_subtree = busiest_subtree(&self.started);
-            let place = self.started.iter().rposition(|started| busiest_subtree.holds(started)).unwrap_or(0);
+            let place = self
+                .started
+                .iter()
+                .rposition(|started| busiest_subtree.holds(started))
+                .expect("the busiest subtree has an entry");
             let dropped = self.started.remove(place);
             self.walks.retain(|walk| walk.subtree != dropped);
         }
@@ -87,7 +91,7 @@ impl Probes {
 impl Walk {
     /// Goes through the keys of one sponsor, and returns how many they were.
     fn step(&mut self, view: &View, seed: u64, keys: &mut Vec<ShortId>) -> Result<usize> {
-        let Some(sponsor) = self.sponsors.pop_front() else { return Ok(0) };
+        let sponsor = self.sponsors.pop_front().expect("a finished walk is not queued again");
         let Some(sponsors_key) = sponsor.last() else {
             for root in view.roots() {
                 if !view.is_revoked(root)? {

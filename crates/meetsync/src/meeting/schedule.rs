@@ -167,7 +167,8 @@ impl<T: Schedulable> FairQueueNode<T> {
         let least = busy().map(|(_, child)| child.served).min()?;
         let mut turns: BinaryHeap<_> = busy().map(|(id, child)| Reverse((child.turn(), *id))).collect();
         while let Some(Reverse((_, id))) = turns.pop() {
-            if let Some(work) = self.children.get_mut(&id)?.pop(may_start, flow) {
+            let child = self.children.get_mut(&id).expect("each turn is a child's");
+            if let Some(work) = child.pop(may_start, flow) {
                 self.clock = self.clock.max(least);
                 self.forget(&work);
                 flow.push(id);

@@ -45,7 +45,7 @@ impl RecentlyRevoked {
                 _ => break,
             }
         }
-        places.last().copied().unwrap_or(KEPT)
+        *places.last().expect("the busiest subtree has an entry")
     }
 }
 

@@ -78,7 +78,7 @@ impl Driver {
             let mut interest = PollFlags::empty();
             interest.set(PollFlags::IN, read);
             interest.set(PollFlags::OUT, write);
-            let timeout = Timespec::try_from(time.min(LONGEST_WAIT)).unwrap_or_default();
+            let timeout = Timespec::try_from(time.min(LONGEST_WAIT)).expect("an hour fits");
             // If it fails, the next step finds out what is wrong with the socket.
             let _ = poll(&mut [PollFd::new(socket, interest)], Some(&timeout));
         })

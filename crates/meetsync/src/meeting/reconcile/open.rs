@@ -217,7 +217,7 @@ impl OpenSpan {
     /// spans.
     pub fn start(&mut self, id: SpanId, context: &Context, ahead: u64) -> Vec<Action> {
         let SpanState::Found(difference, check) = std::mem::replace(&mut self.state, SpanState::Asked) else {
-            return Vec::new();
+            unreachable!("a span is started only once its difference is found");
         };
         let (step, has_moved_facts) = (self.task.step, difference.len() > 0);
         let Difference { mine, missing, cut_off, colliding } = difference;

@@ -50,7 +50,7 @@ impl Portions {
     }
 
     fn ending_in_reserve(unasked: Vec<usize>, next: Option<usize>) -> Self {
-        let enough = next.or(unasked.last().copied()).unwrap_or(0);
+        let enough = next.or(unasked.last().copied()).expect("at least one portion goes unasked");
         // A third more is nearly always enough.
         let third = Some(enough + enough / 3).filter(|_| enough > 2 * STREAMED_CELLS);
         Self { unasked, on_request: next.into_iter().chain(third).chain([2 * enough]).collect() }

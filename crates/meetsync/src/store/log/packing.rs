@@ -13,9 +13,8 @@ use serde::{Deserialize, Serialize};
 use super::Position;
 use super::record::{Form, Record};
 use crate::fact::limits::MAX_SCOPE_BYTES;
-use crate::fact::{
-    Body, Date, Enrollment, Fact, Guardians, Key, Label, PathConsent, Proof, Role, Scope, Signature,
-};
+use crate::fact::signature::{Halves, halves};
+use crate::fact::{Body, Date, Enrollment, Fact, Guardians, Key, Label, PathConsent, Proof, Role, Scope};
 
 /// How far before a record's own position something lies.
 pub type Distance = u64;
@@ -52,9 +51,6 @@ pub enum PackedRecord<'a> {
     /// A subkey's revocation by its sponsor. It refers to the subkey's enrollment, which has the consent.
     Revocation(SignedPart),
 }
-
-/// A signature in a shape that is encoded without its length.
-pub type Halves = [[u8; 32]; 2];
 
 /// The fields that every packed fact has. `rests_on` points to the card of its `via`, or for a revocation to
 /// the subkey's enrollment.
@@ -182,12 +178,4 @@ impl SubkeyTerms {
 
 pub fn sponsors_proof(enrollment: &Fact) -> Option<Proof> {
     Some(Proof::Sponsor { path: vec![PathConsent::in_fact(enrollment)?] })
-}
-
-fn halves(signature: Signature) -> Halves {
-    std::array::from_fn(|half| signature.0.as_chunks().0[half])
-}
-
-pub fn joined(halves: &Halves) -> Signature {
-    Signature(std::array::from_fn(|i| halves[i / 32][i % 32]))
 }

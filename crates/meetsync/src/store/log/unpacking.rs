@@ -1,9 +1,10 @@
 //! Rebuilds a packed fact from its record. Only the record's checksum says whether the result is right.
 
-use super::packing::{Card, PackedRecord, SignedPart, SubkeyTerms, joined, sponsors_proof};
+use super::packing::{Card, PackedRecord, SignedPart, SubkeyTerms, sponsors_proof};
 use super::record::UncheckedRecord;
 use super::{Log, Position};
 use crate::fact::limits::MAX_ENROLLMENT_BYTES;
+use crate::fact::signature::joined;
 use crate::fact::{Body, Enrollment, Fact, FactId, Key, Revocation, Role, Roster, Scope, Statement, verify};
 use crate::store::error::StoreError;
 
@@ -59,7 +60,7 @@ impl RecordUnpacker<'_> {
                 let SubkeyTerms { scope, guardians, label, allowance_mb } =
                     terms.as_deref().cloned().unwrap_or_else(SubkeyTerms::usual);
                 let (key, role, scope, consent) =
-                    (Key(*key), Role::Subkey, scope.unwrap_or(signer.scope), joined(consent));
+                    (Key(*key), Role::Subkey, scope.unwrap_or(signer.scope), joined(*consent));
                 let body = Enrollment { key, role, scope, guardians, label, allowance_mb, consent };
                 self.assemble(signer.key, Some(signer.id), signed, Body::Enrollment(body))
             }
@@ -86,7 +87,7 @@ impl RecordUnpacker<'_> {
     fn assemble(&self, author: Key, via: Option<FactId>, signed: &SignedPart, body: Body) -> Result<Fact> {
         let statement =
             Statement { network_tag: self.log.network.network_tag(), author, via, date: signed.date, body };
-        Fact::assemble(statement, &joined(&signed.signature)).map_err(|_| UnpackError::Garbled)
+        Fact::assemble(statement, &joined(signed.signature)).map_err(|_| UnpackError::Garbled)
     }
 
     fn subkey(&mut self, at: Position) -> Result<Fact> {

@@ -305,7 +305,7 @@ impl Schedule {
     fn dial(&mut self, now: Duration) -> Option<Next> {
         let due = self.waiting(now).filter(|(due, ..)| *due <= now);
         let address = due.min_by_key(|(due, _, entry)| *due + entry.yields_for())?.1.clone();
-        let entry = self.entries.get_mut(&address)?;
+        let entry = self.entries.get_mut(&address).expect("a waiting address has an entry");
         entry.due = None;
         self.dialing.insert(address.clone(), entry.queue());
         let psm = entry.sighting().and_then(|sighting| sighting.beacon?.psm());

@@ -156,7 +156,7 @@ impl Leader {
         // Marks go first. A large fact that left just before them would use up its author's turn.
         for id in self.open.keys().copied().sorted_by_key(|id| !self.open[id].task.is_urgent()) {
             let ahead = self.bytes_ahead();
-            let Some(open) = self.open.get_mut(&id) else { continue };
+            let open = self.open.get_mut(&id).expect("no span closes in this loop");
             if let SpanState::Found(difference, _) = &open.state
                 && (!(is_searching || is_rechecking) || difference.len() <= NEGLIGIBLE_DIFFERENCE)
             {
@@ -172,9 +172,8 @@ impl Leader {
     fn conclude(&mut self, context: &Context) -> Result<()> {
         let view = context.view()?;
         for id in self.open.keys().copied().collect_vec() {
-            if let Some(end) =
-                self.open.get_mut(&id).map_or(Ok(None), |open| open.conclude(id, &view, context))?
-            {
+            let open = self.open.get_mut(&id).expect("closing a span closes no other");
+            if let Some(end) = open.conclude(id, &view, context)? {
                 self.close(context, id, end)?;
             }
         }
@@ -333,7 +332,7 @@ impl Leader {
     }
 
     fn close(&mut self, context: &Context, id: SpanId, end: End) -> Result<()> {
-        let Some(OpenSpan { task, .. }) = self.open.remove(&id) else { return Ok(()) };
+        let OpenSpan { task, .. } = self.open.remove(&id).expect("only an open span can end");
         self.actions.push(Action::Cancel(id));
         let failures = match end {
             End::Agreed { vouches, peer_vouches } => {
