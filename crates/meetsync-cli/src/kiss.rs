@@ -30,7 +30,7 @@ pub fn encode(source: &Callsign, datagram: &[u8]) -> Vec<u8> {
     frame
 }
 
-/// It passes over noise and other stations' traffic. What it lets through in error fails to decrypt.
+/// Skips noise and other stations' traffic. Anything that it lets through by mistake fails to decrypt.
 #[derive(Default)]
 pub struct Decoder {
     frame: Vec<u8>,

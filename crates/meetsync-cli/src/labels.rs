@@ -44,7 +44,8 @@ pub fn escaped(label: &Label) -> String {
     let (quoted, mut text) = (label.to_string(), String::new());
     let mut previous = ' ';
     for c in quoted[1..quoted.len() - 1].chars() {
-        // Persian, the Indic scripts and emoji are spelt with these. After an ASCII letter they only hide.
+        // Persian, the Indic scripts and emoji are spelt with these. After an ASCII letter they can only hide
+        // something.
         let is_spelling = matches!(c, '\u{200c}' | '\u{200d}' | '\u{fe0f}') && !previous.is_ascii();
         let is_like_quote = !c.is_ascii() && skeleton(&c.to_string()).eq("''".chars());
         if is_like_quote || (is_invisible(c) && !is_spelling) {
@@ -64,11 +65,11 @@ pub fn caption(label: &Label, scope: &Scope, warning: Option<LabelWarning>) -> S
     format!("\"{}\" in {scope}{warning}", escaped(label))
 }
 
-/// Equal for texts that a hurried reader would take for each other: the skeleton of Unicode's UTS #39, of the bare
-/// letters and digits.
+/// A form that is equal for texts which a hurried reader would confuse: the UTS #39 skeleton of the letters
+/// and digits alone.
 pub fn appearance(text: &str) -> String {
     let shapes: String = skeleton(&text.nfkd().collect::<String>()).collect();
-    // A capital I has become an l, so a small one must too.
+    // The skeleton turns a capital I into l, so a small i must become l too.
     skeleton(&bare(&shapes)).map(|c| if c == 'i' { 'l' } else { c }).collect()
 }
 

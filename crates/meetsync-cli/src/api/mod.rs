@@ -62,7 +62,7 @@ pub struct Status {
     /// Where peers can dial this device. `None` if a command opened the folder and no daemon runs.
     #[schema(value_type = Option<String>)]
     pub listen: Option<SocketAddr>,
-    /// Whether sealing, merging or repair is under way or waiting.
+    /// Whether a flush, a merge or a repair is under way or waiting.
     pub maintaining: bool,
     /// The first few roster conflicts that are not settled.
     #[serde(flatten)]

@@ -133,7 +133,8 @@ impl DeviceFolder {
         self.path.join(STORE)
     }
 
-    /// Records that the key has just been made. A key without this record may have had a store, and lost it.
+    /// Records that the key has just been made. Without this record, the key may have had a store and lost
+    /// it.
     pub fn mark_fresh(&self) -> Result<()> {
         self.replace(FRESH, &[])
     }
@@ -226,8 +227,9 @@ impl DeviceFolder {
             .map_err(|error| FolderError::BadConfig(self.path.join(CONFIG), Box::new(error)))
     }
 
-    /// For a command that opens the folder itself. No mistake here may hold up a revocation, and with no daemon
-    /// the device is stale whatever its settings say. So this only warns, and keeps what it can.
+    /// The config for a command that opens the folder itself. A mistake in the file must not hold up a
+    /// revocation, and without a daemon the device is stale whatever its settings say. So this only warns,
+    /// and keeps the lines that parse.
     pub fn config_despite_mistakes(&self) -> Config {
         self.config().unwrap_or_else(|error| {
             tracing::warn!("going on without some settings, though `meetsync serve` will not: {error}");

@@ -14,7 +14,7 @@ impl Names {
         self.0.iter().find(|(_, named)| *named == key).map(|(name, _)| name)
     }
 
-    /// The key loses any other name, and the name any other key.
+    /// Gives `key` this nickname. The key loses any other name, and the name is taken from any other key.
     pub fn give(&mut self, name: Nickname, key: Key) {
         self.0.retain(|_, named| *named != key);
         self.0.insert(name, key);

@@ -57,7 +57,8 @@ impl DeviceFolder {
         self.replace(SECRET_KEY, file.to_text().as_bytes())
     }
 
-    /// Asks for a new passphrase, and encrypts the key with it. So too the retired keys that had the same one, or none.
+    /// Asks for a new passphrase, and encrypts the key with it. Retired keys that had the same passphrase, or
+    /// none, get it too.
     pub fn change_passphrase(&self) -> Result<()> {
         let (path, own) = (self.path.join(SECRET_KEY), self.own_key_file()?);
         let (secret, old) = own.open(&path)?;

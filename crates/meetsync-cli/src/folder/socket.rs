@@ -18,7 +18,7 @@ impl DeviceFolder {
         self.with_address(UnixStream::connect_addr)
     }
 
-    /// The lock shows that a socket which is already there was left by a process that died.
+    /// Holding the lock proves that any existing socket was left by a process that died, so it is removed.
     pub fn bind(&self, _: &FolderLock) -> Result<UnixListener> {
         let path = self.socket();
         match fs::remove_file(&path) {

@@ -1,5 +1,5 @@
-//! Getting a passphrase: from a file that the environment names, or from a person. Never from an argument or a
-//! variable itself, which other processes may see.
+//! Gets a passphrase from a file that the environment names, or from a person. It never comes from an
+//! argument or from a variable itself, which other processes may see.
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, IsTerminal, Write};
@@ -15,12 +15,13 @@ pub type Passphrase = Zeroizing<Vec<u8>>;
 const FILE: &str = "MEETSYNC_PASSPHRASE_FILE";
 const MAX_BYTES: usize = 1024;
 
-/// That of the key file at `path`.
+/// The passphrase of the key file at `path`.
 pub fn of(path: &Path) -> Result<Passphrase, KeyError> {
     from_file().unwrap_or_else(|| ask(path, &format!("Passphrase for {}: ", path.display())))
 }
 
-/// A new one for the key file at `path`. To replace one, a person must type it: the file holds the old one.
+/// A new passphrase for the key file at `path`. To replace one, a person must type it, since the passphrase
+/// file holds the old one.
 pub fn new_for(path: &Path, replaces_one: bool) -> Result<Passphrase, KeyError> {
     let passphrase = match (!replaces_one).then(from_file).flatten() {
         Some(given) => Some(given?),

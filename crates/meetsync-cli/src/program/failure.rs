@@ -1,4 +1,4 @@
-//! How a command exits, and why it did not do its work.
+//! A command's exit code, and the reasons why it can fail.
 
 use std::io;
 use std::net::SocketAddr;

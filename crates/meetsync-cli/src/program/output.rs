@@ -99,16 +99,17 @@ impl Output {
     }
 }
 
-/// Never over another file, and for the owner alone: either might be a revocation that is kept for later.
+/// Writes a new file that only the owner can read, and never overwrites one. Either file might be a
+/// revocation that is kept for later.
 pub fn write_new(path: &Path, bytes: &[u8]) -> Result<()> {
     let file = File::options().write(true).create_new(true).mode(0o600).open(path);
     Ok(file.and_then(|mut file| file.write_all(bytes).and_then(|()| file.sync_all())).at(path)?)
 }
 
 /// A spinner, which becomes a bar once the size of the work is known. It shows only on a terminal.
-pub struct Progress(ProgressBar);
+pub struct ProgressDisplay(ProgressBar);
 
-impl Progress {
+impl ProgressDisplay {
     pub fn start(what: &'static str) -> Self {
         let bar = ProgressBar::no_length().with_prefix(what).with_finish(ProgressFinish::AndClear);
         bar.set_style(style("{spinner} {prefix} {msg} ({elapsed})"));
@@ -136,7 +137,7 @@ impl Progress {
         self.0.set_position(done);
     }
 
-    /// Takes it off the screen meanwhile, as for a question.
+    /// Hides the bar while `work` runs, such as a question to the user.
     pub fn pause<T>(&self, work: impl FnOnce() -> T) -> T {
         self.0.suspend(work)
     }

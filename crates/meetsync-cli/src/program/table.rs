@@ -33,7 +33,8 @@ impl Table {
     }
 }
 
-/// A spreadsheet runs a cell that begins with one of these. Where its separator is a semicolon, a cell begins there too.
+/// A spreadsheet runs a cell as a formula if it begins with one of these characters. In some locales a
+/// semicolon also begins a cell.
 fn never_a_formula(cell: &str) -> String {
     let is_formula = |part: &str| part.trim_start().starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠']);
     cell.split(';').map(|part| if is_formula(part) { format!("'{part}") } else { part.into() }).join(";")

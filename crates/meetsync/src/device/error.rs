@@ -78,7 +78,7 @@ pub enum CallerError {
 #[derive(Debug, thiserror::Error)]
 pub enum DiskError {
     /// Something came back changed. [`Device::maintain`](crate::Device::maintain) repairs the store.
-    #[error("the store is damaged ({0}); it answers again once it is mended and has met a peer")]
+    #[error("the store is damaged ({0}); it answers again once it is repaired and has met a peer")]
     Damaged(String),
     /// Revocations may still be taken, from the room that is kept for them.
     #[error("the disk is full; free some space and try again")]

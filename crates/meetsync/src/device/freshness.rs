@@ -42,7 +42,7 @@ pub enum Staleness {
     )]
     Unconfirmed { branch: Key },
     #[error(
-        "its disk was too full to store a revocation, or failed to, which may be that of {key:.8}; free some space or mend the disk, and meet a \
+        "its disk was too full to store a revocation, or failed to, which may be that of {key:.8}; free some space or repair the disk, and meet a \
 device that has the revocation. If the refusal stays, restart this device"
     )]
     RevocationDeclined { key: Key },

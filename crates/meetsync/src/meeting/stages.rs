@@ -96,7 +96,7 @@ impl Meeting {
     /// another, and nothing more may be sent then.
     pub(super) fn watch_peer(&mut self, host: &Host) -> Result<()> {
         if !matches!(self.stage, Stage::Over) && host.ledger.store().view()?.generation() != self.generation {
-            return Err(Failure::GaveUp(Fault::Disk, "the store was mended meanwhile"));
+            return Err(Failure::GaveUp(Fault::Disk, "the store was repaired meanwhile"));
         }
         let Stage::Exchanging(exchange) = &mut self.stage else { return Ok(()) };
         let (trust, chain) = (host.ledger.trust()?, exchange.peer().clone());

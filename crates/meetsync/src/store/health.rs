@@ -69,7 +69,7 @@ impl Health {
             && self.damage.set(what.clone()).is_ok()
             && !self.is_silent
         {
-            tracing::error!(what, "the store is damaged, and answers nothing until it is mended");
+            tracing::error!(what, "the store is damaged, and answers nothing until it is repaired");
             self.listeners.notify();
         }
         result

@@ -13,6 +13,7 @@ mod by_key;
 mod by_scope;
 mod by_team;
 mod cache;
+mod collisions;
 mod compaction;
 mod conversion;
 mod error;
@@ -40,7 +41,6 @@ mod subtree;
 mod subtrees;
 pub mod sums;
 mod transaction;
-mod twins;
 mod usage;
 mod view;
 

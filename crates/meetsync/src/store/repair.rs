@@ -83,7 +83,7 @@ impl Store {
 
         let (view, reopened) =
             opening::load(disk, &manifest, &self.options, &Arc::new(damaged.after_repair()))?;
-        tracing::warn!(what, facts = view.len(), lost_some = !is_whole, "the store is mended");
+        tracing::warn!(what, facts = view.len(), lost_some = !is_whole, "the store is repaired");
         *self.manifest_cache.write() = ManifestCache::of(&manifest);
         self.jobs.lock().repaired = Some(what);
         *appender = Some(reopened);

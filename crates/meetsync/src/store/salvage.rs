@@ -28,7 +28,7 @@ impl<'a> Salvage<'a> {
         Self { records, options, is_past_damage: false, well_signed: VecDeque::new() }
     }
 
-    /// The next record that may be filed in `view`, which has all before it.
+    /// The next record that may be indexed in `view`, which has all before it.
     pub fn next(&mut self, view: &View) -> Result<Option<Record>> {
         loop {
             while let Some(record) = self.well_signed.pop_front() {

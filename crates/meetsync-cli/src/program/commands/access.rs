@@ -1,4 +1,4 @@
-//! Signed requests, and sshd's question.
+//! The commands for signed requests, and `authorized-keys` for sshd.
 
 use std::fs::File;
 use std::io::{self, Read};
@@ -53,7 +53,7 @@ pub fn verify(context: &Context, Verify { signed, who: Who { team, need }, out }
     }
 }
 
-/// sshd lets in whatever is printed, so only a yes prints anything.
+/// sshd accepts whatever key is printed, so only a yes prints anything.
 pub fn authorized_keys(context: &Context, Who { team, need }: Who, offered: &str) -> Result<Exit> {
     // sshd gives the key alone. A person who asks why a login failed gives the line of `meetsync key --ssh`.
     let offered = offered.strip_prefix("ssh-ed25519 ").unwrap_or(offered);
@@ -75,8 +75,8 @@ pub fn authorized_keys(context: &Context, Who { team, need }: Who, offered: &str
     }
 }
 
-/// For what is of no use without a daemon: a device that this command opened would be stale, and would forget its
-/// challenges. And no stranger at sshd's port should be able to take the folder's lock.
+/// A client of the running daemon only. A device that this command opened itself would be stale, and would
+/// forget its challenges. Nor should a stranger at sshd's port be able to take the folder's lock.
 fn daemon(context: &Context) -> Client {
     Client::new(context.folder.path())
 }

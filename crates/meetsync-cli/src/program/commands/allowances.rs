@@ -1,4 +1,5 @@
-//! Telling what an allowance lasts for, and of a subtree that nears its own. That is a figure, and says nothing of whose doing that is.
+//! Describes allowances: how long one lasts, and which subtrees are near theirs. These are only figures, and
+//! accuse nobody.
 
 use indicatif::{DecimalBytes, HumanCount};
 use itertools::Itertools;
@@ -7,7 +8,7 @@ use meetsync::{AllowanceWarning, Allowances};
 use meetsync_cli::Client;
 
 use super::KeyNames;
-use super::describe::{self, FEW};
+use super::describe::{self, MAX_SHOWN};
 use crate::failure::Result;
 
 const MB: u64 = 1_000_000;
@@ -53,7 +54,10 @@ pub fn warn(client: &mut Client, names: &KeyNames, warning: &AllowanceWarning) -
         ),
         "Beyond the allowance this device declines its facts, and refuses the questions that rest on them."
             .into(),
-        format!("To raise it on every device, its sponsor {} runs", describe::some(names, &sponsors, FEW)),
+        format!(
+            "To raise it on every device, its sponsor {} runs",
+            describe::some(names, &sponsors, MAX_SHOWN)
+        ),
         format!("  meetsync allowance raise {key} {doubled_mb}"),
     ]
     .join("\n  "))

@@ -15,14 +15,14 @@ use meetsync_cli::api::{BundleEnd, VoucherBytes};
 use meetsync_cli::folder::AtPath;
 use serde_json::json;
 
-use super::describe::{self, FEW, count};
+use super::describe::{self, MAX_SHOWN, count};
 use super::facts;
-use super::strays::Importer;
+use super::importing::Importer;
 use super::{Context, consequences};
 use crate::args::Export;
 use crate::failure::{Exit, Failure, Result};
 use crate::input;
-use crate::output::{self, Progress};
+use crate::output::{self, ProgressDisplay};
 
 /// As text, this much makes a QR code that a phone still reads from a screen.
 const TICKET_BYTES: usize = 1500;
@@ -73,9 +73,9 @@ struct Written {
 }
 
 fn write_all(client: &mut Client, end: u64, to: impl Write, path: &Path) -> Result<Written> {
-    let (progress, start) = (Progress::start("Exporting"), client.start_bundle()?);
+    let (progress, start) = (ProgressDisplay::start("Exporting"), client.start_bundle()?);
     let mut writer = bundle::Writer::new(to).at(path)?;
-    // These first, so that even the start of the file brings them.
+    // The urgent revocations come first, so that even a truncated file brings them.
     writer.part(&client.export_urgent(&UrgentChoice::default())?.facts).at(path)?;
     let (mut next, mut facts) = (Some(0), 0);
     while let Some(after) = next {
@@ -109,7 +109,7 @@ fn export_urgent(context: &Context, args: &Export) -> Result<Exit> {
         return Err(Failure::usage("no admin or device is revoked here; name a revoked key with --key"));
     }
     let bytes = bundle::encode(&export.facts).map_err(Failure::System)?;
-    let revoked = describe::some(&context.names(), &export.revoked, FEW);
+    let revoked = describe::some(&context.names(), &export.revoked, MAX_SHOWN);
     let mut summary = format!("This bundle of {} bytes revokes {revoked}.", bytes.len());
     if export.left_out > 0 {
         let left_out = count(export.left_out as u64, "more revocation");
@@ -149,20 +149,20 @@ pub fn import(context: &Context, arguments: &[String], yes: bool) -> Result<Exit
         });
         vouchers.extend(taken?);
     }
-    let Importer { mut client, tally, .. } = importer;
-    let mut text = tally.to_text();
-    if !tally.revoked.is_empty() {
-        let revoked = tally.revoked.iter().copied().collect_vec();
-        text += &format!("Now revoked: {}.", describe::some(&context.names(), &revoked, FEW));
+    let Importer { mut client, summary, .. } = importer;
+    let mut text = summary.to_text();
+    if !summary.revoked.is_empty() {
+        let revoked = summary.revoked.iter().copied().collect_vec();
+        text += &format!("Now revoked: {}.", describe::some(&context.names(), &revoked, MAX_SHOWN));
     }
-    if vouchers.contains(&Voucher::Counted) {
+    if vouchers.contains(&AttestationOutcome::Counted) {
         text = format!(
             "{}\nA trusted device vouches for this bundle, so this one has caught up.",
             text.trim_end()
         );
     }
-    context.output.result(&tally, &text)?;
-    if vouchers.contains(&Voucher::Doubted) {
+    context.output.result(&summary, &text)?;
+    if vouchers.contains(&AttestationOutcome::NotCounted) {
         context.output.advise("The signature at the end of this bundle does not count: its signer is not trusted here, or it was changed.");
     }
     if client.status()?.device.stale.is_some() {
@@ -170,14 +170,14 @@ pub fn import(context: &Context, arguments: &[String], yes: bool) -> Result<Exit
             .output
             .advise("This device is still stale: a bundle can be any age, so only a meeting counts.");
     }
-    Ok(tally.exit())
+    Ok(summary.exit())
 }
 
 /// What became of the signature at the end of a whole bundle.
 #[derive(PartialEq)]
-enum Voucher {
+enum AttestationOutcome {
     Counted,
-    Doubted,
+    NotCounted,
 }
 
 fn import_one(
@@ -185,16 +185,16 @@ fn import_one(
     importer: &mut Importer,
     argument: &str,
     yes: bool,
-) -> Result<Option<Voucher>> {
+) -> Result<Option<AttestationOutcome>> {
     let (source, size) = open(context, argument, yes)?;
-    let progress = Progress::start("Importing");
+    let progress = ProgressDisplay::start("Importing");
     let mut done = 0;
     let mut reader = bundle::Reader::new(source).map_err(|_| not_a_bundle())?;
-    // A device that cannot say so yet, being damaged, is told of that when the first part is added.
+    // A damaged device cannot answer this yet. The error then shows when the first part is added.
     let start = importer.client.start_bundle().ok();
     for part in reader.by_ref() {
         let part = part.map_err(|error| {
-            let stored = count(importer.tally.stored, "new fact");
+            let stored = count(importer.summary.stored, "new fact");
             Failure::Usage(format!("{error}. What came before that point is kept: {stored}"))
         })?;
         importer.add_part(&part, &progress)?;
@@ -202,13 +202,13 @@ fn import_one(
         progress.set(done, size.max(done));
     }
     let (Some(start), Some((contents, voucher)), 0) =
-        (start, reader.voucher(), importer.tally.refused + importer.tally.pending)
+        (start, reader.voucher(), importer.summary.refused + importer.summary.pending)
     else {
         return Ok(None);
     };
     let end = BundleEnd { start, contents, voucher: Some(VoucherBytes(voucher)) };
     let caught_up = importer.client.catch_up_from_bundle(&end)?.caught_up;
-    Ok(Some(if caught_up { Voucher::Counted } else { Voucher::Doubted }))
+    Ok(Some(if caught_up { AttestationOutcome::Counted } else { AttestationOutcome::NotCounted }))
 }
 
 /// The bundle's bytes, and their number if it is known.
@@ -218,7 +218,7 @@ fn open(context: &Context, argument: &str, yes: bool) -> Result<(Box<dyn BufRead
     } else {
         let path = Path::new(argument);
         let (mut source, size) = facts::open(path).at(path)?;
-        // One byte tells, and a pipe may not have more yet.
+        // One byte tells a bundle from a ticket, and a pipe may not have more yet.
         if source.fill_buf().at(path)?.starts_with(&bundle::MAGIC[..1]) {
             return Ok((source, size));
         }

@@ -1,21 +1,21 @@
-//! What a revocation would bring down, in words.
+//! Describes what a revocation would cut off.
 
 use itertools::Itertools;
 use meetsync::Standing;
 use meetsync::fact::Key;
 use meetsync_admin::{Falling, Preview, RosterChange};
 
-use super::describe::{self, FEW, count};
+use super::describe::{self, MAX_SHOWN, count};
 use super::{Context, KeyNames};
 use crate::failure::Result;
-use crate::output::Progress;
+use crate::output::ProgressDisplay;
 
 pub const LET_IT_SPREAD: &str = "Unless it is stolen, wait until that has reached the other devices too. A revocation \
     travels faster, and\na device that hears of it first denies those keys until a meeting brings it the rest.";
 
 pub fn of(context: &Context, key: Key) -> Result<(Preview, String)> {
     let (mut client, names) = (context.client()?, context.names());
-    let _progress = Progress::start("Working out what would fall");
+    let _progress = ProgressDisplay::start("Working out what would fall");
     let (preview, explanation) = (client.preview(key)?, client.explain(key, None)?);
     let mut lines = vec![format!("The key {}", names.full_label(&key))];
     if let Some([above @ .., own]) = explanation.chains.first().map(|chain| &chain.links[..]) {
@@ -54,7 +54,7 @@ pub fn of(context: &Context, key: Key) -> Result<(Preview, String)> {
     Ok((preview, lines.join("\n")))
 }
 
-/// Shows them to a person. Not knowing them is never a reason to hold up a revocation.
+/// Shows the consequences to a person. Failing to work them out never holds up a revocation.
 pub fn show(context: &Context, key: Key) {
     if !context.output.json {
         context.output.advise(&match of(context, key) {
@@ -84,9 +84,15 @@ pub fn effects(names: &KeyNames, preview: &Preview) -> Vec<String> {
         counts => format!("Cut off for good: {at_least}{counts}."),
     }];
     if !keys.is_empty() {
-        let which =
-            if keys.len() > FEW || !preview.exact || *subkeys > 0 { "Among them are" } else { "They are" };
-        lines.push(format!("  {which} {}.", describe::some(names, &keys[..keys.len().min(FEW)], FEW)));
+        let which = if keys.len() > MAX_SHOWN || !preview.exact || *subkeys > 0 {
+            "Among them are"
+        } else {
+            "They are"
+        };
+        lines.push(format!(
+            "  {which} {}.",
+            describe::some(names, &keys[..keys.len().min(MAX_SHOWN)], MAX_SHOWN)
+        ));
     }
     if preview.surviving > 0 {
         lines.push(format!(
@@ -94,8 +100,8 @@ pub fn effects(names: &KeyNames, preview: &Preview) -> Vec<String> {
             count(preview.surviving, "key")
         ));
     }
-    lines.extend(preview.rosters.iter().take(FEW).flat_map(|change| roster_change(names, change)));
-    match preview.teams.checked_sub(FEW as u64) {
+    lines.extend(preview.rosters.iter().take(MAX_SHOWN).flat_map(|change| roster_change(names, change)));
+    match preview.teams.checked_sub(MAX_SHOWN as u64) {
         Some(more @ 1..) => lines.push(format!("Rosters change in {at_least}{}.", count(more, "more team"))),
         _ if preview.teams == 0 && preview.exact => lines.push("No roster changes.".into()),
         _ => {}
@@ -115,6 +121,7 @@ fn roster_change(names: &KeyNames, change: &RosterChange) -> Vec<String> {
     });
     let members =
         [("LETS IN", let_in), ("shuts out", shut_out)].into_iter().filter(|(_, keys)| !keys.is_empty());
-    let members = members.map(|(verb, keys)| format!("  That {verb} {}.", describe::some(names, keys, FEW)));
+    let members =
+        members.map(|(verb, keys)| format!("  That {verb} {}.", describe::some(names, keys, MAX_SHOWN)));
     [format!("Roster of {team}: {goes}{comes}.")].into_iter().chain(members).collect()
 }

@@ -1,4 +1,4 @@
-//! Words for what several commands show.
+//! Text that several commands print.
 
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -15,7 +15,7 @@ use super::{Context, KeyNames};
 use crate::failure::Failure;
 
 /// As many as a person takes in at a glance.
-pub const FEW: usize = 8;
+pub const MAX_SHOWN: usize = 8;
 
 pub fn count(number: u64, noun: &str) -> String {
     format!("{} {noun}{}", HumanCount(number), if number == 1 { "" } else { "s" })
@@ -61,7 +61,8 @@ pub fn agreed(names: &KeyNames, Agreed { witness, age_seconds }: Agreed) -> Stri
     }
 }
 
-/// To follow a key or its fingerprint. A thief can copy a label, so it never stands without those and the scope.
+/// The text that follows a key or its fingerprint. A thief can copy a label, so it is never shown without the
+/// key and the scope.
 pub fn position(role: Role, scope: &Scope, label: Option<&Label>) -> String {
     let labelled = label.map(|label| format!(", labelled {}", self::label(label))).unwrap_or_default();
     format!("{}{labelled}", role.in_words_of(scope))
@@ -138,7 +139,7 @@ pub fn warn_if_new_devices_cannot_meet(context: &Context) {
     }
 }
 
-/// Adds to a refusal to sign the one way past it.
+/// Adds a hint about `--even-if-stale` to a refusal to sign.
 pub fn offer_override(context: &Context, mut error: ClientError) -> Failure {
     if let ClientError::Api(error) = &mut error
         && error.code == ErrorCode::Stale

@@ -124,7 +124,8 @@ fn check(context: &Context, request: &Request, args: &Enroll) -> Result<Option<O
     Ok(Some(OldKey { key: old, standing: explanation.standing, enrolled }))
 }
 
-/// An old key may have been revoked where this device has not heard of it, and a thief would ask in the same way.
+/// Refuses a key that is already known. It may have been revoked where this device has not heard of it, and a
+/// thief would ask in the same way.
 fn check_is_new(context: &Context, args: &Enroll, key: &Key) -> Result<()> {
     let standing = context.client()?.explain(*key, None)?.standing;
     let known = format!("the key {} is {}", context.names().label(key), describe::standing(standing));
@@ -141,7 +142,7 @@ fn check_is_new(context: &Context, args: &Enroll, key: &Key) -> Result<()> {
     }
 }
 
-/// Before anything is signed, since the enrollment cannot be taken back.
+/// Checks the team before anything is signed, since the enrollment cannot be taken back.
 fn check_team(context: &Context, args: &Enroll, request: &Request, old: Option<&OldKey>) -> Result<()> {
     let Some(team) = &args.team else { return Ok(()) };
     if let Some(dispute) = Dispute::of(context, team)? {
@@ -282,7 +283,7 @@ fn offer_successor(
     if !not_carried_over.is_empty() {
         output.advise(&format!(
             "A fallen roster, which a thief may have signed, also listed {}. If they belong, use `meetsync roster add`.",
-            describe::some(&names, &not_carried_over, describe::FEW)
+            describe::some(&names, &not_carried_over, describe::MAX_SHOWN)
         ));
     }
     if !(args.yes || args.team.is_some() || output.ask("Sign that roster?")? == Some(true)) {

@@ -4,7 +4,7 @@ use itertools::Itertools;
 use meetsync::Standing;
 use meetsync_admin::{Chain, Explanation};
 
-use super::describe::{self, FEW};
+use super::describe::{self, MAX_SHOWN};
 use super::{Context, KeyNames};
 use crate::args::Question;
 use crate::failure::{Exit, Result};
@@ -84,7 +84,7 @@ fn next_step(names: &KeyNames, explanation: &Explanation) -> Option<String> {
             let guardians = &own.guardians;
             let mut ways = above.iter().rev().map(|link| names.label(&link.key)).collect_vec();
             if !guardians.keys.is_empty() {
-                let listed = describe::some(names, &guardians.keys, 2 * FEW);
+                let listed = describe::some(names, &guardians.keys, 2 * MAX_SHOWN);
                 ways.push(format!("any {} of its guardians: {listed}", guardians.quorum));
             }
             (!ways.is_empty()).then(|| format!("If it is stolen, it can be revoked by\n  {}", ways.join("\n  ")))

@@ -17,7 +17,7 @@ use serde_json::json;
 
 use super::{Context, KeyNames, describe};
 use crate::failure::{Exit, Result};
-use crate::output::{self, Progress};
+use crate::output::{self, ProgressDisplay};
 
 /// A file of any size is read this much at a time.
 const BATCH_FACTS: usize = 4096;
@@ -25,22 +25,22 @@ const BATCH_FACTS: usize = 4096;
 const MAX_REFUSALS_LISTED: usize = 100;
 
 /// One fact's bytes, or why they could not be read.
-type Entry = std::result::Result<Vec<u8>, FormatError>;
+type RawFact = std::result::Result<Vec<u8>, FormatError>;
 
 #[derive(Default, Serialize)]
-pub struct Tally {
+pub struct AddSummary {
     pub stored: u64,
     already_held: u64,
     pub pending: u64,
     pub refused: u64,
-    refusals: Vec<Refusal>,
+    refusals: Vec<RefusedFact>,
     /// The keys of the revocations that a bundle brought.
     #[serde(skip)]
     pub revoked: BTreeSet<Key>,
 }
 
 #[derive(Serialize)]
-struct Refusal {
+struct RefusedFact {
     /// Counted from 0, over all the input.
     index: u64,
     id: Option<FactId>,
@@ -53,11 +53,11 @@ pub fn add(context: &Context, files: &[PathBuf], hex: &[String]) -> Result<Exit>
     let sources: Vec<_> = files.iter().map(|path| open(path).at(path)).try_collect()?;
     let total_bytes = sources.iter().map(|(_, size)| size).sum();
     let mut client = context.client()?;
-    let mut tally = Tally::default();
-    let progress = Progress::start("Adding");
+    let mut summary = AddSummary::default();
+    let progress = ProgressDisplay::start("Adding");
 
     let not_hex = FormatError::Malformed("it is not hex");
-    tally
+    summary
         .add(&mut client, hex.iter().map(|text| hex::decode(text).map_err(|_| not_hex.clone())).collect())?;
     let mut done_bytes = 0;
     for ((mut source, _), path) in sources.into_iter().zip(files) {
@@ -65,20 +65,20 @@ pub fn add(context: &Context, files: &[PathBuf], hex: &[String]) -> Result<Exit>
             && !batch.is_empty()
         {
             done_bytes += batch.iter().flatten().map(|fact| file::entry_bytes(fact) as u64).sum::<u64>();
-            tally.add(&mut client, batch)?;
+            summary.add(&mut client, batch)?;
             if total_bytes > 0 {
                 progress.set(done_bytes, total_bytes);
             }
-            progress.say(describe::count(tally.total(), "fact"));
+            progress.say(describe::count(summary.total(), "fact"));
         }
     }
     drop(progress);
-    context.output.result(&tally, &tally.to_text())?;
-    Ok(tally.exit())
+    context.output.result(&summary, &summary.to_text())?;
+    Ok(summary.exit())
 }
 
-impl Tally {
-    fn add(&mut self, client: &mut Client, entries: Vec<Entry>) -> Result<()> {
+impl AddSummary {
+    fn add(&mut self, client: &mut Client, entries: Vec<RawFact>) -> Result<()> {
         let mut results = client.add_facts(&entries.iter().flatten().collect_vec())?.into_iter();
         let results = entries.into_iter().map_while(|entry| match entry {
             Ok(_) => results.next(),
@@ -111,7 +111,7 @@ impl Tally {
                 Fate::Pending => self.pending += 1,
                 Fate::Refused { code, message } => {
                     if self.refusals.len() < MAX_REFUSALS_LISTED {
-                        self.refusals.push(Refusal { index: self.total(), id, code, message });
+                        self.refusals.push(RefusedFact { index: self.total(), id, code, message });
                     }
                     self.refused += 1;
                 }
@@ -151,7 +151,7 @@ pub fn open(path: &Path) -> io::Result<(Box<dyn BufRead>, u64)> {
     Ok((Box::new(BufReader::new(file)), size))
 }
 
-fn read_batch(source: &mut impl BufRead) -> io::Result<Vec<Entry>> {
+fn read_batch(source: &mut impl BufRead) -> io::Result<Vec<RawFact>> {
     std::iter::from_fn(|| file::read_entry(source).transpose()).take(BATCH_FACTS).collect()
 }
 

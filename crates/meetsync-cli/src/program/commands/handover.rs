@@ -10,12 +10,12 @@ use meetsync_cli::ClientError;
 use meetsync_cli::api::{ErrorCode, KeySummary, SuccessorConsentRequest};
 use serde_json::json;
 
-use super::describe::{self, FEW, count};
+use super::describe::{self, MAX_SHOWN, count};
 use super::{Context, KeyNames, consequences};
 use crate::args::{Handover, HandoverAccept, HandoverConsent, KeyName};
 use crate::failure::{Exit, Failure, Result};
 use crate::input;
-use crate::output::Progress;
+use crate::output::ProgressDisplay;
 
 const RESCUE_INSTEAD: &str =
     "revoke the leaver and give its devices fresh keys instead: `meetsync rescue` on each, in person";
@@ -74,7 +74,7 @@ fn choose_leaver(context: &Context, named: Option<&KeyName>, successor: Key) -> 
         )),
         _ => Err(Failure::Usage(format!(
             "say with --from which sponsor leaves: {}",
-            describe::some(&context.names(), &sponsors, FEW)
+            describe::some(&context.names(), &sponsors, MAX_SHOWN)
         ))),
     }
 }
@@ -155,7 +155,7 @@ fn listing(names: &KeyNames, plan: &Takeover, keys: &[KeySummary]) -> String {
 fn status(context: &Context, leaver: &KeyName) -> Result<Exit> {
     let (leaver, mut client, names) = (context.key(leaver)?, context.client()?, context.names());
     let progress = {
-        let _progress = Progress::start("Reading all that lies below it");
+        let _progress = ProgressDisplay::start("Reading all that lies below it");
         client.handover_progress(leaver)?
     };
     let HandoverProgress { preview, to_take_over, to_sign_again, own_subkeys } = &progress;

@@ -11,7 +11,7 @@ use meetsync_cli::folder::Names;
 use super::Context;
 
 /// A label is never worth holding up a revocation for.
-const PATIENCE: Duration = Duration::from_secs(5);
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct KeyNames<'a> {
     context: &'a Context,
@@ -49,7 +49,7 @@ impl KeyNames<'_> {
         // Not the context's own client, which would make a store for a device that is only joining.
         let embedded = self.context.embedded.get().map(|embedded| embedded.client());
         let client = embedded.unwrap_or_else(|| Client::new(self.context.folder.path()));
-        let found = client.with_timeout(PATIENCE).summaries(keys).unwrap_or_default();
+        let found = client.with_timeout(LOOKUP_TIMEOUT).summaries(keys).unwrap_or_default();
         let mut captions = self.captions.borrow_mut();
         captions.extend(keys.iter().map(|key| (*key, None)));
         captions.extend(found.into_iter().map(|summary| (summary.key, summary.caption)));

@@ -111,7 +111,7 @@ fn status_text(
         lines.push("The disk is nearly full, so only revocations are taken. Free some space.".into());
     }
     lines.extend(
-        device.mended.iter().map(|damage| format!("The store was damaged ({damage}) and has been mended.")),
+        device.mended.iter().map(|damage| format!("The store was damaged ({damage}) and has been repaired.")),
     );
     lines.extend(notes);
     lines.push(describe::conflicts(names, conflicts, None, true, |_| false));

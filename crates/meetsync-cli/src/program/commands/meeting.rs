@@ -7,11 +7,11 @@ use meetsync::{Outcome, Report, Standing, Status};
 use meetsync_cli::api::Activity;
 use meetsync_cli::{Client, Config};
 
-use super::describe::{self, FEW};
+use super::describe::{self, MAX_SHOWN};
 use super::{Context, KeyNames, with_progress};
 use crate::daemon;
 use crate::failure::{Exit, Result};
-use crate::output::Progress;
+use crate::output::ProgressDisplay;
 
 pub fn serve(
     Context { folder, output, .. }: &Context,
@@ -37,7 +37,7 @@ pub fn meet(context: &Context, address: &str, limit: Option<Duration>) -> Result
     let with_usual_port = |ip: IpAddr| SocketAddr::new(ip, Config::default().listen.port()).to_string();
     let address = &*address.parse().map_or_else(|_| address.to_owned(), with_usual_port);
     let before = if context.output.json { None } else { Some(client.status()?.device) };
-    let show = |progress: &Progress, activity: Activity| {
+    let show = |progress: &ProgressDisplay, activity: Activity| {
         let Some(meeting) = activity.meetings.iter().find(|open| open.dialed && open.address == address)
         else {
             return;
@@ -64,7 +64,7 @@ pub fn meet(context: &Context, address: &str, limit: Option<Duration>) -> Result
     let peer = report.peer.map(|peer| format!("Met {}: ", names.label(&peer))).unwrap_or_default();
     let mut text = format!("{outcome}{reason}.\n{peer}{} in {} ms.", traffic(&report), report.millis);
     if !report.unsettled.is_empty() {
-        let keys = describe::some(&names, &report.unsettled, FEW);
+        let keys = describe::some(&names, &report.unsettled, MAX_SHOWN);
         text += &format!("\nReconciled, except for the subtrees of: {keys}.");
     }
     text.extend(before.as_ref().and_then(|before| revoked_since(&mut client, &names, before)));
@@ -75,12 +75,13 @@ pub fn meet(context: &Context, address: &str, limit: Option<Duration>) -> Result
     Ok(Exit::of(matches!(report.outcome, Outcome::Complete | Outcome::Partial)))
 }
 
-/// Revocations cross first, so the first part of what arrived is enough to look at.
+/// The keys that the meeting revoked. Revocations cross first, so only the first page of new facts is read.
 fn revoked_since(client: &mut Client, names: &KeyNames, before: &Status) -> Option<String> {
     let arrived = client.export(before.cursor).ok()?;
     let keys = arrived.facts.iter().filter_map(|fact| fact.revoked_key()).unique().collect_vec();
     let perhaps_more = if arrived.next.is_some() { ", and perhaps others" } else { "" };
-    (!keys.is_empty()).then(|| format!("\nNow revoked: {}{perhaps_more}.", describe::some(names, &keys, FEW)))
+    (!keys.is_empty())
+        .then(|| format!("\nNow revoked: {}{perhaps_more}.", describe::some(names, &keys, MAX_SHOWN)))
 }
 
 fn next_steps(report: &Report, now: &Status) -> impl Iterator<Item = &'static str> {

@@ -12,6 +12,7 @@ mod enrolling;
 mod explaining;
 mod facts;
 mod handover;
+mod importing;
 mod joining;
 mod key_names;
 mod listing;
@@ -25,7 +26,6 @@ mod revoking;
 mod rosters;
 mod settling;
 mod stores;
-mod strays;
 
 use std::cell::{LazyCell, OnceCell};
 use std::path::PathBuf;
@@ -38,7 +38,7 @@ use meetsync_cli::{Client, DeviceFolder, FolderError};
 use crate::args::{Allowance, Args, Command, Roster};
 use crate::daemon::Embedded;
 use crate::failure::{Exit, Failure, Result};
-use crate::output::{Output, Progress};
+use crate::output::{Output, ProgressDisplay};
 use key_names::KeyNames;
 
 /// How long to wait for another command to finish with the folder, or for a daemon to finish starting.
@@ -53,7 +53,7 @@ pub fn run(args: Args, output: Output) -> Result<Exit> {
             output
                 .advise("No daemon is running, and a device is stale at every start: run `meetsync serve`.");
         }
-        let _progress = Progress::start("Tidying the store");
+        let _progress = ProgressDisplay::start("Tidying the store");
         if let Err(error) = embedded.settle() {
             tracing::warn!(%error, "could not tidy the store");
         }
@@ -158,7 +158,7 @@ impl Context {
             }
         };
         if embedded.is_damaged() {
-            let _progress = Progress::start("Mending the store");
+            let _progress = ProgressDisplay::start("Mending the store");
             embedded.settle()?;
         }
         Ok(embedded.client())
@@ -169,10 +169,10 @@ impl Context {
 fn with_progress<T>(
     what: &'static str,
     client: &mut Client,
-    show: impl Fn(&Progress, Activity) + Send,
+    show: impl Fn(&ProgressDisplay, Activity) + Send,
     request: impl FnOnce(&mut Client) -> T,
 ) -> T {
-    let progress = Progress::start(what);
+    let progress = ProgressDisplay::start(what);
     if !progress.is_shown() {
         return request(client);
     }

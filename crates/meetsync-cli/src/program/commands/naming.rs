@@ -52,7 +52,7 @@ impl Context {
                 "any admin can copy a label, so give the key's digits. `meetsync list devices --search` finds {} \
                  with such a label{}",
                 describe::count(all as u64, "key"),
-                found.iter().take(describe::FEW).map(line).join("")
+                found.iter().take(describe::MAX_SHOWN).map(line).join("")
             ),
         })
     }
@@ -110,7 +110,8 @@ pub fn name(context: &Context, Name { nickname, key, forget }: Name) -> Result<E
     Ok(Exit::Yes)
 }
 
-/// A name never moves in silence, since the next `revoke` by that name would hit another key.
+/// A nickname never moves to another key silently, since the next `revoke` by that name would hit the wrong
+/// one.
 pub fn refuse_if_taken(names: &Names, name: &Nickname, key: Key) -> Result<()> {
     match names.0.get(name).filter(|other| **other != key) {
         Some(other) => Err(Failure::Usage(format!(

@@ -8,7 +8,7 @@ use meetsync::fact::Key;
 use meetsync_cli::api::{Agreed, Coverage, Reach};
 
 use super::KeyNames;
-use super::describe::FEW;
+use super::describe::MAX_SHOWN;
 
 /// A whole team, as a rule.
 const KEYS_LISTED: usize = 20;
@@ -21,11 +21,12 @@ pub fn coverage(names: &KeyNames, Coverage { all_teams, teams, more_teams }: &Co
     if let Some(agreed) = all_teams {
         return format!("all, {}", age(*agreed));
     }
-    let lines = teams.iter().take(FEW).map(|team| match team.agreed {
+    let lines = teams.iter().take(MAX_SHOWN).map(|team| match team.agreed {
         Some(agreed) => format!("{}: yes, {}", team.team, age(agreed)),
         None => format!("{}: no", team.team),
     });
-    let more = (*more_teams || teams.len() > FEW).then(|| "for any other, ask `meetsync roster show`".into());
+    let more =
+        (*more_teams || teams.len() > MAX_SHOWN).then(|| "for any other, ask `meetsync roster show`".into());
     let text = lines.chain(more).join("\n           ");
     if text.is_empty() { "none is known".into() } else { text }
 }

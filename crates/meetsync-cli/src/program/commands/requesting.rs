@@ -141,7 +141,8 @@ fn tell_of_new_key(context: &Context, old: Key) {
     context.output.advise(&format!("This device has a new key in place of {old:.8}, and keeps its facts."));
 }
 
-/// Those on the command line, or else those that the invitation proposes, if their ward agrees.
+/// The guardians on the command line, or else those that the invitation proposes, if the device's owner
+/// agrees.
 fn choose_guardians(context: &Context, args: &Join, invitation: &Invitation) -> Result<Guardians> {
     if !args.guardians.keys.is_empty() {
         return joining::resolve(context, &args.guardians);

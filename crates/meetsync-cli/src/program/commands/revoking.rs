@@ -96,7 +96,7 @@ fn petition(context: &Context, plan: RevocationPlan, signed: &[Key], carry: &Car
     Ok(Exit::No)
 }
 
-/// Turns "you may not" into whom to go to.
+/// Adds to a "not entitled" error the keys that may revoke this one.
 fn say_who_may(context: &Context, key: Key, mut error: ClientError) -> Failure {
     if let ClientError::Api(error) = &mut error
         && error.code == ErrorCode::NotEntitled

@@ -56,7 +56,7 @@ fn listing(context: &Context, roster: Option<&InForce>, TeamView { team, members
 }
 
 #[derive(Serialize)]
-struct Signed {
+struct SignedRoster {
     #[serde(flatten)]
     roster: FactView,
     /// Only if it settles a conflict.
@@ -83,7 +83,7 @@ pub fn sign(
     let brought_back = dispute.map(|dispute| dispute.brought_back(&members));
     let roster = signed(context, &RosterRequest { team: team.clone(), version, members, even_if_stale })?;
     let text = format!("Signed: {}\nThe roster is the fact {}", describe::body(&roster.body), roster.id);
-    context.output.result(&Signed { roster, brought_back }, &text)?;
+    context.output.result(&SignedRoster { roster, brought_back }, &text)?;
     Ok(Exit::Yes)
 }
 

@@ -1,5 +1,5 @@
-//! Settling a roster conflict. None of its lists is in force, so a roster that builds on the one in force
-//! would undo their changes. The admin is shown those first.
+//! Settling a roster conflict. None of the conflicting lists is in force, so a new roster that builds on the
+//! one in force would undo their changes. The admin is shown those changes first.
 
 use std::collections::BTreeSet;
 
@@ -14,22 +14,22 @@ use crate::failure::{Failure, Result};
 /// More versions in conflict than this are a thief's work, and too many to read.
 const MAX_VERSIONS: usize = 8;
 
-type Members = BTreeSet<Key>;
+type MemberSet = BTreeSet<Key>;
 
 /// A team's unsettled conflicts, and the roster in force below them.
 pub struct Dispute {
     team: Scope,
     in_force: Option<InForce>,
     /// Lowest version first. There are at least two.
-    lists: Vec<List>,
+    lists: Vec<ConflictingList>,
     /// Whether lower versions are in conflict too.
     is_partial: bool,
 }
 
-struct List {
+struct ConflictingList {
     version: u64,
     signer: Key,
-    members: Members,
+    members: MemberSet,
 }
 
 impl Dispute {
@@ -47,7 +47,11 @@ impl Dispute {
             for document in &conflict.documents {
                 if let Some(Body::Roster(roster)) = client.fact(document.id)?.map(|fact| fact.body) {
                     let members = roster.members.into_iter().collect();
-                    lists.push(List { version: conflict.version, signer: document.signer, members });
+                    lists.push(ConflictingList {
+                        version: conflict.version,
+                        signer: document.signer,
+                        members,
+                    });
                 }
             }
         }
@@ -65,8 +69,9 @@ impl Dispute {
 
     /// Those of `members` whom one of the lists dropped: it lacks them, though a lower version had them.
     pub fn brought_back(&self, members: &[Key]) -> Vec<Key> {
-        let was_dropped_by = |list: &List, key: &Key| {
-            let in_lower = |lower: &List| lower.version < list.version && lower.members.contains(key);
+        let was_dropped_by = |list: &ConflictingList, key: &Key| {
+            let in_lower =
+                |lower: &ConflictingList| lower.version < list.version && lower.members.contains(key);
             !list.members.contains(key)
                 && (self.in_force.iter().any(|roster| roster.lists(key)) || self.lists.iter().any(in_lower))
         };
@@ -87,7 +92,7 @@ impl Dispute {
         ))
     }
 
-    /// For a command whose main work is another, and whose `--yes` is therefore not about this.
+    /// The error for a command such as `enroll`, whose `--yes` must not also settle a conflict.
     pub fn refusal(&self) -> Failure {
         Failure::Usage(format!(
             "the roster of {0} is in conflict. Settle that first: `meetsync roster add {0} KEY` and \
@@ -98,7 +103,7 @@ impl Dispute {
 
     fn account(&self, names: &KeyNames, members: &[Key]) -> String {
         let all = |keys: Vec<Key>| describe::some(names, &keys, usize::MAX);
-        let base: Members = self.in_force.iter().flat_map(|roster| roster.members.clone()).collect();
+        let base: MemberSet = self.in_force.iter().flat_map(|roster| roster.members.clone()).collect();
         let mut lines = vec![match &self.in_force {
             Some(InForce { version, .. }) => {
                 format!(
@@ -108,7 +113,7 @@ impl Dispute {
             }
             None => format!("The roster of {} is in conflict, and no version is in force:", self.team),
         }];
-        for List { version, signer, members } in &self.lists {
+        for ConflictingList { version, signer, members } in &self.lists {
             let changes = [("adds", members - &base), ("drops", &base - members)];
             let changes = changes.into_iter().filter(|(_, keys)| !keys.is_empty());
             let changes =
@@ -123,7 +128,7 @@ impl Dispute {
             keys if keys.is_empty() => "The new roster brings nobody back whom these lists dropped.".into(),
             keys => format!("The new roster BRINGS BACK {}, dropped above.", all(keys)),
         });
-        let listed: Members = self.lists.iter().flat_map(|list| &list.members).copied().collect();
+        let listed: MemberSet = self.lists.iter().flat_map(|list| &list.members).copied().collect();
         let left_out = Vec::from_iter(&listed - &members.iter().copied().collect());
         if !left_out.is_empty() {
             lines.push(format!("It leaves out {}, on at least one of these lists.", all(left_out)));

@@ -19,7 +19,7 @@ use serde_json::json;
 
 use super::{Context, describe, with_progress};
 use crate::failure::{Exit, Failure, Result};
-use crate::output::Progress;
+use crate::output::ProgressDisplay;
 
 /// Where a store is built before it replaces the old one.
 const NEW_STORE: &str = "store.new";
@@ -70,7 +70,7 @@ fn build(context: &Context, snapshot: &Path, provenance: Provenance, path: &Path
         (context.folder.identity()?, context.folder.config_despite_mistakes().settings());
     // The device's pending facts were acknowledged, so those of the snapshot must not keep them out.
     let uncapped = Settings { max_pending_facts: usize::MAX, ..settings.clone() };
-    let old = context.folder.open_device(uncapped.clone(), &mut Progress::of_conversion())?;
+    let old = context.folder.open_device(uncapped.clone(), &mut ProgressDisplay::of_conversion())?;
     while old.maintain()? {}
 
     let source = Arc::new(Folder::read_only(snapshot).at(snapshot)?);
@@ -87,7 +87,7 @@ fn build(context: &Context, snapshot: &Path, provenance: Provenance, path: &Path
             "the snapshot is signed by {signer}, which is no longer trusted; take one from another device"
         )));
     }
-    let progress = Progress::start("Provisioning");
+    let progress = ProgressDisplay::start("Provisioning");
     // It needs no second disk: the old store has all that the second copy does, and is copied below.
     let platform = Platform::on(Arc::new(Folder::lock(path).at(path)?));
     meetsync::provision(&platform, source, provenance, &settings, &mut |done, total| {
@@ -170,7 +170,7 @@ pub fn compact(context: &Context, yes: bool) -> Result<Exit> {
         );
         context.output.confirm("Compact the store? It cannot be undone.")?;
     }
-    let show = |progress: &Progress, activity: Activity| {
+    let show = |progress: &ProgressDisplay, activity: Activity| {
         activity.compaction.inspect(|compaction| progress.set(compaction.done, compaction.total));
     };
     let done = with_progress("Compacting", &mut client, show, |client| client.compact())?;
@@ -187,7 +187,7 @@ pub fn compact(context: &Context, yes: bool) -> Result<Exit> {
 }
 
 pub fn audit(context: &Context) -> Result<Exit> {
-    let show = |progress: &Progress, activity: Activity| {
+    let show = |progress: &ProgressDisplay, activity: Activity| {
         if let Some(audit) = activity.audit {
             progress.set(audit.done, audit.total);
             progress

@@ -1,4 +1,5 @@
-//! Who the keys are. Labels have no index: a fleet has few enough admins and devices to read them all.
+//! Looks up the roles, scopes and labels of keys. Labels have no index: a fleet has few enough admins and
+//! devices to read them all.
 
 use itertools::Itertools;
 use meetsync::fact::{Enrollment, Key, Scope};

@@ -1,5 +1,5 @@
-//! The daemon inside a command, for when none runs. It serves the same routes over socket pairs, so a
-//! command has one way of doing its work, and nobody else can reach it.
+//! A daemon inside a command, for when none is running. It serves the same routes over socket pairs, so a
+//! command works the same way in both cases, and no other process can reach it.
 
 use std::io;
 use std::os::unix::net::UnixStream;

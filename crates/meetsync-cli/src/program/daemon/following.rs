@@ -1,4 +1,4 @@
-//! Following a handover above this device: it signs its enrollments and rosters again under its new chain.
+//! Follows a handover above this device, by signing its enrollments and rosters again under its new chain.
 
 use std::sync::Arc;
 use std::time::Duration;

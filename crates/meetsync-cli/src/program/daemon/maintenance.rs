@@ -1,4 +1,4 @@
-//! Sealing, merging and repair, on threads that exist only while there is such work.
+//! Runs the store's flushes, merges and repairs, on threads that exist only while there is such work.
 
 use std::error::Error;
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Node;
 
-/// Enough that a long merge holds up neither sealing nor the small merges.
+/// Enough that a long merge holds up neither flushes nor the small merges.
 const MAX_THREADS: usize = 3;
 /// Nothing announces that a full disk has room again, so failed work is tried again on a timer.
 const RETRY_AFTER: Duration = Duration::from_secs(10);
@@ -53,7 +53,8 @@ pub fn work(node: &Node) -> Result<(), meetsync::Error> {
     Ok(())
 }
 
-/// A store that could not be checked against the second copy answers nothing, so that is too urgent for the timer.
+/// A store that could not be checked against the second copy answers nothing, so that check is retried at
+/// once instead of on the timer.
 pub fn retry_if_unusable(node: &Node) -> Result<(), meetsync::Error> {
     while matches!(node.device.inspect(), Err(meetsync::Error::Disk(DiskError::Io(_))))
         && node.device.maintain()?

@@ -1,7 +1,8 @@
-//! Giving memory back once work is done.
+//! Returns freed memory to the system once work is done.
 //!
 //! glibc keeps what each thread has freed, in case it is wanted again. After a long catch-up or an audit that
-//! is tens of megabytes, held by a device that then sleeps for hours. Other allocators need no telling.
+//! is tens of megabytes, held by a device that then sleeps for hours. Other allocators return it by
+//! themselves.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,19 +10,19 @@ use std::time::Duration;
 use super::Node;
 
 /// Long enough that a burst of work is trimmed once, and seldom while it lasts.
-const QUIET: Duration = Duration::from_secs(2);
+const IDLE_DELAY: Duration = Duration::from_secs(2);
 /// An idle device aims to stay within 16 MiB.
 const MAX_IDLE_BYTES: usize = 14 << 20;
 
 /// To be called before any thread is started.
-pub fn keep_little() {
-    allocator::keep_little();
+pub fn limit_retention() {
+    allocator::limit_retention();
 }
 
-pub async fn release_when_quiet(node: Arc<Node>) {
+pub async fn release_when_idle(node: Arc<Node>) {
     loop {
         node.worked.notified().await;
-        while tokio::time::timeout(QUIET, node.worked.notified()).await.is_ok() {}
+        while tokio::time::timeout(IDLE_DELAY, node.worked.notified()).await.is_ok() {}
         allocator::release();
         // What was kept while many meetings came and went lies scattered over pages that are otherwise free.
         if private_bytes().is_some_and(|bytes| bytes > MAX_IDLE_BYTES) {
@@ -48,7 +49,7 @@ mod allocator {
     const MAX_HEAPS: i32 = 2;
 
     /// [`release`] does not reach the free end of a thread's heap, which by default may grow to 64 MiB.
-    pub fn keep_little() {
+    pub fn limit_retention() {
         // SAFETY: it takes no pointers, and takes the allocator's own lock.
         unsafe { libc::mallopt(libc::M_TRIM_THRESHOLD, 128 << 10) };
         // SAFETY: the same.
@@ -63,7 +64,7 @@ mod allocator {
 
 #[cfg(not(all(target_os = "linux", target_env = "gnu")))]
 mod allocator {
-    pub fn keep_little() {}
+    pub fn limit_retention() {}
 
     pub fn release() {}
 }

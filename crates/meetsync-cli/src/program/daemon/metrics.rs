@@ -20,16 +20,16 @@ use super::{Node, maintenance};
 
 /// What is counted as it happens. The rest is read off the device at each scrape.
 pub struct Metrics {
-    meetings: Family<Meeting, Counter>,
+    meetings: Family<MeetingLabels, Counter>,
     meeting_seconds: Histogram,
     unproved_calls: Counter,
     facts: Family<Direction, Counter>,
     bytes: Family<Direction, Counter>,
-    request_seconds: Family<Answer, Histogram, fn() -> Histogram>,
+    request_seconds: Family<RequestLabels, Histogram, fn() -> Histogram>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
-struct Meeting {
+struct MeetingLabels {
     side: &'static str,
     outcome: &'static str,
 }
@@ -40,7 +40,7 @@ struct Direction {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
-struct Answer {
+struct RequestLabels {
     route: String,
     status: u16,
 }
@@ -69,7 +69,7 @@ impl Metrics {
             Outcome::Cut => "cut",
             Outcome::Refused => "refused",
         };
-        self.meetings.get_or_create(&Meeting { side, outcome }).inc();
+        self.meetings.get_or_create(&MeetingLabels { side, outcome }).inc();
         self.meeting_seconds.observe(report.millis as f64 / 1e3);
         for (direction, facts, bytes) in [
             ("received", report.facts_received, report.bytes_received),
@@ -101,24 +101,24 @@ impl Metrics {
     }
 }
 
-type Reading = (&'static str, &'static str, u64);
+type GaugeValue = (&'static str, &'static str, u64);
 
-/// A damaged store is when metrics are wanted most, so it only leaves some out.
-fn gauges(node: &Node) -> Result<Vec<Reading>, ApiError> {
+/// Metrics are wanted most when the store is damaged, so damage only leaves some of them out.
+fn gauges(node: &Node) -> Result<Vec<GaugeValue>, ApiError> {
     let stored = match store_gauges(node) {
         Err(meetsync::Error::Disk(DiskError::Damaged(_))) => Vec::new(),
         stored => stored?,
     };
     let always = vec![
-        ("damaged", "1 while the store waits to be mended", stored.is_empty().into()),
-        ("maintaining", "1 during sealing, merging or repair", maintenance::is_under_way(node).into()),
+        ("damaged", "1 while the store waits to be repaired", stored.is_empty().into()),
+        ("maintaining", "1 during a flush, a merge or a repair", maintenance::is_under_way(node).into()),
         ("open_meetings", "Meetings under way", node.meetings.open().len() as u64),
         ("peers", "Addresses that the device dials by itself", node.peers.describe().peers.len() as u64),
     ];
     Ok([always, stored].concat())
 }
 
-fn store_gauges(node: &Node) -> Result<Vec<Reading>, meetsync::Error> {
+fn store_gauges(node: &Node) -> Result<Vec<GaugeValue>, meetsync::Error> {
     let status = node.device.status()?;
     let conflicts = node.device.inspect()?.unsettled_conflicts(None, None, api::MAX_CONFLICTS)?.conflicts;
     let near = status.allowances.len();
@@ -143,7 +143,7 @@ pub async fn time_request(
 ) -> Response {
     let start = Instant::now();
     let response = next.run(request).await;
-    let answer = Answer { route: route.as_str().to_owned(), status: response.status().as_u16() };
+    let answer = RequestLabels { route: route.as_str().to_owned(), status: response.status().as_u16() };
     node.metrics.request_seconds.get_or_create(&answer).observe(start.elapsed().as_secs_f64());
     response
 }

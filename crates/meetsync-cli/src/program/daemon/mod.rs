@@ -1,8 +1,9 @@
-//! The running device.
+//! The daemon: a running device.
 //!
-//! One thread runs the local API and accepts peers. Calls into the library block, so they go to a pool that
-//! is empty when idle, and each meeting has a thread of its own. Nothing ticks unless the device is
-//! set to meet [`peers`] by itself: otherwise it sleeps in a single system call, for an hour at a time.
+//! One thread runs the local API and accepts peers. Calls into the library block, so they go to a thread pool
+//! that is empty when idle, and each meeting has a thread of its own. There are no periodic timers unless the
+//! device is set to meet [`peers`] by itself. Otherwise it sleeps in a single system call, for an hour at a
+//! time.
 
 mod console;
 mod directory;
@@ -47,7 +48,7 @@ pub fn serve(
     bluetooth: bool,
     on_ready: impl FnOnce(Ready),
 ) -> Result<()> {
-    memory::keep_little();
+    memory::limit_retention();
     let mut node = Node::open(folder, folder.config()?)?;
     let runtime = runtime()?;
     let result = runtime.block_on(async {
@@ -89,7 +90,7 @@ async fn run(
     kiss::start(node.clone());
     tokio::spawn(maintenance::run(node.clone()));
     tokio::spawn(following::run(node.clone()));
-    tokio::spawn(memory::release_when_quiet(node.clone()));
+    tokio::spawn(memory::release_when_idle(node.clone()));
     let accepting = tokio::spawn(meetings::accept(node.clone(), peers));
     let dialing = tokio::spawn(peers::run(node.clone(), bluetooth));
     let api = axum::serve(clients, routes::router(node.clone())).with_graceful_shutdown(node.stopped());

@@ -50,7 +50,7 @@ impl Node {
         let lock = folder.lock()?;
         let Identity { signer, charter, chain, members_secret } = folder.identity()?;
         let credentials = Credentials { charter, chain, members_secret };
-        let device = folder.open_device(config.settings(), &mut output::Progress::of_conversion())?;
+        let device = folder.open_device(config.settings(), &mut output::ProgressDisplay::of_conversion())?;
 
         let changes = watch::Sender::new(());
         let announcer = changes.clone();

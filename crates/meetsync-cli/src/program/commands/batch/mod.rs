@@ -12,12 +12,12 @@ use meetsync_cli::api::{EnrollRequest, RosterRequest};
 use meetsync_cli::folder::AtPath;
 use serde_json::json;
 
-use super::describe::{self, FEW};
+use super::describe::{self, MAX_SHOWN};
 use super::{Context, rosters};
 use crate::args::Batch;
 use crate::failure::{Exit, Failure, Result};
-use crate::output::Progress;
-use plan::{Entry, LeftOut, NextRoster, Plan};
+use crate::output::ProgressDisplay;
+use plan::{LeftOut, NextRoster, Plan, PlannedEnrollment};
 
 const ENROLLMENTS_PER_COMMIT: usize = 500;
 
@@ -55,7 +55,7 @@ pub fn enroll_all(context: &Context, args: &Batch) -> Result<Exit> {
     if let Some(folder) = args.welcomes.as_ref().filter(|_| !args.dry_run) {
         write_welcomes(context, &plan, folder)?;
     }
-    let listed = |entries: &[Entry]| {
+    let listed = |entries: &[PlannedEnrollment]| {
         Vec::from_iter(
             entries.iter().map(|one| json!({ "request": one.row.request, "key": one.consent.key })),
         )
@@ -83,10 +83,10 @@ pub fn enroll_all(context: &Context, args: &Batch) -> Result<Exit> {
     Ok(Exit::of(plan.left_out.is_empty()))
 }
 
-/// The rosters come first. One that lists a key not yet enrolled grants nothing, and so a run that was cut short
-/// is finished by enrolling the keys that are still unknown. No run need guess why an enrolled key is in no roster.
+/// The rosters are signed first. Listing a key that is not enrolled yet grants nothing, so an interrupted run
+/// is finished simply by enrolling the keys that are still unknown.
 fn sign(context: &Context, plan: &Plan, even_if_stale: bool) -> Result<()> {
-    let (mut client, progress) = (context.client()?, Progress::start("Signing the rosters"));
+    let (mut client, progress) = (context.client()?, ProgressDisplay::start("Signing the rosters"));
     for (done, NextRoster { team, follows, members, .. }) in plan.rosters.iter().enumerate() {
         progress.set(done as u64, plan.rosters.len() as u64);
         let now = client.team(team)?;
@@ -103,10 +103,10 @@ fn sign(context: &Context, plan: &Plan, even_if_stale: bool) -> Result<()> {
     }
     drop(progress);
 
-    let progress = Progress::start("Enrolling");
+    let progress = ProgressDisplay::start("Enrolling");
     for (done, entries) in plan.new.chunks(ENROLLMENTS_PER_COMMIT).enumerate() {
         progress.set((done * ENROLLMENTS_PER_COMMIT) as u64, plan.new.len() as u64);
-        let request = |Entry { row, consent, label }: &Entry| EnrollRequest {
+        let request = |PlannedEnrollment { row, consent, label }: &PlannedEnrollment| EnrollRequest {
             consent: consent.clone(),
             role: row.role,
             scope: row.scope.clone(),
@@ -122,7 +122,7 @@ fn sign(context: &Context, plan: &Plan, even_if_stale: bool) -> Result<()> {
 
 fn write_welcomes(context: &Context, plan: &Plan, folder: &Path) -> Result<()> {
     fs::create_dir_all(folder).at(folder)?;
-    let (mut client, progress) = (context.client()?, Progress::start("Writing the welcomes"));
+    let (mut client, progress) = (context.client()?, ProgressDisplay::start("Writing the welcomes"));
     for (done, entry) in plan.new.iter().chain(&plan.done).enumerate() {
         progress.set(done as u64, (plan.new.len() + plan.done.len()) as u64);
         // The name is that of a file in the folder of requests, so it leads nowhere else.
@@ -179,8 +179,8 @@ fn count(number: usize, noun: &str) -> String {
 
 /// The first few. A file's name can hold anything, so they are escaped.
 fn some(names: &[String]) -> String {
-    let first = names.iter().take(FEW).map(|name| name.escape_debug()).join(", ");
-    match names.len().saturating_sub(FEW) {
+    let first = names.iter().take(MAX_SHOWN).map(|name| name.escape_debug()).join(", ");
+    match names.len().saturating_sub(MAX_SHOWN) {
         0 => first,
         more => format!("{first} and {more} more"),
     }

@@ -16,20 +16,20 @@ use super::sheet::{self, Row};
 use crate::commands::{Context, describe};
 use crate::failure::{Failure, Result};
 use crate::input::{self, LabelledRequest};
-use crate::output::Progress;
+use crate::output::ProgressDisplay;
 
 #[derive(Default)]
 pub struct Plan {
-    pub new: Vec<Entry>,
+    pub new: Vec<PlannedEnrollment>,
     /// Enrolled by an earlier run.
-    pub done: Vec<Entry>,
+    pub done: Vec<PlannedEnrollment>,
     pub left_out: Vec<LeftOut>,
     /// The files that no row names. They are never enrolled.
     pub unlisted: Vec<String>,
     pub rosters: Vec<NextRoster>,
 }
 
-pub struct Entry {
+pub struct PlannedEnrollment {
     pub row: Row,
     pub consent: Consent,
     /// The row's, or else the one in the request.
@@ -80,7 +80,7 @@ impl Plan {
         rows: Vec<Row>,
         network: NetworkId,
         own: Key,
-    ) -> Result<Vec<Entry>> {
+    ) -> Result<Vec<PlannedEnrollment>> {
         let files: Vec<PathBuf> = fs::read_dir(folder)
             .and_then(|files| files.map_ok(|file| file.path()).try_collect())
             .at(folder)?;
@@ -93,7 +93,7 @@ impl Plan {
         let (by_name, mut unlisted) = (by_name.into_group_map(), BTreeSet::from_iter(&files));
 
         let (progress, total, mut entries) =
-            (Progress::start("Reading the requests"), rows.len(), Vec::new());
+            (ProgressDisplay::start("Reading the requests"), rows.len(), Vec::new());
         for (done, row) in rows.into_iter().enumerate() {
             progress.set(done as u64, total as u64);
             let paths = by_name.get(&row.request).map_or(&[][..], Vec::as_slice);
@@ -105,7 +105,11 @@ impl Plan {
             };
             match read {
                 Ok(LabelledRequest { request, label }) => {
-                    entries.push(Entry { consent: request.consent, label: row.label.clone().or(label), row });
+                    entries.push(PlannedEnrollment {
+                        consent: request.consent,
+                        label: row.label.clone().or(label),
+                        row,
+                    });
                 }
                 Err(why) => self.leave_out(&row, why.to_string()),
             }
@@ -163,7 +167,7 @@ fn check_reach(context: &Context, own: Key, rows: &[Row]) -> Result<()> {
     sheet::refuse(&rows.iter().filter_map(mistake).collect_vec())
 }
 
-fn teams_of(context: &Context, entries: &[Entry]) -> Result<HashMap<Scope, TeamView>> {
+fn teams_of(context: &Context, entries: &[PlannedEnrollment]) -> Result<HashMap<Scope, TeamView>> {
     let mut client = context.client()?;
     let teams = entries.iter().filter_map(|entry| entry.row.team.as_ref()).unique();
     teams.map(|team| Ok((team.clone(), client.team(team)?))).collect()
@@ -171,8 +175,13 @@ fn teams_of(context: &Context, entries: &[Entry]) -> Result<HashMap<Scope, TeamV
 
 /// How a key that is known already differs from its row. A batch never changes such a key, so running it again
 /// cannot undo what an admin has done since.
-fn differs(entry: &Entry, known: &KeySummary, own: Key, teams: &HashMap<Scope, TeamView>) -> Option<String> {
-    let Entry { row, label, .. } = entry;
+fn differs(
+    entry: &PlannedEnrollment,
+    known: &KeySummary,
+    own: Key,
+    teams: &HashMap<Scope, TeamView>,
+) -> Option<String> {
+    let PlannedEnrollment { row, label, .. } = entry;
     let lists_it =
         |team: &&Scope| teams[*team].roster.as_ref().is_some_and(|roster| roster.lists(&known.key));
     if known.standing != Standing::Trusted {
@@ -189,7 +198,7 @@ fn differs(entry: &Entry, known: &KeySummary, own: Key, teams: &HashMap<Scope, T
     }
 }
 
-fn next_rosters(new: &[Entry], teams: &HashMap<Scope, TeamView>) -> Result<Vec<NextRoster>> {
+fn next_rosters(new: &[PlannedEnrollment], teams: &HashMap<Scope, TeamView>) -> Result<Vec<NextRoster>> {
     let joining = new.iter().filter_map(|entry| Some((entry.row.team.as_ref()?, entry))).into_group_map();
     let (mut rosters, mut mistakes) = (Vec::new(), Vec::new());
     for (team, entries) in BTreeMap::from_iter(joining) {

@@ -82,7 +82,7 @@ pub fn refuse(mistakes: &[(usize, String)]) -> Result<()> {
         mistakes.iter().take(MISTAKES_SHOWN).map(|(row, why)| format!("\n  row {row}: {why}")).join("");
     let all = super::count(mistakes.len(), "mistake");
     Err(Failure::Usage(format!(
-        "nothing was signed, since the sheet has {all}; mend it, and run this again{lines}"
+        "nothing was signed, since the sheet has {all}; correct it, and run this again{lines}"
     )))
 }
 

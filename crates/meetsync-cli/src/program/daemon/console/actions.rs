@@ -18,7 +18,7 @@ use meetsync_cli::api::{self, ErrorCode};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::door::Door;
+use super::endpoint::Endpoint;
 use super::{local_addresses, restart, tickets};
 use crate::daemon::Node;
 use crate::daemon::routes::plumbing::{Json, Reply, blocking, respond};
@@ -44,13 +44,13 @@ struct PhoneRequest {
     address: Ipv4Addr,
 }
 
-/// No link can make one that outlasts it, and a phone cannot let in another.
+/// The new link expires no later than the one that asked for it, and a phone cannot let in another phone.
 async fn open_for_phone(
     State(node): State<Arc<Node>>,
-    Extension(door): Extension<Arc<Door>>,
+    Extension(endpoint): Extension<Arc<Endpoint>>,
     Json(PhoneRequest { address }): Json<PhoneRequest>,
 ) -> Reply {
-    let terms = door.terms.lock().clone();
+    let terms = endpoint.terms.lock().clone();
     if terms.certificate.is_some() {
         return Err(ErrorCode::Forbidden.because("only the device itself can let a phone in").into());
     }
@@ -130,12 +130,12 @@ impl Action {
 /// Responds with what the command prints with `--json`.
 async fn run(
     State(node): State<Arc<Node>>,
-    Extension(door): Extension<Arc<Door>>,
+    Extension(endpoint): Extension<Arc<Endpoint>>,
     Json(action): Json<Action>,
 ) -> Reply {
     let printed = blocking(node, move |node| {
         let printed = match action {
-            Action::Rescue { .. } => node.console.keeping(&door, || execute(node, action)),
+            Action::Rescue { .. } => node.console.keeping(&endpoint, || execute(node, action)),
             _ => execute(node, action),
         };
         printed.map_err(|error| ErrorCode::Failed.because(format!("the command could not be run: {error}")))
@@ -147,7 +147,7 @@ async fn run(
 
 fn execute(node: &Node, action: Action) -> io::Result<Value> {
     let (arguments, input) = action.command();
-    // As a restart finds the program: after an upgrade, the file of this process is gone.
+    // Find the program by name, as a restart does: after an upgrade, this process's own file is gone.
     let mut child = Command::new(std::env::args_os().next().unwrap_or_default())
         .args(["--json", "--dir"])
         .arg(node.folder.path())

@@ -1,5 +1,5 @@
-//! Who may ask the console what. Unlike the API's socket, its port is open to every user of the machine,
-//! to every web page that one of them visits, and for a phone, to everyone on the hotspot.
+//! Access control for the console. Unlike the API's socket, its port is open to every user of the machine, to
+//! every web page that one of them visits, and for a phone, to everyone on the hotspot.
 
 use std::net::SocketAddr;
 
@@ -72,7 +72,8 @@ impl Gate {
         })
     }
 
-    /// A browser sends a fragment to nobody. A cookie would go to every other port of the address.
+    /// The secret goes in the URL's fragment, which a browser never sends. A cookie would be sent to every
+    /// other port of the address.
     pub fn link(&self) -> String {
         match &self.code {
             Some(code) => format!("{}/#code={code}", self.origin),
@@ -80,7 +81,8 @@ impl Gate {
         }
     }
 
-    /// For every request. `Host` gives away a page that has pointed its own name at this address.
+    /// Run for every request. Checking `Host` stops DNS rebinding, where a page points its own name at this
+    /// address.
     pub fn check_origin(&self, headers: &HeaderMap) -> Result<(), ApiError> {
         let is_own_host = headers.get(header::HOST).is_some_and(|host| *host == self.host);
         let is_own_origin = headers.get(header::ORIGIN).is_none_or(|origin| *origin == self.origin);
@@ -95,8 +97,8 @@ impl Gate {
         require(bears(headers, &self.token), WRONG_SECRET)
     }
 
-    /// Gives the token for the code, or `None` if the code has been used. Then one of the two who had it is a
-    /// stranger, and nothing says which, so the token is void too.
+    /// Trades the code for the token. If the code has been used already, one of the two users is a stranger
+    /// and nothing says which, so this voids the token and returns `None`.
     pub fn trade_code(&mut self, headers: &HeaderMap) -> Result<Option<String>, ApiError> {
         require(self.code.as_ref().is_some_and(|code| bears(headers, code)), WRONG_SECRET)?;
         if std::mem::replace(&mut self.is_code_used, true) {

@@ -1,10 +1,10 @@
-//! The console: a page for a browser, and the part of the API that it needs.
+//! The console: a web page, and the part of the API that it needs.
 //!
-//! It has two doors, one for this machine and one for a phone. Each has no port until it is asked for, and loses it
-//! again when its time is up.
+//! It has two endpoints, one for this machine and one for a phone. Each opens a port only when it is asked
+//! for, and closes it when its time is up.
 
 mod actions;
-mod door;
+mod endpoint;
 mod files;
 mod gate;
 mod phone;
@@ -20,22 +20,22 @@ use meetsync_cli::api::{ApiError, ConsoleLink, ErrorCode};
 use parking_lot::Mutex;
 
 use super::Node;
-use door::{Door, Task, Terms};
+use endpoint::{AbortOnDrop, Endpoint, EndpointState};
 use gate::Gate;
 use phone::Certificate;
 pub use phone::local_addresses;
 
 #[derive(Default)]
 pub struct Console {
-    local: Mutex<Option<Task>>,
-    phone: Mutex<Option<Task>>,
-    /// The door through which a rescue was asked for, while that runs.
+    local: Mutex<Option<AbortOnDrop>>,
+    phone: Mutex<Option<AbortOnDrop>>,
+    /// The endpoint through which a rescue was asked for, while that rescue runs.
     kept: Mutex<Option<restart::Kept>>,
 }
 
 impl Console {
-    /// Opens the door for this machine or, given this device's address on its network, the one for a phone. It has a
-    /// new port and a new secret, and any earlier link to that door stops working.
+    /// Opens the endpoint for this machine or, given this device's address on its network, the one for a
+    /// phone. It gets a new port and a new secret, so any earlier link to it stops working.
     pub fn open(
         &self,
         node: Arc<Node>,
@@ -52,7 +52,7 @@ impl Console {
             let certificate = phone.map(Certificate::new).transpose().map_err(io::Error::other)?;
             let fingerprint = certificate.as_ref().map(Certificate::fingerprint);
             let link = ConsoleLink { url: Some(gate.link()), fingerprint };
-            self.serve(node, listener, Terms { gate, certificate, closing }).map(|()| link)
+            self.serve(node, listener, EndpointState { gate, certificate, closing }).map(|()| link)
         });
         opened.map_err(|error| {
             ErrorCode::Failed.because(format!(
@@ -61,15 +61,15 @@ impl Console {
         })
     }
 
-    fn serve(&self, node: Arc<Node>, listener: TcpListener, terms: Terms) -> io::Result<()> {
+    fn serve(&self, node: Arc<Node>, listener: TcpListener, terms: EndpointState) -> io::Result<()> {
         let place = if terms.certificate.is_some() { &self.phone } else { &self.local };
         tracing::info!(address = %listener.local_addr()?, "the console is open");
-        *place.lock() = Some(Door::open(node, listener, terms)?);
+        *place.lock() = Some(Endpoint::open(node, listener, terms)?);
         Ok(())
     }
 
     pub fn close(&self) {
-        if [&self.local, &self.phone].map(|door| door.lock().take()).iter().any(Option::is_some) {
+        if [&self.local, &self.phone].map(|endpoint| endpoint.lock().take()).iter().any(Option::is_some) {
             tracing::info!("the console is closed");
         }
     }

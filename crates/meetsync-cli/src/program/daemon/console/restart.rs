@@ -1,7 +1,8 @@
 //! A rescue restarts the daemon with a new key, and the page that asked for it must then show the request.
 //!
-//! So its door is handed to the new daemon: the socket as standard input, as inetd would, and the secrets in the
-//! environment, which only this user can read. The port is never free for another user to take meanwhile.
+//! So its endpoint is handed to the new daemon: the socket as standard input, as inetd would, and the secrets
+//! in the environment, which only this user can read. The port is never free for another user to take
+//! meanwhile.
 
 use std::fs::File;
 use std::io;
@@ -10,7 +11,7 @@ use std::process::Command;
 use std::sync::Arc;
 
 use super::Console;
-use super::door::Door;
+use super::endpoint::Endpoint;
 use crate::daemon::Node;
 
 pub const VARIABLE: &str = "MEETSYNC_KEPT_CONSOLE";
@@ -21,10 +22,14 @@ pub struct Kept {
 }
 
 impl Console {
-    /// If the daemon restarts during `work`, `door` stays open.
-    pub(super) fn keeping<T>(&self, door: &Door, work: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
-        let terms = serde_json::to_string(&*door.terms.lock())?;
-        *self.kept.lock() = Some(Kept { socket: door.listener.as_fd().try_clone_to_owned()?, terms });
+    /// If the daemon restarts during `work`, `endpoint` stays open.
+    pub(super) fn keeping<T>(
+        &self,
+        endpoint: &Endpoint,
+        work: impl FnOnce() -> io::Result<T>,
+    ) -> io::Result<T> {
+        let terms = serde_json::to_string(&*endpoint.terms.lock())?;
+        *self.kept.lock() = Some(Kept { socket: endpoint.listener.as_fd().try_clone_to_owned()?, terms });
         let result = work();
         *self.kept.lock() = None;
         result
@@ -37,11 +42,11 @@ impl Console {
         };
     }
 
-    /// Opens the door that the last daemon handed over, if it did.
+    /// Opens the endpoint that the last daemon handed over, if it did.
     pub fn take_over(&self, node: Arc<Node>) -> io::Result<()> {
         let Ok(terms) = std::env::var(VARIABLE) else { return Ok(()) };
         let socket = io::stdin().as_fd().try_clone_to_owned()?;
-        // Or the port would outlast the door.
+        // Or the port would outlast the endpoint.
         rustix::stdio::dup2_stdin(File::open("/dev/null")?)?;
         self.serve(node, socket.into(), serde_json::from_str(&terms)?)
     }

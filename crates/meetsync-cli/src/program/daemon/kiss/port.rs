@@ -23,9 +23,9 @@ impl Port {
         Ok(Self(if name.starts_with('/') { serial(name, baud) } else { tcp(name) }?.into()))
     }
 
-    /// What has arrived, which is nothing if `patience` ran out.
-    pub fn receive(&mut self, patience: Duration) -> io::Result<Vec<u8>> {
-        let timeout = Timespec::try_from(patience).map_err(io::Error::other)?;
+    /// What has arrived, which is nothing if `wait` ran out.
+    pub fn receive(&mut self, wait: Duration) -> io::Result<Vec<u8>> {
+        let timeout = Timespec::try_from(wait).map_err(io::Error::other)?;
         match poll(&mut [PollFd::new(&self.0, PollFlags::IN)], Some(&timeout)) {
             Ok(0) | Err(Errno::INTR) => return Ok(Vec::new()),
             ready => ready?,

@@ -1,7 +1,7 @@
 //! Meetings over sockets, each on a thread of its own. The library shares out the memory and the processor.
 
+mod fair_cap;
 mod link;
-mod room;
 
 use std::collections::VecDeque;
 use std::io;
@@ -20,10 +20,10 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, oneshot};
 
 use super::Node;
+use fair_cap::FairCap;
 use link::Link;
-use room::Room;
 
-/// How many callers may be proving their keys  at once.
+/// How many callers may be proving their keys at once.
 const MAX_STRANGERS: usize = 128;
 
 const CONNECT_TIME: Duration = Duration::from_secs(10);
@@ -32,9 +32,10 @@ const MEETINGS_REMEMBERED: usize = 100;
 /// Callers who have proved no key are kept apart, so however many come, they end no meeting under way and
 /// stop none that this device dials.
 pub struct Meetings {
-    /// By their IP address. Those who have none can make up any other, so they count as one.
-    strangers: Mutex<Room<Option<IpAddr>, Arc<Link>>>,
-    admitted: Mutex<Room<Key, Arc<Link>>>,
+    /// Callers that are not admitted yet, by IP address. Those without one, as on Bluetooth, count as one
+    /// origin.
+    strangers: Mutex<FairCap<Option<IpAddr>, Arc<Link>>>,
+    admitted: Mutex<FairCap<Key, Arc<Link>>>,
     dialed: Mutex<Vec<Arc<Link>>>,
     dial_turns: Semaphore,
     /// The latest first.
@@ -44,8 +45,8 @@ pub struct Meetings {
 impl Meetings {
     pub fn new(max_meetings: NonZeroUsize) -> Self {
         Self {
-            strangers: Mutex::new(Room::new(MAX_STRANGERS)),
-            admitted: Mutex::new(Room::new(max_meetings.get())),
+            strangers: Mutex::new(FairCap::new(MAX_STRANGERS)),
+            admitted: Mutex::new(FairCap::new(max_meetings.get())),
             dialed: Mutex::default(),
             dial_turns: Semaphore::new(max_meetings.get().min(Semaphore::MAX_PERMITS)),
             past: Mutex::default(),
@@ -55,7 +56,7 @@ impl Meetings {
     /// The meetings under way, strangers aside.
     pub fn open(&self) -> Vec<OpenMeeting> {
         let mut links = self.dialed.lock().clone();
-        links.extend(self.admitted.lock().guests().cloned());
+        links.extend(self.admitted.lock().entries().cloned());
         links.iter().filter_map(|link| link.describe()).collect()
     }
 
@@ -72,8 +73,8 @@ impl Meetings {
     }
 
     pub fn cut_all(&self) {
-        self.strangers.lock().guests().for_each(|link| link.cut());
-        self.admitted.lock().guests().for_each(|link| link.cut());
+        self.strangers.lock().entries().for_each(|link| link.cut());
+        self.admitted.lock().entries().for_each(|link| link.cut());
         self.dialed.lock().iter().for_each(|link| link.cut());
     }
 
@@ -87,13 +88,13 @@ impl Meetings {
     }
 }
 
-/// A link's place among the meetings. Dropping it cuts the link and frees the place.
-struct Seat {
+/// A connection's entry among the meetings. Dropping it cuts the connection and removes the entry.
+struct Registration {
     node: Arc<Node>,
     link: Arc<Link>,
 }
 
-impl Drop for Seat {
+impl Drop for Registration {
     fn drop(&mut self) {
         let meetings = &self.node.meetings;
         self.link.cut();
@@ -128,18 +129,18 @@ pub fn answer(
     if let Some(displaced) = node.meetings.strangers.lock().enter(vec![ip], link.clone()) {
         displaced.cut();
     }
-    let seat = Seat { node: node.clone(), link };
+    let registration = Registration { node: node.clone(), link };
     let (ended, has_ended) = oneshot::channel();
     spawn(move || {
         let _ended = ended;
-        let Seat { node, link } = &seat;
+        let Registration { node, link } = &registration;
         let admit = |key| {
             let placement =
                 node.device.inspect().ok().and_then(|inspector| inspector.placement(&key).ok().flatten());
             let sponsors = placement.map(|placement| placement.sponsors).unwrap_or_default();
             node.meetings.admit(link, &sponsors, key);
         };
-        if let Err(error) = hold(node, link, None, admit) {
+        if let Err(error) = run_meeting(node, link, None, admit) {
             tracing::warn!(from = link.address(), %error, "could not meet a caller");
         }
     })?;
@@ -170,7 +171,7 @@ pub async fn dial_over(
 ) -> Result<Report, ApiError> {
     let link = Arc::new(Link::new(socket, request.address, Side::Dialer));
     node.meetings.dialed.lock().push(link.clone());
-    let _seat = Seat { node: node.clone(), link: link.clone() };
+    let _registration = Registration { node: node.clone(), link: link.clone() };
 
     let limit = request.limit_ms.map(Duration::from_millis);
     let (ended, report) = oneshot::channel();
@@ -186,7 +187,7 @@ pub async fn dial_over(
                 link.cut();
             }
         };
-        drop(ended.send(hold(&meeting, &link, limit, admit)));
+        drop(ended.send(run_meeting(&meeting, &link, limit, admit)));
     })
     .map_err(|error| failed(&error))?;
     Ok(report.await.map_err(|error| failed(&error))??)
@@ -220,7 +221,7 @@ async fn connect(address: &str) -> Result<Socket, ApiError> {
 }
 
 /// Runs a meeting to its end. It is cut `limit` after link-up.
-fn hold(
+fn run_meeting(
     node: &Node,
     link: &Link,
     limit: Option<Duration>,
@@ -230,7 +231,7 @@ fn hold(
     if report.facts_received > 0 || node.has_unkept_secret() {
         node.keep_credentials();
     }
-    // Without a proved key this was no meeting: anyone can call, or replay a recording.
+    // Without a proved key this was no meeting: anyone can call, or replay a handshake.
     if report.peer.is_some() {
         node.metrics.count_meeting(link.side(), &report);
         node.meetings.remember(link, report.clone());

@@ -83,7 +83,8 @@ impl Presence {
                 Entry::Occupied(known) => known.into_mut(),
                 Entry::Vacant(new) => new.insert(nameless_service(network.ip.into(), self.listen.port())?),
             };
-            // Known ones too: one that was registered before the responder knew its address would stay unsaid.
+            // Register known ones again: one that was registered before the responder knew its address would
+            // never be announced.
             self.mdns.register(service.clone())?;
         }
         Ok(())

@@ -1,4 +1,4 @@
-//! What the console is made of, and the request that opens it.
+//! The routes that the console is built on, and the request that opens it.
 
 use std::time::{Duration, SystemTime};
 

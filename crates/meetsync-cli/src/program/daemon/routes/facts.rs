@@ -22,7 +22,7 @@ const ARRIVALS_IN_READ: usize = 256;
 const LONGEST_WAIT: Duration = Duration::from_secs(3600);
 
 /// One fact's bytes, or why the request did not hold them.
-type Entry<'a> = Result<Cow<'a, [u8]>, FormatError>;
+type RawFact<'a> = Result<Cow<'a, [u8]>, FormatError>;
 
 /// Adds facts, as JSON or as a fact file, and says what became of each.
 #[utoipa::path(
@@ -49,11 +49,11 @@ pub async fn add(State(node): Shared, headers: HeaderMap, Body(body): Body) -> R
     .await
 }
 
-fn file_entries(body: &[u8]) -> Vec<Entry<'_>> {
+fn file_entries(body: &[u8]) -> Vec<RawFact<'_>> {
     file::entries(body).take(api::MAX_FACTS + 1).map(|entry| entry.map(Cow::from)).collect()
 }
 
-fn json_entries(body: &[u8]) -> Result<Vec<Entry<'static>>, ApiError> {
+fn json_entries(body: &[u8]) -> Result<Vec<RawFact<'static>>, ApiError> {
     #[derive(serde::Deserialize)]
     #[serde(deny_unknown_fields)]
     struct Request {
@@ -64,7 +64,7 @@ fn json_entries(body: &[u8]) -> Result<Vec<Entry<'static>>, ApiError> {
 }
 
 /// Keeps one entry more than a request may have, and no more: millions of empty strings fit in a body.
-struct HexEntries(Vec<Entry<'static>>);
+struct HexEntries(Vec<RawFact<'static>>);
 
 impl<'de> Deserialize<'de> for HexEntries {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {

@@ -1,4 +1,4 @@
-//! The three privileged questions, and the looks that also work when stale.
+//! The three privileged questions, and the read-only routes that also work when stale.
 
 use axum::extract::State;
 use meetsync::Device;

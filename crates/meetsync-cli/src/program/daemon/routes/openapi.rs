@@ -15,12 +15,12 @@ use super::plumbing::{Reply, respond};
     ),
     components(schemas(ErrorBody))
 )]
-struct Frame;
+struct ApiInfo;
 
 /// This description.
 #[utoipa::path(get, path = "/v1/openapi.json", responses((status = OK, body = Object)))]
 pub async fn openapi() -> Reply {
-    let mut description = Frame::openapi().merge_from(super::endpoints().into_openapi());
+    let mut description = ApiInfo::openapi().merge_from(super::endpoints().into_openapi());
     let error = ResponseBuilder::new()
         .description("There is no answer. Match on `code`.")
         .content("application/json", Content::new(Some(Ref::from_schema_name("ErrorBody"))))

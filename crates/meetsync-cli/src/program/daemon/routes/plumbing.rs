@@ -1,4 +1,4 @@
-//! Reading requests and writing responses, so that every failure comes out as the API's one kind of error.
+//! Reads requests and writes responses, so that every failure comes out as the API's one kind of error.
 
 use std::sync::Arc;
 

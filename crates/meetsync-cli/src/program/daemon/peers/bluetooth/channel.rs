@@ -1,4 +1,4 @@
-//! Carries a meeting's bytes between a radio channel and a socket, so that it is held like any other meeting.
+//! Copies a meeting's bytes between a radio channel and a socket, so that it runs like any other meeting.
 
 use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd};
@@ -34,7 +34,7 @@ const END: u8 = 255;
 /// Closing a channel destroys what is still queued in it.
 const LINGER: Duration = Duration::from_secs(1);
 
-pub enum Channel {
+pub enum RadioChannel {
     L2cap(SeqPacket),
     Gatt { packets: Packets, writer: CharacteristicWriter },
 }
@@ -72,7 +72,7 @@ pub async fn l2cap_socket(adapter: &Adapter) -> Result<l2cap::Socket<SeqPacket>>
     Ok(socket)
 }
 
-impl Channel {
+impl RadioChannel {
     pub fn l2cap(socket: SeqPacket) -> Result<Self> {
         // SAFETY: `socket` keeps the descriptor open for longer than this borrow. bluer offers no `AsFd`.
         #[allow(unsafe_code)]
@@ -103,7 +103,7 @@ impl Channel {
                 until_closed(send_sdus(from_meeting, &socket), receive_sdus(&socket, to_meeting)).await
             }
             Self::Gatt { packets, writer } => {
-                let flow = Flow::default();
+                let flow = GattFlowControl::default();
                 until_closed(flow.send(from_meeting, &writer), flow.receive(packets, &writer, to_meeting))
                     .await
             }
@@ -146,12 +146,12 @@ async fn receive_sdus(socket: &SeqPacket, mut meeting: WriteHalf<'_>) -> Result<
 
 /// The two directions of a GATT link, each of which carries the other's credit.
 #[derive(Default)]
-struct Flow {
+struct GattFlowControl {
     credit: Mutex<Credit>,
     changed: Notify,
 }
 
-impl Flow {
+impl GattFlowControl {
     async fn send(&self, mut meeting: ReadHalf<'_>, writer: &CharacteristicWriter) -> Result<()> {
         let mut packet = vec![0; writer.mtu().clamp(2, MAX_GATT_PACKET_BYTES)];
         loop {

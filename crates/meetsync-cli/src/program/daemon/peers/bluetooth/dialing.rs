@@ -11,7 +11,7 @@ use meetsync::Report;
 use meetsync_cli::api::{ApiError, ErrorCode, MeetRequest};
 use tokio::time::timeout;
 
-use super::channel::{Channel, Packets, l2cap_socket};
+use super::channel::{Packets, RadioChannel, l2cap_socket};
 use super::{Error, PSM, Result, SERVICE, TO_DIALER, TO_LISTENER, name_of};
 use crate::daemon::Node;
 use crate::daemon::meetings::{self, IfMeetingAlready};
@@ -41,7 +41,7 @@ pub async fn meet(
     report.map_err(unreachable)?
 }
 
-async fn open(adapter: &Adapter, device: &Device, beacons_psm: Option<u8>) -> Result<Channel> {
+async fn open(adapter: &Adapter, device: &Device, beacons_psm: Option<u8>) -> Result<RadioChannel> {
     if let Some(channel) = try_l2cap(adapter, device, beacons_psm.map(u16::from)).await {
         return Ok(channel);
     }
@@ -57,14 +57,14 @@ async fn open(adapter: &Adapter, device: &Device, beacons_psm: Option<u8>) -> Re
         }
     }
     let packets = Packets::Notified(find(TO_DIALER)?.notify_io().await?);
-    Ok(Channel::Gatt { packets, writer: find(TO_LISTENER)?.write_io().await? })
+    Ok(RadioChannel::Gatt { packets, writer: find(TO_LISTENER)?.write_io().await? })
 }
 
-async fn try_l2cap(adapter: &Adapter, device: &Device, psm: Option<u16>) -> Option<Channel> {
+async fn try_l2cap(adapter: &Adapter, device: &Device, psm: Option<u16>) -> Option<RadioChannel> {
     let psm = psm?;
     let open = async {
         let peer = SocketAddr::new(device.address(), device.address_type().await?, psm);
-        Channel::l2cap(l2cap_socket(adapter).await?.connect(peer).await?)
+        RadioChannel::l2cap(l2cap_socket(adapter).await?.connect(peer).await?)
     };
     let address = device.address();
     open.await.inspect_err(|error| tracing::debug!(%address, %error, "no L2CAP channel; trying GATT")).ok()

@@ -16,7 +16,7 @@ use bluer::{Adapter, Address};
 use futures_util::StreamExt;
 use tokio::sync::mpsc;
 
-use super::channel::{Channel, Packets, l2cap_socket};
+use super::channel::{Packets, RadioChannel, l2cap_socket};
 use super::{Error, PSM, Result, SERVICE, TO_DIALER, TO_LISTENER, name_of};
 use crate::daemon::{Node, meetings};
 
@@ -86,7 +86,7 @@ impl Listener {
                 }
                 call = self.l2cap.accept() => {
                     let (socket, from) = call?;
-                    answer(node, Channel::l2cap(socket)?, from.addr);
+                    answer(node, RadioChannel::l2cap(socket)?, from.addr);
                 }
                 written = self.to_listener.recv() => {
                     let (from, packet) = written.ok_or(Error::Dropped)?;
@@ -113,11 +113,11 @@ impl GattCallers {
     }
 
     /// A caller's first packet gives its channel.
-    fn write(&mut self, from: Address, packet: Vec<u8>) -> Option<Channel> {
+    fn write(&mut self, from: Address, packet: Vec<u8>) -> Option<RadioChannel> {
         let channel = self.yet_to_write.remove(&from).map(|writer| {
             let (sender, packets) = mpsc::channel(MAX_WAITING_PACKETS);
             self.meeting.insert(from, sender);
-            Channel::Gatt { packets: Packets::Written(packets), writer }
+            RadioChannel::Gatt { packets: Packets::Written(packets), writer }
         });
         if self.meeting.get(&from)?.try_send(packet).is_err() {
             self.meeting.remove(&from);
@@ -126,7 +126,7 @@ impl GattCallers {
     }
 }
 
-fn answer(node: &Arc<Node>, channel: Channel, from: Address) {
+fn answer(node: &Arc<Node>, channel: RadioChannel, from: Address) {
     let node = node.clone();
     tokio::spawn(async move {
         if let Err(error) = channel.carry(|socket| meetings::answer(&node, socket, name_of(from), None)).await

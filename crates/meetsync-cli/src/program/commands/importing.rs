@@ -1,7 +1,7 @@
-//! Importing a bundle without filling the disk unawares.
+//! Imports a bundle, asking first if it would fill the disk with junk.
 //!
-//! Anyone can make a key and revoke it, and a revocation is kept for ever. So an import asks before it stores many
-//! **strays**: revocations of keys that neither the bundle nor the store enrolls.
+//! Anyone can make a key and revoke it, and a revocation is kept for ever. So an import asks before it stores
+//! many revocations of **unknown keys**: those that neither the bundle nor the store enrolls.
 
 use std::collections::{BTreeMap, HashSet};
 
@@ -11,21 +11,22 @@ use meetsync::fact::{Fact, Key, file};
 use meetsync_cli::Client;
 
 use super::describe::count;
-use super::facts::Tally;
+use super::facts::AddSummary;
 use crate::failure::{Failure, Result};
-use crate::output::{Output, Progress};
+use crate::output::{Output, ProgressDisplay};
 
-const MAX_STRAYS_UNASKED: usize = 1000;
+const MAX_UNKNOWN_UNASKED: usize = 1000;
 
 pub struct Importer {
     pub client: Client,
-    pub tally: Tally,
+    pub summary: AddSummary,
     output: Output,
-    /// How many more strays may be stored. `None` once the operator has agreed to any number.
+    /// How many more revocations of unknown keys may be stored. `None` once the operator has agreed to any
+    /// number.
     room: Option<usize>,
 }
 
-/// Facts that are stored together, and the key of each revocation among them that may be a stray.
+/// Facts that are stored together, and the revoked keys among them that may be unknown.
 #[derive(Default)]
 struct Commit<'a> {
     facts: Vec<&'a [u8]>,
@@ -34,11 +35,11 @@ struct Commit<'a> {
 
 impl Importer {
     pub fn new(client: Client, output: Output, yes: bool) -> Self {
-        Self { client, tally: Tally::default(), output, room: (!yes).then_some(MAX_STRAYS_UNASKED) }
+        Self { client, summary: AddSummary::default(), output, room: (!yes).then_some(MAX_UNKNOWN_UNASKED) }
     }
 
-    pub fn add_part(&mut self, part: &[u8], progress: &Progress) -> Result<()> {
-        let Some(room) = self.room else { return self.tally.add_part(&mut self.client, part) };
+    pub fn add_part(&mut self, part: &[u8], progress: &ProgressDisplay) -> Result<()> {
+        let Some(room) = self.room else { return self.summary.add_part(&mut self.client, part) };
         let facts = file::entries(part).flatten().collect_vec();
         let suspects = self.unenrolled(facts.iter().filter_map(|fact| revoked_key(fact)).collect())?;
         if suspects.len() <= room {
@@ -65,7 +66,7 @@ impl Importer {
     }
 
     fn store(&mut self, fact_file: &[u8], suspects: Vec<Key>) -> Result<()> {
-        self.tally.add_part(&mut self.client, fact_file)?;
+        self.summary.add_part(&mut self.client, fact_file)?;
         let strays = self.unenrolled(suspects)?.len();
         self.room = self.room.map(|room| room.saturating_sub(strays));
         Ok(())
@@ -79,10 +80,10 @@ impl Importer {
         let what = format!(
             "bundle has more than {} revocations of keys that nobody is known to have enrolled. Anyone can make such \
              revocations, and they are never deleted",
-            HumanCount(MAX_STRAYS_UNASKED as u64)
+            HumanCount(MAX_UNKNOWN_UNASKED as u64)
         );
         if self.output.ask(&format!("This {what}. Store them all?"))? != Some(true) {
-            let kept = count(self.tally.stored, "new fact");
+            let kept = count(self.summary.stored, "new fact");
             return Err(Failure::Usage(format!(
                 "this {what}. The import has stopped, and kept {kept}. To store the rest, add --yes"
             )));
@@ -92,7 +93,8 @@ impl Importer {
     }
 }
 
-/// The smallest pieces in which the facts can be stored so that no key is enrolled before it is revoked.
+/// The smallest commits in which the facts can be stored so that no key is ever enrolled without its
+/// revocation.
 fn least_commits<'a>(facts: &[&'a [u8]], suspects: &HashSet<Key>) -> Vec<Commit<'a>> {
     let (mut of_enrolled, mut of_suspects) = (Commit::default(), BTreeMap::<Key, Commit>::new());
     let mut others = Vec::new();

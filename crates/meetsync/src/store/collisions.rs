@@ -25,7 +25,7 @@ const WORTH_KEEPING: usize = 4;
 pub(super) const ROLES: [Role; 3] = [Role::Admin, Role::Device, Role::Subkey];
 
 /// What the long walks have found, by the first bytes of their keys.
-pub(super) struct Twins(Cache<[u8; SHORT_BYTES], Arc<Walk>>);
+pub(super) struct CollisionCache(Cache<[u8; SHORT_BYTES], Arc<Walk>>);
 
 #[derive(Clone, Default)]
 struct Walk {
@@ -35,7 +35,7 @@ struct Walk {
     firsts: HashMap<Key, [Option<Position>; ROLES.len()]>,
 }
 
-impl Default for Twins {
+impl Default for CollisionCache {
     fn default() -> Self {
         Self(cache::new(0, REMEMBERED as u64, UnitWeighter))
     }
@@ -70,15 +70,15 @@ impl View {
     /// come upon another key.
     pub(super) fn first_positions(&self, key: &Key) -> Result<[Option<Position>; ROLES.len()]> {
         let short = std::array::from_fn(|i| key.0[i]);
-        let known = self.twins.0.get(&short);
+        let known = self.collisions.0.get(&short);
         let (mut walk, mut seen) = (known.as_deref().cloned().unwrap_or_default(), 0);
         for role in ROLES {
             let in_role = schema::enrollments().with(key).with(role);
             let mut scan = self.index.scan(&in_role)?;
             scan.skip_to(&in_role.at(walk.end))?;
             while let Some(at) = scan.next_position()? {
-                if let Some(twin) = self.read(at)?.fact.subject() {
-                    walk.firsts.entry(twin).or_default()[role as usize].get_or_insert(at);
+                if let Some(other) = self.read(at)?.fact.subject() {
+                    walk.firsts.entry(other).or_default()[role as usize].get_or_insert(at);
                 }
                 seen += 1;
             }
@@ -86,7 +86,7 @@ impl View {
         let firsts = walk.firsts.get(key).copied().unwrap_or_default();
         // A transaction may yet fail.
         if seen >= WORTH_KEEPING && self.staged.is_empty() {
-            self.twins.0.insert(short, Arc::new(Walk { end: self.end, ..walk }));
+            self.collisions.0.insert(short, Arc::new(Walk { end: self.end, ..walk }));
         }
         Ok(firsts)
     }

@@ -1,4 +1,4 @@
-//! One port of the console, with its connections.
+//! One endpoint of the console: a port, and its connections.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -35,35 +35,35 @@ const MAX_CONNECTIONS: usize = 64;
 const MAX_HEAD_BYTES: usize = 64 << 10;
 /// Timers stand still while the machine sleeps, so the closing time is checked against the clock.
 const CLOSING_CHECK: Duration = Duration::from_secs(10);
-/// Time to say why, before a door closes whose code was used twice.
-const LAST_WORDS: Duration = Duration::from_secs(1);
+/// Time to send an explanation before closing an endpoint whose code was used twice.
+const CLOSING_DELAY: Duration = Duration::from_secs(1);
 
 /// Dropping it ends the task.
-pub struct Task(AbortHandle);
+pub struct AbortOnDrop(AbortHandle);
 
-impl Task {
+impl AbortOnDrop {
     fn spawn(work: impl Future<Output = ()> + Send + 'static) -> Self {
         Self(tokio::spawn(work).abort_handle())
     }
 }
 
-impl Drop for Task {
+impl Drop for AbortOnDrop {
     fn drop(&mut self) {
         self.0.abort();
     }
 }
 
-/// All that there is to know about a door, besides its socket.
+/// The whole state of an endpoint, besides its socket.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Terms {
+pub struct EndpointState {
     pub gate: Gate,
     /// Only for a phone.
     pub certificate: Option<Certificate>,
     pub closing: SystemTime,
 }
 
-pub struct Door {
-    pub terms: Mutex<Terms>,
+pub struct Endpoint {
+    pub terms: Mutex<EndpointState>,
     pub listener: TcpListener,
     tls: Option<TlsAcceptor>,
     api: Router,
@@ -71,36 +71,40 @@ pub struct Door {
 }
 
 struct Connection {
-    task: Task,
+    task: AbortOnDrop,
     has_shown_token: Arc<AtomicBool>,
 }
 
-impl Door {
-    pub fn open(node: Arc<Node>, listener: std::net::TcpListener, terms: Terms) -> io::Result<Task> {
+impl Endpoint {
+    pub fn open(
+        node: Arc<Node>,
+        listener: std::net::TcpListener,
+        terms: EndpointState,
+    ) -> io::Result<AbortOnDrop> {
         listener.set_nonblocking(true)?;
         let closing = terms.closing;
-        let door = Arc::new(Self {
+        let endpoint = Arc::new(Self {
             listener: TcpListener::from_std(listener)?,
             tls: terms.certificate.as_ref().map(Certificate::acceptor).transpose()?,
             terms: terms.into(),
             api: routes::router(node.clone()).merge(actions::router(node)),
             code_used_twice: Notify::new(),
         });
-        Ok(Task::spawn(async move {
+        Ok(AbortOnDrop::spawn(async move {
             let used_twice = async {
-                door.code_used_twice.notified().await;
-                tokio::time::sleep(LAST_WORDS).await;
+                endpoint.code_used_twice.notified().await;
+                tokio::time::sleep(CLOSING_DELAY).await;
             };
             tokio::select! {
-                () = door.accept() => {}
+                () = endpoint.accept() => {}
                 () = wait_until(closing) => tracing::info!("the console's time is up"),
                 () = used_twice => tracing::warn!("the phone's link was used twice, so it has ended"),
             }
         }))
     }
 
-    /// When the places are full, the oldest connection without the secret goes. So a stranger can neither
-    /// use up the daemon's files nor keep the owner out by holding connections open.
+    /// When there are too many connections, the oldest that has not shown the token is closed. So a stranger
+    /// can neither use up the daemon's file descriptors nor keep the owner out by holding connections open.
     async fn accept(self: &Arc<Self>) {
         let mut connections = VecDeque::<Connection>::new();
         loop {
@@ -115,7 +119,7 @@ impl Door {
                 connections.remove(stranger.unwrap_or(0));
             }
             let has_shown_token = Arc::<AtomicBool>::default();
-            let task = Task::spawn(self.clone().take(stream, has_shown_token.clone()));
+            let task = AbortOnDrop::spawn(self.clone().take(stream, has_shown_token.clone()));
             connections.push_back(Connection { task, has_shown_token });
         }
     }
