@@ -19,16 +19,20 @@ const FAIR_SHARE: u64 = 8;
 /// One part of a bundle of everything.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub struct ExportPart {
+    /// They are meant for one commit.
     pub facts: Vec<Fact>,
     /// Where the next part starts, unless this is the last.
     #[cfg_attr(feature = "openapi", schema(value_type = Option<u64>))]
     pub next: Option<Position>,
 }
 
+/// Which revocations to export.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(default, deny_unknown_fields)]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub struct UrgentChoice {
     /// The revoked keys to tell of. If empty, the admins and devices that were revoked last.
     pub keys: Vec<Key>,
@@ -46,7 +50,9 @@ impl Default for UrgentChoice {
 /// A bundle of one part.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub struct UrgentExport {
+    /// The revocations.
     pub facts: Vec<Fact>,
     /// The keys that it revokes.
     pub revoked: Vec<Key>,

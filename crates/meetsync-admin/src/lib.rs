@@ -15,6 +15,8 @@
 //!
 //! This crate reads the library's store, so the two are released together.
 
+#![warn(missing_docs)]
+
 mod audit;
 pub mod bundle;
 mod device_ext;

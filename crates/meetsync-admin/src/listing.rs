@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 /// The facts that became durable and in force since a cursor.
 #[derive(Clone, Debug)]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub struct Arrivals {
     /// In the order in which they did.
     pub facts: Vec<Fact>,
@@ -16,6 +17,7 @@ pub struct Arrivals {
 
 /// Part of the list of conflicts.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub struct ConflictPage {
     /// By team, then highest version first.
     pub conflicts: Vec<Conflict>,

@@ -23,9 +23,12 @@ const MAX_LISTED: usize = 32;
 /// Nobody waits to revoke a leaver, and its subtree may be a whole region with all its subkeys.
 const HANDOVER_READS_TIMES: usize = 50;
 
+/// What revoking a key would change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub struct Preview {
+    /// The key that would be revoked.
     pub key: Key,
     /// As it is now.
     pub standing: Standing,
@@ -43,21 +46,31 @@ pub struct Preview {
     pub exact: bool,
 }
 
+/// The keys that would be cut off, each counted once, in its highest role.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub struct Falling {
+    /// How many admins.
     pub admins: u64,
+    /// How many devices.
     pub devices: u64,
+    /// How many subkeys.
     pub subkeys: u64,
     /// Up to 32 of the admins and devices.
     pub keys: Vec<Key>,
 }
 
+/// A team whose roster in force would be another.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub struct RosterChange {
+    /// The team's name.
     pub team: Scope,
+    /// The roster in force now.
     pub before: Option<InForce>,
+    /// The one that would be.
     pub after: Option<InForce>,
     /// Keys that stay trusted, and that only `after` lists: they would be let in.
     pub let_in: Vec<Key>,
@@ -68,6 +81,7 @@ pub struct RosterChange {
 /// How far the handover of a leaver's keys has come.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub struct HandoverProgress {
     /// What revoking the leaver would change now.
     pub preview: Preview,

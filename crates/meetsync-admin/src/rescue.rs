@@ -11,7 +11,9 @@ use meetsync::{Device, Error, Standing};
 /// A roster for an admin to look at, and sign if it is right.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub struct SuccessorRoster {
+    /// The team's name.
     pub team: Scope,
     /// The roster in force, with the new key in place of the old, and without revoked and cut-off keys.
     pub members: Vec<Key>,

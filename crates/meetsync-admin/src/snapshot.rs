@@ -10,6 +10,7 @@ use meetsync::store::Snapshot;
 
 /// What a snapshot says of itself. Nothing here is verified: provisioning does that.
 #[derive(Clone, Debug)]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub struct SnapshotInfo {
     /// The charter of its network.
     pub charter: Fact,

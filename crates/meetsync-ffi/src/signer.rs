@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use meetsync::fact::signature::Claim;
 use meetsync::fact::{self, Consent, FactId, Guardians, Key, SecretKey, SignError, Signature};
 use meetsync::platform::{Entropy, SystemEntropy};
 use zeroize::Zeroizing;
@@ -79,9 +78,7 @@ impl fact::Signer for Delegated {
     fn sign(&self, message: &[u8]) -> Result<Signature, SignError> {
         let bytes =
             self.store.sign(message.into()).map_err(|error| SignError::KeyStore(error.to_string()))?;
-        let holds = |signature: &Signature| {
-            Claim { key: self.key, message: message.into(), signature: *signature }.holds()
-        };
+        let holds = |signature: &Signature| self.key.has_signed(message, signature);
         bytes.try_into().ok().map(Signature).filter(holds).ok_or_else(|| {
             SignError::KeyStore("its signature does not fit its public key; sign with pure Ed25519".into())
         })

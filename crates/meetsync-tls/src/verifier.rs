@@ -3,7 +3,6 @@
 use std::fmt;
 
 use meetsync::fact::Signature;
-use meetsync::fact::signature::Claim;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
@@ -29,7 +28,7 @@ fn check_signature(
 ) -> Result<HandshakeSignatureValid, Error> {
     let signature = signed.signature().try_into().ok().filter(|_| signed.scheme == SignatureScheme::ED25519);
     match (key_in(info), signature.map(Signature)) {
-        (Some(key), Some(signature)) if (Claim { key, message: message.into(), signature }).holds() => {
+        (Some(key), Some(signature)) if key.has_signed(message, &signature) => {
             Ok(HandshakeSignatureValid::assertion())
         }
         _ => Err(CertificateError::BadSignature.into()),

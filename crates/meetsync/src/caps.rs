@@ -29,8 +29,9 @@ pub struct Caps {
     pub left_out: usize,
     /// How many facts one meeting sends out of turn, because they became accepted while it was under way.
     pub late_facts: usize,
-    /// How many separate agreed spans a meeting keeps while it is under way, and once it is over.
+    /// How many separate agreed spans a meeting keeps while it is under way.
     pub agreed_spans: usize,
+    /// The same in a meeting that is over.
     pub kept_spans: usize,
     /// How many meetings' agreements are kept. A device that meets four peers an hour keeps most of a day's.
     pub agreements: usize,

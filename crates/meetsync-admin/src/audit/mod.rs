@@ -26,16 +26,23 @@ const MAX_DISAGREEMENTS: usize = 32;
 /// What an audit found. Digests are in hex, and do not depend on the order in which facts came.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub struct Audit {
     /// Valid facts. The charter is among them, and among the live.
     pub facts: u64,
+    /// How many of them are enrollments.
     pub enrollments: u64,
+    /// How many are revocations.
     pub revocations: u64,
+    /// How many are rosters.
     pub rosters: u64,
     /// These are the facts of the tree that are accepted. No revocation is among them.
     pub live_facts: u64,
+    /// Facts that wait for their `via`.
     pub pending_facts: u64,
+    /// Roots and enrolled keys that are neither revoked nor cut off.
     pub trusted_keys: u64,
+    /// Keys of which a valid revocation is held.
     pub revoked_keys: u64,
     /// Teams that have a live roster.
     pub teams: u64,
@@ -52,6 +59,7 @@ pub struct Audit {
 }
 
 impl Audit {
+    /// Whether the device had nothing wrong.
     pub fn is_sound(&self) -> bool {
         self.disagreements.is_empty()
     }

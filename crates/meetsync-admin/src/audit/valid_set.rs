@@ -144,7 +144,7 @@ impl ValidSet {
             Body::Roster(roster) => {
                 (given.role == Role::Admin && given.scope.holds(&roster.team)).then_some(Says::Roster)?
             }
-            Body::Unknown { .. } => Says::Unknown,
+            _ => Says::Unknown,
         };
         Some(Row { author, via, says })
     }

@@ -20,20 +20,28 @@ use meetsync::fact::file;
 pub use tickets::{Bundle, Paper};
 pub use vouching::BundleStart;
 
+/// How a bundle begins.
 pub const MAGIC: &[u8; 4] = b"MSB1";
 /// What a bundle of one part adds to its fact file.
 pub const OVERHEAD_BYTES: usize = 16;
+/// The length of the signed ending: a key and a signature.
 pub const VOUCHER_BYTES: usize = 96;
 const MAX_PART_BYTES: usize = 8 << 20;
 
+/// Why a bundle cannot be read further.
 #[derive(Debug, thiserror::Error)]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub enum BundleError {
+    /// It does not begin with [`MAGIC`].
     #[error("it is not a bundle")]
     NotABundle,
+    /// It ends in the middle.
     #[error("the bundle is cut short; copy it again")]
     CutShort,
+    /// A part fails its checksum, or claims too great a length.
     #[error("the bundle is damaged; copy it again")]
     Damaged,
+    /// Its source failed.
     #[error("the bundle cannot be read ({0}); copy it again")]
     Io(#[source] io::Error),
 }
@@ -41,16 +49,19 @@ pub enum BundleError {
 /// The BLAKE3 hash of the hashes of a bundle's parts, in order.
 pub type Contents = [u8; 32];
 
+/// Writes a bundle, a part at a time.
 pub struct Writer<W> {
     sink: W,
     parts: blake3::Hasher,
 }
 
 impl<W: Write> Writer<W> {
+    /// Begins one.
     pub fn new(mut sink: W) -> io::Result<Self> {
         sink.write_all(MAGIC).map(|()| Self { sink, parts: blake3::Hasher::new() })
     }
 
+    /// Adds facts that are meant for one commit, up to 8 MiB.
     pub fn part<F: AsRef<[u8]>>(&mut self, facts: &[F]) -> io::Result<()> {
         let part = file::encode(facts);
         if part.len() > MAX_PART_BYTES {
@@ -63,15 +74,18 @@ impl<W: Write> Writer<W> {
         self.sink.write_all(&[&(part.len() as u32).to_le_bytes()[..], &part, &checksum].concat())
     }
 
+    /// The hash of the parts so far.
     pub fn contents(&self) -> Contents {
         self.parts.finalize().into()
     }
 
+    /// Ends it with what [`vouch_for_bundle`](crate::DeviceExt::vouch_for_bundle) gave.
     pub fn finish_with(self, voucher: &[u8; VOUCHER_BYTES]) -> io::Result<W> {
         let mut sink = self.finish()?;
         sink.write_all(voucher).map(|()| sink)
     }
 
+    /// Ends it unsigned.
     pub fn finish(mut self) -> io::Result<W> {
         self.sink.write_all(&[0; 4]).map(|()| self.sink)
     }
@@ -92,6 +106,7 @@ pub struct Reader<R> {
 }
 
 impl<R: Read> Reader<R> {
+    /// Fails unless `source` begins like a bundle.
     pub fn new(mut source: R) -> Result<Self, BundleError> {
         match read_word(&mut source) {
             Ok(magic) if magic == *MAGIC => {

@@ -13,10 +13,14 @@ use meetsync::{Device, Error, InForce, Staleness, Standing};
 /// A key can be enrolled any number of times, and a team can have any number of conflicts.
 const MAX_LISTED: usize = 8;
 
+/// A verdict on a key, with the facts that decide it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub struct Explanation {
+    /// The key that was asked about.
     pub key: Key,
+    /// What the facts say of it.
     pub standing: Standing,
     /// Set if the device would refuse the question itself. All the rest may then be out of date.
     pub stale: Option<Staleness>,
@@ -30,8 +34,10 @@ pub struct Explanation {
     pub team: Option<TeamExplanation>,
 }
 
+/// One way from a root down to a key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub struct Chain {
     /// Whether no key above the last is revoked.
     pub live: bool,
@@ -39,31 +45,46 @@ pub struct Chain {
     pub links: Vec<ChainLink>,
 }
 
+/// One key on a [`Chain`], as its enrollment has it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub struct ChainLink {
+    /// The key that is enrolled.
     pub key: Key,
+    /// What it may do.
     pub role: Role,
+    /// Where it may do that.
     pub scope: Scope,
+    /// Who may revoke it besides the keys above it.
     pub guardians: Guardians,
     /// What its sponsor calls it. Anyone can copy a label, so show it only with the scope and the key.
     pub label: Option<Label>,
     /// The charter, for a root.
     pub enrollment: FactId,
+    /// When its sponsor says that it was enrolled.
     #[cfg_attr(feature = "openapi", schema(value_type = u32))]
     pub date: Date,
+    /// Set if this key is revoked.
     pub revocation: Option<RevocationDetails>,
 }
 
+/// Who revoked a key, when, and by what right.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub struct RevocationDetails {
+    /// The revocation.
     pub id: FactId,
     /// The key that is revoked.
     pub key: Key,
+    /// The key that signed it.
     pub author: Key,
+    /// The guardians who agreed.
     pub cosigners: Vec<Key>,
+    /// What gave them the right.
     pub authority: Authority,
+    /// When its author says that it was signed.
     #[cfg_attr(feature = "openapi", schema(value_type = u32))]
     pub date: Date,
 }
@@ -72,21 +93,28 @@ pub struct RevocationDetails {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub enum Authority {
     /// The key revoked itself.
     Itself,
     /// The author is above the key, on its chain.
     Above,
+    /// A quorum of the key's guardians signed.
     Guardians,
 }
 
+/// Whether a key may act for a team, and why.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub struct TeamExplanation {
+    /// The team that was asked about.
     pub team: Scope,
+    /// Whether the key may act for it.
     pub allowed: bool,
     /// The member that lets the key in, if it is allowed: itself, or its sponsor if it is a subkey.
     pub through: Option<Key>,
+    /// The roster in force, if there is one.
     pub roster: Option<InForce>,
     /// Up to eight, highest version first.
     pub conflicts: Vec<Conflict>,

@@ -46,6 +46,7 @@ pub struct Inspector<'a> {
 
 /// Where one enrollment puts a key in the tree.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub struct Placement {
     /// The enrollment, or for a root the charter.
     pub id: FactId,

@@ -16,6 +16,7 @@ const READ_PER_TURN: usize = 1024;
 
 /// What [`Inspector::members`] found.
 #[derive(Clone, Debug)]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub struct Members {
     /// Each key once.
     pub keys: Vec<Key>,

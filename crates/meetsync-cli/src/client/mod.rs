@@ -14,9 +14,9 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use meetsync::fact::{Cosignature, Fact, FactId, Key, Scope, file};
+use meetsync::fact::{Cosignature, Fact, FactId, Key, Scope};
 use meetsync::{Report, RevocationPlan};
-use meetsync_admin::{Audit, Explanation};
+use meetsync_admin::{Audit, Explanation, fact_file};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -163,7 +163,7 @@ impl Client {
                 bytes <= BATCH_BYTES
             });
             let (batch, rest) = facts.split_at(fits.count().max(1));
-            results.extend(self.add_file(&file::encode(batch))?);
+            results.extend(self.add_file(&fact_file::encode(batch))?);
             facts = rest;
         }
         Ok(results)

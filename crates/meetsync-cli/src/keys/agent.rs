@@ -5,7 +5,6 @@ use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 
-use meetsync::fact::signature::Claim;
 use meetsync::fact::{Key, SignError, Signature, Signer};
 
 use super::KeyError;
@@ -66,9 +65,7 @@ impl Signer for AgentKey {
     fn sign(&self, message: &[u8]) -> Result<Signature, SignError> {
         let request = [&[SIGN_REQUEST][..], &string(&self.blob()), &string(message), &NO_FLAGS].concat();
         let unreachable = |error| SignError::KeyStore(KeyError::NoAgent(self.key, error).to_string());
-        let holds = |signature: &Signature| {
-            Claim { key: self.key, message: message.into(), signature: *signature }.holds()
-        };
+        let holds = |signature: &Signature| self.key.has_signed(message, signature);
         signature_in(&self.ask(&request).map_err(unreachable)?).filter(holds).ok_or_else(|| {
             SignError::KeyStore("ssh-agent refused; unlock it, or load the key again with `ssh-add`".into())
         })

@@ -1,10 +1,10 @@
 //! Petitions, cosignatures, bundles and papers.
 
 use meetsync::RevocationPlan;
-use meetsync::fact::{self, Cosignature, Key, file};
+use meetsync::fact::{self, Cosignature, Key};
 use meetsync::ticket::{Cosigned, Petition, Ticket};
 use meetsync_admin::bundle::{self, Bundle, Paper};
-use meetsync_admin::{DeviceExt, UrgentChoice};
+use meetsync_admin::{DeviceExt, UrgentChoice, fact_file};
 
 use crate::error::{MeetsyncError, Result};
 use crate::{Device, Fact};
@@ -70,7 +70,7 @@ fn encode(facts: &[fact::Fact]) -> Result<Vec<u8>> {
 fn decode(bytes: &[u8]) -> Result<Vec<Fact>> {
     let mut facts = Vec::new();
     for part in bundle::Reader::new(bytes).map_err(MeetsyncError::invalid)? {
-        for entry in file::entries(&part.map_err(MeetsyncError::invalid)?) {
+        for entry in fact_file::entries(&part.map_err(MeetsyncError::invalid)?) {
             facts.push(entry.and_then(fact::Fact::decode).map_err(MeetsyncError::invalid)?.into());
         }
     }

@@ -11,23 +11,30 @@ use crate::trust::{Grant, Trust};
 
 /// Why a device's key does not consent to another sponsor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub enum ConsentRefusal {
+    /// The invitation is forged, or from another network.
     #[error("the invitation is forged, or from another network; get another from the sponsor")]
     BadInvitation,
+    /// This device's key is a root, or is not trusted.
     #[error(
         "this device's key is a root or is not trusted, so it takes no second sponsor; join with a fresh key"
     )]
     NotEnrolled,
+    /// The sponsor is not known here as a trusted admin.
     #[error(
         "this device does not know the sponsor as a trusted admin; meet a device that does, or join with a fresh key"
     )]
     UntrustedSponsor,
+    /// The sponsor is this key, or below it.
     #[error("the sponsor is this key or is below it, and could then revoke it; ask an admin elsewhere")]
     SponsorBelow,
+    /// The device's owner has not agreed.
     #[error(
         "the sponsor could revoke this key for good, and its owner has not agreed to that; ask the owner"
     )]
     NotAgreed,
+    /// In a handover, the successor is no trusted admin over this key's scope, or is below the leaver.
     #[error(
         "the successor must be known here as a trusted admin whose scope holds this key's, and who is not below the leaver; have it enrolled from above, and meet a device that knows of that"
     )]

@@ -12,7 +12,9 @@ const MAGIC: &[u8; 4] = b"MSC2";
 
 /// What shows that a key belongs to a network. With the key, it is all that survives a wipe.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub struct Credentials {
+    /// The charter of the network.
     pub charter: Fact,
     /// The enrollments from a root down to the key. Empty for a root.
     pub chain: Vec<Fact>,
@@ -22,10 +24,12 @@ pub struct Credentials {
 
 /// Why some bytes are not credentials.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub enum CredentialsError {
     /// That includes a secret that is not the charter's.
     #[error("the credentials are damaged")]
     Damaged,
+    /// They are in a format from before the first release.
     #[error(
         "the credentials are from before the first release, and are no longer read; found the network anew. Nothing was changed"
     )]
@@ -83,6 +87,7 @@ impl Credentials {
         [MAGIC, &[secret.len() as u8][..], secret, &self.fact_file()].concat().into()
     }
 
+    /// Reads what [`encode`](Self::encode) wrote.
     pub fn decode(bytes: &[u8]) -> Result<Self, CredentialsError> {
         use CredentialsError::{Damaged, Obsolete};
         let (len, rest) = bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first).ok_or(Damaged)?;
@@ -99,6 +104,7 @@ impl Credentials {
         Ok(credentials)
     }
 
+    /// Joins them to the key that they are for.
     pub fn identity(self, signer: Arc<dyn Signer>) -> Identity {
         Identity { signer, charter: self.charter, chain: self.chain, members_secret: self.members_secret }
     }

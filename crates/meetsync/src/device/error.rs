@@ -12,6 +12,7 @@ use crate::store::{STORE_FORMAT, StoreError};
 /// A peer cannot make a call fail. Its mistakes end only its own meeting, as [`Fault::Peer`](crate::Fault::Peer) in
 /// the [`Report`](crate::Report).
 #[derive(Debug, thiserror::Error)]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub enum Error {
     /// Nobody is at fault, but the device may have missed a revocation. A meeting usually cures it.
     #[error("this device is stale: {0}")]
@@ -32,6 +33,7 @@ pub enum Error {
 
 /// What was wrong with a call.
 #[derive(Debug, thiserror::Error)]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub enum CallerError {
     /// The disk holds a store with another charter.
     #[error("the store belongs to another network; give this device a folder of its own")]
@@ -76,6 +78,7 @@ pub enum CallerError {
 
 /// What was wrong with the disk.
 #[derive(Debug, thiserror::Error)]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub enum DiskError {
     /// Something came back changed. [`Device::maintain`](crate::Device::maintain) repairs the store.
     #[error("the store is damaged ({0}); it answers again once it is repaired and has met a peer")]

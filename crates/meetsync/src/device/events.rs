@@ -1,9 +1,4 @@
 //! Events: what changed, for an app or a daemon to pass on to people.
-//!
-//! An event is a cue to ask again, never an answer. Devices get facts in different orders, so they see
-//! different events on the way to the same verdicts.
-//!
-//! Call [`Watcher::poll`] whenever [`Device::on_change`] fires, and when [`Changes::wake_in`] has passed.
 
 use std::collections::HashMap;
 use std::mem::discriminant;
@@ -27,37 +22,84 @@ const EVENTS_PER_AUTHOR: usize = 16;
 const MAX_SIGNERS: usize = 32;
 
 /// Something that a person may want to hear of.
+///
+/// An event is a cue to ask again, never an answer. Devices get facts in different orders, so they see different
+/// events on the way to the same verdicts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(tag = "event", rename_all = "snake_case")]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub enum Event {
     /// A revocation is in force. The keys and rosters below `key` fall with it, without events of their own.
     /// A key that is revoked twice may be reported twice.
-    KeyRevoked { key: Key, by: Key, id: FactId },
+    KeyRevoked {
+        /// The key that is revoked.
+        key: Key,
+        /// The revocation's author.
+        by: Key,
+        /// The revocation.
+        id: FactId,
+    },
     /// The team has a new live roster, so the one in force may be another now.
-    RosterChanged { team: Scope, version: u64, signer: Key, id: FactId },
+    RosterChanged {
+        /// Whose roster it is.
+        team: Scope,
+        /// The new roster's version.
+        version: u64,
+        /// The admin who signed it.
+        signer: Key,
+        /// The new roster.
+        id: FactId,
+    },
     /// Live rosters list different members for this version, so none of them is in force. In a team with
     /// more than 32 signers, it comes as `RosterChanged`.
-    RosterConflict { team: Scope, version: u64 },
+    RosterConflict {
+        /// Whose rosters they are.
+        team: Scope,
+        /// The version that was signed twice.
+        version: u64,
+    },
     /// One author's revocations or rosters came too thickly to report each. Ask again about all that matters.
-    Burst { author: Key, unreported: u64 },
+    Burst {
+        /// The key that signed them.
+        author: Key,
+        /// How many had no event of their own.
+        unreported: u64,
+    },
     /// A subtree has come near its allowance.
-    Allowance { warning: AllowanceWarning },
+    Allowance {
+        /// Which subtree, and how full it is.
+        warning: AllowanceWarning,
+    },
     /// The device has stopped answering privileged requests, or has a new reason not to.
-    Stale { why: Staleness },
+    Stale {
+        /// The reason, and what cures it.
+        why: Staleness,
+    },
     /// The device answers the privileged requests whose grounds it has agreed on.
-    Fresh { for_seconds: u64 },
+    Fresh {
+        /// How long that lasts without another meeting.
+        for_seconds: u64,
+    },
     /// The disk has become so full that only revocations are taken, or has room again.
-    DiskFull { full: bool },
+    DiskFull {
+        /// Which of the two.
+        full: bool,
+    },
     /// The store answers nothing until it is repaired.
-    Damaged { what: String },
+    Damaged {
+        /// The damage, for a log.
+        what: String,
+    },
     /// The store was rewritten, so earlier cursors are void and events may have been missed.
     Mended,
 }
 
 /// What one poll found.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub struct Changes {
+    /// In the order in which they happened.
     pub events: Vec<Event>,
     /// When to poll again if nothing else happens: zero while facts are left to read, else the moment at which
     /// the device goes stale. It is measured on the platform's clock, which runs during sleep.
@@ -65,6 +107,8 @@ pub struct Changes {
 }
 
 /// Follows a device from a cursor on. It does nothing between polls, and holds no queue.
+///
+/// Call [`Watcher::poll`] whenever [`Device::on_change`] fires, and when [`Changes::wake_in`] has passed.
 pub struct Watcher {
     device: Device,
     /// Unknown until the first poll of a watcher that was made while the store was damaged.

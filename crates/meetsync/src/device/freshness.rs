@@ -17,13 +17,20 @@ use crate::trust::{Grant, Standing, Trust};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(tag = "reason", rename_all = "snake_case")]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub enum Staleness {
+    /// It is new or wiped, or lost facts to damage, and has had no complete meeting since.
     #[error("it has not caught up yet; finish a meeting with {WITNESS}, or provision it from a snapshot")]
     NotCaughtUp,
+    /// It has agreed with no witness since it started, or since its store was rewritten.
     #[error("no meeting has counted since it started or its store was rewritten; meet {WITNESS}")]
     JustStarted,
+    /// Its last agreement is older than the period in the settings.
     #[error("the last meeting that counted was {seconds} s ago; meet {WITNESS}")]
-    Expired { seconds: u64 },
+    Expired {
+        /// The age of that agreement.
+        seconds: u64,
+    },
     /// It stands for any of the three above, since no meeting can cure them then.
     #[error(
         "its own key is revoked or cut off, so no device will meet it; have a trusted admin rescue it under a fresh key"
@@ -31,21 +38,36 @@ pub enum Staleness {
     Excluded,
     /// `subtree` is the narrowest that holds the first thing missing, unless that is a root's or the whole network.
     #[error("{}", not_agreed(.subtree))]
-    NotAgreed { subtree: Option<Key> },
+    NotAgreed {
+        /// The key at its top.
+        subtree: Option<Key>,
+    },
+    /// What this answer rests on was agreed only with a peer that has since lost trust.
     #[error(
         "what this answer rests on was agreed with {witness:.8}, which is no longer trusted; meet {WITNESS}"
     )]
-    WitnessUntrusted { witness: Key },
+    WitnessUntrusted {
+        /// That peer.
+        witness: Key,
+    },
+    /// It has lost its past, and gives no yes about its first witness's branch until another confirms it.
     #[error(
         "it may have lost a revocation, and has caught up only from the branch of {branch:.8}, whose word about itself \
          it does not take; finish a meeting with a confirmed device outside that branch, or provision it from a snapshot"
     )]
-    Unconfirmed { branch: Key },
+    Unconfirmed {
+        /// The key at the top of that branch.
+        branch: Key,
+    },
+    /// The disk could not store a revocation, so no yes rests on that key.
     #[error(
         "its disk was too full to store a revocation, or failed to, which may be that of {key:.8}; free some space or repair the disk, and meet a \
 device that has the revocation. If the refusal stays, restart this device"
     )]
-    RevocationDeclined { key: Key },
+    RevocationDeclined {
+        /// The key, or the top of a subtree that holds it.
+        key: Key,
+    },
 }
 
 const WITNESS: &str = "a trusted device whose status says that it is confirmed";

@@ -1,7 +1,4 @@
-//! A device: one key, one store, and the questions that an app may ask of them.
-//!
-//! Every method blocks, takes `&self`, and may be called from any thread. The device starts no threads
-//! that outlive a call: the app runs [`Device::maintain`] in the background and drives each [`Session`].
+//! The device, which ties the other modules together: its identity, what it may answer, signing and events.
 
 mod access;
 mod agreements;
@@ -60,7 +57,9 @@ pub use warnings::AllowanceWarning;
 /// Who a device is. It is all that needs to survive when the store is wiped.
 #[derive(Clone)]
 pub struct Identity {
+    /// Holds this device's secret key.
     pub signer: Arc<dyn Signer>,
+    /// The charter of its network.
     pub charter: Fact,
     /// The enrollments from a root down to this key. Empty for a root, or before joining.
     pub chain: Vec<Fact>,
@@ -69,7 +68,10 @@ pub struct Identity {
     pub members_secret: Option<MembersSecret>,
 }
 
-/// An open device. Clones share it.
+/// One key, one store, and the questions that an app may ask of them. Clones share it.
+///
+/// Every method blocks, takes `&self`, and may be called from any thread. The device starts no threads that outlive
+/// a call: the app runs [`Device::maintain`] in the background, and drives each [`Session`].
 #[derive(Clone)]
 pub struct Device(Arc<Inner>);
 
@@ -186,14 +188,17 @@ impl Device {
         Ok(device)
     }
 
+    /// This device's public key.
     pub fn key(&self) -> Key {
         self.0.link_key.owner()
     }
 
+    /// The id of its network's charter.
     pub fn network(&self) -> NetworkId {
         self.charter().id()
     }
 
+    /// The fact that founded its network.
     pub fn charter(&self) -> &Fact {
         &self.0.identity.charter
     }
@@ -232,14 +237,15 @@ impl Device {
     /// ```
     /// # use std::sync::{Arc, mpsc};
     /// # use meetsync::fact::{Charter, MembersSecret, SecretKey, Signer};
-    /// # use meetsync::{Device, Identity, Platform, Settings, device::WhenStale, platform::MemoryDisk};
+    /// # use meetsync::{Device, Identity, Platform, Settings, WhenStale, platform::MemoryDisk};
     /// # fn main() -> Result<(), Box<dyn std::error::Error>> {
     /// # let signer = Arc::new(SecretKey::from_seed([1; 32]));
     /// # let secret = MembersSecret::from_bytes([2; 32]);
     /// # let charter = Charter::new([signer.key()], 0, &secret).sign(&*signer, 0)?;
     /// # let identity = Identity { signer, charter, chain: Vec::new(), members_secret: Some(secret) };
     /// # let disk = MemoryDisk::default();
-    /// # let settings = Settings { seal_after_facts: 1, ..Settings::default() };
+    /// # let mut settings = Settings::default();
+    /// # settings.seal_after_facts = 1;
     /// # let device = Device::found(Platform::on(Arc::new(disk)), identity, settings)?;
     /// let (wake, woken) = mpsc::sync_channel(1);
     /// device.on_change(move || _ = wake.try_send(()));
@@ -298,7 +304,8 @@ impl Device {
     }
 
     /// The verdicts as they stand, fresh or not. For looking, never for deciding.
-    pub fn trust(&self) -> Result<Trust<'_>, Error> {
+    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
+    pub(crate) fn trust(&self) -> Result<Trust<'_>, Error> {
         let trust = self.0.ledger.trust()?;
         self.0.ledger.check_restored(trust.view())?;
         Ok(trust)

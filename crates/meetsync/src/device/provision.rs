@@ -10,7 +10,9 @@ use crate::store::{Snapshot, StoreError};
 
 const BATCH_FACTS: usize = 16 * 1024;
 
+/// Where a snapshot comes from, which decides how much of it is verified.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub enum Provenance {
     /// Taken by a device on this machine, which verified it. Its files are shared, at no cost, unless an
     /// earlier release took it.

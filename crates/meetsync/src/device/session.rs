@@ -116,6 +116,7 @@ impl Session {
         report
     }
 
+    /// Ends the meeting, over or not. What crossed is kept.
     pub fn finish(self) -> Report {
         self.work(0, Meeting::drain_received);
         let meeting = self.seat.meeting.lock().id;

@@ -8,6 +8,7 @@ use crate::{Caps, store};
 
 /// What an app may choose. No setting changes a verdict.
 #[derive(Clone, Debug)]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub struct Settings {
     /// How long an agreement with a trusted peer lets the device answer.
     pub stale_after: Duration,

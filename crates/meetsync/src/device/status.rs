@@ -8,18 +8,23 @@ use crate::trust::{Standing, Trust};
 /// A look at a device. It works when the device is stale.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema), schema(as = DeviceStatus))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub struct Status {
+    /// The id of its network's charter.
     #[cfg_attr(feature = "openapi", schema(value_type = crate::fact::FactId))]
     pub network: NetworkId,
+    /// Its public key.
     pub key: Key,
     /// What this device's own facts say of its key.
     pub standing: Standing,
     /// Valid facts, the charter among them.
     pub facts: u64,
+    /// Facts that wait for their author's enrollment.
     pub pending_facts: u64,
     /// Where [`Device::arrivals`] goes on from now.
     #[cfg_attr(feature = "openapi", schema(value_type = u64))]
     pub cursor: Position,
+    /// Whether it has held all that a peer held, and has lost nothing since.
     pub caught_up: bool,
     /// Whether it has caught up and needs no confirming, and so can be a witness for others.
     pub confirmed: bool,
@@ -32,6 +37,7 @@ pub struct Status {
     /// Without it, the device meets only peers that already know its key. It comes in a welcome, or from the first
     /// such peer that has it.
     pub has_members_secret: bool,
+    /// How long it goes on answering without another meeting.
     pub fresh_for_seconds: u64,
     /// Whether the disk is so full that only revocations are taken.
     pub disk_full: bool,
@@ -42,6 +48,7 @@ pub struct Status {
 }
 
 impl Device {
+    /// How the device stands. It works when stale, so it is for showing, never for deciding.
     pub fn status(&self) -> Result<Status, Error> {
         let trust = self.trust()?;
         let view = trust.view();

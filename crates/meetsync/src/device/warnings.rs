@@ -10,10 +10,13 @@ use crate::trust::Trust;
 /// sponsor should raise its allowance, or a stolen key, which should be revoked. Either ends the warning.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub struct AllowanceWarning {
+    /// The key at the top of the subtree.
     pub key: Key,
     /// What this device's operator has handed in over the allowance is not counted.
     pub used_bytes: u64,
+    /// The most that peers can add to it.
     pub allowance_bytes: u64,
     /// How much it has grown since just before this device first warned of it.
     pub grown_bytes: u64,

@@ -80,28 +80,33 @@ pub type NetworkId = FactId;
 
 impl FactId {
     /// What a charter gives as its `via` and its network, since it cannot name itself.
-    pub const NONE: Self = Self([0; 32]);
+    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
+    pub(crate) const NONE: Self = Self([0; 32]);
 
+    /// The id of the fact with these bytes.
     pub fn of(bytes: &[u8]) -> Self {
         Self(*blake3::hash(bytes).as_bytes())
     }
 
     /// The first eight bytes. Two ids can be ground to share them, so a match is only ever a hint.
-    pub fn short(&self) -> u64 {
+    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
+    pub(crate) fn short(&self) -> u64 {
         u64::from_be_bytes(std::array::from_fn(|i| self.0[i]))
     }
 
     /// The first four bytes, by which a fact names the network with this id.
-    pub fn network_tag(&self) -> [u8; 4] {
+    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
+    pub(crate) fn network_tag(&self) -> [u8; 4] {
         std::array::from_fn(|i| self.0[i])
     }
 }
 
 /// Whatever holds a secret key: a [`SecretKey`], or a platform's key store.
 pub trait Signer: Send + Sync {
+    /// The public key.
     fn key(&self) -> Key;
 
-    /// Pure Ed25519. The message is never longer than [`MAX_SIGNED_BYTES`](super::limits::MAX_SIGNED_BYTES).
+    /// Pure Ed25519. The message is never longer than 16 KiB.
     fn sign(&self, message: &[u8]) -> Result<Signature, SignError>;
 
     /// Opens what a welcome has sealed to this key. A key store that can only sign leaves this out, and its
@@ -111,10 +116,14 @@ pub trait Signer: Send + Sync {
     }
 }
 
+/// Why nothing was signed.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub enum SignError {
+    /// The [`Signer`] failed, for this reason.
     #[error("the key store would not sign: {0}")]
     KeyStore(String),
+    /// What was to be signed has no valid encoding.
     #[error(transparent)]
     Format(#[from] super::FormatError),
 }
@@ -129,6 +138,7 @@ impl SecretKey {
         Self(seed.into())
     }
 
+    /// The secret, for the app to keep.
     pub fn seed(&self) -> [u8; 32] {
         self.0.to_bytes()
     }

@@ -17,6 +17,9 @@ use super::limits::MAX_LABEL_BYTES;
 pub struct Label(String);
 
 impl Label {
+    /// The most bytes of UTF-8 in a label.
+    pub const MAX_BYTES: usize = MAX_LABEL_BYTES;
+
     /// The text as it was signed, control characters and all.
     pub fn as_str(&self) -> &str {
         &self.0

@@ -29,13 +29,15 @@ impl MembersSecret {
     }
 
     /// A key for one use, which `context` names.
-    pub fn derive(&self, context: &str) -> Zeroizing<[u8; 32]> {
+    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
+    pub(crate) fn derive(&self, context: &str) -> Zeroizing<[u8; 32]> {
         blake3::derive_key(context, self.expose()).into()
     }
 
     /// The hash of the secret that the charter carries. By it a new member can tell the real secret from a
     /// forgery, whoever brings it.
-    pub fn commitment(&self) -> [u8; 32] {
+    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
+    pub(crate) fn commitment(&self) -> [u8; 32] {
         *self.derive("meetsync 2 members' secret commitment")
     }
 }

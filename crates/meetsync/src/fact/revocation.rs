@@ -10,8 +10,12 @@ use super::{Charter, Fact, Guardians, Key, Signature};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Revocation {
+    /// The key that it revokes.
     pub key: Key,
+    #[cfg(feature = "internals")]
     pub proof: Proof,
+    #[cfg(not(feature = "internals"))]
+    pub(crate) proof: Proof,
 }
 
 /// Why a revocation's signers may revoke its key.
@@ -48,7 +52,9 @@ pub struct GuardiansHash(#[serde(with = "hex")] pub [u8; 32]);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Cosignature {
+    /// The guardian.
     pub signer: Key,
+    /// It covers the network, the revocation's author and the revoked key.
     pub signature: Signature,
 }
 
@@ -56,6 +62,7 @@ pub struct Cosignature {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Notice {
+    /// The revocation that it carries.
     pub revocation: Fact,
 }
 
@@ -63,7 +70,8 @@ impl Revocation {
     /// The revocation that `author` would sign. `chain` is the enrollments from a root down to `key`, and is
     /// empty for a root. It keeps only as many cosignatures as the quorum needs, and does not check that
     /// there are enough.
-    pub fn by(
+    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
+    pub(crate) fn by(
         author: Key,
         key: Key,
         charter: &Charter,
@@ -90,6 +98,7 @@ impl Revocation {
         Self { key, proof }
     }
 
+    /// Those of the guardians who agreed, if any had to.
     pub fn cosignatures(&self) -> &[Cosignature] {
         match &self.proof {
             Proof::Itself | Proof::Sponsor { .. } => &[],
@@ -98,7 +107,8 @@ impl Revocation {
     }
 
     /// The consents that it carries, from the key's own upwards, each with the key that gave it.
-    pub fn consents(&self) -> Vec<(Key, PathConsent)> {
+    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
+    pub(crate) fn consents(&self) -> Vec<(Key, PathConsent)> {
         match &self.proof {
             Proof::Itself | Proof::Roots { .. } => Vec::new(),
             Proof::Sponsor { path } => {
@@ -129,7 +139,8 @@ impl PathConsent {
 
 impl Guardians {
     /// `None` if there are none.
-    pub fn hash(&self) -> Option<GuardiansHash> {
+    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
+    pub(crate) fn hash(&self) -> Option<GuardiansHash> {
         (!self.keys.is_empty()).then(|| {
             let mut hasher = blake3::Hasher::new_derive_key("meetsync 3 guardians");
             hasher.update(&[self.quorum]);

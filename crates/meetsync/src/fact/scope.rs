@@ -13,6 +13,7 @@ use super::limits::MAX_SCOPE_BYTES;
 pub struct Scope(String);
 
 impl Scope {
+    /// The empty scope, which holds every other.
     pub const ALL: Self = Self(String::new());
 
     /// Whether `path` is this scope or lies below it, comparing whole segments.
@@ -21,17 +22,20 @@ impl Scope {
             || path.0.strip_prefix(&self.0).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
     }
 
+    /// How many names it has: two in `north/team-17`.
     pub fn segments(&self) -> usize {
         self.0.split_terminator('/').count()
     }
 
     /// Every scope that holds this one, from the empty scope down to itself.
-    pub fn and_above(&self) -> impl Iterator<Item = Self> + use<'_> {
+    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
+    pub(crate) fn and_above(&self) -> impl Iterator<Item = Self> + use<'_> {
         let ends =
             self.0.match_indices('/').map(|(end, _)| end).chain((!self.0.is_empty()).then_some(self.0.len()));
         [0].into_iter().chain(ends).map(|end| Self(self.0[..end].to_owned()))
     }
 
+    /// As it is written, such as `north/team-17`.
     pub fn as_str(&self) -> &str {
         &self.0
     }

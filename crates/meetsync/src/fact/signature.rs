@@ -17,6 +17,13 @@ pub struct Claim {
     pub signature: Signature,
 }
 
+impl Key {
+    /// Whether this key made `signature` of `message`, by the same rule as for facts: ZIP-215, without weak points.
+    pub fn has_signed(&self, message: &[u8], signature: &Signature) -> bool {
+        Claim { key: *self, message: message.into(), signature: *signature }.holds()
+    }
+}
+
 impl Claim {
     pub fn holds(&self) -> bool {
         self.item().is_some_and(|item| item.verify_single().is_ok())

@@ -3,9 +3,11 @@ use crate::trust::Unauthorised;
 
 /// What became of a fact that was handed in.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub enum Intake {
     /// It is valid, durable and in force.
     Stored,
+    /// The store had it before.
     AlreadyHeld,
     /// It is durable, but has no effect and is not passed on until its `via` has come.
     Pending,
@@ -13,16 +15,23 @@ pub enum Intake {
     Refused(Refusal),
 }
 
+/// Why a fact was not stored.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub enum Refusal {
+    /// The bytes are no fact.
     #[error(transparent)]
     Format(#[from] FormatError),
+    /// A signature is not good.
     #[error(transparent)]
     Signature(#[from] VerifyError),
+    /// Its author had no right to say that.
     #[error("unauthorised: {0}")]
     Unauthorised(#[from] Unauthorised),
+    /// It would have to wait for its `via`, and too many facts like it wait already.
     #[error("it names a fact that is not held, and too many like it are waiting; add what it names first")]
     TooManyPending,
+    /// The disk has room only for revocations.
     #[error("the disk has room only for a fair share of revocations; free some space and try again")]
     DiskFull,
 }

@@ -13,7 +13,7 @@ pub type FactFile = ByteBuf;
 /// The leader's number for a span that is under way. Reusing a number ends the span that had it.
 pub type SpanId = u8;
 
-#[derive(Clone, Debug, Serialize, Deserialize, strum::IntoStaticStr)]
+#[derive(Clone, Debug, Serialize, Deserialize, strum::AsRefStr)]
 pub enum Message {
     /// One revocation, where there is no full meeting. This and `Bye` are the same in every version of the protocol.
     Revocation(ByteBuf),
@@ -226,8 +226,7 @@ impl Message {
 /// Its name and size, for logs.
 impl std::fmt::Display for Message {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        let name: &str = self.into();
-        write!(f, "{name} ({} bytes)", self.size())
+        write!(f, "{} ({} bytes)", self.as_ref(), self.size())
     }
 }
 

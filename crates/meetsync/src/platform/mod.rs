@@ -5,7 +5,11 @@ mod memory;
 mod system;
 mod threads;
 #[doc(hidden)]
+#[cfg(feature = "internals")]
+#[doc(hidden)]
 pub mod work;
+#[cfg(not(feature = "internals"))]
+pub(crate) mod work;
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -18,13 +22,18 @@ pub use system::{Folder, SystemClock, SystemEntropy};
 pub(crate) use threads::in_parallel;
 pub(crate) use threads::{MIN_ITEMS_PER_THREAD, look_up_each, map_pipelined};
 
+/// All that a device needs from the outside world, but for links.
 #[derive(Clone)]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub struct Platform {
+    /// Where the store is.
     pub disk: Arc<dyn Disk>,
     /// Where the revocations of admins and devices are kept a second time, so that a store that is damaged, wiped
     /// or put back to an old copy never trusts a stolen key again. Leave it out of every wipe and restore.
     pub second_disk: Option<Arc<dyn Disk>>,
+    /// Says when agreements expire, and dates facts.
     pub clock: Arc<dyn Clock>,
+    /// Makes the keys and nonces of meetings.
     pub entropy: Arc<dyn Entropy>,
 }
 
@@ -50,6 +59,7 @@ impl Platform {
 /// A flat folder of files. Nothing is assumed to survive a power loss until it has been synced: a file's
 /// bytes by [`File::sync`], its name by [`Disk::sync_names`].
 pub trait Disk: Send + Sync {
+    /// Opens a file that exists, to read and write.
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
     /// Makes a new, empty file. One that had the name is unlinked, not emptied: it may be shared.
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>>;
@@ -57,8 +67,11 @@ pub trait Disk: Send + Sync {
     fn remove(&self, name: &str) -> io::Result<()>;
     /// Atomically replaces `to`.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// The names of all its files.
     fn list(&self) -> io::Result<Vec<String>>;
+    /// Makes every create, remove and rename so far survive a power loss.
     fn sync_names(&self) -> io::Result<()>;
+    /// How much more can be written.
     fn free_bytes(&self) -> io::Result<u64>;
 
     /// Where the files are, if they are real ones. Two such disks can share a file instead of copying it.
@@ -67,15 +80,21 @@ pub trait Disk: Send + Sync {
     }
 }
 
+/// An open file of a [`Disk`].
 pub trait File: Send + Sync {
     /// Fills `buffer`, or as much of it as the file has, and returns how much that is.
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize>;
+    /// Writes all of `bytes`, and makes the file longer if need be.
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
+    /// Its length in bytes.
     fn size(&self) -> io::Result<u64>;
+    /// Cuts it to this length.
     fn truncate(&self, size: u64) -> io::Result<()>;
+    /// Makes every write so far survive a power loss.
     fn sync(&self) -> io::Result<()>;
 }
 
+/// The time.
 pub trait Clock: Send + Sync {
     /// Time since some fixed moment, on a clock that nobody can set and that runs during sleep.
     fn uptime(&self) -> Duration;
@@ -83,6 +102,7 @@ pub trait Clock: Send + Sync {
     fn date(&self) -> u32;
 }
 
+/// A secure source of randomness.
 pub trait Entropy: Send + Sync {
     /// Bytes that nobody can predict.
     fn seed(&self) -> io::Result<[u8; 32]>;

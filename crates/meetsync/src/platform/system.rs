@@ -119,6 +119,7 @@ impl File for fs::File {
     }
 }
 
+/// The operating system's clocks.
 pub struct SystemClock;
 
 impl Clock for SystemClock {
@@ -137,6 +138,7 @@ impl Clock for SystemClock {
     }
 }
 
+/// The operating system's randomness.
 pub struct SystemEntropy;
 
 impl Entropy for SystemEntropy {

@@ -1,6 +1,7 @@
 use std::io::{self, ErrorKind};
 
 #[derive(Debug, thiserror::Error)]
+#[allow(unnameable_types, reason = "only its conversion into `Error` is public")]
 pub enum StoreError {
     /// Something that was written came back changed. A read that fails says nothing of that: it is [`Self::Io`].
     #[error("the store is damaged: {0}")]

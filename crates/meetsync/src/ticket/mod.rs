@@ -22,33 +22,55 @@ use crate::fact::{
     self, Consent, Cosignature, Fact, Guardians, Handover, Key, MembersSecret, NetworkId, Purpose, Signature,
     Signer,
 };
-pub use nickname::{BadNickname, MIN_PREFIX_DIGITS, Nickname, OWN_NAME, is_key_prefix};
+pub use nickname::Nickname;
 
 const PREFIX: &str = "meetsync-";
 const VERSION: u8 = 3;
 
+/// Why a ticket cannot be used.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub enum TicketError {
     /// The text is no ticket, or one of another kind.
     #[error(
         "this needs a `{PREFIX}{kind}:` text{}",
         given.as_ref().map(|given| format!(", not a `{PREFIX}{given:.20}:` text")).unwrap_or_default()
     )]
-    WrongKind { kind: &'static str, given: Option<String> },
+    WrongKind {
+        /// The kind that was needed.
+        kind: &'static str,
+        /// The kind that the text says it is, if any.
+        given: Option<String>,
+    },
+    /// The ticket of this kind was copied wrongly.
     #[error("the {0} is damaged or cut short; copy it again")]
     Damaged(&'static str),
+    /// The ticket of this kind is from another release.
     #[error("the {0} was made by another version of meetsync; upgrade the older of the two devices")]
     UnknownVersion(&'static str),
+    /// The invitation is not signed by its sponsor.
     #[error("the invitation is forged; get another from the sponsor")]
     ForgedInvitation,
+    /// The request is for this other sponsor.
     #[error("the request is for the sponsor {0:.8}; take it there, or answer an invitation from this device")]
     OtherSponsor(Key),
+    /// The request for a rescue is not signed by the old key.
     #[error("the request claims an old key that did not sign it; have the rescue begun again, in your sight")]
     ForgedHandover,
+    /// The welcome is for another key.
     #[error("this welcome does not enroll this device's key; ask for the one made from its request")]
     NotWelcome,
+    /// The petition is from another network.
     #[error("the petition is from another network; cosign it on a device of that one")]
     ForeignPetition,
+    /// The text cannot be a [`Nickname`].
+    #[error(
+        "a nickname is up to {} of a-z, 0-9 and '-', starts with a letter, and is neither `{}` nor {} or more hex digits; choose another",
+        nickname::MAX_LETTERS,
+        Nickname::OWN,
+        Nickname::MIN_PREFIX_DIGITS
+    )]
+    BadNickname,
 }
 
 /// From a sponsor, to anyone. With the charter, a device can check its peers from its first meeting on, and so
@@ -56,6 +78,7 @@ pub enum TicketError {
 #[derive(Serialize, Deserialize)]
 pub struct Invitation {
     charter: Vec<u8>,
+    /// The key that invites.
     pub sponsor: Key,
     /// A proposal. It is the new key that consents to its guardians.
     pub guardians: Guardians,
@@ -91,10 +114,15 @@ impl Invitation {
 /// From the device that wants to join, or to be rescued.
 #[derive(Serialize, Deserialize)]
 pub struct Request {
+    /// The network of the invitation.
     pub network: NetworkId,
+    /// The key that invited.
     pub sponsor: Key,
+    /// The new key's agreement to be enrolled by that sponsor.
     pub consent: Consent,
+    /// What the device would like its sponsor to call it.
     pub name: Option<Nickname>,
+    /// In a rescue, the old key's word for the new one.
     pub handover: Option<Handover>,
 }
 
@@ -145,11 +173,14 @@ impl Welcome {
 /// From whoever wants a key revoked, to its guardians.
 #[derive(Serialize, Deserialize)]
 pub struct Petition {
+    /// The network of the key.
     pub network: NetworkId,
+    /// What the guardians are asked to agree to.
     pub plan: RevocationPlan,
 }
 
 impl Petition {
+    /// The plan, if the petition is for this network.
     pub fn plan_in(self, network: NetworkId) -> Result<RevocationPlan, TicketError> {
         if self.network == network { Ok(self.plan) } else { Err(TicketError::ForeignPetition) }
     }
@@ -158,13 +189,18 @@ impl Petition {
 /// A guardian's answer. It repeats the plan, so the author need remember nothing meanwhile.
 #[derive(Serialize, Deserialize)]
 pub struct Cosigned {
+    /// What the guardian agreed to.
     pub plan: RevocationPlan,
+    /// Its agreement.
     pub cosignature: Cosignature,
 }
 
+/// Something that can be carried as one line of text.
 pub trait Ticket: Serialize + DeserializeOwned {
+    /// The word after `meetsync-` in its text.
     const KIND: &'static str;
 
+    /// The text to hand over.
     fn to_text(&self) -> String {
         let mut bytes = postcard::to_stdvec(&(VERSION, self)).expect("tickets hold only plain data");
         // Tells a slip in copying from a forgery.
@@ -172,6 +208,7 @@ pub trait Ticket: Serialize + DeserializeOwned {
         format!("{PREFIX}{}:{}", Self::KIND, URL_SAFE_NO_PAD.encode(bytes))
     }
 
+    /// Reads a text of this kind. White space in it is ignored.
     fn parse(text: &str) -> Result<Self, TicketError> {
         // Messengers and mail wrap long lines.
         let text: String = text.split_whitespace().collect();

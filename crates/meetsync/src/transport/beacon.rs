@@ -17,7 +17,9 @@ const PLAINTEXT_BYTES: usize = 9;
 /// How a neighbour's revocations of admins and devices compare with this device's. It only decides who is met
 /// first: a beacon can be replayed, or forged by a thief.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub enum Hint {
+    /// It seems to have the same.
     Same,
     /// It has more, so some that this device lacks.
     Ahead,

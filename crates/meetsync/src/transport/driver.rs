@@ -40,7 +40,14 @@ pub enum Step {
     /// Step again at once.
     Again,
     /// Step again when the stream can be read or written, as far as each is asked for, or after `time`.
-    Wait { read: bool, write: bool, time: Duration },
+    Wait {
+        /// Whether to wake when the stream can be read.
+        read: bool,
+        /// Whether to wake when it can be written.
+        write: bool,
+        /// The longest to wait.
+        time: Duration,
+    },
     /// Finish the session. If the meeting turns out cut, this is why.
     Over(&'static str),
 }
@@ -118,10 +125,12 @@ impl Driver {
         }
     }
 
+    /// The meeting, to ask how it stands.
     pub fn session(&self) -> &Session {
         &self.session
     }
 
+    /// The meeting, to finish it.
     pub fn into_session(self) -> Session {
         self.session
     }

@@ -8,17 +8,23 @@ use super::window::{MAX_WINDOW, below};
 use crate::fact::{FactId, Key, Scope};
 use crate::store::{Listing, Result};
 
+/// The roster that decides who may act for a team: its highest live version that is not in conflict.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub struct InForce {
+    /// That version.
     pub version: u64,
+    /// In ascending order.
     pub members: Vec<Key>,
     /// A live fact that says so. If the same list was signed twice, devices may name different ones.
     pub id: FactId,
+    /// The admin who signed that fact.
     pub signer: Key,
 }
 
 impl InForce {
+    /// Whether `key` is among the members.
     pub fn lists(&self, key: &Key) -> bool {
         self.members.binary_search(key).is_ok()
     }
@@ -27,6 +33,7 @@ impl InForce {
 /// A version for which live rosters list different members.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub struct Conflict {
     pub team: Scope,
     pub version: u64,
@@ -36,6 +43,7 @@ pub struct Conflict {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub struct Document {
     pub id: FactId,
     pub signer: Key,

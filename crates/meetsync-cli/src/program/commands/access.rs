@@ -5,7 +5,7 @@ use std::io::{self, Read};
 use std::path::Path;
 use std::time::Duration;
 
-use meetsync::fact::limits::MAX_REQUEST_BODY_BYTES;
+use meetsync::Device;
 use meetsync_cli::api::{AccessQuery, Decision, Hex, NewChallenge, ToSign, ToVerify};
 use meetsync_cli::folder::AtPath;
 use meetsync_cli::{Client, keys};
@@ -85,8 +85,8 @@ fn read_body(path: &Path) -> Result<Vec<u8>> {
     let source: Box<dyn Read> =
         if path == Path::new("-") { Box::new(io::stdin()) } else { Box::new(File::open(path).at(path)?) };
     let mut body = Vec::new();
-    source.take(MAX_REQUEST_BODY_BYTES as u64 + 1).read_to_end(&mut body).at(path)?;
-    if body.len() > MAX_REQUEST_BODY_BYTES {
+    source.take(Device::MAX_REQUEST_BODY_BYTES as u64 + 1).read_to_end(&mut body).at(path)?;
+    if body.len() > Device::MAX_REQUEST_BODY_BYTES {
         return Err(Failure::usage("a request's body holds at most 8 KiB; sign a hash of the file instead"));
     }
     Ok(body)

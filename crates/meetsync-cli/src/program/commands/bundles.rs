@@ -6,10 +6,10 @@ use std::path::Path;
 
 use indicatif::HumanBytes;
 use itertools::Itertools;
-use meetsync::fact::{Fact, file};
+use meetsync::fact::Fact;
 use meetsync::ticket::{self, Ticket};
-use meetsync_admin::UrgentChoice;
 use meetsync_admin::bundle::{self, Bundle, Paper};
+use meetsync_admin::{UrgentChoice, fact_file};
 use meetsync_cli::Client;
 use meetsync_cli::api::{BundleEnd, VoucherBytes};
 use meetsync_cli::folder::AtPath;
@@ -239,7 +239,7 @@ fn open(context: &Context, argument: &str, yes: bool) -> Result<(Box<dyn BufRead
 /// Unlike any other revocation, this one is not in force anywhere yet.
 fn confirm_paper(context: &Context, paper: &[u8], yes: bool) -> Result<()> {
     let parts = bundle::Reader::new(paper).map_err(|_| not_a_bundle())?.flatten().collect_vec();
-    let facts = parts.iter().flat_map(|part| file::entries(part)).flat_map(|entry| Fact::decode(entry?));
+    let facts = parts.iter().flat_map(|part| fact_file::entries(part)).flat_map(|entry| Fact::decode(entry?));
     let keys = facts.filter_map(|fact| fact.revoked_key());
     keys.unique().for_each(|key| consequences::show(context, key));
     if yes { Ok(()) } else { context.output.confirm("Put this revocation in force? It cannot be undone.") }

@@ -8,7 +8,8 @@ use std::time::{Duration, SystemTime};
 
 use indicatif::HumanCount;
 use itertools::Itertools;
-use meetsync::fact::{Body, Fact, FactId, FormatError, Key, file};
+use meetsync::fact::{Body, Fact, FactId, FormatError, Key};
+use meetsync_admin::fact_file;
 use meetsync_cli::Client;
 use meetsync_cli::api::{FactResult, FactView, Fate};
 use meetsync_cli::folder::AtPath;
@@ -64,7 +65,7 @@ pub fn add(context: &Context, files: &[PathBuf], hex: &[String]) -> Result<Exit>
         while let batch = read_batch(&mut source).at(path)?
             && !batch.is_empty()
         {
-            done_bytes += batch.iter().flatten().map(|fact| file::entry_bytes(fact) as u64).sum::<u64>();
+            done_bytes += batch.iter().flatten().map(|fact| fact_file::entry_bytes(fact) as u64).sum::<u64>();
             summary.add(&mut client, batch)?;
             if total_bytes > 0 {
                 progress.set(done_bytes, total_bytes);
@@ -91,7 +92,7 @@ impl AddSummary {
     /// Adds one part of a bundle, in one commit.
     pub fn add_part(&mut self, client: &mut Client, part: &[u8]) -> Result<()> {
         let results = client.add_file(part)?;
-        let stored = file::entries(part).zip(&results).filter(|(_, result)| result.fate == Fate::Stored);
+        let stored = fact_file::entries(part).zip(&results).filter(|(_, result)| result.fate == Fate::Stored);
         let facts = stored.flat_map(|(entry, _)| Fact::decode(entry?));
         // A revocation may come both alone and in its notice.
         self.revoked.extend(facts.filter_map(|fact| fact.revoked_key()));
@@ -152,7 +153,7 @@ pub fn open(path: &Path) -> io::Result<(Box<dyn BufRead>, u64)> {
 }
 
 fn read_batch(source: &mut impl BufRead) -> io::Result<Vec<RawFact>> {
-    std::iter::from_fn(|| file::read_entry(source).transpose()).take(BATCH_FACTS).collect()
+    std::iter::from_fn(|| fact_file::read_entry(source).transpose()).take(BATCH_FACTS).collect()
 }
 
 pub fn get(context: &Context, ids: &[FactId], out: Option<&Path>) -> Result<Exit> {
@@ -165,7 +166,7 @@ pub fn get(context: &Context, ids: &[FactId], out: Option<&Path>) -> Result<Exit
         }
     }
     if let Some(out) = out.filter(|_| missing.is_empty()) {
-        output::write_new(out, &file::encode(facts.iter().map(|fact| &fact.bytes)))?;
+        output::write_new(out, &fact_file::encode(facts.iter().map(|fact| &fact.bytes)))?;
     }
     let not_held = missing.iter().map(|id| format!("No valid fact {id} is held.\n"));
     let text = facts.iter().map(|fact| fact_text(&context.names(), fact)).chain(not_held).join("\n");

@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, HashSet};
 
 use indicatif::HumanCount;
 use itertools::Itertools;
-use meetsync::fact::{Fact, Key, file};
+use meetsync::fact::{Fact, Key};
+use meetsync_admin::fact_file;
 use meetsync_cli::Client;
 
 use super::describe::count;
@@ -40,7 +41,7 @@ impl Importer {
 
     pub fn add_part(&mut self, part: &[u8], progress: &ProgressDisplay) -> Result<()> {
         let Some(room) = self.room else { return self.summary.add_part(&mut self.client, part) };
-        let facts = file::entries(part).flatten().collect_vec();
+        let facts = fact_file::entries(part).flatten().collect_vec();
         let suspects = self.unenrolled(facts.iter().filter_map(|fact| revoked_key(fact)).collect())?;
         if suspects.len() <= room {
             return self.store(part, suspects);
@@ -50,7 +51,7 @@ impl Importer {
         for next in least_commits(&facts, &suspects.into_iter().collect()) {
             if !self.has_room_for(commit.suspects.len() + next.suspects.len()) {
                 let Commit { facts, suspects } = std::mem::take(&mut commit);
-                self.store(&file::encode(facts), suspects)?;
+                self.store(&fact_file::encode(facts), suspects)?;
                 if !self.has_room_for(next.suspects.len()) {
                     progress.pause(|| self.ask())?;
                 }
@@ -58,7 +59,7 @@ impl Importer {
             commit.facts.extend(next.facts);
             commit.suspects.extend(next.suspects);
         }
-        self.store(&file::encode(commit.facts), commit.suspects)
+        self.store(&fact_file::encode(commit.facts), commit.suspects)
     }
 
     fn has_room_for(&self, strays: usize) -> bool {

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use itertools::Itertools;
 use meetsync::fact::Key;
-use meetsync::ticket::{MIN_PREFIX_DIGITS, Nickname, OWN_NAME, is_key_prefix};
+use meetsync::ticket::Nickname;
 use meetsync_cli::api::{KeySummary, ListQuery};
 use meetsync_cli::folder::Names;
 use serde_json::json;
@@ -19,10 +19,10 @@ impl Context {
         if let Ok(key) = text.parse() {
             return Ok(key);
         }
-        if text == OWN_NAME {
+        if text == Nickname::OWN {
             return Ok(self.folder.key()?);
         }
-        if is_key_prefix(text) {
+        if Nickname::is_key_prefix(text) {
             return self.key_beginning(text);
         }
         let names = self.folder.names()?;
@@ -46,7 +46,8 @@ impl Context {
         Failure::Usage(match found.len() {
             0 => format!(
                 "no key is called `{text}` here; give a nickname that `meetsync name` lists, or at least the \
-                 first {MIN_PREFIX_DIGITS} digits of the key"
+                 first {} digits of the key",
+                Nickname::MIN_PREFIX_DIGITS
             ),
             all => format!(
                 "any admin can copy a label, so give the key's digits. `meetsync list devices --search` finds {} \

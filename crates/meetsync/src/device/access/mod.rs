@@ -19,12 +19,14 @@ use envelope::{Carried, Claims, Envelope};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub enum Need {
     /// The roster in force lets it act, as in [`Device::is_allowed`].
     #[default]
     Member,
     /// It is a trusted admin or root whose scope holds the team, on the roster or not.
     Admin,
+    /// Either of the two.
     MemberOrAdmin,
 }
 
@@ -32,34 +34,47 @@ pub enum Need {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub enum Denial {
+    /// The key is revoked.
     #[error("the key is revoked")]
     Revoked,
+    /// A key above it is revoked.
     #[error("the key is cut off, since one above it is revoked")]
     CutOff,
+    /// No enrollment of the key is held, and the request carries none.
     #[error("no enrollment of the key is known here; a request can carry it")]
     Unknown,
+    /// The key is trusted, but the team's roster does not let it act.
     #[error("the key is trusted, but the team's roster in force does not let it act")]
     NotOnRoster,
+    /// The key is trusted, but is no admin of the team.
     #[error("the key is trusted, but is not an admin of the team")]
     NotAdmin,
+    /// The signature is wrong, or for another network.
     #[error("the request's signature is wrong, or was made for another network")]
     BadlySigned,
+    /// The bytes are no signed request, or too many.
     #[error("that is not a signed request, or it is too large")]
     Malformed,
+    /// It was signed for another device or team.
     #[error("the request was signed for another device or another team")]
     Misaddressed,
+    /// Its challenge is too old, or from before this device started.
     #[error(
         "the request's challenge is too old, or was not given out since this device started; ask for another"
     )]
     Expired,
+    /// Its challenge has been used.
     #[error("the request's challenge has been used")]
     Replayed,
 }
 
 /// Anything but a yes, so that a caller who overlooks a case lets nobody in.
 #[derive(Debug, thiserror::Error)]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub enum AccessError {
+    /// The answer is no.
     #[error(transparent)]
     Denied(#[from] Denial),
     /// Neither yes nor no. Above all, the device may be [stale](Error::Stale).
@@ -69,15 +84,22 @@ pub enum AccessError {
 
 /// A request that was verified. There is no other way to read one's body.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub struct Accepted {
+    /// The key that signed it.
     pub signer: Key,
+    /// What it asks for. Only the app gives that a meaning.
     pub body: Vec<u8>,
     /// As in an [`Answer`]: the oldest agreement that the yes rests on.
     pub witness: Option<Key>,
+    /// How long ago that meeting began.
     pub age_seconds: u64,
 }
 
 impl Device {
+    /// The most that [`Device::sign_request`] signs. For more, sign its hash.
+    pub const MAX_REQUEST_BODY_BYTES: usize = crate::fact::limits::MAX_REQUEST_BODY_BYTES;
+
     /// May this key act for this team? A privileged request, for when the key has been proved in some other way,
     /// such as by TLS or SSH.
     pub fn check_access(&self, key: &Key, team: &Scope, need: Need) -> Result<Answer<()>, AccessError> {

@@ -24,11 +24,18 @@ use packing::{Packed, Unpacked};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(tag = "result", rename_all = "snake_case")]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub enum Heard {
     /// The key was trusted, and its revocation is now durable and in force.
-    Revoked { key: Key },
+    Revoked {
+        /// The key that it revokes.
+        key: Key,
+    },
     /// It is a valid revocation of a key that was revoked already.
-    AlreadyRevoked { key: Key },
+    AlreadyRevoked {
+        /// The key that it revokes.
+        key: Key,
+    },
     /// It names an enrollment that is not held, or a key that is not trusted here. It changed nothing.
     UnknownKey,
     /// A holder of the members' secret made it, but it is no valid revocation. It changed nothing.

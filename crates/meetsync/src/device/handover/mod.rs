@@ -31,6 +31,7 @@ const FACTS_PER_COMMIT: usize = 1024;
 /// What a successor signs to take keys over.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub struct Takeover {
     /// The keys that it enrolls, on the leaver's terms. Those that it has taken over before are left out.
     pub keys: Vec<Key>,

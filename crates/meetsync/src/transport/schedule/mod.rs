@@ -55,19 +55,33 @@ struct Advertising {
 
 /// What a transport is to do next.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub enum Next {
     /// Meet this peer, and then call [`Schedule::ended`]. `psm` is that of its beacon.
-    Dial { address: String, psm: Option<u8> },
+    Dial {
+        /// As the transport gave it.
+        address: String,
+        /// The L2CAP channel that it listens on, if it has one.
+        psm: Option<u8>,
+    },
     /// Stop advertising, and start again from a new address with this beacon, or with none.
-    Advertise { beacon: Option<Vec<u8>> },
+    Advertise {
+        /// The bytes to advertise.
+        beacon: Option<Vec<u8>>,
+    },
     /// Nothing to do for `time`, or until the schedule is told something.
-    Wait { time: Option<Duration> },
+    Wait {
+        /// `None` if nothing is planned.
+        time: Option<Duration>,
+    },
 }
 
 /// An address that the device dials by itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub struct Peer {
+    /// As the transport gave it.
     pub address: String,
     /// Whether it comes from the config, rather than from the local network.
     pub listed: bool,
@@ -77,9 +91,11 @@ pub struct Peer {
     pub next_in_ms: Option<u64>,
 }
 
+/// How a try to meet a peer went.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "snake_case")]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub enum Attempt {
     /// Facts crossed.
     News,
@@ -214,6 +230,7 @@ impl Schedule {
         self.holdings = Some(holdings);
     }
 
+    /// What to do now. Call it again after each task, and after telling the schedule anything.
     pub fn next_task(&mut self) -> Next {
         let now = self.clock.uptime();
         self.entries
@@ -262,6 +279,7 @@ impl Schedule {
         }
     }
 
+    /// The addresses that it knows, for showing.
     pub fn peers(&self) -> Vec<Peer> {
         let now = self.clock.uptime();
         let describe = |(address, entry): (&String, &AddressEntry)| Peer {

@@ -5,8 +5,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use itertools::Itertools;
-use meetsync::fact::limits::MAX_MEMBERS;
-use meetsync::fact::{Consent, Key, Label, NetworkId, Role, Scope};
+use meetsync::fact::{Consent, Key, Label, NetworkId, Role, Roster, Scope};
 use meetsync::{CallerError, Standing};
 use meetsync_cli::api::{KeySummary, TeamView};
 use meetsync_cli::folder::AtPath;
@@ -214,8 +213,8 @@ fn next_rosters(new: &[PlannedEnrollment], teams: &HashMap<Scope, TeamView>) -> 
         let mut mistake = |why: String| mistakes.push((entries[0].row.number, why));
         if conflicts.iter().any(|conflict| Some(conflict.version) > follows) {
             mistake(format!("the roster of {team} is in conflict; settle that with `meetsync roster sign`"));
-        } else if members.len() > MAX_MEMBERS {
-            mistake(format!("{team} would have more than {MAX_MEMBERS} members"));
+        } else if members.len() > Roster::MAX_MEMBERS {
+            mistake(format!("{team} would have more than {} members", Roster::MAX_MEMBERS));
         } else if roster.as_ref().is_none_or(|roster| roster.members != members) {
             rosters.push(NextRoster { team: team.clone(), is_new: roster.is_none(), follows, members });
         }

@@ -6,9 +6,8 @@ use std::path::Path;
 use std::str::FromStr;
 
 use itertools::Itertools;
-use meetsync::fact::limits::MAX_LABEL_BYTES;
 use meetsync::fact::{Label, Role, Scope};
-use meetsync::ticket::is_key_prefix;
+use meetsync::ticket::Nickname;
 use meetsync_cli::folder::AtPath;
 
 use crate::failure::{Failure, Result};
@@ -93,14 +92,15 @@ fn parse(number: usize, cells: &HashMap<&str, &str>) -> Result<Row, String> {
         Some(_) => return Err("the role must be `admin`, `device` or empty".into()),
     };
     let digits = cells.get("key").map(|digits| digits.to_lowercase()).unwrap_or_default();
-    if !digits.is_empty() && !is_key_prefix(&digits) {
+    if !digits.is_empty() && !Nickname::is_key_prefix(&digits) {
         return Err("the key must be 6 or more hex digits, or empty".into());
     }
-    if let Some(label) = cells.get("label").filter(|label| label.len() > MAX_LABEL_BYTES) {
-        let fitting = label[..label.floor_char_boundary(MAX_LABEL_BYTES)].chars().count();
+    if let Some(label) = cells.get("label").filter(|label| label.len() > Label::MAX_BYTES) {
+        let fitting = label[..label.floor_char_boundary(Label::MAX_BYTES)].chars().count();
         let all = label.chars().count();
         return Err(format!(
-            "the label is too long: {fitting} of its {all} characters fit in {MAX_LABEL_BYTES} bytes"
+            "the label is too long: {fitting} of its {all} characters fit in {} bytes",
+            Label::MAX_BYTES
         ));
     }
     let (label, team) = (cell(cells, "label")?, cell::<Scope>(cells, "team")?);

@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use itertools::Itertools;
-use meetsync::fact::{Fact, Guardians, Key, file};
+use meetsync::fact::{Fact, Guardians, Key};
 use meetsync::ticket::{self, Cosigned, Invitation, Petition, Request, Ticket};
 use meetsync::{Device, Error};
 use meetsync_admin::bundle::{self, Bundle, Paper};
+use meetsync_admin::fact_file;
 use meetsync_cli::api::{ApiError, ErrorCode};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -67,7 +68,7 @@ fn revoked_by(bundle: &[u8]) -> Result<Vec<Key>> {
     let reader =
         bundle::Reader::new(bundle).map_err(|_| Failure::usage("the code is damaged; scan it again"))?;
     let parts = reader.flatten().collect_vec();
-    let facts = parts.iter().flat_map(|part| file::entries(part)).flat_map(|entry| Fact::decode(entry?));
+    let facts = parts.iter().flat_map(|part| fact_file::entries(part)).flat_map(|entry| Fact::decode(entry?));
     Ok(facts.filter_map(|fact| fact.revoked_key()).unique().collect())
 }
 

@@ -8,8 +8,8 @@ use axum::extract::{Path, State};
 use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use meetsync::Device;
-use meetsync::fact::{FactId, FormatError, file};
-use meetsync_admin::DeviceExt;
+use meetsync::fact::{FactId, FormatError};
+use meetsync_admin::{DeviceExt, fact_file};
 use meetsync_cli::api::{self, Added, ApiError, Arrivals, ArrivalsQuery, ErrorCode, FactResult, FactView};
 use serde::de::{Deserialize, Deserializer, IgnoredAny, SeqAccess, Visitor};
 
@@ -50,7 +50,7 @@ pub async fn add(State(node): Shared, headers: HeaderMap, Body(body): Body) -> R
 }
 
 fn file_entries(body: &[u8]) -> Vec<RawFact<'_>> {
-    file::entries(body).take(api::MAX_FACTS + 1).map(|entry| entry.map(Cow::from)).collect()
+    fact_file::entries(body).take(api::MAX_FACTS + 1).map(|entry| entry.map(Cow::from)).collect()
 }
 
 fn json_entries(body: &[u8]) -> Result<Vec<RawFact<'static>>, ApiError> {
