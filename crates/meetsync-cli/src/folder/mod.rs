@@ -34,7 +34,7 @@ use zeroize::Zeroizing;
 use crate::Config;
 use crate::keys::KeyFile;
 pub use error::{AtPath, FolderError};
-pub use meetsync::device::{Credentials, CredentialsError};
+pub use meetsync::{Credentials, CredentialsError};
 pub use names::Names;
 
 pub const SECRET_KEY: &str = "secret.key";

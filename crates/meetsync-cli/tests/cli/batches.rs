@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use itertools::Itertools;
-use meetsync::fact::{Consent, FactId, Guardians, Handover, SecretKey, Signer};
+use meetsync::fact::{Consent, FactId, Guardians, RescueProof, SecretKey, Signer};
 use meetsync::ticket::{Request, Ticket};
 use serde_json::{Value, json};
 
@@ -29,13 +29,13 @@ impl Office {
         let (network, sponsor) =
             (admin.folder().identity().unwrap().charter.id(), admin.key().parse().unwrap());
         let consent = Consent::sign(&secret("nobody"), network, sponsor, Guardians::default()).unwrap();
-        Self { admin, blank: Request { network, sponsor, consent, name: None, handover: None } }
+        Self { admin, blank: Request { network, sponsor, consent, name: None, rescue: None } }
     }
 
     fn request(&self, name: &str) -> Request {
         let Request { network, sponsor, .. } = self.blank;
         let consent = Consent::sign(&secret(name), network, sponsor, Guardians::default()).unwrap();
-        Request { network, sponsor, consent, name: None, handover: None }
+        Request { network, sponsor, consent, name: None, rescue: None }
     }
 
     fn receive(&self, names: &[&str]) {
@@ -118,8 +118,8 @@ fn a_bad_request_is_left_out_and_spoils_no_other() {
     let consent = Consent { key: secret("forged").key(), ..office.request("good").consent };
     office.put("forged", &Request { consent, ..office.request("good") });
     office.put("elsewhere", &Request { sponsor: secret("other").key(), ..office.request("elsewhere") });
-    let handover = Handover::sign(&secret("old"), office.blank.network, secret("rescue").key()).ok();
-    office.put("rescue", &Request { handover, ..office.request("rescue") });
+    let rescue = RescueProof::sign(&secret("old"), office.blank.network, secret("rescue").key()).ok();
+    office.put("rescue", &Request { rescue, ..office.request("rescue") });
     office.admin.file("requests/damaged", "meetsync-request:AAAA");
 
     let bad = ["original", "clone", "forged", "elsewhere", "rescue", "damaged", "../sheet.csv"];

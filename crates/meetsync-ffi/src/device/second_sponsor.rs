@@ -47,6 +47,6 @@ impl Device {
     ) -> Result<String> {
         let (network, sponsor) = (self.network(), invitation.sponsor());
         let consent = self.consent(invitation, owner, guardians, even_if_stale)?;
-        Ok(Request { network, sponsor, consent, name: None, handover: None }.to_text())
+        Ok(Request { network, sponsor, consent, name: None, rescue: None }.to_text())
     }
 }

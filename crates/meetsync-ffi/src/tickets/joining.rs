@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use meetsync::fact::{Consent, Fact, FactId, Guardians, Handover, Key};
+use meetsync::fact::{Consent, Fact, FactId, Guardians, Key, RescueProof};
 use meetsync::ticket::{self, Ticket, Welcome};
 use meetsync::{Identity, Standing};
 
@@ -75,8 +75,8 @@ impl Signer {
         let (network, sponsor) = (invitation.network(), invitation.sponsor());
         let name = name.map(TryInto::try_into).transpose().map_err(MeetsyncError::invalid)?;
         let consent = self.consent(network, sponsor, guardians)?;
-        let handover = old.map(|old| Handover::sign(&*old.0, network, self.key())).transpose()?;
-        Ok(ticket::Request { network, sponsor, consent, name, handover }.to_text())
+        let rescue = old.map(|old| RescueProof::sign(&*old.0, network, self.key())).transpose()?;
+        Ok(ticket::Request { network, sponsor, consent, name, rescue }.to_text())
     }
 
     /// Checks that a welcome enrolls this key, and gives the credentials in it, for `Device.join`. A key

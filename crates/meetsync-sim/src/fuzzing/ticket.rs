@@ -8,7 +8,7 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use itertools::Itertools;
 use meetsync::device::WhenStale;
-use meetsync::fact::{Consent, Cosignature, Guardians, Handover, Role};
+use meetsync::fact::{Consent, Cosignature, Guardians, RescueProof, Role};
 use meetsync::ticket::{self, Cosigned, Invitation, Petition, Request, Ticket, Welcome};
 use meetsync::trust::Standing;
 use meetsync_admin::DeviceExt;
@@ -70,7 +70,7 @@ fn check_invitation(given: Invitation) {
 fn check_request(given: Request) {
     let (device, genuine) = (owner(), request());
     let Ok(rescued) = given.check(device.network(), device.key()) else { return };
-    assert!(rescued.is_none() || (given.handover, given.consent.key) == (genuine.handover, NEWCOMER.key()));
+    assert!(rescued.is_none() || (given.rescue, given.consent.key) == (genuine.rescue, NEWCOMER.key()));
     let is_genuine = given.consent == genuine.consent;
     assert_eq!(device.enroll(given.consent, Role::Device, None, WhenStale::SignAnyway).is_ok(), is_genuine);
 }
@@ -135,8 +135,8 @@ fn invitation() -> Invitation {
 fn request() -> Request {
     let (network, sponsor) = (GENESIS.charter.id(), GENESIS.member(OWNER).key());
     let consent = Consent::sign(&NEWCOMER.secret, network, sponsor, guardians()).expect("they are sound");
-    let handover = Handover::sign(&GENESIS.member(RESCUED).secret, network, NEWCOMER.key()).ok();
-    Request { network, sponsor, consent, name: "tablet-3".parse().ok(), handover }
+    let rescue = RescueProof::sign(&GENESIS.member(RESCUED).secret, network, NEWCOMER.key()).ok();
+    Request { network, sponsor, consent, name: "tablet-3".parse().ok(), rescue }
 }
 
 fn cosigned() -> Cosigned {

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use meetsync::fact::{Fact, FactId};
-use meetsync::meeting::wire::{Channel, Estimator, Fault, Items, List, Message, Omission, Step, WireSpan};
+use meetsync::meeting::wire::{
+    Channel, Estimator, GroupError, Items, List, Message, Omission, Step, WireSpan,
+};
 use meetsync::store::Subtree;
 use meetsync::store::address::{self, Tier};
 use meetsync::store::sums::Counts;
@@ -232,7 +234,7 @@ impl Liar {
             Message::Ack { failed, full, .. } => {
                 full.0.push(framed);
                 if failed.0.is_empty() && self.rng.bool() {
-                    failed.0.push((0, Fault::Declined));
+                    failed.0.push((0, GroupError::Declined));
                 }
                 vec![message]
             }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use itertools::Itertools;
 use meetsync::fact::{Fact, Key};
-use meetsync::meeting::wire::{Fault, Message, Omission};
+use meetsync::meeting::wire::{GroupError, Message, Omission};
 use meetsync::store::Subtree;
 use meetsync_testkit::Model;
 
@@ -135,7 +135,7 @@ impl Link {
         let sent_messages =
             unacknowledged.drain(..unacknowledged.len().min(*messages as usize)).collect_vec();
         // Any other fault asks for the group again.
-        if is_truthful && failed.0.iter().all(|(_, fault)| *fault == Fault::Declined) {
+        if is_truthful && failed.0.iter().all(|(_, fault)| *fault == GroupError::Declined) {
             end.traffic.must_tell.extend(sent_messages.iter().flat_map(|sent_message| &sent_message.revoked));
             for fact in sent_messages.iter().flat_map(|sent_message| &sent_message.revocations) {
                 let Some(key) = fact.revoked_key().filter(|key| node.observer.model.is_trusted(*key)) else {

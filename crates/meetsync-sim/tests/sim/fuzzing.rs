@@ -40,7 +40,7 @@ fn old_findings_stay_fixed() {
 #[test]
 fn the_seeds_have_the_messages_that_only_many_revocations_call_for() {
     let seeds = TARGETS.iter().find(|target| target.name == "message").unwrap().seeds;
-    let names: BTreeSet<&str> =
-        seeds().iter().filter_map(|seed| wire::decode(seed)).map(Into::into).collect();
+    let messages: Vec<_> = seeds().iter().filter_map(|seed| wire::decode(seed)).collect();
+    let names: BTreeSet<&str> = messages.iter().map(AsRef::as_ref).collect();
     assert!(names.is_superset(&["AskAgain", "Latest", "Probe", "Revoked"].into()), "{names:?}");
 }

@@ -292,7 +292,7 @@ impl Device {
     }
 
     /// Writes a snapshot to an empty disk, sharing files with it where that is possible. A device that has
-    /// caught up signs a [`Voucher`] for it.
+    /// caught up signs that it holds all that it has.
     pub fn snapshot(&self, to: &dyn Disk) -> Result<(), Error> {
         self.trust()?;
         if let Some(caught_up) = self.store().snapshot(to, self.charter())?

@@ -24,7 +24,7 @@ pub enum Provenance {
 /// Fills the platform's disk, which must be empty, from a snapshot, and returns the charter that it holds: the caller must check that
 /// this is the network it means to join. `progress` gets the bytes done and the bytes in all.
 ///
-/// The store has caught up only if the snapshot has a good [`Voucher`].
+/// The store has caught up only if a trusted device has signed that the snapshot holds all that it had.
 pub fn provision(
     platform: &Platform,
     snapshot: Arc<dyn Disk>,

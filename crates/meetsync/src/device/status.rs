@@ -21,7 +21,7 @@ pub struct Status {
     pub facts: u64,
     /// Facts that wait for their author's enrollment.
     pub pending_facts: u64,
-    /// Where [`Device::arrivals`] goes on from now.
+    /// The present, for [`Device::watch_from`] and for a list of arrivals.
     #[cfg_attr(feature = "openapi", schema(value_type = u64))]
     pub cursor: Position,
     /// Whether it has held all that a peer held, and has lost nothing since.

@@ -30,7 +30,7 @@ impl Voucher {
         Self { signer: Key(std::array::from_fn(|i| bytes[i])), signature }
     }
 
-    pub fn to_bytes(&self) -> [u8; VOUCHER_BYTES] {
+    pub fn to_bytes(self) -> [u8; VOUCHER_BYTES] {
         let bytes = [&self.signer.0[..], &self.signature.0].concat();
         std::array::from_fn(|i| bytes[i])
     }

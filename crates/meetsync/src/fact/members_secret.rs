@@ -23,7 +23,7 @@ impl MembersSecret {
         charter.as_charter()?.commits_to(&secret).then_some(secret)
     }
 
-    /// For keeping it, or handing it to a member. Use [`derive`](Self::derive) to key anything.
+    /// For keeping it, or handing it to a member. Never use it as a key itself.
     pub fn expose(&self) -> &[u8; 32] {
         &self.0
     }

@@ -72,7 +72,7 @@ pub enum Message {
     /// numbered from zero across those messages.
     Ack {
         messages: u32,
-        failed: List<(u32, Fault)>,
+        failed: List<(u32, GroupError)>,
         /// Subtrees that have just been found full. The empty one stands for a full disk.
         full: List<Subtree>,
     },
@@ -165,7 +165,7 @@ pub enum Step {
 
 /// Why a group was not stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Fault {
+pub enum GroupError {
     /// It refers to an enrollment that is not held. It should be sent again with that enrollment.
     Missing,
     /// It could not be rebuilt into valid facts. It should be sent again, less tightly packed.
@@ -236,7 +236,8 @@ mod tests {
 
     #[test]
     fn lists_of_subtrees_and_faults_count_for_what_they_take_once_decoded() {
-        let (subtrees, failed) = (List(vec![Subtree::default(); 100]), List(vec![(0, Fault::Missing); 800]));
+        let (subtrees, failed) =
+            (List(vec![Subtree::default(); 100]), List(vec![(0, GroupError::Missing); 800]));
         for (message, least) in [
             (Message::KnownFull(subtrees.clone()), size_of_val(&subtrees.0[..])),
             (Message::LeftOut(Omission::Full, subtrees.clone()), size_of_val(&subtrees.0[..])),

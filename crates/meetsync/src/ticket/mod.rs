@@ -19,8 +19,8 @@ use crate::device::{Credentials, RevocationPlan};
 use crate::fact::seal::Recipient;
 use crate::fact::signature::Claim;
 use crate::fact::{
-    self, Consent, Cosignature, Fact, Guardians, Handover, Key, MembersSecret, NetworkId, Purpose, Signature,
-    Signer,
+    self, Consent, Cosignature, Fact, Guardians, Key, MembersSecret, NetworkId, Purpose, RescueProof,
+    Signature, Signer,
 };
 pub use nickname::Nickname;
 
@@ -56,7 +56,7 @@ pub enum TicketError {
     OtherSponsor(Key),
     /// The request for a rescue is not signed by the old key.
     #[error("the request claims an old key that did not sign it; have the rescue begun again, in your sight")]
-    ForgedHandover,
+    ForgedRescue,
     /// The welcome is for another key.
     #[error("this welcome does not enroll this device's key; ask for the one made from its request")]
     NotWelcome,
@@ -123,18 +123,18 @@ pub struct Request {
     /// What the device would like its sponsor to call it.
     pub name: Option<Nickname>,
     /// In a rescue, the old key's word for the new one.
-    pub handover: Option<Handover>,
+    pub rescue: Option<RescueProof>,
 }
 
 impl Request {
     /// Checks that it is meant for this sponsor. If it asks for a rescue, this gives the device's old key.
     pub fn check(&self, network: NetworkId, sponsor: Key) -> Result<Option<Key>, TicketError> {
-        match self.handover {
+        match self.rescue {
             _ if (self.network, self.sponsor) != (network, sponsor) => {
                 Err(TicketError::OtherSponsor(self.sponsor))
             }
-            Some(handover) if !handover.is_to(network, self.consent.key) => Err(TicketError::ForgedHandover),
-            handover => Ok(handover.map(|handover| handover.old)),
+            Some(rescue) if !rescue.is_to(network, self.consent.key) => Err(TicketError::ForgedRescue),
+            rescue => Ok(rescue.map(|rescue| rescue.old)),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use meetsync::fact::{Fact, Role};
 use meetsync::ingest::Allowances;
-use meetsync::meeting::wire::{Bound, Estimator, Fault, List, Message, Omission, WireSpan};
+use meetsync::meeting::wire::{Bound, Estimator, GroupError, List, Message, Omission, WireSpan};
 use meetsync::meeting::{Outcome, Side};
 use meetsync::store::Subtree;
 use meetsync::store::address::{self, Tier};
@@ -91,7 +91,7 @@ fn a_fact_that_failed_is_not_tried_again_once_its_subtree_is_full() {
     for (full, messages) in [(&net.teams[4][3], 1), (&net.teams[5][3], 2)] {
         let mut call = leading(&net, &facts);
         let failed =
-            Message::Ack { messages: 1, failed: List(vec![(0, Fault::Garbled)]), full: List(vec![]) };
+            Message::Ack { messages: 1, failed: List(vec![(0, GroupError::Garbled)]), full: List(vec![]) };
         call.say([want(&facts)]).listen().say([failed, Message::KnownFull(List(vec![subtree_of(full)]))]);
         assert_eq!(call.listen().count_heard(is_facts), messages);
     }

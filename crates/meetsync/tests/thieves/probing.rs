@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use meetsync::fact::Role;
 use meetsync::meeting::Side;
-use meetsync::meeting::wire::{Fault, List, Message, Step};
+use meetsync::meeting::wire::{GroupError, List, Message, Step};
 use meetsync::store::{Subtree, address};
 use meetsync_testkit::network::{give, is_revoked, settings};
 use meetsync_testkit::{Member, Network};
@@ -161,7 +161,8 @@ fn a_revocation_that_has_failed_twice_goes_as_it_was_signed() {
     let net = Network::new();
     let (devices, enrollments, revocations) = lost(&net, 1);
     let mut call = leading(&net, &[&enrollments[..], &revocations].concat());
-    let garbled = Message::Ack { messages: 1, failed: List(vec![(0, Fault::Garbled)]), full: List(vec![]) };
+    let garbled =
+        Message::Ack { messages: 1, failed: List(vec![(0, GroupError::Garbled)]), full: List(vec![]) };
     call.say([probe(&devices[0])]).listen().say([garbled.clone()]).listen().say([garbled]).listen();
     assert!(
         matches!(call.heard.last(), Some(Message::Facts(bytes)) if bytes.ends_with(revocations[0].bytes()))

@@ -3,7 +3,7 @@
 use meetsync::fact::{Body, Enrollment, Fact, Role};
 use meetsync::meeting::Side;
 use meetsync::meeting::wire::{
-    Announcement, Ask, Contents, Estimator, Fault, Items, List, Message, Step, WireSpan,
+    Announcement, Ask, Contents, Estimator, GroupError, Items, List, Message, Step, WireSpan,
 };
 use meetsync::store::Subtree;
 use meetsync::store::address::{self, Tier};
@@ -60,7 +60,7 @@ fn it_sends_no_more_of_what_the_peer_has_no_room_for() {
         let first_window = call.say([want(&facts)]).listen().count_heard(is_facts);
         call.say([Message::Ack {
             messages: 1,
-            failed: List(vec![(0, Fault::Declined)]),
+            failed: List(vec![(0, GroupError::Declined)]),
             full: List(vec![full]),
         }]);
         take_all(&mut call, 1);
@@ -241,7 +241,8 @@ fn once_an_author_is_found_missing_the_later_ones_go_along_unasked_but_no_whole_
     let facts = authors.each_ref().map(|author| author.subkeys(1));
     let history = [vec![authors[0].enrollment(), authors[1].enrollment()], facts.concat()].concat();
     let mut call = leading(&net, &history);
-    let missing = Message::Ack { messages: 1, failed: List(vec![(0, Fault::Missing)]), full: List(vec![]) };
+    let missing =
+        Message::Ack { messages: 1, failed: List(vec![(0, GroupError::Missing)]), full: List(vec![]) };
     call.say([want(&facts[0])]).listen().heard.clear();
     call.say([missing]).listen().say([want(&facts[1])]).listen().heard.retain(is_facts);
     assert!(bytes_of_facts(&call) < 4 * 190, "{} bytes", bytes_of_facts(&call));

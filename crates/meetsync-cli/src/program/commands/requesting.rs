@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use meetsync::Standing;
-use meetsync::fact::{Consent, Fact, Guardians, Handover, Key, NetworkId, Signer};
+use meetsync::fact::{Consent, Fact, Guardians, Key, NetworkId, RescueProof, Signer};
 use meetsync::ticket::{Invitation, Request, Ticket};
 use meetsync_cli::api::{ConsentRequest, ErrorCode};
 use meetsync_cli::{Client, ClientError, Credentials};
@@ -64,7 +64,7 @@ pub fn second_sponsor(context: &Context, args: &Join, even_if_stale: bool) -> Re
     };
     let consent = consent.map_err(|error| describe::offer_override(context, error))?;
     context.output.advise("The sponsor knows this key already, so `enroll` will need --even-if-known.");
-    show(context, Request { network, sponsor, consent, name: args.name.clone(), handover: None }, args)
+    show(context, Request { network, sponsor, consent, name: args.name.clone(), rescue: None }, args)
 }
 
 /// For a device that has no store yet.
@@ -89,7 +89,7 @@ fn first_request(context: &Context, args: &Join, invitation: &Invitation, charte
     Ok(made)
 }
 
-/// For a device that has a store. If it has been enrolled, that key signs a handover to the new one.
+/// For a device that has a store. If it has been enrolled, that key vouches for the new one.
 fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result<Request> {
     let status = context.client()?.status()?.device;
     if invitation.charter()?.id() != status.network {
@@ -124,7 +124,7 @@ fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result
         tell_of_new_key(context, current.key());
     }
     let key = made.consent.key;
-    made.handover = enrolled.map(|old| Handover::sign(&*old, status.network, key)).transpose()?;
+    made.rescue = enrolled.map(|old| RescueProof::sign(&*old, status.network, key)).transpose()?;
     context.folder.write_request(&made)?;
     if status.key != key && context.embedded.get().is_none() {
         restart_daemon(context, key)?;
@@ -165,7 +165,7 @@ fn request(
     args: &Join,
 ) -> Result<Request> {
     let consent = Consent::sign(secret, network, sponsor, guardians)?;
-    Ok(Request { network, sponsor, consent, name: args.name.clone(), handover: None })
+    Ok(Request { network, sponsor, consent, name: args.name.clone(), rescue: None })
 }
 
 fn show(context: &Context, request: Request, Join { label, carry, .. }: &Join) -> Result<Exit> {

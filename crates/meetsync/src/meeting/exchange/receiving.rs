@@ -8,7 +8,7 @@ use crate::fact::Fact;
 use crate::fact::limits::MAX_CHAIN;
 use crate::meeting::codec::{List, ShortId};
 use crate::meeting::limits::{MAX_LIST, MAX_NAMED_SUBTREES};
-use crate::meeting::message::{Fault, Message, Omission, Step};
+use crate::meeting::message::{GroupError, Message, Omission, Step};
 use crate::meeting::{Failure, Host, Result, probe};
 use crate::store::{Subtree, SubtreeSet};
 
@@ -82,7 +82,7 @@ impl Exchange {
         &mut self,
         host: &Host,
         messages: u32,
-        failed: &[(u32, Fault)],
+        failed: &[(u32, GroupError)],
         full: Vec<Subtree>,
     ) -> Result<()> {
         for subtree in full {

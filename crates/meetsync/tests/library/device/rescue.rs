@@ -1,6 +1,6 @@
 //! A cut-off device comes back under a fresh key.
 
-use meetsync::fact::{Handover, Role};
+use meetsync::fact::{RescueProof, Role};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::{key, roots, scope, secret};
 
@@ -27,10 +27,8 @@ fn the_successor_roster_takes_nobody_from_a_roster_that_a_thief_may_have_signed(
 #[test]
 fn a_handover_is_good_for_one_key_in_one_network() {
     let network = roots()[0].charter.id();
-    let handover = Handover::sign(&secret("old"), network, key("new")).unwrap();
-    assert!(handover.is_to(network, key("new")));
-    assert!(
-        !handover.is_to(network, key("other")) && !handover.is_to(meetsync::fact::FactId::NONE, key("new"))
-    );
-    assert!(!Handover { old: key("other"), ..handover }.is_to(network, key("new")));
+    let rescue = RescueProof::sign(&secret("old"), network, key("new")).unwrap();
+    assert!(rescue.is_to(network, key("new")));
+    assert!(!rescue.is_to(network, key("other")) && !rescue.is_to(meetsync::fact::FactId::NONE, key("new")));
+    assert!(!RescueProof { old: key("other"), ..rescue }.is_to(network, key("new")));
 }

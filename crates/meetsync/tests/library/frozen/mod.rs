@@ -14,7 +14,9 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 
 use meetsync::device::Credentials;
-use meetsync::fact::{Body, Consent, Enrollment, Fact, Guardians, Handover, Key, Kind, Role, Roster, file};
+use meetsync::fact::{
+    Body, Consent, Enrollment, Fact, Guardians, Key, Kind, RescueProof, Role, Roster, file,
+};
 use meetsync::ingest::Intake;
 use meetsync::meeting::Side;
 use meetsync::platform::{Entropy, MemoryDisk};
@@ -113,7 +115,7 @@ fn tickets_today(fact: impl Fn(&str) -> Fact, credentials: &Credentials) -> BTre
             sponsor,
             consent: Consent::sign(&secret("tablet"), network, sponsor, Guardians::default()).unwrap(),
             name: "ana".parse().ok(),
-            handover: Some(Handover::sign(&secret("old tablet"), network, key("tablet")).unwrap()),
+            rescue: Some(RescueProof::sign(&secret("old tablet"), network, key("tablet")).unwrap()),
         }),
         entry(Welcome::new(credentials, &[key("tablet")])),
         entry(Bundle { bytes: bundle::encode(&[fact("revocation by guardians")]).unwrap() }),

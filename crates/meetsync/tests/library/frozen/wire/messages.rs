@@ -1,7 +1,7 @@
 //! Every message. The fields of one differ from each other, so that no two can change places unseen.
 
 use meetsync::meeting::wire::{
-    Announcement, Ask, Bound, Contents, Estimator, Fault, Items, List, Message, Omission, Step, WireSpan,
+    Announcement, Ask, Bound, Contents, Estimator, GroupError, Items, List, Message, Omission, Step, WireSpan,
 };
 use meetsync::store::Subtree;
 use meetsync::store::sums::Counts;
@@ -20,7 +20,7 @@ fn examples() -> Vec<Message> {
     (tally.count, tally.ones) = (70_000, std::array::from_fn(|place| 200 - place as u8));
     let estimator = |counters| Estimator::of(&tally, counters);
     let contents = |items| Contents::new(5, 70_000, *b"its fingerprint.", true, items);
-    let faults = List(vec![(3, Fault::Missing), (4, Fault::Garbled), (400, Fault::Declined)]);
+    let faults = List(vec![(3, GroupError::Missing), (4, GroupError::Garbled), (400, GroupError::Declined)]);
     vec![
         Message::Revocation(bytes("a revocation")),
         Message::Bye,
@@ -69,7 +69,8 @@ fn examples() -> Vec<Message> {
 }
 
 pub fn today() -> Section {
-    let entry = |(place, message)| (format!("{place:02} {}", <&str>::from(&message)), encode(&message));
+    let entry =
+        |(place, message): (usize, Message)| (format!("{place:02} {}", message.as_ref()), encode(&message));
     examples().into_iter().enumerate().map(entry).collect()
 }
 
@@ -87,5 +88,5 @@ fn no_message_or_value_in_one_has_been_added() {
         assert!(frozen.values().any(|bytes| bytes[0] == number), "message {number} has no fixture");
     }
     assert_eq!([variants::<Items>(&[]), variants::<Step>(&[])], [2, 2]);
-    assert_eq!([variants::<Fault>(&[]), variants::<Omission>(&[])], [3, 3]);
+    assert_eq!([variants::<GroupError>(&[]), variants::<Omission>(&[])], [3, 3]);
 }
