@@ -26,6 +26,7 @@ def parser():
     whole = commands.add_parser("local", help="prepare, record and judge on this machine")
     for command in prepare, record, whole:
         command.add_argument("--program", default="target/release/meetsync")
+        command.add_argument("--old-program", help="an earlier release, on which the fleet starts; devices are upgraded one by one")
     for command in prepare, whole:
         command.add_argument("--machines", type=int, default=3, help="from 2 to 16")
     for command in prepare, record:
@@ -51,14 +52,14 @@ def parser():
 def main():
     options = parser().parse_args()
     if options.command == "prepare":
-        return kit.prepare(options.program, options.machines, options.kit)
+        return kit.prepare(options.old_program or options.program, options.machines, options.kit)
     if options.command == "record":
         return Machine(options).run()
     if options.command == "local":
         if options.fill_gap and not options.disk_mb:
             sys.exit("--fill-gap needs --disk-mb, or it would fill this machine's own disk")
         load = [f"{name}={getattr(options, name[2:].replace('-', '_'))}" for name, *_ in LOAD_OPTIONS]
-        options.history = local.run(options.program, options.folder, options.machines, options.seconds, load, options.disk_mb)
+        options.history = local.run(options.program, options.folder, options.machines, options.seconds, load, options.disk_mb, options.old_program)
         options.skew = 0.01
     findings = judge_folder(options.history, options.skew)
     print(findings)

@@ -1,4 +1,4 @@
-"""Runs one drill until the power goes, or judges the histories of both. See checker/README.md."""
+"""Runs one drill until the power goes, or judges the histories of all. See checker/README.md."""
 import argparse
 import collections
 import json
@@ -9,9 +9,10 @@ from pathlib import Path
 
 from ..record.machine import give_up
 from ..record.recorder import Recorder
-from . import conversion, requests
+from .requests import Requests
+from .rewrites import Compaction, Conversion
 
-DRILLS = {"conversion": conversion, "requests": requests}
+DRILLS = {"conversion": Conversion, "compaction": Compaction, "requests": Requests}
 
 
 def parser():
@@ -24,10 +25,10 @@ def parser():
         command.add_argument("--data", type=Path, required=True, help="on the disk that loses power")
         command.add_argument("--history", type=Path, required=True, help="on storage that the faults spare")
         command.add_argument("--cut-in", type=float, help="seconds until the power will go; without it, only check the last loss")
-        if drill is conversion:
+        if drill is Conversion:
             command.add_argument("--old-program", required=True)
-            command.add_argument("--template", type=Path, required=True, help="the folder of a team's admin, which has caught up")
-            command.add_argument("--team", required=True, help="that admin's")
+        if drill is not Requests:
+            command.add_argument("--facts", type=int, default=30_000, help="in the store")
     return top
 
 
@@ -36,7 +37,8 @@ def judge(histories):
     for folder in histories:
         for name, drill in DRILLS.items():
             boots = [[json.loads(line) for line in file.open()] for file in sorted(folder.glob(f"{name}-*.jsonl"))]
-            violations += [f"{folder}: {each}" for each in drill.judge(boots, counts)]
+            count = lambda what, number=1: counts.update({f"{name}: {what}": number})
+            violations += [f"{folder}: {each}" for each in drill.judge(boots, count)]
     print(*(f"{count:>8}  {what}" for what, count in sorted(counts.items())), *violations[:50], f"{len(violations)} violations", sep="\n")
     return 1 if violations or not counts.total() else 0
 
@@ -48,7 +50,7 @@ def main():
     threading.excepthook = give_up
     options.cut_at = options.cut_in and time.time() + options.cut_in
     options.recorder, options.index = Recorder(options.history, options.command), 0
-    DRILLS[options.command].run(options)
+    DRILLS[options.command](options).run()
 
 
 sys.exit(main())

@@ -1,7 +1,4 @@
-"""A device verifies signed requests and hears datagrams while it loses power.
-
-Only datagrams tell it of revocations: their author meets nobody, and the witness is put back at each start.
-"""
+"""Only datagrams tell the verifier of revocations: their author meets nobody, and the witness is put back at each start."""
 import contextlib
 import json
 import math
@@ -13,34 +10,19 @@ import threading
 import time
 
 from ..record.daemon import Daemon
-from ..record.kit import command, join
+from ..record.kit import command, enroll
 from ..record.recorder import NoAnswer
 
 TEAM, PHONES = "north/team", 600
 BURST_SECONDS = 2
 
 
-def run(options):
-    home = options.history / "devices"
-    if not (home / "phones").exists():
-        prepare(options, home)
-    Load(options, home).run()
-
-
 def prepare(options, home):
-    def cli(name, *args):
-        return command(options.program, home / name, *args)
-
-    def enroll(name, sponsor, role, scope):
-        joined = join(options.program, home / name, cli(sponsor, "invite")["invitation"])
-        cli(name, "accept", cli(sponsor, "enroll", joined["request"], "--role", role, "--scope", scope, "--even-if-stale", "--yes")["welcome"])
-        return joined["key"]
-
     home.mkdir()
-    cli("root", "found")
+    command(options.program, home / "root", "found")
     for name, role in ("admin", "admin"), ("witness", "device"), ("verifier", "device"):
-        enroll(name, "root", role, "north")
-    phones = [enroll(f"phone{number}", "admin", "device", TEAM) for number in range(PHONES)]
+        enroll(options.program, home / name, home / "root", role, "north")
+    phones = [enroll(options.program, home / f"phone{number}", home / "admin", "device", TEAM) for number in range(PHONES)]
     daemons = {name: Daemon(options, home / name, name) for name in ("root", "admin", "witness", "verifier")}
     daemons["admin"].post("rosters", team=TEAM, members=phones, even_if_stale=True)
     for name in "admin", "witness", "verifier":
@@ -52,8 +34,13 @@ def prepare(options, home):
     (home / "phones").write_text(json.dumps(phones))
 
 
-class Load:
-    def __init__(self, options, home):
+class Requests:
+    """A device verifies signed requests and hears datagrams while it loses power."""
+
+    def __init__(self, options):
+        home = options.history / "devices"
+        if not (home / "phones").exists():
+            prepare(options, home)
         self.options, self.home = options, home
         self.phones = json.loads((home / "phones").read_text())
         self.turns = [threading.Lock() for _ in self.phones]
@@ -117,6 +104,10 @@ class Load:
         self.files[name].write(text + "\n")
         getattr(self, name).append(text)
 
+    @staticmethod
+    def judge(boots, count):
+        return judge(boots, count)
+
 
 def repeat(work):
     while True:
@@ -124,7 +115,7 @@ def repeat(work):
             work()
 
 
-def judge(boots, counts):
+def judge(boots, count):
     signed, accepted, revoked_at = {}, set(), {}
     for boot, events in enumerate(boots):
         asked, owed, explained = {}, set(revoked_at), set()
@@ -141,11 +132,11 @@ def judge(boots, counts):
                     yield f"{call} got {body}"
                 elif call["op"] == "explain" and call["args"]["key"] in owed:
                     explained.add(call["args"]["key"])
-                    counts["datagrams: looked for after a power loss"] += 1
+                    count("datagrams looked for after a power loss")
                     if body["standing"] != "revoked":
                         yield f"a datagram was forgotten: {call}"
                 elif call["op"] == "datagram" and "result" in body:
-                    counts[f"datagrams: {body['result']}"] += 1
+                    count(f"datagrams, {body['result']}")
                     if body["result"] not in ("revoked", "already_revoked") or body["result"] == "revoked" and body["key"] in revoked_at:
                         yield f"{call} got {body}"
                     elif body.get("key"):
@@ -153,13 +144,13 @@ def judge(boots, counts):
                 elif call["op"] == "verifications":
                     request = signed[call["args"]["request"]]
                     is_old, is_revoked = request["boot"] < boot, revoked_at.get(request["key"], math.inf) < call["t"]
-                    counts[f"requests: {body.get('why', 'allowed')}" + is_old * ", from before a power loss"] += 1
+                    count(body.get("why", "allowed") + is_old * ", from before a power loss")
                     if body["answer"] == "allowed":
                         if is_old or is_revoked or request["request"] in accepted or (body["key"], body["body"]) != (request["key"], request["body"]):
                             yield f"wrongly allowed: {call}"
                         accepted.add(request["request"])
                     elif body["why"] not in ("revoked", "replayed", "expired"):
                         yield f"{call} got {body}"
-        counts["requests: power losses"] += any(event["event"] == "signed" for event in events)
+        count("power losses", any(event["event"] == "signed" for event in events))
     if boots and (set(revoked_at) - explained):
         yield "the last datagrams were never looked for"

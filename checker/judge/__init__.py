@@ -1,10 +1,10 @@
 """Holds a history against the promises of docs/promises.md. It knows the documents, and nothing of the code."""
-from . import agreement, durability, ending, facts, feeds, freshness, meetings, readiness, reasons, replays, revocations, second_copy, travel, verdicts, visits
+from . import agreement, datagrams, durability, ending, facts, feeds, freshness, meetings, readiness, reasons, replays, requests, revocations, second_copy, travel, verdicts, visits
 from .findings import Findings
 from .history import History, read_folder
 from .items import Items
 
-GROUPS = facts, durability, second_copy, verdicts, revocations, travel, meetings, replays, freshness, agreement, reasons, feeds, ending
+GROUPS = facts, durability, second_copy, verdicts, revocations, travel, meetings, replays, freshness, agreement, reasons, requests, datagrams, feeds, ending
 
 
 def judge(files, skew):

@@ -3,7 +3,9 @@
 The record does not show which parts were agreed in which meeting. But each was agreed in one of them. So if every
 witness that may count held something that the answer rests on, the device must hold it too.
 """
+from dataclasses import replace
 from functools import cache, reduce
+from itertools import pairwise
 from operator import and_
 
 from .freshness import CONFIRM, recent_visits
@@ -22,6 +24,29 @@ def check(history, findings):
             if call.body and call.op in ("trusted", "allowed", "roster") and (visits := recent_visits(history, call)):
                 check_named_witness(history, findings, call, visits)
                 check_answer(history, findings, call, visits)
+            elif call.body and call.op == "coverage":
+                check_coverage(history, findings, call)
+        findings.count("answers for one team just after a refusal for another", sum(map(tells_teams_apart, pairwise(questions_on_teams(run)))))
+
+
+def questions_on_teams(run):
+    return (call for call in run.calls if call.op in ("allowed", "roster"))
+
+
+def tells_teams_apart(pair):
+    refused, answered = pair
+    is_partly_stale = refused.staleness and refused.staleness["reason"] == "not_agreed" and answered.start - refused.end < 0.05
+    return bool(is_partly_stale and answered.body and answered.body.get("witness") and answered.args["team"] != refused.args["team"])
+
+
+def check_coverage(history, findings, call):
+    """To list a team as agreed claims as much as to give its roster."""
+    visits = recent_visits(history, call)
+    for each in (each for each in call.body["teams"] if each.get("agreed")):
+        findings.count("teams listed as agreed")
+        claim = replace(call, args={"team": each["team"]}, body=each["agreed"])
+        check_named_witness(history, findings, claim, visits)
+        check_answer(history, findings, claim, visits)
 
 
 def check_named_witness(history, findings, call, visits):

@@ -35,6 +35,8 @@ def check(history, findings):
                     copies[call.args["path"].rsplit("/", 1)[1]] = Debt(item.acknowledged_before(call.start).mask)
             elif item["event"] == "snapshot refused":
                 check_refused_snapshot(history, findings, item)
+            elif item["event"] == "upgraded":
+                findings.count("upgrades" + bool(debt.damage) * " of a damaged store")
             elif item["event"] == "fault":
                 findings.count(f"faults: {item['kind']}")
                 if item["kind"] in ("wipe", "new disk"):
@@ -82,7 +84,7 @@ def check_run(history, findings, run, debt, following):
             findings.require(not held, DURABLE, call, "acknowledged, but not found")
     check_pending(history, findings, run, debt)
     debt.facts |= run.acks[-1].mask
-    for call in (call for op in SIGNING for call in run.answers(op)):
+    for call in () if run.is_old else run.answers(*SIGNING):  # a conversion packs what was signed before it
         debt.signed.update(history.numbering.members(history.numbering.mask(call.acknowledged()) & ~run.acknowledged_before(call.start).mask))
     if run.compacted_at < math.inf:
         findings.count("compactions")

@@ -11,6 +11,8 @@ from .rules import Catalog, Trust
 SIGNING = ("enrollments", "rosters", "revocations")
 MAY_HAVE_SIGNED = (None, "failed", "disk_full", "damaged")
 DAMAGE = ("flip", "truncate", "delete")
+# Any other decision on a signed request is an answer to "allowed", and is judged as one.
+BAD_REQUESTS = ("malformed", "badly_signed", "misaddressed", "expired", "replayed")
 FULL_DISK_BYTES = 1 << 20
 # The default reserve, and as much again for a store that is being written.
 TIGHT_DISK_BYTES = 32 << 20
@@ -35,6 +37,7 @@ class Call:
     error: str = None
     free: float = math.inf  # bytes of the disk, which are on record only if they were few
     staleness: dict = None  # of a refusal
+    asked_as: str = None  # if `op` stands for another way to ask the same
 
     def __str__(self):
         return f"{self.run.device} {self.op} {str(self.args)[:120]} at {self.start:.6f}"
@@ -88,8 +91,8 @@ class Holding:
 class Run:
     """One process of one device."""
 
-    def __init__(self, device, start):
-        self.device, self.start, self.end = device, start, start
+    def __init__(self, device, start, is_old):
+        self.device, self.start, self.end, self.is_old = device, start, start, is_old
         self.all_calls = []
         self.death = self.stop = None
         self.linked_at = math.inf
@@ -200,8 +203,10 @@ class History:
                 call.body, call.error = (None, body["error"]["code"]) if body and "error" in body else (body, None)
                 if call.error == "stale":
                     call.staleness = body["error"]["stale"]
+                if call.op in ("access", "verifications") and (call.body or {}).get("why") not in BAD_REQUESTS:
+                    call.op, call.asked_as = "allowed", call.op
             elif kind == "start":
-                run = runs[event["run"]] = latest[event["device"]] = Run(event["device"], event["t"])
+                run = runs[event["run"]] = latest[event["device"]] = Run(event["device"], event["t"], event.get("is_old", False))
                 (self.runs if run.device else self.couriers).append(run)
                 if run.device:
                     self.timelines[run.device].append(run)

@@ -1,6 +1,7 @@
 """What clients do. Each action asks about what it has just changed, since that is where a late commit would show."""
 import collections
 import contextlib
+import json
 import random
 import subprocess
 import tempfile
@@ -8,7 +9,7 @@ import time
 from pathlib import Path
 
 from . import kit
-from .kit import SCOPE
+from .kit import SCOPE, SMALL_SCOPE
 from .recorder import NoAnswer
 
 
@@ -19,6 +20,7 @@ class Clients:
         self.enrolled = collections.deque(maxlen=100)  # (key, its sponsor, its guardians), for revoking
         self.revoked = collections.deque(maxlen=20)  # a yes for these would show a missing agreement soonest
         self.spares = collections.deque(maxlen=100)  # whole facts, for resending and spoiling
+        self.requests = collections.deque(maxlen=20)  # with what is true of each, for replaying
         self.spares.append(machine.kit["facts"][-1]["bytes"])
 
     def repeat(self, action, pause, *args):
@@ -29,7 +31,8 @@ class Clients:
 
     def act(self, device):
         actions = {self.ask: 8, self.read: 3, self.sign_roster: 4, self.enroll: 3, self.revoke: 1.5, self.spoil: 1, self.audit: 0.03,
-                   self.look: 1.5, self.watch: 0.5, self.sign_for_later: 0.2, self.export: 0.015, self.replay: 0.3, self.consent: 0.2}
+                   self.look: 1.5, self.watch: 0.5, self.sign_for_later: 0.2, self.export: 0.015, self.replay: 0.3, self.consent: 0.2,
+                   self.ask_two_teams: 0.5, self.ask_by_request: 1}
         random.choices(list(actions), actions.values())[0](device)
         device.api().follow()
 
@@ -49,6 +52,29 @@ class Clients:
         roster = api.get("roster", team=team)["roster"]
         members = roster["members"] if roster else []
         api.get("allowed", key=key or random.choice([*members, self.key()]), team=team)
+
+    def ask_two_teams(self, device):
+        """Only the first has thieves who fill their allowance, so at times only the second can be answered."""
+        api = device.api()
+        for team in SMALL_SCOPE, self.team():
+            with contextlib.suppress(NoAnswer):
+                api.get("allowed", key=device.key, team=team)
+        if not api.is_old:
+            api.get("coverage")
+
+    def ask_by_request(self, device):
+        """A neighbour signs a request, often just after it has put itself on the roster. Then that or an older one is delivered again."""
+        api, signer, team = device.api(), random.choice(self.machine.devices), self.team()
+        if api.is_old or signer.api().is_old:
+            return
+        if random.random() < 0.6:
+            api.post("rosters", team=team, members=sorted({signer.key, *self.members()}), even_if_stale=True)
+        body, challenge = random.randbytes(8).hex(), api.post("challenges")["challenge"]
+        request = signer.api().post("signed-requests", verifier=device.key, challenge=challenge, team=team, body=body)["request"]
+        self.requests.append(signed := {"request": request, "team": team, "key": signer.key, "body": body, "verifier": device.key, "challenge": challenge})
+        for each in signed, random.choice([signed, *self.requests.copy()]):
+            api.verify(**each)
+        api.get("access", key=self.key(), team=team)
 
     def read(self, device):
         api = device.api()
@@ -134,6 +160,14 @@ class Clients:
         finally:  # a revocation that a full disk declines must end the yes too
             with contextlib.suppress(NoAnswer):
                 self.ask(author, key=key)
+        with contextlib.suppress(NoAnswer):
+            self.send_datagram(key, author.api(), random.choice(self.machine.devices).api())
+
+    def send_datagram(self, key, sender, hearer):
+        if not sender.is_old and not hearer.is_old:
+            body = json.dumps({"datagram": sender.get("datagram", key=key, max_bytes=2000)["datagram"]}).encode()
+            hearer.call("hears", {"key": key}, lambda: hearer.exchange("POST", "datagram", body))
+            hearer.follow()
 
     def spoil(self, device):
         """Bad facts beside a good one, which they must not affect."""

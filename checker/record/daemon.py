@@ -16,16 +16,16 @@ EAVESDROPPER = "127.0.0.2"
 
 
 class Daemon(Api):
-    def __init__(self, machine, folder, device=None):
-        """Starts it. `device` is None for a courier, which only signs and is never judged."""
+    def __init__(self, machine, folder, device=None, is_old=False):
+        """Starts it, or else the earlier release. `device` is None for a courier, which only signs and is never judged."""
         recorder = machine.recorder
         super().__init__(recorder, next(recorder.numbers), folder)
         self.cursors, self.ids = collections.deque([0], maxlen=20), []
-        self.deaf_reader = None
+        self.is_old, self.deaf_reader = is_old, None
         self.following = threading.Lock()
-        recorder.write("start", run=self.run, device=device)
+        recorder.write("start", run=self.run, device=device, is_old=is_old)
         with open(machine.history / f"{device or f'{machine.index}-couriers'}.log", "ab") as log:
-            command = [machine.program, "--json", "--dir", folder, "serve", "--listen", "127.0.0.1:0"]
+            command = [machine.old_program if is_old else machine.program, "--json", "--dir", folder, "serve", "--listen", "127.0.0.1:0"]
             self.process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=log)
         with self.process.stdout as output:
             ready = json.loads(output.readline() or "{}")
@@ -72,6 +72,11 @@ class Daemon(Api):
     def consent(self, sponsor, invitation, owner_agrees):
         body = json.dumps({"invitation": invitation, "owner_agrees": owner_agrees, "even_if_stale": True}).encode()
         return self.call("consents", {"sponsor": sponsor, "owner_agrees": owner_agrees}, lambda: self.exchange("POST", "consents", body))
+
+    def verify(self, request, team, **truth):
+        """`truth` is what the client knows of the request, for the judge."""
+        body = json.dumps({"request": request, "team": team}).encode()
+        return self.call("verifications", {"request": request, "team": team, **truth}, lambda: self.exchange("POST", "verifications", body))
 
     def pages(self, op, after, field):
         """Each page's `field`, to the end of a listing."""

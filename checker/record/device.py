@@ -26,6 +26,9 @@ verify_threads = 1
 FAULTS = ("kill", "kill", "kill", "stop", "pause", "cut", "wipe", "backup", "restore", "flip", "flip", "truncate", "delete",
           "compact", "compact", "second copy")
 SECOND_COPY = "store.revocations"
+# In the device's folder, so that a backup is put back with the release that can open it.
+UPGRADED = "upgraded"
+UPGRADE_SHARE = 0.25
 
 
 class Device:
@@ -111,7 +114,24 @@ class Device:
         self.note("emptied")
 
     def start(self):
-        self.daemon = Daemon(self.machine, self.folder, self.name)
+        self.daemon = Daemon(self.machine, self.folder, self.name, self.is_old())
+
+    def is_old(self):
+        return bool(self.machine.old_program) and not (self.folder / UPGRADED).exists()
+
+    def upgrade(self):
+        """Of a stopped device. Its next start converts the store, damaged or not, which ends its cursors."""
+        if self.is_old():
+            self.note("upgraded")
+            (self.folder / UPGRADED).touch(0o600)
+            disk.sync(self.folder)
+            self.old_cursor = None
+
+    def downgrade(self):
+        """Of a wiped device, which keeps its second copy. That keeps both releases in the fleet to the end."""
+        if self.machine.old_program:
+            (self.folder / UPGRADED).unlink(missing_ok=True)
+            disk.sync(self.folder)
 
     def stop(self, how=signal.SIGKILL):
         daemon, self.daemon = self.daemon, None
@@ -162,6 +182,7 @@ class Device:
         if kind == "wipe":
             self.note("fault", kind=kind)
             self.empty()
+            self.downgrade()
         elif kind == "restore" and copies:
             if store_only := random.random() < 0.5:
                 disk.copy(self.folder / SECOND_COPY, copies[0] / SECOND_COPY)
@@ -182,6 +203,8 @@ class Device:
         else:
             self.note("fault", kind="stop" if kind == "stop" else "kill")
             self.old_cursor = cursor
+        if random.random() < UPGRADE_SHARE:
+            self.upgrade()
 
     def wipe_after_maintenance(self):
         """With no audit and no meeting, the start alone must have mended the second copy, which is then all that is left."""
@@ -218,7 +241,7 @@ class Device:
             free = self.daemon.free_bytes()
             shutil.copytree(self.folder, folder, ignore=shutil.ignore_patterns("store", SECOND_COPY, "api.sock", "lock"))
             try:
-                kit.command(self.machine.program, folder, "provision", snapshot)
+                kit.command(self.machine.old_program if self.is_old() else self.machine.program, folder, "provision", snapshot)
             except subprocess.CalledProcessError as failure:
                 return self.note("snapshot refused", error=failure.stdout, free=min(free, self.daemon.free_bytes()))
             disk.copy(folder, copy)
@@ -238,6 +261,7 @@ class Device:
                     witness.api().get("fact", id=id)
             self.api().follow()
             self.stop(signal.SIGTERM)
+            self.upgrade()
             self.note("provisioned", source=witness and witness.name)
             kit.command(self.machine.program, self.folder, "provision", snapshot)
         self.ensure_running()

@@ -38,6 +38,14 @@ def join(program, folder, invitation, guardians=(), quorum=0):
     return command(program, folder, "join", invitation, *options, *(["--quorum", str(quorum)] if guardians else []))
 
 
+def enroll(program, folder, sponsor, role, scope):
+    """Makes a device in `folder` below the one in the folder `sponsor`, and returns its key."""
+    joined = join(program, folder, command(program, sponsor, "invite")["invitation"])
+    enrolled = command(program, sponsor, "enroll", joined["request"], "--role", role, "--scope", scope, "--even-if-stale", "--yes")
+    command(program, folder, "accept", enrolled["welcome"])
+    return joined["key"]
+
+
 def copy_key(folder, other):
     """`join` makes a fresh key for each request. A thief gets a second consent out of one by passing it off as unused."""
     other.mkdir(mode=0o700)

@@ -31,10 +31,10 @@ def kill(group):
     group.wait()
 
 
-def run(program, folder, machines, seconds, load_options=(), disk_mb=None):
+def run(program, folder, machines, seconds, load_options=(), disk_mb=None, old_program=None):
     """Returns the history's folder. Now and then a whole group is killed, recorder and all, and started again."""
     folder = folder.resolve()
-    kit.prepare(program, machines, folder / "kit")
+    kit.prepare(old_program or program, machines, folder / "kit")
     history, since, port = folder / "history", time.time(), free_ports(machines * len(kit.PARTS))
     hosts = ",".join(f"127.0.0.1:{port + index * len(kit.PARTS)}" for index in range(machines))
 
@@ -46,6 +46,8 @@ def run(program, folder, machines, seconds, load_options=(), disk_mb=None):
     def start(index):
         options = {"program": Path(program).resolve(), "kit": folder / "kit", "hosts": hosts, "index": index, "since": since,
                    "until": since + seconds, "data": folder / f"data{index}", "history": history}
+        if old_program:
+            options["old-program"] = Path(old_program).resolve()
         words = [f"--{name}={value}" for name, value in options.items()]
         command = [sys.executable, "-m", "checker", "record", *words, *load_options]
         return subprocess.Popen(command, cwd=Path(__file__).parents[2], start_new_session=True)

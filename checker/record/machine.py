@@ -22,7 +22,7 @@ from .thieves import bring_key_back, overfill, send_flood
 class Machine:
     def __init__(self, options):
         self.options = options
-        self.program, self.index = options.program, options.index
+        self.program, self.old_program, self.index = options.program, options.old_program, options.index
         self.kit_folder, self.data, self.history = options.kit, options.data, options.history
         self.recorder = Recorder(self.history, f"machine{self.index}")
         self.kit = kit.load(options.kit, self.recorder)
