@@ -62,7 +62,7 @@ fn assert_sharing_costs_nothing(history: fn(&Network) -> Vec<Fact>, outcome: Out
         assert!(larger < shared + 3 * KEYS / 2, "{shared} reads, and {larger} with four times the keys");
         // Each further key puts over 400 bytes in the log.
         assert!(
-            more_log_bytes < log_bytes + 3 * KEYS * 60,
+            more_log_bytes < log_bytes + 3 * KEYS * 40,
             "{log_bytes} bytes of the log, and then {more_log_bytes}"
         );
     });
