@@ -9,6 +9,8 @@ from meetsync import Device, Hint, Outcome, Standing
 from support import GIVE_UP_SECONDS, NetworkTest, new_signer
 
 FACTS = 300
+# A root's facts travel unpacked. Besides them come the handshake and the sketch, and a group of twelve may be cut short.
+FACT_BYTES, OTHER_BYTES = 260, 11_000
 
 
 class Watched(App):
@@ -87,7 +89,15 @@ class OverL2cap(NetworkTest):
         addresses, beacons = map(set, zip(*root.sightings))
         self.assertEqual(len(addresses), len(beacons), "the address and the beacon change together")
 
+    def test_a_link_that_drops_early_keeps_what_crossed(self):
+        self.assert_keeps_what_crossed(25_000, more_than=25)
+
     def test_a_link_that_drops_midway_keeps_what_crossed(self):
+        self.assert_keeps_what_crossed(45_000, more_than=95)
+
+    def assert_keeps_what_crossed(self, link_bytes, more_than):
+        """The whole meeting is about 90 KB, counting both directions."""
+
         async def meet_once(air):
             root, phone = self.apps(air)
             # Only the root dials, so that there is one meeting to account for.
@@ -101,16 +111,16 @@ class OverL2cap(NetworkTest):
             return report
 
         before = self.lacking()
-        # A root's facts travel unpacked, so the whole meeting is about 90 KB.
-        cut = asyncio.run(meet_once(Air(bytes_left=45_000)))
+        cut = asyncio.run(meet_once(Air(bytes_left=link_bytes)))
         self.assertEqual(cut.outcome, Outcome.CUT)
 
         credentials = self.root.credentials(self.signer.key())
         self.phone.shut_down()
         self.phone = self.keep(Device.open(self.folder(self.signer.key()), self.signer, credentials))
         left = self.lacking()
-        self.assertTrue(0 < left < before - 50, f"{left} of {before} are left")
+        self.assertTrue(0 < left < before - more_than, f"{left} of {before} are left")
         self.assertEqual(before - left, cut.facts_received)
+        self.assertGreater(cut.facts_received * FACT_BYTES, cut.bytes_received - OTHER_BYTES)
         self.assertEqual(self.phone.explain(self.stolen.key()).standing, Standing.REVOKED)
 
         rest = asyncio.run(meet_once(Air()))
