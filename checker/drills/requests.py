@@ -13,7 +13,7 @@ from ..record.daemon import Daemon
 from ..record.kit import command, enroll
 from ..record.recorder import NoAnswer
 
-TEAM, PHONES = "north/team", 600
+TEAM, PHONES = "north/team", 1000
 BURST_SECONDS = 2
 
 

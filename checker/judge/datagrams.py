@@ -19,5 +19,5 @@ def is_true(history, call, before, after):
             return after.revoked(key)
         case "unknown_key":
             # A short form names one enrollment, and the hearer may know the key by another.
-            return not (before.trusted(key) and after.trusted(key)) or len(history.catalog.enrollments[key]) > 1
+            return not (before.enrolled(key) and after.enrolled(key)) or len(history.catalog.enrollments[key]) > 1
     return False

@@ -30,7 +30,7 @@ def settle_after_wipes(program, folder, spared):
     port = local.free_ports(MACHINES * len(kit.PARTS))
     hosts = [f"127.0.0.1:{port + index * len(kit.PARTS)}" for index in range(MACHINES)]
     options = {"program": program, "kit": folder.parent / "kit", "hosts": hosts, "bind": None, "history": folder / "history", "since": 0, "until": math.inf}
-    machines = [Machine(SimpleNamespace(**options, index=index, data=folder / f"data{index}")) for index in range(MACHINES)]
+    machines = [Machine(SimpleNamespace(**options, old_program=None, index=index, data=folder / f"data{index}")) for index in range(MACHINES)]
     devices = [device for machine in machines for device in machine.devices]
     try:
         for device in devices:

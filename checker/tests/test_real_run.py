@@ -10,7 +10,7 @@ from ..record import local
 
 EVIDENCE = ("answers judged", "sides of complete meetings judged", "restarts that owed facts", "bad facts offered", "events judged",
             "facts taken from peers", "answers held against their witnesses", "replays that were answered",
-            "revocations that owed a notice", "revocations taken from peers", "reasons judged")
+            "revocations that owed a notice", "revocations taken from peers", "reasons judged", "teams listed as agreed")
 
 
 class RealRun(unittest.TestCase):
