@@ -97,9 +97,8 @@ impl AddressEntry {
         }
     }
 
-    /// When there are too many addresses, the one with the least worth is forgotten.
-    pub fn worth(&self) -> impl Ord + use<> {
-        (self.key.is_some(), self.sighting().map_or(self.since, |sighting| sighting.at))
+    pub fn last_seen(&self) -> Duration {
+        self.sighting().map_or(self.since, |sighting| sighting.at)
     }
 
     /// How long after it is due others may still overtake it.

@@ -5,6 +5,7 @@ mod entry;
 #[cfg(test)]
 mod tests;
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -306,7 +307,12 @@ impl Schedule {
     fn insert(&mut self, address: String, entry: AddressEntry) {
         let found = || self.entries.iter().filter(|(_, entry)| entry.source != AddressSource::Listed);
         if found().count() >= MAX_FOUND {
-            let least = found().min_by_key(|(_, entry)| entry.worth()).map(|(address, _)| address.clone());
+            // From the longest queue without a proved key, so that false addresses push out only their own kind.
+            let lengths = found().map(|(_, entry)| entry.queue()).counts();
+            let worth = |entry: &AddressEntry| {
+                (entry.key.is_some(), Reverse(lengths[&entry.queue()]), entry.last_seen())
+            };
+            let least = found().min_by_key(|(_, entry)| worth(entry)).map(|(address, _)| address.clone());
             self.entries.retain(|address, _| Some(address) != least.as_ref());
         }
         self.entries.insert(address, entry);
@@ -316,6 +322,8 @@ impl Schedule {
         let psm = self.advertising.as_ref().filter(|advertising| advertising.due <= now)?.psm;
         let ([a, b, c, _], jitter) = (self.random.next_u32().to_le_bytes(), self.jitter());
         let marks = &self.holdings.as_ref()?.marks;
+        // A stranger could tell this device under its new address by how long it waits to dial a bait again.
+        self.entries.retain(|_, entry| entry.sighting().is_none() || !entry.has_failed());
         self.advertising = Some(Advertising { psm, due: now + shortened(ADVERTISEMENT_LIFE, jitter) });
         Some(Next::Advertise { beacon: self.beacon_key.as_ref().map(|key| key.seal(marks, psm, [a, b, c])) })
     }

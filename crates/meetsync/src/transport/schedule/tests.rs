@@ -337,3 +337,34 @@ fn advertisers_without_a_beacon_take_no_place_from_one_with() {
     schedule.heard("peer", Some(&beacon_of(holdings(0, &[]))));
     assert_eq!(start_all(&mut schedule), ["peer"]);
 }
+
+#[test]
+fn a_crowd_of_one_kind_does_not_push_out_a_neighbour_that_waits_for_its_turn() {
+    let crowds: [fn(&mut Schedule, &str); 2] = [
+        |schedule, address| schedule.found(address.into(), address.into()),
+        |schedule, address| _ = schedule.heard(address, None),
+    ];
+    for add in crowds {
+        let (mut schedule, clock) = holding(holdings(0, &[1]));
+        schedule.heard("peer", Some(&beacon_of(holdings(0, &[2]))));
+        clock.pass(SECOND / 1000);
+        (0..2 * MAX_FOUND).for_each(|number| add(&mut schedule, &number.to_string()));
+        clock.pass(SECOND);
+        assert!(start_all(&mut schedule).contains(&"peer".into()));
+    }
+}
+
+#[test]
+fn the_pause_after_dialing_a_strangers_bait_does_not_outlast_the_address() {
+    let (mut schedule, clock) = empty();
+    for _ in 0..5 {
+        clock.pass(LONGEST_PAUSE_IF_UNREACHABLE);
+        schedule.heard("bait", None);
+        start(&mut schedule).unwrap();
+        schedule.ended("bait", None);
+    }
+    schedule.advertise(None);
+    next_beacon(&mut schedule);
+    schedule.heard("bait", None);
+    assert_eq!(start_all(&mut schedule), ["bait"], "any other device would dial it at once");
+}
