@@ -8,7 +8,8 @@ use crate::ingest::{Intake, Ledger, Refusal};
 use crate::platform::{Disk, Platform};
 use crate::store::{Snapshot, StoreError};
 
-const BATCH_FACTS: usize = 16 * 1024;
+/// In bytes, since a thief's facts are a hundred times as large as usual ones. It makes about 16,000 of those.
+const BATCH_BYTES: usize = 4 << 20;
 
 /// Where a snapshot comes from, which decides how much of it is verified.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,7 +68,13 @@ fn verify_into(
 ) -> Result<(), Error> {
     let mut records = snapshot.records()?;
     loop {
-        let batch = records.by_ref().take(BATCH_FACTS).collect::<Result<Vec<_>, _>>()?;
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        while bytes < BATCH_BYTES
+            && let Some(record) = records.next().transpose()?
+        {
+            bytes += record.fact.bytes().len();
+            batch.push(record);
+        }
         if batch.is_empty() {
             break;
         }
