@@ -278,3 +278,23 @@ fn a_replay_costs_the_same_however_many_dead_sponsors_and_revocations_there_are(
     });
     assert!(many <= 2 * few, "{few} reads, and then {many}");
 }
+
+/// After a handover the old enrollment no longer travels, so newer devices lack it. A thief names it all the same.
+#[test]
+fn a_datagram_names_a_live_enrollment_rather_than_an_older_one_that_is_cut_off() {
+    let net = Network::new();
+    let (leaver, successor) = (net.admin(&net.root, "r0"), &net.coordinators[0]);
+    let admin = net.enroll(&leaver, Role::Admin);
+    let old = net.enroll(&admin, Role::Device);
+    let new = net.enroll_again(&net.enroll_again(successor, &admin, Role::Admin), &old, Role::Device);
+    let history = [&old.chain[..], &new.chain, &[net.revoke(&net.root, &leaver)]].concat();
+    let revocation = net.revoke(&admin, &old);
+    for heard in [vec![&old], vec![&new, &old]] {
+        let (relay, newer) = (net.device(&net.teams[20][4], &history), net.device(&net.root, &new.chain));
+        for named in heard {
+            relay.hear_datagram(&seal(&on_chain(&revocation, named, 1))).unwrap();
+        }
+        let passed_on = relay.datagram(&old.key(), SMALL).unwrap().unwrap();
+        assert_eq!(newer.hear_datagram(&passed_on).unwrap(), Heard::Revoked { key: old.key() });
+    }
+}

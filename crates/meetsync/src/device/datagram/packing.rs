@@ -3,6 +3,7 @@
 //! It names an enrollment, not a key: a thief can give its key any number of sponsors, and the hearer would have to
 //! try each one's consent. Nothing that is unpacked is believed until it has been verified.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use itertools::Itertools;
@@ -25,13 +26,22 @@ const COSIGNATURE_BYTES: usize = 1 + 64;
 
 pub struct Packed {
     pub bytes: Vec<u8>,
-    /// Where the enrollment that it names lies in the log.
-    names: Position,
+    names: Rank,
+}
+
+/// Of an enrollment: whether it is cut off, and where it lies in the log. Hearers are likeliest to hold the lowest,
+/// since one that is cut off no longer travels, and a thief's own are later.
+type Rank = (bool, Position);
+
+const NAMES_NONE: Rank = (true, Position::MAX);
+
+fn rank_of(view: &View, link: &EnrollmentLink) -> Result<Rank> {
+    Ok((view.first_revoked(&link.chain)?.is_some(), link.at))
 }
 
 impl Packed {
-    /// The lower travels better. Hearers are likeliest to hold the oldest enrollment, and a thief's own are later.
-    pub fn rank(&self) -> (Position, usize) {
+    /// The lower travels better.
+    pub fn rank(&self) -> (Rank, usize) {
         (self.names, self.bytes.len())
     }
 }
@@ -52,7 +62,7 @@ pub fn pack(view: &View, fact: &Fact) -> Result<Packed> {
             return Ok(packed);
         }
     }
-    Ok(Packed { bytes: [&[WHOLE], fact.bytes()].concat(), names: Position::MAX })
+    Ok(Packed { bytes: [&[WHOLE], fact.bytes()].concat(), names: NAMES_NONE })
 }
 
 /// The forms that `fact` may have, the best first.
@@ -84,7 +94,9 @@ fn oldest_enrollments(view: &View, key: &Key) -> Result<Vec<Arc<EnrollmentLink>>
         let wanted = EnrollmentFilter { name: [highest as u8; 32], highest, ..EnrollmentFilter::ANY };
         links.extend(view.live_enrollments(key, wanted, view.caps().further_enrollments)?);
     }
-    Ok(links.into_iter().sorted_by_key(|link| link.at).dedup_by(|a, b| a.at == b.at).collect())
+    let ranked: BTreeMap<Rank, _> =
+        links.into_iter().map(|link| rank_of(view, &link).map(|rank| (rank, link))).try_collect()?;
+    Ok(ranked.into_values().collect())
 }
 
 /// `None` if one of them is not in `list`.
@@ -111,14 +123,17 @@ pub fn unpack(view: &View, bytes: &[u8]) -> Result<Unpacked> {
             None => Unpacked::Malformed,
         };
     if let [WHOLE, fact @ ..] = bytes {
-        return Ok(unpacked(Fact::decode(fact).ok(), Position::MAX));
+        return Ok(unpacked(Fact::decode(fact).ok(), NAMES_NONE));
     }
     let Some((form, date, signature, fields)) = split(bytes) else { return Ok(Unpacked::Malformed) };
     let (names, parts) = match (form, fields.split_first_chunk::<ID_BYTES>()) {
-        (OF_ROOT, _) => (0, of_root(view.roots(), fields)),
+        (OF_ROOT, _) => ((false, 0), of_root(view.roots(), fields)),
         (ON_CHAIN | BY_GUARDIANS, Some((id, by))) => {
             let Some(link) = enrollment(view, id)? else { return Ok(Unpacked::UnknownEnrollment) };
-            (link.at, if form == ON_CHAIN { on_chain(view, link, by)? } else { by_guardians(&link, by) })
+            (
+                rank_of(view, &link)?,
+                if form == ON_CHAIN { on_chain(view, link, by)? } else { by_guardians(&link, by) },
+            )
         }
         _ => return Ok(Unpacked::Malformed),
     };
