@@ -130,3 +130,29 @@ No wrong yes, false agreement, stall or panic came of 5,000 new seeds, 108,000 f
 For the last, comparing times was rejected: it would also keep a meeting from agreeing again on a subtree that it has itself made room in.
 
 What is left: a successor copies the leaver's current rosters whatever they list, since the plan names only the teams. And an honest leaver with over 4,096 revoked admins and devices cannot be taken over.
+
+### The packed store, the index and the schedule
+
+Every attack here was run, on devices in one process. The tests of the schedule are in `transport/schedule/tests.rs`.
+
+| attack | result | what was done |
+| --- | --- | --- |
+| A stolen device puts records of the log, with good checksums, inside a fact. One bit of that fact flips | **A wrong yes.** The repair stepped over the damage byte by byte, and indexed a forged enrollment by a root and a forged revocation. The thief must guess its place in the log, but has room for 30,000 guesses | Past the first damage in a segment, a repair checks each record's signatures and its author's right (`thieves/smuggling.rs`). That takes 36 µs a fact on one core, against 10 |
+| The same, with a record that must wait for its `via` | **A compaction put it in force**, unjudged | A compaction keeps as pending whatever is not in force |
+| The same, with a well-signed record that reaches over honest ones into a second fact of the thief's | **One bit cost 50 of 50 honest facts** that the thief had delivered between the two. The device knew that it had not caught up | Left, and stated in promise 6. The checksum has no secret, and the format is frozen |
+| Enroll one key N times, then name made-up keys with its first 8 bytes: in a roster, or in forged last words | **A hang.** An honest device read 512 N times to pass on one roster of 256 members, and 160 N times for a revoked thief's last words. A team's allowance has room for N = 100,000 | The enrollments with one beginning are gone through once, and each key's first is remembered (`store/twins.rs`, `thieves/lookalikes.rs`) |
+| After a handover, send a datagram that names the key's old enrollment | **No newer device could take it.** Relays preferred that one as the oldest, even with no thief, though it no longer travels | A live enrollment goes first (`thieves/datagrams.rs`) |
+| Leave 60 MB of huge facts in an honest snapshot | **Verifying it took 380 MB more memory** | Batches are counted in bytes (`thieves/snapshots.rs`) |
+| A stranger announces 256 false addresses, on the local network or without beacons | **A radio neighbour with other revocations was forgotten** before its turn | The longest unproved queue loses an address |
+| A stranger advertises a bait that never answers | **The pause before the next try told the device from others**, also under its next address | Failed tries by radio are forgotten with each new address |
+| A stolen leaver raises a key's allowance | The successor signed that too, and the plan did not show it | Left, and stated in promise 3 |
+| A stolen admin alternates new rosters with requests by a subkey that has 20,000 enrollments | 40,000 reads and 44 ms for each roster; 20 reads otherwise | Left, and stated |
+
+We first meant to verify only the 33 KB behind the damage, which is as far as one fact reaches. But a smuggled record can end inside the thief's next fact, where more of them follow.
+
+These held:
+
+- 1,448 facts at the edges of the packed forms (the longest scope and label, 16 guardians, 0 to 66 members, keys with two roles and sponsors) came back byte for byte after a restart. The audit stayed sound through a meeting, a compaction and a repair, and a snapshot of them caught a device up.
+- In 48 meetings a thief fed up to 700 keys, and revocations of a third of them, to the listener or to both sides before each of the first ten flights, to spoil the listener's guess. Every honest fact and revocation crossed.
+
+Only read, and not run: the record of whom a revocation has reached, the parallel lookups, and the opening, where the tests of replays already covered what we thought of. Two real keys with the same 8 bytes take about 2^32 tries, and were not made.
