@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use itertools::Itertools;
 use meetsync::Device;
 use meetsync::fact::{Body, Fact, Role};
 use meetsync::platform::{Disk, MemoryDisk};
@@ -21,20 +22,28 @@ fn record(at: u64, fact: &Fact) -> Vec<u8> {
 
 /// A device that took a fact with `smuggled` inside, had one bit of it flipped, and has mended its store.
 /// The thief is told where the log ends. Else it guesses, 30,000 times within a device's allowance.
-fn after_damage(net: &Network, thief: &Member, smuggled: &[Fact]) -> Device {
+/// If the segment before `overlaps` its own, the repair moves the records first.
+fn after_damage(net: &Network, thief: &Member, smuggled: &[Fact], overlaps: bool) -> Device {
     // The record's flags, form and length, and the fact's fields before its body.
     const HEADER_BYTES: u64 = 4 + 77;
     let (disk, owner) = (Arc::new(MemoryDisk::default()), &net.teams[20][4]);
     let victim = net.device_on(disk.clone(), owner, &[]);
-    let log =
-        disk.open(disk.list().unwrap().iter().find(|name| name.starts_with("facts-")).unwrap()).unwrap();
-    let (start, mut bytes) = (log.size().unwrap(), Vec::new());
+    // A snapshot begins a new segment.
+    victim.snapshot(&MemoryDisk::default()).unwrap();
+    let segments = disk.list().unwrap().into_iter().filter(|name| name.starts_with("facts-")).sorted();
+    let (closed, log) = segments.collect_tuple().unwrap();
+    let start = u64::from_str_radix(&log["facts-".len()..], 16).unwrap();
+    let [closed, log] = [closed, log].map(|name| disk.open(&name).unwrap());
+    let mut bytes = Vec::new();
     for fact in smuggled {
         bytes.extend(record(start + HEADER_BYTES + bytes.len() as u64, fact));
     }
     give(&victim, &[net.sign(thief, Body::Unknown { kind: 200, bytes })]);
     drop(victim);
-    log.write_at(&[0x22], start).unwrap();
+    log.write_at(&[0x22], 0).unwrap();
+    if overlaps {
+        closed.write_at(&[0], closed.size().unwrap()).unwrap();
+    }
     let victim = net.restart(disk, owner, settings());
     drop(victim.audit(&mut |_, _| {}));
     while victim.maintain().unwrap() {}
@@ -58,12 +67,14 @@ fn a_repair_takes_no_forged_record_from_inside_a_damaged_fact() {
         by_thief.enrollment(),
         forged(&net, &net.coordinators[1], &net.revoke(&net.coordinators[1], honest)),
     ];
-    let victim = after_damage(&net, thief, &smuggled);
-    let trusted =
-        [&by_root, &by_thief].map(|puppet| victim.trust().unwrap().looks_trusted(&puppet.key()).unwrap());
-    assert_eq!((trusted, is_revoked(&victim, honest)), ([false; 2], false));
-    dock(&victim, &net.device(&net.root, &[]));
-    assert!(says_yes(&victim, honest));
+    for overlaps in [false, true] {
+        let victim = after_damage(&net, thief, &smuggled, overlaps);
+        let trusted =
+            [&by_root, &by_thief].map(|puppet| victim.trust().unwrap().looks_trusted(&puppet.key()).unwrap());
+        assert_eq!((trusted, is_revoked(&victim, honest)), ([false; 2], false));
+        dock(&victim, &net.device(&net.root, &[]));
+        assert!(says_yes(&victim, honest));
+    }
 }
 
 /// Its right cannot be judged during the repair, since its author is enrolled only later.
@@ -73,7 +84,7 @@ fn nor_does_a_compaction_put_one_in_force_that_was_left_waiting() {
     let thief = &net.teams[0][4];
     let subkey = net.enroll(thief, Role::Subkey);
     let puppet = net.enroll(&subkey, Role::Admin);
-    let victim = after_damage(&net, thief, &[puppet.enrollment()]);
+    let victim = after_damage(&net, thief, &[puppet.enrollment()], false);
     let other = &net.teams[1];
     let dropped = net.enroll(&other[1], Role::Subkey).enrollment();
     give(&victim, &[subkey.enrollment(), dropped.clone(), net.roster(&other[0], 1, &[])]);
