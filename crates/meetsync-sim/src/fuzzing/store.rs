@@ -53,7 +53,9 @@ pub fn convert(input: &[u8]) {
 /// Whoever can set checksums can make a store say anything, so then it is only held not to panic or hang.
 fn open_edited(blocks: &[Block], input: &[u8]) {
     let (image, is_forged) = edit(blocks, input);
+    let bytes: usize = image.values().map(Vec::len).sum();
     let Some(device) = open_image(image) else { return };
+    assert!(!device.status().is_ok_and(|status| status.facts > bytes as u64), "it counts the impossible");
     let is_right =
         standings(&device).iter().zip(&*VERDICTS).all(|(given, right)| given.is_none() || given == right);
     // Losing the whole log and the manifest is a wipe.
@@ -207,12 +209,43 @@ fn hasher_at(file: &str, offset: usize) -> crc32fast::Hasher {
 
 #[cfg(test)]
 mod tests {
+    use rayon::prelude::*;
+
     use super::*;
+
+    const FORGES: u8 = 1;
+
+    /// This is how each bug in reading a forged store was found. Saved inputs would miss once the files change.
+    #[test]
+    fn huge_numbers_under_good_checksums_cause_no_panic_and_no_endless_meeting() {
+        // For numbers of a fixed length, and of a variable one.
+        const FILL_OR_INSERT_EIGHT: [u8; 2] = [0x72, 0x74];
+        let blocks = STORE.iter().enumerate().filter(|(_, it)| !it.is_packed && !it.checksum.is_empty());
+        let inputs = blocks.flat_map(|(index, block)| {
+            let places = (0..block.bytes.len().min(500) as u16).step_by(5).map(u16::to_le_bytes);
+            let edits = places.cartesian_product(FILL_OR_INSERT_EIGHT);
+            edits.map(move |([low, high], action)| [FORGES, index as u8, low, high, action, 0xff])
+        });
+        inputs.collect_vec().par_iter().for_each(|input| open(input));
+    }
+
+    #[test]
+    fn an_index_that_counts_more_facts_than_the_log_can_hold_is_damaged() {
+        type Usage = (u64, u64, Vec<u32>);
+        let usage = |block: &Block| postcard::from_bytes::<Usage>(&block.bytes).ok();
+        let index = STORE.iter().position(|block| usage(block).is_some_and(|it| it.2.len() == 2048)).unwrap();
+        // The count takes a byte from the cost behind it, so that the block keeps its length.
+        let opens_with = |count: [u8; 2]| {
+            let mut blocks = STORE.clone();
+            blocks[index].bytes[..3].copy_from_slice(&[count[0], count[1], 0]);
+            open_image(edit(&blocks, &[FORGES]).0).unwrap().status().is_ok()
+        };
+        assert!(opens_with([0x80, 0x01]) && !opens_with([0xff, 0x7f]));
+    }
 
     /// Else the forger would only ever reach the repair.
     #[test]
     fn records_of_every_form_are_forged_under_checksums_that_the_library_takes() {
-        const FORGES: u8 = 1;
         const XOR: u8 = 0;
         assert!(edit(&STORE, &[FORGES]).0 == edit(&STORE, &[]).0);
         let mut forms = std::collections::BTreeSet::new();

@@ -1,5 +1,6 @@
 use super::{Sum, Totals};
 use crate::fact::FactId;
+use crate::store::files;
 use crate::store::index::entry::Posting;
 
 /// A cheap sum that gives the size of a set, and the counters from which the size of its difference from
@@ -59,6 +60,11 @@ impl Sum for Counts {
     fn count_entry(&mut self, posting: &Posting) {
         self.entries = self.entries.wrapping_add(1);
         self.cost = self.cost.wrapping_add(posting.cost.into());
+    }
+
+    /// A count below zero has wrapped around.
+    fn is_possible(&self) -> bool {
+        files::is_in_range(self.count)
     }
 
     fn add(&mut self, other: &Self) {

@@ -41,6 +41,11 @@ pub trait Sum: Clone {
         self.count_entry(posting);
     }
 
+    /// Whether some set can have this sum.
+    fn is_possible(&self) -> bool {
+        true
+    }
+
     /// For a sum that also counts tombstones and cut-off entries.
     fn count_entry(&mut self, _: &Posting) {}
 }
