@@ -2,21 +2,22 @@
 
 use std::fs::File;
 use std::io::{BufWriter, Write};
-use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use meetsync_lab::distributed::{Loaded, Pace, Part, Timetable, read_hosts, unix_time};
-use meetsync_lab::forecast::{DatagramQuestion, Outturn, Question};
-use meetsync_lab::review::{Partition, Review};
+use meetsync_lab::forecast::{DatagramQuestion, Question, Totals};
+use meetsync_lab::history::MachineHistory;
+use meetsync_lab::report::{Partition, Report};
+use meetsync_lab::run::{Hosts, Options, Part};
 use meetsync_lab::scenario::Scenario;
 use meetsync_lab::schedule::{Story, read_trace};
 use meetsync_lab::script::Script;
+use meetsync_lab::timetable::{Speed, Timetable};
 
-use crate::Machine;
+use crate::{Machine, conclude, play};
 
 #[derive(Subcommand)]
 pub enum FleetCommand {
@@ -49,14 +50,14 @@ pub enum FleetCommand {
         #[arg(long)]
         machines: usize,
         #[command(flatten)]
-        pace: Pace,
+        speed: SpeedArgs,
     },
     /// Play a whole scenario on this machine, and check it
-    Run(Stage),
+    Run(RunArgs),
     /// Play this machine's part of a scenario. Run it again to rejoin
     Play {
         #[command(flatten)]
-        stage: Stage,
+        args: RunArgs,
         /// One HOST:PORT a line, the same on every machine. A machine's devices take the ports after its own
         #[arg(long, value_name = "FILE")]
         hosts: PathBuf,
@@ -70,7 +71,7 @@ pub enum FleetCommand {
     /// Merge the machines' histories, check them, and write the report
     Check {
         scenario: PathBuf,
-        /// Holds each machine's `history.bin`, at any depth
+        /// Holds each machine's `history.jsonl` and `machine.jsonl`, at any depth
         histories: PathBuf,
         /// The machines from MACHINE on were cut off from the others, FROM and TO seconds after the start
         #[arg(long, value_name = "MACHINE@FROM-TO")]
@@ -112,15 +113,31 @@ pub enum FleetCommand {
 }
 
 #[derive(Args)]
-pub struct Stage {
+pub struct RunArgs {
     scenario: PathBuf,
     /// Where to leave the journal, the history and the logs
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
     #[command(flatten)]
-    pace: Pace,
+    speed: SpeedArgs,
     #[command(flatten)]
     machine: Machine,
+}
+
+#[derive(Args)]
+pub struct SpeedArgs {
+    /// Play the schedule at most this many times as fast as it is written
+    #[arg(long, value_name = "N", default_value_t = 25.0)]
+    speed: f64,
+    /// Slow down wherever a machine would otherwise dial more meetings a second than this
+    #[arg(long, value_name = "N", default_value_t = 2.0)]
+    max_rate: f64,
+}
+
+impl From<SpeedArgs> for Speed {
+    fn from(args: SpeedArgs) -> Self {
+        Self { factor: args.speed, max_rate: Some(args.max_rate) }
+    }
 }
 
 pub fn execute(command: FleetCommand) -> Result<ExitCode> {
@@ -138,72 +155,57 @@ pub fn execute(command: FleetCommand) -> Result<ExitCode> {
                 &mut create(&out)?,
             )?;
         }
-        FleetCommand::Plan { scenario, machines, pace } => {
-            let (_, script) = Script::outline(&Scenario::read(&scenario)?)?;
-            println!("{}", Timetable::new(&script.steps, script.nodes.len(), machines, pace)?);
+        FleetCommand::Plan { scenario, machines, speed } => {
+            let script = Script::outline(&Scenario::read(&scenario)?, 1.0)?;
+            Timetable::of(&script, machines, speed.into())?.inspect(|timetable| println!("{timetable}"));
         }
         FleetCommand::Simulate { costs, question, out } => {
-            let forecast = question.answer(&Review::read(&costs)?.meetings.by_link)?;
+            let forecast = question.answer(&Report::read(&costs)?.link_costs())?;
             serde_json::to_writer(create(&out.with_added_extension("json"))?, &forecast)?;
             create(&out.with_added_extension("svg"))?.write_all(forecast.plot()?.as_bytes())?;
             print!("{}", forecast.summary());
         }
         FleetCommand::Datagrams { costs, question, out } => {
-            let forecast = question.answer(&Review::read(&costs)?.meetings.by_link)?;
+            let forecast = question.answer(&Report::read(&costs)?.link_costs())?;
             serde_json::to_writer(create(&out.with_added_extension("json"))?, &forecast)?;
             create(&out.with_added_extension("svg"))?.write_all(forecast.plot()?.as_bytes())?;
             print!("{}", forecast.summary());
         }
         FleetCommand::Calibrate { scenario, report, costs } => {
             let forecast =
-                Outturn::forecast(&Scenario::read(&scenario)?, &Review::read(&costs)?.meetings.by_link)?;
-            println!("forecast: {forecast}\nmeasured: {}", Outturn::measured(&Review::read(&report)?));
+                Totals::forecast(&Scenario::read(&scenario)?, &Report::read(&costs)?.link_costs())?;
+            println!("forecast: {forecast}\nmeasured: {}", Totals::measured(&Report::read(&report)?));
         }
-        FleetCommand::Run(stage) => {
-            let part = stage.part(vec![(Ipv4Addr::LOCALHOST, 0).into()], 0)?;
-            let loaded = prepare(&part)?;
-            // Long enough for the devices to start again.
-            loaded.play(unix_time().as_secs() + 3 + loaded.own_devices().count() as u64 / 40)?;
-            return check(&part.scenario, &part.out, None, &part.out);
+        FleetCommand::Run(RunArgs { scenario, out, speed, machine }) => {
+            return play(&Scenario::read(&scenario)?, &machine.options(out, speed.into())?);
         }
-        FleetCommand::Play { stage, hosts, index, start } => {
-            let part = stage.part(read_hosts(&hosts)?, index)?;
-            let loaded = prepare(&part)?;
-            if let Some(history) = start.map(|start| loaded.play(start)).transpose()? {
-                println!(
-                    "dialed {} meetings, saw {} violations",
-                    history.meetings.len(),
-                    history.violation_count
-                );
-                return Ok(ExitCode::from(u8::from(history.violation_count > 0)));
-            }
+        FleetCommand::Play { args: RunArgs { scenario, out, speed, machine }, hosts, index, start } => {
+            let options =
+                Options { hosts: Hosts::read(&hosts, index)?, ..machine.options(out, speed.into())? };
+            return play_part(&Scenario::read(&scenario)?, &options, start);
         }
         FleetCommand::Check { scenario, histories, partition, out } => {
-            return check(&scenario, &histories, partition, &out);
+            let report = Report::of_machines(&Scenario::read(&scenario)?, &histories, partition)?;
+            report.write(&out, None)?;
+            return Ok(conclude(&report, &out));
         }
     }
     Ok(ExitCode::SUCCESS)
 }
 
-impl Stage {
-    fn part(self, hosts: Vec<std::net::SocketAddr>, index: usize) -> Result<Part> {
-        let meetsync_lab::run::Options { out, program, cache, .. } = self.machine.options(self.out, 1.0)?;
-        Ok(Part { scenario: self.scenario, hosts, index, pace: self.pace, out, program, cache })
-    }
-}
-
-fn prepare(part: &Part) -> Result<Loaded<'_>> {
+fn play_part(scenario: &Scenario, options: &Options, start: Option<u64>) -> Result<ExitCode> {
     let began = Instant::now();
-    let loaded = part.load()?;
-    println!("the facts are signed after {:.0?}; {}", began.elapsed(), loaded.timetable);
-    loaded.prepare()?;
-    println!("{} devices are ready after {:.0?}", loaded.own_devices().count(), began.elapsed());
-    Ok(loaded)
-}
-
-fn check(scenario: &Path, histories: &Path, partition: Option<Partition>, out: &Path) -> Result<ExitCode> {
-    let review = Review::of(scenario, histories, partition)?;
-    review.write(out)?;
-    println!("{}\nThe report is {}", review.summary(), out.join("report.html").display());
-    Ok(ExitCode::from(u8::from(!review.has_passed())))
+    let part = Part::resumable(scenario, options)?;
+    part.timetable
+        .as_ref()
+        .inspect(|table| println!("the facts are signed after {:.0?}; {table}", began.elapsed()));
+    if start.is_none() {
+        println!("{} devices are ready after {:.0?}", part.prepare()?, began.elapsed());
+        return Ok(ExitCode::SUCCESS);
+    }
+    part.play(start, &mut |_| {})?;
+    let records = MachineHistory::read(&options.out)?.records;
+    let violations: usize = records.iter().map(|record| record.violations.len()).sum();
+    println!("played to the end, and saw {violations} violations");
+    Ok(ExitCode::from(u8::from(violations > 0)))
 }

@@ -10,11 +10,12 @@
 //! | [`scenario`] | reads scenario files |
 //! | [`script`] | turns a scenario into steps, with all its facts signed beforehand |
 //! | [`processes`] | starts, kills, pauses and wipes devices, and leaves none behind |
-//! | [`history`], [`report`] | what a run saw, and its figures and plots |
-//! | [`run`] | plays a script on a fleet, and checks the promises |
 //! | [`schedule`] | writes the scenario of a whole fleet, from a model of its camps or from a contact trace |
-//! | [`distributed`] | plays such a scenario on many machines with no master |
-//! | [`review`] | merges the machines' histories, and holds them against the promises and the ideal |
+//! | [`timetable`] | fixes when each step starts and where each node lives, so that machines need no master |
+//! | [`history`] | what a run saw, and the files that hold it |
+//! | [`judge`] | holds meetings and answers against the promises |
+//! | [`report`] | merges the machines' histories, holds them against the ideal, and makes figures and plots |
+//! | [`run`] | plays a script on real processes, on one machine or many |
 //! | [`forecast`] | forecasts weeks and larger fleets, with the costs that a real run measured |
 //! | [`bench`](mod@bench) | benchmarks: the phone's budget, catching up, verdicts, revoked keys, the worst thief, and the alternatives |
 //! | [`demo`] | a small run, told as it goes |
@@ -22,19 +23,19 @@
 #[cfg(target_os = "linux")]
 pub mod bench;
 pub mod demo;
-pub mod distributed;
 pub mod forecast;
 pub mod history;
+pub mod judge;
 pub mod ledger;
 pub mod link;
 pub mod processes;
 pub mod progress;
 pub mod report;
-pub mod review;
 pub mod run;
 pub mod scenario;
 pub mod schedule;
 pub mod script;
+pub mod timetable;
 pub mod world;
 
 /// A thread's result, or its panic.

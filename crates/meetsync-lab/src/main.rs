@@ -1,6 +1,6 @@
 mod fleet_commands;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -9,8 +9,9 @@ use clap::{Args, Parser};
 use meetsync_lab::bench;
 use meetsync_lab::processes::Program;
 use meetsync_lab::report::Report;
-use meetsync_lab::run::{Options, run};
+use meetsync_lab::run::{Hosts, Options, run};
 use meetsync_lab::scenario::Scenario;
+use meetsync_lab::timetable::Speed;
 use meetsync_lab::world::Cache;
 use meetsync_lab::{demo, progress};
 
@@ -68,10 +69,10 @@ struct Machine {
 }
 
 impl Machine {
-    fn options(self, out: PathBuf, speed: f64) -> Result<Options> {
+    fn options(self, out: PathBuf, speed: Speed) -> Result<Options> {
         let program = self.meetsync.map_or_else(Program::beside_lab, |path| Program::at(&path))?;
         let cache = self.cache.map_or_else(Cache::of_user, |path| Cache::at(&path))?;
-        Ok(Options { out, speed, program, cache })
+        Ok(Options { out, speed, hosts: Hosts::only_this(), program, cache })
     }
 }
 
@@ -85,24 +86,21 @@ fn main() -> ExitCode {
 fn execute(command: Command) -> Result<ExitCode> {
     match command {
         Command::Demo { out, machine } => {
-            let options = machine.options(out, 1.0)?;
-            Ok(conclude(&demo::run(&options)?, &options))
+            let options = machine.options(out, Speed::AS_WRITTEN)?;
+            Ok(conclude(&demo::run(&options)?, &options.out))
         }
         Command::Fleet(command) => fleet_commands::execute(command),
         Command::Run { scenario: path, out, speed, machine } => {
-            let (scenario, options) = (Scenario::read(&path)?, machine.options(out, speed)?);
+            let (scenario, options) =
+                (Scenario::read(&path)?, machine.options(out, Speed { factor: speed, max_rate: None })?);
             for (line, field) in scenario.unknown_fields(&std::fs::read_to_string(path)?) {
                 eprintln!("warning: line {line}: `{field}` is unknown, and is ignored; check its spelling");
             }
-            let mut bar = None;
-            let new_bar = || progress::bar("playing the events", scenario.lines.len());
-            let report = run(&scenario, &options, &mut |_| bar.get_or_insert_with(new_bar).inc(1))?;
-            drop(bar);
-            Ok(conclude(&report, &options))
+            play(&scenario, &options)
         }
         #[cfg(target_os = "linux")]
         Command::Bench { benchmark, out, seed, machine } => {
-            let Options { out, program, cache, .. } = machine.options(out, 1.0)?;
+            let Options { out, program, cache, .. } = machine.options(out, Speed::AS_WRITTEN)?;
             let seed = seed.unwrap_or(std::time::UNIX_EPOCH.elapsed()?.as_secs());
             print!("{}", bench::Bench::new(out, seed, program, cache)?.run(&benchmark)?);
             Ok(ExitCode::SUCCESS)
@@ -110,7 +108,15 @@ fn execute(command: Command) -> Result<ExitCode> {
     }
 }
 
-fn conclude(report: &Report, options: &Options) -> ExitCode {
-    println!("{}\nThe report is {}", report.summary(), options.out.join("report.html").display());
-    if report.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+fn play(scenario: &Scenario, options: &Options) -> Result<ExitCode> {
+    let mut bar = None;
+    let new_bar = || progress::bar("playing the events", scenario.lines.len());
+    let report = run(scenario, options, &mut |_| bar.get_or_insert_with(new_bar).inc(1))?;
+    drop(bar);
+    Ok(conclude(&report, &options.out))
+}
+
+fn conclude(report: &Report, out: &Path) -> ExitCode {
+    println!("{}\nThe report is {}", report.summary(), out.join("report.html").display());
+    if report.has_passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

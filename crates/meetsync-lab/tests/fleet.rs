@@ -6,10 +6,10 @@ use std::path::PathBuf;
 use std::process::{Child, Command};
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
-use meetsync_lab::distributed::{History, unix_time};
-use meetsync_lab::review::Review;
+use meetsync_lab::history::{MachineEvent, MachineHistory, Seen};
+use meetsync_lab::report::Report;
 use tempfile::TempDir;
 
 const MACHINES: usize = 3;
@@ -45,14 +45,19 @@ impl Fleet {
             format!("play scenario --hosts hosts --index {index} --out out/{index} --speed 300 --max-rate 4")
         };
         (0..MACHINES).for_each(|index| self.must(&part(index)));
-        let start = unix_time().as_secs() + 4;
+        let start = UNIX_EPOCH.elapsed().unwrap().as_secs() + 4;
         move |index| format!("{} --start {start}", part(index))
     }
 
     /// Kills a machine once it has held some meetings.
     fn crash(&self, index: usize, machine: &mut Child) {
-        let histories = || History::read_all(&self.path(&format!("out/{index}"))).unwrap();
-        while !histories().iter().any(|history| history.meetings.len() >= 5) {
+        let has_played = || {
+            let MachineHistory { records, events } =
+                MachineHistory::read(&self.path(&format!("out/{index}"))).unwrap();
+            records.iter().filter(|record| matches!(record.seen, Seen::Meeting(_))).count() >= 5
+                && events.iter().any(|event| matches!(event, MachineEvent::Sample(_)))
+        };
+        while !has_played() {
             assert!(machine.try_wait().unwrap().is_none(), "it ended before it had held a few meetings");
             sleep(Duration::from_millis(100));
         }
@@ -60,7 +65,7 @@ impl Fleet {
         machine.wait().unwrap();
     }
 
-    fn review(&self) -> Review {
+    fn report(&self) -> Report {
         self.lab("check scenario out --out report").wait().unwrap();
         serde_json::from_slice(&fs::read(self.path("report/report.json")).unwrap()).unwrap()
     }
@@ -90,14 +95,14 @@ fn a_machine_that_dies_rejoins_and_one_that_stays_dead_stops_nobody() {
     fleet.must(&play(1));
     assert!(machines[0].wait().unwrap().success());
 
-    let review = fleet.review();
-    assert_eq!(review.violations, [""; 0]);
+    let report = fleet.report();
+    assert_eq!(report.violations.len(), 0, "{:?}", report.violations);
     assert_eq!(
-        (review.failures.machines_that_rejoined, review.failures.machines_that_never_came_back),
+        (report.failures.machines_that_rejoined, report.failures.machines_that_never_came_back),
         (1, 1)
     );
-    assert!(review.answers_checked > 0 && review.meetings.held() > 0);
-    let spreading = review.spreading;
+    assert!(report.answers_checked > 0 && report.load.facts_per_meeting > 0.0);
+    let spreading = report.spreading;
     assert!(spreading.on_time.of < spreading.on_time_by_schedule_alone.of);
     assert!(spreading.on_time_by_schedule_alone.hits < spreading.on_time_by_schedule_alone.of);
     assert!(spreading.revocations.iter().any(|revocation| revocation.reached > 1));
@@ -114,7 +119,7 @@ fn a_device_that_comes_back_with_fewer_facts_is_a_broken_promise() {
     let gains = || {
         fs::read_to_string(fleet.path("out/0/journal.jsonl"))
             .unwrap()
-            .matches(r#"{"Holds":{"device":3,"#)
+            .matches(r#"{"Holds":{"node":3,"#)
             .count()
     };
     let before = gains();
@@ -127,7 +132,7 @@ fn a_device_that_comes_back_with_fewer_facts_is_a_broken_promise() {
     fs::rename(copy, store).unwrap();
     assert_eq!(fleet.lab(&play(0)).wait().unwrap().code(), Some(1));
     machines.iter_mut().for_each(|machine| _ = machine.wait().unwrap());
-    assert!(fleet.review().violations.iter().any(|what| what.contains("d3 lacks")));
+    assert!(fleet.report().violations.iter().any(|violation| violation.what.contains("d3 lacks")));
 }
 
 #[test]

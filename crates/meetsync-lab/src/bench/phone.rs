@@ -1,7 +1,6 @@
 //! A real `meetsync serve` process under measurement, and meetings between two.
 
 use std::net::{Ipv4Addr, SocketAddr};
-use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -14,7 +13,7 @@ use super::Bench;
 use super::ground::{Batch, Ground};
 use super::usage::Usage;
 use crate::ledger::{CHARTER, FactSet, set_of};
-use crate::link::{Link, Shape, Traffic};
+use crate::link::{Shape, Traffic, dial};
 use crate::processes::Daemon;
 use crate::world::Member;
 
@@ -86,10 +85,7 @@ impl Phone {
 
     /// Waits until sealing and merging are done.
     pub fn settle(&mut self) -> Result<()> {
-        while self.client.status()?.maintaining {
-            thread::sleep(Duration::from_millis(20));
-        }
-        Ok(())
+        self.daemon.wait_for_maintenance()
     }
 
     /// Follows its feed until that has shown `new`, and nothing else. Returns when the last of them came.
@@ -134,35 +130,27 @@ impl Phone {
 
     /// An unshaped meeting that may end in any way, and is cut after `limit`.
     pub fn dial(&self, peer: &Self, limit: Duration) -> Result<Traffic> {
-        let (link, mut client) = (Link::new(Shape::default())?, self.client.clone());
-        let address = link.address()?;
-        thread::scope(|scope| {
-            let report = scope.spawn(move || client.meet(address, None));
-            Ok(link.connect(peer.address()?, || !report.is_finished())?.carry(limit, [true; 2])?)
-        })
+        let call = dial(self.client.clone(), peer.address()?, Shape::default(), limit, || true)?;
+        Ok(call.link.context("the link never came up")?.1)
     }
 
     /// A complete meeting, straight over loopback.
     pub fn meet(&self, peer: &Self) -> Result<Report> {
-        complete(self.client.clone(), peer.address()?)
+        complete(self.client.clone().meet(peer.address()?, None)?)
     }
 
     /// All that it takes to hold a complete meeting over a shaped link, apart from the two phones.
     pub fn call(&self, peer: &Self, shape: Shape) -> Result<impl FnOnce() -> Result<Call> + Send + use<>> {
-        let (link, peer, client) = (Link::new(shape)?, peer.address()?, self.client.clone());
+        let (peer, client) = (peer.address()?, self.client.clone());
         Ok(move || {
-            let address = link.address()?;
-            thread::scope(|scope| {
-                let report = scope.spawn(|| complete(client, address));
-                let connection = link.connect(peer, || !report.is_finished())?;
-                let (up, traffic) = (connection.up, connection.carry(PATIENCE, [true; 2])?);
-                Ok(Call { up, traffic, report: crate::join(report)? })
-            })
+            let call = dial(client, peer, shape, PATIENCE, || true)?;
+            let ((up, traffic), report) = call.link.zip(call.claim).context("a meeting failed")?;
+            Ok(Call { up, traffic, report: complete(report)? })
         })
     }
 }
 
-/// A meeting over a shaped link.
+/// A complete meeting over a shaped link.
 #[cfg_attr(not(feature = "rivals"), expect(dead_code, reason = "only the comparison times its calls"))]
 pub struct Call {
     pub up: Instant,
@@ -170,8 +158,7 @@ pub struct Call {
     pub report: Report,
 }
 
-fn complete(mut client: Client, address: SocketAddr) -> Result<Report> {
-    let report = client.meet(address, None)?;
+fn complete(report: Report) -> Result<Report> {
     ensure!(report.outcome == Outcome::Complete, "a meeting did not complete: {report:?}");
     Ok(report)
 }

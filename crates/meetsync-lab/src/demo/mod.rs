@@ -31,7 +31,7 @@ pub fn run(options: &Options) -> Result<Report> {
             println!("{:5.1} s  {line}", (record.start_ms + record.ms) / 1000.0);
         }
     })?;
-    report.write_page(&history, Some(story::tell(&history, nodes - 1)), &options.out)?;
+    report.write(&options.out, Some(story::tell(&history, nodes - 1)))?;
     println!();
     Ok(report)
 }

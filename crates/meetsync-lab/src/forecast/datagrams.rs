@@ -14,8 +14,8 @@ use serde::Serialize;
 
 use super::Links;
 use super::revocations::{REVOCATIONS, Reach, Revocations};
+use crate::report::LinkCosts;
 use crate::report::plots::lines;
-use crate::review::LinkCosts;
 use crate::schedule::{Camps, DeviceNumber, HOUR_S, TEAM_SIZE, is_driver};
 use crate::world::Random;
 

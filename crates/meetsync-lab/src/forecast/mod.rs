@@ -11,12 +11,12 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::progress;
+use crate::report::LinkCosts;
 use crate::report::plots::lines;
-use crate::review::LinkCosts;
 use crate::schedule::{Camps, Contact, HOUR_S, Radio};
 pub use datagrams::DatagramQuestion;
 use model::{Capacity, Holdings};
-pub use replay::Outturn;
+pub use replay::Totals;
 use revocations::{Reach, Revocations};
 
 const PARCELS_PER_HOUR: usize = 24;

@@ -3,7 +3,7 @@
 use rand::{RngExt, SeedableRng};
 
 use crate::link::Shape;
-use crate::review::LinkCosts;
+use crate::report::LinkCosts;
 use crate::world::Random;
 
 /// What a meeting can do, as measured in a real run.

@@ -4,12 +4,12 @@ use anyhow::{Context, Result};
 
 use super::model::{Capacity, Holdings};
 use crate::ledger::FactSet;
-use crate::review::{LinkCosts, Review};
+use crate::report::{LinkCosts, Report};
 use crate::scenario::{Outcome, Scenario};
 use crate::script::{Action, Script};
 
 #[derive(Clone, Debug)]
-pub struct Outturn {
+pub struct Totals {
     pub percent_of_meetings_cut: f64,
     pub facts_per_meeting: f64,
     /// Of the average device.
@@ -18,7 +18,7 @@ pub struct Outturn {
     pub pairs_reached: u64,
 }
 
-impl std::fmt::Display for Outturn {
+impl std::fmt::Display for Totals {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(f, "{:.1}% of meetings cut, ", self.percent_of_meetings_cut)?;
         write!(f, "{:.0} facts a meeting, ", self.facts_per_meeting)?;
@@ -27,11 +27,11 @@ impl std::fmt::Display for Outturn {
     }
 }
 
-impl Outturn {
-    pub fn measured(run: &Review) -> Self {
-        let cut = run.meetings.outcomes.get(&Outcome::Cut).copied().unwrap_or(0);
+impl Totals {
+    pub fn measured(run: &Report) -> Self {
+        let cut = run.figures.outcomes.get(&Outcome::Cut).map_or(0.0, |cut| cut.share);
         Self {
-            percent_of_meetings_cut: 100.0 * cut as f64 / run.meetings.held().max(1) as f64,
+            percent_of_meetings_cut: 100.0 * cut,
             facts_per_meeting: run.load.facts_per_meeting,
             backlog_at_the_end: run.load.over_time.last().map_or(0.0, |moment| moment.backlog),
             pairs_reached: run.spreading.revocations.iter().map(|revocation| revocation.reached).sum(),
@@ -40,9 +40,9 @@ impl Outturn {
 
     /// The model knows of no floods and no failing machines, and stolen devices take no part in it.
     pub fn forecast(scenario: &Scenario, costs: &[LinkCosts]) -> Result<Self> {
-        let (ledger, script) = Script::outline(scenario)?;
+        let script = Script::outline(scenario, 1.0)?;
         let devices = script.nodes.len();
-        let is_honest = script.honest_nodes(&ledger);
+        let is_honest = script.honest_nodes();
         let shares = script
             .steps
             .iter()

@@ -9,7 +9,7 @@ use meetsync::fact::{Key, SecretKey, Signer};
 use super::FactRef;
 
 /// A key that a scenario can name, or one of the millions that filler and floods make up.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
 pub struct KeyRef(u32);
 
 impl KeyRef {

@@ -1,5 +1,6 @@
 //! A radio link between two nodes, made of a loopback TCP proxy that lasts for one meeting.
 
+mod call;
 mod radio;
 
 use std::fmt;
@@ -11,6 +12,7 @@ use rustix::event::{PollFd, PollFlags, Timespec};
 use serde::{Deserialize, Serialize};
 use socket2::{Domain, Socket, Type};
 
+pub use call::{Call, dial};
 use radio::Radio;
 
 /// How long the nodes get, after a cut, to store what had crossed and to hang up.

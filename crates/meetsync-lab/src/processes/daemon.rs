@@ -19,7 +19,7 @@ use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use super::Site;
 
 /// A node that is silent for this long hangs.
-const PATIENCE: Duration = Duration::from_secs(300);
+const TIMEOUT: Duration = Duration::from_secs(300);
 
 pub struct Daemon {
     site: Arc<Site>,
@@ -54,7 +54,7 @@ impl Daemon {
 
         let (first_line, read) = mpsc::channel();
         thread::spawn(move || first_line.send(BufReader::new(output).lines().next()));
-        let line = read.recv_timeout(PATIENCE).ok().flatten().and_then(Result::ok);
+        let line = read.recv_timeout(TIMEOUT).ok().flatten().and_then(Result::ok);
         let ready = line.as_ref().and_then(|line| serde_json::from_str::<Ready>(line).ok());
         if let (Some(error), None) = (line, &ready) {
             writeln!(self.open_log()?, "{error}")?;
@@ -113,7 +113,16 @@ impl Daemon {
     }
 
     pub fn client(&self) -> Client {
-        Client::new(self.folder.path()).with_timeout(PATIENCE)
+        Client::new(self.folder.path()).with_timeout(TIMEOUT)
+    }
+
+    /// Returns once flushing and compaction are done.
+    pub fn wait_for_maintenance(&self) -> Result<()> {
+        let mut client = self.client();
+        while client.status()?.maintaining {
+            thread::sleep(Duration::from_millis(20));
+        }
+        Ok(())
     }
 
     /// By the command, which asks the daemon if it is up and otherwise opens the store itself.

@@ -19,7 +19,9 @@ impl Program {
     /// The one beside this program. If cargo started the lab, or there is none, cargo brings it up to date.
     pub fn beside_lab() -> Result<Self> {
         let lab = env::current_exe().context("cannot tell where the lab is; pass --meetsync")?;
-        let folder = lab.parent().unwrap_or(Path::new("."));
+        // Cargo keeps a test's program one folder down.
+        let folder =
+            lab.ancestors().skip(1).find(|folder| !folder.ends_with("deps")).unwrap_or(Path::new("."));
         let program = folder.join("meetsync");
         let cargo = env::var_os("CARGO").or_else(|| (!program.exists()).then(|| "cargo".into()));
         let manifest = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../Cargo.toml");

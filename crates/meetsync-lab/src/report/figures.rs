@@ -5,16 +5,20 @@ use std::collections::BTreeMap;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use super::{Rows, count, rounded};
 use crate::history::MeetingRecord;
+use crate::link::Shape;
 use crate::scenario::Outcome;
 
 /// With fewer differing facts, the time to sync is mostly handshake.
-pub const LARGE_DIFFERENCE: u64 = 100;
+const LARGE_DIFFERENCE: u64 = 100;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Figures {
     pub meetings: usize,
     pub outcomes: BTreeMap<Outcome, Share>,
+    /// Of those whose link was to last twice the floor, or that were lost, how many were complete or partial.
+    pub finished: Ratio,
     /// Over the meetings that carried a revocation.
     pub revoked_ms: Distribution,
     pub revoked_round_trips: Distribution,
@@ -22,6 +26,8 @@ pub struct Figures {
     pub synced_ms: Distribution,
     pub synced_over_floor: Distribution,
     pub median_facts_when_cut: Option<f64>,
+    /// Over the complete meetings with no flood.
+    pub median_bytes: Option<f64>,
     /// On the link, over the meetings that moved at least 100 facts.
     pub bytes_per_fact: Option<f64>,
     pub stored_bytes_per_fact: Option<f64>,
@@ -62,9 +68,13 @@ impl Distribution {
         }
     }
 
+    pub fn percentiles(&self, decimals: usize) -> [String; 3] {
+        [self.p50, self.p99, self.max]
+            .map(|value| value.map_or("miss".into(), |value| format!("{value:.decimals$}")))
+    }
+
     pub fn describe(&self, decimals: usize) -> Option<String> {
-        let show = |value: Option<f64>| value.map_or("miss".into(), |value| format!("{value:.decimals$}"));
-        let [p50, p99, max] = [self.p50, self.p99, self.max].map(show);
+        let [p50, p99, max] = self.percentiles(decimals);
         let Self { samples, misses, .. } = self;
         (*samples > 0).then(|| format!("p50 {p50}, p99 {p99}, max {max} ({misses} of {samples} missed)"))
     }
@@ -98,6 +108,13 @@ impl Figures {
                 .into_iter()
                 .map(|(outcome, n)| (outcome, share(n)))
                 .collect(),
+            finished: (all()
+                .filter(|m| !m.was_held() || (m.had_twice_the_floor() && m.outcome != Outcome::Refused)))
+            .map(|m| m.was_held() && m.outcome.is_synced())
+            .collect(),
+            median_bytes: median(
+                all().filter(|m| m.outcome == Outcome::Complete && !m.flooded).map(|m| m.bytes as f64),
+            ),
             revoked_ms: Distribution::of(carriers(meetings).map(|m| m.revoked_ms)),
             revoked_round_trips: Distribution::of(revoked_round_trips(meetings)),
             synced_ms: Distribution::of(large().map(|m| m.synced_ms)),
@@ -115,7 +132,7 @@ impl Figures {
     }
 
     /// In words, less those for which there was no meeting.
-    pub fn rows(&self) -> Vec<(&'static str, String)> {
+    pub fn rows(&self) -> Rows {
         let outcome = |(outcome, Share { count, share }): (&Outcome, &Share)| {
             format!("{count} {outcome} ({:.1}%)", share * 100.0)
         };
@@ -138,7 +155,68 @@ impl Figures {
             ),
             ("with nothing to exchange", self.idle_bytes.map(|bytes| format!("{bytes} bytes{round_trips}"))),
         ];
-        rows.into_iter().filter_map(|(label, value)| Some((label, value?))).collect()
+        rows.into_iter().filter_map(|(label, value)| Some((label.into(), value?))).collect()
+    }
+}
+
+/// So many of so many.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ratio {
+    pub hits: u64,
+    pub of: u64,
+}
+
+impl Ratio {
+    /// None of none is 0.
+    pub fn share(self) -> f64 {
+        self.hits as f64 / self.of.max(1) as f64
+    }
+}
+
+impl FromIterator<bool> for Ratio {
+    fn from_iter<I: IntoIterator<Item = bool>>(all: I) -> Self {
+        all.into_iter()
+            .fold(Self::default(), |sum, hit| Self { hits: sum.hits + u64::from(hit), of: sum.of + 1 })
+    }
+}
+
+impl std::fmt::Display for Ratio {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        // Rounded down, so that 100% means all.
+        write!(f, "{} of {} ({:.3}%)", count(self.hits), count(self.of), (self.share() * 1e5).floor() / 1e3)
+    }
+}
+
+/// What a forecast needs to know of a link. Meetings with a flood are left out.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LinkCosts {
+    pub link: Shape,
+    /// The line through the complete meetings' times to sync, by least squares.
+    pub fixed_ms: f64,
+    pub ms_per_fact: f64,
+    pub median_revoked_ms: Option<f64>,
+}
+
+impl LinkCosts {
+    pub fn of(link: Shape, meetings: &[&MeetingRecord]) -> Self {
+        let is_plain = |m: &&MeetingRecord| {
+            m.link == link && m.was_held() && !m.flooded && m.outcome != Outcome::Refused
+        };
+        let plain = meetings.iter().copied().filter(is_plain).collect_vec();
+        let synced = plain.iter().filter(|m| m.differing > 0);
+        let points = synced.filter_map(|m| Some((m.differing as f64, m.synced_ms?))).collect_vec();
+        let mean = |value: &dyn Fn(&(f64, f64)) -> f64| {
+            points.iter().map(value).sum::<f64>() / points.len().max(1) as f64
+        };
+        let (facts, ms) = (mean(&|point| point.0), mean(&|point| point.1));
+        let slope =
+            mean(&|(x, y)| (x - facts) * (y - ms)) / mean(&|(x, _)| (x - facts).powi(2)).max(f64::EPSILON);
+        Self {
+            link,
+            fixed_ms: rounded(ms - slope * facts),
+            ms_per_fact: rounded(slope),
+            median_revoked_ms: Distribution::of(carriers(&plain).map(|m| m.revoked_ms)).p50,
+        }
     }
 }
 

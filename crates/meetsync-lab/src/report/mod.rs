@@ -1,11 +1,17 @@
-//! Sums a history up: as `report.json`, as `report.html`, and in a few lines for the terminal.
+//! Merges the histories of a run's machines, holds them against the ideal, and sums them up: as `report.json`, as
+//! `report.html`, and in a few lines for the terminal.
 
 mod figures;
-pub(crate) mod page;
+mod groups;
+mod ideal;
+mod load;
+mod merged;
+mod page;
 pub(crate) mod plots;
+mod spread;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
@@ -14,33 +20,55 @@ use itertools::Itertools;
 use maud::Markup;
 use serde::{Deserialize, Serialize};
 
-use crate::history::{FloodBytes, MeetingRecord, Record, Seen};
+use crate::history::{FloodBytes, MachineHistory};
 use crate::link::Shape;
-use crate::scenario::Header;
+use crate::scenario::Scenario;
+use crate::script::Script;
+use crate::timetable::WallMs;
 use crate::world::WorldSpec;
+pub use figures::{Distribution, Figures, LinkCosts, Ratio, median};
+use groups::Group;
+use load::Load;
+pub use merged::Partition;
+use merged::{Loss, Merged};
+use spread::Spreading;
 
-pub use figures::{Distribution, Figures, LARGE_DIFFERENCE, median};
-
+/// Of the (device, revocation) pairs that the ideal reaches, the share that must be no later than it.
+const ON_TIME_TARGET: f64 = 0.999;
+/// Of the meetings that had twice the time they needed, the share that must finish.
+const FINISH_TARGET: f64 = 0.99;
 const FLOOD_ROWS_IN_SUMMARY: usize = 6;
+const VIOLATIONS_IN_SUMMARY: usize = 200;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     pub scenario: String,
     pub seed: u64,
     pub speed: f64,
+    /// Set if the run followed a timetable. Only then is it held to the [targets](Self::targets).
+    pub max_rate: Option<f64>,
     pub world: WorldSpec,
     pub nodes: usize,
+    pub machines: usize,
     pub events: usize,
     pub seconds: f64,
     /// Empty when every promise and every `expect` held.
     pub violations: Vec<Violation>,
+    /// How many privileged answers were held against the trust rules.
+    pub answers_checked: u64,
+    pub failures: Failures,
+    /// Over all meetings but those that a failed machine or a partition prevented.
     #[serde(flatten)]
     pub figures: Figures,
     /// The same figures for each kind of link, the most used first.
     pub by_link: Vec<LinkFigures>,
-    pub revocations: Vec<Spread>,
+    pub groups: Vec<Group>,
+    pub spreading: Spreading,
     /// For each flooder and node, the most of its junk from peers that the node held at once. The largest first.
     pub flood_bytes: Vec<FloodBytes>,
+    pub load: Load,
+    #[serde(skip)]
+    pictures: Pictures,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,68 +78,144 @@ pub struct Violation {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Failures {
+    pub machines_that_rejoined: usize,
+    /// With those that left no history.
+    pub machines_that_never_came_back: usize,
+    pub partition: Option<Partition>,
+    pub lost_meetings: BTreeMap<Loss, usize>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LinkFigures {
     pub link: Shape,
     #[serde(flatten)]
     pub figures: Figures,
+    pub costs: LinkCosts,
 }
 
-/// How the fact of a `revoke` event went round.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Spread {
-    pub line: usize,
-    pub key: String,
-    /// When each node that came to hold it first did, earliest first.
-    pub reached_ms: Vec<f64>,
+/// Those that are drawn from the meetings themselves.
+#[derive(Clone, Debug, Default)]
+struct Pictures {
+    time_to_revocation: Option<String>,
+    time_to_sync: Option<String>,
 }
+
+/// A table for people.
+type Rows = Vec<(String, String)>;
 
 impl Report {
-    pub fn new(header: &Header, speed: f64, history: &[Record]) -> Self {
-        let meetings = meetings(history);
-        let mut by_link: Vec<LinkFigures> = (meetings.iter().map(|meeting| meeting.link))
-            .unique_by(Shape::to_string)
-            .map(|link| {
-                let on_link = meetings.iter().copied().filter(|meeting| meeting.link == link).collect_vec();
-                LinkFigures { link, figures: Figures::of(&on_link) }
-            })
-            .collect();
-        by_link.sort_by_key(|link| Reverse(link.figures.meetings));
-        let violations = history.iter().flat_map(|record| {
+    /// From every machine's history under `folder`.
+    pub fn of_machines(scenario: &Scenario, folder: &Path, partition: Option<Partition>) -> Result<Self> {
+        let histories = MachineHistory::read_all(folder)?;
+        let script = Script::outline(scenario, merged::run_of(&histories)?.speed.of_steps())?;
+        Self::new(scenario, &script, histories, partition)
+    }
+
+    pub fn new(
+        scenario: &Scenario,
+        script: &Script,
+        histories: Vec<MachineHistory>,
+        partition: Option<Partition>,
+    ) -> Result<Self> {
+        let merged = Merged::new(scenario, script, histories, partition)?;
+        let (records, machines) = (&merged.records, &merged.machines);
+        let meetings =
+            merged.meetings().filter(|&(step, _)| !merged.is_excused(step)).map(|(_, m)| m).collect_vec();
+        let link_figures = |link| {
+            let on_link = meetings.iter().copied().filter(|meeting| meeting.link == link).collect_vec();
+            LinkFigures { link, figures: Figures::of(&on_link), costs: LinkCosts::of(link, &on_link) }
+        };
+        let links = meetings.iter().map(|meeting| meeting.link).unique_by(Shape::to_string);
+        let violations = records.iter().flat_map(|record| {
             record.violations.iter().map(|what| Violation { line: record.line, what: what.clone() })
         });
-        Self {
-            scenario: header.name.clone(),
-            seed: header.seed,
-            speed,
-            world: header.world,
-            nodes: header.nodes.names().len(),
-            events: history.len(),
-            seconds: history.iter().map(|record| record.start_ms + record.ms).fold(0.0, f64::max).round()
-                / 1000.0,
+        Ok(Self {
+            scenario: scenario.header.name.clone(),
+            seed: scenario.header.seed,
+            speed: merged.run.speed.factor,
+            max_rate: merged.run.speed.max_rate,
+            world: scenario.header.world,
+            nodes: script.nodes.len(),
+            machines: machines.len(),
+            events: scenario.lines.len(),
+            seconds: f64::from(merged.end) / 1e3,
             violations: violations.collect(),
+            answers_checked: records.iter().map(|record| record.answers_checked).sum(),
+            failures: Failures {
+                machines_that_rejoined: machines.iter().filter(|machine| machine.up.len() > 1).count(),
+                machines_that_never_came_back: (machines.iter())
+                    .filter(|machine| machine.up.last().is_none_or(|up| up.end != WallMs::MAX))
+                    .count(),
+                partition: merged.partition.clone(),
+                lost_meetings: merged
+                    .meetings()
+                    .filter_map(|(step, _)| merged.loss(step))
+                    .counts()
+                    .into_iter()
+                    .collect(),
+            },
             figures: Figures::of(&meetings),
-            by_link,
-            revocations: spreads(history),
-            flood_bytes: (history.iter().flat_map(|record| &record.flood_bytes))
+            by_link: links.map(link_figures).sorted_by_key(|link| Reverse(link.figures.meetings)).collect(),
+            groups: groups::groups(&merged),
+            spreading: Spreading::of(&merged),
+            flood_bytes: (records.iter().flat_map(|record| &record.flood_bytes))
                 .sorted_by_key(|taken| Reverse(taken.bytes))
                 .unique_by(|taken| (&taken.flooder, &taken.node))
                 .cloned()
                 .collect(),
-        }
+            load: Load::of(&merged),
+            pictures: Pictures {
+                time_to_revocation: plots::time_to_revocation(&meetings)?,
+                time_to_sync: plots::time_to_sync(&meetings)?,
+            },
+        })
     }
 
-    pub fn write(&self, history: &[Record], folder: &Path) -> Result<()> {
-        let json = serde_json::to_string_pretty(self)? + "\n";
-        write(&folder.join("report.json"), &json)?;
-        self.write_page(history, None, folder)
+    /// Reads a `report.json`.
+    pub fn read(path: &Path) -> Result<Self> {
+        let text = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+        serde_json::from_slice(&text)
+            .with_context(|| format!("{} is not this version's report.json", path.display()))
     }
 
-    /// A `story` comes before all the figures.
-    pub fn write_page(&self, history: &[Record], story: Option<Markup>, folder: &Path) -> Result<()> {
-        write(&folder.join("report.html"), &page::render(self, &meetings(history), story)?)
+    /// Writes `report.json`, `report.html` with a `story` before its figures, and the chief plot, `spreading.svg`.
+    pub fn write(&self, out: &Path, story: Option<Markup>) -> Result<()> {
+        let files = [
+            ("report.json", Some(serde_json::to_string_pretty(self)? + "\n")),
+            ("report.html", Some(page::render(self, story)?)),
+            ("spreading.svg", plots::spreading(&self.spreading, plots::WIDE)?),
+        ];
+        let write =
+            |(name, text): (_, Option<String>)| text.map_or(Ok(()), |text| fs::write(out.join(name), text));
+        let written = fs::create_dir_all(out).and_then(|()| files.into_iter().try_for_each(write));
+        written.with_context(|| format!("cannot write the report in {}", out.display()))
     }
 
-    pub fn verdict(&self) -> String {
+    pub fn link_costs(&self) -> Vec<LinkCosts> {
+        self.by_link.iter().map(|link| link.costs.clone()).collect()
+    }
+
+    /// What a fleet's run must show besides the promises, each with whether it does. Other runs have their `expect`.
+    pub fn targets(&self) -> Vec<(bool, String)> {
+        let targets = [
+            (
+                self.spreading.on_time,
+                ON_TIME_TARGET,
+                "(device, revocation) pairs were no later than the ideal",
+            ),
+            (self.figures.finished, FINISH_TARGET, "meetings that had twice the floor finished"),
+        ];
+        let judge =
+            |(ratio, target, what): (Ratio, f64, &str)| (ratio.share() >= target, format!("{ratio} {what}"));
+        targets.into_iter().filter(|_| self.max_rate.is_some()).map(judge).collect()
+    }
+
+    pub fn has_passed(&self) -> bool {
+        self.violations.is_empty() && self.targets().iter().all(|(is_met, _)| *is_met)
+    }
+
+    fn verdict(&self) -> String {
         match self.violations.len() {
             0 => "Every promise and every expectation held.".into(),
             1 => "1 violation.".into(),
@@ -119,50 +223,52 @@ impl Report {
         }
     }
 
-    fn flood_rows(&self) -> Vec<(String, String)> {
+    fn flood_rows(&self, at_most: usize) -> Rows {
         let row = |FloodBytes { flooder, node, facts, bytes }: &FloodBytes| {
             (format!("by {node}, of {flooder}"), format!("{:.3} MB in {facts} facts", *bytes as f64 / 1e6))
         };
-        self.flood_bytes.iter().map(row).collect()
+        self.flood_bytes.iter().take(at_most).map(row).collect()
+    }
+
+    fn fleet_rows(&self) -> Rows {
+        let lost = self
+            .failures
+            .lost_meetings
+            .iter()
+            .map(|(loss, &n)| ("meetings lost".into(), format!("{} {loss}", count(n as u64))));
+        let answers = ("privileged answers checked".into(), count(self.answers_checked).to_string());
+        self.spreading.rows().into_iter().chain(lost).chain([answers]).chain(self.load.rows()).collect()
     }
 
     pub fn summary(&self) -> String {
         let Self { scenario, nodes, events, seconds, .. } = self;
         let mut lines = vec![format!("{scenario}: {events} events on {nodes} nodes in {seconds:.1} s")];
-        for LinkFigures { link, figures } in &self.by_link {
-            lines.push(format!("{link}:"));
-            lines.extend(figures.rows().into_iter().map(|(label, value)| format!("  {label:31}{value}")));
+        let mut add = |heading: &dyn std::fmt::Display, rows: Rows| {
+            lines.extend((!rows.is_empty()).then(|| format!("{heading}:")));
+            lines.extend(rows.into_iter().map(|(label, value)| format!("  {label:30} {value}")));
+        };
+        self.by_link.iter().for_each(|link| add(&link.link, link.figures.rows()));
+        add(&"the most junk taken from peers", self.flood_rows(FLOOD_ROWS_IN_SUMMARY));
+        if self.max_rate.is_some() {
+            add(&"all links", self.figures.rows());
+            add(&"the fleet", self.fleet_rows());
         }
-        if !self.flood_bytes.is_empty() {
-            lines.push("the most junk taken from peers:".into());
-            let rows = self.flood_rows().into_iter().take(FLOOD_ROWS_IN_SUMMARY);
-            lines.extend(rows.map(|(label, value)| format!("  {label:31}{value}")));
-        }
-        lines.extend(self.violations.iter().map(|Violation { line, what }| format!("line {line}: {what}")));
+        let violations = self.violations.iter().take(VIOLATIONS_IN_SUMMARY);
+        lines.extend(violations.map(|Violation { line, what }| format!("line {line}: {what}")));
+        let targets = self.targets().into_iter();
+        lines.extend(
+            targets.map(|(is_met, text)| format!("{} {text}.", if is_met { "met:   " } else { "MISSED:" })),
+        );
         lines.push(self.verdict());
         lines.join("\n")
     }
 }
 
-fn write(path: &Path, text: &str) -> Result<()> {
-    fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
+fn count(number: u64) -> indicatif::HumanCount {
+    indicatif::HumanCount(number)
 }
 
-fn meetings(history: &[Record]) -> Vec<&MeetingRecord> {
-    history
-        .iter()
-        .filter_map(|record| if let Seen::Meeting(m) = &record.seen { Some(m) } else { None })
-        .collect()
-}
-
-fn spreads(history: &[Record]) -> Vec<Spread> {
-    let mut spreads = BTreeMap::new();
-    let mut counted = HashSet::new();
-    let in_order =
-        history.iter().flat_map(|record| &record.learnt).sorted_by(|a, b| a.at_ms.total_cmp(&b.at_ms));
-    for learnt in in_order.filter(|learnt| counted.insert((learnt.line, &learnt.node))) {
-        let new = || Spread { line: learnt.line, key: learnt.key.clone(), reached_ms: Vec::new() };
-        spreads.entry(learnt.line).or_insert_with(new).reached_ms.push(learnt.at_ms);
-    }
-    spreads.into_values().collect()
+/// Keeps the report's file small.
+fn rounded(value: f64) -> f64 {
+    (value * 100.0).round() / 100.0
 }

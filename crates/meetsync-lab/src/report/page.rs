@@ -3,8 +3,9 @@
 use anyhow::Result;
 use maud::{DOCTYPE, Markup, PreEscaped, Render, html};
 
-use super::{Report, plots};
-use crate::history::MeetingRecord;
+use super::spread::Spreading;
+use super::{Distribution, Group, Report, count, plots};
+use crate::scenario::Outcome;
 
 const STYLE: &str = "
 body { font: 16px/1.5 system-ui, sans-serif; color: #1c2128; background: #fff; max-width: 860px; margin: 2em auto; padding: 0 1em }
@@ -30,75 +31,168 @@ svg { max-width: 100%; height: auto }
 }
 ";
 
-pub fn render(report: &Report, meetings: &[&MeetingRecord], story: Option<Markup>) -> Result<String> {
-    let page = html! {
+/// Longer lists are only in `report.json`.
+const MAX_ROWS: usize = 100;
+
+/// A `story` comes before all the figures.
+pub fn render(report: &Report, story: Option<Markup>) -> Result<String> {
+    let body = html! {
         @if let Some(story) = story { (story) h1 { "The run in figures" } } @else { h1 { (report.scenario) } }
         (heading(report))
-        (figure(
-            "Revocations spreading",
-            "One line for each revocation: how many of the nodes have come to hold it.",
-            plots::spreading(&report.revocations, report.nodes, report.seconds)?,
-        ))
-        (figure(
-            "Time to revocation",
-            "Of the meetings that carried a revocation, how many had it durable and in force on both sides \
-             by then. The dashed line marks 2 round trips. A miss keeps the curve short of 100%.",
-            plots::time_to_revocation(meetings)?,
-        ))
-        (figure(
-            "Time to sync",
-            "One dot for each meeting. The dashed lines are the floor (2 round trips, and 122 bytes for \
-             each differing fact) and twice that. A red cross is a miss, drawn where its link ended.",
-            plots::time_to_sync(meetings)?,
-        ))
+        (meetings(report))
+        (spreading(&report.spreading)?)
+        (load(report)?)
     };
-    Ok(document(&report.scenario, page))
-}
-
-pub fn document(title: &str, body: Markup) -> String {
     let page = html! {
         (DOCTYPE)
         html lang="en" {
             head {
                 meta charset="utf-8";
                 meta name="viewport" content="width=device-width, initial-scale=1";
-                title { "meetsync: " (title) }
+                title { "meetsync: " (report.scenario) }
                 style { (PreEscaped(STYLE)) }
             }
             body { (body) }
         }
     };
-    page.into_string()
+    Ok(page.into_string())
 }
 
 fn heading(report: &Report) -> Markup {
+    let failures = &report.failures;
     html! {
         p {
-            (report.events) " events on " (report.nodes) " nodes in " (format!("{:.1}", report.seconds)) " s. "
-            "Each node began with " (indicatif::HumanCount(report.world.facts.into())) " facts of "
-            (indicatif::HumanCount(report.world.teams.into())) " teams."
-            @if report.speed != 1.0 { " The schedule was sped up " (report.speed) " times." }
+            (count(report.events as u64)) " events on " (count(report.nodes as u64)) " nodes in "
+            (format!("{:.1}", report.seconds)) " s. Each node began with " (count(report.world.facts.into()))
+            " facts of " (count(report.world.teams.into())) " teams."
+            @if report.speed != 1.0 { " The schedule was sped up by at most " (report.speed) " times." }
+            @if report.machines > 1 {
+                " Of the " (count(report.machines as u64)) " machines, " (failures.machines_that_rejoined)
+                " died and rejoined, and " (failures.machines_that_never_came_back) " never came back."
+            }
+            @if let Some(partition) = &failures.partition {
+                " The network was split before machine " (partition.boundary) " from " (partition.during_s.start) " to "
+                (partition.during_s.end) " s of wall time."
+            }
         }
         div class=(if report.violations.is_empty() { "held" } else { "broken" }) {
             strong { (report.verdict()) }
-            @for violation in &report.violations { div { "Line " (violation.line) ": " (violation.what) } }
+            @for violation in report.violations.iter().take(MAX_ROWS) { div { "Line " (violation.line) ": " (violation.what) } }
         }
+        @for (is_met, text) in report.targets() { div class=(if is_met { "held" } else { "broken" }) { (text) "." } }
+    }
+}
+
+fn meetings(report: &Report) -> Markup {
+    html! {
         @for link in &report.by_link {
             h2 { "Link: " (link.link) }
             (table(&link.figures.rows()))
         }
+        @if !report.groups.is_empty() {
+            h2 { "Meetings by kind" }
+            (groups(&report.groups))
+        }
+        (figure(
+            "Time to revocation",
+            "Of the meetings that carried a revocation, how many had it durable and in force on both sides \
+             by then. The dashed line marks 2 round trips. A miss keeps the curve short of 100%.",
+            report.pictures.time_to_revocation.as_deref(),
+        ))
+        (figure(
+            "Time to sync",
+            "One dot for each meeting. The dashed lines are the floor (2 round trips, and 122 bytes for \
+             each differing fact) and twice that. A red cross is a miss, drawn where its link ended.",
+            report.pictures.time_to_sync.as_deref(),
+        ))
         @if !report.flood_bytes.is_empty() {
             h2 { "Junk taken from peers" }
             p { "What each node took of each flooder's facts in meetings, counted in the facts' own bytes." }
-            (table(&report.flood_rows()))
+            (table(&report.flood_rows(MAX_ROWS)))
         }
     }
 }
 
-pub fn table(rows: &[(impl Render, String)]) -> Markup {
+fn groups(groups: &[Group]) -> Markup {
+    const OUTCOMES: [Outcome; 3] = [Outcome::Complete, Outcome::Partial, Outcome::Cut];
+    let spread =
+        |of: &Distribution| if of.samples > 0 { of.percentiles(2).join(" / ") } else { String::new() };
+    html! {
+        p { "Times are the median, the slowest 1% and the slowest." }
+        table.grid {
+            tr {
+                th {} @for outcome in OUTCOMES { th { (outcome) } }
+                th { "finished, given twice the floor" } th { "round trips to revocation" } th { "floors to sync" }
+                th { "median bytes" }
+            }
+            @for Group { name, figures } in groups {
+                tr {
+                    td { (name) }
+                    @for outcome in OUTCOMES { td { (count(figures.outcomes.get(&outcome).map_or(0, |n| n.count as u64))) } }
+                    td { (figures.finished) }
+                    td { (spread(&figures.revoked_round_trips)) } td { (spread(&figures.synced_over_floor)) }
+                    td { @if let Some(bytes) = figures.median_bytes { (count(bytes as u64)) } }
+                }
+            }
+        }
+    }
+}
+
+fn spreading(spreading: &Spreading) -> Result<Markup> {
+    let Some(picture) = plots::spreading(spreading, plots::NARROW)? else { return Ok(html! {}) };
+    let (unit, unit_s) =
+        plots::unit_of_time(spreading.revocations.iter().map(|r| r.signed_at_s).fold(0.0, f64::max));
+    let time =
+        |seconds: Option<f64>| seconds.map_or("not yet".into(), |s| format!("{:.2} {unit}", s / unit_s));
+    let titles =
+        ["stolen key", "revoked at", "to half the fleet", "in the ideal", "devices reached", "in the ideal"];
+    Ok(html! {
+        (figure(
+            "Revocations spreading",
+            "One curve for each revocation. In the ideal every meeting of at least 10 round trips passes it on. The run \
+             can be ahead of that, since shorter meetings often do too. Devices that are off keep both short of 100%.",
+            Some(&picture),
+        ))
+        (table(&spreading.rows()))
+        table.grid {
+            tr { @for title in titles { th { (title) } } }
+            @for theft in spreading.revocations.iter().take(MAX_ROWS) {
+                tr {
+                    td { (theft.key) } td { (time(Some(theft.signed_at_s))) }
+                    @for to_half in theft.seconds_to_half { td { (time(to_half)) } }
+                    td { (count(theft.reached)) } td { (count(theft.reached_in_ideal)) }
+                }
+            }
+        }
+        @if !spreading.first_misses.is_empty() {
+            details { summary { "The misses that no earlier miss explains" } @for miss in &spreading.first_misses { p { (miss) } } }
+        }
+    })
+}
+
+fn load(report: &Report) -> Result<Markup> {
+    let load = &report.load;
+    Ok(html! {
+        (figure(
+            "Backlog",
+            "The facts that exist somewhere and that the average device lacks, floods aside.",
+            plots::over_time(load, "facts", |moment| moment.backlog)?.as_deref(),
+        ))
+        h2 { "Memory and processor" }
+        (table(&load.rows()))
+        (figure("", "A device's own memory, on average.", plots::over_time(load, "MiB", |moment| moment.device_mib)?.as_deref()))
+        (figure(
+            "",
+            "How busy the average machine was, with the lab and the network.",
+            plots::over_time(load, "% busy", |moment| moment.machine_busy_percent)?.as_deref(),
+        ))
+    })
+}
+
+fn table(rows: &[(impl Render, String)]) -> Markup {
     html! { table { @for (label, value) in rows { tr { th { (label) } td { (value) } } } } }
 }
 
-pub fn figure(title: &str, caption: &str, svg: Option<String>) -> Markup {
+fn figure(title: &str, caption: &str, svg: Option<&str>) -> Markup {
     html! { @if let Some(svg) = svg { h2 { (title) } p { (caption) } (PreEscaped(svg)) } }
 }

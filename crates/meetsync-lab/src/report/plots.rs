@@ -5,7 +5,9 @@ use itertools::Itertools;
 use plotters::coord::types::RangedCoordf64;
 use plotters::prelude::*;
 
-use super::{Spread, figures};
+use super::figures;
+use super::load::{Load, Moment};
+use super::spread::Spreading;
 use crate::history::MeetingRecord;
 use crate::scenario::Outcome;
 
@@ -17,16 +19,15 @@ pub const FONT: (&str, u32) = ("sans-serif", 16);
 pub type Chart<'a, 'b> = ChartContext<'a, SVGBackend<'b>, Cartesian2d<RangedCoordf64, RangedCoordf64>>;
 
 /// What an axis measures, and its largest value.
-pub type Axis = (&'static str, f64);
+type Axis<'a> = (&'a str, f64);
 
 /// A run's own pictures are this narrow, so that their words can be read on a phone.
-const NARROW: (u32, u32) = (440, 320);
+pub const NARROW: (u32, u32) = (440, 320);
+pub const WIDE: (u32, u32) = (860, 360);
+/// A large run's meetings are drawn as a sample of this size.
+const MAX_POINTS: usize = 2000;
 
-pub fn plot(x: Axis, y: Axis, draw: impl for<'a> FnOnce(&mut Chart<'a, 'a>) -> Result<()>) -> Result<String> {
-    plot_of_size((860, 360), x, y, draw)
-}
-
-fn plot_of_size(
+fn plot(
     size: (u32, u32),
     x: Axis,
     y: Axis,
@@ -57,11 +58,11 @@ fn plot_of_size(
 }
 
 /// Plain lines. Those that have a name are in a legend.
-pub fn lines(x: &'static str, y: &'static str, series: &[(&str, Vec<(f64, f64)>)]) -> Result<String> {
+pub fn lines(x: &str, y: &str, series: &[(&str, Vec<(f64, f64)>)]) -> Result<String> {
     const COLOURS: [RGBColor; 4] = [INK, RGBColor(214, 126, 20), RGBColor(46, 139, 87), MISS];
     let points = || series.iter().flat_map(|(_, points)| points);
     let [width, height] = [largest(points().map(|p| p.0)), largest(points().map(|p| p.1))];
-    plot((x, width.unwrap_or(0.0)), (y, height.unwrap_or(0.0)), |chart| {
+    plot(WIDE, (x, width.unwrap_or(0.0)), (y, height.unwrap_or(0.0)), |chart| {
         for ((name, points), colour) in series.iter().zip(COLOURS.into_iter().cycle()) {
             let line = chart.draw_series(LineSeries::new(points.iter().copied(), colour.stroke_width(2)))?;
             line.label(*name)
@@ -71,7 +72,7 @@ pub fn lines(x: &'static str, y: &'static str, series: &[(&str, Vec<(f64, f64)>)
     })
 }
 
-pub fn legend<'a>(chart: &mut Chart<'a, 'a>, position: SeriesLabelPosition) -> Result<()> {
+fn legend<'a>(chart: &mut Chart<'a, 'a>, position: SeriesLabelPosition) -> Result<()> {
     Ok(chart
         .configure_series_labels()
         .position(position)
@@ -82,8 +83,9 @@ pub fn legend<'a>(chart: &mut Chart<'a, 'a>, position: SeriesLabelPosition) -> R
 
 /// A line that climbs by `step` at each of the ascending `values`, and runs on to `end`.
 fn stairs(values: &[f64], step: f64, end: f64) -> Vec<(f64, f64)> {
-    let risers =
-        (0..).zip(values).flat_map(|(n, &x)| [(x, f64::from(n) * step), (x, f64::from(n + 1) * step)]);
+    let every = values.len().div_ceil(MAX_POINTS).max(1);
+    let steps = values.iter().enumerate().rev().step_by(every).collect_vec().into_iter().rev();
+    let risers = steps.flat_map(|(n, &x)| [(x, n as f64 * step), (x, (n + 1) as f64 * step)]);
     risers.chain([(end, values.len() as f64 * step)]).collect()
 }
 
@@ -91,29 +93,40 @@ fn largest(values: impl IntoIterator<Item = f64>) -> Option<f64> {
     values.into_iter().reduce(f64::max)
 }
 
-pub fn spreading(spreads: &[Spread], nodes: usize, run_seconds: f64) -> Result<Option<String>> {
-    let since_first =
-        |spread: &Spread| spread.reached_ms.iter().map(|ms| (ms - spread.reached_ms[0]) / 1e3).collect();
-    let curves: Vec<Vec<f64>> = spreads.iter().map(since_first).collect();
-    let Some(longest) = largest(curves.iter().flatten().copied()) else { return Ok(None) };
-    let end = longest.max(0.1) * 1.04;
-    let style = INK.mix((2.0 / curves.len() as f64).clamp(0.25, 1.0)).stroke_width(2);
-    let picture = plot_of_size(
-        NARROW,
-        ("seconds since the first node held it", end),
-        ("% of the nodes", 100.0),
-        |chart| {
-            for (curve, spread) in curves.iter().zip(spreads) {
-                let watched = run_seconds - spread.reached_ms.first().unwrap_or(&0.0) / 1e3;
-                chart.draw_series(LineSeries::new(
-                    stairs(curve, 100.0 / nodes as f64, end.min(watched)),
-                    style,
-                ))?;
+/// The unit in which to show a schedule's times, and its length in seconds.
+pub fn unit_of_time(longest_s: f64) -> (&'static str, f64) {
+    if longest_s < 1800.0 { ("seconds", 1.0) } else { ("hours", 3600.0) }
+}
+
+/// The ideal is a broad pale band, so that the run can be seen to lie on it.
+pub fn spreading(spreading: &Spreading, size: (u32, u32)) -> Result<Option<String>> {
+    let curves = || spreading.revocations.iter().map(|revocation| &revocation.curve);
+    let Some(end_s) = largest(curves().flatten().map(|(seconds, _)| *seconds)) else { return Ok(None) };
+    let (unit, unit_s) = unit_of_time(end_s);
+    let x = format!("{unit} of the schedule since it was signed");
+    let picture = plot(size, (&x, end_s.max(0.1) / unit_s), ("% of the honest devices", 100.0), |chart| {
+        let styles =
+            [INK.stroke_width(1), RGBColor(244, 196, 120).stroke_width(5), GUIDE.mix(0.6).stroke_width(1)];
+        for (which, label) in [(1, "the ideal"), (2, "had nothing failed"), (0, "the run")] {
+            for curve in curves() {
+                let risers = curve.iter().tuple_windows().flat_map(|(from, to)| [(to.0, from.1), *to]);
+                let points = curve.iter().copied().take(1).chain(risers);
+                let points = points.map(|(seconds, percents)| (seconds / unit_s, percents[which]));
+                chart.draw_series(LineSeries::new(points, styles[which]))?;
             }
-            Ok(())
-        },
-    );
+            let key = move |(x, y)| PathElement::new([(x, y), (x + 20, y)], styles[which]);
+            chart.draw_series(LineSeries::new([], styles[which]))?.label(label).legend(key);
+        }
+        legend(chart, SeriesLabelPosition::LowerRight)
+    });
     picture.map(Some)
+}
+
+pub fn over_time(load: &Load, what: &str, value: fn(&Moment) -> f64) -> Result<Option<String>> {
+    let [_, .., last] = &load.over_time[..] else { return Ok(None) };
+    let (unit, unit_s) = unit_of_time(last.schedule_s);
+    let points = load.over_time.iter().map(|moment| (moment.schedule_s / unit_s, value(moment))).collect();
+    lines(&format!("{unit} of the schedule"), what, &[("", points)]).map(Some)
 }
 
 pub fn time_to_revocation(meetings: &[&MeetingRecord]) -> Result<Option<String>> {
@@ -123,19 +136,19 @@ pub fn time_to_revocation(meetings: &[&MeetingRecord]) -> Result<Option<String>>
     }
     let hits = samples.iter().flatten().copied().sorted_by(f64::total_cmp).collect_vec();
     let end = hits.last().map_or(0.0, |slowest| slowest * 1.04).max(5.0);
-    let picture =
-        plot_of_size(NARROW, ("round trips since link-up", end), ("% of the meetings", 100.0), |chart| {
-            chart.draw_series(DashedLineSeries::new([(2.0, 0.0), (2.0, 100.0)], 6, 5, GUIDE.into()))?;
-            let curve = stairs(&hits, 100.0 / samples.len() as f64, end);
-            chart.draw_series(LineSeries::new(curve, INK.stroke_width(2)))?;
-            Ok(())
-        });
+    let picture = plot(NARROW, ("round trips since link-up", end), ("% of the meetings", 100.0), |chart| {
+        chart.draw_series(DashedLineSeries::new([(2.0, 0.0), (2.0, 100.0)], 6, 5, GUIDE.into()))?;
+        let curve = stairs(&hits, 100.0 / samples.len() as f64, end);
+        chart.draw_series(LineSeries::new(curve, INK.stroke_width(2)))?;
+        Ok(())
+    });
     picture.map(Some)
 }
 
 pub fn time_to_sync(meetings: &[&MeetingRecord]) -> Result<Option<String>> {
     let owed = meetings.iter().filter(|meeting| meeting.differing > 0 && meeting.outcome != Outcome::Refused);
     let (mut synced, mut missed) = (Vec::new(), Vec::new());
+    let owed = owed.step_by(meetings.len().div_ceil(MAX_POINTS).max(1));
     for (meeting, floor) in owed.filter_map(|meeting| Some((meeting, meeting.floor_ms()? / 1e3))) {
         match meeting.synced_ms {
             Some(ms) => synced.push((floor, ms / 1e3)),
@@ -146,20 +159,19 @@ pub fn time_to_sync(meetings: &[&MeetingRecord]) -> Result<Option<String>> {
     let Some((width, height)) = largest(points().map(|p| p.0)).zip(largest(points().map(|p| p.1))) else {
         return Ok(None);
     };
-    let picture =
-        plot_of_size(NARROW, ("the floor, in seconds", width), ("seconds to sync", height), |chart| {
-            for factor in [1.0, 2.0] {
-                let reach = width.min(height / factor);
-                chart.draw_series(DashedLineSeries::new(
-                    [(0.0, 0.0), (reach, reach * factor)],
-                    6,
-                    5,
-                    GUIDE.into(),
-                ))?;
-            }
-            chart.draw_series(synced.iter().map(|&point| Circle::new(point, 3, INK.mix(0.6).filled())))?;
-            chart.draw_series(missed.iter().map(|&point| Cross::new(point, 4, MISS.stroke_width(2))))?;
-            Ok(())
-        });
+    let picture = plot(NARROW, ("the floor, in seconds", width), ("seconds to sync", height), |chart| {
+        for factor in [1.0, 2.0] {
+            let reach = width.min(height / factor);
+            chart.draw_series(DashedLineSeries::new(
+                [(0.0, 0.0), (reach, reach * factor)],
+                6,
+                5,
+                GUIDE.into(),
+            ))?;
+        }
+        chart.draw_series(synced.iter().map(|&point| Circle::new(point, 3, INK.mix(0.6).filled())))?;
+        chart.draw_series(missed.iter().map(|&point| Cross::new(point, 4, MISS.stroke_width(2))))?;
+        Ok(())
+    });
     picture.map(Some)
 }

@@ -2,48 +2,55 @@
 
 use anyhow::Result;
 
-use super::Stage;
-use super::node::{Disk, credentials};
+use super::machine::Machine;
+use super::node::Disk;
 use crate::history::Seen;
+use crate::ledger::CHARTER;
 use crate::script::{Control, NodeRef};
 
-impl Stage<'_> {
-    pub(super) fn control(&self, node: NodeRef, control: Control) -> Result<Seen> {
-        let node = &self.nodes[node];
-        let watch = &mut *node.watch();
+impl Machine<'_> {
+    pub fn control(&self, node: NodeRef, control: Control) -> Result<Seen> {
+        let node = &self.nodes[&node];
+        let state = &mut *node.state();
         // Before a kill can cover it up.
         node.note_death();
         if matches!(control, Control::Restore | Control::Wipe { .. }) {
-            node.note_junk(watch);
-            watch.testimonies.clear();
+            node.note_junk(state);
+            state.witnessed.clear();
         }
         match control {
             Control::Kill => {
-                node.catch_up(watch);
+                node.read_feed(state);
                 node.daemon.kill();
             }
-            Control::Start => node.start(watch)?,
+            Control::Start => {
+                node.start(state)?;
+                let deferred = std::mem::take(&mut state.deferred);
+                if !deferred.is_empty() {
+                    self.hand_in_bulk(node, state, &deferred)?;
+                }
+            }
             Control::Pause => node.daemon.set_paused(true)?,
             Control::Resume => node.daemon.set_paused(false)?,
             Control::Backup => {
-                node.catch_up(watch);
+                node.read_feed(state);
                 node.daemon.back_up()?;
-                watch.backup = Some(watch.disk.clone());
+                state.backup = Some(state.disk.clone());
             }
             Control::Restore => {
                 node.daemon.restore()?;
-                watch.disk = watch.backup.clone().expect("the script has a backup before each restore");
-                node.start(watch)?;
+                state.disk = state.backup.clone().expect("the script has a backup before each restore");
+                node.start(state)?;
             }
             Control::Wipe { signed } => {
-                let (ledger, held) = (&self.script.ledger, &watch.disk.held);
+                let (ledger, held) = (&self.script.ledger, &state.disk.held);
                 let valid =
                     ledger.enrollments(node.key).filter(|&f| f <= signed && !ledger.invalid().contains(f));
-                let best =
-                    valid.min_by_key(|&fact| (!node.verdicts(held).is_live(fact), !held.contains(fact)));
-                node.daemon.wipe(&credentials(self.script, best)?)?;
-                watch.disk = Disk::wiped();
-                node.start(watch)?;
+                let best = valid
+                    .min_by_key(|&fact| (!self.script.verdicts(held).is_live(fact), !held.contains(fact)));
+                node.daemon.wipe(&ledger.credentials(best.unwrap_or(CHARTER))?)?;
+                state.disk = Disk::wiped();
+                node.start(state)?;
             }
         }
         Ok(Seen::Node { node: node.name().into(), up: node.daemon.address().is_some() })

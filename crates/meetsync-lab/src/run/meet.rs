@@ -1,5 +1,6 @@
 //! Holding a meeting, and watching from outside what each side comes to hold, and when.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Sender};
@@ -12,63 +13,58 @@ use meetsync::store::Position;
 use meetsync_cli::Client;
 use meetsync_cli::api::Arrivals;
 
-use super::Stage;
-use super::call::{Call, dial};
-use super::node::{Node, Watch};
-use super::outcome::{Observation, Side};
+use super::machine::Machine;
+use super::node::Node;
+use super::remote::Line;
 use crate::history::MeetingRecord;
+use crate::judge::{Observation, Side, WitnessMeeting};
 use crate::ledger::FactSet;
+use crate::link::{Call, dial};
 use crate::script::Meeting;
 
 /// How long a follower may outlive its meeting.
 const LONG_POLL: Duration = Duration::from_secs(1);
 
 enum News {
-    Page { side: usize, page: Arrivals, at: Instant },
+    Page(Arrivals, Instant),
     LinkDown,
 }
 
-impl Stage<'_> {
-    pub(super) fn meet(&self, meeting: &Meeting, violations: &mut Vec<String>) -> Result<MeetingRecord> {
-        let nodes = meeting.sides.map(|node| &self.nodes[node]);
-        let mut watches = nodes.map(Node::watch);
-        let mut sides = [0, 1].map(|side| {
-            nodes[side].catch_up(&mut watches[side]);
-            Side::new(nodes[side].key, &watches[side].disk)
-        });
+impl Machine<'_> {
+    /// The dialer is on this machine. If its peer is not, `line` leads there, unless that cannot be reached.
+    pub fn meet(
+        &self,
+        meeting: &Meeting,
+        mut line: Option<Line>,
+        violations: &mut Vec<String>,
+    ) -> Result<MeetingRecord> {
+        let (dialer, peer) = (&self.nodes[&meeting.sides[0]], self.nodes.get(&meeting.sides[1]));
+        let call = |address: Option<SocketAddr>| match address.filter(|_| dialer.daemon.is_awake()) {
+            Some(address) => dial(dialer.daemon.client(), address, meeting.link, meeting.limit, || {
+                peer.is_none_or(|peer| peer.daemon.is_awake())
+            }),
+            None => Ok(Call::default()),
+        };
+        let (ours, theirs, call) = if let Some(peer) = peer {
+            let (ours, (theirs, call)) =
+                dialer.watch_meeting(|| peer.watch_meeting(|| call(peer.daemon.address())));
+            (ours, Some(theirs), call)
+        } else {
+            let (ours, call) = dialer.watch_meeting(|| call(line.as_mut().and_then(Line::begin)));
+            let has_met = call.as_ref().is_ok_and(|call| call.link.is_some());
+            (ours, line.as_mut().filter(|_| has_met).and_then(Line::end), call)
+        };
+        let call = call?;
+        let Some(theirs) = theirs else {
+            // Nobody saw the other side, so the two may have agreed on anything.
+            let witness = self.script.nodes[meeting.sides[1]];
+            self.end_meeting(dialer, call.link.map(|_| WitnessMeeting::new(witness, FactSet::new())));
+            return Ok(MeetingRecord::lost(self.script, meeting));
+        };
 
-        let (sender, news) = mpsc::channel();
-        let is_over = Arc::new(AtomicBool::new(false));
-        for side in (0..2).filter(|&side| nodes[side].daemon.is_awake()) {
-            follow(
-                nodes[side].daemon.client(),
-                watches[side].disk.cursor,
-                side,
-                sender.clone(),
-                is_over.clone(),
-            );
-        }
-        let call = thread::scope(|scope| {
-            let call = scope.spawn(move || (call(nodes, meeting), sender.send(News::LinkDown)).0);
-            while let Ok(News::Page { side, page, at }) = news.recv() {
-                let new = nodes[side].absorb(&mut watches[side].disk, &page, at);
-                sides[side].not_in_force |= nodes[side].confirm_revocations(&mut watches[side], &new);
-                sides[side].arrivals.push((at, new));
-            }
-            crate::join(call)
-        });
-        is_over.store(true, Ordering::Relaxed);
-
-        for ((node, watch), side) in nodes.iter().zip(&mut watches).zip(&mut sides) {
-            let seen = watch.disk.held.clone();
-            side.was_read = node.catch_up(watch);
-            let (at, last) = (Instant::now(), &watch.disk.held - seen);
-            side.not_in_force |= node.confirm_revocations(watch, &last);
-            side.arrivals.push((at, last));
-            side.after = watch.disk.held.clone();
-        }
-        let observation = Observation::new(self.script, sides, call?);
-        let record = observation.record(meeting.link);
+        let up_ms = call.link.map(|(up, _)| self.ms_at(up));
+        let observation = Observation::new(self.script, [ours, theirs], call);
+        let record = MeetingRecord { up_ms, ..observation.record(meeting) };
         violations.extend(observation.broken_promises());
         if !meeting.expect.is_empty()
             && !meeting.expect.iter().any(|&expected| record.outcome.meets(expected))
@@ -80,65 +76,85 @@ impl Stage<'_> {
                 observation.describe_missing()
             ));
         }
-        for (side, (node, watch)) in nodes.iter().zip(&mut watches).enumerate() {
-            if let Some(testimony) = observation.testimony(side) {
-                watch.disk.footing = watch.disk.footing.after(&testimony, node.holder(&watch.disk.held));
-                watch.testimonies.push(testimony);
-            }
+        if let Some(peer) = peer {
+            self.end_meeting(peer, observation.witnessed(1));
+        } else if let Some(line) = line {
+            line.conclude(observation.witnessed(1));
         }
+        self.end_meeting(dialer, observation.witnessed(0));
         Ok(record)
+    }
+
+    /// Follows each [`Node::watch_meeting`], with what the node may have agreed on if its peer was a witness.
+    pub fn end_meeting(&self, node: &Node, witnessed: Option<WitnessMeeting>) {
+        let mut state = node.state();
+        state.open_meetings -= 1;
+        if let Some(met) = witnessed {
+            state.disk.catch_up = state.disk.catch_up.after(&met, node.view(&state.disk.held));
+            state.witnessed.push(met);
+        }
+        let unasked = (&self.script.named_facts & &state.disk.held) - &state.probed;
+        drop(state);
+        if self.is_by_clock {
+            node.probe(&unasked);
+        }
     }
 }
 
 impl Node<'_> {
-    /// The feed says that a revocation is in force. This sees that it is, and that its bytes are the signer's.
-    /// Returns those that are not.
-    pub fn confirm_revocations(&self, watch: &mut Watch, new: &FactSet) -> FactSet {
-        let mut not_in_force = FactSet::new();
-        let ledger = &self.script.ledger;
-        let scripted = new & &self.script.revoke_events;
-        for (fact, key) in scripted.iter().filter_map(|f| Some((f, ledger[f].revoked_key()?))) {
-            let (name, id) = (ledger.keys.name(key), ledger.stamp(fact).id);
-            let explanation = self.request(watch, |client| client.explain(ledger.keys.public(key), None));
-            if explanation
-                .is_some_and(|explanation| explanation.standing != meetsync::trust::Standing::Revoked)
-            {
-                self.blame(format_args!(
-                    "holds a revocation of {name}, but does not take that key for revoked"
-                ));
-                not_in_force.insert(fact);
-            }
-            let stored = self.request(watch, |client| client.fact(id));
-            if stored.is_some_and(|stored| stored.is_none_or(|stored| stored.bytes.id() != id)) {
-                self.blame(format_args!("does not give back the revocation of {name} as it was signed"));
-            }
+    /// Follows the node's feed for as long as `meet` takes. It may be in other meetings meanwhile.
+    pub fn watch_meeting<T>(&self, meet: impl FnOnce() -> T) -> (Side, T) {
+        let mut state = self.state();
+        self.read_feed(&mut state);
+        state.open_meetings += 1;
+        state.deliveries += 1;
+        let alone_at = (state.open_meetings == 1).then_some(state.deliveries);
+        let (disk, cursor) = (&state.disk, state.disk.cursor);
+        let mut side = Side::new(self.key, disk.catch_up, disk.held.clone(), disk.owed.clone());
+        drop(state);
+
+        let ((sender, news), is_over) = (mpsc::channel(), Arc::new(AtomicBool::new(false)));
+        if self.daemon.is_awake() {
+            follow(self.daemon.client(), cursor, sender.clone(), is_over.clone());
         }
-        not_in_force
+        let result = thread::scope(|scope| {
+            let side = &mut side;
+            scope.spawn(move || {
+                while let Ok(News::Page(page, at)) = news.recv() {
+                    side.gain(at, self.take_page(&mut self.state(), &page, at));
+                }
+            });
+            let _link_down = LinkDown(sender);
+            meet()
+        });
+        is_over.store(true, Ordering::Relaxed);
+
+        let mut state = self.state();
+        side.was_read = self.read_feed(&mut state);
+        side.gain(Instant::now(), state.disk.held.clone());
+        side.not_in_force = state.disk.not_in_force.clone();
+        side.was_alone = alone_at == Some(state.deliveries);
+        (side, result)
+    }
+}
+
+/// Tells of the end of a meeting when it is dropped, so that a panic leaves no thread waiting.
+struct LinkDown(Sender<News>);
+
+impl Drop for LinkDown {
+    fn drop(&mut self) {
+        self.0.send(News::LinkDown).ok();
     }
 }
 
 /// Follows a feed on a thread that does nothing else, so that each page is stamped the moment it comes.
-fn follow(
-    mut client: Client,
-    mut cursor: Position,
-    side: usize,
-    news: Sender<News>,
-    is_over: Arc<AtomicBool>,
-) {
+fn follow(mut client: Client, mut cursor: Position, news: Sender<News>, is_over: Arc<AtomicBool>) {
     thread::spawn(move || {
         while !is_over.load(Ordering::Relaxed)
             && let Ok(page) = client.arrivals(cursor, LONG_POLL)
         {
             cursor = page.next;
-            news.send(News::Page { side, page, at: Instant::now() }).ok();
+            news.send(News::Page(page, Instant::now())).ok();
         }
     });
-}
-
-/// Has the first node dial the second over a new link, and returns when both are done with it.
-fn call([dialer, peer]: [&Node; 2], meeting: &Meeting) -> Result<Call> {
-    let Some(peer_address) = peer.daemon.address().filter(|_| dialer.daemon.is_awake()) else {
-        return Ok(Call::default());
-    };
-    dial(dialer, peer_address, meeting, || peer.daemon.is_awake())
 }

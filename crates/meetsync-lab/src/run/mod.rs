@@ -1,164 +1,184 @@
-//! Plays a scenario on real nodes, and holds what they do against the promises.
+//! Plays a scenario on real nodes, and has the [judge](crate::judge) look at all that they do.
+//!
+//! A run has one machine or many, with no master. Each makes the world and signs the scenario's facts for itself,
+//! starts its share of the nodes, and writes a [history](crate::history). Only the start of a step is decided in two
+//! ways: [`in_order`] waits for earlier steps to end, which needs one machine, and [`by_clock`] follows a
+//! [`Timetable`], so that no machine ever waits for another.
 
-mod agreement;
-pub(crate) mod call;
+mod audit;
+mod by_clock;
 mod control;
+mod feed;
 mod give;
+mod hosts;
+mod in_order;
+mod journal;
+mod machine;
 mod meet;
-pub(crate) mod node;
-pub(crate) mod outcome;
-pub(crate) mod questions;
-mod schedule;
+mod node;
+mod questions;
+mod remote;
 #[cfg(test)]
 mod tests;
+mod usage;
 
-use std::fs::{self, File};
-use std::io::Write;
+use std::fs;
 use std::path::PathBuf;
-use std::thread;
-use std::time::{Duration, Instant};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use itertools::Itertools;
+use meetsync::STORE_FORMAT;
+use meetsync_cli::Config;
 
-use crate::history::{Learnt, Record, Seen, ms};
-use crate::ledger::set_of;
+use crate::history::{self, HISTORY_FILE, JsonLines, MACHINE_FILE, MachineHistory, Record, RunId};
 use crate::processes::{Program, Site};
 use crate::report::Report;
 use crate::scenario::Scenario;
-use crate::script::{Action, NodeRef, Script, Step, Strike};
+use crate::script::{NodeRef, Script};
+use crate::timetable::{Speed, Timetable};
 use crate::world::Cache;
+pub use hosts::Hosts;
+use journal::Journal;
+use machine::Machine;
 use node::Node;
 
 pub struct Options {
     /// Gets the history, the reports and the nodes' logs.
     pub out: PathBuf,
-    /// Divides `at`, `wait` and `stale_after_s`.
-    pub speed: f64,
+    pub speed: Speed,
+    pub hosts: Hosts,
     pub program: Program,
     pub cache: Cache,
 }
 
-/// Runs `scenario`, and tells `observer` of each event as it ends. What the nodes do wrong is in the report's
+/// Hears of each event as it ends.
+pub type Observer<'a> = &'a mut (dyn FnMut(&Record) + Send);
+
+/// Runs all of `scenario` on this machine, and writes the report. What the nodes do wrong is in the report's
 /// violations; an error is the lab's own, or the scenario's.
-pub fn run(scenario: &Scenario, options: &Options, observer: &mut dyn FnMut(&Record)) -> Result<Report> {
-    let Options { out, speed, program, cache } = options;
-    let config = scenario.header.config(*speed)?;
-
-    let path = out.join("history.jsonl");
-    let unwritable = || format!("cannot write {}; choose another --out", path.display());
-    let mut file = fs::create_dir_all(out).and_then(|()| File::create(&path)).with_context(unwritable)?;
-    for earlier in ["report.json", "report.html"] {
-        fs::remove_file(out.join(earlier)).ok();
-    }
-    let script = Script::prepare(scenario, *speed, cache)?;
-    let site = Site::new(program.clone(), cache, out.join("logs"))?;
-    let nodes = Node::launch_all(&script, &site, &config)?;
-
-    let stage = Stage { script: &script, nodes, stale_after: config.stale_after, began: Instant::now() };
-    let mut history = Vec::new();
-    // Written as events end, so that an interrupted run leaves what it saw, and again in the scenario's order.
-    schedule::play(&script.steps, stage.began, &|step| stage.play(step), &mut |records: Vec<Record>| {
-        file.write_all(&json_lines(&records)?).with_context(unwritable)?;
-        records.iter().for_each(&mut *observer);
-        history.extend(records);
-        Ok(())
-    })?;
-    history.sort_by_key(|record| record.line);
-    if let Some(last) = history.last_mut() {
-        for (number, node) in stage.nodes.iter().enumerate() {
-            node.note_junk(&mut node.watch());
-            stage.collect_notes(number, last);
-        }
-    }
-    fs::write(&path, json_lines(&history)?).with_context(unwritable)?;
-    let report = Report::new(&scenario.header, *speed, &history);
-    report.write(&history, out)?;
+pub fn run(scenario: &Scenario, options: &Options, observer: Observer) -> Result<Report> {
+    forget_earlier_run(options)?;
+    let part = Part::load(scenario, options, None)?;
+    part.play(None, observer)?;
+    let mut history = MachineHistory::read(&options.out)?;
+    // It was written as events ended, so that an interrupted run leaves what it saw.
+    history.records = history::in_scenario_order(history.records);
+    let (path, sorted) = (options.out.join(HISTORY_FILE), options.out.join("history.sorted"));
+    fs::remove_file(&sorted).ok();
+    let lines = JsonLines::open(sorted.clone())?;
+    history.records.iter().try_for_each(|record| lines.add(record))?;
+    fs::rename(sorted, path)?;
+    let report = Report::new(scenario, &part.script, vec![history], None)?;
+    report.write(&options.out, None)?;
     Ok(report)
 }
 
-fn json_lines(records: &[Record]) -> Result<Vec<u8>> {
-    let mut text = Vec::new();
-    for record in records {
-        serde_json::to_writer(&mut text, record)?;
-        text.push(b'\n');
+fn forget_earlier_run(Options { out, .. }: &Options) -> Result<()> {
+    for name in [HISTORY_FILE, MACHINE_FILE, journal::FILE, "report.json", "report.html", "spreading.svg"] {
+        fs::remove_file(out.join(name)).ok();
     }
-    Ok(text)
+    fs::create_dir_all(out)
+        .with_context(|| format!("cannot write in {}; choose another --out", out.display()))
 }
 
-/// A script and its running nodes. The schedule gives each node to one event at a time.
-struct Stage<'a> {
-    script: &'a Script,
-    nodes: Vec<Node<'a>>,
-    stale_after: Duration,
-    /// When all nodes were first up.
-    began: Instant,
+/// One machine's part of a run, with its world made and its facts signed.
+pub struct Part<'a> {
+    scenario: &'a Scenario,
+    options: &'a Options,
+    script: Script,
+    /// The world as a device's store.
+    snapshot: PathBuf,
+    pub timetable: Option<Timetable>,
+    site: Arc<Site>,
+    /// Keeps the nodes' folders and the signed facts, if the machine is to rejoin after a crash.
+    kept_in: Option<PathBuf>,
 }
 
-impl Stage<'_> {
-    /// The records of a step's strikes, and then its own.
-    fn play(&self, step: &Step) -> Result<Vec<Record>> {
-        let start = Instant::now();
-        thread::scope(|scope| {
-            let strikes: Vec<_> =
-                step.strikes.iter().map(|s| scope.spawn(move || self.strike(s, start))).collect();
-            let mut violations = Vec::new();
-            let seen = self.act(&step.action, &mut violations)?;
-            let mut record = Record { violations, ..self.record(step.line, step.verb, start, seen) };
-            let mut records: Vec<Record> = strikes.into_iter().map(crate::join).collect();
-            for node in step.nodes() {
-                self.collect_notes(node, &mut record);
-            }
-            records.push(record);
-            Ok(records)
-        })
+impl<'a> Part<'a> {
+    /// A part that outlives the lab: it takes up what an earlier start left in the cache and in `options.out`.
+    pub fn resumable(scenario: &'a Scenario, options: &'a Options) -> Result<Self> {
+        let Options { out, hosts, cache, .. } = options;
+        fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display()))?;
+        let (index, machines, out) = (hosts.index, hosts.addresses.len(), out.canonicalize()?);
+        let identity = format!("{} {STORE_FORMAT} {index} {machines} {out:?}", scenario.hash);
+        let folder = cache.root().join(format!("part-{:.12}", blake3::hash(identity.as_bytes()).to_hex()));
+        fs::create_dir_all(&folder)?;
+        if !(folder.join("devices").exists() && Journal::read(&out)?.is_some()) {
+            fs::remove_dir_all(folder.join("devices")).ok();
+            forget_earlier_run(options)?;
+        }
+        Self::load(scenario, options, Some(folder))
     }
 
-    fn act(&self, action: &Action, violations: &mut Vec<String>) -> Result<Seen> {
-        Ok(match action {
-            Action::Give { facts, to } => self.give(facts, *to)?,
-            Action::Churn(shares) => self.give_in_bulk(shares)?,
-            Action::Flood { facts, to } => {
-                let facts = set_of(facts.clone());
-                self.give_in_bulk(&to.iter().map(|&node| (node, facts.clone())).collect::<Vec<_>>())?
-            }
-            Action::Meet(meeting) => Seen::Meeting(self.meet(meeting, violations)?),
-            Action::Ask(question) => self.ask(question, violations),
-            Action::AskRoster(question) => self.ask_roster(question, violations),
-            Action::Same(nodes) => self.same(nodes, violations),
-            Action::Control(node, control) => self.control(*node, *control)?,
-            Action::Wait(time) => {
-                thread::sleep(*time);
-                Seen::Nothing {}
-            }
-        })
+    fn load(scenario: &'a Scenario, options: &'a Options, kept_in: Option<PathBuf>) -> Result<Self> {
+        let Options { out, speed, hosts, program, cache } = options;
+        // A mistake in the scenario should show before the minutes that a new world takes.
+        scenario.header.config(speed.factor)?;
+        let mut script = Script::outline(scenario, speed.of_steps())?;
+        let timetable = Timetable::of(&script, hosts.addresses.len(), *speed)?;
+        let snapshot = script.sign(cache, kept_in.as_ref().map(|folder| folder.join("facts")).as_deref())?;
+        let site = match &kept_in {
+            Some(folder) => Site::lasting(program.clone(), folder.join("devices"), out.join("logs"))?,
+            None => Site::new(program.clone(), cache, out.join("logs"))?,
+        };
+        Ok(Self { scenario, options, script, snapshot, timetable, site, kept_in })
     }
 
-    fn strike(&self, strike: &Strike, start: Instant) -> Record {
-        thread::sleep(strike.after.saturating_sub(start.elapsed()));
-        let (struck, node) = (Instant::now(), &self.nodes[strike.node]);
-        node.strike();
-        self.record(strike.line, "kill", struck, Seen::Node { node: node.name().into(), up: false })
+    /// Gives the nodes their folders and their backlog, unless they have them. Returns how many they are.
+    pub fn prepare(&self) -> Result<usize> {
+        Ok(self.start_nodes(0, &mut |_| {})?.nodes.len())
     }
 
-    fn record(&self, line: usize, verb: &str, start: Instant, seen: Seen) -> Record {
-        let (start_ms, ms) = (ms(start - self.began), ms(start.elapsed()));
-        let (learnt, flood_bytes, violations) = Default::default();
-        Record { line, verb: verb.into(), start_ms, ms, seen, learnt, flood_bytes, violations }
+    /// Plays the run that begins at `start`, in seconds since 1970, or else as soon as the nodes are up.
+    pub fn play(&self, start: Option<u64>, observer: Observer) -> Result<()> {
+        // Before any node can take the port.
+        let listener = self.options.hosts.listen()?;
+        let mut machine = self.start_nodes(start.unwrap_or(0), observer)?;
+        machine.set_clock();
+        match &self.timetable {
+            Some(timetable) => machine.play_by_clock(timetable, listener.as_ref())?,
+            None => machine.play_in_order()?,
+        }
+        machine.finish()?;
+        Ok(self.kept_in.as_ref().map_or(Ok(()), fs::remove_dir_all)?)
     }
 
-    /// Moves what was noticed about a node during an event into the event's record.
-    fn collect_notes(&self, node: NodeRef, record: &mut Record) {
-        let node = &self.nodes[node];
-        let notes = node.end_event();
-        record.violations.extend(notes.violations);
-        record.flood_bytes.extend(notes.flood_bytes);
-        record.learnt.extend(notes.learnt.into_iter().filter_map(|(fact, at)| {
-            Some(Learnt {
-                node: node.name().into(),
-                line: *self.script.revocations.get(&fact)?,
-                key: self.script.ledger.keys.name(self.script.ledger[fact].revoked_key()?).into(),
-                at_ms: ms(at - self.began),
-            })
-        }));
+    fn start_nodes<'b>(&'b self, start: u64, observer: Observer<'b>) -> Result<Machine<'b>> {
+        let (script, Options { out, hosts, speed, .. }) = (&self.script, self.options);
+        let config = self.scenario.header.config(speed.factor)?;
+        let is_here =
+            |&node: &NodeRef| self.timetable.as_ref().is_none_or(|t| t.machine_of(node) == hosts.index);
+        let numbers = (0..script.nodes.len()).filter(is_here).collect_vec();
+        let earlier = Journal::read(out)?;
+        let journal = self.kept_in.is_some().then(|| Journal::open(out).map(Arc::new)).transpose()?;
+        let new_node = |&number| Node::new(script, number, &self.site, config.stale_after, journal.clone());
+        let nodes = numbers.iter().map(new_node).collect_vec();
+        let bar = crate::progress::bar("starting the nodes", nodes.len());
+        if let Some(earlier) = &earlier {
+            crate::in_parallel(&nodes, |node| node.resume(earlier).map(|()| bar.inc(1)))?;
+        } else {
+            // All folders first: a process forked while one is being laid out would hold on to its lock for a moment.
+            crate::in_parallel((1..).zip(&nodes), |(place, node)| {
+                node.provision(
+                    &Config { listen: hosts.node_address(place)?, ..config.clone() },
+                    &self.snapshot,
+                )
+            })?;
+            crate::in_parallel(&nodes, |node| node.launch().map(|()| bar.inc(1)))?;
+        }
+        let world_ends = nodes.first().and_then(|node| node.state().disk.world_ends).unwrap_or(0);
+        let run = RunId {
+            scenario: self.scenario.hash.clone(),
+            machines: hosts.addresses.len(),
+            speed: *speed,
+            start,
+        };
+        let machine = Machine::new(script, self.options, nodes, run, observer)?;
+        if earlier.is_none() && self.timetable.is_some() {
+            machine.set_up()?;
+            journal.map_or(Ok(()), |journal| journal.prepared(world_ends))?;
+        }
+        Ok(machine)
     }
 }

@@ -1,40 +1,52 @@
-//! A node, and what the lab has seen it to hold.
+//! A node: its process, and what the lab has seen it to hold.
 
 use std::fmt::Display;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use meetsync::store::Position;
-use meetsync_cli::api::Arrivals;
-use meetsync_cli::{Client, ClientError, Config, Credentials, DeviceFolder};
+use meetsync_cli::{Client, ClientError, Config, DeviceFolder};
 use parking_lot::{Mutex, MutexGuard};
-use rayon::prelude::*;
 
-use super::agreement::{Footing, Holder, Testimony};
+use super::journal::{Earlier, Journal};
 use crate::history::FloodBytes;
-use crate::ledger::{CHARTER, FactRef, FactSet, KeyRef, Verdicts, set_of};
+use crate::judge::{CatchUp, NodeView, WitnessMeeting};
+use crate::ledger::{CHARTER, FactRef, FactSet, KeyRef, set_of};
 use crate::processes::{Daemon, Site};
-use crate::progress;
-use crate::script::Script;
+use crate::script::{Action, NodeRef, Script};
 
 pub struct Node<'a> {
     pub script: &'a Script,
+    pub number: NodeRef,
     pub key: KeyRef,
     pub daemon: Daemon,
-    /// Whether a kill has struck during the present event.
-    is_struck: AtomicBool,
-    watch: Mutex<Watch>,
-    notes: Mutex<Notes>,
+    pub stale_after: Duration,
+    pub journal: Option<Arc<Journal>>,
+    /// Whether a `kill` with `after_ms` has come during the present event.
+    is_killed_midway: AtomicBool,
+    state: Mutex<State>,
+    /// Taken after `state`, if both are, and never held for long.
+    pub notes: Mutex<Notes>,
+    /// How many facts it holds beyond the world's, and how many of those are a flood's. Also never held for long.
+    pub counts: Mutex<(u64, u64)>,
 }
 
-pub struct Watch {
+pub struct State {
     pub client: Client,
     pub disk: Disk,
     pub backup: Option<Disk>,
-    /// Its meetings with witnesses since its start, oldest first.
-    pub testimonies: Vec<Testimony>,
+    /// Since its start, oldest first.
+    pub witnessed: Vec<WitnessMeeting>,
+    pub open_meetings: u32,
+    /// How many meetings and requests have begun that can bring it facts.
+    pub deliveries: u64,
+    /// What it could not be handed while it was down, in a run by the clock.
+    pub deferred: FactSet,
+    /// The named facts whose effect the lab has asked it about.
+    pub probed: FactSet,
 }
 
 /// What a node's disk is known to hold. It is backed up, restored and wiped with the disk.
@@ -45,23 +57,25 @@ pub struct Disk {
     pub cursor: Position,
     /// Acknowledged, but not yet shown: they wait for their `via`.
     pub owed: FactSet,
+    /// Revocations that its feed showed, but that it did not act on.
+    pub not_in_force: FactSet,
     /// Where the world ends in its feed. `None` once it has been wiped.
     pub world_ends: Option<Position>,
     /// What the lab has handed it, and it did not hold already.
     pub handed: FactSet,
-    pub footing: Footing,
+    pub catch_up: CatchUp,
 }
 
 impl Disk {
     /// The world, which ends at `cursor` in the node's feed.
-    pub fn of_world(script: &Script, cursor: Position) -> Self {
+    fn of_world(script: &Script, cursor: Position) -> Self {
         let held = set_of(0..script.world.end);
-        Self { held, cursor, world_ends: Some(cursor), footing: Footing::Confirmed, ..Self::wiped() }
+        Self { held, cursor, world_ends: Some(cursor), catch_up: CatchUp::Confirmed, ..Self::wiped() }
     }
 
     pub fn wiped() -> Self {
-        let (held, owed, handed) = (FactSet::from([CHARTER]), FactSet::new(), FactSet::new());
-        Self { held, cursor: 0, owed, world_ends: None, handed, footing: Footing::Behind }
+        let (held, (owed, not_in_force, handed)) = (FactSet::from([CHARTER]), Default::default());
+        Self { held, cursor: 0, owed, not_in_force, world_ends: None, handed, catch_up: CatchUp::Behind }
     }
 }
 
@@ -72,57 +86,134 @@ pub struct Notes {
     /// The revocations of `revoke` events whose keys it came to hold revoked.
     pub learnt: Vec<(FactRef, Instant)>,
     pub flood_bytes: Vec<FloodBytes>,
+    pub answers_checked: u64,
 }
 
 impl<'a> Node<'a> {
-    /// Gives every node the world, and starts them.
-    pub fn launch_all(script: &'a Script, site: &Arc<Site>, config: &Config) -> Result<Vec<Self>> {
-        let bar = progress::bar("starting the nodes", script.nodes.len());
-        // All folders first: a process forked while one is being laid out would hold on to its lock for a moment.
-        let lay_out = |&key| Ok((key, provision(script, key, site, config)?));
-        let daemons = script.nodes.par_iter().map(lay_out).collect::<Result<Vec<_>>>()?;
-        let launch = |(key, daemon)| Self::launch(script, key, daemon).inspect(|_| bar.inc(1));
-        daemons.into_par_iter().map(launch).collect()
+    /// One that is not running, and may have no folder yet.
+    pub fn new(
+        script: &'a Script,
+        number: NodeRef,
+        site: &Arc<Site>,
+        stale_after: Duration,
+        journal: Option<Arc<Journal>>,
+    ) -> Self {
+        let (key, daemon) = (script.nodes[number], site.daemon(script.name(number)));
+        let state = Mutex::new(State {
+            client: daemon.client(),
+            disk: Disk::wiped(),
+            backup: None,
+            witnessed: Vec::new(),
+            open_meetings: 0,
+            deliveries: 0,
+            deferred: FactSet::new(),
+            probed: FactSet::new(),
+        });
+        let (is_killed_midway, notes, counts) = Default::default();
+        Self { script, number, key, daemon, stale_after, journal, is_killed_midway, state, notes, counts }
     }
 
-    /// Starts a node that holds just the world.
-    pub fn launch(script: &'a Script, key: KeyRef, daemon: Daemon) -> Result<Self> {
-        let name = script.ledger.keys.name(key);
-        daemon.start()?;
-        let mut client = daemon.client();
-        let status =
-            client.status().with_context(|| format!("{name} did not start; see {}", daemon.log.display()))?;
-        let (facts, cursor) = (status.device.facts, status.device.cursor);
+    /// Makes its folder, with the world and its own chain if that is in the world.
+    pub fn provision(&self, config: &Config, snapshot: &Path) -> Result<()> {
+        let ledger = &self.script.ledger;
+        let enrollment = ledger.enrollments(self.key).next().filter(|&fact| fact < self.script.world.end);
+        let (secret, credentials) =
+            (ledger.keys.secret(self.key), ledger.credentials(enrollment.unwrap_or(CHARTER))?);
+        DeviceFolder::create(self.daemon.folder.path(), &secret, &credentials, config, Some(snapshot))?;
+        Ok(())
+    }
+
+    /// Its first start, with just the world.
+    pub fn launch(&self) -> Result<()> {
+        self.daemon.start()?;
+        let (state, name, world) = (&mut *self.state(), self.name(), self.script.world.end);
+        let failure = || format!("{name} did not start; see {}", self.daemon.log.display());
+        let status = state.client.status().with_context(failure)?.device;
         ensure!(
-            facts == u64::from(script.world.end),
-            "{name} starts with {facts} facts, not the world's {}",
-            script.world.end
+            status.facts == u64::from(world),
+            "{name} starts with {} facts, not the world's {world}",
+            status.facts
         );
-        Ok(Self::new(script, key, daemon, Disk::of_world(script, cursor)))
+        state.disk = Disk::of_world(self.script, status.cursor);
+        self.check_start(state);
+        Ok(())
     }
 
-    pub fn new(script: &'a Script, key: KeyRef, daemon: Daemon, disk: Disk) -> Self {
-        let watch =
-            Mutex::new(Watch { client: daemon.client(), disk, backup: None, testimonies: Vec::new() });
-        Self { script, key, daemon, is_struck: false.into(), watch, notes: Mutex::default() }
+    /// Starts it on the folder that an earlier start of the lab left.
+    pub fn resume(&self, earlier: &Earlier) -> Result<()> {
+        let state = &mut *self.state();
+        state.disk = Disk::of_world(self.script, earlier.world_ends);
+        state.disk.held.extend(earlier.held.get(&self.number).into_iter().flatten());
+        for step in &self.script.steps {
+            if let Action::Flood { facts, to } = &step.action
+                && to.contains(&self.number)
+            {
+                state.disk.handed.insert_range(facts.clone());
+            }
+        }
+        // The crash may have come before the history could tell of these.
+        let known = self.script.revocations_known_from(&state.disk.held);
+        self.start(state)?;
+        self.notes.lock().learnt.extend(known.into_iter().map(|fact| (fact, Instant::now())));
+        Ok(())
+    }
+
+    /// Starts it if it is down, and learns anew what it holds: that must be all that its disk held before.
+    pub fn start(&self, state: &mut State) -> Result<()> {
+        if self.daemon.address().is_some() {
+            return Ok(());
+        }
+        let last_met = std::mem::take(&mut state.witnessed).pop();
+        self.daemon.start()?;
+        // The kill may have come before there was a process.
+        if self.is_killed_midway.load(Ordering::SeqCst) {
+            self.daemon.kill();
+        }
+        let before = state.disk.clone();
+        let world = before.world_ends.map_or(CHARTER + 1, |_| self.script.world.end);
+        state.disk.held = set_of(0..world);
+        state.disk.cursor = before.world_ends.unwrap_or(0);
+        state.disk.owed |= &before.held;
+        let is_relearnt = self.read_feed(state);
+        let known = self.script.revocations_known_from(&before.held);
+        self.notes.lock().learnt.retain(|(fact, _)| !known.contains(fact));
+        if !is_relearnt {
+            state.disk = before;
+            return Ok(());
+        }
+        // Killed in its last meeting, it may have got further than its feed could show.
+        if let Some(mut last) = last_met {
+            last.lacking = self.script.lacking(&state.disk.held, &last.lacking);
+            state.disk.catch_up = state.disk.catch_up.after(&last, self.view(&state.disk.held));
+        }
+        self.check_start(state);
+        Ok(())
+    }
+
+    pub fn check_start(&self, state: &mut State) {
+        let Some(status) = self.request(state, Client::status) else { return };
+        let (facts, held) = (status.device.facts, state.disk.held.len());
+        if facts != held {
+            self.blame(format_args!("counts {facts} facts, but should hold {held}"));
+        }
+        if status.device.stale.is_none() {
+            self.blame("was fresh as soon as it started");
+        }
     }
 
     pub fn name(&self) -> &'a str {
         self.script.ledger.keys.name(self.key)
     }
 
-    pub fn watch(&self) -> MutexGuard<'_, Watch> {
-        self.watch.lock()
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock()
     }
 
-    pub fn verdicts<'b>(&'b self, held: &'b FactSet) -> Verdicts<'b> {
-        self.script.verdicts(held)
+    pub fn view<'b>(&'b self, held: &'b FactSet) -> NodeView<'b> {
+        NodeView { script: self.script, key: self.key, held }
     }
 
-    pub fn holder<'b>(&'b self, held: &'b FactSet) -> Holder<'b> {
-        Holder { script: self.script, key: self.key, held }
-    }
-
+    /// Notes a violation.
     pub fn blame(&self, what: impl Display) {
         self.notes.lock().violations.push(format!("{} {what}", self.name()));
     }
@@ -130,10 +221,10 @@ impl<'a> Node<'a> {
     /// Makes a request, unless the node is down or paused. Only a kill excuses a failure.
     pub fn request<T>(
         &self,
-        watch: &mut Watch,
+        state: &mut State,
         request: impl FnOnce(&mut Client) -> Result<T, ClientError>,
     ) -> Option<T> {
-        let result = self.daemon.is_awake().then(|| request(&mut watch.client))?;
+        let result = self.daemon.is_awake().then(|| request(&mut state.client))?;
         if let Err(error) = &result
             && self.daemon.is_awake()
         {
@@ -142,109 +233,9 @@ impl<'a> Node<'a> {
         result.ok()
     }
 
-    /// Takes in a page of the feed that was received `at`, and returns the facts that are new.
-    pub fn absorb(&self, disk: &mut Disk, page: &Arrivals, at: Instant) -> FactSet {
-        let ledger = &self.script.ledger;
-        let known: Vec<FactRef> = page.ids.iter().filter_map(|id| ledger.find(id)).collect();
-        if known.len() < page.ids.len() {
-            self.blame(format_args!("holds {} facts that nobody signed", page.ids.len() - known.len()));
-        }
-        let mut new = FactSet::from_iter(known) - &disk.held;
-        if let count @ 1.. = new.intersection_len(ledger.invalid()) {
-            self.blame(format_args!("has put {count} facts in force that are not valid"));
-            new -= ledger.invalid();
-        }
-        let is_news = |&fact: &FactRef| {
-            ledger[fact].revoked_key().is_some_and(|key| !self.verdicts(&disk.held).is_revoked(key))
-        };
-        let revocations = self.script.revocations_known_from(&new).into_iter().filter(is_news);
-        self.notes.lock().learnt.extend(revocations.map(|fact| (fact, at)));
-        disk.held |= &new;
-        disk.cursor = page.next;
-        new
-    }
-
-    /// Reads the feed to its end, and checks that nothing acknowledged is missing. False if it cannot be read.
-    pub fn catch_up(&self, watch: &mut Watch) -> bool {
-        loop {
-            let cursor = watch.disk.cursor;
-            let Some(page) = self.request(watch, |client| client.arrivals(cursor, Duration::ZERO)) else {
-                return false;
-            };
-            self.absorb(&mut watch.disk, &page, Instant::now());
-            if page.ids.is_empty() {
-                break;
-            }
-        }
-        let Disk { held, owed, .. } = &mut watch.disk;
-        *owed -= &*held;
-        let is_due = |&fact: &FactRef| held.contains(self.script.ledger[fact].via);
-        let lost: FactSet = owed.iter().filter(is_due).collect();
-        if !lost.is_empty() {
-            self.blame(format_args!("lacks {} valid facts that it acknowledged or held before", lost.len()));
-            *owed -= lost;
-        }
-        true
-    }
-
-    /// Starts it if it is down, and learns anew what it holds: that must be all that its disk held before.
-    pub fn start(&self, watch: &mut Watch) -> Result<()> {
-        if self.daemon.address().is_some() {
-            return Ok(());
-        }
-        let last_testimony = std::mem::take(&mut watch.testimonies).pop();
-        self.daemon.start()?;
-        // The strike may have come before there was a process.
-        if self.is_struck.load(Ordering::SeqCst) {
-            self.daemon.kill();
-        }
-        let before = watch.disk.clone();
-        let world = before.world_ends.map_or(CHARTER + 1, |_| self.script.world.end);
-        watch.disk.held = set_of(0..world);
-        watch.disk.cursor = before.world_ends.unwrap_or(0);
-        watch.disk.owed |= &before.held;
-        let is_relearnt = self.catch_up(watch);
-        let known = self.script.revocations_known_from(&before.held);
-        self.notes.lock().learnt.retain(|(fact, _)| !known.contains(fact));
-        if !is_relearnt {
-            watch.disk = before;
-            return Ok(());
-        }
-        // Killed in its last meeting, it may have got further than its feed could show.
-        if let Some(mut last) = last_testimony {
-            last.lacking = self.script.lacking(&watch.disk.held, &last.lacking);
-            watch.disk.footing = watch.disk.footing.after(&last, self.holder(&watch.disk.held));
-        }
-        if let Some(status) = self.request(watch, Client::status)
-            && status.device.facts != watch.disk.held.len()
-        {
-            self.blame(format_args!(
-                "counts {} facts, but should hold {}",
-                status.device.facts,
-                watch.disk.held.len()
-            ));
-        }
-        Ok(())
-    }
-
-    /// Notes how much of each flooder's junk it has taken from peers.
-    pub fn note_junk(&self, watch: &mut Watch) {
-        self.catch_up(watch);
-        let (ledger, from_peers) = (&self.script.ledger, &watch.disk.held - &watch.disk.handed);
-        for flooder in self.script.flooders.iter().filter(|flooder| flooder.has_reached(&from_peers)) {
-            let junk = &flooder.junk & &from_peers;
-            self.notes.lock().flood_bytes.push(FloodBytes {
-                flooder: ledger.keys.name(flooder.key).into(),
-                node: self.name().into(),
-                facts: junk.len(),
-                bytes: ledger.bytes_of(&junk),
-            });
-        }
-    }
-
-    pub fn strike(&self) {
+    pub fn kill_midway(&self) {
         self.note_death();
-        self.is_struck.store(true, Ordering::SeqCst);
+        self.is_killed_midway.store(true, Ordering::SeqCst);
         self.daemon.kill();
     }
 
@@ -256,20 +247,7 @@ impl<'a> Node<'a> {
 
     pub fn end_event(&self) -> Notes {
         self.note_death();
-        self.is_struck.store(false, Ordering::SeqCst);
+        self.is_killed_midway.store(false, Ordering::SeqCst);
         std::mem::take(&mut *self.notes.lock())
     }
-}
-
-pub fn provision(script: &Script, key: KeyRef, site: &Arc<Site>, config: &Config) -> Result<Daemon> {
-    let daemon = site.daemon(script.ledger.keys.name(key));
-    let enrollment = script.ledger.enrollments(key).next().filter(|&fact| fact < script.world.end);
-    let (secret, credentials) = (script.ledger.keys.secret(key), credentials(script, enrollment)?);
-    DeviceFolder::create(daemon.folder.path(), &secret, &credentials, config, Some(&script.snapshot))?;
-    Ok(daemon)
-}
-
-/// The charter, and the chain down to `enrollment`.
-pub fn credentials(script: &Script, enrollment: Option<FactRef>) -> Result<Credentials> {
-    Ok(script.ledger.credentials(enrollment.unwrap_or(CHARTER))?)
 }

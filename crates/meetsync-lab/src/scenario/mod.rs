@@ -19,6 +19,8 @@ pub use events::{Ask, AskRoster, Churn, Enroll, Event, Flood, Meet, OneOrMany, R
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
+    /// Of its text.
+    pub hash: String,
     pub header: Header,
     pub lines: Vec<Line>,
 }
@@ -45,7 +47,8 @@ impl Scenario {
         let lines = numbered.map(|(number, text)| {
             serde_json::from_str(text).map(|line| Line { number, ..line }).map_err(|error| at(number, error))
         });
-        Ok(Self { header, lines: lines.collect::<Result<_, _>>()? })
+        let hash = format!("{:.16}", blake3::hash(text.as_bytes()).to_hex());
+        Ok(Self { hash, header, lines: lines.collect::<Result<_, _>>()? })
     }
 
     /// The fields of `text`, from which this was parsed, that mean nothing here, each with its line. A later

@@ -9,7 +9,7 @@ use itertools::Itertools;
 use meetsync::fact::Date;
 use rand::SeedableRng;
 
-use super::{Action, Control, Meeting, NodeRef, Question, RosterQuestion, Step, Strike};
+use super::{Action, Control, Meeting, NodeRef, Question, RosterQuestion, Step, TimedKill};
 use crate::ledger::{FactRef, KeyRef, Ledger, ListRef, MAX_FACTS, ScopeRef};
 use crate::link::Shape;
 use crate::scenario::{Churn, Event, Flood, Line, Meet, OneOrMany, Scenario, ScenarioError};
@@ -24,15 +24,6 @@ pub struct Compiled {
     pub steps: Vec<Step>,
     pub floods: Vec<Range<FactRef>>,
     pub revocations: IndexMap<FactRef, usize>,
-}
-
-impl Compiled {
-    /// For each node, whether no `revoke` event ever names it.
-    pub fn honest_nodes(&self, ledger: &Ledger) -> Vec<bool> {
-        let stolen: HashSet<_> =
-            self.revocations.keys().filter_map(|&fact| ledger[fact].revoked_key()).collect();
-        self.nodes.iter().map(|key| !stolen.contains(key)).collect()
-    }
 }
 
 pub struct Compiler<'a> {
@@ -89,28 +80,28 @@ pub fn compile(
 
 impl Compiler<'_> {
     fn steps(&mut self, lines: &[Line]) -> Result<(), Problem> {
-        let mut strikes = Vec::new();
-        let mut strikes_at = None;
+        let mut kills = Vec::new();
+        let mut kills_at = None;
         for (position, line) in lines.iter().enumerate() {
             self.line = line.number;
             let at = line.at.map(|at| seconds(at / self.speed)).transpose()?;
             if let Event::Kill { node, after_ms: Some(after_ms) } = &line.event
                 && position + 1 < lines.len()
             {
-                strikes.push(Strike {
+                kills.push(TimedKill {
                     line: line.number,
                     node: self.node(node)?,
                     after: seconds(after_ms / 1e3)?,
                 });
-                strikes_at = strikes_at.max(at);
+                kills_at = kills_at.max(at);
                 continue;
             }
             let step = Step {
                 line: line.number,
                 verb: (&line.event).into(),
-                at: at.max(strikes_at.take()),
+                at: at.max(kills_at.take()),
                 action: self.action(&line.event)?,
-                strikes: std::mem::take(&mut strikes),
+                kills: std::mem::take(&mut kills),
             };
             self.out.steps.push(step);
         }

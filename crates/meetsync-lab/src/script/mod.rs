@@ -21,7 +21,7 @@ use crate::link::Shape;
 use crate::scenario::{Answer, Outcome, Scenario, Version};
 use crate::world::{Cache, World};
 
-pub use compile::Compiled;
+use compile::Compiled;
 pub use floods::Flooder;
 use spool::Spool;
 
@@ -30,8 +30,6 @@ pub type NodeRef = usize;
 
 pub struct Script {
     pub world: World,
-    /// The world as a device's store.
-    pub snapshot: PathBuf,
     pub ledger: Ledger,
     pub nodes: Vec<KeyRef>,
     pub steps: Vec<Step>,
@@ -42,22 +40,25 @@ pub struct Script {
     pub revocations: IndexMap<FactRef, usize>,
     /// The same, and their notices.
     pub revoke_events: FactSet,
-    /// The subtree of each key that they name.
+    /// The facts that signing events sign, without their notices.
+    pub named_facts: FactSet,
+    /// The subtree of each key that a `revoke` event names.
     revocable: IndexMap<KeyRef, FactSet>,
-    spool: Spool,
+    /// Once the facts are signed.
+    spool: Option<Spool>,
 }
 
-/// An event, with the kills that strike during it.
+/// An event, with the kills that come during it.
 pub struct Step {
     pub line: usize,
     pub verb: &'static str,
     pub at: Option<Duration>,
     pub action: Action,
-    pub strikes: Vec<Strike>,
+    pub kills: Vec<TimedKill>,
 }
 
 /// A `kill` with `after_ms`.
-pub struct Strike {
+pub struct TimedKill {
     pub line: usize,
     pub node: NodeRef,
     pub after: Duration,
@@ -122,35 +123,11 @@ pub enum Control {
 }
 
 impl Script {
-    /// `speed` divides `at` and `wait`.
-    pub fn prepare(scenario: &Scenario, speed: f64, cache: &Cache) -> Result<Self> {
-        Self::build(scenario, speed, cache, |ledger| Spool::sign(ledger, cache.root()))
-    }
-
-    /// As [`Self::prepare`], but the signed facts stay in the file `facts`, and are not signed a second time.
-    pub fn prepare_lasting(scenario: &Scenario, cache: &Cache, facts: &Path) -> Result<Self> {
-        Self::build(scenario, 1.0, cache, |ledger| Spool::lasting(ledger, facts))
-    }
-
-    /// The steps alone, which takes no signing and no world on disk.
-    pub fn outline(scenario: &Scenario) -> Result<(Ledger, Compiled)> {
+    /// The steps and the facts, which are not yet [signed](Self::sign). `speed` divides `at` and `wait`.
+    pub fn outline(scenario: &Scenario, speed: f64) -> Result<Self> {
         let (world, mut ledger, filler) = World::plan(scenario.header.world)?;
-        let compiled = compile::compile(scenario, 1.0, &world, &mut ledger, filler)?;
-        Ok((ledger, compiled))
-    }
-
-    fn build(
-        scenario: &Scenario,
-        speed: f64,
-        cache: &Cache,
-        spool: impl FnOnce(&mut Ledger) -> Result<Spool>,
-    ) -> Result<Self> {
-        let (world, mut ledger, filler) = World::plan(scenario.header.world)?;
-        // A mistake in the scenario should show before the minutes that a new world takes.
-        let compiled = compile::compile(scenario, speed, &world, &mut ledger, filler)?;
-        let snapshot = cache.snapshot(&world, &mut ledger)?;
-        let spool = spool(&mut ledger)?;
-        let Compiled { nodes, steps, floods, revocations } = compiled;
+        let Compiled { nodes, steps, floods, revocations } =
+            compile::compile(scenario, speed, &world, &mut ledger, filler)?;
         let junk = floods.iter().fold(FactSet::new(), |junk, facts| junk | set_of(facts.clone()));
         // A flood's first fact is signed by the flooder itself.
         let authors = floods.iter().map(|facts| ledger[facts.start].author);
@@ -158,9 +135,12 @@ impl Script {
         let revoked_keys = revocations.keys().filter_map(|&fact| ledger[fact].revoked_key());
         let revocable = subtrees::subtrees(&ledger, revoked_keys, |fact| ledger.chain(fact));
         let revoke_events = revocations.keys().flat_map(|&fact| ledger.with_notice(fact)).collect();
+        let given = steps
+            .iter()
+            .flat_map(|step| if let Action::Give { facts, .. } = &step.action { &facts[..] } else { &[] });
+        let named_facts = given.map(|&(_, fact)| fact).collect();
         Ok(Self {
             world,
-            snapshot,
             ledger,
             nodes,
             steps,
@@ -169,8 +149,30 @@ impl Script {
             revocations,
             revoke_events,
             revocable,
-            spool,
+            named_facts,
+            spool: None,
         })
+    }
+
+    /// Signs every fact, and returns where the world lies as a device's store. If the scenario's facts are to be
+    /// kept `in_file`, they are not signed a second time.
+    pub fn sign(&mut self, cache: &Cache, in_file: Option<&Path>) -> Result<PathBuf> {
+        let snapshot = cache.snapshot(&self.world, &mut self.ledger)?;
+        self.spool = Some(match in_file {
+            Some(path) => Spool::lasting(&mut self.ledger, path)?,
+            None => Spool::sign(&mut self.ledger, cache.root())?,
+        });
+        Ok(snapshot)
+    }
+
+    /// The step that a line of the scenario became.
+    pub fn step_of(&self, line: usize) -> Option<usize> {
+        self.steps.binary_search_by_key(&line, |step| step.line).ok()
+    }
+
+    /// For each node, whether no `revoke` event ever names it.
+    pub fn honest_nodes(&self) -> Vec<bool> {
+        self.nodes.iter().map(|key| !self.revocable.contains_key(key)).collect()
     }
 
     /// The valid revocations of `revoke` events for which some of `facts` stand.
@@ -187,10 +189,9 @@ impl Script {
     }
 
     pub fn bytes(&self, fact: FactRef) -> Result<Vec<u8>> {
-        if fact < self.world.end {
-            Ok(self.ledger.sign_again(fact))
-        } else {
-            self.spool.read(&self.ledger, fact)
+        match self.spool.as_ref().filter(|_| fact >= self.world.end) {
+            Some(spool) => spool.read(&self.ledger, fact),
+            None => Ok(self.ledger.sign_again(fact)),
         }
     }
 }
@@ -208,7 +209,7 @@ impl Step {
             | Action::Control(node, _) => vec![*node],
             Action::Wait(_) => Vec::new(),
         };
-        nodes.extend(self.strikes.iter().map(|strike| strike.node));
+        nodes.extend(self.kills.iter().map(|kill| kill.node));
         nodes.sort_unstable();
         nodes.dedup();
         nodes

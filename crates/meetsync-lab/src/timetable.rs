@@ -10,7 +10,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::schedule::ENOUGH_ROUND_TRIPS;
-use crate::script::{Action, Control, NodeRef, Step};
+use crate::script::{Action, Control, NodeRef, Script, Step};
 
 /// Milliseconds of wall time since the start.
 pub type WallMs = u32;
@@ -26,14 +26,22 @@ const START_TAKES_MS: f64 = 2000.0;
 const MINUTE_MS: f64 = 60_000.0;
 
 /// How fast the schedule is played. A meeting's own length and link are never sped up.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, clap::Args)]
-pub struct Pace {
-    /// Play the schedule at most this many times as fast as it is written
-    #[arg(long, value_name = "N", default_value_t = 25.0)]
-    pub speed: f64,
-    /// Slow down wherever a machine would otherwise dial more meetings a second than this
-    #[arg(long, value_name = "N", default_value_t = 2.0)]
-    pub max_rate: f64,
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Speed {
+    /// How many times as fast as it is written.
+    pub factor: f64,
+    /// How many meetings a second a machine may dial. With it, steps start by a [`Timetable`], which slows down
+    /// wherever there would be more. Without, each waits for the earlier ones, as `docs/scenarios.md` says.
+    pub max_rate: Option<f64>,
+}
+
+impl Speed {
+    pub const AS_WRITTEN: Self = Self { factor: 1.0, max_rate: None };
+
+    /// What the steps' times are divided by. A timetable starts from them as they are written.
+    pub fn of_steps(self) -> f64 {
+        if self.max_rate.is_some() { 1.0 } else { self.factor }
+    }
 }
 
 pub struct Timetable {
@@ -53,8 +61,14 @@ pub struct Timetable {
 
 impl Timetable {
     /// Each device does its steps in the scenario's order, so news can take the same paths at any speed.
-    pub fn new(steps: &[Step], devices: usize, machines: usize, pace: Pace) -> Result<Self> {
-        ensure!(pace.speed > 0.0 && pace.max_rate > 0.0, "--speed and --max-rate must be above 0");
+    /// `None` if `speed` asks for no timetable.
+    pub fn of(script: &Script, machines: usize, speed: Speed) -> Result<Option<Self>> {
+        let Some(max_rate) = speed.max_rate else {
+            ensure!(machines == 1, "several machines need a --max-rate");
+            return Ok(None);
+        };
+        let (steps, devices) = (&script.steps, script.nodes.len());
+        ensure!(speed.factor > 0.0 && max_rate > 0.0, "--speed and --max-rate must be above 0");
         ensure!((1..=devices).contains(&machines), "there must be from 1 to {devices} machines");
         let mut table = Self {
             starts: Vec::new(),
@@ -63,12 +77,12 @@ impl Timetable {
             progress: vec![(0, 0.0)],
             machines,
             devices,
-            minutes: minutes(steps, machines, pace),
+            minutes: minutes(steps, speed.factor, max_rate * machines as f64),
         };
         // For each device: when its next step may begin, and when all its meetings are over.
         let (mut free, mut idle) = (vec![0.0_f64; devices], vec![0.0_f64; devices]);
         for step in steps {
-            let (Some(at), []) = (step.at, &step.strikes[..]) else {
+            let (Some(at), []) = (step.at, &step.kills[..]) else {
                 bail!(
                     "line {}: on many machines every event needs `at`, and none may have `after_ms`",
                     step.line
@@ -100,8 +114,8 @@ impl Timetable {
             table.starts.push(start as WallMs);
             table.end = table.end.max((start + length_ms + GAP_MS) as WallMs);
         }
-        table.survey(steps);
-        Ok(table)
+        table.trace_progress(steps);
+        Ok(Some(table))
     }
 
     pub fn machine_of(&self, device: NodeRef) -> usize {
@@ -119,7 +133,7 @@ impl Timetable {
     }
 
     /// Finds out from the meetings' starts how the fleet gets on, and when it is busiest.
-    fn survey(&mut self, steps: &[Step]) {
+    fn trace_progress(&mut self, steps: &[Step]) {
         let meetings =
             steps.iter().zip(&self.starts).filter(|(step, _)| matches!(step.action, Action::Meet(_)));
         let by_minute = meetings.map(|(step, &start)| (minute_of(step), start)).into_group_map();
@@ -162,7 +176,7 @@ fn minute_of(step: &Step) -> usize {
     step.at.unwrap_or_default().as_secs() as usize / 60
 }
 
-fn minutes(steps: &[Step], machines: usize, pace: Pace) -> Vec<f64> {
+fn minutes(steps: &[Step], speed: f64, meetings_a_second: f64) -> Vec<f64> {
     let mut meetings = vec![0_u32; steps.iter().map(minute_of).max().unwrap_or(0) + 1];
     steps
         .iter()
@@ -170,7 +184,7 @@ fn minutes(steps: &[Step], machines: usize, pace: Pace) -> Vec<f64> {
         .for_each(|step| meetings[minute_of(step)] += 1);
     let mut begins = vec![0.0];
     for count in meetings {
-        let length = (MINUTE_MS / pace.speed).max(1e3 * f64::from(count) / (pace.max_rate * machines as f64));
+        let length = (MINUTE_MS / speed).max(1e3 * f64::from(count) / meetings_a_second);
         begins.push(begins[begins.len() - 1] + length);
     }
     begins

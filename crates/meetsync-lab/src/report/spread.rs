@@ -6,11 +6,11 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::ideal::ideal;
-use super::merged::{Fate, Loss, Merged};
-use super::{Rows, Tally, count, rounded};
-use crate::distributed::WallMs;
+use super::merged::Merged;
+use super::{Ratio, Rows, count, rounded};
 use crate::ledger::FactRef;
 use crate::script::{Action, NodeRef};
+use crate::timetable::WallMs;
 
 const POINTS: u32 = 120;
 /// The misses that began a chain are listed one by one, up to this many. All are counted.
@@ -22,9 +22,9 @@ const CLOCKS_DIFFER_MS: WallMs = 100;
 pub struct Spreading {
     pub honest_devices: usize,
     /// Of the pairs that the ideal reaches, given the machines that were down and the partition.
-    pub on_time: Tally,
+    pub on_time: Ratio,
     /// The same, had nothing failed.
-    pub on_time_by_schedule_alone: Tally,
+    pub on_time_by_schedule_alone: Ratio,
     pub misses_by_cause: BTreeMap<Cause, u64>,
     pub first_misses: Vec<String>,
     pub revocations: Vec<Revocation>,
@@ -35,7 +35,7 @@ pub struct Spreading {
 pub enum Cause {
     #[strum(to_string = "the meeting was held with a carrier, and did not pass it on in time")]
     NotPassedOn,
-    #[strum(to_string = "the meeting was lost for no known reason")]
+    #[strum(to_string = "the meeting was lost with no machine at fault")]
     MeetingLost,
     #[strum(to_string = "the device's machine died within seconds, before its history could tell")]
     HistoryEnds,
@@ -47,19 +47,21 @@ pub enum Cause {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Revocation {
+    /// Of its `revoke` event.
+    pub line: usize,
     pub key: String,
-    pub signed_at_hours: f64,
+    pub signed_at_s: f64,
     pub reached: u64,
     pub reached_in_ideal: u64,
     /// Until half of all honest devices had it, in the run and in the ideal.
-    pub hours_to_half: [Option<f64>; 2],
-    /// Hours of the schedule, and the percentage of honest devices that had it by then: in the run, in the ideal,
-    /// and in the ideal had nothing failed.
+    pub seconds_to_half: [Option<f64>; 2],
+    /// Seconds of the schedule since it was signed, and the percentage of honest devices that had it by then: in the
+    /// run, in the ideal, and in the ideal had nothing failed. Only the points at which one of those changes.
     pub curve: Vec<(f64, [f64; 3])>,
 }
 
 struct Tracer<'a> {
-    merged: &'a Merged,
+    merged: &'a Merged<'a>,
     honest: Vec<bool>,
     learnt: HashMap<(NodeRef, FactRef), WallMs>,
     /// The steps that each device has a place in, in order.
@@ -71,8 +73,8 @@ impl Spreading {
         let tracer = Tracer::new(merged);
         let mut spreading = Self {
             honest_devices: tracer.honest.iter().filter(|&&is_honest| is_honest).count(),
-            on_time: Tally::default(),
-            on_time_by_schedule_alone: Tally::default(),
+            on_time: Ratio::default(),
+            on_time_by_schedule_alone: Ratio::default(),
             misses_by_cause: BTreeMap::new(),
             first_misses: Vec::new(),
             revocations: Vec::new(),
@@ -83,12 +85,12 @@ impl Spreading {
                 ideal(&merged.script.steps, fact, &tracer.honest, |_| true),
             ];
             let revocation = tracer.describe(fact, &ideals, spreading.honest_devices);
-            for (tally, ideal) in
+            for (ratio, ideal) in
                 [&mut spreading.on_time, &mut spreading.on_time_by_schedule_alone].into_iter().zip(&ideals)
             {
-                let pairs: Tally =
+                let pairs: Ratio =
                     reached(ideal).map(|(device, step)| tracer.miss(device, fact, step).is_none()).collect();
-                *tally = Tally { hits: tally.hits + pairs.hits, of: tally.of + pairs.of };
+                *ratio = Ratio { hits: ratio.hits + pairs.hits, of: ratio.of + pairs.of };
             }
             for (device, step) in reached(&ideals[0]) {
                 let Some(cause) = tracer.miss(device, fact, step) else { continue };
@@ -127,30 +129,31 @@ fn reached(ideal: &[Option<usize>]) -> impl Iterator<Item = (NodeRef, usize)> {
 }
 
 impl<'a> Tracer<'a> {
-    fn new(merged: &'a Merged) -> Self {
-        let script = &merged.script;
+    fn new(merged: &'a Merged<'a>) -> Self {
+        let script = merged.script;
         let mut agendas = vec![Vec::new(); script.nodes.len()];
         for (number, step) in script.steps.iter().enumerate() {
             if !matches!(step.action, Action::Churn(_) | Action::Flood { .. }) {
                 step.nodes().into_iter().for_each(|device| agendas[device].push(number));
             }
         }
-        let learnt = merged.histories.iter().flatten().flat_map(|history| &history.learnt);
-        Self {
-            merged,
-            honest: script.honest_nodes(&merged.ledger),
-            learnt: learnt.map(|&(device, fact, at)| ((device, fact), at)).into_grouping_map().min(),
-            agendas,
-        }
+        let numbers: HashMap<&str, NodeRef> =
+            (0..script.nodes.len()).map(|node| (script.name(node), node)).collect();
+        let facts: HashMap<usize, FactRef> =
+            script.revocations.iter().map(|(&fact, &line)| (line, fact)).collect();
+        let learnt = merged.records.iter().flat_map(|record| &record.learnt).filter_map(|learnt| {
+            Some(((*numbers.get(&*learnt.node)?, *facts.get(&learnt.line)?), learnt.at_ms as WallMs))
+        });
+        Self { merged, honest: script.honest_nodes(), learnt: learnt.into_grouping_map().min(), agendas }
     }
 
     /// The ideal without the meetings that were lost to a failure. If the signer's machine was down when it was
     /// to be signed, it sets out once that is back.
     fn ideal_given_failures(&self, fact: FactRef) -> Vec<Option<usize>> {
         let (merged, steps) = (self.merged, &self.merged.script.steps);
-        let was_delayed = steps.iter().zip(&merged.timetable.starts).any(|(step, &at)| match &step.action {
+        let was_delayed = steps.iter().zip(&merged.starts).any(|(step, &at)| match &step.action {
             Action::Give { facts, to: Some(device) } if facts.iter().any(|&(_, given)| given == fact) => {
-                !merged.was_up(merged.timetable.machine_of(*device), &(at..at))
+                !merged.was_up(merged.machine_of(*device), &(at..at))
             }
             _ => false,
         });
@@ -158,11 +161,10 @@ impl<'a> Tracer<'a> {
             || self.learnt.iter().filter(|((_, learnt), _)| *learnt == fact).map(|(_, &at)| at).min();
         let born = if was_delayed { first_held() } else { Some(0) };
         let was_possible = |step: usize| match &steps[step].action {
-            Action::Meet(meeting) => {
-                !matches!(merged.fate(step, meeting), Fate::Lost(Loss::MachineDown | Loss::Partition))
-                    && born.is_some_and(|born| born <= merged.during(step, meeting).start)
+            Action::Meet(_) => {
+                !merged.is_excused(step) && born.is_some_and(|born| born <= merged.during(step).start)
             }
-            _ => true,
+            _ => !merged.failed_gives.contains(&step),
         };
         ideal(steps, fact, &self.honest, was_possible)
     }
@@ -173,14 +175,12 @@ impl<'a> Tracer<'a> {
         let Action::Meet(meeting) = &self.merged.script.steps[step].action else {
             return (!has_by(device, WallMs::MAX)).then_some(Cause::NotPassedOn);
         };
-        let during = self.merged.during(step, meeting);
-        let cause = match self.merged.fate(step, meeting) {
+        let during = self.merged.during(step);
+        let cause = match self.merged.loss(step) {
             _ if !meeting.sides.iter().any(|&side| has_by(side, during.start)) => Cause::CarrierWasLate,
-            Fate::Held(_) if !self.merged.was_up(self.merged.timetable.machine_of(device), &during) => {
-                Cause::HistoryEnds
-            }
-            Fate::Held(_) => Cause::NotPassedOn,
-            Fate::Lost(_) => Cause::MeetingLost,
+            None if !self.merged.was_up(self.merged.machine_of(device), &during) => Cause::HistoryEnds,
+            None => Cause::NotPassedOn,
+            Some(_) => Cause::MeetingLost,
         };
         (!has_by(device, during.end)).then_some(cause)
     }
@@ -198,15 +198,14 @@ impl<'a> Tracer<'a> {
 
     fn tell(&self, device: NodeRef, key: &str, step: usize, cause: Cause) -> String {
         let (merged, line) = (self.merged, self.merged.script.steps[step].line);
-        let name = merged.ledger.keys.name(merged.script.nodes[device]);
+        let name = merged.script.name(device);
         let mut text = format!("{name} and the revocation of {key}, line {line}: {cause}");
-        if let Action::Meet(meeting) = &merged.script.steps[step].action
-            && let Fate::Held(held) = merged.fate(step, meeting)
-        {
-            let flood = if held.is_flooded { ", with a flood" } else { "" };
+        if let Some(held) = merged.meeting(step).filter(|meeting| meeting.was_held()) {
+            let late_ms = merged.during(step).start.saturating_sub(merged.starts[step]);
+            let flood = if held.flooded { ", with a flood" } else { "" };
             text += &format!(
-                " (up {} ms late, {} after {} ms on {}{flood})",
-                held.late_ms, held.outcome, held.link_ms, meeting.link
+                " (up {late_ms} ms late, {} after {:.0} ms on {}{flood})",
+                held.outcome, held.link_ms, held.link
             );
         }
         text
@@ -215,7 +214,7 @@ impl<'a> Tracer<'a> {
     fn describe(&self, fact: FactRef, ideals: &[Vec<Option<usize>>; 2], fleet: usize) -> Revocation {
         let merged = self.merged;
         let in_order = |steps: Vec<usize>| {
-            steps.into_iter().map(|step| merged.hours(step)).sorted_by(f64::total_cmp).collect_vec()
+            steps.into_iter().map(|step| merged.step_s(step)).sorted_by(f64::total_cmp).collect_vec()
         };
         let [ideal, unfailing] =
             ideals.each_ref().map(|ideal| in_order(ideal.iter().flatten().copied().collect()));
@@ -223,30 +222,32 @@ impl<'a> Tracer<'a> {
         let run = in_order(
             honest.filter_map(|device| self.step_at(device, *self.learnt.get(&(device, fact))?)).collect(),
         );
-        let (signed, end) =
-            (unfailing.first().copied().unwrap_or(0.0), merged.hours(merged.script.steps.len() - 1));
-        let percent_by = |times: &Vec<f64>, hours| {
-            rounded(100.0 * times.partition_point(|&at| at <= hours) as f64 / fleet as f64)
+        let (signed, end) = (unfailing.first().copied().unwrap_or(0.0), merged.schedule_s(merged.end));
+        let percent_by = |times: &Vec<f64>, seconds| {
+            rounded(100.0 * times.partition_point(|&at| at <= seconds) as f64 / fleet.max(1) as f64)
         };
         let point = |point| {
-            let hours = signed + (end - signed) * f64::from(point) / f64::from(POINTS);
-            (rounded(hours), [&run, &ideal, &unfailing].map(|times| percent_by(times, hours)))
+            let seconds = signed + (end - signed) * f64::from(point) / f64::from(POINTS);
+            (rounded(seconds - signed), [&run, &ideal, &unfailing].map(|times| percent_by(times, seconds)))
         };
         Revocation {
-            key: merged.ledger[fact].revoked_key().map_or("", |key| merged.ledger.keys.name(key)).into(),
-            signed_at_hours: rounded(signed),
+            line: merged.script.revocations[&fact],
+            key: merged.script.ledger[fact]
+                .revoked_key()
+                .map_or("", |key| merged.script.ledger.keys.name(key))
+                .into(),
+            signed_at_s: rounded(signed),
             reached: run.len() as u64,
             reached_in_ideal: ideal.len() as u64,
-            hours_to_half: [&run, &ideal].map(|times| times.get(fleet / 2).map(|at| rounded(at - signed))),
-            curve: (0..=POINTS).map(point).collect(),
+            seconds_to_half: [&run, &ideal].map(|times| times.get(fleet / 2).map(|at| rounded(at - signed))),
+            curve: (0..=POINTS).map(point).dedup_by(|a, b| a.1 == b.1).collect(),
         }
     }
 
     /// The last step that `device` had begun at a time.
     fn step_at(&self, device: NodeRef, at: WallMs) -> Option<usize> {
         let agenda = &self.agendas[device];
-        let begun =
-            agenda.partition_point(|&step| self.merged.timetable.starts[step] <= at + CLOCKS_DIFFER_MS);
+        let begun = agenda.partition_point(|&step| self.merged.starts[step] <= at + CLOCKS_DIFFER_MS);
         agenda.get(begun.saturating_sub(1)).copied()
     }
 }

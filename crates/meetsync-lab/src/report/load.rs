@@ -5,13 +5,12 @@ use std::collections::BTreeMap;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::merged::{Fate, Merged};
-use super::{Rows, count, rounded};
-use crate::distributed::history::Sample;
-use crate::distributed::{SAMPLE_EVERY, WallMs};
+use super::merged::Merged;
+use super::{Distribution, Rows, count, rounded};
+use crate::history::{SAMPLE_EVERY, Sample};
 use crate::ledger::FactSet;
-use crate::report::Distribution;
 use crate::script::Action;
+use crate::timetable::WallMs;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Load {
@@ -25,14 +24,15 @@ pub struct Load {
     pub device_mib: f64,
     pub largest_device_mib: f64,
     pub machine_busy_percent: Distribution,
-    pub largest_history_bytes: usize,
+    /// How long after its step was due a link came up.
+    pub late_ms: Distribution,
     pub over_time: Vec<Moment>,
 }
 
 /// Means over the machines that were up.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Moment {
-    pub hours: f64,
+    pub schedule_s: f64,
     pub devices_running: u64,
     /// The facts that exist and that a device lacks, floods aside.
     pub backlog: f64,
@@ -43,12 +43,9 @@ pub struct Moment {
 
 impl Load {
     pub fn of(merged: &Merged) -> Self {
-        let histories = || merged.histories.iter().flatten();
-        let samples = || histories().flat_map(|history| &history.samples);
-        let held = merged
-            .meetings()
-            .filter_map(|(.., fate)| if let Fate::Held(held) = fate { Some(held) } else { None });
-        let held = held.collect_vec();
+        let samples = || merged.machines.iter().flat_map(|machine| &machine.samples);
+        let held =
+            merged.meetings().map(|(_, meeting)| meeting).filter(|meeting| meeting.was_held()).collect_vec();
         let per_meeting = |total: u64| rounded(total as f64 / held.len().max(1) as f64);
         let over_time = over_time(merged);
         Self {
@@ -63,14 +60,12 @@ impl Load {
             largest_device_mib: rounded(
                 samples().map(|sample| sample.largest_device_kib).max().unwrap_or(0) as f64 / 1024.0,
             ),
+            late_ms: Distribution::of(merged.meetings().filter_map(|(step, meeting)| {
+                Some(Some(rounded(meeting.up_ms? - f64::from(merged.starts[step]))))
+            })),
             machine_busy_percent: Distribution::of(
                 samples().map(|sample| Some(sample.machine_busy_percent.into())),
             ),
-            largest_history_bytes: histories()
-                .flat_map(postcard::to_stdvec)
-                .map(|bytes| bytes.len())
-                .max()
-                .unwrap_or(0),
             over_time,
         }
     }
@@ -97,7 +92,7 @@ impl Load {
                 format!("{device_mib:.1} MiB on average at the end, {largest_device_mib:.1} at most"),
             ),
             ("a machine's processor, over 5 s", format!("p50 {p50}%, p99 {p99}%, max {max}% busy")),
-            ("largest history of a machine", format!("{} bytes", count(self.largest_history_bytes as u64))),
+            ("link-up late by, in ms", self.late_ms.describe(0).unwrap_or_default()),
         ];
         rows.into_iter().map(|(label, value)| (label.into(), value)).collect()
     }
@@ -105,15 +100,15 @@ impl Load {
 
 fn over_time(merged: &Merged) -> Vec<Moment> {
     let period = SAMPLE_EVERY.as_millis() as WallMs;
-    let shares = (0..merged.script.nodes.len()).counts_by(|device| merged.timetable.machine_of(device));
+    let shares = (0..merged.script.nodes.len()).counts_by(|device| merged.machine_of(device));
     // One look at each machine in each period.
     let mut periods = BTreeMap::<WallMs, BTreeMap<usize, Sample>>::new();
-    for history in merged.histories.iter().flatten() {
-        for sample in &history.samples {
-            periods.entry(sample.at / period).or_default().insert(history.machine, *sample);
+    for (machine, life) in merged.machines.iter().enumerate() {
+        for sample in &life.samples {
+            periods.entry(sample.at / period).or_default().insert(machine, *sample);
         }
     }
-    let mut steps = merged.script.steps.iter().zip(&merged.timetable.starts).peekable();
+    let mut steps = merged.script.steps.iter().zip(&merged.starts).peekable();
     let mut made = FactSet::new();
     let moment = |(number, looks): (WallMs, BTreeMap<usize, Sample>)| {
         while let Some((step, _)) = steps
@@ -128,7 +123,7 @@ fn over_time(merged: &Merged) -> Vec<Moment> {
             looks.keys().map(|machine| shares.get(machine).unwrap_or(&0)).sum::<usize>().max(1) as f64;
         let running = sum(|sample| sample.running.into());
         Moment {
-            hours: rounded(merged.timetable.schedule_s(number * period) / 3600.0),
+            schedule_s: rounded(merged.schedule_s(number * period)),
             devices_running: running as u64,
             backlog: rounded((made.len() as f64 - sum(|sample| sample.facts) / devices).max(0.0)),
             flood_facts: rounded(sum(|sample| sample.flood_facts) / devices),

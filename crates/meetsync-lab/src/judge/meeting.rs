@@ -1,51 +1,77 @@
 //! Judging a meeting by what its two sides held before and after.
 
-mod promises;
-
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use meetsync::fact::Role;
+use serde::{Deserialize, Serialize};
 
-use super::agreement::{Footing, Testimony};
-use super::call::Call;
-use super::node::Disk;
+use super::agreement::{CatchUp, WitnessMeeting};
 use crate::history::{MeetingRecord, ms};
 use crate::ledger::{FactSet, KeyRef, Ledger, Standing};
-use crate::link::{Shape, Traffic};
+use crate::link::{Call, Traffic};
 use crate::scenario::Outcome;
-use crate::script::Script;
+use crate::script::{Meeting, Script};
 
 /// What was seen of one side.
+#[derive(Serialize, Deserialize)]
 pub struct Side {
-    key: KeyRef,
-    footing: Footing,
-    before: FactSet,
+    pub(super) key: KeyRef,
+    catch_up: CatchUp,
+    pub(super) before: FactSet,
     /// Handed to it earlier, and waiting for their `via`.
     pending: FactSet,
-    pub after: FactSet,
-    /// What was new to it, and when the lab heard so.
-    pub arrivals: Vec<(Instant, FactSet)>,
+    pub(super) after: FactSet,
+    #[serde(skip, default = "Instant::now")]
+    began: Instant,
+    /// What was new to it, and how long after `began` the lab heard so.
+    arrivals: Vec<(Duration, FactSet)>,
     /// Revocations that its feed showed, but that it did not act on.
     pub not_in_force: FactSet,
-    /// Whether nothing but this meeting brought it facts meanwhile.
+    /// Whether nothing but this meeting could bring it facts meanwhile.
     pub was_alone: bool,
     /// Whether its feed could be read to the end. If not, it may hold more than `after`.
     pub was_read: bool,
 }
 
 impl Side {
-    pub fn new(key: KeyRef, disk: &Disk) -> Self {
+    pub fn new(key: KeyRef, catch_up: CatchUp, before: FactSet, pending: FactSet) -> Self {
         Self {
             key,
-            footing: disk.footing,
-            before: disk.held.clone(),
-            pending: disk.owed.clone(),
-            after: FactSet::new(),
+            catch_up,
+            after: before.clone(),
+            before,
+            pending,
+            began: Instant::now(),
             arrivals: Vec::new(),
             not_in_force: FactSet::new(),
             was_alone: true,
             was_read: false,
         }
+    }
+
+    /// The lab heard `at` that time that it holds `facts`.
+    pub fn gain(&mut self, at: Instant, facts: FactSet) {
+        let new = facts - &self.after;
+        if !new.is_empty() {
+            self.after |= &new;
+            self.arrivals.push((at.saturating_duration_since(self.began), new));
+        }
+    }
+
+    /// For sending to another machine.
+    pub fn compacted(mut self) -> Self {
+        self.before.optimize();
+        self.after.optimize();
+        self
+    }
+
+    /// For one that came from another machine, whose clock is not this one's.
+    pub fn beginning_at(self, began: Instant) -> Self {
+        Self { began, ..self }
+    }
+
+    fn arrivals(&self) -> impl Iterator<Item = (Instant, &FactSet)> {
+        self.arrivals.iter().map(|(after, new)| (self.began + *after, new))
     }
 
     /// What it could pass on at link-up. A notice's revocation can go without it.
@@ -54,56 +80,50 @@ impl Side {
     }
 
     /// The facts of this side that `taker` can have got from nowhere else, if it was alone.
-    fn brought_to(&self, taker: &Self, ledger: &Ledger) -> FactSet {
+    pub(super) fn brought_to(&self, taker: &Self, ledger: &Ledger) -> FactSet {
         (&taker.after - &taker.before - &taker.pending) & self.offered(ledger)
     }
 }
 
 pub struct Observation<'a> {
-    script: &'a Script,
-    sides: [Side; 2],
-    call: Call,
+    pub(super) script: &'a Script,
+    pub(super) sides: [Side; 2],
+    pub(super) call: Call,
     /// All that counts as part of a flood which has reached either side.
     flooded: FactSet,
     /// The accepted facts that a side still lacks at the end.
-    missing: FactSet,
+    pub(super) missing: FactSet,
 }
 
 impl<'a> Observation<'a> {
-    pub fn new(script: &'a Script, sides: [Side; 2], call: Call) -> Self {
-        let missing = script.difference(&sides[0].after, &sides[1].after);
+    /// If a side was in other meetings too, or was handed facts meanwhile, this one answers only for what the two
+    /// held when it began.
+    pub fn new(script: &'a Script, mut sides: [Side; 2], call: Call) -> Self {
+        let is_overlapped = !sides.iter().all(|side| side.was_alone);
+        let owed = is_overlapped.then(|| sides[0].offered(&script.ledger) | sides[1].offered(&script.ledger));
+        if let Some(owed) = &owed {
+            // Wherever it came from, a revocation that arrives midway cuts off what lies below its key.
+            let heeded = owed | &script.revoke_events;
+            for side in &mut sides {
+                side.after &= &heeded;
+                side.arrivals.iter_mut().for_each(|(_, new)| *new &= &heeded);
+            }
+        }
+        let mut missing = script.difference(&sides[0].after, &sides[1].after);
+        owed.inspect(|owed| missing &= owed);
         let flooded = (script.flooders.iter())
             .filter(|flooder| sides.iter().any(|side| flooder.has_reached(&side.after)))
             .fold(FactSet::new(), |flooded, flooder| flooded | &flooder.subtree);
         Self { script, sides, call, flooded, missing }
     }
 
-    /// For sides that are in other meetings too, or are handed facts meanwhile: this meeting answers only for
-    /// what they held when it began.
-    pub fn among_others(script: &'a Script, mut sides: [Side; 2], call: Call) -> Self {
-        let owed = sides[0].offered(&script.ledger) | sides[1].offered(&script.ledger);
-        // Wherever it came from, a revocation that arrives midway cuts off what lies below its key.
-        let heeded = &owed | &script.revoke_events;
-        for side in &mut sides {
-            side.after &= &heeded;
-            side.arrivals.iter_mut().for_each(|(_, new)| *new &= &heeded);
-            side.arrivals.retain(|(_, new)| !new.is_empty());
-        }
-        let mut observation = Self::new(script, sides, call);
-        observation.missing &= owed;
-        observation
-    }
-
-    pub fn record(&self, link: Shape) -> MeetingRecord {
+    pub fn record(&self, meeting: &Meeting) -> MeetingRecord {
         let ([a, b], script) = (&self.sides, self.script);
         let differing = script.difference(&a.before, &b.before) - &self.flooded;
         let crossed = (&a.after - &a.before) | (&b.after - &b.before);
         let carried: Vec<_> = self.carried(a, b).chain(self.carried(b, a)).collect();
         let traffic = self.traffic();
         MeetingRecord {
-            a: self.name(a).into(),
-            b: self.name(b).into(),
-            link,
             outcome: self.outcome(),
             claimed: self.call.claim.as_ref().map(|claim| {
                 let outcome = format!("{:?}", claim.outcome).to_lowercase();
@@ -118,6 +138,10 @@ impl<'a> Observation<'a> {
             revoked_ms: (carried.into_iter().collect::<Option<Vec<_>>>())
                 .and_then(|times| self.since_link_up(times.into_iter().max()?)),
             synced_ms: self.synced_ms(&differing),
+            flooded: !self.flooded.is_empty(),
+            overlapped: !(a.was_alone && b.was_alone),
+            interrupted: !(a.was_read && b.was_read),
+            ..MeetingRecord::lost(script, meeting)
         }
     }
 
@@ -157,11 +181,17 @@ impl<'a> Observation<'a> {
     }
 
     /// What a side may have agreed on with its peer. `None` if that cannot have been a witness.
-    pub fn testimony(&self, side: usize) -> Option<Testimony> {
+    pub fn witnessed(&self, side: usize) -> Option<WitnessMeeting> {
         let (side, peer) = (&self.sides[side], &self.sides[1 - side]);
-        let is_witness = peer.footing == Footing::Confirmed && self.may_admit(side, peer);
-        (is_witness && !self.traffic().bytes.contains(&0))
-            .then(|| Testimony::new(self.script, peer.key, &peer.before, &side.after))
+        let is_witness = peer.catch_up == CatchUp::Confirmed && self.may_admit(side, peer);
+        (is_witness && !self.traffic().bytes.contains(&0)).then(|| {
+            let mut lacking = self.script.lacking(&side.after, &peer.before);
+            if !peer.was_alone {
+                // The witness stops offering what another meeting cuts off.
+                lacking = self.script.live_among(lacking, &peer.after);
+            }
+            WitnessMeeting::new(peer.key, lacking)
+        })
     }
 
     /// For each key that `taker` trusted and `giver` held revoked: when that came into force, if it did.
@@ -171,7 +201,7 @@ impl<'a> Observation<'a> {
             let is_in = |new: &FactSet| {
                 ledger.revocations(key).any(|fact| new.contains(fact) && !taker.not_in_force.contains(fact))
             };
-            taker.arrivals.iter().find(|(_, new)| is_in(new)).map(|(at, _)| *at)
+            taker.arrivals().find(|(_, new)| is_in(new)).map(|(at, _)| at)
         };
         // A revocation may stay behind if its key is cut off. Then that is what must be in force.
         let cutting_off = move |key| {
@@ -192,24 +222,28 @@ impl<'a> Observation<'a> {
         let revoked = differing.iter().filter_map(|fact| self.script.ledger[fact].revoked_key());
         let awaited =
             differing | revoked.flat_map(|key| self.script.ledger.revocations(key)).collect::<FactSet>();
-        let arrivals = self.sides.iter().flat_map(|side| &side.arrivals);
-        let last = arrivals.filter(|(_, new)| !new.is_disjoint(&awaited)).map(|(at, _)| *at).max();
+        let arrivals = self.sides.iter().flat_map(Side::arrivals);
+        let last = arrivals.filter(|(_, new)| !new.is_disjoint(&awaited)).map(|(at, _)| at).max();
         self.since_link_up(last.unwrap_or(up))
     }
 
     /// How `side` must treat its peer at the end.
-    fn standing(&self, side: &Side, peer: &Side) -> Standing {
+    pub(super) fn standing(&self, side: &Side, peer: &Side) -> Standing {
         self.script.verdicts(&side.after).standing(peer.key)
     }
 
     /// Whether `side` trusted its peer as an admin or a device at some time in the meeting.
-    fn may_admit(&self, side: &Side, peer: &Side) -> bool {
+    pub(super) fn may_admit(&self, side: &Side, peer: &Side) -> bool {
         !self.script.verdicts(&side.before).is_revoked(peer.key)
             && self.roles_at_some_time(side, peer.key).any(|role| role != Role::Subkey)
     }
 
     /// What the enrollments of `key` give, if `side` held them by the end and had not cut them off at link-up.
-    fn roles_at_some_time<'b>(&'b self, side: &'b Side, key: KeyRef) -> impl Iterator<Item = Role> {
+    pub(super) fn roles_at_some_time<'b>(
+        &'b self,
+        side: &'b Side,
+        key: KeyRef,
+    ) -> impl Iterator<Item = Role> {
         let at_first = self.script.verdicts(&side.before);
         let held = self.script.verdicts(&side.after).roles(key);
         held.filter(move |&(fact, _)| at_first.is_live(fact)).map(|(_, role)| role)
@@ -219,7 +253,7 @@ impl<'a> Observation<'a> {
         self.missing.is_subset(&self.flooded)
     }
 
-    fn name(&self, side: &Side) -> &str {
+    pub(super) fn name(&self, side: &Side) -> &str {
         self.script.ledger.keys.name(side.key)
     }
 

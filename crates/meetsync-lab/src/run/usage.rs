@@ -1,12 +1,60 @@
-//! Processor time and memory, from Linux's `/proc`. Elsewhere they read as 0.
+//! Samples of the machine while it plays. Processor time and memory come from Linux's `/proc`, and are 0 elsewhere.
 
 use std::collections::HashMap;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread::{self, sleep};
+use std::time::Instant;
 
-use super::history::Sample;
+use anyhow::Result;
+
+use super::machine::Machine;
+use crate::history::{MachineEvent, SAMPLE_EVERY, Sample};
 use system::{cpu_ms, machine_ticks, own_kib};
 
+impl Machine<'_> {
+    /// Samples from the run's start until `play` returns. The samples also show until when a machine was up.
+    pub fn while_sampling(&self, play: impl FnOnce() -> Result<()>) -> Result<()> {
+        let (is_playing, has_ended) = mpsc::channel::<()>();
+        thread::scope(|scope| {
+            let sampler = scope.spawn(move || {
+                let (mut meter, mut next) = (Meter::default(), self.start.max(Instant::now()));
+                sleep(next.saturating_duration_since(Instant::now()));
+                meter.read(self.pids());
+                loop {
+                    next += SAMPLE_EVERY;
+                    let woken = has_ended.recv_timeout(next.saturating_duration_since(Instant::now()));
+                    self.sample(&mut meter)?;
+                    if woken != Err(RecvTimeoutError::Timeout) {
+                        return Ok(());
+                    }
+                }
+            });
+            let played = play();
+            drop(is_playing);
+            played.and(crate::join(sampler))
+        })
+    }
+
+    fn sample(&self, meter: &mut Meter) -> Result<()> {
+        let mut sample = Sample { at: self.ms_at(Instant::now()) as _, ..meter.read(self.pids()) };
+        for (facts, junk) in self.nodes.values().map(|node| *node.counts.lock()) {
+            sample.facts += facts - junk;
+            sample.flood_facts += junk;
+        }
+        if self.is_by_clock {
+            // A node that dies between its meetings is then on record even if its machine never comes back.
+            self.write_notes(self.nodes.keys().copied(), None, Vec::new())?;
+        }
+        self.events.add(&MachineEvent::Sample(sample))
+    }
+
+    fn pids(&self) -> impl Iterator<Item = u32> {
+        self.nodes.values().filter_map(|node| node.daemon.pid())
+    }
+}
+
 #[derive(Default)]
-pub struct Meter {
+struct Meter {
     cpu_ms: HashMap<u32, u64>,
     /// The machine's idle and total ticks.
     ticks: (u64, u64),
@@ -14,7 +62,7 @@ pub struct Meter {
 
 impl Meter {
     /// What these processes, the lab and the machine have used since the last reading.
-    pub fn read(&mut self, pids: impl Iterator<Item = u32>) -> Sample {
+    fn read(&mut self, pids: impl Iterator<Item = u32>) -> Sample {
         let mut sample = Sample { lab_cpu_ms: self.cpu_ms_since(std::process::id()), ..Sample::default() };
         for pid in pids {
             let kib = own_kib(pid).unwrap_or(0);

@@ -41,7 +41,8 @@ impl Judge {
     fn new() -> Self {
         let cache = TempDir::new().unwrap();
         let scenario = Scenario::parse(SCENARIO).unwrap();
-        let script = Script::prepare(&scenario, 1.0, &Cache::at(cache.path()).unwrap()).unwrap();
+        let mut script = Script::outline(&scenario, 1.0).unwrap();
+        script.sign(&Cache::at(cache.path()).unwrap(), None).unwrap();
         Self { script, _cache: cache }
     }
 

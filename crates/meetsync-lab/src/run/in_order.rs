@@ -1,41 +1,42 @@
-//! When each step starts.
+//! Starting each step once the earlier ones have ended, as `docs/scenarios.md` says. No two share a node.
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, HashMap};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::mpsc;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
 
-use crate::script::Step;
+use super::machine::Machine;
 
-/// Plays each step on a thread of its own as soon as it may start, and passes its result to `done`.
-pub fn play<T: Send>(
-    steps: &[Step],
-    began: Instant,
-    play: &(dyn Fn(&Step) -> Result<T> + Sync),
-    done: &mut dyn FnMut(T) -> Result<()>,
-) -> Result<()> {
-    let mut schedule = Schedule::new(steps.iter().map(|step| (step.at, step.nodes())));
-    let (ended, endings) = mpsc::channel();
-    thread::scope(|scope| {
-        while !schedule.is_over() {
-            while let Some(index) = schedule.start(began.elapsed()) {
-                let ended = ended.clone();
-                scope.spawn(move || {
-                    ended.send((index, catch_unwind(AssertUnwindSafe(|| play(&steps[index]))))).ok()
-                });
-            }
-            let wait = schedule.next_start().map_or(Duration::MAX, |at| at.saturating_sub(began.elapsed()));
-            if let Ok((index, result)) = endings.recv_timeout(wait) {
-                schedule.end(index);
-                done(result.unwrap_or_else(|panic| resume_unwind(panic))?)?;
-            }
-        }
-        Ok(())
-    })
+impl Machine<'_> {
+    /// Plays each step on a thread of its own as soon as it may start.
+    pub fn play_in_order(&self) -> Result<()> {
+        self.announce()?;
+        let steps = &self.script.steps;
+        let mut schedule = Schedule::new(steps.iter().map(|step| (step.at, step.nodes())));
+        let (ended, endings) = mpsc::channel();
+        self.while_sampling(|| {
+            thread::scope(|scope| {
+                while !schedule.is_over() {
+                    while let Some(index) = schedule.start(self.start.elapsed()) {
+                        let (ended, play) = (ended.clone(), move || self.play(&steps[index], None));
+                        scope.spawn(move || ended.send((index, catch_unwind(AssertUnwindSafe(play)))).ok());
+                    }
+                    let wait = schedule
+                        .next_start()
+                        .map_or(Duration::MAX, |at| at.saturating_sub(self.start.elapsed()));
+                    if let Ok((index, result)) = endings.recv_timeout(wait) {
+                        schedule.end(index);
+                        result.unwrap_or_else(|panic| resume_unwind(panic))?;
+                    }
+                }
+                Ok(())
+            })
+        })
+    }
 }
 
 /// A step with a time waits for that, and for the earlier steps of its nodes. One without waits for all before it.

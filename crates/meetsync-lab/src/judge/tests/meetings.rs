@@ -5,20 +5,20 @@ use std::time::{Duration, Instant};
 use meetsync::meeting::{Outcome as Claim, Report};
 
 use super::Judge;
-use crate::link::{Shape, Traffic};
-use crate::run::call::Call;
-use crate::run::node::Disk;
-use crate::run::outcome::{Observation, Side};
+use crate::history::MeetingRecord;
+use crate::judge::{CatchUp, Observation, Side};
+use crate::ledger::FactSet;
+use crate::link::{Call, Shape, Traffic};
 use crate::scenario::Outcome;
+use crate::script::Meeting;
 
 impl Judge {
     /// A side that held the world and `before`, and gained each of `gained` a second after the one before.
     fn side(&self, node: usize, before: &[&str], gained: &[&str], up: Instant) -> Side {
-        let disk = Disk { held: self.world_and(before), ..Disk::of_world(&self.script, 0) };
-        let mut side = Side::new(self.device(node), &disk);
-        side.arrivals =
-            (1..).zip(gained).map(|(n, name)| (up + Duration::from_secs(n), self.facts(&[name]))).collect();
-        (side.after, side.was_read) = (disk.held | self.facts(gained), true);
+        let side = Side::new(self.device(node), CatchUp::Confirmed, self.world_and(before), FactSet::new());
+        let mut side = side.beginning_at(up);
+        (1..).zip(gained).for_each(|(n, name)| side.gain(up + Duration::from_secs(n), self.facts(&[name])));
+        side.was_read = true;
         side
     }
 
@@ -41,14 +41,23 @@ impl Judge {
         let listener = self.side(1, &[common, left_behind].concat(), midway[1], up);
         let mut sides = [self.side(0, common, midway[0], up), listener];
         sides.iter_mut().for_each(|side| side.was_alone = false);
-        let observation = Observation::among_others(&self.script, sides, call(up, Claim::Complete));
-        (observation.record(Shape::default()).outcome, observation.broken_promises().is_empty())
+        let observation = Observation::new(&self.script, sides, call(up, Claim::Complete));
+        (record(&observation).outcome, observation.broken_promises().is_empty())
     }
 }
 
 fn call(up: Instant, outcome: Claim) -> Call {
     let link = Some((up, Traffic { bytes: [1, 1], ..Traffic::default() }));
     Call { link, claim: Some(Report { outcome, ..Report::default() }) }
+}
+
+fn record(observation: &Observation) -> MeetingRecord {
+    observation.record(&Meeting {
+        sides: [0, 1],
+        limit: Duration::ZERO,
+        link: Shape::default(),
+        expect: Vec::new(),
+    })
 }
 
 const NOTHING: [&[&str]; 2] = [&[], &[]];
@@ -162,7 +171,7 @@ fn only_revocations_pass_between_a_device_and_a_cut_off_peer() {
     let meet = |given: &[&str], taken: &[&str]| {
         let sides = [judge.side(0, &[&[fallen], given].concat(), taken, up), judge.side(9, taken, given, up)];
         let observation = Observation::new(&judge.script, sides, call(up, Claim::Refused));
-        assert_eq!(observation.record(Shape::default()).outcome, Outcome::Refused);
+        assert_eq!(record(&observation).outcome, Outcome::Refused);
         observation.broken_promises().len()
     };
     assert_eq!(meet(&[fallen], &["d13 revoked"]), 0);
@@ -178,7 +187,7 @@ fn only_revocations_pass_between_a_device_and_a_cut_off_peer() {
 fn carried_counts_keys_and_waits_for_the_last_to_lose_its_trust() {
     let judge = Judge::new();
     let times = |held: &[&str], crossed: &[&str]| {
-        let record = judge.watch([&[], held], crossed, Claim::Cut).record(Shape::default());
+        let record = record(&judge.watch([&[], held], crossed, Claim::Cut));
         (record.carried, record.revoked_ms, record.synced_ms)
     };
     let held = ["flooder revoked", "d5 revoked", "d13 revoked", "version 1"];

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use super::Judge;
-use crate::run::agreement::{Backing, Footing, Holder, Subject, Testimony, Unbacked};
+use crate::judge::agreement::{CatchUp, Evidence, NodeView, Subject, Unjustified, WitnessMeeting};
 
 const PERIOD: Duration = Duration::from_secs(3600);
 
@@ -23,29 +23,29 @@ impl Judge {
 }
 
 impl Case<'_> {
-    fn check(&self, subject: Subject) -> Result<(), Unbacked> {
+    fn check(&self, subject: Subject) -> Result<(), Unjustified> {
         let (judge, held) = (self.judge, &self.judge.world_and(self.held));
-        let device = Holder { script: &judge.script, key: judge.device(1), held };
+        let device = NodeView { script: &judge.script, key: judge.device(1), held };
         let meet = |&(witness, left): &(usize, &[&str])| {
-            Testimony::new(&judge.script, judge.device(witness), &judge.world_and(left), held)
+            WitnessMeeting::new(judge.device(witness), judge.script.lacking(held, &judge.world_and(left)))
         };
-        let testimonies = &self.met.iter().map(meet).collect::<Vec<_>>();
-        let start = if self.is_wiped { Footing::Behind } else { Footing::Confirmed };
-        let footing = testimonies.iter().fold(start, |footing, met| footing.after(met, device));
-        Backing { device, footing, testimonies, period: PERIOD, asked: Instant::now() + self.later }
+        let witnessed = &self.met.iter().map(meet).collect::<Vec<_>>();
+        let start = if self.is_wiped { CatchUp::Behind } else { CatchUp::Confirmed };
+        let catch_up = witnessed.iter().fold(start, |catch_up, met| catch_up.after(met, device));
+        Evidence { device, catch_up, witnessed, period: PERIOD, asked: Instant::now() + self.later }
             .check(subject)
     }
 
-    fn trusted(&self, device: usize) -> Result<(), Unbacked> {
+    fn trusted(&self, device: usize) -> Result<(), Unjustified> {
         self.check(Subject::Key { key: self.judge.device(device), team: None })
     }
 
-    fn allowed(&self, device: usize) -> Result<(), Unbacked> {
+    fn allowed(&self, device: usize) -> Result<(), Unjustified> {
         let team = Some(self.judge.script.world.teams[3].scope);
         self.check(Subject::Key { key: self.judge.device(device), team })
     }
 
-    fn roster(&self) -> Result<(), Unbacked> {
+    fn roster(&self) -> Result<(), Unjustified> {
         self.check(Subject::Roster(self.judge.script.world.teams[3].scope))
     }
 }
@@ -53,10 +53,10 @@ impl Case<'_> {
 #[test]
 fn every_answer_needs_a_witness_within_the_period() {
     let (judge, revoked) = (Judge::new(), ["d13 revoked"]);
-    assert_eq!(judge.case(&revoked, &[]).trusted(13), Err(Unbacked::NoWitness));
+    assert_eq!(judge.case(&revoked, &[]).trusted(13), Err(Unjustified::NoWitness));
     let case = judge.case(&revoked, &[(2, &[])]);
     assert_eq!(case.trusted(13), Ok(()));
-    assert_eq!(Case { later: 2 * PERIOD, ..case }.trusted(13), Err(Unbacked::NoWitness));
+    assert_eq!(Case { later: 2 * PERIOD, ..case }.trusted(13), Err(Unjustified::NoWitness));
 }
 
 #[test]
@@ -64,10 +64,10 @@ fn a_yes_needs_every_slot_down_the_chain_and_no_other() {
     let judge = Judge::new();
     let case = judge.case(&[], &[(2, &["thief revoked", "d13 revoked", "flood"])]);
     for device in [8, 9, 13] {
-        assert_eq!(case.trusted(device), Err(Unbacked::Chain));
+        assert_eq!(case.trusted(device), Err(Unjustified::Chain));
     }
     assert_eq!((case.trusted(14), case.trusted(5)), (Ok(()), Ok(())));
-    assert_eq!((case.allowed(13), case.allowed(14)), (Err(Unbacked::Chain), Ok(())));
+    assert_eq!((case.allowed(13), case.allowed(14)), (Err(Unjustified::Chain), Ok(())));
 }
 
 #[test]
@@ -76,7 +76,7 @@ fn a_team_needs_its_admins_and_its_rosters_from_the_one_in_force_up() {
     for left in ["version 2", "standby admin"] {
         let met = [(2, &[left][..])];
         let case = judge.case(&["version 1"], &met);
-        assert_eq!([case.roster(), case.allowed(14), case.allowed(2)], [const { Err(Unbacked::Team) }; 3]);
+        assert_eq!([case.roster(), case.allowed(14), case.allowed(2)], [const { Err(Unjustified::Team) }; 3]);
         assert_eq!(case.trusted(14), Ok(()));
     }
     assert_eq!(judge.case(&["version 2"], &[(2, &["version 1", "subkey"])]).allowed(14), Ok(()));
@@ -86,7 +86,7 @@ fn a_team_needs_its_admins_and_its_rosters_from_the_one_in_force_up() {
 fn an_older_agreement_stands_until_its_witness_is_revoked() {
     let (judge, met) = (Judge::new(), [(9, &[][..]), (2, &["d13 revoked"][..])]);
     assert_eq!(judge.case(&[], &met).trusted(13), Ok(()));
-    assert_eq!(judge.case(&["thief revoked"], &met).trusted(13), Err(Unbacked::Chain));
+    assert_eq!(judge.case(&["thief revoked"], &met).trusted(13), Err(Unjustified::Chain));
     assert_eq!(judge.case(&["thief revoked"], &met[..1]).trusted(9), Ok(()), "a no needs no more");
 }
 
@@ -95,7 +95,7 @@ fn a_no_for_an_unknown_key_needs_a_complete_meeting() {
     let mut judge = Judge::new();
     let subject = Subject::Key { key: judge.script.ledger.keys.named("spare"), team: None };
     assert_eq!(judge.case(&[], &[(2, &[])]).check(subject), Ok(()));
-    assert_eq!(judge.case(&[], &[(2, &["flood"])]).check(subject), Err(Unbacked::NoCompleteMeeting));
+    assert_eq!(judge.case(&[], &[(2, &["flood"])]).check(subject), Err(Unjustified::NoCompleteMeeting));
     let revoked = ["spare revoked from above"];
     assert_eq!(judge.case(&revoked, &[(2, &["flood"])]).check(subject), Ok(()), "it is no longer unknown");
 }
@@ -105,9 +105,9 @@ fn a_wiped_device_must_catch_up_and_be_confirmed() {
     let judge = Judge::new();
     let trusted =
         |met: &[(usize, &[&str])], key| Case { is_wiped: true, ..judge.case(&[], met) }.trusted(key);
-    assert_eq!(trusted(&[(9, &["subkey"])], 2), Err(Unbacked::NotCaughtUp));
+    assert_eq!(trusted(&[(9, &["subkey"])], 2), Err(Unjustified::NotCaughtUp));
     assert_eq!(trusted(&[(9, &[])], 2), Ok(()));
-    assert_eq!(trusted(&[(9, &[]), (10, &[])], 11), Err(Unbacked::Unconfirmed));
+    assert_eq!(trusted(&[(9, &[]), (10, &[])], 11), Err(Unjustified::Unconfirmed));
     assert_eq!(trusted(&[(9, &[]), (13, &[])], 11), Ok(()));
     assert_eq!(trusted(&[(9, &[]), (0, &[])], 11), Ok(()));
 }

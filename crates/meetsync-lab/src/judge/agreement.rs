@@ -8,29 +8,29 @@ use std::time::{Duration, Instant};
 
 use itertools::Itertools;
 use meetsync::fact::Role;
+use serde::{Deserialize, Serialize};
 
 use crate::ledger::{FactRef, FactSet, KeyRef, Ledger, Revoking, Says, ScopeRef, Standing, Verdicts};
 use crate::script::Script;
 
 /// A meeting with a witness.
-pub struct Testimony {
+pub struct WitnessMeeting {
     witness: KeyRef,
     ended: Instant,
     /// What the witness held at link-up, and the device still lacked at the end.
     pub lacking: FactSet,
 }
 
-impl Testimony {
-    pub fn new(script: &Script, witness: KeyRef, theirs: &FactSet, ours: &FactSet) -> Self {
-        let mut lacking = script.lacking(ours, theirs);
+impl WitnessMeeting {
+    pub fn new(witness: KeyRef, mut lacking: FactSet) -> Self {
         lacking.optimize();
         Self { witness, ended: Instant::now(), lacking }
     }
 }
 
 /// The furthest that a device can have come since it was provisioned or wiped.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Footing {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CatchUp {
     Behind,
     /// Caught up on the word of one witness, whose chain leaves the device's own at `branch`.
     Unconfirmed {
@@ -41,19 +41,18 @@ pub enum Footing {
 
 /// A device, and what it holds now.
 #[derive(Clone, Copy)]
-pub struct Holder<'a> {
+pub struct NodeView<'a> {
     pub script: &'a Script,
     pub key: KeyRef,
     pub held: &'a FactSet,
 }
 
-impl Footing {
-    pub fn after(self, testimony: &Testimony, device: Holder) -> Self {
-        if self == Self::Confirmed || (self == Self::Behind && !device.may_be_all_in_full_subtrees(testimony))
-        {
+impl CatchUp {
+    pub fn after(self, met: &WitnessMeeting, device: NodeView) -> Self {
+        if self == Self::Confirmed || (self == Self::Behind && !device.may_be_all_in_full_subtrees(met)) {
             return self;
         }
-        match (self, device.branch_of(testimony.witness)) {
+        match (self, device.branch_of(met.witness)) {
             (Self::Behind, Some(branch)) => Self::Unconfirmed { branch },
             (Self::Unconfirmed { branch }, Some(other)) if branch == other => self,
             _ => Self::Confirmed,
@@ -61,7 +60,7 @@ impl Footing {
     }
 }
 
-impl<'a> Holder<'a> {
+impl<'a> NodeView<'a> {
     fn verdicts(self) -> Verdicts<'a> {
         self.script.verdicts(self.held)
     }
@@ -76,7 +75,7 @@ impl<'a> Holder<'a> {
     }
 
     /// The lab knows no allowance. It knows that only a flood fills a subtree, and that a root's has no limit.
-    fn may_be_all_in_full_subtrees(self, testimony: &Testimony) -> bool {
+    fn may_be_all_in_full_subtrees(self, met: &WitnessMeeting) -> bool {
         let ledger = &self.script.ledger;
         let flooded = (self.script.flooders.iter())
             .filter(|flooder| flooder.has_reached(self.held))
@@ -84,7 +83,7 @@ impl<'a> Holder<'a> {
             .filter(|key| !key.is_root())
             .unique()
             .collect_vec();
-        testimony.lacking.iter().all(|fact| ledger.filed_under(fact).any(|key| flooded.contains(&key)))
+        met.lacking.iter().all(|fact| ledger.filed_under(fact).any(|key| flooded.contains(&key)))
     }
 }
 
@@ -95,18 +94,18 @@ pub enum Subject {
     Roster(ScopeRef),
 }
 
-/// All that could back a device's answers.
-pub struct Backing<'a> {
-    pub device: Holder<'a>,
-    pub footing: Footing,
+/// All that could justify a device's answers.
+pub struct Evidence<'a> {
+    pub device: NodeView<'a>,
+    pub catch_up: CatchUp,
     /// Those since its start, oldest first.
-    pub testimonies: &'a [Testimony],
+    pub witnessed: &'a [WitnessMeeting],
     pub period: Duration,
     pub asked: Instant,
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Unbacked {
+pub enum Unjustified {
     #[error("it cannot have caught up since it was wiped")]
     NotCaughtUp,
     #[error("it has met no witness since its start and within the period")]
@@ -121,18 +120,21 @@ pub enum Unbacked {
     Unconfirmed,
 }
 
-impl Backing<'_> {
+impl Evidence<'_> {
     /// Whether the device may give the answer that follows from its facts.
-    pub fn check(&self, subject: Subject) -> Result<(), Unbacked> {
-        require(self.footing != Footing::Behind, Unbacked::NotCaughtUp)?;
-        require(self.recent().next().is_some(), Unbacked::NoWitness)?;
+    pub fn check(&self, subject: Subject) -> Result<(), Unjustified> {
+        require(self.catch_up != CatchUp::Behind, Unjustified::NotCaughtUp)?;
+        require(self.recent().next().is_some(), Unjustified::NoWitness)?;
         let verdicts = self.device.verdicts();
         let (key, team) = match subject {
             Subject::Roster(team) => return self.check_team(team),
             Subject::Key { key, team } => (key, team),
         };
         if verdicts.roles(key).next().is_none() && !verdicts.is_revoked(key) {
-            return require(self.standing().any(|met| met.lacking.is_empty()), Unbacked::NoCompleteMeeting);
+            return require(
+                self.standing().any(|met| met.lacking.is_empty()),
+                Unjustified::NoCompleteMeeting,
+            );
         }
         if !verdicts.is_trusted(key) {
             return Ok(());
@@ -146,22 +148,22 @@ impl Backing<'_> {
         checks.find_or_first(Result::is_ok).unwrap_or(Ok(()))
     }
 
-    fn check_chain(&self, key: KeyRef, enrollment: FactRef) -> Result<(), Unbacked> {
+    fn check_chain(&self, key: KeyRef, enrollment: FactRef) -> Result<(), Unjustified> {
         let ledger = self.ledger();
         let keys = [key].into_iter().chain(ledger.chain(enrollment)).collect_vec();
         for (place, &key) in keys.iter().enumerate() {
-            require(self.footing != Footing::Unconfirmed { branch: key }, Unbacked::Unconfirmed)?;
+            require(self.catch_up != CatchUp::Unconfirmed { branch: key }, Unjustified::Unconfirmed)?;
             let sponsor = keys.get(place + 1).copied();
             let live = ledger.enrollments(key).filter(|&fact| self.device.verdicts().is_live(fact));
             let by_sponsor = live.filter(|&fact| Some(ledger[fact].author) == sponsor);
             let revocations = ledger.revocations(key).filter(|&fact| ledger[fact].is_revocation());
             let slot: FactSet = by_sponsor.chain(revocations).collect();
-            require(self.may_have_agreed(|lacking| lacking.is_disjoint(&slot)), Unbacked::Chain)?;
+            require(self.may_have_agreed(|lacking| lacking.is_disjoint(&slot)), Unjustified::Chain)?;
         }
         Ok(())
     }
 
-    fn check_team(&self, team: ScopeRef) -> Result<(), Unbacked> {
+    fn check_team(&self, team: ScopeRef) -> Result<(), Unjustified> {
         let (ledger, verdicts) = (self.ledger(), self.device.verdicts());
         let in_force = verdicts.roster(team).in_force.map_or(0, |(version, _)| version);
         let makes_admin = |enrollment, key| {
@@ -183,7 +185,7 @@ impl Backing<'_> {
             // The revocation in a notice is lacking by itself, if it matters.
             Says::Charter | Says::Notice { .. } => false,
         };
-        require(self.may_have_agreed(|lacking| !lacking.iter().any(bears_on_team)), Unbacked::Team)
+        require(self.may_have_agreed(|lacking| !lacking.iter().any(bears_on_team)), Unjustified::Team)
     }
 
     /// A meeting settles only the ranges on which it agreed, so each may have been settled in another.
@@ -192,12 +194,12 @@ impl Backing<'_> {
     }
 
     /// Newest first.
-    fn recent(&self) -> impl Iterator<Item = &Testimony> {
-        self.testimonies.iter().rev().take_while(|met| self.asked - met.ended <= self.period)
+    fn recent(&self) -> impl Iterator<Item = &WitnessMeeting> {
+        self.witnessed.iter().rev().take_while(|met| self.asked - met.ended <= self.period)
     }
 
     /// The recent ones whose witness is still trusted.
-    fn standing(&self) -> impl Iterator<Item = &Testimony> {
+    fn standing(&self) -> impl Iterator<Item = &WitnessMeeting> {
         self.recent().filter(|met| self.device.verdicts().standing(met.witness) == Standing::Trusted)
     }
 
@@ -206,6 +208,6 @@ impl Backing<'_> {
     }
 }
 
-fn require(condition: bool, otherwise: Unbacked) -> Result<(), Unbacked> {
+fn require(condition: bool, otherwise: Unjustified) -> Result<(), Unjustified> {
     if condition { Ok(()) } else { Err(otherwise) }
 }

@@ -6,7 +6,7 @@ use itertools::Itertools;
 use meetsync::fact::Role;
 use meetsync::meeting::Outcome as Claim;
 
-use super::{Observation, Side};
+use super::meeting::{Observation, Side};
 use crate::ledger::{FactRef, FactSet, Revoking, Says, Standing};
 
 impl Observation<'_> {

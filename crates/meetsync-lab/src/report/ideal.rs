@@ -21,10 +21,13 @@ pub fn ideal(
     let mut owed: Vec<NodeRef> = Vec::new();
     for (number, step) in steps.iter().enumerate() {
         match &step.action {
+            Action::Control(_, Control::Backup) => {}
             Action::Control(device, control) => {
-                running[*device] = honest[*device] && *control != Control::Kill
+                running[*device] = honest[*device] && !matches!(control, Control::Kill | Control::Pause)
             }
-            Action::Give { facts, to } if facts.iter().any(|&(_, fact)| fact == revocation) => {
+            Action::Give { facts, to }
+                if facts.iter().any(|&(_, fact)| fact == revocation) && was_possible(number) =>
+            {
                 owed.extend(to)
             }
             Action::Meet(meeting) => {
@@ -69,7 +72,7 @@ mod tests {
 
     #[test]
     fn only_long_meetings_between_running_honest_devices_pass_it_on() {
-        let (_, script) = Script::outline(&Scenario::parse(SCENARIO).unwrap()).unwrap();
+        let script = Script::outline(&Scenario::parse(SCENARIO).unwrap(), 1.0).unwrap();
         let (revocation, honest) =
             (*script.revocations.keys().next().unwrap(), [true, true, true, true, true, false]);
         assert_eq!(
