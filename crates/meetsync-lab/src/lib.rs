@@ -5,8 +5,8 @@
 //! | module | what it does |
 //! | --- | --- |
 //! | [`link`] | shapes a meeting's link like a radio |
-//! | [`ledger`] | keeps a record of every fact, signs them, and says what the trust rules make of a set of them |
-//! | [`world`] | plans the history that nodes start with, and caches it as a snapshot |
+//! | [`ledger`] | the test kit's record of every fact, which signs them and says what the trust rules make of a set of them |
+//! | [`world`] | caches the history that nodes start with, which the test kit plans, as a snapshot |
 //! | [`scenario`] | reads scenario files |
 //! | [`script`] | turns a scenario into steps, with all its facts signed beforehand |
 //! | [`processes`] | starts, kills, pauses and wipes devices, and leaves none behind |
@@ -26,7 +26,6 @@ pub mod demo;
 pub mod forecast;
 pub mod history;
 pub mod judge;
-pub mod ledger;
 pub mod link;
 pub mod processes;
 pub mod progress;
@@ -37,6 +36,8 @@ pub mod schedule;
 pub mod script;
 pub mod timetable;
 pub mod world;
+
+pub use meetsync_testkit::ledger;
 
 /// A thread's result, or its panic.
 fn join<T>(thread: std::thread::ScopedJoinHandle<T>) -> T {

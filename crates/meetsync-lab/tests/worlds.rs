@@ -1,9 +1,15 @@
-//! A world is what `docs/scenarios.md` says it is.
+//! A world is what `docs/scenarios.md` says it is, and the ledger judges its facts as the plain model does.
+
+use std::slice::from_ref;
 
 use itertools::Itertools;
-use meetsync::fact::Role;
-use meetsync_lab::ledger::{Says, Verdicts, set_of};
-use meetsync_lab::world::{START, World, WorldSpec};
+use meetsync::fact::{Fact, Role, verify};
+use meetsync_lab::ledger::{CHARTER, FactRef, FactSet, ListRef, Says, Standing, Verdicts, set_of};
+use meetsync_lab::scenario::Scenario;
+use meetsync_lab::script::Script;
+use meetsync_lab::world::{Random, START, World, WorldSpec};
+use meetsync_testkit::Model;
+use rand::{RngExt, SeedableRng};
 
 #[test]
 fn the_full_world_has_the_stated_mix() {
@@ -39,5 +45,57 @@ fn worlds_of_any_size_are_valid_and_always_the_same() {
             bytes
         };
         assert_eq!(sign(), sign());
+    }
+}
+
+/// The shipped scenarios sign every form of fact, valid and not. Each holder has a random part of them.
+#[test]
+fn the_ledger_gives_the_answers_of_the_plain_model() {
+    let random = &mut Random::seed_from_u64(1);
+    for text in [
+        include_str!("../../../scenarios/every-event.jsonl"),
+        include_str!("../../../scenarios/revocation-forms.jsonl"),
+    ] {
+        let mut script = Script::outline(&Scenario::parse(text).unwrap(), 1.0).unwrap();
+        let bytes = script.ledger.sign_batch(script.ledger.end()).unwrap();
+        let (ledger, charter) = (&script.ledger, Fact::decode(&bytes[0]).unwrap());
+        // The model checks no signature.
+        let verified = |bytes: &Vec<u8>| {
+            Fact::decode(bytes).ok().filter(|f| verify(charter.id(), from_ref(f))[0].is_ok())
+        };
+        let facts = bytes.iter().map(verified).collect_vec();
+        for share in [1.0, 0.99, 0.9, 0.9, 0.7, 0.7, 0.5] {
+            let model = Model::of(&charter, facts.iter().flatten().filter(|_| random.random_bool(share)));
+            let held: &FactSet =
+                &model.valid.keys().map(|id| ledger.find(id).unwrap()).chain([CHARTER]).collect();
+            if share == 1.0 {
+                assert_eq!(set_of(0..ledger.end()) - held, *ledger.invalid());
+            }
+            compare(&script, Verdicts { ledger, held }, &model);
+        }
+    }
+}
+
+fn compare(script: &Script, verdicts: Verdicts, model: &Model) {
+    let ledger = verdicts.ledger;
+    let named = |fact: FactRef| match ledger[fact].says {
+        Says::Enrollment(grant) => Some(grant.key).filter(|key| key.is_named()),
+        _ => ledger[fact].revoked_key(),
+    };
+    let keys =
+        (0..ledger.end()).filter_map(named).unique().map(|key| (key, ledger.keys.public(key))).collect_vec();
+    for &(key, public) in &keys {
+        assert_eq!(verdicts.is_revoked(key), model.revoked.contains(&public));
+        assert_eq!(verdicts.is_trusted(key), model.is_trusted(public));
+        assert_eq!(verdicts.standing(key) == Standing::Trusted, model.is_trusted_peer(public));
+    }
+    for team in script.world.teams.iter().map(|team| team.scope) {
+        let (roster, path) = (verdicts.roster(team), ledger[team].parse().unwrap());
+        let members =
+            |list: ListRef| Vec::from_iter(ledger[list].iter().map(|&key| ledger.keys.public(key)).sorted());
+        assert_eq!(roster.in_force.map(|(version, list)| (version, members(list))), model.roster(&path));
+        assert_eq!(roster.conflicts.into_iter().rev().collect_vec(), model.conflicts(&path));
+        let allowed = model.allowed(&path);
+        assert!(keys.iter().all(|(key, public)| verdicts.is_allowed(*key, team) == allowed.contains(public)));
     }
 }

@@ -9,14 +9,26 @@
 //! | [`radio`] | when each packet is on the air, and when it arrives |
 //! | [`link`] | a whole meeting between two devices, at once or over that radio |
 //! | [`network`] | a ready-made network of 24 teams, with devices that hold its facts |
+//!
+//! Those keep every fact's bytes, and the model starts from scratch for each set of facts. The feature `large` adds
+//! two modules for networks of millions of facts, which can afford neither:
+//!
+//! | module | what it is |
+//! | --- | --- |
+//! | `ledger` | facts as small records, signed on demand, with an index that gives the model's answers at once |
+//! | `world` | plans the networks of `docs/scenarios.md`, their everyday facts and their floods |
 
 pub mod clock;
 pub mod disk;
+#[cfg(feature = "large")]
+pub mod ledger;
 pub mod link;
 pub mod member;
 pub mod model;
 pub mod network;
 pub mod radio;
+#[cfg(feature = "large")]
+pub mod world;
 
 pub use clock::VirtualClock;
 pub use disk::FaultyDisk;

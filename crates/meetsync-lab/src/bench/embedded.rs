@@ -12,6 +12,7 @@ use super::Bench;
 use super::ground::{Batch, Ground};
 use crate::ledger::{FactSet, Verdicts, set_of};
 use crate::world::Member;
+use crate::world::credentials;
 
 const COMMIT_FACTS: usize = 16 * 1024;
 
@@ -30,7 +31,7 @@ impl Embedded {
 
     pub fn of(bench: &Bench, ground: &Ground, who: Member) -> Result<Self> {
         let (secret, credentials) =
-            (ground.ledger.keys.secret(who.key), ground.ledger.credentials(who.enrollment)?);
+            (ground.ledger.keys.secret(who.key), credentials(&ground.ledger, who.enrollment)?);
         let temporary = tempfile::tempdir_in(bench.site.folder())?;
         let folder = DeviceFolder::create(
             temporary.path(),

@@ -16,6 +16,7 @@ use crate::ledger::{CHARTER, FactSet, set_of};
 use crate::link::{Shape, Traffic, dial};
 use crate::processes::Daemon;
 use crate::world::Member;
+use crate::world::credentials;
 
 /// For a meeting that is not meant to be cut.
 pub const PATIENCE: Duration = Duration::from_secs(3600);
@@ -47,7 +48,7 @@ impl Phone {
         let daemon = bench.site.daemon(&bench.new_name());
         let config = Config { listen: (Ipv4Addr::LOCALHOST, 0).into(), ..Config::default() };
         let (secret, credentials) =
-            (ground.ledger.keys.secret(who.key), ground.ledger.credentials(who.enrollment)?);
+            (ground.ledger.keys.secret(who.key), credentials(&ground.ledger, who.enrollment)?);
         let snapshot = has_world.then_some(ground.snapshot.as_path());
         DeviceFolder::create(daemon.folder.path(), &secret, &credentials, &config, snapshot)?;
         let client = daemon.client().with_timeout(PATIENCE);

@@ -4,7 +4,6 @@ mod files;
 
 use std::time::Duration;
 
-use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::link::Shape;
@@ -51,17 +50,17 @@ impl Record {
 /// One machine's records, one for each event. What was noticed after an event is added to its record.
 pub fn in_scenario_order(mut records: Vec<Record>) -> Vec<Record> {
     records.sort_by_key(|record| (record.line, matches!(record.seen, Seen::Nothing {})));
-    let join = |mut first: Record, next: Record| {
+    records.dedup_by(|next, first| {
         if first.line != next.line {
-            return Err((first, next));
+            return false;
         }
-        first.learnt.extend(next.learnt);
-        first.flood_bytes.extend(next.flood_bytes);
+        first.learnt.append(&mut next.learnt);
+        first.flood_bytes.append(&mut next.flood_bytes);
         first.answers_checked += next.answers_checked;
-        first.violations.extend(next.violations);
-        Ok(first)
-    };
-    records.into_iter().coalesce(join).collect()
+        first.violations.append(&mut next.violations);
+        true
+    });
+    records
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {

@@ -1,7 +1,7 @@
 //! A radio link between two nodes, made of a loopback TCP proxy that lasts for one meeting.
 
+mod buffers;
 mod call;
-mod radio;
 
 use std::fmt;
 use std::io::{self, ErrorKind, Read, Write};
@@ -12,8 +12,8 @@ use rustix::event::{PollFd, PollFlags, Timespec};
 use serde::{Deserialize, Serialize};
 use socket2::{Domain, Socket, Type};
 
+use buffers::BufferedRadio;
 pub use call::{Call, dial};
-use radio::Radio;
 
 /// How long the nodes get, after a cut, to store what had crossed and to hang up.
 const WIND_DOWN: Duration = Duration::from_secs(10);
@@ -68,7 +68,7 @@ pub struct Connection {
     pub up: Instant,
     /// The dialer's end, then the other's.
     ends: [TcpStream; 2],
-    radio: Radio,
+    radio: BufferedRadio,
 }
 
 /// What a link carried.
@@ -109,7 +109,7 @@ impl Link {
             end.set_nodelay(true)?;
             end.set_nonblocking(true)?;
         }
-        Ok(Connection { up, ends, radio: Radio::new(self.shape, up) })
+        Ok(Connection { up, ends, radio: BufferedRadio::new(self.shape, up) })
     }
 }
 
@@ -201,7 +201,7 @@ impl Connection {
 fn socket(shape: Shape) -> io::Result<Socket> {
     let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
     if shape.kbit.is_some() {
-        let buffer = radio::queue_bytes(shape).max(4096);
+        let buffer = buffers::queue_bytes(shape).max(4096);
         socket.set_recv_buffer_size(buffer)?;
         socket.set_send_buffer_size(buffer)?;
         // Loopback's segments of 64 KB would not fit such a window, and TCP would stall on its timers.

@@ -7,6 +7,7 @@ use super::node::Disk;
 use crate::history::Seen;
 use crate::ledger::CHARTER;
 use crate::script::{Control, NodeRef};
+use crate::world::credentials;
 
 impl Machine<'_> {
     pub fn control(&self, node: NodeRef, control: Control) -> Result<Seen> {
@@ -48,7 +49,7 @@ impl Machine<'_> {
                     ledger.enrollments(node.key).filter(|&f| f <= signed && !ledger.invalid().contains(f));
                 let best = valid
                     .min_by_key(|&fact| (!self.script.verdicts(held).is_live(fact), !held.contains(fact)));
-                node.daemon.wipe(&ledger.credentials(best.unwrap_or(CHARTER))?)?;
+                node.daemon.wipe(&credentials(ledger, best.unwrap_or(CHARTER))?)?;
                 state.disk = Disk::wiped();
                 node.start(state)?;
             }

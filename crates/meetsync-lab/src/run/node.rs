@@ -17,6 +17,7 @@ use crate::judge::{CatchUp, NodeView, WitnessMeeting};
 use crate::ledger::{CHARTER, FactRef, FactSet, KeyRef, set_of};
 use crate::processes::{Daemon, Site};
 use crate::script::{Action, NodeRef, Script};
+use crate::world::credentials;
 
 pub struct Node<'a> {
     pub script: &'a Script,
@@ -118,7 +119,7 @@ impl<'a> Node<'a> {
         let ledger = &self.script.ledger;
         let enrollment = ledger.enrollments(self.key).next().filter(|&fact| fact < self.script.world.end);
         let (secret, credentials) =
-            (ledger.keys.secret(self.key), ledger.credentials(enrollment.unwrap_or(CHARTER))?);
+            (ledger.keys.secret(self.key), credentials(ledger, enrollment.unwrap_or(CHARTER))?);
         DeviceFolder::create(self.daemon.folder.path(), &secret, &credentials, config, Some(snapshot))?;
         Ok(())
     }

@@ -23,6 +23,7 @@ use crate::bench::table::{Table, Target};
 use crate::bench::usage::{cores, on_cores};
 use crate::ledger::Grant;
 use crate::world::FloodShape;
+use crate::world::credentials;
 
 const HONEST_MEETINGS: usize = 20;
 /// An honest meeting that takes longer is a miss, and the last.
@@ -151,7 +152,7 @@ impl Liar {
             lie,
             link_key: LinkKey::new(&*ground.ledger.keys.secret(spare.key), ground.network(), [7; 32])?,
             network: ground.network(),
-            secret: ground.ledger.credentials(spare.enrollment)?.members_secret.context("no secret")?,
+            secret: credentials(&ground.ledger, spare.enrollment)?.members_secret.context("no secret")?,
             flight: lie.flight(&roster, held)?,
         })
     }

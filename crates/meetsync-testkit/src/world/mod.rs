@@ -1,6 +1,5 @@
 //! The history that every node holds at the start of a run.
 
-mod cache;
 mod filler;
 mod flood;
 
@@ -12,7 +11,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::ledger::{CHARTER, Entry, FactRef, Grant, KeyRef, Ledger, ListRef, MAX_FACTS, Says, ScopeRef};
 
-pub use cache::Cache;
 pub use filler::{Filler, revoke};
 pub use flood::{FloodShape, Junk, flood};
 
@@ -20,7 +18,7 @@ pub use flood::{FloodShape, Junk, flood};
 pub type Random = rand_chacha::ChaCha8Rng;
 
 /// Raise it with any change that makes the same [`WorldSpec`] give other facts.
-const GENERATOR_VERSION: u32 = 2;
+pub const GENERATOR_VERSION: u32 = 2;
 
 /// When every world ends and its scenario begins: 2026-01-01.
 pub const START: Date = 1_767_225_600;
@@ -36,7 +34,7 @@ pub struct WorldSpec {
 }
 
 impl WorldSpec {
-    fn label(self) -> String {
+    pub fn label(self) -> String {
         format!("{}x{}x{}x{}", self.regions, self.teams, self.team_size, self.facts)
     }
 
@@ -110,7 +108,7 @@ pub struct Team {
     pub last_version: u64,
 }
 
-/// A world in outline: who signs what, and when. [`Cache`] has it signed and stored.
+/// A world in outline: who signs what, and when. Its facts are signed through the ledger.
 pub struct World {
     pub spec: WorldSpec,
     pub style: Style,

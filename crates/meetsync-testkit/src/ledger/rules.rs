@@ -1,4 +1,5 @@
-//! The trust rules over the ledger. They share no code with the library, whose answers they judge.
+//! The answers of the [`Model`](crate::Model), read from the ledger's indexes without a pass over all facts. A test
+//! of the lab holds the two against each other. They share no code with the library, whose answers they judge.
 
 use std::collections::HashMap;
 

@@ -11,13 +11,14 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use meetsync::fact::FactId;
+use meetsync::fact::{Fact, FactId};
 use meetsync::ingest::Intake;
 use meetsync::platform::Folder;
 use meetsync::{Device, Platform, STORE_FORMAT, Settings};
+use meetsync_cli::Credentials;
+pub use meetsync_testkit::world::*;
 
-use super::{GENERATOR_VERSION, Style, World};
-use crate::ledger::{CHARTER, KeyRef, Ledger, Stamp};
+use crate::ledger::{CHARTER, FactRef, KeyRef, Ledger, Stamp};
 use crate::progress;
 
 const SNAPSHOT: &str = "snapshot";
@@ -70,6 +71,18 @@ impl Cache {
     }
 }
 
+/// The charter, and the chain down to `enrollment`.
+pub fn credentials(ledger: &Ledger, enrollment: FactRef) -> Result<Credentials> {
+    let decode = |fact| Fact::decode(&ledger.sign_again(fact));
+    let mut chain = ledger.path(enrollment).map(decode).collect::<Result<Vec<_>, _>>()?;
+    chain.reverse();
+    Ok(Credentials {
+        charter: decode(CHARTER)?,
+        chain,
+        members_secret: Some(meetsync_testkit::members_secret()),
+    })
+}
+
 fn build(folder: &Path, world: &World, ledger: &mut Ledger) -> Result<()> {
     let unfinished = folder.with_extension("unfinished");
     if unfinished.exists() {
@@ -77,7 +90,7 @@ fn build(folder: &Path, world: &World, ledger: &mut Ledger) -> Result<()> {
     }
     let store = unfinished.join("founder");
     let identity =
-        ledger.credentials(CHARTER)?.identity(Arc::new(ledger.keys.secret(KeyRef::ROOTS[0]).into_owned()));
+        credentials(ledger, CHARTER)?.identity(Arc::new(ledger.keys.secret(KeyRef::ROOTS[0]).into_owned()));
     let founder = Device::found(Platform::system(&store)?, identity, Settings::default())?;
     let is_fed = AtomicBool::new(false);
     thread::scope(|scope| {

@@ -2,13 +2,13 @@
 
 use itertools::Itertools;
 use meetsync::fact::{
-    Author, Body, Charter, Consent, Cosignature, Enrollment, Fact, FactId, FormatError, Guardians, Key,
-    MembersSecret, NetworkId, Notice, PathConsent, Proof, Revocation, Roster, SignError,
+    Author, Body, Charter, Consent, Cosignature, Enrollment, Fact, FactId, Guardians, Key, NetworkId, Notice,
+    PathConsent, Proof, Revocation, Roster, SignError,
 };
-use meetsync_cli::Credentials;
 use rayon::prelude::*;
 
 use super::{CHARTER, Entry, FactRef, Grant, KeyRef, Ledger, ROOT_QUORUM, Revoking, Says, Stamp, proof};
+use crate::members_secret;
 
 /// Keeps all cores busy, and the facts in memory to some tens of megabytes.
 const BATCH: usize = 50_000;
@@ -46,14 +46,6 @@ impl Ledger {
     /// The bytes of a fact that was signed before.
     pub fn sign_again(&self, fact: FactRef) -> Vec<u8> {
         self.sign_with(fact, &|name| self.stamp(name).id).0
-    }
-
-    /// The charter, and the chain down to `enrollment`.
-    pub fn credentials(&self, enrollment: FactRef) -> Result<Credentials, FormatError> {
-        let decode = |fact| Fact::decode(&self.sign_again(fact));
-        let mut chain = self.path(enrollment).map(decode).collect::<Result<Vec<_>, _>>()?;
-        chain.reverse();
-        Ok(Credentials { charter: decode(CHARTER)?, chain, members_secret: Some(members_secret()) })
     }
 
     /// The bytes, and whether they are just as signed.
@@ -142,9 +134,4 @@ impl Ledger {
     fn public(&self, keys: &[KeyRef]) -> Vec<Key> {
         keys.iter().map(|&key| self.keys.public(key)).collect()
     }
-}
-
-/// That of every world. The lab's keys are no secret either.
-fn members_secret() -> MembersSecret {
-    MembersSecret::from_bytes([1; 32])
 }
