@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use meetsync_lab::forecast::{DatagramQuestion, Question, Totals};
 use meetsync_lab::history::MachineHistory;
-use meetsync_lab::report::{Partition, Report};
+use meetsync_lab::report::{self, LinkCosts, Partition, Report};
 use meetsync_lab::run::{Hosts, Options, Part};
 use meetsync_lab::scenario::Scenario;
 use meetsync_lab::schedule::{Story, read_trace};
@@ -160,21 +160,20 @@ pub fn execute(command: FleetCommand) -> Result<ExitCode> {
             Timetable::of(&script, machines, speed.into())?.inspect(|timetable| println!("{timetable}"));
         }
         FleetCommand::Simulate { costs, question, out } => {
-            let forecast = question.answer(&Report::read(&costs)?.link_costs())?;
+            let forecast = question.answer(&link_costs(&costs)?)?;
             serde_json::to_writer(create(&out.with_added_extension("json"))?, &forecast)?;
             create(&out.with_added_extension("svg"))?.write_all(forecast.plot()?.as_bytes())?;
             print!("{}", forecast.summary());
         }
         FleetCommand::Datagrams { costs, question, out } => {
-            let forecast = question.answer(&Report::read(&costs)?.link_costs())?;
+            let forecast = question.answer(&link_costs(&costs)?)?;
             serde_json::to_writer(create(&out.with_added_extension("json"))?, &forecast)?;
             create(&out.with_added_extension("svg"))?.write_all(forecast.plot()?.as_bytes())?;
             print!("{}", forecast.summary());
         }
         FleetCommand::Calibrate { scenario, report, costs } => {
-            let forecast =
-                Totals::forecast(&Scenario::read(&scenario)?, &Report::read(&costs)?.link_costs())?;
-            println!("forecast: {forecast}\nmeasured: {}", Totals::measured(&Report::read(&report)?));
+            let forecast = Totals::forecast(&Scenario::read(&scenario)?, &link_costs(&costs)?)?;
+            println!("forecast: {forecast}\nmeasured: {}", Totals::measured(&report::read(&report)?));
         }
         FleetCommand::Run(RunArgs { scenario, out, speed, machine }) => {
             return play(&Scenario::read(&scenario)?, &machine.options(out, speed.into())?);
@@ -191,6 +190,14 @@ pub fn execute(command: FleetCommand) -> Result<ExitCode> {
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn link_costs(report: &Path) -> Result<Vec<LinkCosts>> {
+    #[derive(serde::Deserialize)]
+    struct Costs {
+        link_costs: Vec<LinkCosts>,
+    }
+    Ok(report::read::<Costs>(report)?.link_costs)
 }
 
 fn play_part(scenario: &Scenario, options: &Options, start: Option<u64>) -> Result<ExitCode> {

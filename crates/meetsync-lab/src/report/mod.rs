@@ -18,6 +18,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use itertools::Itertools;
 use maud::Markup;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::history::{FloodBytes, MachineHistory};
@@ -62,6 +63,7 @@ pub struct Report {
     pub figures: Figures,
     /// The same figures for each kind of link, the most used first.
     pub by_link: Vec<LinkFigures>,
+    pub link_costs: Vec<LinkCosts>,
     pub groups: Vec<Group>,
     pub spreading: Spreading,
     /// For each flooder and node, the most of its junk from peers that the node held at once. The largest first.
@@ -91,7 +93,6 @@ pub struct LinkFigures {
     pub link: Shape,
     #[serde(flatten)]
     pub figures: Figures,
-    pub costs: LinkCosts,
 }
 
 /// Those that are drawn from the meetings themselves.
@@ -124,9 +125,9 @@ impl Report {
             merged.meetings().filter(|&(step, _)| !merged.is_excused(step)).map(|(_, m)| m).collect_vec();
         let link_figures = |link| {
             let on_link = meetings.iter().copied().filter(|meeting| meeting.link == link).collect_vec();
-            LinkFigures { link, figures: Figures::of(&on_link), costs: LinkCosts::of(link, &on_link) }
+            LinkFigures { link, figures: Figures::of(&on_link) }
         };
-        let links = meetings.iter().map(|meeting| meeting.link).unique_by(Shape::to_string);
+        let links = meetings.iter().map(|meeting| meeting.link).unique_by(Shape::to_string).collect_vec();
         let violations = records.iter().flat_map(|record| {
             record.violations.iter().map(|what| Violation { line: record.line, what: what.clone() })
         });
@@ -156,7 +157,13 @@ impl Report {
                     .collect(),
             },
             figures: Figures::of(&meetings),
-            by_link: links.map(link_figures).sorted_by_key(|link| Reverse(link.figures.meetings)).collect(),
+            by_link: links
+                .iter()
+                .copied()
+                .map(link_figures)
+                .sorted_by_key(|link| Reverse(link.figures.meetings))
+                .collect(),
+            link_costs: links.iter().map(|&link| LinkCosts::of(link, &meetings)).collect(),
             groups: groups::groups(&merged),
             spreading: Spreading::of(&merged),
             flood_bytes: (records.iter().flat_map(|record| &record.flood_bytes))
@@ -172,13 +179,6 @@ impl Report {
         })
     }
 
-    /// Reads a `report.json`.
-    pub fn read(path: &Path) -> Result<Self> {
-        let text = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-        serde_json::from_slice(&text)
-            .with_context(|| format!("{} is not this version's report.json", path.display()))
-    }
-
     /// Writes `report.json`, `report.html` with a `story` before its figures, and the chief plot, `spreading.svg`.
     pub fn write(&self, out: &Path, story: Option<Markup>) -> Result<()> {
         let files = [
@@ -190,10 +190,6 @@ impl Report {
             |(name, text): (_, Option<String>)| text.map_or(Ok(()), |text| fs::write(out.join(name), text));
         let written = fs::create_dir_all(out).and_then(|()| files.into_iter().try_for_each(write));
         written.with_context(|| format!("cannot write the report in {}", out.display()))
-    }
-
-    pub fn link_costs(&self) -> Vec<LinkCosts> {
-        self.by_link.iter().map(|link| link.costs.clone()).collect()
     }
 
     /// What a fleet's run must show besides the promises, each with whether it does. Other runs have their `expect`.
@@ -262,6 +258,13 @@ impl Report {
         lines.push(self.verdict());
         lines.join("\n")
     }
+}
+
+/// Reads a `report.json`, or as much of one as `T` has fields for.
+pub fn read<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let text = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    serde_json::from_slice(&text)
+        .with_context(|| format!("{} is not this version's report.json", path.display()))
 }
 
 fn count(number: u64) -> indicatif::HumanCount {
