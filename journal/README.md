@@ -76,6 +76,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [keeping](keeping.md) | A second copy of the revocations; converting and compacting a store |
 | [budget](budget.md) | All meetings share one budget of memory and CPU. The comparison with negentropy |
 | [processor](processor.md) | Where the CPU time went, and why idle memory stayed high |
+| [public-api](public-api.md) | The store is private, and what only an administrator needs is a crate of its own |
 | [dependencies](dependencies.md) | We sum the digest ourselves. What a phone links |
 
 **Tools for people**
