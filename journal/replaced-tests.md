@@ -37,6 +37,7 @@ The full minutes of each check are in the history: `git show af4eb1e:journal/NAM
 | A refusal in a full subtree says `not_agreed` | `witness_untrusted` was also true | As strict: the same questions may be refused |
 | A meeting that no status shows to follow a repair came before it | The recorder had been killed just after the repair | **Weaker.** A false "caught up" before that meeting passed. Narrowed |
 | A refused meeting agrees on nothing | What was agreed before the refusal stands | As strict |
+| One flipped bit costs one fact | In the packed log it can cost a subkey and its revocation, as promised | **Too wide:** it also excused what the device had signed itself, which is stored whole. Narrowed. A second check found it as strict as the promise |
 
 ## The simulator
 
@@ -52,6 +53,8 @@ The full minutes of each check are in the history: `git show af4eb1e:journal/NAM
 | Seven checks, after 18 of 200,000 seeds failed (`c237194`, `8b2acc7`, `b7e884f`, `2b6a288`, `17c2870`, `2d99695`, `863c1a5`) | Each demanded what the promises do not, beside full subtrees, failing disks or repairs | None touches the checks of a yes, or excuses a lost fact. Three are right, and four a little wider than their cases or weaker in time. All 45 planted bugs were still caught |
 | A witness that has told a doubt still confirms (`bcad31a`); only stored facts are sent (`cc19fbe`) | The simulator could not see the cause | The old checks were wrong, but **both new ones were too wide.** Narrowed |
 | Five seeds of the last 200,000 (`2ac4e78`, `03833e4`) | It killed a device before every repair, forgot what was full, misread a liar, and panicked on a typed error | The old checks were wrong. **Two of four changes were too wide.** Narrowed |
+| A fact is lost only with its own bytes (`438a90a`) | A packed record also rests on others | **Too wide:** it excused whatever the format made unreadable. Now one flipped bit may destroy two records at most (`5efdc0f`), and a second check found no more |
+| A record that was already unreadable cannot be destroyed (`af4eb1e`) | The library had still read that revocation, from what was left of its subkey's record | As strict: damage to a record's own bytes has always excused it, and nothing else is added |
 | The flood search: no revocation of a cut-off key crosses | A device must send one [when asked about that key](flood-search.md#answers-about-cut-off-keys) | The old check was wrong, but **the new one missed 97 of 564 planted leaks.** Narrowed |
 
 ## The lab and the library's tests
@@ -66,6 +69,8 @@ The full minutes of each check are in the history: `git show af4eb1e:journal/NAM
 | Tests that changed with hints and streamed sketches | The protocol changed | Two were too wide. Narrowed |
 | A full queue, and a revoked admin's last words | [Mutation testing](../results/mutants.md) showed that three tests no longer reached their cases | Stricter: they catch seven planted bugs, of which the old ones caught none |
 | After a handover nobody is locked out when the leaver is revoked | A revocation [overtakes the copies](handover.md#what-failed), as it must | Not as strict alone, but a test of the library has the dropped case |
+| Four tests read a record from the disk (`f9a164c`, `9feaea2`) | The new cache of records had it, so they now empty that first | As strict, but for a bound on the log's bytes, which packing had made half as loose again. It is a tenth of the log once more |
+| Over 50 facts are kept when a Bluetooth link drops after 25 KB | Both directions count, and 25 KB carries 38 to 50. The cut was moved to 45 KB | **Weaker:** keeping 51 of about 120 passed. Both cuts are now made, and what is kept must match the bytes received, to within one group |
 
 ## What was left weaker
 
