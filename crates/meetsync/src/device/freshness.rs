@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::agreements::Agreements;
 use super::{Device, Error};
-use crate::fact::Key;
+use crate::fact::{Fact, Key};
 use crate::meeting::Agreement;
 use crate::store::{EnrollmentFilter, EnrollmentLink, Subtree, View};
 use crate::trust::{Grant, Standing, Trust};
@@ -91,10 +91,21 @@ impl Device {
     }
 
     pub(super) fn fresh_for(&self, agreements: &Agreements, view: &View) -> Result<Duration, Staleness> {
-        let standing = || self.trust().and_then(|trust| Ok(trust.standing(&self.key())?));
-        self.time_left(agreements, view).map_err(|why| match standing() {
-            Ok(Standing::Revoked | Standing::CutOff) => Staleness::Excluded,
+        self.time_left(agreements, view).map_err(|why| match self.is_excluded() {
+            Ok(true) => Staleness::Excluded,
             _ => why,
+        })
+    }
+
+    fn is_excluded(&self) -> Result<bool, Error> {
+        let trust = self.trust()?;
+        Ok(match trust.standing(&self.key())? {
+            Standing::Trusted => false,
+            Standing::Revoked | Standing::CutOff => true,
+            // A full disk can keep the device's own chain out of a wiped store.
+            Standing::Unknown => {
+                !trust.is_live(&self.0.identity.chain.iter().map(Fact::author).collect::<Vec<_>>())?
+            }
         })
     }
 

@@ -1,11 +1,14 @@
 //! A refusal gives its true reason, the step that it advises cures it, and the status agrees with the questions.
 
+use std::sync::Arc;
+
 use meetsync::device::Staleness;
 use meetsync::fact::Key;
 use meetsync::meeting::Outcome;
+use meetsync::trust::Standing;
 use meetsync::{Device, Error, Settings};
 use meetsync_testkit::network::give;
-use meetsync_testkit::{Member, Network, roots};
+use meetsync_testkit::{FaultyDisk, Member, Network, roots};
 
 /// The refusals among questions about every admin, every team and a stranger, which the status must foretell.
 #[track_caller]
@@ -72,6 +75,20 @@ fn after_a_short_meeting_the_status_says_that_only_some_questions_are_answered()
 fn a_device_that_nobody_will_meet_is_not_told_to_meet_somebody() {
     let net = Network::new();
     let device = net.device(&net.teams[2][3], &[net.depose(2)]);
+    assert_eq!(refusals(&net, &device), [Staleness::Excluded]);
+}
+
+#[test]
+fn nor_is_one_that_was_wiped_on_a_disk_with_no_room_for_its_own_chain() {
+    let (net, disk) = (Network::new(), Arc::new(FaultyDisk::default()));
+    let settings = Settings::default();
+    disk.leave_free(settings.disk_reserve_bytes / 2);
+    let device = net.restart(disk.clone(), &net.teams[2][3], settings);
+    assert_eq!(refusals(&net, &device), [Staleness::NotCaughtUp]);
+
+    disk.make_room();
+    give(&device, &[net.depose(2)]);
+    assert_eq!(device.status().unwrap().standing, Standing::Unknown);
     assert_eq!(refusals(&net, &device), [Staleness::Excluded]);
 }
 
