@@ -2,6 +2,7 @@
 import collections
 import contextlib
 import json
+import math
 import socket
 import subprocess
 import threading
@@ -24,6 +25,7 @@ class Daemon(Api):
         self.is_old, self.deaf_reader = is_old, None
         self.following = threading.Lock()
         recorder.write("start", run=self.run, device=device, is_old=is_old)
+        free = self.free_bytes()
         with open(machine.history / f"{device or f'{machine.index}-couriers'}.log", "ab") as log:
             command = [machine.old_program if is_old else machine.program, "--json", "--dir", folder, "serve", "--listen", "127.0.0.1:0"]
             self.process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=log)
@@ -31,13 +33,14 @@ class Daemon(Api):
             ready = json.loads(output.readline() or "{}")
         if "listen" not in ready:
             self.process.wait()
-            self.report_death(ready.get("error"))
+            self.report_death(ready.get("error"), free)
             raise NoAnswer("down")
         host, port = ready["listen"].rsplit(":", 1)
         self.address = (host, int(port))
 
-    def report_death(self, error=None):
-        self.recorder.write("died", run=self.run, exit=self.process.returncode, error=error, free=self.free_bytes())
+    def report_death(self, error=None, free_before=math.inf):
+        """As for a request, the room is the least that was seen before and after."""
+        self.recorder.write("died", run=self.run, exit=self.process.returncode, error=error, free=min(free_before, self.free_bytes()))
 
     def stop(self, signal):
         if self.process.poll() is not None and not self.closed:
