@@ -11,6 +11,7 @@ const USUAL_ADMINS: usize = 12;
 
 impl Trust<'_> {
     /// The slots down the chain of a grant, the root's included.
+    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
     pub(crate) fn basis_of_grant(&self, grant: &Grant) -> Result<Vec<Span>> {
         let root = grant.chain.first().unwrap_or(&grant.key);
         let mut spans = vec![Tier::RevokedMembers.slot(&Subtree::default(), Role::Admin, root)];
@@ -29,6 +30,7 @@ impl Trust<'_> {
     /// Only such an admin can enroll another, so the slots below them also show that there are no more. If
     /// the admins are many, a subtree that `is_settled` is listed whole instead of being searched. If they
     /// are still too many, the basis is everything except those `unsettled` subtrees that have no such admin.
+    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
     pub(crate) fn basis_of_team(
         &self,
         team: &Scope,

@@ -1,0 +1,50 @@
+(** Where a law would be false if it said more. Each is a counterexample to a wider reading of the text. *)
+
+From Trust Require Import Network.
+
+Definition phone_revoked := sponsor_revokes admin phone.
+
+(** Accepted is not enough for verdict 1: the revocation of a key with no live enrollment does not travel. *)
+Example a_revocation_stays_behind (S := Revocation phone_revoked :: after_theft) :
+  accepted_facts S (accepted S) /\ revoked S phone /\ ~ revoked (accepted S) phone.
+Proof. split; [apply accepted_is_right | run]. Qed.
+
+(** Compaction is not safe after *any* further facts. A notice comes alone, and the enrollment that it was signed
+    under is gone, so it stays pending. The device that compacted goes on trusting the key. *)
+Example a_notice_finds_its_chain_dropped
+  (more := [Tree (signs 11 phone (Id 5) (Notice (sponsor_revokes standby tablet)))]) (C := compacted after_theft) :
+  no_collision (after_theft ++ more) /\ compaction after_theft C /\
+  revoked (after_theft ++ more) tablet /\ trusted (C ++ more) tablet.
+Proof. split; [run | split; [apply compacted_is_right | run]]. Qed.
+
+(** Agreement is not enough for the union of *all* facts: one side's pending notice may be valid there. *)
+Example a_pending_notice_wakes_in_the_union
+  (both := map Tree [standby_by_root; tablet_by_standby])
+  (A := Tree (signs 11 admin (Id 1) (Notice (sponsor_revokes standby tablet))) :: both) (B := Tree admin_by_root :: both) :
+  no_collision (A ++ B) /\ trusted_ancestry A tablets_ancestry /\ agree_down A B tablets_ancestry /\
+  ~ trusted (A ++ B) tablet.
+Proof. run. Qed.
+
+(** Agreement is enough for a yes, but not for a no. The peer's enrollment is by an admin of another scope. *)
+Example a_denial_may_not_last
+  (A := map Tree [standby_by_root; tablet_by_standby; app_by_tablet; signs 11 0 TheCharter (enrolling 8 Admin south);
+                  signs 12 1 TheCharter (Roster (north_roster 1 [app]))])
+  (B := Tree (signs 13 8 (Id 11) (enrolling app Device south)) :: A) :
+  no_collision (A ++ B) /\ all_valid A /\ all_valid B /\ agree_under_own_admins A B north 0 /\
+  trusted A app /\ ~ allowed A app north /\ allowed (A ++ B) app north.
+Proof. run. Qed.
+
+(** A meeting can end with more than the union of the facts that were valid when it began. *)
+Example a_pending_fact_wakes_in_a_meeting
+  (A := [Tree phone_by_admin]) (B := [Tree admin_by_root]) (A' := B ++ A) (B' := A ++ B) :
+  clos_refl_trans_n1 _ swap (A, B) (A', B') /\ nothing_is_new A' B' /\
+  trusted A' phone /\ ~ trusted (valid_part A ++ valid_part B) phone.
+Proof.
+  split; [| split; [apply is_quiet |]; run]. eright; [apply swap_right; run |]. eright; [apply swap_left; run | left].
+Qed.
+
+(** The condition on ids is needed: a second enrollment with the same id would bring a cut-off fact back. *)
+Example a_collision_undoes_a_revocation
+  (S := Revocation (revokes 0 0 Itself) :: network) (more := Tree (signs 1 1 TheCharter (enrolling admin Admin north)) :: S) :
+  cut_off S phone_by_admin /\ live more phone_by_admin.
+Proof. run. Qed.
