@@ -1,7 +1,7 @@
 //! Plays the attacker: finds two valid enrollments whose ids share their first eight bytes.
 //!
 //! It takes about 2^32 tries. The result is kept in `src/world/collision.hex`, and has to be found again only if
-//! the cast's charter or the encoding of facts changes:
+//! the genesis charter or the encoding of facts changes:
 //! `cargo run --release --example grind_collision THREADS > crates/meetsync-sim/src/world/collision.hex`
 
 use std::collections::HashMap;

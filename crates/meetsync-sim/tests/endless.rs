@@ -10,6 +10,7 @@ use meetsync_sim::link::wire;
 use meetsync_sim::node::open_caught_up;
 use meetsync_sim::world::genesis::GENESIS;
 use meetsync_testkit::Member;
+use meetsync_testkit::link::channel;
 use rayon::prelude::*;
 
 /// Up to a million messages, or 20 MB.
@@ -22,7 +23,7 @@ fn peak_memory(speaker: &Member, side: Side, message: &Message, listens: bool) -
     let platform = Platform::on(Arc::new(MemoryDisk::default()));
     let victim = open_caught_up(platform, GENESIS.member("north").identity(), Settings::default()).unwrap();
     let mut session = victim.meet(if side == Side::Dialer { Side::Listener } else { Side::Dialer }).unwrap();
-    let mut channel = wire::channel(speaker, [1; 32], side, [2; 32]);
+    let mut channel = channel(speaker, [1; 32], side, [2; 32]);
     wire::shake_hands(&mut channel, &mut session);
     let per_burst = 1 + BURST_BYTES / wire::encode(message).len();
     let stream = || {

@@ -1,17 +1,25 @@
-//! Carries the bytes of one meeting between two honest devices. The dialer is always side 0.
+//! Carries the bytes of one meeting between two devices. The dialer is always side 0.
 
 use std::time::Duration;
 
 use meetsync::Device;
 use meetsync::device::Session;
-use meetsync::meeting::{Outcome, Report, Side};
+use meetsync::meeting::wire::Channel;
+use meetsync::meeting::{LinkKey, Outcome, Report, Side};
 
-use crate::VirtualClock;
 use crate::radio::{Radio, Speed};
+use crate::{Member, VirtualClock, members_secret};
 
 pub fn sessions([dialer, listener]: [&Device; 2]) -> [Session; 2] {
     [(dialer, Side::Dialer), (listener, Side::Listener)]
         .map(|(device, side)| device.meet(side).expect("the device can meet"))
+}
+
+/// The encrypted channel of a peer that speaks the protocol by hand. The seeds are those of its link key and its handshake.
+pub fn channel(member: &Member, link_seed: [u8; 32], side: Side, seed: [u8; 32]) -> Channel {
+    let network = member.charter.id();
+    let link_key = LinkKey::new(&member.secret, network, link_seed).expect("a key in memory always signs");
+    Channel::new(&link_key, network, &members_secret(), side, seed)
 }
 
 /// Runs a test with each of two devices as the dialer in turn: the two sides play different parts.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use meetsync::fact::{Body, Fact, FactId, Guardians, Role, Scope, SecretKey, Signer};
 use meetsync::ingest::Intake;
 use meetsync::platform::{Disk, Entropy, MemoryDisk};
-use meetsync::{Device, Platform, Settings};
+use meetsync::{Device, Identity, Platform, Settings};
 use meetsync_admin::DeviceExt;
 
 use crate::link::Meeting;
@@ -165,9 +165,7 @@ impl Network {
     }
 
     fn found(&self, platform: Platform, member: &Member, history: &[Fact], settings: Settings) -> Device {
-        // Only a root can found, so the member takes over the root's store.
-        Device::found(platform.clone(), self.root.identity(), settings.clone()).unwrap();
-        let device = Device::open(platform, member.identity(), settings).unwrap();
+        let device = open_caught_up(platform, &self.root, member.identity(), settings);
         give(&device, &self.enrollments());
         give(&device, history);
         device
@@ -231,6 +229,12 @@ pub fn settings() -> Settings {
     Settings { seal_after_facts: 200, verify_threads: 2, ..Settings::default() }
 }
 
+/// Opens a new device that has caught up. Only a root can found, so it takes over the store that one founded.
+pub fn open_caught_up(platform: Platform, root: &Member, identity: Identity, settings: Settings) -> Device {
+    Device::found(platform.clone(), root.identity(), settings.clone()).unwrap();
+    Device::open(platform, identity, settings).unwrap()
+}
+
 /// Does all the maintenance that is due.
 pub fn maintain(device: &Device) {
     while device.maintain().unwrap() {}
@@ -255,6 +259,11 @@ pub fn held(device: &Device) -> HashSet<FactId> {
 /// How many of `facts` the device holds.
 pub fn count_held(device: &Device, facts: &[Fact]) -> usize {
     facts.iter().filter(|fact| device.fact(&fact.id()).unwrap().is_some()).count()
+}
+
+pub fn bytes_held(device: &Device, facts: &[Fact]) -> usize {
+    let is_held = |fact: &&Fact| device.fact(&fact.id()).unwrap().is_some();
+    facts.iter().filter(is_held).map(|fact| fact.bytes().len()).sum()
 }
 
 pub fn is_revoked(device: &Device, member: &Member) -> bool {

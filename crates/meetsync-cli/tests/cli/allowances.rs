@@ -3,51 +3,22 @@
 use std::net::Shutdown;
 
 use itertools::Itertools;
-use meetsync::fact::{
-    Author, Body, Consent, Enrollment, Fact, Guardians, NetworkId, Role, Roster, SecretKey, Signer,
-};
+use meetsync::fact::{Fact, Guardians, Role, SecretKey};
 use meetsync::meeting::wire::{List, Message};
+use meetsync::platform::{Entropy, SystemEntropy};
 use meetsync::store::Subtree;
 use meetsync_cli::Config;
+use meetsync_testkit::{Member, scope};
 use serde_json::json;
 
 use crate::crowding::call;
 use crate::harness::*;
 use crate::watching::{Events, page};
 
-/// A key that has no device, so that a test can have hundreds.
-struct Member {
-    secret: SecretKey,
-    network: NetworkId,
-    enrollment: Fact,
-}
-
-impl Member {
-    fn of(device: &Device) -> Self {
-        let identity = device.folder().identity().unwrap();
-        let enrollment = identity.chain.last().unwrap_or(&identity.charter).clone();
-        Self { secret: device.folder().secret().unwrap(), network: identity.charter.id(), enrollment }
-    }
-
-    fn sign(&self, body: Body) -> Fact {
-        Author { signer: &self.secret, network: self.network, via: self.enrollment.id() }
-            .sign(0, body)
-            .unwrap()
-    }
-
-    fn enroll(&self, role: Role, scope: &str) -> Self {
-        let mut seed = [0; 32];
-        getrandom::fill(&mut seed).unwrap();
-        let secret = SecretKey::from_seed(seed);
-        let consent = Consent::sign(&secret, self.network, self.secret.key(), Guardians::default()).unwrap();
-        let enrollment = self.sign(Body::Enrollment(Enrollment::new(consent, role, scope.parse().unwrap())));
-        Self { secret, network: self.network, enrollment }
-    }
-
-    fn roster(&self, team: &str, version: u64, members: &[Self]) -> Fact {
-        let keys = members.iter().map(|member| member.secret.key());
-        self.sign(Body::Roster(Roster::new(team.parse().unwrap(), version, keys)))
-    }
+/// A new key that has no device, so that a test can have hundreds.
+fn enroll(sponsor: &Member, role: Role, path: &str) -> Member {
+    let secret = SecretKey::from_seed(SystemEntropy.seed().unwrap());
+    sponsor.enroll_on(0, secret, role, scope(path), Guardians::default())
 }
 
 fn add(device: &Device, facts: &[Fact]) {
@@ -65,19 +36,19 @@ fn forty_new_teams_and_five_hundred_tablets_raise_no_alarm() {
     phone.meet(&hub);
     coordinator.meet(&hub);
 
-    let (lead, founder) = (Member::of(&coordinator), Member::of(&root));
+    let (lead, founder) = (coordinator.as_member(), root.as_member());
     let mut facts = Vec::new();
     for team in (0..40).map(|number| format!("north/team-{number}")) {
-        let admin = lead.enroll(Role::Admin, &team);
-        let members = (0..15).map(|_| admin.enroll(Role::Device, &team)).collect_vec();
-        facts.push(admin.roster(&team, 1, &members));
-        facts.extend(members.into_iter().chain([admin]).map(|member| member.enrollment));
+        let admin = enroll(&lead, Role::Admin, &team);
+        let members = (0..15).map(|_| enroll(&admin, Role::Device, &team)).collect_vec();
+        facts.push(admin.roster_on(0, 1, members.iter().map(Member::key)));
+        facts.extend(members.into_iter().chain([admin]).map(|member| member.enrollment()));
     }
-    let depot = lead.enroll(Role::Admin, "north/depot");
+    let depot = enroll(&lead, Role::Admin, "north/depot");
     let tablets = [&founder, &lead, &depot]
-        .map(|sponsor| (0..500).map(|_| sponsor.enroll(Role::Device, "north/depot")).collect_vec());
-    facts.extend([depot.roster("north/depot", 1, &tablets[2]), depot.enrollment]);
-    facts.extend(tablets.iter().flatten().map(|tablet| tablet.enrollment.clone()));
+        .map(|sponsor| (0..500).map(|_| enroll(sponsor, Role::Device, "north/depot")).collect_vec());
+    facts.extend([depot.roster_on(0, 1, tablets[2].iter().map(Member::key)), depot.enrollment()]);
+    facts.extend(tablets.iter().flatten().map(|tablet| tablet.enrollment()));
     add(&coordinator, &facts);
     root.meet(&office);
     phone.meet(&hub);
@@ -87,7 +58,7 @@ fn forty_new_teams_and_five_hundred_tablets_raise_no_alarm() {
         assert!(page(device, "/v1/metrics").contains("\nmeetsync_subtrees_near_allowance 0\n"));
     }
     for device in [&root, &phone] {
-        device.ok(&["check", &tablets[2][499].secret.key().to_string(), "--team", "north/depot"]);
+        device.ok(&["check", &tablets[2][499].key().to_string(), "--team", "north/depot"]);
         device.ok(&["roster", "show", "north/team-39"]);
     }
 }
@@ -107,9 +78,9 @@ fn overfull() -> Overfull {
     let phone = root.member();
     let tablet = root.sponsor(&[], &["--scope", "north", "--label", "Tablet 3"]);
     root.ok(&["roster", "sign", "north", &phone.key(), &tablet.key(), "--even-if-stale"]);
-    let busy = Member::of(&tablet);
-    let subkeys = (0..200).map(|_| busy.enroll(Role::Subkey, "north")).collect_vec();
-    let facts = subkeys.iter().map(|subkey| subkey.enrollment.clone()).collect_vec();
+    let busy = tablet.as_member();
+    let subkeys = (0..200).map(|_| enroll(&busy, Role::Subkey, "north")).collect_vec();
+    let facts = subkeys.iter().map(|subkey| subkey.enrollment()).collect_vec();
     let bytes = facts.iter().map(|fact| fact.bytes().len() as u64).sum::<u64>();
     phone.configure(Config { device_allowance_bytes: bytes / 2, ..Config::default() });
     phone.ok(&["name", "hq", &root.key()]);
@@ -173,7 +144,7 @@ fn a_device_that_fills_its_subtree_stops_no_question_about_the_team() {
     assert_eq!(status["stale"], json!(null));
     assert!(!status["allowances"].to_string().contains(&root.key()));
 
-    let refused = phone.expect(STALE, &["check", &subkeys[0].secret.key().to_string()]);
+    let refused = phone.expect(STALE, &["check", &subkeys[0].key().to_string()]);
     assert_eq!(refused["error"]["stale"]["reason"], "not_agreed");
 
     root.ok(&["revoke", &tablet.key(), "--yes"]);

@@ -3,15 +3,12 @@
 use std::time::Instant;
 
 use itertools::Itertools;
-use meetsync::fact::{Consent, FactId, Guardians, RescueProof, SecretKey, Signer};
+use meetsync::fact::{Consent, Guardians, RescueProof, Signer};
 use meetsync::ticket::{Request, Ticket};
+use meetsync_testkit::secret;
 use serde_json::{Value, json};
 
 use crate::harness::{Device, ERROR, NO, STALE, YES, text};
-
-fn secret(name: &str) -> SecretKey {
-    SecretKey::from_seed(FactId::of(name.as_bytes()).0)
-}
 
 fn key(name: &str) -> String {
     secret(name).key().to_string()

@@ -14,7 +14,7 @@ fn in_conflict() -> (Device, [Device; 3]) {
     root.ok(&["roster", "sign", "team", "ana", "ben", "--even-if-stale"]);
     root.ok(&["roster", "remove", "team", "ben", "--even-if-stale"]);
     let all = members.iter().map(|member| member.key().parse().unwrap());
-    let rival = admin.forge(Body::Roster(Roster::new("team".parse().unwrap(), 2, all)));
+    let rival = admin.as_member().sign_on(0, Body::Roster(Roster::new("team".parse().unwrap(), 2, all)));
     root.ok(&["add", &root.file("rival", file::encode([rival]))]);
     (root, members)
 }

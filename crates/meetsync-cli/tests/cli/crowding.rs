@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use meetsync::Identity;
-use meetsync::fact::{Author, Body, Consent, Enrollment, Fact, Guardians, Role, SecretKey, Signer};
+use meetsync::fact::{Fact, Role, SecretKey, Signer};
 use meetsync::meeting::wire::{Channel, Message};
 use meetsync::meeting::{LinkKey, Side};
 
@@ -31,16 +31,11 @@ fn a_thief_who_calls_with_many_keys_cuts_only_its_own_meetings() {
     let root = Device::founder();
     root.configure(meetsync_cli::Config { max_meetings: 3.try_into().unwrap(), ..Default::default() });
     let identity = root.folder().identity().unwrap();
-    let network = identity.charter.id();
     let [honest, thief, sybils @ ..] = [1, 2, 3, 4, 5, 6, 7].map(|seed| SecretKey::from_seed([seed; 32]));
-    let stolen = root.forge_enrollment(&thief, Role::Admin);
-    let enroll = |sybil: &SecretKey| {
-        let consent = Consent::sign(sybil, network, thief.key(), Guardians::default()).unwrap();
-        let body = Body::Enrollment(Enrollment::new(consent, Role::Device, Default::default()));
-        Author { signer: &thief, network, via: stolen.id() }.sign(0, body).unwrap()
-    };
+    let stolen = root.as_member().recruit_on(0, thief, Role::Admin);
+    let enroll = |sybil: &SecretKey| stolen.recruit_on(0, sybil.clone(), Role::Device).enrollment();
     let mut facts: Vec<Fact> = sybils.iter().map(enroll).collect();
-    facts.extend([stolen, root.forge_enrollment(&honest, Role::Device)]);
+    facts.extend([stolen.enrollment(), root.forge_enrollment(&honest, Role::Device)]);
     let hub = root.serve();
     root.client().add_facts(&facts).unwrap();
 

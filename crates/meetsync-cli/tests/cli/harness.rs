@@ -5,9 +5,10 @@ use std::io::{BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 
-use meetsync::fact::{Author, Body, Consent, Enrollment, Fact, Guardians, Role, Roster, SecretKey};
+use meetsync::fact::{Body, Fact, Guardians, Role, Roster, Scope, SecretKey};
 use meetsync_cli::api::Ready;
 use meetsync_cli::{Client, Config, DeviceFolder};
+use meetsync_testkit::{Member, scope};
 use rustix::process::{Pid, Signal, kill_process};
 use rustix::pty::{OpenptFlags, grantpt, openpt, ptsname, unlockpt};
 use serde_json::Value;
@@ -125,22 +126,19 @@ impl Device {
         assert_eq!(self.ok(&["meet", &peer.address])["outcome"], "complete");
     }
 
-    /// Signs with this device's key, whether or not it has the right, and tells it nothing.
-    pub fn forge(&self, body: Body) -> Fact {
-        let identity = self.folder().identity().unwrap();
-        let via = identity.chain.last().unwrap_or(&identity.charter).id();
-        Author { signer: &*identity.signer, network: identity.charter.id(), via }.sign(0, body).unwrap()
+    /// This device's key, with which a test can sign anything and tell the device nothing.
+    pub fn as_member(&self) -> Member {
+        let (identity, secret) = (self.folder().identity().unwrap(), self.folder().secret().unwrap());
+        let member = Member { chain: identity.chain, ..Member::without_chain(secret, &identity.charter) };
+        Member { scope: member.terms().map_or(Scope::ALL, |terms| terms.scope.clone()), ..member }
     }
 
     pub fn forge_roster(&self, version: u64) -> Fact {
-        self.forge(Body::Roster(Roster::new("team".parse().unwrap(), version, [])))
+        self.as_member().sign_on(0, Body::Roster(Roster::new(scope("team"), version, [])))
     }
 
     pub fn forge_enrollment(&self, secret: &SecretKey, role: Role) -> Fact {
-        let identity = self.folder().identity().unwrap();
-        let consent =
-            Consent::sign(secret, identity.charter.id(), identity.signer.key(), Guardians::default());
-        self.forge(Body::Enrollment(Enrollment::new(consent.unwrap(), role, Default::default())))
+        self.as_member().enroll_on(0, secret.clone(), role, Scope::ALL, Guardians::default()).enrollment()
     }
 }
 

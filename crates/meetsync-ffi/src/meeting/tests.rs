@@ -4,9 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread;
 
-use meetsync::fact::{Charter, Consent, Fact, FactId, Guardians, MembersSecret, Role, SecretKey, Signer};
+use meetsync::fact::{FactId, Guardians, Role, SecretKey, Signer};
 use meetsync::platform::MemoryDisk;
-use meetsync::{Device, Identity, Outcome, Platform, Settings, Side, WhenStale};
+use meetsync::{Device, Outcome, Platform, Settings, Side, WhenStale};
+use meetsync_testkit::Member;
+use meetsync_testkit::network::open_caught_up;
 
 use super::{MAX_QUEUED_BYTES, Meeting};
 
@@ -14,33 +16,20 @@ fn secret(number: u32) -> SecretKey {
     SecretKey::from_seed(FactId::of(&number.to_le_bytes()).0)
 }
 
-fn members_secret() -> MembersSecret {
-    MembersSecret::from_bytes([1; 32])
-}
-
-fn device(number: u32, charter: &Fact, chain: Vec<Fact>) -> Device {
-    let identity = |number, chain| Identity {
-        signer: Arc::new(secret(number)),
-        charter: charter.clone(),
-        chain,
-        members_secret: Some(members_secret()),
-    };
-    // Only a root can found, so the device takes over the root's store.
-    let platform = Platform::on(Arc::new(MemoryDisk::default()));
-    Device::found(platform.clone(), identity(0, Vec::new()), Settings::default()).unwrap();
-    Device::open(platform, identity(number, chain), Settings::default()).unwrap()
-}
-
 /// A root that has enrolled so many keys, and the first of those.
 fn pair(keys: u32) -> (Device, Device) {
-    let charter = Charter::new([secret(0).key()], 0, &members_secret()).sign(&secret(0), 0).unwrap();
-    let root = device(0, &charter, Vec::new());
+    let founder = Member::founder(secret(0));
+    let open = |identity| {
+        let platform = Platform::on(Arc::new(MemoryDisk::default()));
+        open_caught_up(platform, &founder, identity, Settings::default())
+    };
+    let root = open(founder.identity());
     for number in 1..=keys {
-        let consent = Consent::sign(&secret(number), charter.id(), root.key(), Guardians::default()).unwrap();
+        let consent = founder.consent_of(&secret(number), Guardians::default());
         root.enroll(consent, Role::Device, None, WhenStale::SignAnyway).unwrap();
     }
-    let phone = device(1, &charter, root.chain(&secret(1).key()).unwrap());
-    (root, phone)
+    let chain = root.chain(&secret(1).key()).unwrap();
+    (root, open(Member { chain, ..Member::without_chain(secret(1), &founder.charter) }.identity()))
 }
 
 fn carry(from: &Meeting, to: &Meeting) -> u64 {

@@ -68,7 +68,7 @@ impl Fleet {
         // A follower that kept fewer stretches of agreement than its leader would not know the meeting to be complete.
         let agreed_spans = (rng.u8(..5) < 2).then(|| small_caps(&mut rng).agreed_spans);
         let node = |member| {
-            // From a handful of facts for each device, so that the cast's own enrollments nearly fill a team.
+            // From a handful of facts for each device, so that the genesis enrollments nearly fill a team.
             let unit = rng.u64(600..3000) * if has_bulk { 16 } else { 1 };
             let small = Allowances { device_bytes: unit, team_bytes: 2 * unit, region_bytes: 6 * unit };
             let settings = Settings {

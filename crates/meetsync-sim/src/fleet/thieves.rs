@@ -87,7 +87,7 @@ impl Fleet {
         self.nodes[holder].add(&[revocation.clone(), self.generator.smoke_screen(&stolen)].concat())?;
         let pair = if self.rng.bool() { [holder, other] } else { [other, holder] };
         self.start_meeting(pair, LinkFaults::default())?;
-        // Of a herd, until the first have crossed.
+        // Of the many revoked keys, until the first have crossed.
         for _ in 0..if is_herd { 12 } else { self.rng.u8(1..6) } {
             if !revocation.iter().any(|fact| self.nodes[other].observer.model.holds(fact)) {
                 self.step_links()?;

@@ -33,7 +33,7 @@ pub struct Fixture {
 impl Fixture {
     fn new() -> Self {
         let registry = Registry::default();
-        registry.register(COLLIDING.iter().flat_map(|twin| &twin.chain));
+        registry.register(COLLIDING.iter().flat_map(|member| &member.chain));
         let mut generator = Generator::new(Rng::with_seed(3), registry.clone());
         let (disk, snapshot) = (FaultyDisk::default(), FaultyDisk::default());
         let device = Device::found(

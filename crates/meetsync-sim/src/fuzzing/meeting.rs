@@ -12,6 +12,7 @@ use meetsync::meeting::{Outcome, Side};
 use meetsync::platform::Entropy;
 use meetsync::{Device, Identity, Settings};
 use meetsync_testkit::disk::Image;
+use meetsync_testkit::link::channel;
 use meetsync_testkit::{FaultyDisk, Member, VirtualClock, members_secret};
 
 use super::fixture::{self, FIXTURE, OWNER};
@@ -184,7 +185,7 @@ fn victim(time: &VirtualClock) -> Device {
 fn channel_of(member: &Member, side: Side) -> Channel {
     let entropy = fixture::entropy();
     let [_store_id, link_seed, seed] = [(); 3].map(|()| entropy.seed().expect("it never fails"));
-    wire::channel(member, link_seed, side, seed)
+    channel(member, link_seed, side, seed)
 }
 
 fn drain(session: &mut Session) -> Vec<u8> {

@@ -8,6 +8,7 @@ use meetsync::fact::Key;
 use meetsync::meeting::wire::Channel;
 use meetsync::meeting::{Report, Side};
 use meetsync_testkit::Model;
+use meetsync_testkit::link::channel;
 
 use super::traffic::Traffic;
 use crate::checks::{Checked, Contact, Item, WorkBudget};
@@ -101,7 +102,7 @@ impl End {
     /// A channel with the same secrets as this end's, which can therefore read and write in its place.
     pub fn twin_channel(&self, nodes: &[Node]) -> Channel {
         let node = &nodes[self.node];
-        super::wire::channel(&node.member, node.link_seed, self.side, self.seed)
+        channel(&node.member, node.link_seed, self.side, self.seed)
     }
 
     pub fn drop_if_down(&mut self, nodes: &[Node]) {

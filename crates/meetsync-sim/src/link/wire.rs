@@ -3,16 +3,6 @@
 use meetsync::device::Session;
 use meetsync::fact::file;
 use meetsync::meeting::wire::{Announcement, Channel, Message, Packed};
-use meetsync::meeting::{LinkKey, Side};
-use meetsync_testkit::{Member, members_secret};
-
-use crate::world::genesis::GENESIS;
-
-pub fn channel(member: &Member, link_seed: [u8; 32], side: Side, seed: [u8; 32]) -> Channel {
-    let network = GENESIS.charter.id();
-    let link_key = LinkKey::new(&member.secret, network, link_seed).expect("a key in memory always signs");
-    Channel::new(&link_key, network, &members_secret(), side, seed)
-}
 
 pub fn encode(message: &Message) -> Vec<u8> {
     postcard::to_stdvec(message).expect("every message can be encoded")

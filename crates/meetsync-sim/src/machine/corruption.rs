@@ -1,4 +1,4 @@
-//! Harm to bytes that were safely written.
+//! Damage to bytes that were safely written.
 
 use fastrand::Rng;
 use meetsync_testkit::FaultyDisk;

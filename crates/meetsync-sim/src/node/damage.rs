@@ -20,7 +20,7 @@ impl Node {
         let before = self.disk.image();
         let (backup, promised_then) = pick(&mut self.rng, &self.backups);
         if let Some(place) = corruption.apply(&self.disk, backup, &mut self.rng) {
-            self.event("injury", &format!("{corruption:?}, {place}"));
+            self.event("corruption", &format!("{corruption:?}, {place}"));
             self.observer.corrupted(corruption, self.env.registry.destroyed(&before, &self.disk.image()));
             let since = &self.observer.promised() - promised_then;
             match corruption {
@@ -52,7 +52,7 @@ impl Node {
         }
         let Some(disk) = &self.second_disk else { return };
         if let Some(place) = corruption.apply(disk, &Image::new(), &mut self.rng) {
-            self.event("injury to the second copy", &format!("{corruption:?}, {place}"));
+            self.event("corruption to the second copy", &format!("{corruption:?}, {place}"));
             (self.has_damaged_copy, self.copy_is_due) =
                 (true, self.env.time.now() + Duration::from_secs(3601));
             self.observer.doubt_second_copy();

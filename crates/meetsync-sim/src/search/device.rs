@@ -15,12 +15,12 @@ use meetsync::store::address::mark_id;
 use meetsync::store::sums::{Counts, Sketch, Sum};
 use meetsync::{Device, Platform, Settings};
 use meetsync_admin::DeviceExt;
+use meetsync_testkit::link::channel;
 use meetsync_testkit::{FaultyDisk, Member, VirtualClock};
 
 use super::processor::Effort;
 use super::shape::Allowance;
 use super::tap::Tap;
-use crate::link::wire;
 use crate::machine::{DeviceClock, SeededEntropy};
 
 /// An app would hand over a large import in parts, and let maintenance run between them.
@@ -165,7 +165,7 @@ impl TrialDevice {
     pub fn meet_with_tap(&self, dials: bool) -> Result<(LinkEnd, Tap)> {
         let side = if dials { Side::Dialer } else { Side::Listener };
         let session = self.device.meet(side)?;
-        let channel = wire::channel(&self.member, self.link_seed, side, self.entropy.last());
+        let channel = channel(&self.member, self.link_seed, side, self.entropy.last());
         let tap = Tap::new(channel);
         Ok((LinkEnd { session, storage: self.storage.clone(), received: tap.unread.clone() }, tap))
     }

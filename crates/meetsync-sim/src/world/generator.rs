@@ -36,7 +36,7 @@ impl Generator {
         match self.rng.u8(..10) {
             0..4 => self.roster(&author),
             4..8 => self.enrollment(&author),
-            // Most revocations spare the cast, or few fleets would have anyone left to meet.
+            // Most revocations spare the genesis keys, or few fleets would have anyone left to meet.
             _ => {
                 let target = self.actor(|actor| actor.name.starts_with("extra"));
                 self.revocation(&target, None)

@@ -51,7 +51,7 @@ impl Genesis {
     }
 
     pub fn member(&self, name: &str) -> &Member {
-        self.members.iter().find(|member| member.name == name).expect("the name is in the cast")
+        self.members.iter().find(|member| member.name == name).expect("the name is of a genesis key")
     }
 }
 

@@ -62,9 +62,9 @@ fn a_seed_replays_exactly() {
 }
 
 #[test]
-fn the_twins_are_well_signed_and_share_a_short_id() {
-    let twins = [0, 1].map(|index| COLLIDING[index].chain[0].clone());
-    assert!(fact::verify(GENESIS.charter.id(), &twins).iter().all(Result::is_ok));
-    assert_eq!(twins[0].id().short(), twins[1].id().short());
-    assert_ne!(twins[0].id(), twins[1].id());
+fn the_colliding_enrollments_are_well_signed_and_share_a_short_id() {
+    let pair = [0, 1].map(|index| COLLIDING[index].chain[0].clone());
+    assert!(fact::verify(GENESIS.charter.id(), &pair).iter().all(Result::is_ok));
+    assert_eq!(pair[0].id().short(), pair[1].id().short());
+    assert_ne!(pair[0].id(), pair[1].id());
 }

@@ -18,14 +18,14 @@ use crate::junk::revocations;
 const BODY: &[u8] = b"release 20 blankets";
 
 /// A depot that has just had a complete meeting, and answers for the first team.
-struct Scene {
+struct Fixture {
     net: Network,
     depot: Device,
     witness: Device,
     team: Scope,
 }
 
-impl Scene {
+impl Fixture {
     fn new() -> Self {
         Self::with(settings())
     }
@@ -35,9 +35,9 @@ impl Scene {
         let history = [net.roster(&net.teams[0][0], 1, &net.teams[0][1..5])];
         let depot = net.device_with(&net.teams[20][4], &history, settings);
         let witness = net.device(&net.teams[21][4], &history);
-        let scene = Self { team: net.teams[0][0].scope.clone(), net, depot, witness };
-        scene.spread(&[]);
-        scene
+        let fixture = Self { team: net.teams[0][0].scope.clone(), net, depot, witness };
+        fixture.spread(&[]);
+        fixture
     }
 
     fn spread(&self, facts: &[Fact]) {
@@ -97,11 +97,11 @@ fn carrying(request: &[u8], lists: &[(&str, &[Fact])]) -> Vec<u8> {
 #[test]
 fn each_need_lets_in_whom_it_says_and_a_no_says_why() {
     use Denial::{CutOff, NotAdmin, NotOnRoster, Revoked, Unknown};
-    let scene = Scene::new();
-    let (net, team) = (&scene.net, &scene.net.teams[0]);
+    let fixture = Fixture::new();
+    let (net, team) = (&fixture.net, &fixture.net.teams[0]);
     let [subkey, orphan] = [1, 2].map(|sponsor| net.enroll(&team[sponsor], Role::Subkey));
-    scene.spread(&[subkey.enrollment(), orphan.enrollment()]);
-    scene.spread(&[net.revoke(&team[0], &team[2])]);
+    fixture.spread(&[subkey.enrollment(), orphan.enrollment()]);
+    fixture.spread(&[net.revoke(&team[0], &team[2])]);
     for (signer, expected) in [
         (&team[1], [None, Some(NotAdmin), None]),
         (&subkey, [None, Some(NotAdmin), None]),
@@ -112,26 +112,26 @@ fn each_need_lets_in_whom_it_says_and_a_no_says_why() {
         (&net.teams[3][0], [Some(NotOnRoster), Some(NotAdmin), Some(NotOnRoster)]),
         (&team[2], [Some(Revoked); 3]),
         (&orphan, [Some(CutOff); 3]),
-        (&scene.newcomer().0, [Some(Unknown); 3]),
+        (&fixture.newcomer().0, [Some(Unknown); 3]),
     ] {
         for (need, denial) in [Need::Member, Need::Admin, Need::MemberOrAdmin].into_iter().zip(expected) {
             assert_eq!(
-                scene.verify(&scene.sign(signer, &[], false), need),
+                fixture.verify(&fixture.sign(signer, &[], false), need),
                 denial.map_or(Ok(signer.key()), Err)
             );
         }
     }
-    scene.spread(&[net.depose(0)]);
-    assert_eq!(scene.verify(&scene.sign(&team[0], &[], true), Need::Admin), Err(Revoked));
+    fixture.spread(&[net.depose(0)]);
+    assert_eq!(fixture.verify(&fixture.sign(&team[0], &[], true), Need::Admin), Err(Revoked));
 }
 
 #[test]
 fn a_request_is_good_once_here_and_now() {
-    let scene = Scene::new();
-    let (net, member) = (&scene.net, &scene.net.teams[0][1]);
-    let [first, in_time, late] = [(); 3].map(|()| scene.sign(member, &[], false));
+    let fixture = Fixture::new();
+    let (net, member) = (&fixture.net, &fixture.net.teams[0][1]);
+    let [first, in_time, late] = [(); 3].map(|()| fixture.sign(member, &[], false));
     let passed = std::thread::scope(|scope| {
-        let racers = [(); 8].map(|()| scope.spawn(|| scene.verify(&first, Need::Member)));
+        let racers = [(); 8].map(|()| scope.spawn(|| fixture.verify(&first, Need::Member)));
         racers.map(|racer| racer.join().unwrap())
     });
     assert_eq!(
@@ -139,198 +139,211 @@ fn a_request_is_good_once_here_and_now() {
         [&Ok(member.key())]
     );
     assert_eq!(
-        scene.verify(&carrying(&first, &[("chain", &member.chain)]), Need::Member),
+        fixture.verify(&carrying(&first, &[("chain", &member.chain)]), Need::Member),
         Err(Denial::Replayed)
     );
 
     // A peer passes on the depot's challenge as its own, or a request for another team.
-    let (signer, challenge) = (net.new_device(member), scene.depot.challenge().unwrap());
-    for (verifier, team) in [(scene.witness.key(), &scene.team), (scene.depot.key(), &net.teams[1][0].scope)]
+    let (signer, challenge) = (net.new_device(member), fixture.depot.challenge().unwrap());
+    for (verifier, team) in
+        [(fixture.witness.key(), &fixture.team), (fixture.depot.key(), &net.teams[1][0].scope)]
     {
         let relayed = signer.sign_request(verifier, challenge, team, BODY, false).unwrap();
-        assert_eq!(scene.verify(&relayed, Need::Member), Err(Denial::Misaddressed));
+        assert_eq!(fixture.verify(&relayed, Need::Member), Err(Denial::Misaddressed));
     }
     // Nor does a stranger who has overheard a challenge use it up.
-    let sign = |by: &Device| by.sign_request(scene.depot.key(), challenge, &scene.team, BODY, false).unwrap();
-    assert_eq!(scene.verify(&sign(&net.new_device(&scene.newcomer().0)), Need::Member), Err(Denial::Unknown));
+    let sign =
+        |by: &Device| by.sign_request(fixture.depot.key(), challenge, &fixture.team, BODY, false).unwrap();
+    assert_eq!(
+        fixture.verify(&sign(&net.new_device(&fixture.newcomer().0)), Need::Member),
+        Err(Denial::Unknown)
+    );
     let abroad = net.new_device(&Member::founder(member.secret.clone()));
-    assert_eq!(scene.verify(&sign(&abroad), Need::Member), Err(Denial::BadlySigned));
-    assert_eq!(scene.verify(&sign(&signer), Need::Member), Ok(member.key()));
+    assert_eq!(fixture.verify(&sign(&abroad), Need::Member), Err(Denial::BadlySigned));
+    assert_eq!(fixture.verify(&sign(&signer), Need::Member), Ok(member.key()));
 
-    scene.wait(118);
-    assert_eq!(scene.verify(&in_time, Need::Member), Ok(member.key()));
-    scene.wait(2);
-    assert_eq!(scene.verify(&late, Need::Member), Err(Denial::Expired));
+    fixture.wait(118);
+    assert_eq!(fixture.verify(&in_time, Need::Member), Ok(member.key()));
+    fixture.wait(2);
+    assert_eq!(fixture.verify(&late, Need::Member), Err(Denial::Expired));
 }
 
 #[test]
 fn a_restart_does_not_let_a_request_in_again() {
-    let mut scene = Scene::new();
-    let request = scene.sign(&scene.net.teams[0][1], &[], false);
-    scene.verify(&request, Need::Member).unwrap();
-    scene.depot = scene.net.device(&scene.net.teams[20][4], &[]);
-    scene.depot.challenge().unwrap();
-    assert_eq!(scene.staleness(&request, Need::Member), Staleness::JustStarted);
-    scene.spread(&[]);
-    assert_eq!(scene.verify(&request, Need::Member), Err(Denial::Expired));
+    let mut fixture = Fixture::new();
+    let request = fixture.sign(&fixture.net.teams[0][1], &[], false);
+    fixture.verify(&request, Need::Member).unwrap();
+    fixture.depot = fixture.net.device(&fixture.net.teams[20][4], &[]);
+    fixture.depot.challenge().unwrap();
+    assert_eq!(fixture.staleness(&request, Need::Member), Staleness::JustStarted);
+    fixture.spread(&[]);
+    assert_eq!(fixture.verify(&request, Need::Member), Err(Denial::Expired));
 }
 
 #[test]
 fn no_changed_or_missing_byte_passes() {
-    let scene = Scene::new();
-    let request = scene.sign(&scene.net.teams[0][1], &[], false);
+    let fixture = Fixture::new();
+    let request = fixture.sign(&fixture.net.teams[0][1], &[], false);
     for place in 0..request.len() {
-        assert_eq!(scene.verify(&request[..place], Need::Member), Err(Denial::Malformed));
+        assert_eq!(fixture.verify(&request[..place], Need::Member), Err(Denial::Malformed));
         for bit in 0..8 {
             let mut changed = request.clone();
             changed[place] ^= 1 << bit;
-            let answer = scene.verify(&changed, Need::Member);
+            let answer = fixture.verify(&changed, Need::Member);
             assert!(matches!(answer, Err(Denial::Malformed | Denial::BadlySigned)), "{place}: {answer:?}");
         }
     }
-    assert_eq!(scene.verify(&[&request[..], &[0]].concat(), Need::Member), Err(Denial::Malformed));
-    scene.verify(&request, Need::Member).unwrap();
+    assert_eq!(fixture.verify(&[&request[..], &[0]].concat(), Need::Member), Err(Denial::Malformed));
+    fixture.verify(&request, Need::Member).unwrap();
 }
 
 #[test]
 fn a_request_can_carry_what_a_fresh_verifier_lacks() {
-    let scene = Scene::new();
-    let (newcomer, roster) = scene.newcomer();
+    let fixture = Fixture::new();
+    let (newcomer, roster) = fixture.newcomer();
     let with_roster = std::slice::from_ref(&roster);
-    assert_eq!(scene.verify(&scene.sign(&newcomer, with_roster, false), Need::Member), Err(Denial::Unknown));
-    assert_eq!(scene.verify(&scene.sign(&newcomer, &[], true), Need::Member), Err(Denial::NotOnRoster));
-    assert_eq!(scene.verify(&scene.sign(&newcomer, with_roster, true), Need::Member), Ok(newcomer.key()));
+    assert_eq!(
+        fixture.verify(&fixture.sign(&newcomer, with_roster, false), Need::Member),
+        Err(Denial::Unknown)
+    );
+    assert_eq!(fixture.verify(&fixture.sign(&newcomer, &[], true), Need::Member), Err(Denial::NotOnRoster));
+    assert_eq!(fixture.verify(&fixture.sign(&newcomer, with_roster, true), Need::Member), Ok(newcomer.key()));
 }
 
 #[test]
 fn what_is_carried_never_outweighs_what_the_verifier_knows() {
-    let scene = Scene::new();
-    let (net, team) = (&scene.net, &scene.net.teams[0]);
-    let (newcomer, roster) = scene.newcomer();
-    let ask = || scene.verify(&scene.sign(&newcomer, std::slice::from_ref(&roster), true), Need::Member);
-    scene.spread(&[net.roster(&team[0], 3, &team[1..3])]);
+    let fixture = Fixture::new();
+    let (net, team) = (&fixture.net, &fixture.net.teams[0]);
+    let (newcomer, roster) = fixture.newcomer();
+    let ask = || fixture.verify(&fixture.sign(&newcomer, std::slice::from_ref(&roster), true), Need::Member);
+    fixture.spread(&[net.roster(&team[0], 3, &team[1..3])]);
     assert_eq!(ask(), Err(Denial::NotOnRoster));
-    scene.spread(&[net.revoke(&team[0], &newcomer)]);
+    fixture.spread(&[net.revoke(&team[0], &newcomer)]);
     assert_eq!(ask(), Err(Denial::Revoked));
 
     // A revoked admin makes up a device and a roster.
-    scene.spread(&[net.depose(0)]);
-    let ((puppet, roster), before) = (scene.newcomer(), held(&scene.depot));
-    assert_eq!(scene.verify(&scene.sign(&puppet, &[roster], true), Need::Member), Err(Denial::CutOff));
-    assert_eq!(held(&scene.depot), before);
+    fixture.spread(&[net.depose(0)]);
+    let ((puppet, roster), before) = (fixture.newcomer(), held(&fixture.depot));
+    assert_eq!(fixture.verify(&fixture.sign(&puppet, &[roster], true), Need::Member), Err(Denial::CutOff));
+    assert_eq!(held(&fixture.depot), before);
 }
 
 #[test]
 fn nothing_forged_or_beside_the_point_is_taken_from_a_request() {
-    let scene = Scene::new();
-    let (net, team, before) = (&scene.net, &scene.net.teams[0], held(&scene.depot));
-    let (newcomer, _) = scene.newcomer();
-    let request = scene.sign(&newcomer, &[], false);
-    let with = |name, facts: &[Fact]| scene.verify(&carrying(&request, &[(name, facts)]), Need::Member);
+    let fixture = Fixture::new();
+    let (net, team, before) = (&fixture.net, &fixture.net.teams[0], held(&fixture.depot));
+    let (newcomer, _) = fixture.newcomer();
+    let request = fixture.sign(&newcomer, &[], false);
+    let with = |name, facts: &[Fact]| fixture.verify(&carrying(&request, &[(name, facts)]), Need::Member);
 
     let mut forged = newcomer.enrollment().bytes().to_vec();
     *forged.last_mut().unwrap() ^= 1;
     assert_eq!(with("chain", &[Fact::decode(&forged).unwrap()]), Err(Denial::Unknown));
     let usurped =
-        net.sign(&net.teams[3][0], Body::Roster(Roster::new(scene.team.clone(), 9, [newcomer.key()])));
+        net.sign(&net.teams[3][0], Body::Roster(Roster::new(fixture.team.clone(), 9, [newcomer.key()])));
     assert_eq!(with("roster", &[usurped]), Err(Denial::Unknown));
 
-    assert_eq!(with("chain", &scene.newcomer().0.chain), Err(Denial::Malformed));
+    assert_eq!(with("chain", &fixture.newcomer().0.chain), Err(Denial::Malformed));
     assert_eq!(
-        with("chain", &[scene.newcomer().0.enrollment(), newcomer.enrollment()]),
+        with("chain", &[fixture.newcomer().0.enrollment(), newcomer.enrollment()]),
         Err(Denial::Malformed)
     );
     assert_eq!(with("chain", &[net.revoke(&team[0], &newcomer)]), Err(Denial::Malformed));
     assert_eq!(with("roster", &[net.roster(&net.teams[3][0], 1, &[])]), Err(Denial::Malformed));
-    assert_eq!(with("other", &[scene.newcomer().1]), Err(Denial::Malformed));
-    assert_eq!(held(&scene.depot), before);
+    assert_eq!(with("other", &[fixture.newcomer().1]), Err(Denial::Malformed));
+    assert_eq!(held(&fixture.depot), before);
 }
 
 #[test]
 fn carrying_buys_no_yes_from_a_stale_verifier() {
-    let scene = Scene::new();
-    let (newcomer, roster) = scene.newcomer();
-    scene.wait(24 * 3600);
-    let request = scene.sign(&newcomer, &[roster], true);
-    assert!(matches!(scene.staleness(&request, Need::MemberOrAdmin), Staleness::Expired { .. }));
-    assert!(matches!(scene.staleness(b"junk", Need::Member), Staleness::Expired { .. }));
-    assert_eq!(count_held(&scene.depot, &[newcomer.enrollment()]), 0);
+    let fixture = Fixture::new();
+    let (newcomer, roster) = fixture.newcomer();
+    fixture.wait(24 * 3600);
+    let request = fixture.sign(&newcomer, &[roster], true);
+    assert!(matches!(fixture.staleness(&request, Need::MemberOrAdmin), Staleness::Expired { .. }));
+    assert!(matches!(fixture.staleness(b"junk", Need::Member), Staleness::Expired { .. }));
+    assert_eq!(count_held(&fixture.depot, &[newcomer.enrollment()]), 0);
 }
 
 /// The witness knows of the subkey's revocation, but the meeting was cut before it came to that.
 #[test]
 fn carrying_buys_no_yes_where_the_verifier_has_not_agreed() {
-    let mut scene = Scene::new();
-    let (net, team) = (&scene.net, &scene.net.teams[0]);
-    scene.depot = net.device(&net.teams[20][4], &[]);
+    let mut fixture = Fixture::new();
+    let (net, team) = (&fixture.net, &fixture.net.teams[0]);
+    fixture.depot = net.device(&net.teams[20][4], &[]);
     let subkeys: Vec<Member> = (0..50).map(|_| net.enroll(&team[1], Role::Subkey)).collect();
-    give(&scene.witness, &revocations(net, &team[1], 8000));
+    give(&fixture.witness, &revocations(net, &team[1], 8000));
     for subkey in &subkeys {
-        give(&scene.witness, &[subkey.enrollment(), net.revoke(&team[1], subkey)]);
+        give(&fixture.witness, &[subkey.enrollment(), net.revoke(&team[1], subkey)]);
     }
-    give(&scene.witness, &revocations(net, &team[1], 8000));
-    net.meet(&scene.witness, &scene.depot, 1.5).assert_both(Outcome::Partial);
-    assert_eq!(scene.verify(&scene.sign(&team[2], &[], true), Need::Member), Ok(team[2].key()));
+    give(&fixture.witness, &revocations(net, &team[1], 8000));
+    net.meet(&fixture.witness, &fixture.depot, 1.5).assert_both(Outcome::Partial);
+    assert_eq!(fixture.verify(&fixture.sign(&team[2], &[], true), Need::Member), Ok(team[2].key()));
 
-    let unheard_of = subkeys.iter().filter(|subkey| count_held(&scene.depot, &[subkey.enrollment()]) == 0);
+    let unheard_of = subkeys.iter().filter(|subkey| count_held(&fixture.depot, &[subkey.enrollment()]) == 0);
     let unheard_of: Vec<_> = unheard_of.collect();
     assert!(!unheard_of.is_empty());
     for subkey in unheard_of {
-        let why = scene.staleness(&scene.sign(subkey, &[], true), Need::MemberOrAdmin);
+        let why = fixture.staleness(&fixture.sign(subkey, &[], true), Need::MemberOrAdmin);
         assert_eq!(why, Staleness::NotAgreed { subtree: Some(team[1].key()) });
-        assert!(scene.depot.trust().unwrap().looks_allowed(&subkey.key(), &scene.team).unwrap());
+        assert!(fixture.depot.trust().unwrap().looks_allowed(&subkey.key(), &fixture.team).unwrap());
     }
 }
 
 #[test]
 fn a_yes_for_an_admin_falls_with_its_witness() {
-    let scene = Scene::new();
-    let net = &scene.net;
-    let admin = net.admin(&net.coordinators[0], scene.team.as_str());
-    give(&scene.depot, &[net.revoke(&net.teams[21][0], &net.teams[21][4])]);
+    let fixture = Fixture::new();
+    let net = &fixture.net;
+    let admin = net.admin(&net.coordinators[0], fixture.team.as_str());
+    give(&fixture.depot, &[net.revoke(&net.teams[21][0], &net.teams[21][4])]);
     for signer in [&admin, &net.teams[0][0], &net.teams[0][1]] {
-        let why = scene.staleness(&scene.sign(signer, &[], true), Need::Admin);
-        assert_eq!(why, Staleness::WitnessUntrusted { witness: scene.witness.key() });
+        let why = fixture.staleness(&fixture.sign(signer, &[], true), Need::Admin);
+        assert_eq!(why, Staleness::WitnessUntrusted { witness: fixture.witness.key() });
     }
 }
 
 #[test]
 fn what_requests_carry_is_charged_to_the_allowance() {
     let allowances = Allowances { device_bytes: 3000, ..Allowances::default() };
-    let scene = Scene::with(Settings { allowances, ..settings() });
-    let (net, team, before) = (&scene.net, &scene.net.teams[0], held(&scene.depot).len());
+    let fixture = Fixture::with(Settings { allowances, ..settings() });
+    let (net, team, before) = (&fixture.net, &fixture.net.teams[0], held(&fixture.depot).len());
     let mut requests =
-        (0..40).map(|_| scene.sign(&net.enroll(&team[1], Role::Subkey), &[], true)).collect::<Vec<_>>();
+        (0..40).map(|_| fixture.sign(&net.enroll(&team[1], Role::Subkey), &[], true)).collect::<Vec<_>>();
     let last = requests.pop().unwrap();
-    requests.iter().for_each(|request| _ = scene.depot.verify_request(request, &scene.team, Need::Member));
-    assert!((1..12).contains(&(held(&scene.depot).len() - before)));
-    assert!(matches!(scene.staleness(&last, Need::Member), Staleness::NotAgreed { .. }));
-    assert_eq!(scene.verify(&scene.sign(&team[2], &[], true), Need::Member), Ok(team[2].key()));
+    requests
+        .iter()
+        .for_each(|request| _ = fixture.depot.verify_request(request, &fixture.team, Need::Member));
+    assert!((1..12).contains(&(held(&fixture.depot).len() - before)));
+    assert!(matches!(fixture.staleness(&last, Need::Member), Staleness::NotAgreed { .. }));
+    assert_eq!(fixture.verify(&fixture.sign(&team[2], &[], true), Need::Member), Ok(team[2].key()));
 }
 
 #[test]
 fn the_largest_request_that_can_be_signed_is_read() {
-    let mut scene = Scene::new();
-    scene.team = "t".repeat(128).parse().unwrap();
-    let net = &scene.net;
+    let mut fixture = Fixture::new();
+    fixture.team = "t".repeat(128).parse().unwrap();
+    let net = &fixture.net;
     let mut signer = net.root.clone();
     for _ in 0..MAX_CHAIN {
         let (secret, guardians) = (net.new_key(), (0..MAX_GUARDIANS).map(|_| net.new_key().key()));
         let consent =
-            Consent::sign(&secret, scene.depot.network(), signer.key(), Guardians::new(guardians, 8));
-        let plain = Enrollment::new(consent.unwrap(), Role::Admin, scene.team.clone());
+            Consent::sign(&secret, fixture.depot.network(), signer.key(), Guardians::new(guardians, 8));
+        let plain = Enrollment::new(consent.unwrap(), Role::Admin, fixture.team.clone());
         let enrollment = Enrollment { label: "l".repeat(64).parse().ok(), allowance_mb: u32::MAX, ..plain };
         signer.chain.push(net.sign(&signer, Body::Enrollment(enrollment)));
         signer.secret = secret;
     }
     let members = (1..MAX_MEMBERS).map(|_| net.new_key().key()).chain([signer.key()]);
     let device = net.new_device(&signer);
-    give(&device, &[net.sign(&signer, Body::Roster(Roster::new(scene.team.clone(), u64::MAX, members)))]);
+    give(&device, &[net.sign(&signer, Body::Roster(Roster::new(fixture.team.clone(), u64::MAX, members)))]);
 
-    let (verifier, challenge) = (scene.depot.key(), scene.depot.challenge().unwrap());
-    let sign = |bytes| device.sign_request(verifier, challenge, &scene.team, &vec![0; bytes], true);
+    let (verifier, challenge) = (fixture.depot.key(), fixture.depot.challenge().unwrap());
+    let sign = |bytes| device.sign_request(verifier, challenge, &fixture.team, &vec![0; bytes], true);
     assert!(matches!(sign(MAX_REQUEST_BODY_BYTES + 1), Err(Error::Sign(_))));
-    scene.depot.verify_request(&sign(MAX_REQUEST_BODY_BYTES).unwrap(), &scene.team, Need::Member).unwrap();
+    fixture
+        .depot
+        .verify_request(&sign(MAX_REQUEST_BODY_BYTES).unwrap(), &fixture.team, Need::Member)
+        .unwrap();
 }
 
 /// The vectors are built here by another COSE library, from the description in `docs/requests.md`.

@@ -31,7 +31,7 @@ fn a_forged_enrollment_earns_no_meeting() {
     let (stranger, victim) = (net.enroll(&net.teams[3][0], Role::Device), net.device(&net.teams[20][4], &[]));
     let [above @ .., own] = &stranger.chain[..] else { unreachable!() };
     for (own, is_admitted) in [(forged(own), false), (own.clone(), true)] {
-        let mut call = Call::new(&net, &stranger, Side::Listener, &victim);
+        let mut call = Call::new(&stranger, Side::Listener, &victim);
         call.say([Message::Chain(file::encode(above.iter().chain([&own])).into())]).listen();
         assert_eq!(call.session.is_admitted(), is_admitted);
     }
@@ -44,7 +44,7 @@ fn a_peer_that_shows_its_own_revocation_gets_no_meeting_though_that_is_not_store
     let peer = net.enroll(admin, Role::Device);
     let showing = |revoked| {
         let chain = file::encode(peer.chain.iter().chain([&net.revoke(admin, revoked)]));
-        tell(&net, &peer, &victim, vec![vec![Message::Chain(chain.into())]])
+        tell(&peer, &victim, vec![vec![Message::Chain(chain.into())]])
     };
     assert_ended_because(showing(&peer), "says that it is revoked");
     assert_eq!(showing(&net.teams[3][4]).reason, None);
@@ -54,9 +54,9 @@ fn a_peer_that_shows_its_own_revocation_gets_no_meeting_though_that_is_not_store
 fn a_refusal_says_whether_the_peer_or_a_key_above_it_is_revoked() {
     let net = Network::new();
     let (team, victim) = (&net.teams[3], net.device(&net.teams[20][4], &[net.depose(3)]));
-    assert_ended_because(tell(&net, &team[0], &victim, vec![]), "the peer is revoked");
+    assert_ended_because(tell(&team[0], &victim, vec![]), "the peer is revoked");
     let chain = Message::Chain(file::encode(&team[4].chain).into());
-    assert_ended_because(tell(&net, &team[4], &victim, vec![vec![chain]]), "a key above the peer");
+    assert_ended_because(tell(&team[4], &victim, vec![vec![chain]]), "a key above the peer");
 }
 
 #[test]
@@ -66,7 +66,7 @@ fn a_refusal_brings_in_no_revocation_but_that_of_a_trusted_key() {
     let (unheard_of, cut_off) = (&net.enroll(&other[0], Role::Device), &net.teams[5][3]);
     for (key, is_taken) in [(unheard_of, false), (cut_off, false), (&other[3], true)] {
         let revocation = net.revoke(&net.root, key).bytes().to_vec().into();
-        tell(&net, &net.teams[3][3], &victim, vec![vec![Message::Refuse { revocation, listening: false }]]);
+        tell(&net.teams[3][3], &victim, vec![vec![Message::Refuse { revocation, listening: false }]]);
         assert_eq!(is_revoked(&victim, key), is_taken);
     }
 }
@@ -86,7 +86,7 @@ fn a_revoked_admin_hands_over_its_own_devices_revocation_however_many_came_later
     assert!(is_revoked(&honest, lost));
 
     // The announcement may have carried it, so the last words are looked at too.
-    let mut call = Call::new(&net, &net.teams[20][4], Side::Listener, &deposed);
+    let mut call = Call::new(&net.teams[20][4], Side::Listener, &deposed);
     call.say([Message::Refuse { revocation: Default::default(), listening: true }]).listen();
     let is_of_lost = |bytes: &[u8]| Fact::decode(bytes).unwrap().revoked_key() == Some(lost.key());
     assert_eq!(call.count_heard(|said| matches!(said, Message::Revocation(bytes) if is_of_lost(bytes))), 1);
@@ -98,7 +98,7 @@ fn what_a_refused_peer_says_besides_does_not_cost_it_its_last_words() {
     let (victim, news) = (net.device(&net.teams[20][4], &[net.depose(3)]), [net.depose(4)]);
     let mut flight = vec![raw(&net.filler(1)); 10];
     flight.push(last_words(&news[0]));
-    tell(&net, &net.teams[3][0], &victim, vec![flight]);
+    tell(&net.teams[3][0], &victim, vec![flight]);
     assert_eq!(count_held(&victim, &news), 1);
 }
 
@@ -106,7 +106,7 @@ fn what_a_refused_peer_says_besides_does_not_cost_it_its_last_words() {
 fn a_strangers_bytes_are_counted_over_all_its_flights() {
     let net = Network::new();
     let (stranger, victim) = (net.enroll(&net.teams[3][0], Role::Device), net.device(&net.teams[20][4], &[]));
-    let report = tell(&net, &stranger, &victim, vec![vec![Message::Cells(0, vec![0; 100_000].into())]; 3]);
+    let report = tell(&stranger, &victim, vec![vec![Message::Cells(0, vec![0; 100_000].into())]; 3]);
     assert_ended_because(report, "too much without being admitted");
 }
 
@@ -116,7 +116,7 @@ fn a_peer_that_is_revoked_before_its_last_message_is_handled_catches_no_device_u
         let net = Network::new();
         let (thief, new) = (&net.teams[3][0], net.new_device(&net.teams[20][4]));
         give(&new, &net.enrollments());
-        let mut call = Call::new(&net, thief, Side::Listener, &new);
+        let mut call = Call::new(thief, Side::Listener, &new);
         call.say([all_agreed()]);
         give(&new, &Vec::from_iter(is_revoked.then(|| net.depose(3))));
         call.session.finish();
@@ -128,7 +128,7 @@ fn a_peer_that_is_revoked_before_its_last_message_is_handled_catches_no_device_u
 #[test]
 fn what_follows_a_goodbye_does_not_spoil_the_report() {
     let net = Network::new();
-    let mut call = Call::new(&net, &net.teams[3][3], Side::Listener, &net.device(&net.teams[20][4], &[]));
+    let mut call = Call::new(&net.teams[3][3], Side::Listener, &net.device(&net.teams[20][4], &[]));
     call.say([all_agreed(), Message::Bye, Message::Finished]);
     let report = call.session.finish();
     assert_eq!((report.outcome, report.reason), (Outcome::Complete, None));
@@ -138,7 +138,7 @@ fn what_follows_a_goodbye_does_not_spoil_the_report() {
 fn every_meeting_has_a_salt_of_its_own() {
     let net = Network::new();
     let victim = net.device(&net.teams[20][4], &[]);
-    let salt = || Call::new(&net, &net.teams[3][3], Side::Dialer, &victim).channel.salt();
+    let salt = || Call::new(&net.teams[3][3], Side::Dialer, &victim).channel.salt();
     assert_ne!(salt(), salt());
 }
 
@@ -146,7 +146,7 @@ fn every_meeting_has_a_salt_of_its_own() {
 fn not_one_more_message_of_facts_is_taken_from_a_peer_that_has_just_been_revoked() {
     let net = Network::new();
     let (victim, facts) = (net.device(&net.teams[20][4], &[]), net.filler(5));
-    let mut call = Call::new(&net, &net.teams[3][0], Side::Listener, &victim);
+    let mut call = Call::new(&net.teams[3][0], Side::Listener, &victim);
     give(&victim, &[net.depose(3)]);
     call.say([raw(&facts)]).listen();
     assert_eq!(count_held(&victim, &facts), 0);
@@ -157,7 +157,7 @@ fn last_words_go_only_to_a_trusted_peer_that_listens() {
     let net = Network::new();
     let device = net.device(&net.teams[20][4], &[net.depose(3)]);
     for (team, listening, words) in [(4, true, 1), (4, false, 0), (3, true, 0)] {
-        let mut call = Call::new(&net, &net.teams[team][0], Side::Listener, &device);
+        let mut call = Call::new(&net.teams[team][0], Side::Listener, &device);
         call.say([Message::Refuse { revocation: Default::default(), listening }]).listen();
         assert_eq!(call.count_heard(|message| matches!(message, Message::Revocation(_))), words);
     }
@@ -167,7 +167,7 @@ fn last_words_go_only_to_a_trusted_peer_that_listens() {
 fn the_first_last_words_of_a_peer_revoked_midway_count_however_large_the_later_ones() {
     let net = Network::new();
     let (victim, news) = (net.device(&net.teams[20][4], &[]), [net.depose(4)]);
-    let mut call = Call::new(&net, &net.teams[3][0], Side::Listener, &victim);
+    let mut call = Call::new(&net.teams[3][0], Side::Listener, &victim);
     give(&victim, &[net.depose(3)]);
     let large = vec![Message::Revocation(vec![0; 150_000].into()); 8];
     call.listen().say([last_words(&news[0])].into_iter().chain(large)).listen();
@@ -195,7 +195,7 @@ fn a_peer_that_is_cut_off_midway_goes_on_as_a_witness_under_its_second_sponsor()
         let peer = &net.teams[3][3];
         let again = net.enroll_again(&net.teams[6][0], peer, Role::Device);
         let device = net.device(&net.teams[20][4], &[]);
-        let mut call = Call::new(&net, peer, Side::Listener, &device);
+        let mut call = Call::new(peer, Side::Listener, &device);
         give(&device, &Vec::from_iter(is_held.then(|| again.enrollment())));
         give(&device, &[net.depose(3)]);
         let asked = call.listen().count_heard(|message| matches!(message, Message::ShowChain));
@@ -212,7 +212,7 @@ fn a_strangers_bytes_buy_time_on_a_slow_link_and_an_admitted_peers_talk_buys_non
     let device = net.device(&net.teams[20][4], &[]);
     for (peer, seconds) in [(net.enroll(&net.teams[3][0], Role::Device), 130), (net.teams[3][3].clone(), 30)]
     {
-        let mut call = Call::new(&net, &peer, Side::Listener, &device);
+        let mut call = Call::new(&peer, Side::Listener, &device);
         let mut is_given_up = |_: &u64| {
             net.clock.advance(Duration::from_secs(1));
             call.session.receive(&call.channel.write_encoded(vec![vec![64; 100]]).unwrap());
@@ -226,7 +226,7 @@ fn a_strangers_bytes_buy_time_on_a_slow_link_and_an_admitted_peers_talk_buys_non
 fn no_news_is_sent_until_the_peer_has_joined_in() {
     let net = Network::new();
     let device = net.device(&net.teams[20][4], &[]);
-    let mut call = Call::new(&net, &net.teams[3][3], Side::Listener, &device);
+    let mut call = Call::new(&net.teams[3][3], Side::Listener, &device);
     give(&device, &[net.depose(5)]);
     assert_eq!(facts_heard(call.listen()), 0);
     assert_eq!(facts_heard(call.say([raw(&[])]).listen()), 1);
@@ -237,7 +237,7 @@ fn a_revoked_witness_is_blamed_only_for_what_it_had_agreed_on() {
     let net = Network::new();
     let device = net.device(&net.teams[20][4], &[]);
     let span = WireSpan::of(&address::Tier::Members.span());
-    tell(&net, &net.teams[3][3], &device, vec![vec![Message::Agreed { span, vouches: true }]]);
+    tell(&net.teams[3][3], &device, vec![vec![Message::Agreed { span, vouches: true }]]);
     give(&device, &[net.depose(3)]);
     assert!(matches!(
         device.is_trusted(&net.teams[5][3].key()),
@@ -251,7 +251,7 @@ fn a_first_witness_is_doubted_in_the_branch_that_it_showed_whatever_sponsor_it_b
     let (peer, new) = (&net.teams[4][3], net.new_device(&net.teams[0][4]));
     let chain = Message::Chain(file::encode(peer.chain.iter()).into());
     let again = net.enroll_again(&net.root, peer, Role::Admin).enrollment();
-    tell(&net, peer, &new, vec![vec![chain], vec![raw(&[again])], vec![all_agreed()]]);
+    tell(peer, &new, vec![vec![chain], vec![raw(&[again])], vec![all_agreed()]]);
     let answer = new.is_trusted(&net.coordinators[1].key());
     assert!(matches!(answer, Err(Error::Stale(Staleness::Unconfirmed { .. }))), "{answer:?}");
 }
@@ -260,7 +260,7 @@ fn a_first_witness_is_doubted_in_the_branch_that_it_showed_whatever_sponsor_it_b
 fn no_meeting_outlasts_a_rewriting_of_the_store() {
     let net = Network::new();
     let device = net.device(&net.teams[20][4], &[net.depose(5)]);
-    let mut call = Call::new(&net, &net.teams[3][3], Side::Listener, &device);
+    let mut call = Call::new(&net.teams[3][3], Side::Listener, &device);
     device.compact(&mut |_, _| {}).unwrap();
     assert_ended_because(call.listen().session.report(), "repaired meanwhile");
 }
@@ -272,7 +272,7 @@ fn a_revocation_that_came_garbled_does_not_keep_the_true_one_from_being_passed_o
     let Message::Facts(garbled) = raw(&[forged(&revocation)]) else { unreachable!() };
     for message in [Message::Facts(garbled.clone()), Message::Latest(garbled)] {
         let device = net.device(&net.teams[20][4], &[]);
-        let mut call = Call::new(&net, &net.teams[3][3], Side::Listener, &device);
+        let mut call = Call::new(&net.teams[3][3], Side::Listener, &device);
         call.say([message]).listen();
         give(&device, std::slice::from_ref(&revocation));
         assert_eq!(facts_heard(call.listen()), 1);

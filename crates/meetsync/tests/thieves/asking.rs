@@ -65,7 +65,7 @@ fn the_own_teams_are_asked_about_apart_if_much_differs_and_again_when_a_higher_r
     let team = &net.teams[20];
     for (missing, questions) in [(384, [0, 0]), (385, [1, 2])] {
         let device = net.device(&team[4], &[]);
-        let mut call = Call::new(&net, &net.teams[3][3], Side::Dialer, &device);
+        let mut call = Call::new(&net.teams[3][3], Side::Dialer, &device);
         let no_marks = parts(asks(&call).next().unwrap(), vec![]);
         call.say([no_marks, false_list(REST, (0..missing).map(u64::to_be_bytes).collect())]).listen();
         let before = about_own_rosters(&net, &call);

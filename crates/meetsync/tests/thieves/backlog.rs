@@ -38,7 +38,7 @@ fn work_of_an_answer(net: &Network, victim: &Device) -> usize {
     let (span, estimator) =
         (WireSpan::of(&Tier::Rest.span()), Estimator::of(&Counts::default(), Estimator::ROUGH));
     let ask = Message::Ask(Ask { id: 0, span, estimator, most: 1280, divide: false });
-    let mut call = Call::new(net, &net.teams[1][4], Side::Listener, victim);
+    let mut call = Call::new(&net.teams[1][4], Side::Listener, victim);
     call.say([ask.clone()]).listen().heard.clear();
     let reads = work_of(|| _ = call.say([ask]).listen());
     assert_eq!(
@@ -55,7 +55,7 @@ fn a_list_of_items_does_not_cost_a_read_for_each_dead_subtree_between_them() {
     let victim = device(&net, &net.teams[21][4], &[&facts, &revocations[300..]].concat());
     let as_follower = work_of_an_answer(&net, &victim);
 
-    let mut call = Call::new(&net, &net.teams[1][4], Side::Dialer, &victim);
+    let mut call = Call::new(&net.teams[1][4], Side::Dialer, &victim);
     let items = Items::Listed(List(vec![]));
     let nothing = Contents::new(SUBKEYS, 0, [0; 16], true, items);
     let as_leader = work_of(|| _ = call.say([Message::Contents(nothing)]).listen());

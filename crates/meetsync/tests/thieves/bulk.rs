@@ -25,14 +25,6 @@ pub fn ballast(net: &Network, by: &Member, bytes: usize) -> Vec<Fact> {
     large.chain(std::iter::repeat_with(|| fact(100)).take(140)).collect()
 }
 
-pub fn bytes_held(device: &Device, facts: &[Fact]) -> usize {
-    facts
-        .iter()
-        .filter(|fact| device.fact(&fact.id()).unwrap().is_some())
-        .map(|fact| fact.bytes().len())
-        .sum()
-}
-
 pub fn says_yes(device: &Device, member: &Member) -> bool {
     matches!(device.is_trusted(&member.key()), Ok(true))
 }

@@ -4,9 +4,10 @@ use meetsync::Device;
 use meetsync::device::Session;
 use meetsync::fact::Fact;
 use meetsync::meeting::wire::{Channel, Message, Packed};
-use meetsync::meeting::{LinkKey, Report, Side};
+use meetsync::meeting::{Report, Side};
 use meetsync::store::Subtree;
-use meetsync_testkit::{Member, Network, members_secret};
+use meetsync_testkit::Member;
+use meetsync_testkit::link::channel;
 
 /// The thief's end of a link, and the victim's session at the other.
 pub struct Call {
@@ -18,8 +19,8 @@ pub struct Call {
 
 impl Call {
     /// `side` is the thief's.
-    pub fn new(net: &Network, thief: &Member, side: Side, victim: &Device) -> Self {
-        Self::over(channel_of(net, thief, side), side, victim)
+    pub fn new(thief: &Member, side: Side, victim: &Device) -> Self {
+        Self::over(channel_of(thief, side), side, victim)
     }
 
     /// Goes through the handshake.
@@ -48,14 +49,13 @@ impl Call {
     }
 }
 
-pub fn channel_of(net: &Network, thief: &Member, side: Side) -> Channel {
-    let link_key = LinkKey::new(&thief.secret, net.root.charter.id(), [7; 32]).unwrap();
-    Channel::new(&link_key, net.root.charter.id(), &members_secret(), side, [8; 32])
+pub fn channel_of(thief: &Member, side: Side) -> Channel {
+    channel(thief, [7; 32], side, [8; 32])
 }
 
 /// `victim` dials `thief`, who says each of `flights` in turn and ignores the answers.
-pub fn tell(net: &Network, thief: &Member, victim: &Device, flights: Vec<Vec<Message>>) -> Report {
-    let mut call = Call::new(net, thief, Side::Listener, victim);
+pub fn tell(thief: &Member, victim: &Device, flights: Vec<Vec<Message>>) -> Report {
+    let mut call = Call::new(thief, Side::Listener, victim);
     for flight in flights {
         call.say(flight).listen();
     }
@@ -77,7 +77,7 @@ pub fn packed(items: impl IntoIterator<Item = Packed>) -> Message {
 }
 
 pub fn subtree_of(member: &Member) -> Subtree {
-    member.chain.iter().map(Fact::author).chain([member.key()]).collect()
+    member.subtree().into_iter().collect()
 }
 
 #[track_caller]

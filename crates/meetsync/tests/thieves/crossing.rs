@@ -106,9 +106,9 @@ fn the_revocations_that_are_pushed_on_chance_are_those_after_the_announced_ones(
     call.say([undecodable()]).listen();
     call.heard.retain(|message| matches!(message, Message::Announcement(_) | Message::Latest(_)));
     let taker = net.device(&net.teams[21][4], &enrollments);
-    tell(&net, &net.teams[3][3], &taker, vec![call.heard[..1].to_vec()]);
+    tell(&net.teams[3][3], &taker, vec![call.heard[..1].to_vec()]);
     assert_eq!(count_held(&taker, &revocations), 5);
-    tell(&net, &net.teams[3][3], &taker, vec![call.heard[1..].to_vec()]);
+    tell(&net.teams[3][3], &taker, vec![call.heard[1..].to_vec()]);
     assert!((12..=13).contains(&count_held(&taker, &revocations)));
 }
 
@@ -154,7 +154,7 @@ fn a_follower_allows_for_the_subtree_that_its_revocation_is_about_to_cut_off() {
     let revocation = [net.revoke(&net.teams[3][0], thief)];
     let follower_with = |dead: &[Fact]| {
         let device = net.device(&net.teams[20][4], &[&live[..], dead, &revocation].concat());
-        let mut call = Call::new(&net, &net.teams[3][3], Side::Listener, &device);
+        let mut call = Call::new(&net.teams[3][3], Side::Listener, &device);
         call.say([announcement(&net, &[])]).listen();
         call
     };

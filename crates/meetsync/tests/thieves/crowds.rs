@@ -40,7 +40,7 @@ fn many_keys_share_one_budget_and_push_out_only_each_other() {
     let (spares, enrollments) = spares(&net);
     let victim = net.device_with(&net.teams[20][4], &enrollments, small_budget());
     let call = |peer: &Member, count| {
-        let mut call = Call::new(&net, peer, Side::Listener, &victim);
+        let mut call = Call::new(peer, Side::Listener, &victim);
         call.say(pieces(count));
         call
     };
@@ -67,7 +67,7 @@ fn facts_that_are_asked_for_count_against_the_budget() {
     let victim = net.device_with(&net.teams[20][4], &[&enrollments, &history[..]].concat(), small_budget());
     let items = List(history.iter().map(|fact| fact.id().short().to_be_bytes()).collect());
     let crowd = spares.iter().map(|spare| {
-        let mut call = Call::new(&net, spare, Side::Listener, &victim);
+        let mut call = Call::new(spare, Side::Listener, &victim);
         call.say([Message::Want { id: 0, step: Step::Rest, items: items.clone() }]).listen();
         call
     });
@@ -80,10 +80,10 @@ fn facts_that_are_asked_for_count_against_the_budget() {
 fn strangers_count_as_one() {
     let net = Network::new();
     let victim = net.device_with(&net.teams[20][4], &[], small_budget());
-    let mut member = Call::new(&net, &net.teams[6][1], Side::Listener, &victim);
+    let mut member = Call::new(&net.teams[6][1], Side::Listener, &victim);
     member.say(pieces(8));
     let crowd = spares(&net).0.into_iter().map(|stranger| {
-        let mut call = Call::new(&net, &stranger, Side::Listener, &victim);
+        let mut call = Call::new(&stranger, Side::Listener, &victim);
         call.say(pieces(2));
         call
     });
@@ -99,11 +99,11 @@ fn a_meeting_that_takes_the_last_turn_works_in_small_pieces() {
     let roster = largest_roster(&net, thief);
     let victim = net.device_on(disk.clone(), &net.teams[20][4], std::slice::from_ref(&roster));
     let copies = || vec![vec![packed((0..20).map(|_| copy_of(&roster)))]];
-    let batches = || batches_verified_during(|| drop(tell(&net, thief, &victim, copies())));
+    let batches = || batches_verified_during(|| drop(tell(thief, &victim, copies())));
     assert_eq!(batches(), [20]);
 
     // The other of the two turns is held by a meeting whose read does not return.
-    let mut slow = Call::new(&net, &net.teams[6][0], Side::Listener, &victim);
+    let mut slow = Call::new(&net.teams[6][0], Side::Listener, &victim);
     let ((has_begun, begun), (may_end, end)) = (mpsc::channel(), mpsc::channel::<()>());
     victim.release_memory().unwrap();
     disk.after_reads(0, move || _ = (has_begun.send(()), end.recv()));
@@ -121,7 +121,7 @@ fn a_peer_cannot_have_any_number_of_keys_looked_up_at_once() {
     let net = Network::new();
     let victim = net.device(&net.teams[20][4], &[]);
     let probes = vec![Message::Probe(List(vec![[0; 8]; 4096])); 2];
-    assert_ended_because(tell(&net, &net.teams[3][3], &victim, vec![probes]), "faster than it listens");
+    assert_ended_because(tell(&net.teams[3][3], &victim, vec![probes]), "faster than it listens");
 }
 
 /// In step with each other, so that all hold the most at the same moment.

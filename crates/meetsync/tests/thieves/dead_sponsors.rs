@@ -47,7 +47,7 @@ fn a_message_that_repeats_its_revocation_goes_through_them_once() {
     let net = Network::new();
     let Planted { disk, victim, revocation, .. } = plant(&net);
     let flights = vec![vec![raw(&vec![revocation; 50])]; 4];
-    let reads = disk.reads_during(|| drop(tell(&net, &net.teams[1][4], &victim, flights)));
+    let reads = disk.reads_during(|| drop(tell(&net.teams[1][4], &victim, flights)));
     assert!(reads < ONCE, "{reads} reads");
 }
 
@@ -57,7 +57,7 @@ fn so_do_the_last_words_of_a_revoked_thief_in_any_number_of_meetings() {
     let net = Network::new();
     let Planted { disk, victim, revocation, .. } = plant(&net);
     give(&victim, &[net.depose(0)]);
-    let meet = |_| drop(tell(&net, &net.teams[0][0], &victim, vec![vec![last_words(&revocation); 32]]));
+    let meet = |_| drop(tell(&net.teams[0][0], &victim, vec![vec![last_words(&revocation); 32]]));
     let reads = disk.reads_during(|| (0..4).for_each(meet));
     assert!(reads < ONCE, "{reads} reads");
 }

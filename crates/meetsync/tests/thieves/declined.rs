@@ -266,7 +266,7 @@ fn a_handshake_does_not_go_through_every_enrollment_of_the_declined_keys() {
         let (victim, disk, _) = up_to_date(&net, &history);
         let revocations: Vec<Fact> = keys.iter().map(|key| net.revoke(&sponsors[0], key)).collect();
         decline_and_make_room(&victim, &disk, &revocations);
-        work_of(|| drop(tell(&net, thief, &victim, vec![])))
+        work_of(|| drop(tell(thief, &victim, vec![])))
     });
     assert!(many < 2 * few, "{few} reads, and {many} with eight times the enrollments");
 }
@@ -322,7 +322,7 @@ fn a_device_is_no_witness_for_a_declined_key_under_a_sponsor_that_comes_by_anoth
         let peer = device(&net, &net.teams[20][4], &[]);
         dock_with(&peer, &witness, |flight| {
             if flight == when {
-                tell(&net, accomplice, &witness, vec![vec![raw(&slot)]]);
+                tell(accomplice, &witness, vec![vec![raw(&slot)]]);
             }
         });
         assert!(!says_yes(&peer, stolen), "it came at flight {when}");
@@ -337,7 +337,7 @@ fn empty_flights_do_not_have_the_declined_keys_gone_through() {
     let keys: Vec<Member> = (0..KEYS).map(|_| net.enroll(thief, Role::Subkey)).collect();
     let (victim, disk, _) = up_to_date(&net, &keys.iter().map(Member::enrollment).collect::<Vec<_>>());
     decline_and_make_room(&victim, &disk, &keys.iter().map(|key| net.revoke(thief, key)).collect::<Vec<_>>());
-    let mut call = Call::new(&net, thief, Side::Listener, &victim);
+    let mut call = Call::new(thief, Side::Listener, &victim);
     let reads = work_of(|| (0..20).for_each(|_| _ = call.say([raw(&[])]).listen()));
     assert!(reads < KEYS && !call.session.is_over(), "{reads} reads");
 }
@@ -346,7 +346,7 @@ fn empty_flights_do_not_have_the_declined_keys_gone_through() {
 fn a_witness_that_changed_sponsors_midway_falls_with_the_declined_revocation_of_the_second() {
     let (net, disk) = (Network::new(), Arc::<FaultyDisk>::default());
     let (peer, device) = (&net.teams[3][3], net.device_on(disk.clone(), &net.teams[21][4], &[]));
-    let mut call = Call::new(&net, peer, Side::Listener, &device);
+    let mut call = Call::new(peer, Side::Listener, &device);
     give(&device, &[net.enroll_again(&net.teams[6][0], peer, Role::Device).enrollment(), net.depose(3)]);
     call.say([all_agreed()]).listen();
     assert!(says_yes(&device, &net.teams[5][3]));

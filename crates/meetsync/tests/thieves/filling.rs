@@ -5,10 +5,10 @@ use meetsync::ingest::Allowances;
 use meetsync::meeting::Outcome;
 use meetsync::{Caps, Device, Settings};
 use meetsync_testkit::link::both_ways;
-use meetsync_testkit::network::{REGIONS, TEAMS, count_held, give, is_revoked};
+use meetsync_testkit::network::{REGIONS, TEAMS, bytes_held, count_held, give, is_revoked};
 use meetsync_testkit::{Member, Network};
 
-use crate::bulk::{MB, ballast, bytes_held, device, dock, wait_a_day};
+use crate::bulk::{MB, ballast, device, dock, wait_a_day};
 use crate::by_hand::{raw, tell};
 
 /// Whether a device answers for every team but the first, which is the thief's.
@@ -176,7 +176,7 @@ fn filled_by_many(net: &Network, caps: Caps) -> ([Device; 2], Vec<Member>) {
     let [victim, honest] =
         [22, 23].map(|team| net.device_with(&net.teams[team][4], &history, settings.clone()));
     for filler in &fillers {
-        tell(net, filler, &victim, vec![vec![raw(&ballast(net, filler, 0))]]);
+        tell(filler, &victim, vec![vec![raw(&ballast(net, filler, 0))]]);
     }
     ([victim, honest], fillers)
 }
@@ -189,7 +189,7 @@ fn one_message_for_more_full_subtrees_than_a_meeting_lists_silences_no_other() {
     assert!(answers_for_the_others(&net, &victim));
 
     let one_more: Vec<Fact> = fillers.iter().map(|filler| ballast(&net, filler, 0).remove(0)).collect();
-    tell(&net, &fillers[0], &victim, vec![vec![raw(&one_more)]]);
+    tell(&fillers[0], &victim, vec![vec![raw(&one_more)]]);
     assert_eq!(count_held(&victim, &one_more), 0);
     assert!(answers_for_the_others(&net, &victim));
 }
@@ -225,12 +225,7 @@ fn the_revocation_of_a_full_teams_younger_device_crosses_in_the_end() {
             &device,
             &puppets.flat_map(|key| [key.enrollment(), net.revoke(thief, &key)]).collect::<Vec<_>>(),
         );
-        tell(
-            &net,
-            thief,
-            &device,
-            ballast(&net, thief, 2 * MB).chunks(5).map(|facts| vec![raw(facts)]).collect(),
-        );
+        tell(thief, &device, ballast(&net, thief, 2 * MB).chunks(5).map(|facts| vec![raw(facts)]).collect());
         device
     });
     give(&carrier, &[net.revoke(&net.coordinators[0], &tablets[290])]);

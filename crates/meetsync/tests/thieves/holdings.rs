@@ -21,7 +21,7 @@ fn victim(net: &Network, history: &[Fact]) -> Device {
 /// The victim bears a tenth of `steps`, and is out of memory by the last.
 #[track_caller]
 fn assert_counted(net: &Network, history: &[Fact], steps: usize, mut step: impl FnMut(&mut Call, usize)) {
-    let mut call = Call::new(net, &net.teams[3][3], Side::Listener, &victim(net, history));
+    let mut call = Call::new(&net.teams[3][3], Side::Listener, &victim(net, history));
     (0..steps / 10).for_each(|number| step(&mut call, number));
     assert_eq!(call.session.report().reason, None);
     (steps / 10..steps).for_each(|number| step(&mut call, number));
@@ -91,7 +91,7 @@ fn sponsors_whose_keys_are_yet_to_be_probed() {
 #[test]
 fn a_peer_that_never_listens_cannot_pile_up_acknowledgements() {
     let net = Network::new();
-    let mut call = Call::new(&net, &net.teams[3][3], Side::Listener, &net.device(&net.teams[20][4], &[]));
+    let mut call = Call::new(&net.teams[3][3], Side::Listener, &net.device(&net.teams[20][4], &[]));
     (0..256).for_each(|_| _ = call.say([raw(&[])]));
     assert!(!call.session.is_over());
     assert_ended_because(call.say([raw(&[])]).session.report(), "faster than it listens");
@@ -104,7 +104,7 @@ fn a_flight_is_not_decoded_beyond_a_megabyte_or_a_list_of_messages() {
     let full = List(vec![Default::default(); 4096]);
     let swollen = Message::Ack { messages: 0, failed: List(vec![]), full };
     for (flight, most) in [(vec![swollen; 100], 4), (vec![Message::Finished; 5000], 4096)] {
-        let mut ends = [Side::Dialer, Side::Listener].map(|side| channel_of(&net, &net.root, side));
+        let mut ends = [Side::Dialer, Side::Listener].map(|side| channel_of(&net.root, side));
         let mut decoded = Vec::new();
         for from in [0, 1] {
             let bytes = ends[from].write([].into_iter()).unwrap();
@@ -120,7 +120,7 @@ fn a_flight_is_not_decoded_beyond_a_megabyte_or_a_list_of_messages() {
 fn the_room_for_facts_that_are_asked_for_is_claimed_before_they_are_looked_up() {
     let net = Network::new();
     for (count, is_over) in [(50, false), (200, true)] {
-        let mut call = Call::new(&net, &net.teams[3][3], Side::Listener, &victim(&net, &[]));
+        let mut call = Call::new(&net.teams[3][3], Side::Listener, &victim(&net, &[]));
         call.say([Message::Want { id: 0, step: Step::Rest, items: List(vec![[9; 8]; count]) }]).listen();
         assert_eq!(call.session.is_over(), is_over);
     }
@@ -132,7 +132,7 @@ fn the_pending_facts_that_a_peer_sets_free_are_sent_out_of_turn_only_up_to_a_bou
     let outcome = |released: &[usize]| {
         let net = Network::new();
         let victim = net.device(&net.teams[20][4], &[]);
-        let mut call = Call::new(&net, &net.teams[3][3], Side::Listener, &victim);
+        let mut call = Call::new(&net.teams[3][3], Side::Listener, &victim);
         for count in released {
             let author = net.enroll(&net.teams[4][0], Role::Device);
             victim.add_facts(&author.subkeys(*count)).unwrap();
@@ -154,7 +154,7 @@ fn the_pending_facts_that_a_peer_sets_free_are_sent_out_of_turn_only_up_to_a_bou
 fn a_flight_is_counted_as_it_is_decoded_before_its_facts_are_unpacked() {
     let net = Network::new();
     let (victim, facts) = (victim(&net, &[]), net.filler(1));
-    let mut call = Call::new(&net, &net.teams[3][3], Side::Listener, &victim);
+    let mut call = Call::new(&net.teams[3][3], Side::Listener, &victim);
     let parts = List(vec![Estimator::default(); 4096]);
     call.say([raw(&facts), Message::Parts { id: 0, cuts: List(vec![]), parts, vouches: true }]);
     assert_ended_because(call.session.report(), "too much memory");
@@ -166,10 +166,10 @@ fn recordings_of_a_member_push_out_each_other_and_not_that_members_meeting() {
     let net = Network::new();
     let (member, settings) = (&net.teams[3][3], Settings { meeting_memory_bytes: 2 << 20, ..settings() });
     let victim = net.device_with(&net.teams[20][4], &[], settings);
-    let mut real = Call::new(&net, member, Side::Listener, &victim);
+    let mut real = Call::new(member, Side::Listener, &victim);
     real.say(vec![Message::Cells(0, vec![0; 100_000].into()); 3]);
 
-    let recording = channel_of(&net, member, Side::Dialer).write([].into_iter()).unwrap();
+    let recording = channel_of(member, Side::Dialer).write([].into_iter()).unwrap();
     let mut replays: Vec<_> = (0..100).map(|_| victim.meet(Side::Listener).unwrap()).collect();
     replays.iter_mut().for_each(|session| session.receive(&recording));
     assert!(replays.iter().any(|session| session.is_over()) && !real.session.is_over());
@@ -180,7 +180,7 @@ fn an_exchange_that_waits_for_its_peers_other_chain_is_still_counted() {
     let net = Network::new();
     for (bytes, is_over) in [(0, false), (20_000, true)] {
         let device = victim(&net, &[]);
-        let mut call = Call::new(&net, &net.teams[3][3], Side::Listener, &device);
+        let mut call = Call::new(&net.teams[3][3], Side::Listener, &device);
         let piece = |bytes| [Message::Piece { bytes: vec![0; bytes].into(), is_last: false }];
         (0..8).for_each(|_| _ = call.say(piece(8000)).listen());
         give(&device, &[net.depose(3)]);

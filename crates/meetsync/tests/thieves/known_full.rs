@@ -42,17 +42,14 @@ fn a_device_names_a_full_subtree_once_in_each_meeting_and_takes_that_back_when_i
     let net = Network::new();
     let (thieves, device) = ([&net.teams[4][3], &net.teams[5][3]], tight_device(&net, &[]));
     let [first, second] = thieves.map(subtree_of);
-    let mut call = Call::new(&net, &net.teams[3][3], Side::Listener, &device);
+    let mut call = Call::new(&net.teams[3][3], Side::Listener, &device);
     for thief in [thieves[0], thieves[0], thieves[1]] {
         call.say([raw(&thief.subkeys(4))]).listen();
     }
     assert_eq!(lists_heard(&call), [vec![first.clone()], vec![first, second]]);
     assert_eq!(outcome_once_all_is_agreed(&mut call), Outcome::Partial);
     assert_eq!(call.session.report().unsettled.len(), 2);
-    assert_eq!(
-        lists_heard(&Call::new(&net, &net.teams[3][4], Side::Listener, &device)),
-        lists_heard(&call)[1..]
-    );
+    assert_eq!(lists_heard(&Call::new(&net.teams[3][4], Side::Listener, &device)), lists_heard(&call)[1..]);
 
     give(&device, &[net.depose(4), net.depose(5)]);
     assert_eq!(lists_heard(call.say([raw(&[])]).listen()).pop(), Some(vec![]));
@@ -64,7 +61,7 @@ fn a_device_names_no_more_full_subtrees_than_its_peer_will_hear_of() {
     let net = Network::new();
     let puppets: Vec<_> = (0..70).map(|_| net.enroll(&net.teams[4][0], Role::Device)).collect();
     let device = tight_device(&net, &puppets.iter().map(|puppet| puppet.enrollment()).collect::<Vec<_>>());
-    let mut call = Call::new(&net, &net.teams[3][3], Side::Listener, &device);
+    let mut call = Call::new(&net.teams[3][3], Side::Listener, &device);
     puppets.iter().for_each(|puppet| _ = call.say([raw(&puppet.subkeys(4))]).listen());
     assert_eq!(lists_heard(&call).iter().map(Vec::len).max(), Some(64));
 }
@@ -101,11 +98,11 @@ fn a_fact_that_failed_is_not_tried_again_once_its_subtree_is_full() {
 fn a_leader_does_not_search_a_subtree_that_is_full_on_both_sides() {
     let net = Network::new();
     let (thief, device) = (&net.teams[4][3], tight_device(&net, &[]));
-    Call::new(&net, &net.teams[3][3], Side::Listener, &device).say([raw(&thief.subkeys(4))]);
+    Call::new(&net.teams[3][3], Side::Listener, &device).say([raw(&thief.subkeys(4))]);
     let span = Tier::Rest.subtree(&subtree_of(thief));
     let held = Estimator::of(&device.trust().unwrap().view().sum(&span, &Default::default()).unwrap(), 8);
     for (full, estimate, times) in [(thief, huge(), 1), (thief, held, 0), (&net.teams[5][3], huge(), 0)] {
-        let mut call = Call::new(&net, &net.teams[3][3], Side::Dialer, &device);
+        let mut call = Call::new(&net.teams[3][3], Side::Dialer, &device);
         let cuts = List(vec![Bound::after(&[], &span.start), Bound::after(&[], &span.end)]);
         let parts = List(vec![huge(), estimate, huge()]);
         call.say([Message::KnownFull(List(vec![subtree_of(full)]))]);
@@ -122,7 +119,7 @@ fn a_leader_tells_its_follower_to_probe_once_it_leaves_out_more_than_was_named()
     for (side, count, is_told) in
         [(Side::Dialer, 1, false), (Side::Dialer, 200, true), (Side::Listener, 200, false)]
     {
-        let mut call = Call::new(&net, &net.teams[3][3], side, &net.device(&net.teams[20][4], &[]));
+        let mut call = Call::new(&net.teams[3][3], side, &net.device(&net.teams[20][4], &[]));
         for full in puppets[..count].chunks(50) {
             call.say([Message::Ack { messages: 0, failed: List(vec![]), full: List(full.to_vec()) }])
                 .listen();
@@ -135,7 +132,7 @@ fn a_leader_tells_its_follower_to_probe_once_it_leaves_out_more_than_was_named()
 fn a_follower_sets_a_full_subtree_apart_from_a_difference_that_is_too_long_to_list() {
     let net = Network::new();
     let (thief, device) = (&net.teams[4][3], tight_device(&net, &[]));
-    let mut call = Call::new(&net, &net.teams[3][3], Side::Listener, &device);
+    let mut call = Call::new(&net.teams[3][3], Side::Listener, &device);
     call.say([raw(&thief.subkeys(4))]);
     let mut parts_for =
         |count| match call.say([Message::Ask(question(&subkeys(&net, count), 0))]).listen().heard.last() {
@@ -149,7 +146,7 @@ fn a_follower_sets_a_full_subtree_apart_from_a_difference_that_is_too_long_to_li
 fn an_acknowledgement_names_the_subtree_that_was_found_full() {
     let net = Network::new();
     let thief = &net.teams[4][3];
-    let mut call = Call::new(&net, &net.teams[3][3], Side::Listener, &tight_device(&net, &[]));
+    let mut call = Call::new(&net.teams[3][3], Side::Listener, &tight_device(&net, &[]));
     let names_it =
         |said: &Message| matches!(said, Message::Ack { full, .. } if full.0 == [subtree_of(thief)]);
     assert_eq!(call.say([raw(&thief.subkeys(4))]).listen().count_heard(names_it), 1);

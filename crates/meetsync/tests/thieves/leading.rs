@@ -15,7 +15,7 @@ use crate::by_hand::{Call, assert_ended_because, subtree_of};
 pub const REST: u8 = 2;
 
 pub fn following(net: &Network, history: &[Fact], settings: Settings) -> Call {
-    Call::new(net, &net.teams[3][3], Side::Dialer, &net.device_with(&net.teams[20][4], history, settings))
+    Call::new(&net.teams[3][3], Side::Dialer, &net.device_with(&net.teams[20][4], history, settings))
 }
 
 /// A list whose digest is right for no set of items.

@@ -15,7 +15,7 @@ fn a_false_accusation_does_not_keep_a_later_backlog_from_crossing() {
     both_ways(|order| {
         let net = Network::new();
         let (victim, honest) = net.pair(&net.filler(9000));
-        accuse(&net, &net.teams[3][3], &victim, &net.coordinators);
+        accuse(&net.teams[3][3], &victim, &net.coordinators);
 
         let backlog = net.filler(3000);
         give(&honest, &backlog);
@@ -50,7 +50,7 @@ fn a_false_accusation_is_not_borne_out_by_a_real_flood_in_a_narrower_subtree() {
     both_ways(|order| {
         let net = Network::new();
         let (victim, holder) = net.pair(&[]);
-        accuse(&net, &net.teams[3][3], &victim, &net.coordinators[..1]);
+        accuse(&net.teams[3][3], &victim, &net.coordinators[..1]);
         let flooder = &net.teams[0][0];
         give(&holder, &(0..6000).map(|version| net.roster(flooder, version, &[])).collect::<Vec<_>>());
         let honest = [net.roster(&net.coordinators[0], 1, &[])];
@@ -69,7 +69,7 @@ fn a_false_accusation_is_not_borne_out_by_a_real_flood_in_a_narrower_subtree() {
 fn a_piece_of_a_sketch_after_the_last_ends_the_meeting() {
     let net = Network::new();
     let victim = net.device(&net.teams[20][4], &[]);
-    let mut call = Call::new(&net, &net.teams[3][3], Side::Dialer, &victim);
+    let mut call = Call::new(&net.teams[3][3], Side::Dialer, &victim);
     let cell = || vec![1; Sketch::CELL_BYTES].into();
     let items = Items::Sketched(cell());
     call.say([Message::Contents(Contents::new(1, 20, [0; 16], true, items))]);

@@ -54,6 +54,6 @@ fn a_revoked_thief_cannot_have_them_gone_through_for_each_forged_revocation() {
         let place = real.bytes().windows(32).position(|bytes| bytes == thief.key().0).unwrap();
         let forged = |key: Key| [&real.bytes()[..place], &key.0, &real.bytes()[place + 32..]].concat();
         let words = lookalikes(puppet).take(32).map(|key| last_words(&Fact::decode(&forged(key)).unwrap()));
-        work_of(|| drop(tell(&net, thief, &victim, vec![words.collect()])))
+        work_of(|| drop(tell(thief, &victim, vec![words.collect()])))
     });
 }

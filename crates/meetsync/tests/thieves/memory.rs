@@ -48,8 +48,8 @@ fn a_group_is_counted_while_it_is_rebuilt_and_before_it_is_verified() {
     let victim = net.device(&net.teams[20][4], std::slice::from_ref(&roster));
     let group = |len: u8| packed([Packed::Group(len)].into_iter().chain((0..len).map(|_| copy_of(&roster))));
 
-    assert_eq!(verified_during(|| drop(tell(&net, thief, &victim, vec![vec![group(5)]]))), 5);
-    let too_large = || tell(&net, thief, &victim, vec![vec![group(10)]]);
+    assert_eq!(verified_during(|| drop(tell(thief, &victim, vec![vec![group(5)]]))), 5);
+    let too_large = || tell(thief, &victim, vec![vec![group(10)]]);
     assert_eq!(verified_during(|| assert_ended_because(too_large(), "not packed as they should be")), 0);
 }
 
@@ -59,7 +59,7 @@ fn a_stranger_cannot_leave_messages_waiting_for_a_chain_that_never_comes() {
     let (stranger, victim) = (net.enroll(&net.teams[3][0], Role::Device), net.device(&net.teams[20][4], &[]));
     for message in large_once_decoded() {
         // Few enough that their size on the link is no reason.
-        assert_ended_because(tell(&net, &stranger, &victim, vec![vec![message; 25]]), "broke the protocol");
+        assert_ended_because(tell(&stranger, &victim, vec![vec![message; 25]]), "broke the protocol");
     }
 }
 
@@ -67,7 +67,7 @@ fn a_stranger_cannot_leave_messages_waiting_for_a_chain_that_never_comes() {
 fn a_peer_that_is_never_admitted_can_send_no_more_than_the_largest_chain() {
     let net = Network::new();
     let (stranger, victim) = (net.enroll(&net.teams[3][0], Role::Device), net.device(&net.teams[20][4], &[]));
-    let report = tell(&net, &stranger, &victim, vec![vec![Message::Cells(0, vec![0; 150_000].into()); 2]]);
+    let report = tell(&stranger, &victim, vec![vec![Message::Cells(0, vec![0; 150_000].into()); 2]]);
     assert_ended_because(report, "too much without being admitted");
 }
 
@@ -76,7 +76,7 @@ fn a_refused_peer_cannot_pile_up_bundles() {
     let net = Network::new();
     let (thief, victim) = (&net.teams[3][0], net.device(&net.teams[20][4], &[net.depose(3)]));
     for (bundles, is_kept) in [(1, true), (8, false)] {
-        let mut call = Call::new(&net, thief, Side::Listener, &victim);
+        let mut call = Call::new(thief, Side::Listener, &victim);
         let mut pile = vec![Message::Chain(vec![0; 150_000].into()); bundles];
         pile.push(Message::Refuse { revocation: Default::default(), listening: false });
         let byes = call.say(pile).listen().count_heard(|answer| matches!(answer, Message::Bye));
@@ -89,7 +89,7 @@ fn an_admitted_peer_cannot_leave_megabytes_waiting() {
     let net = Network::new();
     let victim = net.device(&net.teams[20][4], &[]);
     for message in [Message::Cells(0, vec![0; 100_000].into())].into_iter().chain(large_once_decoded()) {
-        let flood = |count| tell(&net, &net.teams[3][3], &victim, vec![vec![], vec![message.clone(); count]]);
+        let flood = |count| tell(&net.teams[3][3], &victim, vec![vec![], vec![message.clone(); count]]);
         assert_ended_because(flood(30), "faster than it listens");
         // Ten megabytes at once pass the device's budget before they are read.
         let is_huge = 100 * message.size() > 8 << 20;
@@ -101,6 +101,6 @@ fn an_admitted_peer_cannot_leave_megabytes_waiting() {
 fn empty_groups_are_malformed() {
     let net = Network::new();
     let victim = net.device(&net.teams[20][4], &[]);
-    let report = tell(&net, &net.teams[3][3], &victim, vec![vec![Message::Facts(vec![0; 190_000].into())]]);
+    let report = tell(&net.teams[3][3], &victim, vec![vec![Message::Facts(vec![0; 190_000].into())]]);
     assert_ended_because(report, "not packed as they should be");
 }

@@ -59,7 +59,7 @@ fn assert_survives_a_cut(role: Role, count: usize, flights: &[usize]) {
             let reports = dock_with(dialer, listener, |flight| {
                 assert!(flight < 2000, "the meeting goes in circles after a cut at flight {when}");
                 if flight == *when {
-                    tell(&net, thief, &witness, vec![vec![raw(&cut)]]);
+                    tell(thief, &witness, vec![vec![raw(&cut)]]);
                 }
             });
             assert!(is_revoked(&witness, &puppets[0]), "the meeting was over before flight {when}");

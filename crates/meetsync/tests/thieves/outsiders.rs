@@ -119,7 +119,7 @@ fn a_chain_is_shown_once() {
     let (member, revoked) = (&net.teams[3][3], &net.teams[4][0]);
     for peer in [member, revoked, &net.enroll(&net.teams[3][0], Role::Device)] {
         for side in [Side::Dialer, Side::Listener] {
-            let mut call = Call::new(&net, peer, side, &victim);
+            let mut call = Call::new(peer, side, &victim);
             for _ in 0..5 {
                 call.say([Message::ShowChain]).listen();
             }

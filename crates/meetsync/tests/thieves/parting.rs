@@ -21,7 +21,7 @@ fn a_revoked_admin_cannot_slip_a_new_key_in_beside_a_members_revocation() {
     let (new_key, revocation) = (net.enroll(thief, Role::Device), net.revoke(thief, member));
     let refuse = |bytes: Vec<u8>| {
         let refusal = Message::Refuse { revocation: bytes.into(), listening: false };
-        tell(&net, thief, &victim, vec![vec![refusal]])
+        tell(thief, &victim, vec![vec![refusal]])
     };
 
     refuse(file::encode([&new_key.enrollment(), &revocation]));
@@ -56,7 +56,7 @@ fn last_words_about_a_key_with_very_many_sponsors_hold_up_no_commit() {
         outcome.send(is_done.recv_timeout(Duration::from_secs(60))).unwrap();
     });
     let words = last_words(&net.revoke(thief, &decoy));
-    tell(&net, thief, &victim, vec![vec![words]]);
+    tell(thief, &victim, vec![vec![words]]);
     assert_eq!(committed.try_recv(), Ok(Ok(true)));
 }
 
@@ -69,6 +69,6 @@ fn a_stranger_hands_over_one_revocation_however_often_it_refuses() {
     let revocations: Vec<Fact> = puppets.iter().map(|puppet| net.revoke(thief, puppet)).collect();
     let refusal =
         |fact: &Fact| vec![Message::Refuse { revocation: fact.bytes().to_vec().into(), listening: false }];
-    tell(&net, &net.enroll(thief, Role::Subkey), &victim, revocations.iter().map(refusal).collect());
+    tell(&net.enroll(thief, Role::Subkey), &victim, revocations.iter().map(refusal).collect());
     assert_eq!(count_held(&victim, &revocations), 1);
 }

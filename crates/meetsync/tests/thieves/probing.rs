@@ -128,7 +128,7 @@ fn of_a_sponsors_younger_devices_some_are_probed_each_time_and_the_older_more_of
     let device = net.device(&net.teams[20][4], &devices.iter().map(Member::enrollment).collect::<Vec<_>>());
     let mut probed = Vec::new();
     for _ in 0..100 {
-        let mut call = Call::new(&net, &net.teams[3][3], Side::Listener, &device);
+        let mut call = Call::new(&net.teams[3][3], Side::Listener, &device);
         match call.say([Message::Crowded(subtree_of(&net.teams[4][0]))]).listen().heard.pop() {
             Some(Message::Probe(keys)) if keys.0.len() <= 256 + 128 => probed.extend(keys.0),
             other => panic!("{other:?}"),
@@ -145,17 +145,17 @@ fn a_notice_that_is_set_free_under_a_revoked_author_still_brings_its_revocation(
     let (author, subkey) = (net.enroll(admin, Role::Device), net.enroll(holder, Role::Subkey));
     let device = net.device(&net.teams[20][4], &[subkey.enrollment()]);
     device.add_facts(&[author.notice(&net.revoke(holder, &subkey))]).unwrap();
-    let mut call = Call::new(&net, &net.teams[3][3], Side::Listener, &device);
+    let mut call = Call::new(&net.teams[3][3], Side::Listener, &device);
     call.say([raw(&[author.enrollment()])]);
     give(&device, &[net.revoke(admin, &author)]);
     call.listen().heard.retain(is_facts);
 
     let taker = net.device(&net.teams[21][4], &[subkey.enrollment()]);
-    tell(&net, &net.teams[3][3], &taker, vec![call.heard]);
+    tell(&net.teams[3][3], &taker, vec![call.heard]);
     assert!(is_revoked(&taker, &subkey));
 }
 
-/// A twin of its enrollment would garble any packed form.
+/// A fact whose id begins like its enrollment's would garble any packed form.
 #[test]
 fn a_revocation_that_has_failed_twice_goes_as_it_was_signed() {
     let net = Network::new();

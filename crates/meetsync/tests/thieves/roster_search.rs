@@ -117,7 +117,7 @@ fn a_peer_cannot_make_a_meeting_search_through_the_versions_in_conflict() {
     let mut tally = Counts::default();
     tally.count = 1 << 20;
     let parts = List(vec![Estimator::of(&tally, Estimator::ROUGH)]);
-    let mut call = Call::new(&net, thief, Side::Dialer, &victim);
+    let mut call = Call::new(thief, Side::Dialer, &victim);
     call.say([Message::Parts { id: 2, cuts: List(vec![]), parts, vouches: true }]).listen();
     for _ in 0..3 {
         let reads = work_of(|| _ = call.say([raw(&revoked_signer(&net))]).listen());

@@ -14,7 +14,7 @@ use meetsync_testkit::network::{count_held, give};
 use crate::by_hand::{Call, subtree_of, tell};
 
 pub fn leading(net: &Network, history: &[Fact]) -> Call {
-    Call::new(net, &net.teams[3][3], Side::Listener, &net.device(&net.teams[20][4], history))
+    Call::new(&net.teams[3][3], Side::Listener, &net.device(&net.teams[20][4], history))
 }
 
 pub fn want(facts: &[Fact]) -> Message {
@@ -73,7 +73,7 @@ fn it_sends_no_more_of_what_the_peer_has_no_room_for() {
 fn news_from_elsewhere_stops_when_the_peer_acknowledges_none() {
     let net = Network::new();
     let (admin, device) = (&net.teams[4][0], net.device(&net.teams[20][4], &[]));
-    let mut call = Call::new(&net, &net.teams[3][3], Side::Listener, &device);
+    let mut call = Call::new(&net.teams[3][3], Side::Listener, &device);
     call.say([want(&[])]).listen();
     for key in (0..100).map(|_| net.enroll(admin, Role::Device)) {
         give(&device, &[key.enrollment(), net.revoke(admin, &key)]);
@@ -86,7 +86,7 @@ fn news_from_elsewhere_stops_when_the_peer_acknowledges_none() {
 fn large_revocations_do_not_swell_the_unasked_push() {
     let net = Network::new();
     let device = net.device(&net.teams[20][4], &(4..12).map(|team| net.depose(team)).collect::<Vec<_>>());
-    let mut call = Call::new(&net, &net.teams[3][3], Side::Dialer, &device);
+    let mut call = Call::new(&net.teams[3][3], Side::Dialer, &device);
     let is_modest = |message: &Message| matches!(message, Message::Announcement(said) if (1..=4 * 74).contains(&said.latest.len()));
     assert_eq!(call.count_heard(is_modest), 1);
 
@@ -111,7 +111,7 @@ fn the_keys_that_it_probes_are_bounded_for_a_sponsor_a_subtree_and_a_meeting() {
     }
     let device = net.device(&net.teams[20][4], &junk);
     let probed = |crowded: &[_]| {
-        let mut call = Call::new(&net, &net.teams[3][3], Side::Listener, &device);
+        let mut call = Call::new(&net.teams[3][3], Side::Listener, &device);
         take_all(call.say(crowded.iter().map(|key| Message::Crowded(subtree_of(key)))), 0);
         call.heard
             .iter()
@@ -182,7 +182,7 @@ fn every_kind_of_fact_crosses_packed_and_at_the_first_attempt() {
             facts[0].revoked_key().map(|key| Message::Probe(List(vec![*key.0.first_chunk().unwrap()])));
         let bytes = bytes_of_facts(call.say([probe.unwrap_or_else(|| want(&facts))]).listen());
         call.heard.retain(is_facts);
-        tell(&net, &net.teams[3][3], &taker, vec![call.heard]);
+        tell(&net.teams[3][3], &taker, vec![call.heard]);
         assert!(count_held(&taker, &facts) == 1 && bytes <= most_bytes, "{bytes} bytes for {facts:?}");
     }
 }
@@ -208,7 +208,7 @@ fn a_span_that_has_failed_is_listed_if_it_holds_few_items_of_one_key() {
         let tally = device.trust().unwrap().view().sum(&span, &Counts::default()).unwrap();
         let (span, estimator) = (WireSpan::of(&span), Estimator::of(&tally, Estimator::FINE));
         let ask = Ask { id: 0, span, estimator, most: 256, divide: true };
-        let mut call = Call::new(&net, &net.teams[3][3], Side::Listener, &device);
+        let mut call = Call::new(&net.teams[3][3], Side::Listener, &device);
         match call.say([Message::Ask(ask)]).listen().heard.last().unwrap() {
             Message::Contents(Contents { items: Items::Listed(_), .. }) => assert!(is_listed),
             answer => assert!(!is_listed && matches!(answer, Message::Parts { .. }), "{answer:?}"),
@@ -230,7 +230,7 @@ fn one_teams_revocations_go_ahead_of_the_other_teams_facts() {
     call.say([Message::Want { id: 0, step: Step::Rest, items }]).listen().heard.retain(is_facts);
 
     let taker = net.device(&net.teams[21][4], &enrollments);
-    tell(&net, &net.teams[3][3], &taker, vec![call.heard]);
+    tell(&net.teams[3][3], &taker, vec![call.heard]);
     assert!(count_held(&taker, &revocations) == 20 && count_held(&taker, &ordinary) < 100);
 }
 
@@ -248,7 +248,7 @@ fn once_an_author_is_found_missing_the_later_ones_go_along_unasked_but_no_whole_
     assert!(bytes_of_facts(&call) < 4 * 190, "{} bytes", bytes_of_facts(&call));
 
     let taker = net.device(&net.teams[21][4], &[]);
-    tell(&net, &net.teams[3][3], &taker, vec![call.heard]);
+    tell(&net.teams[3][3], &taker, vec![call.heard]);
     assert_eq!(count_held(&taker, &history), 4);
 }
 
@@ -256,7 +256,7 @@ fn once_an_author_is_found_missing_the_later_ones_go_along_unasked_but_no_whole_
 fn a_span_that_seems_equal_gets_no_sketch_and_one_that_differs_gets_more_cells_in_parts() {
     let net = Network::new();
     let device = net.device(&net.teams[20][4], &net.filler(2000));
-    let mut call = Call::new(&net, &net.teams[3][3], Side::Listener, &device);
+    let mut call = Call::new(&net.teams[3][3], Side::Listener, &device);
     let mut tally = device.trust().unwrap().view().sum(&Tier::Rest.span(), &Counts::default()).unwrap();
     call.listen();
     let mut cells_for = |message| -> usize {
@@ -287,7 +287,7 @@ fn queued_facts_stay_here_once_their_author_is_revoked() {
     let admin = &net.teams[4][0];
     let rosters: Vec<Fact> = (1..600).map(|version| net.roster(admin, version, &[])).collect();
     let device = net.device(&net.teams[20][4], &rosters);
-    let mut call = Call::new(&net, &net.teams[3][3], Side::Listener, &device);
+    let mut call = Call::new(&net.teams[3][3], Side::Listener, &device);
     let first_window = call.say([want(&rosters)]).listen().session.report().facts_sent;
     give(&device, &[net.depose(4)]);
     take_all(&mut call, 0);
@@ -303,6 +303,6 @@ fn neighbouring_rosters_cross_at_the_first_attempt_whether_or_not_their_members_
     let mut call = leading(&net, &rosters);
     call.say([want(&rosters)]).listen().heard.retain(is_facts);
     let taker = net.device(&net.teams[21][4], &[]);
-    tell(&net, &net.teams[3][3], &taker, vec![call.heard]);
+    tell(&net.teams[3][3], &taker, vec![call.heard]);
     assert_eq!(count_held(&taker, &rosters), 3);
 }

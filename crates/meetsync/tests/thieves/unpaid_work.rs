@@ -29,7 +29,7 @@ fn an_unconfirmed_device_goes_through_a_witnesss_enrollments_once() {
     dock(&victim, &device(&net, &net.teams[3][4], &[]));
     give(&victim, &junk);
 
-    let mut call = Call::new(&net, &thief, Side::Listener, &victim);
+    let mut call = Call::new(&thief, Side::Listener, &victim);
     call.say([Message::Agreed { span: WireSpan::of(&address::everything()), vouches: true }]).listen();
     let change = || [vec![subtree_of(&net.root)], vec![]].map(|full| Message::KnownFull(List(full)));
     let reads = work_of(|| (0..5).for_each(|_| _ = call.say(change()).listen()));
@@ -46,7 +46,7 @@ fn drawing_the_same_revocations_again_does_not_hold_a_meeting_open() {
     let victim = device(&net, &net.teams[21][4], &enrollments);
     give(&victim, &subkeys.iter().map(|subkey| net.revoke(thief, subkey)).collect::<Vec<_>>());
 
-    let mut call = Call::new(&net, thief, Side::Listener, &victim);
+    let mut call = Call::new(thief, Side::Listener, &victim);
     let mut rounds = 0;
     while !call.session.is_over() {
         assert!(rounds < 60, "it is open after five minutes by the virtual clock");
@@ -95,7 +95,7 @@ fn a_false_fingerprint_does_not_make_the_leader_pass_every_cut_off_subtree() {
             [puppet.enrollment(), net.roster(&puppet, 1, &[]), net.revoke(thief, &puppet)]
         };
         let victim = net.device(&net.teams[21][4], &(0..admins).flat_map(buried).collect::<Vec<_>>());
-        let mut call = Call::new(&net, thief, Side::Dialer, &victim);
+        let mut call = Call::new(thief, Side::Dialer, &victim);
         let items = || Items::Listed(List(vec![]));
         let lie = |id| Message::Contents(Contents::new(id, 0, [1; 16], true, items()));
         let mut most = 0;

@@ -20,7 +20,7 @@ fn with_no_version_in_common_revocations_are_swapped_and_both_say_why() {
     let dialer = net.device(members[0], &[&[net.depose(3)], &ordinary[..]].concat());
     let listener = net.device(members[1], &[net.depose(4)]);
     let call = |peer: &Member, side, device: &Device| {
-        let later = channel_of(&net, peer, side).offering(Offer { versions: 200..=201, features: 0 });
+        let later = channel_of(peer, side).offering(Offer { versions: 200..=201, features: 0 });
         let mut call = Call::over(later, side, device);
         call.say([]).listen();
         call
@@ -49,7 +49,7 @@ fn a_later_release_that_still_speaks_this_version_gets_a_meeting() {
     let net = Network::new();
     let (victim, facts) = (net.device(&net.teams[20][4], &[]), net.filler(5));
     let offer = Offer { versions: *Offer::default().versions.end()..=200, features: u32::MAX };
-    let channel = channel_of(&net, &net.teams[21][4], Side::Dialer).offering(offer);
+    let channel = channel_of(&net.teams[21][4], Side::Dialer).offering(offer);
     Call::over(channel, Side::Dialer, &victim).say([raw(&facts)]);
     assert_eq!(count_held(&victim, &facts), facts.len());
 }
@@ -60,7 +60,7 @@ fn an_unknown_message_is_skipped_only_if_it_is_optional() {
     for side in [Side::Dialer, Side::Listener] {
         for (number, is_optional) in [(63, false), (64, true), (255, true)] {
             let (victim, facts) = (net.device(&net.teams[20][4], &[]), net.filler(5));
-            let mut call = Call::new(&net, &net.teams[21][4], side, &victim);
+            let mut call = Call::new(&net.teams[21][4], side, &victim);
             let messages = vec![vec![number; 300], postcard::to_stdvec(&raw(&facts)).unwrap()];
             call.session.receive(&call.channel.write_encoded(messages).unwrap());
             assert_eq!(call.listen().session.is_over(), !is_optional);

@@ -54,8 +54,8 @@ fn ids_that_cancel_in_every_sketch_still_cross() -> Checked {
     for holders in [[0, 0], [0, 1], [1, 1]] {
         let mut script = Script::new(0);
         let mut nodes = [script.node("root-0")?, script.node("root-1")?];
-        for (holder, twin) in holders.into_iter().zip(&*COLLIDING) {
-            nodes[holder].add(&twin.chain)?;
+        for (holder, member) in holders.into_iter().zip(&*COLLIDING) {
+            nodes[holder].add(&member.chain)?;
         }
         assert_eq!(script.meet(&mut nodes, |_| Ok(()))?, [Outcome::Complete; 2]);
         assert!(nodes.iter().all(|node| node.observer.model.valid.len() == 2));

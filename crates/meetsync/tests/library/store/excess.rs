@@ -23,7 +23,7 @@ fn tight() -> Settings {
     Settings { allowances, ..settings() }
 }
 
-struct Scene {
+struct Fixture {
     root: Member,
     admin: Member,
     tablet: Member,
@@ -31,7 +31,7 @@ struct Scene {
     subkeys: Vec<Fact>,
 }
 
-impl Scene {
+impl Fixture {
     fn new() -> Self {
         let [root, ..] = roots();
         let admin = root.enroll("admin", Role::Admin, "n/a");
@@ -70,72 +70,76 @@ impl Scene {
 
 #[test]
 fn excess_is_charged_to_nobody_before_or_after_a_restart() {
-    let scene = Scene::new();
-    let phone = scene.phone();
-    scene.assert_charged_for_what_fitted(&phone);
+    let fixture = Fixture::new();
+    let phone = fixture.phone();
+    fixture.assert_charged_for_what_fitted(&phone);
     let warnings = phone.status().unwrap().allowances;
     assert!(
-        matches!(&warnings[..], [only] if only.key == scene.tablet.key() && only.used_bytes <= DEVICE_BYTES)
+        matches!(&warnings[..], [only] if only.key == fixture.tablet.key() && only.used_bytes <= DEVICE_BYTES)
     );
 
     // Larger allowances do not make it a debt after all.
-    scene.assert_charged_for_what_fitted(&Phone::on(tamper::copy_of(&*phone.disk), &scene.root, settings()));
+    fixture.assert_charged_for_what_fitted(&Phone::on(
+        tamper::copy_of(&*phone.disk),
+        &fixture.root,
+        settings(),
+    ));
     let phone = phone.restart();
-    scene.assert_charged_for_what_fitted(&phone);
-    scene.assert_team_has_room(&phone);
+    fixture.assert_charged_for_what_fitted(&phone);
+    fixture.assert_team_has_room(&phone);
 }
 
 #[test]
 fn excess_stays_so_through_a_repair() {
-    let scene = Scene::new();
-    let disk = scene.phone().disk;
+    let fixture = Fixture::new();
+    let disk = fixture.phone().disk;
     tamper::remove_index(&*disk);
-    let phone = Phone::on(disk, &scene.root, tight());
+    let phone = Phone::on(disk, &fixture.root, tight());
     phone.tidy();
     assert!(phone.status().unwrap().mended.is_some());
-    scene.assert_charged_for_what_fitted(&phone);
-    scene.assert_team_has_room(&phone);
+    fixture.assert_charged_for_what_fitted(&phone);
+    fixture.assert_team_has_room(&phone);
 }
 
 #[test]
 fn excess_stays_so_through_a_compaction_and_frees_nothing_when_it_is_dropped() {
-    let scene = Scene::new();
-    let thief = scene.root.enroll("thief", Role::Device, "s");
+    let fixture = Fixture::new();
+    let thief = fixture.root.enroll("thief", Role::Device, "s");
     let junk = thief.subkeys(30);
-    let phone = scene.phone().holding(&[&thief.chain[..], &junk, &[scene.root.revoke(&thief)]].concat());
+    let phone = fixture.phone().holding(&[&thief.chain[..], &junk, &[fixture.root.revoke(&thief)]].concat());
     let (done, each) = (phone.compact(&mut |_, _| {}).unwrap(), u64::from(cost_of(&junk[0])));
     assert_eq!((done.dropped_facts, done.freed_bytes), (30, DEVICE_BYTES / each * each));
     let phone = phone.restart();
-    scene.assert_charged_for_what_fitted(&phone);
-    scene.assert_team_has_room(&phone);
+    fixture.assert_charged_for_what_fitted(&phone);
+    fixture.assert_team_has_room(&phone);
 }
 
 #[test]
 fn pending_facts_become_excess_also_when_a_peer_brings_their_via() {
-    let scene = Scene::new();
-    let phone = scene.subkeys.iter().fold(scene.empty_phone(), Phone::pending);
-    meet(&phone, &Phone::caught_up(&roots()[1]).holding(&scene.tablet.chain));
-    assert_holds(&phone, &[&scene.tablet.chain[..], &scene.subkeys].concat());
-    scene.assert_charged_for_what_fitted(&phone.restart());
+    let fixture = Fixture::new();
+    let phone = fixture.subkeys.iter().fold(fixture.empty_phone(), Phone::pending);
+    meet(&phone, &Phone::caught_up(&roots()[1]).holding(&fixture.tablet.chain));
+    assert_holds(&phone, &[&fixture.tablet.chain[..], &fixture.subkeys].concat());
+    fixture.assert_charged_for_what_fitted(&phone.restart());
 }
 
 #[test]
 fn a_snapshot_passes_no_excess_for_a_debt() {
-    let (scene, snapshot) = (Scene::new(), Arc::new(MemoryDisk::default()));
-    scene.phone().snapshot(&*snapshot).unwrap();
+    let (fixture, snapshot) = (Fixture::new(), Arc::new(MemoryDisk::default()));
+    fixture.phone().snapshot(&*snapshot).unwrap();
     for provenance in [Provenance::ThisMachine, Provenance::Outside] {
         let platform = Platform::on(Arc::new(MemoryDisk::default()));
         provision(&platform, snapshot.clone(), provenance, &tight(), &mut |_, _| {}).unwrap();
-        scene.assert_charged_for_what_fitted(&Phone::on(platform.disk, &scene.root, tight()));
+        fixture.assert_charged_for_what_fitted(&Phone::on(platform.disk, &fixture.root, tight()));
     }
 }
 
 /// It is excess on one device only.
 #[test]
 fn a_peer_takes_no_more_of_it_than_fits() {
-    let scene = Scene::new();
+    let fixture = Fixture::new();
     let peer = Phone::on(Phone::caught_up(&roots()[1]).disk, &roots()[1], tight());
-    meet(&peer, &scene.phone());
-    let taken = scene.subkeys.iter().filter(|fact| peer.fact(&fact.id()).unwrap().is_some());
-    assert_eq!(taken.count() as u64, DEVICE_BYTES / u64::from(cost_of(&scene.subkeys[0])));
+    meet(&peer, &fixture.phone());
+    let taken = fixture.subkeys.iter().filter(|fact| peer.fact(&fact.id()).unwrap().is_some());
+    assert_eq!(taken.count() as u64, DEVICE_BYTES / u64::from(cost_of(&fixture.subkeys[0])));
 }

@@ -14,7 +14,7 @@ use meetsync_testkit::{Member, roots};
 use crate::support::{Phone, settings, tamper};
 
 /// A tablet was stolen together with its admin. A coordinator has revoked both, and the tablet by a notice alone.
-struct Scene {
+struct Fixture {
     root: Member,
     coordinator: Member,
     admin: Member,
@@ -25,7 +25,7 @@ struct Scene {
     again: Vec<Fact>,
 }
 
-impl Scene {
+impl Fixture {
     fn new() -> Self {
         let [root, other, _] = roots();
         let coordinator = root.enroll("coordinator", Role::Admin, "n");
@@ -65,7 +65,7 @@ fn kinds(facts: &[Fact]) -> Vec<Kind> {
 
 #[test]
 fn a_device_signs_a_notice_for_an_admin_or_a_device_unless_that_cuts_it_off() {
-    let Scene { root, coordinator, admin, tablet, .. } = Scene::new();
+    let Fixture { root, coordinator, admin, tablet, .. } = Fixture::new();
     let subkey = tablet.enroll("subkey", Role::Subkey, "n/a");
     let signed = |by: &Member, target: &Member, held: &[Fact]| {
         let phone = Phone::of(by).holding(&subkey.chain).holding(held);
@@ -88,49 +88,50 @@ fn a_device_signs_a_notice_for_an_admin_or_a_device_unless_that_cuts_it_off() {
 
 #[test]
 fn a_live_notice_travels_by_a_meeting_and_by_a_bundle_without_any_enrollment_of_its_key() {
-    let scene = Scene::new();
-    let (source, peer) = (scene.phone(), Phone::caught_up(&roots()[1]));
+    let fixture = Fixture::new();
+    let (source, peer) = (fixture.phone(), Phone::caught_up(&roots()[1]));
     meet(&peer, &source);
     for phone in [peer, Phone::of(&roots()[1]).holding(&source.export(0).unwrap().facts)] {
-        assert_eq!(phone.fact(&scene.tablet.enrollment().id()).unwrap(), None);
+        assert_eq!(phone.fact(&fixture.tablet.enrollment().id()).unwrap(), None);
         assert_eq!(phone.sound_audit().accepted_digest, source.sound_audit().accepted_digest);
-        scene.assert_stays_revoked(phone);
+        fixture.assert_stays_revoked(phone);
     }
 }
 
 #[test]
 fn a_notice_that_is_cut_off_is_not_exported_but_its_revocation_is_once_the_key_is_enrolled() {
-    let scene = Scene::new();
-    let source = scene.phone().holding(&[scene.root.revoke(&scene.coordinator)]);
+    let fixture = Fixture::new();
+    let source = fixture.phone().holding(&[fixture.root.revoke(&fixture.coordinator)]);
     let urgent = |keys| source.export_urgent(&UrgentChoice { keys, ..Default::default() }).unwrap().facts;
     assert_eq!(kinds(&source.export(0).unwrap().facts), [Kind::Enrollment, Kind::Revocation]);
-    assert!(!urgent(Vec::new()).contains(&scene.revocation));
-    assert_eq!(urgent(vec![scene.tablet.key()]), std::slice::from_ref(&scene.revocation));
+    assert!(!urgent(Vec::new()).contains(&fixture.revocation));
+    assert_eq!(urgent(vec![fixture.tablet.key()]), std::slice::from_ref(&fixture.revocation));
 
-    source.add(&scene.again);
+    source.add(&fixture.again);
     let exported = source.export(0).unwrap().facts;
-    assert!(!exported.contains(&scene.notice) && urgent(Vec::new()).contains(&scene.revocation));
-    scene.assert_stays_revoked(Phone::of(&roots()[1]).holding(&exported));
+    assert!(!exported.contains(&fixture.notice) && urgent(Vec::new()).contains(&fixture.revocation));
+    fixture.assert_stays_revoked(Phone::of(&roots()[1]).holding(&exported));
 }
 
 #[test]
 fn a_compaction_keeps_a_live_notice_and_leaves_the_revocation_of_one_that_is_cut_off() {
-    let scene = Scene::new();
-    let phone = scene.phone();
+    let fixture = Fixture::new();
+    let phone = fixture.phone();
     let compact = || phone.compact(&mut |_, _| {}).map(|done| (done.kept_facts, done.dropped_facts)).unwrap();
-    let held = || [&scene.notice, &scene.revocation].map(|fact| phone.fact(&fact.id()).unwrap().is_some());
+    let held =
+        || [&fixture.notice, &fixture.revocation].map(|fact| phone.fact(&fact.id()).unwrap().is_some());
     assert_eq!((compact(), held()), ((4, 1), [true, false]));
-    scene.assert_stays_revoked(Phone::on(tamper::copy_of(&*phone.disk), &scene.root, settings()));
+    fixture.assert_stays_revoked(Phone::on(tamper::copy_of(&*phone.disk), &fixture.root, settings()));
 
-    phone.add(&[scene.root.revoke(&scene.coordinator)]);
+    phone.add(&[fixture.root.revoke(&fixture.coordinator)]);
     assert_eq!((compact(), held()), ((4, 2), [false, true]));
     assert_eq!(compact(), (4, 0));
-    scene.assert_stays_revoked(phone);
+    fixture.assert_stays_revoked(phone);
 }
 
 #[test]
 fn a_compaction_runs_when_all_that_it_drops_is_a_notice() {
-    let Scene { root, coordinator, notice, .. } = Scene::new();
+    let Fixture { root, coordinator, notice, .. } = Fixture::new();
     let phone =
         Phone::of(&root).holding(&[coordinator.enrollment(), notice.clone(), root.revoke(&coordinator)]);
     let done = phone.compact(&mut |_, _| {}).unwrap();
@@ -139,9 +140,9 @@ fn a_compaction_runs_when_all_that_it_drops_is_a_notice() {
 
 #[test]
 fn a_repair_finds_the_revocation_in_a_notice_live_or_not() {
-    let scene = Scene::new();
-    for later in [vec![], vec![scene.root.revoke(&scene.coordinator)]] {
-        let phone = scene.phone().holding(&later);
+    let fixture = Fixture::new();
+    for later in [vec![], vec![fixture.root.revoke(&fixture.coordinator)]] {
+        let phone = fixture.phone().holding(&later);
         phone.tidy();
         let before = phone.sound_audit();
         tamper::remove_index(&*phone.disk);
@@ -149,39 +150,39 @@ fn a_repair_finds_the_revocation_in_a_notice_live_or_not() {
         phone.tidy();
         let status = phone.status().unwrap();
         assert!(status.mended.is_some() && status.caught_up && phone.sound_audit() == before);
-        scene.assert_stays_revoked(phone);
+        fixture.assert_stays_revoked(phone);
     }
 }
 
 /// The notice then waits for its `via`, and has no effect.
 #[test]
 fn the_second_copy_restores_the_revocation_of_a_notice_whose_via_is_lost_or_whose_store_is() {
-    let (scene, copy) = (Scene::new(), empty());
-    let phone = Phone::with_copy(empty(), copy.clone(), &scene.root, settings()).holding(&scene.facts());
-    let (segment, offset) = tamper::locate(&*phone.disk, &scene.coordinator.enrollment());
+    let (fixture, copy) = (Fixture::new(), empty());
+    let phone = Phone::with_copy(empty(), copy.clone(), &fixture.root, settings()).holding(&fixture.facts());
+    let (segment, offset) = tamper::locate(&*phone.disk, &fixture.coordinator.enrollment());
     tamper::flip_bit(&*phone.disk, &segment, offset);
     for store in [&*phone.disk, &*empty()] {
-        let unguarded = Phone::on(tamper::copy_of(store), &scene.root, settings());
+        let unguarded = Phone::on(tamper::copy_of(store), &fixture.root, settings());
         unguarded.tidy();
-        assert_eq!(unguarded.standing(scene.tablet.key()), Standing::Unknown);
+        assert_eq!(unguarded.standing(fixture.tablet.key()), Standing::Unknown);
         let phone =
-            Phone::with_copy(tamper::copy_of(store), tamper::copy_of(&*copy), &scene.root, settings());
+            Phone::with_copy(tamper::copy_of(store), tamper::copy_of(&*copy), &fixture.root, settings());
         phone.tidy();
-        scene.assert_stays_revoked(phone);
+        fixture.assert_stays_revoked(phone);
     }
 }
 
 #[test]
 fn a_revocation_from_a_notice_is_copied_as_soon_as_its_key_turns_out_to_be_a_device() {
-    let (scene, copy) = (Scene::new(), empty());
-    let phone = Phone::with_copy(empty(), copy.clone(), &scene.root, settings());
-    phone.holding(&[scene.coordinator.enrollment(), scene.notice.clone()]).holding(&scene.again);
-    scene.assert_stays_revoked(Phone::with_copy(empty(), copy, &scene.root, settings()));
+    let (fixture, copy) = (Fixture::new(), empty());
+    let phone = Phone::with_copy(empty(), copy.clone(), &fixture.root, settings());
+    phone.holding(&[fixture.coordinator.enrollment(), fixture.notice.clone()]).holding(&fixture.again);
+    fixture.assert_stays_revoked(Phone::with_copy(empty(), copy, &fixture.root, settings()));
 }
 
 #[test]
 fn the_audit_reports_an_index_that_hides_the_revocation_in_a_notice() {
-    let Scene { root, coordinator, admin, tablet, notice, .. } = Scene::new();
+    let Fixture { root, coordinator, admin, tablet, notice, .. } = Fixture::new();
     let spare = admin.enroll("spare", Role::Device, "n/a");
     let decoy = coordinator.notice(&coordinator.revoke(&spare));
     // The last record is left alone, since opening the store would notice that.
@@ -210,7 +211,7 @@ fn revoked(revocation: &Fact) -> Event {
 
 #[test]
 fn a_revocation_is_one_event_whether_it_comes_bare_in_a_notice_or_both() {
-    let Scene { root, tablet, revocation, notice, .. } = Scene::new();
+    let Fixture { root, tablet, revocation, notice, .. } = Fixture::new();
     let carried = root.notice(&revocation);
     for facts in [vec![carried], vec![notice.clone(), revocation.clone()], vec![revocation.clone(), notice]] {
         assert_eq!(events(&Phone::of(&root).holding(&tablet.chain), &facts), [revoked(&revocation)]);
@@ -220,7 +221,7 @@ fn a_revocation_is_one_event_whether_it_comes_bare_in_a_notice_or_both() {
 /// Anyone may sign a notice of anyone's revocation.
 #[test]
 fn notices_of_an_admins_old_revocations_are_no_news_and_do_not_crowd_out_its_next() {
-    let Scene { root, coordinator, tablet, revocation, .. } = Scene::new();
+    let Fixture { root, coordinator, tablet, revocation, .. } = Fixture::new();
     let thief = root.enroll("thief", Role::Device, "s");
     let old = (0..40).map(|n| coordinator.revoke(&coordinator.enroll(&n.to_string(), Role::Device, "n")));
     let old = old.collect_vec();

@@ -58,14 +58,14 @@ fn card_of(disk: &dyn Disk, enrollment: &Fact) -> (String, usize) {
 }
 
 /// Every form of record, in two segments.
-struct Scene {
+struct Fixture {
     root: Member,
     members: [Member; 3],
     facts: Vec<Fact>,
     phone: Phone,
 }
 
-impl Scene {
+impl Fixture {
     fn new() -> Self {
         let [root, ..] = roots();
         let admin = root.enroll("admin", Role::Admin, "n");
@@ -127,14 +127,14 @@ fn lacking(phone: &Phone, facts: &[Fact]) -> Vec<Fact> {
 
 #[test]
 fn a_flipped_bit_costs_one_fact_or_a_subkey_and_its_revocation() {
-    let scene = Scene::new();
+    let fixture = Fixture::new();
     let segments =
-        tamper::contents(&*scene.phone.disk).into_iter().filter(|(name, _)| name.starts_with("facts-"));
+        tamper::contents(&*fixture.phone.disk).into_iter().filter(|(name, _)| name.starts_with("facts-"));
     let places =
         segments.flat_map(|(name, bytes)| (0..bytes.len()).map(move |offset| (name.clone(), offset)));
     let mut losses = HashSet::new();
     for (name, offset) in places {
-        let lost = scene.lost_to(|disk| tamper::flip_bit(disk, &name, offset));
+        let lost = fixture.lost_to(|disk| tamper::flip_bit(disk, &name, offset));
         match &lost[..] {
             [_] => {}
             [subkey, revocation] => {
@@ -150,17 +150,17 @@ fn a_flipped_bit_costs_one_fact_or_a_subkey_and_its_revocation() {
     }
     assert_eq!(
         losses.len(),
-        scene.facts.len() + 2,
+        fixture.facts.len() + 2,
         "each fact alone, and both subkeys with their revocations"
     );
 }
 
 #[test]
 fn a_roster_takes_each_member_from_whichever_copy_is_left() {
-    let scene = Scene::new();
-    for [first, second] in scene.members.iter().map(Member::enrollment).array_combinations() {
+    let fixture = Fixture::new();
+    for [first, second] in fixture.members.iter().map(Member::enrollment).array_combinations() {
         for (without_fact, without_card) in [(&first, &second), (&second, &first)] {
-            let lost = scene.lost_to(|disk| {
+            let lost = fixture.lost_to(|disk| {
                 let (segment, card) = card_of(disk, without_card);
                 disk.open(&segment).unwrap().write_at(&[0; CARD_FIXED_BYTES], card as u64).unwrap();
                 let (segment, fact) = tamper::locate(disk, without_fact);
@@ -174,19 +174,19 @@ fn a_roster_takes_each_member_from_whichever_copy_is_left() {
 
 #[test]
 fn both_copies_take_along_what_rests_on_them_and_nothing_else() {
-    let scene = Scene::new();
-    let lost = scene.lost_to(|disk| {
-        let (segment, card) = card_of(disk, &scene.members[1].enrollment());
+    let fixture = Fixture::new();
+    let lost = fixture.lost_to(|disk| {
+        let (segment, card) = card_of(disk, &fixture.members[1].enrollment());
         tamper::flip_bit(disk, &segment, card - 1);
         tamper::flip_bit(disk, &segment, card + CARD_KEY);
     });
     // The device, its subkey, the two rosters that list it, and its revocation of the subkey.
-    assert_eq!(lost, [1, 4, 6, 7, 8].map(|place| scene.facts[place].clone()));
+    assert_eq!(lost, [1, 4, 6, 7, 8].map(|place| fixture.facts[place].clone()));
 }
 
 #[test]
 fn nothing_new_rests_on_a_record_that_a_repair_gave_up() {
-    let Scene { members: [admin, one, other], facts, phone, .. } = Scene::new();
+    let Fixture { members: [admin, one, other], facts, phone, .. } = Fixture::new();
     let (segment, card) = card_of(&*phone.disk, &one.enrollment());
     tamper::flip_bit(&*phone.disk, &segment, card - 1);
     phone.audit(&mut |_, _| {}).unwrap_err();
@@ -204,28 +204,28 @@ fn nothing_new_rests_on_a_record_that_a_repair_gave_up() {
 
 #[test]
 fn a_segment_from_another_history_hides_no_card_and_a_bad_sector_in_it_ends_the_repair() {
-    let scene = Scene::new();
-    let astray = Phone::caught_up(&scene.root).holding(&scene.facts[..1]);
+    let fixture = Fixture::new();
+    let astray = Phone::caught_up(&fixture.root).holding(&fixture.facts[..1]);
     astray.snapshot(&MemoryDisk::default()).unwrap();
-    let foreign = scene.members[0].subkeys(3);
+    let foreign = fixture.members[0].subkeys(3);
     let astray = astray.holding(&foreign);
     let (name, offset) = tamper::locate(&*astray.disk, &foreign[0]);
 
-    let disk = copy_of(&*scene.phone.disk);
+    let disk = copy_of(&*fixture.phone.disk);
     disk.create(&name).unwrap().write_at(&tamper::contents(&*astray.disk)[&name], 0).unwrap();
     tamper::remove_index(&*disk);
     let disk = Arc::new(FaultyDisk::holding(tamper::contents(&*disk)));
-    let phone = Phone::on(disk.clone(), &scene.root, settings());
+    let phone = Phone::on(disk.clone(), &fixture.root, settings());
     disk.spoil(&name, offset);
     assert!(matches!(phone.maintain(), Err(Error::Disk(DiskError::Io(_)))));
     disk.stop_failing();
     phone.tidy();
-    assert_holds(&phone.restart(), &[scene.facts, foreign].concat());
+    assert_holds(&phone.restart(), &[fixture.facts, foreign].concat());
 }
 
 #[test]
 fn what_a_device_signs_itself_stays_whole_through_a_compaction() {
-    let Scene { root, members: [admin, one, _], facts, .. } = Scene::new();
+    let Fixture { root, members: [admin, one, _], facts, .. } = Fixture::new();
     let junk = root.enroll("junk", Role::Device, "n");
     let cut_off = [junk.enrollment(), junk.subkeys(1).remove(0), root.revoke(&junk)];
     let phone = Phone::caught_up(&admin).holding(&facts).holding(&cut_off);

@@ -23,7 +23,7 @@ fn empty() -> Arc<dyn Disk> {
 }
 
 /// A phone that has revoked a tablet of its team.
-struct Scene {
+struct Fixture {
     owner: Member,
     stolen: Member,
     store_before: Image,
@@ -32,7 +32,7 @@ struct Scene {
     revocation: Fact,
 }
 
-impl Scene {
+impl Fixture {
     fn new() -> Self {
         let admin = roots()[0].enroll("admin", Role::Admin, "n");
         let [owner, stolen] = ["owner", "stolen"].map(|name| admin.enroll(name, Role::Device, "n"));
@@ -88,66 +88,66 @@ fn spoilt(image: &Image) -> impl Iterator<Item = Arc<dyn Disk>> {
 
 #[test]
 fn a_thief_cannot_undo_its_revocation_after_damage_a_wipe_or_an_old_copy_of_the_store() {
-    let scene = Scene::new();
-    let hit = tamper::disk_with(scene.store.clone());
-    let (segment, offset) = tamper::locate(&*hit, &scene.revocation);
+    let fixture = Fixture::new();
+    let hit = tamper::disk_with(fixture.store.clone());
+    let (segment, offset) = tamper::locate(&*hit, &fixture.revocation);
     tamper::flip_bit(&*hit, &segment, offset + 150);
-    for store in [hit, empty(), tamper::disk_with(scene.store_before.clone())] {
-        let unguarded = Phone::on(tamper::copy_of(&*store), &scene.owner, settings());
-        assert!(scene.thief_gets_back_in(&unguarded), "the fault is too mild to test anything");
-        let phone = scene.open(store, tamper::disk_with(scene.copy.clone()));
-        assert!(!scene.thief_gets_back_in(&phone));
+    for store in [hit, empty(), tamper::disk_with(fixture.store_before.clone())] {
+        let unguarded = Phone::on(tamper::copy_of(&*store), &fixture.owner, settings());
+        assert!(fixture.thief_gets_back_in(&unguarded), "the fault is too mild to test anything");
+        let phone = fixture.open(store, tamper::disk_with(fixture.copy.clone()));
+        assert!(!fixture.thief_gets_back_in(&phone));
         assert!(!phone.restart().status().unwrap().caught_up, "it may have lost more than it got back");
     }
-    for store in spoilt(&scene.store) {
-        assert!(!scene.thief_gets_back_in(&scene.open(store, tamper::disk_with(scene.copy.clone()))));
+    for store in spoilt(&fixture.store) {
+        assert!(!fixture.thief_gets_back_in(&fixture.open(store, tamper::disk_with(fixture.copy.clone()))));
     }
 }
 
 /// The stated limit: with both put back, nothing on the device tells of the revocation.
 #[test]
 fn an_old_copy_of_the_whole_disk_trusts_the_thief_until_an_honest_meeting() {
-    let scene = Scene::new();
-    let phone = scene.open(tamper::disk_with(scene.store_before.clone()), empty());
-    assert!(scene.thief_gets_back_in(&phone));
+    let fixture = Fixture::new();
+    let phone = fixture.open(tamper::disk_with(fixture.store_before.clone()), empty());
+    assert!(fixture.thief_gets_back_in(&phone));
     meet(
         &phone,
         &Phone::caught_up(&roots()[0])
-            .holding(&[&scene.stolen.chain[..], std::slice::from_ref(&scene.revocation)].concat()),
+            .holding(&[&fixture.stolen.chain[..], std::slice::from_ref(&fixture.revocation)].concat()),
     );
-    assert!(!phone.is_trusted(&scene.stolen.key()).unwrap());
+    assert!(!phone.is_trusted(&fixture.stolen.key()).unwrap());
 }
 
 #[test]
 fn a_copy_that_is_lost_or_damaged_is_made_again_from_the_store() {
-    let scene = Scene::new();
-    for copy in spoilt(&scene.copy) {
-        let phone = scene.open(tamper::disk_with(scene.store.clone()), copy.clone());
-        assert!(!scene.thief_gets_back_in(&phone) && phone.status().unwrap().caught_up);
-        assert!(!scene.thief_gets_back_in(&scene.open(empty(), copy)));
+    let fixture = Fixture::new();
+    for copy in spoilt(&fixture.copy) {
+        let phone = fixture.open(tamper::disk_with(fixture.store.clone()), copy.clone());
+        assert!(!fixture.thief_gets_back_in(&phone) && phone.status().unwrap().caught_up);
+        assert!(!fixture.thief_gets_back_in(&fixture.open(empty(), copy)));
     }
     // Without an audit, and whether it goes while the device is down or up.
     let other = roots()[0].enroll("other", Role::Device, "n");
     for is_running in [false, true] {
-        let copy = if is_running { tamper::disk_with(scene.copy.clone()) } else { empty() };
-        let phone = scene.open(tamper::disk_with(scene.store.clone()), copy.clone());
+        let copy = if is_running { tamper::disk_with(fixture.copy.clone()) } else { empty() };
+        let phone = fixture.open(tamper::disk_with(fixture.store.clone()), copy.clone());
         copy.list().unwrap().iter().for_each(|name| copy.remove(name).unwrap());
         let phone = phone.holding(&[other.enrollment(), roots()[0].revoke(&other)]);
-        assert_eq!(scene.open(empty(), tamper::copy_of(&*copy)).standing(other.key()), Standing::Revoked);
+        assert_eq!(fixture.open(empty(), tamper::copy_of(&*copy)).standing(other.key()), Standing::Revoked);
         phone.tidy();
-        assert!(!scene.thief_gets_back_in(&scene.open(empty(), copy)));
+        assert!(!fixture.thief_gets_back_in(&fixture.open(empty(), copy)));
     }
 }
 
 #[test]
 fn a_revocation_is_in_force_before_it_is_copied_and_copied_before_it_is_acknowledged() {
-    let scene = Scene::new();
+    let fixture = Fixture::new();
     let (copy, other) = (
-        FaultyDisk::holding(scene.copy.clone()).recording_crashes(),
+        FaultyDisk::holding(fixture.copy.clone()).recording_crashes(),
         roots()[0].enroll("other", Role::Device, "n"),
     );
     let phone =
-        scene.open(tamper::disk_with(scene.store.clone()), Arc::new(copy.clone())).holding(&other.chain);
+        fixture.open(tamper::disk_with(fixture.store.clone()), Arc::new(copy.clone())).holding(&other.chain);
     phone.tidy();
     let (seen, (device, disk, key)) =
         (Arc::new(Mutex::new(None)), (Device::clone(&phone), copy.clone(), other.key()));
@@ -158,12 +158,12 @@ fn a_revocation_is_in_force_before_it_is_copied_and_copied_before_it_is_acknowle
     });
     let phone = phone.holding(&[roots()[0].revoke(&other)]);
     assert_eq!(*seen.lock(), Some((Standing::Revoked, 0)));
-    assert_eq!(scene.open(empty(), copy.durable()).standing(other.key()), Standing::Revoked);
+    assert_eq!(fixture.open(empty(), copy.durable()).standing(other.key()), Standing::Revoked);
 
     // After a crash in between, the next start finishes the job.
     for crashed in copy.crashes() {
-        scene.open(tamper::copy_of(&*phone.disk), crashed.clone());
-        assert_eq!(scene.open(empty(), crashed).standing(other.key()), Standing::Revoked);
+        fixture.open(tamper::copy_of(&*phone.disk), crashed.clone());
+        assert_eq!(fixture.open(empty(), crashed).standing(other.key()), Standing::Revoked);
     }
 }
 
@@ -183,11 +183,11 @@ fn a_key_that_was_revoked_as_a_subkey_is_copied_once_it_turns_out_to_be_a_device
 
 #[test]
 fn a_sound_disk_is_at_no_moment_of_a_repair_said_to_have_failed() {
-    let scene = Scene::new();
-    let hit = tamper::disk_with(scene.store.clone());
-    let (segment, offset) = tamper::locate(&*hit, &scene.revocation);
+    let fixture = Fixture::new();
+    let hit = tamper::disk_with(fixture.store.clone());
+    let (segment, offset) = tamper::locate(&*hit, &fixture.revocation);
     tamper::flip_bit(&*hit, &segment, offset + 150);
-    let phone = scene.open(hit, tamper::disk_with(scene.copy.clone()));
+    let phone = fixture.open(hit, tamper::disk_with(fixture.copy.clone()));
     _ = phone.audit(&mut |_, _| {});
     let (device, errors) = (Device::clone(&phone), Arc::new(Mutex::new(Vec::new())));
     let seen = errors.clone();
@@ -203,29 +203,29 @@ fn a_sound_disk_is_at_no_moment_of_a_repair_said_to_have_failed() {
 
 #[test]
 fn a_device_that_cannot_read_the_copy_neither_answers_nor_meets() {
-    let scene = Scene::new();
-    let copy = FaultyDisk::holding(scene.copy.clone());
+    let fixture = Fixture::new();
+    let copy = FaultyDisk::holding(fixture.copy.clone());
     copy.time_out(0, usize::MAX);
-    let phone = scene.open(tamper::disk_with(scene.store_before.clone()), Arc::new(copy.clone()));
+    let phone = fixture.open(tamper::disk_with(fixture.store_before.clone()), Arc::new(copy.clone()));
     assert!(matches!(phone.meet(meetsync::meeting::Side::Listener), Err(Error::Disk(DiskError::Io(_)))));
-    assert!(matches!(phone.is_trusted(&scene.stolen.key()), Err(Error::Disk(DiskError::Io(_)))));
+    assert!(matches!(phone.is_trusted(&fixture.stolen.key()), Err(Error::Disk(DiskError::Io(_)))));
     while phone.maintain().is_ok_and(|worked| worked) {}
     assert!(phone.trust().is_err() && !phone.needs_maintenance());
     copy.stop_failing();
-    assert!(!scene.thief_gets_back_in(&phone));
+    assert!(!fixture.thief_gets_back_in(&phone));
 }
 
 #[test]
 fn a_wiped_device_does_not_catch_up_from_the_thiefs_snapshot() {
-    let scene = Scene::new();
-    for (source, is_honest) in [(&scene.thief(), false), (&Phone::caught_up(&roots()[0]), true)] {
-        let (snapshot, copy) = (empty(), tamper::disk_with(scene.copy.clone()));
+    let fixture = Fixture::new();
+    for (source, is_honest) in [(&fixture.thief(), false), (&Phone::caught_up(&roots()[0]), true)] {
+        let (snapshot, copy) = (empty(), tamper::disk_with(fixture.copy.clone()));
         source.snapshot(&*snapshot).unwrap();
         let platform = Platform { second_disk: Some(copy.clone()), ..Platform::on(empty()) };
         provision(&platform, snapshot, Provenance::Outside, &settings(), &mut |_, _| {}).unwrap();
-        let phone = scene.open(platform.disk, copy);
+        let phone = fixture.open(platform.disk, copy);
         assert_eq!(phone.status().unwrap().caught_up, is_honest);
-        assert!(!scene.thief_gets_back_in(&phone));
+        assert!(!fixture.thief_gets_back_in(&phone));
     }
 }
 

@@ -14,7 +14,7 @@ use rand::RngExt;
 use rayon::prelude::*;
 
 use super::judge::{TEAMS, Verdicts, model_of, verdicts};
-use super::script::cast;
+use super::script::key_names;
 use super::worlds::{Step, World, steps};
 use crate::support::{Phone, rng};
 
@@ -38,7 +38,7 @@ fn answered<T>(answer: Result<T, Error>) -> Option<T> {
 /// Says whether this was a hard moment: the phone said yes to something, while its own facts would have made it
 /// wrong about something else.
 fn check(phone: &Phone, (trusted, teams): &Verdicts) -> bool {
-    let (trust, keys) = (phone.trust().unwrap(), cast().map(|name| key(&name)).collect_vec());
+    let (trust, keys) = (phone.trust().unwrap(), key_names().map(|name| key(&name)).collect_vec());
     let (mut said_yes, mut is_misled) = (false, false);
     for key in &keys {
         let yes = answered(phone.is_trusted(key)) == Some(true);

@@ -7,7 +7,7 @@ use meetsync::fact::{self, Fact, Key, Kind};
 use meetsync_admin::Audit;
 use meetsync_testkit::{Model, key, roots, scope};
 
-use super::script::cast;
+use super::script::key_names;
 use crate::support::Phone;
 
 pub const TEAMS: [&str; 5] = ["", "n", "n/a", "n/ab", "s"];
@@ -55,7 +55,7 @@ pub fn check_phone(model: &Model, phone: &Phone) {
     );
     assert!(model.valid.keys().all(|id| trust.fact(id).unwrap().is_some()));
     assert!(model.pending.keys().all(|id| trust.fact(id).unwrap().is_none()));
-    let keys = cast().map(|name| key(&name)).collect_vec();
+    let keys = key_names().map(|name| key(&name)).collect_vec();
     for key in &keys {
         assert_eq!(trust.standing(key).unwrap(), model.standing(*key), "{key:?}");
     }
