@@ -27,7 +27,7 @@ pub fn hear(input: &[u8]) {
         let count = |plaintext: &[u8]| u16::from_be_bytes([plaintext[3], plaintext[4]]);
         let by_count = match count(plaintext).wrapping_sub(count(&own)) {
             0 => Hint::Different,
-            ..0x8000 => Hint::Ahead,
+            1..0x8000 => Hint::Ahead,
             _ => Hint::Behind,
         };
         if plaintext[..3] == own[..3] {
