@@ -38,6 +38,8 @@ The full minutes of each check are in the history: `git show af4eb1e:journal/NAM
 | A meeting that no status shows to follow a repair came before it | The recorder had been killed just after the repair | **Weaker.** A false "caught up" before that meeting passed. Narrowed |
 | A refused meeting agrees on nothing | What was agreed before the refusal stands | As strict |
 | One flipped bit costs one fact | In the packed log it can cost a subkey and its revocation, as promised | **Too wide:** it also excused what the device had signed itself, which is stored whole. Narrowed. A second check found it as strict as the promise |
+| A start that fails for a full disk has left under 1 MiB free | The filler had let go before the recorder looked. It now also looks before the start, as for a request | Not yet checked |
+| A disk that is called full was seen to be so, before or after | The filler asked for all the room at once, filled the disk, failed and gave it all back between the two looks. It now fills by halves, to the same last block. The judge is unchanged | Not yet checked |
 
 ## The simulator
 

@@ -53,8 +53,9 @@ def fill(path, left_bytes, seconds):
             while time.monotonic() < end:
                 step = room()
                 while step >= 4096:
+                    # By halves: a request for all the room can fill the disk, fail, and give it all back before anyone looks.
                     with contextlib.suppress(OSError):
-                        os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, step)
+                        os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, max(4096, step // 2))
                     step = min(step // 2, room())
                 time.sleep(0.005)
     finally:
