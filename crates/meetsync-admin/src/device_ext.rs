@@ -3,7 +3,7 @@ use std::borrow::Borrow;
 use meetsync::fact::{Fact, Key, Scope};
 use meetsync::{Device, Error};
 
-use crate::bundle::{BundleStart, Contents, VOUCHER_BYTES, vouching};
+use crate::bundle::{ATTESTATION_BYTES, BundleStart, Contents, vouching};
 use crate::{
     Arrivals, Audit, ConflictCursor, ConflictPage, Explanation, ExportPart, HandoverProgress, Inspector,
     Preview, SuccessorRoster, UrgentChoice, UrgentExport, audit, explain, export, listing, preview, rescue,
@@ -39,7 +39,7 @@ pub trait DeviceExt: Borrow<Device> {
     /// Verifies every fact, recomputes every verdict, and checks the index against both.
     ///
     /// `progress` gets the bytes of the log done and the bytes in all. Damage that nothing had read yet gives
-    /// [`DiskError::Damaged`](meetsync::DiskError::Damaged), and is then mended like any other.
+    /// [`DiskError::Damaged`](meetsync::DiskError::Damaged), and is then repaired like any other.
     fn audit(&self, progress: &mut dyn FnMut(u64, u64)) -> Result<Audit, Error> {
         audit::audit(self.borrow(), progress)
     }
@@ -86,19 +86,19 @@ pub trait DeviceExt: Borrow<Device> {
         &self,
         start: &BundleStart,
         contents: &Contents,
-    ) -> Result<Option<[u8; VOUCHER_BYTES]>, Error> {
+    ) -> Result<Option<[u8; ATTESTATION_BYTES]>, Error> {
         vouching::vouch_for_bundle(self.borrow(), start, contents)
     }
 
-    /// Counts the device as caught up, and says so, if a trusted root, admin or device signed `voucher` for these
+    /// Counts the device as caught up, and says so, if a trusted root, admin or device signed `attestation` for these
     /// contents. The caller must have added every part since `start`, with no fact refused. The device stays stale.
     fn catch_up_from_bundle(
         &self,
         start: &BundleStart,
         contents: &Contents,
-        voucher: &[u8; VOUCHER_BYTES],
+        attestation: &[u8; ATTESTATION_BYTES],
     ) -> Result<bool, Error> {
-        vouching::catch_up_from_bundle(self.borrow(), start, contents, voucher)
+        vouching::catch_up_from_bundle(self.borrow(), start, contents, attestation)
     }
 }
 

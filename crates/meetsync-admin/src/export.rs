@@ -1,6 +1,6 @@
 //! Choosing the facts for a [bundle](crate::bundle). They go back in by [`Device::add_facts`], one part
 //! at a time, which verifies them and does nothing for freshness: a bundle may be any age. But a whole one
-//! with a [voucher](crate::DeviceExt::vouch_for_bundle) lets a device catch up.
+//! with an [attestation](crate::DeviceExt::vouch_for_bundle) lets a device catch up.
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use meetsync::Error;
-use meetsync::device::Voucher;
+use meetsync::device::Attestation;
 use meetsync::fact::{Fact, Key};
 use meetsync::platform::Disk;
 use meetsync::store::Snapshot;
@@ -22,7 +22,7 @@ impl SnapshotInfo {
     /// Reads it from a snapshot's files, without reading the facts.
     pub fn read(snapshot: Arc<dyn Disk>) -> Result<Self, Error> {
         let snapshot = Snapshot::open(snapshot)?;
-        let vouched_by = Voucher::of(&snapshot)?.map(|voucher| voucher.signer);
+        let vouched_by = Attestation::of(&snapshot)?.map(|attestation| attestation.signer);
         Ok(Self { charter: snapshot.charter().clone(), vouched_by })
     }
 }

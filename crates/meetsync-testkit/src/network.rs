@@ -226,7 +226,7 @@ impl Network {
 }
 
 pub fn settings() -> Settings {
-    Settings { seal_after_facts: 200, verify_threads: 2, ..Settings::default() }
+    Settings { flush_after_facts: 200, verify_threads: 2, ..Settings::default() }
 }
 
 /// Opens a new device that has caught up. Only a root can found, so it takes over the store that one founded.

@@ -17,7 +17,7 @@ pub struct ValidSet {
     pub rows: Vec<Row>,
     pub keys: Numbering<Key>,
     pub teams: Numbering<Scope>,
-    pub terms: Numbering<Terms>,
+    pub terms: Numbering<GrantTerms>,
     pub rosters: Vec<RosterRow>,
     /// Pending facts, by their `via`.
     waiting: HashMap<FactId, Vec<(FactId, Position)>>,
@@ -44,7 +44,7 @@ pub enum Says {
 
 /// What an enrollment gives. Many share the same.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Terms {
+pub struct GrantTerms {
     pub role: Role,
     scope: Scope,
 }
@@ -134,7 +134,7 @@ impl ValidSet {
                     && !self.charter.roots.contains(&new.key);
                 (may_give_role && given.scope.holds(&new.scope) && fits).then_some(())?;
 
-                let terms = Terms { role: new.role, scope: new.scope.clone() };
+                let terms = GrantTerms { role: new.role, scope: new.scope.clone() };
                 Says::Enrollment { key: self.keys.number(&new.key), terms: self.terms.number(&terms) }
             }
             Body::Notice(notice) => {
@@ -183,10 +183,10 @@ impl ValidSet {
     }
 
     /// What the fact `enrollment` gives `key`, if it enrolls that key.
-    fn terms_of(&self, enrollment: Number, key: Key) -> Option<Terms> {
+    fn terms_of(&self, enrollment: Number, key: Key) -> Option<GrantTerms> {
         match self.rows[enrollment as usize].says {
             Says::Charter if self.charter.roots.contains(&key) => {
-                Some(Terms { role: Role::Admin, scope: Scope::ALL })
+                Some(GrantTerms { role: Role::Admin, scope: Scope::ALL })
             }
             Says::Enrollment { key: enrolled, terms } if self.keys[enrolled] == key => {
                 Some(self.terms[terms].clone())

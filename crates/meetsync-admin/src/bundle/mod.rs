@@ -7,7 +7,7 @@
 //! whole parts and stops at the first bad one. So a stick pulled out early, or a flipped bit, never leaves a
 //! device trusting a stolen key that it had not known before. Nothing here is secret.
 //!
-//! A bundle of everything may end in a voucher, after the four zero bytes: a key, and its signature of the
+//! A bundle of everything may end in an attestation, after the four zero bytes: a key, and its signature of the
 //! [`Contents`]. It says that the signer had caught up, and that the bundle holds all that it had accepted.
 
 mod tickets;
@@ -25,7 +25,7 @@ pub const MAGIC: &[u8; 4] = b"MSB1";
 /// What a bundle of one part adds to its fact file.
 pub const OVERHEAD_BYTES: usize = 16;
 /// The length of the signed ending: a key and a signature.
-pub const VOUCHER_BYTES: usize = 96;
+pub const ATTESTATION_BYTES: usize = 96;
 const MAX_PART_BYTES: usize = 8 << 20;
 
 /// Why a bundle cannot be read further.
@@ -80,9 +80,9 @@ impl<W: Write> Writer<W> {
     }
 
     /// Ends it with what [`vouch_for_bundle`](crate::DeviceExt::vouch_for_bundle) gave.
-    pub fn finish_with(self, voucher: &[u8; VOUCHER_BYTES]) -> io::Result<W> {
+    pub fn finish_with(self, attestation: &[u8; ATTESTATION_BYTES]) -> io::Result<W> {
         let mut sink = self.finish()?;
-        sink.write_all(voucher).map(|()| sink)
+        sink.write_all(attestation).map(|()| sink)
     }
 
     /// Ends it unsigned.
@@ -102,7 +102,7 @@ pub fn encode<F: AsRef<[u8]>>(facts: &[F]) -> io::Result<Vec<u8>> {
 pub struct Reader<R> {
     source: Option<R>,
     parts: blake3::Hasher,
-    voucher: Option<[u8; VOUCHER_BYTES]>,
+    attestation: Option<[u8; ATTESTATION_BYTES]>,
 }
 
 impl<R: Read> Reader<R> {
@@ -110,7 +110,7 @@ impl<R: Read> Reader<R> {
     pub fn new(mut source: R) -> Result<Self, BundleError> {
         match read_word(&mut source) {
             Ok(magic) if magic == *MAGIC => {
-                Ok(Self { source: Some(source), parts: blake3::Hasher::new(), voucher: None })
+                Ok(Self { source: Some(source), parts: blake3::Hasher::new(), attestation: None })
             }
             Err(BundleError::Io(error)) => Err(BundleError::Io(error)),
             _ => Err(BundleError::NotABundle),
@@ -118,8 +118,8 @@ impl<R: Read> Reader<R> {
     }
 
     /// What the bundle ends in, unverified, once every part has been read.
-    pub fn voucher(&self) -> Option<(Contents, [u8; VOUCHER_BYTES])> {
-        Some((self.parts.finalize().into(), self.voucher?))
+    pub fn attestation(&self) -> Option<(Contents, [u8; ATTESTATION_BYTES])> {
+        Some((self.parts.finalize().into(), self.attestation?))
     }
 }
 
@@ -129,8 +129,8 @@ impl<R: Read> Iterator for Reader<R> {
     fn next(&mut self) -> Option<Self::Item> {
         let mut source = self.source.take()?;
         let Some(part) = read_part(&mut source, &mut self.parts).transpose() else {
-            let mut voucher = [0; VOUCHER_BYTES];
-            self.voucher = fill(&mut source, &mut voucher).ok().map(|()| voucher);
+            let mut attestation = [0; ATTESTATION_BYTES];
+            self.attestation = fill(&mut source, &mut attestation).ok().map(|()| attestation);
             return None;
         };
         self.source = part.is_ok().then_some(source);

@@ -1,10 +1,10 @@
 //! Catching up from a bundle of everything, on the word of the device that exported it.
 
-use meetsync::device::Voucher;
+use meetsync::device::Attestation;
 use meetsync::{Device, Error};
 use serde::{Deserialize, Serialize};
 
-use super::{Contents, VOUCHER_BYTES};
+use super::{ATTESTATION_BYTES, Contents};
 
 /// How the store stood before the first part of a whole bundle was exported or added. It shows at the end whether
 /// a repair or a compaction has come between the parts.
@@ -26,23 +26,23 @@ pub fn vouch_for_bundle(
     device: &Device,
     start: &BundleStart,
     contents: &Contents,
-) -> Result<Option<[u8; VOUCHER_BYTES]>, Error> {
+) -> Result<Option<[u8; ATTESTATION_BYTES]>, Error> {
     let now = start_bundle(device)?;
     if !(start.confirmed && now.confirmed && start.lineage == now.lineage) {
         return Ok(None);
     }
-    Ok(Some(Voucher::for_bundle(device.signer(), device.network(), contents)?.to_bytes()))
+    Ok(Some(Attestation::for_bundle(device.signer(), device.network(), contents)?.to_bytes()))
 }
 
 pub fn catch_up_from_bundle(
     device: &Device,
     start: &BundleStart,
     contents: &Contents,
-    voucher: &[u8; VOUCHER_BYTES],
+    attestation: &[u8; ATTESTATION_BYTES],
 ) -> Result<bool, Error> {
     let trust = device.trust()?;
     let counts = start.lineage == start_bundle(device)?.lineage
-        && Voucher::from_bytes(voucher).holds_for_bundle(contents, &trust)?;
+        && Attestation::from_bytes(attestation).holds_for_bundle(contents, &trust)?;
     if counts {
         // Nothing looks for them again once the device has caught up.
         device.ledger().release_overdue()?;

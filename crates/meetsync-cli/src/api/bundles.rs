@@ -1,6 +1,6 @@
 //! Vouching for a whole bundle, and catching up from one.
 
-use meetsync_admin::bundle::{BundleStart, Contents, VOUCHER_BYTES};
+use meetsync_admin::bundle::{ATTESTATION_BYTES, BundleStart, Contents};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -27,7 +27,7 @@ pub struct Vouched {
 /// A key and its signature, in hex.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[schema(value_type = String)]
-pub struct VoucherBytes(#[serde(with = "hex")] pub [u8; VOUCHER_BYTES]);
+pub struct VoucherBytes(#[serde(with = "hex")] pub [u8; ATTESTATION_BYTES]);
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct CaughtUp {

@@ -9,12 +9,12 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 const MAX_HEAD_BYTES: u64 = 8 * 1024;
 
-pub struct Request<'a> {
+pub struct HttpRequest<'a> {
     head: String,
     body: &'a [u8],
 }
 
-impl<'a> Request<'a> {
+impl<'a> HttpRequest<'a> {
     pub fn get(target: &str) -> Self {
         Self { head: format!("GET {target} HTTP/1.1\r\nhost: meetsync\r\n\r\n"), body: &[] }
     }
@@ -31,9 +31,9 @@ pub struct Response {
     pub body: Vec<u8>,
 }
 
-pub struct Connection(BufReader<UnixStream>);
+pub struct HttpConnection(BufReader<UnixStream>);
 
-impl Connection {
+impl HttpConnection {
     pub fn new(stream: UnixStream, timeout: Option<Duration>) -> io::Result<Self> {
         stream.set_read_timeout(timeout)?;
         stream.set_write_timeout(timeout)?;
@@ -45,7 +45,7 @@ impl Connection {
         poll(&mut [PollFd::new(self.0.get_ref(), PollFlags::IN)], Some(&Timespec::default())) == Ok(0)
     }
 
-    pub fn exchange(&mut self, request: &Request) -> io::Result<Response> {
+    pub fn exchange(&mut self, request: &HttpRequest) -> io::Result<Response> {
         let stream = self.0.get_mut();
         match stream.write_all(request.head.as_bytes()).and_then(|()| stream.write_all(request.body)) {
             // A daemon that refuses a body says why, and hangs up without reading it.

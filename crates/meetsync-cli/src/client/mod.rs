@@ -22,7 +22,7 @@ use serde::de::DeserializeOwned;
 
 use crate::api::{self, ApiError, ErrorBody, ErrorCode};
 use crate::folder::DeviceFolder;
-use http::{Connection, Request};
+use http::{HttpConnection, HttpRequest};
 
 /// A large load goes in requests of about this size, so that the daemon's memory stays small.
 const BATCH_BYTES: usize = 1 << 20;
@@ -52,7 +52,7 @@ type Result<T> = std::result::Result<T, ClientError>;
 pub struct Client {
     dial: Arc<dyn Fn() -> io::Result<UnixStream> + Send + Sync>,
     timeout: Option<Duration>,
-    connection: Option<Connection>,
+    connection: Option<HttpConnection>,
 }
 
 impl Clone for Client {
@@ -171,7 +171,7 @@ impl Client {
 
     /// Adds a fact file in one request, and so in one commit.
     pub fn add_file(&mut self, file: &[u8]) -> Result<Vec<api::FactResult>> {
-        let request = Request::post("/v1/facts", "application/octet-stream", file);
+        let request = HttpRequest::post("/v1/facts", "application/octet-stream", file);
         Ok(self.send::<api::Added>(&request)?.results)
     }
 
@@ -241,19 +241,19 @@ impl Client {
     fn get<T: DeserializeOwned>(&mut self, path: &str, query: impl Serialize) -> Result<T> {
         let query =
             serde_urlencoded::to_string(query).map_err(|error| ErrorCode::BadRequest.because(error))?;
-        self.send(&Request::get(&format!("{path}?{query}")))
+        self.send(&HttpRequest::get(&format!("{path}?{query}")))
     }
 
     fn post<T: DeserializeOwned>(&mut self, path: &str, body: impl Serialize) -> Result<T> {
         let body = serde_json::to_vec(&body).map_err(|error| ErrorCode::BadRequest.because(error))?;
-        self.send(&Request::post(path, "application/json", &body))
+        self.send(&HttpRequest::post(path, "application/json", &body))
     }
 
-    fn send<T: DeserializeOwned>(&mut self, request: &Request) -> Result<T> {
-        let mut connection = match self.connection.take().filter(Connection::is_open) {
+    fn send<T: DeserializeOwned>(&mut self, request: &HttpRequest) -> Result<T> {
+        let mut connection = match self.connection.take().filter(HttpConnection::is_open) {
             Some(connection) => connection,
             None => (self.dial)()
-                .and_then(|stream| Connection::new(stream, self.timeout))
+                .and_then(|stream| HttpConnection::new(stream, self.timeout))
                 .map_err(ClientError::NoDaemon)?,
         };
         let response = connection.exchange(request).map_err(ClientError::NoAnswer)?;

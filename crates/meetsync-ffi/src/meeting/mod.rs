@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
 use std::time::Duration;
 
-use meetsync::transport::{Driver, Step};
+use meetsync::transport::{Driver, DriverStep};
 use meetsync::{Outcome, Report, Session};
 use parking_lot::{Condvar, Mutex};
 
@@ -126,14 +126,14 @@ impl Meeting {
             let mut packets = Packets { meeting: self, written: None };
             let step = driver.step(&mut packets);
             *self.report.lock() = driver.session().report();
-            if let Step::Over(why) = step {
+            if let DriverStep::Over(why) = step {
                 *why_over = Some(self.inbox.lock().ended.unwrap_or(why));
             }
             drop(running);
             match (packets.written, step) {
                 (Some(packet), _) => return Some(packet),
-                (None, Step::Wait { time, .. }) => self.await_bytes(time),
-                (None, Step::Again | Step::Over(_)) => {}
+                (None, DriverStep::Wait { time, .. }) => self.await_bytes(time),
+                (None, DriverStep::Again | DriverStep::Over(_)) => {}
             }
         }
     }

@@ -77,7 +77,7 @@ impl Fleet {
                 max_pending_facts: *pick(&mut rng, &[3, 10_000]),
                 disk_reserve_bytes: *pick(&mut rng, &[0, 4096]),
                 verify_threads: 1,
-                seal_after_facts: up_to_bits(&mut rng, 5) * if has_bulk { 32 } else { 1 },
+                flush_after_facts: up_to_bits(&mut rng, 5) * if has_bulk { 32 } else { 1 },
                 caps: agreed_spans
                     .map_or_else(Caps::default, |agreed_spans| Caps { agreed_spans, ..small_caps(&mut rng) }),
                 ..Settings::default()

@@ -59,10 +59,10 @@ pub fn bundle(input: &[u8]) {
         let Ok(parts) = entries.collect::<Result<Vec<_>, _>>() else { continue };
         let mut writer = bundle::Writer::new(Vec::new()).expect("memory takes any write");
         parts.iter().try_for_each(|part| writer.part(part)).expect("what was read can be written");
-        let again = match reader.voucher() {
-            Some((contents, voucher)) => {
+        let again = match reader.attestation() {
+            Some((contents, attestation)) => {
                 assert_eq!(contents, writer.contents());
-                writer.finish_with(&voucher)
+                writer.finish_with(&attestation)
             }
             None => writer.finish(),
         };

@@ -72,7 +72,7 @@ impl Fixture {
 }
 
 pub fn settings() -> Settings {
-    Settings { seal_after_facts: 8, disk_reserve_bytes: 0, verify_threads: 1, ..Settings::default() }
+    Settings { flush_after_facts: 8, disk_reserve_bytes: 0, verify_threads: 1, ..Settings::default() }
 }
 
 pub fn open(member: &Member, image: Image, time: &VirtualClock) -> Result<Device, Error> {

@@ -1,8 +1,10 @@
-//! The memory and the processor time that all of a device's meetings share. `journal/budget.md` has the reasons.
+//! The memory and the processor time that all of a device's meetings share. `journal/budget.md` has the
+//! reasons.
 //!
-//! Both are shared down the tree, so a thief's many keys count as one, and all peers that are not admitted count
-//! as one more. A meeting works only in its **turn**, and the subtree that has had the least time goes next. When
-//! the meetings hold too much memory, the largest meeting of the largest subtree is cut.
+//! Both are shared fairly down the tree, so a thief's many keys count as one, and all peers that are not
+//! admitted count as one more. A meeting works only during its **turn**, and the subtree that has had the
+//! least time goes next. When the meetings hold too much memory, the largest meeting of the largest subtree
+//! is cut.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Weak};
@@ -16,26 +18,27 @@ use crate::meeting::{FairQueue, Flow, Meeting, Schedulable, Share, Step};
 use crate::platform::Clock;
 use crate::store::Subtree;
 
-/// With two turns, no single long piece of work holds up all the others.
+/// With at least two concurrent turns, no single long piece of work holds up all the others.
 const MIN_TURNS: usize = 2;
-/// A turn's commit takes memory too, so only a larger budget gets more of them.
+/// Each turn's commit takes memory too, so only a larger budget allows more concurrent turns.
 const BYTES_PER_TURN: usize = 4 << 20;
 
 pub(super) struct Budget {
     max_bytes: usize,
     clock: Arc<dyn Clock>,
-    state: Mutex<State>,
+    state: Mutex<BudgetState>,
 }
 
-struct State {
-    /// Those that have been cut are no longer here.
+struct BudgetState {
+    /// One for each running meeting. A meeting is cut by removing its account.
     accounts: BTreeMap<Id, Account>,
     last_id: Id,
     max_turns: usize,
-    /// Who has a turn, and whom to charge for it. One that nobody else wanted is free.
+    /// The meetings that have a turn, each with whom to charge and since when. A turn that nobody else wanted
+    /// is not charged.
     turns: HashMap<Id, Option<(Flow, Duration)>>,
-    waiting: FairQueue<Ticket>,
-    last_ticket: u64,
+    waiting: FairQueue<TurnRequest>,
+    last_request: u64,
 }
 
 type Id = u64;
@@ -49,16 +52,16 @@ struct Account {
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct Ticket(u64, Id);
+struct TurnRequest(u64, Id);
 
-impl Schedulable for Ticket {
+impl Schedulable for TurnRequest {
     fn is_urgent(&self) -> bool {
         false
     }
 }
 
-/// One meeting, within the budget.
-pub(super) struct Seat {
+/// One meeting, with its account in the budget.
+pub(super) struct BudgetedMeeting {
     budget: Arc<Budget>,
     id: Id,
     /// Another meeting's thread may cut it, since an idle one would not give its memory back by itself.
@@ -66,26 +69,26 @@ pub(super) struct Seat {
 }
 
 /// Ends a turn, also if the work panics.
-struct Turn<'a>(&'a Seat);
+struct Turn<'a>(&'a BudgetedMeeting);
 
 impl Budget {
     pub fn new(settings: &Settings, clock: Arc<dyn Clock>) -> Self {
         let max_bytes = settings.meeting_memory_bytes;
         let max_turns = settings.verify_threads.min(max_bytes / BYTES_PER_TURN).max(MIN_TURNS);
-        Self { max_bytes, clock, state: Mutex::new(State::new(max_turns)) }
+        Self { max_bytes, clock, state: Mutex::new(BudgetState::new(max_turns)) }
     }
 
-    pub fn seat(self: &Arc<Self>, meeting: Meeting) -> Seat {
+    pub fn register(self: &Arc<Self>, meeting: Meeting) -> BudgetedMeeting {
         let (meeting, mut state) = (Arc::new(Mutex::new(meeting)), self.state.lock());
         state.last_id += 1;
         let (id, subtree) = (state.last_id, Subtree::default());
         let account = Account { subtree, bytes: 0, meeting: Arc::downgrade(&meeting), wake: Arc::default() };
         state.accounts.insert(id, account);
-        Seat { budget: self.clone(), id, meeting }
+        BudgetedMeeting { budget: self.clone(), id, meeting }
     }
 }
 
-impl Seat {
+impl BudgetedMeeting {
     /// Does `work` in this meeting's turn, unless it has been cut. `input_bytes` are held meanwhile.
     pub fn work<T>(&self, input_bytes: usize, work: impl FnOnce(&mut Meeting) -> T) -> Option<T> {
         let (mut meeting, turn) = (self.meeting.lock(), Turn(self));
@@ -106,13 +109,13 @@ impl Seat {
             return false;
         };
         state.queue_again(self.id, now);
-        let is_seated = |state: &State| state.accounts.contains_key(&self.id);
-        wake.wait_while(&mut state, |state| is_seated(state) && !state.turns.contains_key(&self.id));
-        is_seated(&state)
+        let is_running = |state: &BudgetState| state.accounts.contains_key(&self.id);
+        wake.wait_while(&mut state, |state| is_running(state) && !state.turns.contains_key(&self.id));
+        is_running(&state)
     }
 }
 
-impl Share for Seat {
+impl Share for BudgetedMeeting {
     fn hold(&self, subtree: Subtree, bytes: usize) -> bool {
         let mut state = self.budget.state.lock();
         let Some(account) = state.accounts.get_mut(&self.id) else { return false };
@@ -129,12 +132,12 @@ impl Share for Seat {
                 cut.extend(account.meeting.upgrade());
             }
         }
-        let is_seated = state.accounts.contains_key(&self.id);
+        let is_running = state.accounts.contains_key(&self.id);
         drop(state);
-        // Each stops at its next step, and waits only for meetings that it cut before it was cut itself. So this
-        // cannot wait in a circle.
+        // This cannot deadlock: each of them stops at its next step, and waits only for meetings that it cut
+        // before it was cut itself.
         cut.iter().for_each(|meeting| meeting.lock().give_up_memory());
-        is_seated
+        is_running
     }
 
     fn reserve(&self, bytes: usize) -> bool {
@@ -153,7 +156,7 @@ impl Share for Seat {
     }
 }
 
-impl State {
+impl BudgetState {
     fn new(max_turns: usize) -> Self {
         // Ties only decide the order of two turns, so they need no secret.
         let waiting = FairQueue::new(&[0; 32]);
@@ -163,19 +166,19 @@ impl State {
             max_turns,
             turns: HashMap::new(),
             waiting,
-            last_ticket: 0,
+            last_request: 0,
         }
     }
 
-    /// It joins the queue before it is charged, since the queue forgets what an idle subtree has had.
+    /// Queues `id` before charging it, since the queue forgets what an idle subtree has used.
     fn queue_again(&mut self, id: Id, now: Duration) {
         if self.waiting.len() == 0 && (self.turns.len() < self.max_turns || self.turns.contains_key(&id)) {
             self.turns.insert(id, None);
             return;
         }
         if let Some(account) = self.accounts.get(&id) {
-            self.last_ticket += 1;
-            self.waiting.push(Step::Rest, &account.subtree, Ticket(self.last_ticket, id));
+            self.last_request += 1;
+            self.waiting.push(Step::Rest, &account.subtree, TurnRequest(self.last_request, id));
         }
         self.pass_on_turn(id, now);
     }
@@ -186,7 +189,7 @@ impl State {
             self.waiting.charge(&flow, 1 + now.saturating_sub(since).as_micros() as u64);
         }
         while self.turns.len() < self.max_turns
-            && let Some((flow, Ticket(_, next))) = self.waiting.pop(|_| true)
+            && let Some((flow, TurnRequest(_, next))) = self.waiting.pop(|_| true)
         {
             if let Some(account) = self.accounts.get(&next) {
                 self.turns.insert(next, Some((flow, now)));
@@ -212,13 +215,13 @@ impl State {
 
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
-        let Seat { budget, id, .. } = self.0;
+        let BudgetedMeeting { budget, id, .. } = self.0;
         let now = budget.clock.uptime();
         budget.state.lock().pass_on_turn(*id, now);
     }
 }
 
-impl Drop for Seat {
+impl Drop for BudgetedMeeting {
     fn drop(&mut self) {
         self.budget.state.lock().accounts.remove(&self.id);
     }
@@ -242,7 +245,7 @@ mod tests {
         };
         let account =
             |id| Account { subtree: subtree(id), bytes: 0, meeting: Weak::new(), wake: Arc::default() };
-        let mut state = State::new(1);
+        let mut state = BudgetState::new(1);
         state.accounts = (0..=HONEST).map(|id| (id, account(id))).collect();
         let (mut now, mut honest) = (Duration::ZERO, Duration::ZERO);
         (0..=HONEST).for_each(|id| state.queue_again(id, now));

@@ -1,8 +1,8 @@
 //! Inviting other keys, and letting this device's own key take a second sponsor.
 //!
-//! A consent gives the sponsor, everyone above it and the guardians the right to revoke the key, for good, even if
-//! it is never used. So a device joins, moves and is promoted with a fresh key, which has nothing to lose. The key
-//! of an open device has consented once already, and does so again only under the rules here.
+//! A consent gives the sponsor, everyone above it and the guardians the right to revoke the key, for good,
+//! even if it is never used. So a device joins, moves and is promoted with a fresh key, which has nothing to
+//! lose. The key of an open device has already consented once, and does so again only under the rules here.
 
 use super::{Device, Error, WhenStale};
 use crate::fact::{Consent, Guardians, Key, Role};
@@ -63,8 +63,8 @@ impl Device {
             return Err(ConsentRefusal::BadInvitation.into());
         }
         if when_stale == WhenStale::Refuse {
-            let grounds = self.grounds()?;
-            grounds.require(&self.second_sponsor(&grounds.trust, &invitation.sponsor)?, None)?;
+            let context = self.answer_context()?;
+            context.require(&self.second_sponsor(&context.trust, &invitation.sponsor)?, None)?;
         } else {
             self.second_sponsor(&self.trust()?, &invitation.sponsor)?;
         }

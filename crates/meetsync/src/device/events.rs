@@ -113,12 +113,12 @@ pub struct Watcher {
     device: Device,
     /// Unknown until the first poll of a watcher that was made while the store was damaged.
     place: Option<(Generation, Position)>,
-    told: Told,
+    reported: Reported,
 }
 
 /// The state that was last reported.
 #[derive(Default)]
-struct Told {
+struct Reported {
     staleness: Option<Option<Staleness>>,
     warned_of: Vec<Key>,
     disk_full: bool,
@@ -130,14 +130,18 @@ impl Device {
     /// any subtree near its allowance, full disk or damage.
     pub fn watch(&self) -> Watcher {
         let place = self.store().view().ok().map(|view| (view.generation(), view.end()));
-        Watcher { device: self.clone(), place, told: Told::default() }
+        Watcher { device: self.clone(), place, reported: Reported::default() }
     }
 
     /// As [`Device::watch`], but going on from an earlier [`Watcher::cursor`].
     pub fn watch_from(&self, cursor: Position) -> Result<Watcher, Error> {
         let view = self.store().view()?;
         view.arrivals(cursor, 0)?.ok_or(CallerError::UnknownCursor)?;
-        Ok(Watcher { device: self.clone(), place: Some((view.generation(), cursor)), told: Told::default() })
+        Ok(Watcher {
+            device: self.clone(),
+            place: Some((view.generation(), cursor)),
+            reported: Reported::default(),
+        })
     }
 }
 
@@ -152,7 +156,7 @@ impl Watcher {
     pub fn poll(&mut self) -> Result<Changes, Error> {
         match self.look() {
             Err(Error::Disk(DiskError::Damaged(what))) => {
-                let is_news = !std::mem::replace(&mut self.told.damaged, true);
+                let is_news = !std::mem::replace(&mut self.reported.damaged, true);
                 Ok(Changes {
                     events: Vec::from_iter(is_news.then_some(Event::Damaged { what })),
                     wake_in: None,
@@ -163,7 +167,8 @@ impl Watcher {
     }
 
     fn look(&mut self) -> Result<Changes, Error> {
-        // Freshness first, so that `Fresh` never comes before the revocations of the meeting that gave it.
+        // Read the freshness first, so that `Fresh` never comes before the revocations of the meeting that
+        // caused it.
         let freshness = self.device.freshness(&self.device.store().view()?);
         let trust = self.device.trust()?;
         let view = trust.view();
@@ -174,7 +179,7 @@ impl Watcher {
                 (events_of(&trust, &facts)?, next)
             }
             _ => {
-                self.told = Told::default();
+                self.reported = Reported::default();
                 self.place = Some((view.generation(), view.end()));
                 return Ok(Changes { events: vec![Event::Mended], wake_in: Some(Duration::ZERO) });
             }
@@ -183,16 +188,16 @@ impl Watcher {
 
         self.place = Some((view.generation(), cursor));
         let is_behind = cursor < view.end();
-        self.told.note_allowances(warnings, &mut events);
-        events.extend(self.told.note_disk(self.device.store().is_low_on_space()));
+        self.reported.note_allowances(warnings, &mut events);
+        events.extend(self.reported.note_disk(self.device.store().is_low_on_space()));
         if !is_behind || freshness.is_err() {
-            events.extend(self.told.note_freshness(&freshness));
+            events.extend(self.reported.note_freshness(&freshness));
         }
         Ok(Changes { events, wake_in: if is_behind { Some(Duration::ZERO) } else { freshness.ok() } })
     }
 }
 
-impl Told {
+impl Reported {
     /// A subtree that has only grown is no news.
     fn note_allowances(&mut self, warnings: Vec<AllowanceWarning>, events: &mut Vec<Event>) {
         let before =

@@ -1,4 +1,4 @@
-//! When a device may answer at all, and how it comes to have caught up.
+//! Decides whether a device may answer at all, and when it has caught up and is confirmed.
 
 use std::time::Duration;
 
@@ -122,7 +122,7 @@ impl Device {
         }
     }
 
-    /// Counts what a meeting has agreed on, if its peer is trusted, and says whether it did.
+    /// Records a meeting's agreement if its peer is trusted, and returns whether it did.
     pub(super) fn record(&self, agreement: Agreement) -> Result<bool, Error> {
         let trust = self.trust()?;
         let grant = agreement.witness.last().map(|key| trust.member_grant(key)).transpose()?.flatten();
@@ -137,9 +137,9 @@ impl Device {
         Ok(true)
     }
 
-    /// A first witness could be a thief that leaves out its own revocation, or its sponsor's. So until one from
-    /// elsewhere says the same, its branch is in doubt. A device that has lost nothing is spared that: it knows
-    /// all that it ever knew, and believes its witness as any other device does.
+    /// Marks the store as caught up. A first witness could be a thief that hides its own revocation or its
+    /// sponsor's, so its branch stays unconfirmed until a witness from elsewhere agrees. A device that has
+    /// never lost facts skips that step, since it cannot have forgotten a revocation.
     fn catch_up(&self, trust: &Trust, witness: &Subtree, held: &Grant) -> Result<(), Error> {
         let _turn = self.0.catching_up.lock();
         if self.store().is_confirmed() {
@@ -148,17 +148,17 @@ impl Device {
         let own = trust.best_grant(&self.key())?.map(|grant| grant.subtree()).unwrap_or_default();
         let shared = |chain: &Subtree| own.iter().zip(chain.iter()).take_while(|(a, b)| a == b).count();
         let branch = |chain: &Subtree| (shared(chain) < chain.len()).then(|| chain.up_to(shared(chain) + 1));
-        let doubted = match self.store().unconfirmed_branch() {
+        let unconfirmed_branch = match self.store().unconfirmed_branch() {
             _ if self.store().is_made_with(&self.key()) => None,
             Some(first) if is_of_branch(trust, &witness[shared(witness)..], &first)? => return Ok(()),
             Some(_) => None,
             None if is_of_branch(trust, &[held.key], witness)? => branch(witness),
-            // A full subtree has declined the chain that it showed, so nothing would tie it to that branch.
+            // A full subtree has declined the chain that the witness showed, so use the chain that is held.
             None => branch(&held.subtree()),
         };
-        // Nothing looks for them again once the device has caught up.
+        // Nothing looks for overdue pending facts again once the device has caught up.
         self.0.ledger.release_overdue()?;
-        Ok(self.store().mark_caught_up_from_branch(trust.view(), doubted)?)
+        Ok(self.store().mark_caught_up_from_branch(trust.view(), unconfirmed_branch)?)
     }
 }
 
@@ -167,7 +167,7 @@ pub(super) fn is_of_branch(trust: &Trust, keys: &[Key], branch: &Subtree) -> Res
     let (view, test) = (trust.view(), |link: &EnrollmentLink| branch.holds(&link.subtree()));
     let name = blake3::derive_key("a search for a branch", &branch.path().0);
     for key in keys {
-        if view.first_subtree(key)?.is_some_and(|home| branch.holds(&home))
+        if view.first_subtree(key)?.is_some_and(|first_subtree| branch.holds(&first_subtree))
             || !view
                 .live_enrollments(key, EnrollmentFilter { name, test: &test, ..EnrollmentFilter::ANY }, 0)?
                 .is_empty()

@@ -3,6 +3,7 @@
 mod access;
 mod agreements;
 mod answers;
+mod attestation;
 mod budget;
 mod consenting;
 mod credentials;
@@ -11,14 +12,13 @@ mod error;
 pub mod events;
 mod freshness;
 mod handover;
-mod knock;
 mod provision;
 mod reach;
+mod secret_request;
 mod session;
 mod settings;
 mod signing;
 mod status;
-mod voucher;
 mod warnings;
 
 use std::sync::{Arc, OnceLock};
@@ -37,6 +37,7 @@ use access::Challenges;
 pub use access::{Accepted, AccessError, Denial, Need};
 use agreements::Agreements;
 pub use answers::Answer;
+pub use attestation::Attestation;
 use budget::Budget;
 pub use consenting::ConsentRefusal;
 pub use credentials::{Credentials, CredentialsError};
@@ -45,13 +46,12 @@ pub use datagram::{Broadcast, Heard};
 pub use error::{CallerError, DiskError, Error};
 pub use freshness::Staleness;
 pub use handover::Takeover;
-use knock::Knocker;
 pub use provision::{Provenance, provision};
+use secret_request::SecretRequester;
 pub use session::Session;
 pub use settings::Settings;
 pub use signing::{RevocationPlan, Terms, WhenStale};
 pub use status::Status;
-pub use voucher::Voucher;
 pub use warnings::AllowanceWarning;
 
 /// Who a device is. It is all that needs to survive when the store is wiped.
@@ -80,14 +80,15 @@ struct Inner {
     platform: Platform,
     settings: Settings,
     ledger: Ledger,
-    /// That of the identity, or else the one that a knock has brought.
+    /// The identity's secret, or else the one that a peer has given since.
     members_secret: OnceLock<MembersSecret>,
-    knocker: Option<Knocker>,
+    secret_requester: Option<SecretRequester>,
     link_key: LinkKey,
     agreements: Mutex<Agreements>,
     challenges: Mutex<Challenges>,
-    reach: Mutex<reach::Reach>,
-    /// Meetings that end together take turns, or one would undo what the other had confirmed.
+    reach: Mutex<reach::ReachLog>,
+    /// Held while recording that the store has caught up, or one meeting could undo what another had just
+    /// confirmed.
     catching_up: Mutex<()>,
     budget: Arc<Budget>,
     substitutes: Substitutes,
@@ -97,7 +98,7 @@ impl Device {
     /// Opens the store on the platform's disk. The device starts stale. If there is no store, it makes an empty one
     /// and takes it that the key has lost its past: a key's first store is made by [`Device::join`].
     ///
-    /// A damaged store opens too: it gives [`DiskError::Damaged`] until [`Device::maintain`] has mended it.
+    /// A damaged store opens too: it gives [`DiskError::Damaged`] until [`Device::maintain`] has repaired it.
     /// That of an earlier release is converted first, which can take minutes.
     pub fn open(platform: Platform, identity: Identity, settings: Settings) -> Result<Self, Error> {
         Self::open_with_progress(platform, identity, settings, &mut |_, _| {})
@@ -111,7 +112,7 @@ impl Device {
         progress: &mut dyn FnMut(u64, u64),
     ) -> Result<Self, Error> {
         let device = Self::assemble(platform, identity, settings, progress)?;
-        device.fill_gaps();
+        device.restore_missing();
         Ok(device)
     }
 
@@ -124,9 +125,9 @@ impl Device {
             return Err(Error::Caller(CallerError::NotEmpty));
         }
         let device = Self::assemble(platform, identity, settings, &mut |_, _| {})?;
-        // First, so that a second copy which shows an earlier life takes it back.
+        // Record this first, so that a second copy which shows an earlier store can cancel it.
         device.store().mark_made_with(device.key())?;
-        device.fill_gaps();
+        device.restore_missing();
         Ok(device)
     }
 
@@ -145,9 +146,9 @@ impl Device {
         let ledger = open_ledger(&platform, &identity.charter, &settings, progress)?;
         let seed = || platform.entropy.seed().map_err(Error::Entropy);
         let link_key = LinkKey::new(&*identity.signer, network, seed()?)?;
-        let (members_secret, knocker) = match &identity.members_secret {
+        let (members_secret, secret_requester) = match &identity.members_secret {
             Some(secret) => (OnceLock::from(secret.clone()), None),
-            None => (OnceLock::new(), Some(Knocker::new(&*identity.signer, network, seed()?)?)),
+            None => (OnceLock::new(), Some(SecretRequester::new(&*identity.signer, network, seed()?)?)),
         };
         Ok(Self(Arc::new(Inner {
             budget: Arc::new(Budget::new(&settings, platform.clock.clone())),
@@ -158,7 +159,7 @@ impl Device {
             settings,
             ledger,
             members_secret,
-            knocker,
+            secret_requester,
             link_key,
 
             catching_up: Mutex::default(),
@@ -231,7 +232,7 @@ impl Device {
         self.store().needs_maintenance() || self.0.ledger.second_copy_needs_maintenance()
     }
 
-    /// Does one piece of sealing, merging or repair, and says whether there was any. It can take long, and
+    /// Does one piece of flushing, merging or repair, and says whether there was any. It can take long, and
     /// calls on several threads take different pieces.
     ///
     /// ```
@@ -263,9 +264,10 @@ impl Device {
         let generation = || self.store().view().map(|view| view.generation()).ok();
         let before = generation();
         let worked = self.store().maintain()?;
-        // Not "if it was damaged": another thread may find the damage just after that has been asked.
+        // Compare generations instead of asking whether it was damaged: another thread may find damage just
+        // after such a check.
         if generation().is_some_and(|now| Some(now) != before) {
-            self.fill_gaps();
+            self.restore_missing();
         }
         let worked = worked || self.0.ledger.maintain_second_copy()?;
         Ok(self.0.ledger.retry_release()? || worked)
@@ -287,7 +289,7 @@ impl Device {
     /// [`Mended`](events::Event::Mended), and the device is stale until its next meeting. It stays caught up.
     pub fn compact(&self, progress: &mut dyn FnMut(u64, u64)) -> Result<Compaction, Error> {
         let compaction = self.store().compact(progress);
-        self.fill_gaps();
+        self.restore_missing();
         Ok(compaction?)
     }
 
@@ -298,7 +300,7 @@ impl Device {
         if let Some(caught_up) = self.store().snapshot(to, self.charter())?
             && self.0.ledger.unvouched_subtrees(&caught_up)?.is_empty()
         {
-            Voucher::sign(&*self.0.identity.signer, &caught_up)?.write(to)?;
+            Attestation::sign(&*self.0.identity.signer, &caught_up)?.write(to)?;
         }
         Ok(())
     }
@@ -327,9 +329,9 @@ impl Device {
         self.0.ledger.store()
     }
 
-    /// A new or mended store may lack revocations, the chain that this device shows to strangers, and the release of
-    /// some pending facts.
-    fn fill_gaps(&self) {
+    /// Restores what a new or repaired store may lack: the second copy's revocations, pending facts that are
+    /// due, and this device's own chain.
+    fn restore_missing(&self) {
         if let Err(error) = self.0.ledger.maintain_second_copy() {
             tracing::error!(%error, "could not check the store against the second copy of the revocations");
         }

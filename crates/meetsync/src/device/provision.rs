@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{CallerError, Error, Settings, Voucher, new_store_id, open_ledger};
+use super::{Attestation, CallerError, Error, Settings, new_store_id, open_ledger};
 use crate::fact::Fact;
 use crate::ingest::{Intake, Ledger, Refusal};
 use crate::platform::{Disk, Platform};
@@ -37,7 +37,7 @@ pub fn provision(
         return Err(Error::Caller(CallerError::NotEmpty));
     }
     let snapshot = Snapshot::open(snapshot)?;
-    let voucher = Voucher::of(&snapshot)?;
+    let attestation = Attestation::of(&snapshot)?;
     if provenance == Provenance::ThisMachine {
         snapshot.share_with(&*platform.disk, new_store_id(platform)?)?;
     }
@@ -45,7 +45,7 @@ pub fn provision(
     if provenance == Provenance::Outside {
         verify_into(&ledger, &snapshot, progress)?;
     }
-    // The snapshot of an earlier release has been indexed afresh, and its voucher is for exact sums.
+    // The snapshot of an earlier release has been indexed afresh, and its attestation is for exact sums.
     while !ledger.store().view()?.has_exact_sums() {
         ledger.store().process_backlog()?;
     }
@@ -53,8 +53,8 @@ pub fn provision(
     // A thief leaves its own revocation out of its snapshot, but the second copy may hold it.
     ledger.maintain_second_copy()?;
     let trust = ledger.trust()?;
-    if let Some(voucher) = voucher
-        && voucher.holds_for(&as_given, &trust)?
+    if let Some(attestation) = attestation
+        && attestation.holds_for(&as_given, &trust)?
     {
         ledger.store().mark_caught_up(trust.view())?;
     }

@@ -1,7 +1,7 @@
-//! Whom a revocation has reached, as far as this device's own meetings prove.
+//! Tracks which peers a revocation has reached, as far as this device's own meetings prove.
 //!
-//! Nothing is noted for each revocation. A meeting leaves one [`SharedRevocations`], which speaks for all that were held when it
-//! began. They are kept in memory only, so a restart can only make the device claim less.
+//! Nothing is recorded per revocation. Each meeting leaves one [`SharedRevocations`], which covers all that
+//! were held when it began. They are kept in memory only, so after a restart the device can only claim less.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -20,9 +20,9 @@ const MAX_SPAN_BYTES: usize = 2 << 10;
 
 /// Oldest first.
 #[derive(Default)]
-pub(super) struct Reach(VecDeque<SharedRevocations>);
+pub(super) struct ReachLog(VecDeque<SharedRevocations>);
 
-impl Reach {
+impl ReachLog {
     pub fn record(&mut self, mut new: SharedRevocations) {
         cap_spans(&mut new.marks, MAX_SPANS, MAX_SPAN_BYTES);
         self.0.retain(|old| old.generation >= new.generation && !new.replaces(old));
@@ -91,7 +91,7 @@ mod tests {
 
     #[test]
     fn a_thiefs_many_keys_push_out_only_each_other() {
-        let mut reach = Reach::default();
+        let mut reach = ReachLog::default();
         [met(1, 0), met(1, 0), met(1, 1)].into_iter().for_each(|shared| reach.record(shared));
         (0..2 * MAX_MEETINGS).for_each(|number| reach.record(met(2, number)));
         assert_eq!(reach.0.len(), MAX_MEETINGS);

@@ -3,11 +3,11 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use super::budget::Seat;
-use super::knock::{ANSWER_BYTES, Prelude};
+use super::budget::BudgetedMeeting;
+use super::secret_request::{ANSWER_BYTES, Prelude};
 use super::{Device, Error};
 use crate::fact::MembersSecret;
-use crate::meeting::{Findings, Host, Meeting, Outcome, Report, Share, Side};
+use crate::meeting::{Host, Meeting, MeetingFindings, Outcome, Report, Share, Side};
 
 /// One side of a meeting, over any reliable byte stream.
 ///
@@ -22,8 +22,8 @@ pub struct Session {
     device: Device,
     side: Side,
     prelude: Prelude,
-    seat: Seat,
-    /// Counted here, since a meeting that was cut for memory is shown no more of them.
+    budgeted: BudgetedMeeting,
+    /// Counted here, since a meeting that was cut for memory no longer sees the bytes.
     bytes_received: u64,
     witnessed: AtomicBool,
 }
@@ -34,7 +34,7 @@ impl Device {
         Ok(Session {
             prelude: Prelude::new(self, side),
             side,
-            seat: self.0.budget.seat(self.new_meeting(side, self.members_secret())?),
+            budgeted: self.0.budget.register(self.new_meeting(side, self.members_secret())?),
             device: self.clone(),
             bytes_received: 0,
             witnessed: AtomicBool::new(false),
@@ -46,7 +46,8 @@ impl Device {
         self.trust()?;
         let secret = match secret {
             Some(secret) => secret.clone(),
-            // Until the knock is answered, the meeting only keeps the patience and the report.
+            // Until the request for the secret is answered, this meeting only keeps the timeouts and the
+            // report.
             None => MembersSecret::from_bytes(self.seed()?),
         };
         let now = self.0.platform.clock.uptime();
@@ -84,28 +85,28 @@ impl Session {
 
     /// Fewer bytes than this would be of no use yet.
     pub(crate) fn bytes_awaited(&self) -> usize {
-        self.seat.meeting.lock().bytes_awaited()
+        self.budgeted.meeting.lock().bytes_awaited()
     }
 
     /// How long to wait for the link before giving up. Once it is zero, the meeting is over.
     pub fn patience(&self) -> Duration {
-        self.seat.meeting.lock().time_left(&self.host())
+        self.budgeted.meeting.lock().time_left(&self.host())
     }
 
     /// Whether there is nothing left to send or to wait for.
     pub fn is_over(&self) -> bool {
-        let is_over = self.seat.meeting.lock().is_over() || self.prelude.is_turned_away();
+        let is_over = self.budgeted.meeting.lock().is_over() || self.prelude.is_turned_away();
         (is_over && !self.prelude.has_unsent()) || self.patience().is_zero()
     }
 
     /// Whether the peer has proved a key that earns it a full meeting.
     pub fn is_admitted(&self) -> bool {
-        self.seat.meeting.lock().is_admitted()
+        self.budgeted.meeting.lock().is_admitted()
     }
 
     /// How it stands so far.
     pub fn report(&self) -> Report {
-        let mut report = self.seat.meeting.lock().report(&self.host());
+        let mut report = self.budgeted.meeting.lock().report(&self.host());
         report.bytes_received = self.bytes_received;
         report.bytes_sent += self.prelude.bytes_sent;
         report.witnessed = self.witnessed.load(Ordering::Relaxed);
@@ -119,9 +120,9 @@ impl Session {
     /// Ends the meeting, over or not. What crossed is kept.
     pub fn finish(self) -> Report {
         self.work(0, Meeting::drain_received);
-        let meeting = self.seat.meeting.lock().id;
+        let meeting = self.budgeted.meeting.lock().id;
         self.device.0.agreements.lock().conclude(meeting);
-        let shared = self.seat.meeting.lock().take_shared();
+        let shared = self.budgeted.meeting.lock().take_shared();
         if let Some(shared) = shared {
             self.device.0.reach.lock().record(shared);
         }
@@ -143,33 +144,36 @@ impl Session {
 
     fn receive_prelude(&mut self, bytes: &[u8]) {
         let lacked_secret = self.prelude.lacks_secret();
-        let rest = self.seat.work(bytes.len(), |meeting| {
+        let rest = self.budgeted.work(bytes.len(), |meeting| {
             let rest = self.prelude.receive(&self.device, bytes);
             if !self.prelude.is_turned_away() {
                 let passed_on = rest.as_ref().map_or(0, Vec::len);
-                meeting.heard_prelude(&self.device.host(&self.seat), bytes.len().saturating_sub(passed_on));
+                meeting
+                    .heard_prelude(&self.device.host(&self.budgeted), bytes.len().saturating_sub(passed_on));
             }
             if rest.is_some() && self.prelude.has_unsent() {
-                meeting.answers_knock(ANSWER_BYTES);
+                meeting.answers_secret_request(ANSWER_BYTES);
             }
             rest
         });
         let Some(rest) = rest.flatten() else { return };
         if lacked_secret {
             match self.device.new_meeting(self.side, self.prelude.secret.as_ref()) {
-                Ok(meeting) => *self.seat.meeting.lock() = meeting,
-                Err(error) => tracing::warn!(%error, "could not begin the meeting after the knock"),
+                Ok(meeting) => *self.budgeted.meeting.lock() = meeting,
+                Err(error) => {
+                    tracing::warn!(%error, "could not begin the meeting after the request for the secret")
+                }
             }
         }
         self.take_in(&rest);
     }
 
     fn host(&self) -> Host<'_> {
-        self.device.host(&self.seat)
+        self.device.host(&self.budgeted)
     }
 
     fn work<T>(&self, input_bytes: usize, step: impl FnOnce(&mut Meeting, &Host) -> T) -> Option<T> {
-        self.seat.work(input_bytes, |meeting| {
+        self.budgeted.work(input_bytes, |meeting| {
             let result = step(meeting, &self.host());
             self.act_on(meeting);
             result
@@ -177,7 +181,7 @@ impl Session {
     }
 
     fn act_on(&self, meeting: &mut Meeting) {
-        let (Findings { full, retracted, agreement }, agreements) =
+        let (MeetingFindings { full, retracted, agreement }, agreements) =
             (meeting.take_findings(), &self.device.0.agreements);
         full.iter().for_each(|subtree| agreements.lock().note_full(subtree, Some(meeting.id)));
         retracted

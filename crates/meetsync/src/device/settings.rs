@@ -28,8 +28,8 @@ pub struct Settings {
     pub max_second_copy_bytes: u64,
     /// How many threads may check one batch of facts, and how many meetings may work at once.
     pub verify_threads: usize,
-    /// How many facts are indexed in memory before that index is written out. Each start reads them again.
-    pub seal_after_facts: usize,
+    /// How many facts are indexed in memory before they are flushed to disk. Each start reads them again.
+    pub flush_after_facts: usize,
     /// For the simulator.
     #[doc(hidden)]
     pub caps: Caps,
@@ -46,7 +46,7 @@ impl Default for Settings {
             disk_reserve_bytes: 16 << 20,
             max_second_copy_bytes: 16 << 20,
             verify_threads: std::thread::available_parallelism().map_or(1, usize::from),
-            seal_after_facts: 1024,
+            flush_after_facts: 1024,
             caps: Caps::default(),
         }
     }
@@ -57,7 +57,7 @@ impl Settings {
         store::StoreOptions {
             roots: charter.as_charter().map(|charter| charter.roots[..].into()).unwrap_or_default(),
             new_id,
-            flush_after_facts: self.seal_after_facts.max(1),
+            flush_after_facts: self.flush_after_facts.max(1),
             reserve_bytes: self.disk_reserve_bytes,
             caps: self.caps,
             is_authorised: validity::rights_check(charter.clone()),

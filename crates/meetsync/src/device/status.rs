@@ -41,7 +41,7 @@ pub struct Status {
     pub fresh_for_seconds: u64,
     /// Whether the disk is so full that only revocations are taken.
     pub disk_full: bool,
-    /// The damage that this store was last mended from, since the device started.
+    /// The damage that this store was last repaired from, since the device started.
     pub mended: Option<String>,
     /// The subtrees that are near their allowances.
     pub allowances: Vec<AllowanceWarning>,
@@ -53,9 +53,9 @@ impl Device {
         let trust = self.trust()?;
         let view = trust.view();
         let freshness = self.freshness(view);
-        let partly_stale = match self.grounds() {
+        let partly_stale = match self.answer_context() {
             Err(Error::Stale(_)) => None,
-            grounds => grounds?.limit()?,
+            context => context?.limit()?,
         };
         let answers_own_team =
             freshness.is_ok() && (partly_stale.is_none() || self.answers_own_team(&trust)?);

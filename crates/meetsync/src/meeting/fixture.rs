@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use super::full::FullSubtrees;
 use super::parameters::Parameters;
-use super::progress::Progress;
-use super::reconcile::Context;
+use super::progress::MeetingProgress;
+use super::reconcile::ExchangeContext;
 use super::transfer::{Inbox, Outbox};
 use super::{Host, LinkKey, Share, Side};
 use crate::fact::{self, Charter, Fact, MembersSecret, SecretKey, Signer};
@@ -22,7 +22,7 @@ pub struct Fixture {
     pub link_key: LinkKey,
     pub share: CountingShare,
     pub now: Duration,
-    pub progress: Progress,
+    pub progress: MeetingProgress,
     pub inbox: Inbox,
     pub outbox: Outbox,
 }
@@ -87,7 +87,7 @@ impl Fixture {
             charter,
             share: CountingShare::default(),
             now: Duration::ZERO,
-            progress: Progress::new(caps),
+            progress: MeetingProgress::new(caps),
             inbox: Inbox::default(),
             outbox: Outbox::new(&[0; 32]),
         }
@@ -102,11 +102,11 @@ impl Fixture {
         Parameters::new(&self.host(), side, Subtree::default(), [0; 32])
     }
 
-    pub fn with_context<T>(&self, work: impl FnOnce(&Context) -> T) -> T {
+    pub fn with_context<T>(&self, work: impl FnOnce(&ExchangeContext) -> T) -> T {
         let Self { progress, inbox, outbox, .. } = self;
         let (host, parameters, full) =
             (&self.host(), &self.parameters(Side::Listener), &FullSubtrees::default());
-        work(&Context {
+        work(&ExchangeContext {
             host,
             parameters,
             progress,

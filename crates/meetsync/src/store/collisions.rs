@@ -25,10 +25,10 @@ const WORTH_KEEPING: usize = 4;
 pub(super) const ROLES: [Role; 3] = [Role::Admin, Role::Device, Role::Subkey];
 
 /// What the long walks have found, by the first bytes of their keys.
-pub(super) struct CollisionCache(Cache<[u8; SHORT_BYTES], Arc<Walk>>);
+pub(super) struct CollisionCache(Cache<[u8; SHORT_BYTES], Arc<PrefixWalk>>);
 
 #[derive(Clone, Default)]
-struct Walk {
+struct PrefixWalk {
     /// It has seen every enrollment before this.
     end: Position,
     /// Real keys that begin alike take billions of tries each, so these are few.
@@ -86,7 +86,7 @@ impl View {
         let firsts = walk.firsts.get(key).copied().unwrap_or_default();
         // A transaction may yet fail.
         if seen >= WORTH_KEEPING && self.staged.is_empty() {
-            self.collisions.0.insert(short, Arc::new(Walk { end: self.end, ..walk }));
+            self.collisions.0.insert(short, Arc::new(PrefixWalk { end: self.end, ..walk }));
         }
         Ok(firsts)
     }

@@ -100,13 +100,13 @@ impl Snapshot {
     }
 
     /// The attestation of the device that took the snapshot, if any. The store does not interpret it.
-    pub(crate) fn voucher(&self) -> Result<Option<Vec<u8>>> {
+    pub(crate) fn attestation(&self) -> Result<Option<Vec<u8>>> {
         let has_one = self.disk.list()?.iter().any(|name| name == ATTESTATION);
         has_one.then(|| files::read_whole(&*self.disk, ATTESTATION)).transpose()
     }
 
-    pub(crate) fn add_voucher(disk: &dyn Disk, voucher: Vec<u8>) -> Result<()> {
-        files::write_whole(disk, ATTESTATION, voucher)
+    pub(crate) fn add_attestation(disk: &dyn Disk, attestation: Vec<u8>) -> Result<()> {
+        files::write_whole(disk, ATTESTATION, attestation)
     }
 
     /// Where its log ends.

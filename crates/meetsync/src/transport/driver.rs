@@ -36,7 +36,7 @@ pub struct Driver {
 
 /// What to do after [`Driver::step`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Step {
+pub enum DriverStep {
     /// Step again at once.
     Again,
     /// Step again when the stream can be read or written, as far as each is asked for, or after `time`.
@@ -92,7 +92,7 @@ impl Driver {
     }
 
     /// For a transport with its own way of waiting. It reads and writes at most once, and may wait for the disk.
-    pub fn step(&mut self, stream: &mut (impl Read + Write)) -> Step {
+    pub fn step(&mut self, stream: &mut (impl Read + Write)) -> DriverStep {
         let mut is_mid_frame = false;
         if self.reads_first {
             let began = self.session.now();
@@ -107,21 +107,21 @@ impl Driver {
         let (now, patience) = (self.session.now(), self.session.patience());
         let left = self.deadline.map_or(Duration::MAX, |deadline| deadline.saturating_sub(now));
         if patience.is_zero() {
-            return Step::Over("the peer fell silent");
+            return DriverStep::Over("the peer fell silent");
         }
         if said_all && (self.session.is_over() || !self.reading) {
-            return Step::Over("the link went down");
+            return DriverStep::Over("the link went down");
         }
         if left.is_zero() {
-            return Step::Over("its time was up");
+            return DriverStep::Over("its time was up");
         }
         // If there is more to send and the stream can take it, do not wait.
         let waits = said_all || !self.unsent.is_empty();
         self.reads_first = waits || now >= self.writes_until;
         if waits {
-            Step::Wait { read: self.reading, write: !self.unsent.is_empty(), time: left.min(patience) }
+            DriverStep::Wait { read: self.reading, write: !self.unsent.is_empty(), time: left.min(patience) }
         } else {
-            Step::Again
+            DriverStep::Again
         }
     }
 
@@ -145,9 +145,9 @@ impl Driver {
             let step = self.step(stream);
             watch(&self.session);
             match step {
-                Step::Again => {}
-                Step::Wait { read, write, time } => wait(stream, read, write, time),
-                Step::Over(why) => break why,
+                DriverStep::Again => {}
+                DriverStep::Wait { read, write, time } => wait(stream, read, write, time),
+                DriverStep::Over(why) => break why,
             }
         };
         let mut report = self.session.finish();

@@ -11,6 +11,6 @@ mod schedule;
 mod tokio;
 
 pub use beacon::Hint;
-pub use driver::{Driver, Step};
+pub use driver::{Driver, DriverStep};
 pub use holdings::Holdings;
 pub use schedule::{Attempt, Next, Peer, Schedule};

@@ -123,7 +123,7 @@ fn damage_and_its_mending_are_events() {
     let net = Network::new();
     let disk = Arc::new(MemoryDisk::default());
     let identity = net.root.identity();
-    let settings = Settings { seal_after_facts: 20, ..settings() };
+    let settings = Settings { flush_after_facts: 20, ..settings() };
     let device = Device::found(Platform::on(disk.clone()), identity, settings).unwrap();
     let mut watcher = watch(&device);
     give(&device, &net.enrollments());

@@ -37,7 +37,7 @@ impl<'a> Replay<'a> {
     pub fn new(case: &'a Case, world: &'a World) -> Self {
         let platform = Platform::on(Arc::new(MemoryDisk::default()));
         // So that even these few facts lie partly in memory and partly in tables on the disk.
-        let settings = Settings { seal_after_facts: 8, verify_threads: 1, ..Settings::default() };
+        let settings = Settings { flush_after_facts: 8, verify_threads: 1, ..Settings::default() };
         let device = Device::open(platform.clone(), world.root.identity(), settings.clone()).unwrap();
         Self { case, world, platform, settings, device }
     }

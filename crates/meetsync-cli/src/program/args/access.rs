@@ -49,7 +49,7 @@ pub struct Who {
 }
 
 #[derive(Args)]
-pub struct OwnKey {
+pub struct KeyArgs {
     /// Keep the key encrypted under a passphrase, or change that passphrase
     #[arg(long)]
     pub passphrase: bool,

@@ -3,7 +3,7 @@ use clap::Subcommand;
 use super::KeyName;
 
 #[derive(Subcommand)]
-pub enum Datagram {
+pub enum DatagramCommand {
     /// Print a key's revocation as one datagram, in hex
     Make {
         key: KeyName,

@@ -8,7 +8,7 @@ use meetsync::fact::Scope;
 use super::{Carry, KeyName};
 
 #[derive(Args)]
-pub struct List {
+pub struct ListArgs {
     pub what: Listed,
     /// Only what lies in this scope, such as north
     #[arg(long)]

@@ -13,11 +13,11 @@ use clap::{Parser, Subcommand, ValueHint};
 use meetsync::fact::{FactId, Scope};
 use tracing::level_filters::LevelFilter;
 
-pub use access::{OwnKey, Sign, Verify, Who};
+pub use access::{KeyArgs, Sign, Verify, Who};
 use admin::new_path;
 pub use admin::{Carry, ChosenGuardians, Enroll, Export, Join, KeyName, Name, Revoke};
-pub use datagrams::Datagram;
-pub use fleet::{Batch, Handover, HandoverAccept, HandoverConsent, List, Listed};
+pub use datagrams::DatagramCommand;
+pub use fleet::{Batch, Handover, HandoverAccept, HandoverConsent, ListArgs, Listed};
 
 const AFTER_HELP: &str = "\
 A KEY is a nickname, the first 6 or more digits of a key, or `self`.
@@ -60,7 +60,7 @@ pub enum Command {
         carry: Carry,
     },
     /// Print this device's key, after making one if it has none. It can be kept under a passphrase, or in ssh-agent
-    Key(OwnKey),
+    Key(KeyArgs),
     /// Give a key a nickname on this device, or list the nicknames
     Name(Name),
     /// Print an invitation, which any number of devices can use to join under this one
@@ -139,7 +139,7 @@ pub enum Command {
     /// Show this device's standing, the teams it can answer for, whom revocations have reached, and any warnings
     Status,
     /// List devices, teams or revocations, or search them by label. It works when stale, so it is for looking
-    List(List),
+    List(ListArgs),
     /// Print a link to the running device's console, for a browser on this machine or on a phone
     Console {
         /// How long the link works
@@ -177,10 +177,10 @@ pub enum Command {
     },
     /// Make or take a revocation that fits one packet of a radio
     #[command(subcommand)]
-    Datagram(Datagram),
+    Datagram(DatagramCommand),
     /// Show or sign a team's list of members
     #[command(subcommand)]
-    Roster(Roster),
+    Roster(RosterCommand),
     /// Change how much a key, and all the keys below it, may add to every device
     #[command(subcommand)]
     Allowance(Allowance),
@@ -248,7 +248,7 @@ pub enum Allowance {
 }
 
 #[derive(Subcommand)]
-pub enum Roster {
+pub enum RosterCommand {
     /// Which roster is in force?
     Show {
         team: Scope,
@@ -274,13 +274,13 @@ pub enum Roster {
     /// Sign the next roster: the one in force, and these keys
     Add {
         #[command(flatten)]
-        change: RosterChange,
+        change: RosterChangeArgs,
         /// The team has no roster yet, and its name is not a slip
         #[arg(long)]
         new_team: bool,
     },
     /// Sign the next roster: the one in force, without these keys. A key that must never return is revoked instead
-    Remove(RosterChange),
+    Remove(RosterChangeArgs),
     /// List the versions that were signed with different members, and who signed them
     Conflicts {
         team: Option<Scope>,
@@ -297,7 +297,7 @@ pub enum Roster {
 }
 
 #[derive(clap::Args)]
-pub struct RosterChange {
+pub struct RosterChangeArgs {
     pub team: Scope,
     #[arg(value_name = "KEY", required = true)]
     pub keys: Vec<KeyName>,

@@ -202,7 +202,7 @@ fn import_one(
         progress.set(done, size.max(done));
     }
     let (Some(start), Some((contents, voucher)), 0) =
-        (start, reader.voucher(), importer.summary.refused + importer.summary.pending)
+        (start, reader.attestation(), importer.summary.refused + importer.summary.pending)
     else {
         return Ok(None);
     };

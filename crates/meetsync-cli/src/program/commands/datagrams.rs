@@ -2,17 +2,17 @@ use meetsync::Heard;
 use meetsync_cli::api;
 
 use super::Context;
-use crate::args::Datagram;
+use crate::args::DatagramCommand;
 use crate::failure::{Exit, Failure, Result};
 use crate::input;
 
-pub fn run(context: &Context, command: Datagram) -> Result<Exit> {
+pub fn run(context: &Context, command: DatagramCommand) -> Result<Exit> {
     match command {
-        Datagram::Make { key, max_bytes } => {
+        DatagramCommand::Make { key, max_bytes } => {
             let made = context.client()?.datagram(context.key(&key)?, max_bytes)?;
             context.output.result(&made, &hex::encode(&made.datagram)).map(|()| Exit::Yes)
         }
-        Datagram::Hear { datagram } => hear(context, &datagram),
+        DatagramCommand::Hear { datagram } => hear(context, &datagram),
     }
 }
 

@@ -8,11 +8,11 @@ use meetsync_cli::labels;
 use serde::Serialize;
 
 use super::{Context, describe};
-use crate::args::{List, Listed};
+use crate::args::{ListArgs, Listed};
 use crate::failure::{Exit, Failure, Result};
 use crate::table::Table;
 
-pub fn list(context: &Context, args: &List) -> Result<Exit> {
+pub fn list(context: &Context, args: &ListArgs) -> Result<Exit> {
     let (query, mut client) =
         (ListQuery { scope: args.scope.clone(), text: args.search.clone() }, context.client()?);
     let digits = if args.csv { 64 } else { 8 };
@@ -37,7 +37,7 @@ pub fn list(context: &Context, args: &List) -> Result<Exit> {
 
 fn show(
     context: &Context,
-    args: &List,
+    args: &ListArgs,
     list: &impl Serialize,
     table: &Table,
     complete: bool,

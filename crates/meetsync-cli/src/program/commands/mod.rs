@@ -35,7 +35,7 @@ use std::time::{Duration, Instant};
 use meetsync_cli::api::{Activity, ConflictsQuery};
 use meetsync_cli::{Client, DeviceFolder, FolderError};
 
-use crate::args::{Allowance, Args, Command, Roster};
+use crate::args::{Allowance, Args, Command, RosterCommand};
 use crate::daemon::Embedded;
 use crate::failure::{Exit, Failure, Result};
 use crate::output::{Output, ProgressDisplay};
@@ -99,13 +99,15 @@ fn dispatch(context: &Context, command: Command) -> Result<Exit> {
         Command::Export(args) => bundles::export(context, &args),
         Command::Import { bundles, yes } => bundles::import(context, &bundles, yes),
         Command::Datagram(command) => datagrams::run(context, command),
-        Command::Roster(Roster::Show { team, even_if_stale }) => rosters::show(context, &team, even_if_stale),
-        Command::Roster(Roster::Sign { team, members, version, signing, empty: _ }) => {
+        Command::Roster(RosterCommand::Show { team, even_if_stale }) => {
+            rosters::show(context, &team, even_if_stale)
+        }
+        Command::Roster(RosterCommand::Sign { team, members, version, signing, empty: _ }) => {
             rosters::sign(context, &team, version, context.keys(&members)?, signing)
         }
-        Command::Roster(Roster::Add { change, new_team }) => rosters::add(context, &change, new_team),
-        Command::Roster(Roster::Remove(change)) => rosters::remove(context, &change),
-        Command::Roster(Roster::Conflicts { team, unsettled, from, limit }) => {
+        Command::Roster(RosterCommand::Add { change, new_team }) => rosters::add(context, &change, new_team),
+        Command::Roster(RosterCommand::Remove(change)) => rosters::remove(context, &change),
+        Command::Roster(RosterCommand::Conflicts { team, unsettled, from, limit }) => {
             rosters::conflicts(context, &ConflictsQuery { team, unsettled, from, limit: Some(limit) })
         }
         Command::Add { files, hex } => facts::add(context, &files, &hex),

@@ -10,10 +10,10 @@ use meetsync_cli::{Config, DeviceFolder, FolderError};
 use serde_json::json;
 
 use super::Context;
-use crate::args::OwnKey;
+use crate::args::KeyArgs;
 use crate::failure::{Exit, Failure, Result};
 
-pub fn key(Context { folder, output, .. }: &Context, args: &OwnKey) -> Result<Exit> {
+pub fn key(Context { folder, output, .. }: &Context, args: &KeyArgs) -> Result<Exit> {
     if let Some(public) = &args.agent {
         use_agent(folder, public, args.never_used)?;
     } else if args.passphrase && matches!(folder.key(), Err(FolderError::NoKey(_))) {

@@ -10,7 +10,7 @@ use serde::Serialize;
 
 use super::settling::Dispute;
 use super::{Context, describe};
-use crate::args::{RosterChange, RosterSigning};
+use crate::args::{RosterChangeArgs, RosterSigning};
 use crate::failure::{Exit, Failure, Result};
 
 pub fn show(context: &Context, team: &Scope, even_if_stale: bool) -> Result<Exit> {
@@ -87,7 +87,7 @@ pub fn sign(
     Ok(Exit::Yes)
 }
 
-pub fn add(context: &Context, args: &RosterChange, new_team: bool) -> Result<Exit> {
+pub fn add(context: &Context, args: &RosterChangeArgs, new_team: bool) -> Result<Exit> {
     let keys = context.keys(&args.keys)?;
     let view = context.client()?.team(&args.team)?;
     if view.roster.is_none() && view.conflicts.is_empty() && !new_team {
@@ -104,7 +104,10 @@ pub fn add(context: &Context, args: &RosterChange, new_team: bool) -> Result<Exi
     Ok(exit)
 }
 
-pub fn remove(context: &Context, RosterChange { team, keys, signing }: &RosterChange) -> Result<Exit> {
+pub fn remove(
+    context: &Context,
+    RosterChangeArgs { team, keys, signing }: &RosterChangeArgs,
+) -> Result<Exit> {
     let (keys, mut members) = (context.keys(keys)?, members(in_force(context, team)?));
     if let Some(stranger) = keys.iter().find(|key| !members.contains(key)) {
         let stranger = context.names().label(stranger);

@@ -14,7 +14,7 @@ use tokio::sync::{Notify, watch};
 use super::console::Console;
 use super::meetings::Meetings;
 use super::metrics::Metrics;
-use super::peers::Peers;
+use super::peers::PeerFinder;
 use crate::output;
 
 /// An open device, with all that the daemon keeps beside it.
@@ -25,7 +25,7 @@ pub struct Node {
     pub lock: FolderLock,
     pub listen: Option<SocketAddr>,
     pub meetings: Meetings,
-    pub peers: Peers,
+    pub peers: PeerFinder,
     pub metrics: Metrics,
     pub console: Console,
     /// How many threads are in [`Device::maintain`].
@@ -56,7 +56,7 @@ impl Node {
         let announcer = changes.clone();
         device.on_change(move || announcer.send_replace(()));
         let node = Self {
-            peers: Peers::new(device.schedule(config.meet_every)?),
+            peers: PeerFinder::new(device.schedule(config.meet_every)?),
             device,
             signer,
             meetings: Meetings::new(config.max_meetings),

@@ -97,7 +97,7 @@ enum Event {
     Fresh { for_seconds: u64 },
     /// The disk has become so full that only revocations are taken, or has room again.
     DiskFull { full: bool },
-    /// The store answers nothing until it is mended.
+    /// The store answers nothing until it is repaired.
     Damaged { what: String },
     /// The store was rewritten, so earlier cursors are void and events may have been missed.
     Mended,

@@ -46,7 +46,7 @@ impl Script {
 
     fn node_with(&mut self, name: &str, allowances: Allowances) -> Checked<Node> {
         let settings = Settings {
-            seal_after_facts: 1,
+            flush_after_facts: 1,
             disk_reserve_bytes: 0,
             allowances,
             caps: self.caps,

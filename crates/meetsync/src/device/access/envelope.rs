@@ -90,8 +90,8 @@ impl<'a> Envelope<'a> {
         })
     }
 
-    /// The fields are read by their places. Encoding them again then checks every label, length and constant, and
-    /// that this is their one encoding.
+    /// Reads the fields by position, and then encodes them again and compares. That checks every label,
+    /// length and constant, and that the encoding is canonical.
     pub fn decode(bytes: &'a [u8]) -> Option<Self> {
         let mut input = Decoder::new(Some(bytes).filter(|bytes| bytes.len() <= MAX_REQUEST_BYTES)?);
         input.tag().and_then(|_| input.array()).ok()?;
@@ -147,7 +147,8 @@ impl Carried {
         Some(carried)
     }
 
-    /// A request is no way to hand a device any other facts.
+    /// Whether the facts are the signer's chain and the team's roster. A request must not be a way to hand a
+    /// device any others.
     fn bears_on(&self, Claims { signer, team, .. }: &Claims) -> bool {
         let is_linked = |facts: &[Fact]| {
             let mut pairs = facts.iter().tuple_windows();
@@ -167,9 +168,11 @@ fn to_be_signed(network: NetworkId, claims: &Claims, body: &[u8]) -> Vec<u8> {
     cbor(|out| out.array(4)?.str("Signature1")?.bytes(&claims.encode())?.bytes(&network.0)?.bytes(body))
 }
 
-type Output = Encoder<Vec<u8>>;
+type CborEncoder = Encoder<Vec<u8>>;
 
-fn cbor(write: impl FnOnce(&mut Output) -> Result<&mut Output, encode::Error<Infallible>>) -> Vec<u8> {
+fn cbor(
+    write: impl FnOnce(&mut CborEncoder) -> Result<&mut CborEncoder, encode::Error<Infallible>>,
+) -> Vec<u8> {
     let mut output = Encoder::new(Vec::new());
     write(&mut output).expect("writing to memory cannot fail");
     output.into_writer()

@@ -1,7 +1,7 @@
-//! Letting a key act for a team: the question that an app asks, and signed requests that prove who is asking.
+//! Access control: whether a key may act for a team, and signed requests that prove who is asking.
 //!
-//! Nothing here reads the date. A request answers a [`Challenge`] of the verifier's, which is good once and only
-//! for a short while, so a recording is of no use to anyone.
+//! Nothing here reads the date. A request includes a [`Challenge`] from the verifier, which is valid once and
+//! only for a short while, so a replay is of no use to anyone.
 
 mod challenges;
 mod envelope;
@@ -103,12 +103,12 @@ impl Device {
     /// May this key act for this team? A privileged request, for when the key has been proved in some other way,
     /// such as by TLS or SSH.
     pub fn check_access(&self, key: &Key, team: &Scope, need: Need) -> Result<Answer<()>, AccessError> {
-        let grounds = self.grounds()?;
+        let context = self.answer_context()?;
         let (Answer { value, witness, age_seconds }, otherwise) = match need {
-            Need::Member => (grounds.verdict(key, Some(team))?, Denial::NotOnRoster),
-            Need::Admin => (grounds.is_admin(key, team)?, Denial::NotAdmin),
+            Need::Member => (context.verdict(key, Some(team))?, Denial::NotOnRoster),
+            Need::Admin => (context.is_admin(key, team)?, Denial::NotAdmin),
             // A yes to either is enough, but a no needs both.
-            Need::MemberOrAdmin => match (grounds.verdict(key, Some(team)), grounds.is_admin(key, team)) {
+            Need::MemberOrAdmin => match (context.verdict(key, Some(team)), context.is_admin(key, team)) {
                 (Ok(yes), _) | (_, Ok(yes)) if yes.value => (yes, Denial::NotOnRoster),
                 (member, admin) => (admin.and(member)?, Denial::NotOnRoster),
             },
@@ -116,7 +116,7 @@ impl Device {
         if value {
             return Ok(Answer { value: (), witness, age_seconds });
         }
-        Err(AccessError::Denied(match grounds.trust.standing(key).map_err(Error::from)? {
+        Err(AccessError::Denied(match context.trust.standing(key).map_err(Error::from)? {
             Standing::Revoked => Denial::Revoked,
             Standing::CutOff => Denial::CutOff,
             Standing::Unknown => Denial::Unknown,
@@ -154,7 +154,7 @@ impl Device {
     /// What the request carries is stored first, by the rules for a peer's facts. That is no meeting, and settles
     /// nothing: the answer is that of [`Device::check_access`], and needs the same agreement.
     pub fn verify_request(&self, request: &[u8], team: &Scope, need: Need) -> Result<Accepted, AccessError> {
-        self.grounds()?;
+        self.answer_context()?;
         let envelope = Envelope::decode(request).ok_or(Denial::Malformed)?;
         let Claims { signer, verifier, team: signed_for, challenge } = &envelope.claims;
         if !envelope.is_well_signed(self.network()) {
@@ -171,12 +171,13 @@ impl Device {
             Err(AccessError::Denied(Denial::Unknown)) if shows_cut_off => Err(Denial::CutOff.into()),
             answer => answer,
         }?;
-        // Only a yes uses it up, or anyone who had overheard it could.
+        // Only a yes spends the challenge, or anyone who had overheard it could spend it.
         self.0.challenges.lock().spend(challenge, now())?;
         Ok(Accepted { signer: *signer, body: envelope.body.to_vec(), witness, age_seconds })
     }
 
-    /// Says whether the signer's chain is valid but cut off, which the store cannot: it takes no such facts.
+    /// Stores the facts that a request carries. Returns whether the signer's chain is valid but cut off,
+    /// which the store cannot tell, since it takes no such facts.
     fn take_carried(&self, Carried { chain, roster }: &Carried) -> Result<bool, Error> {
         let mut chain_is_valid = true;
         for (is_chain, group) in [(true, chain), (false, roster)] {

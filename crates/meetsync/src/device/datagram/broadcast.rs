@@ -1,5 +1,6 @@
-//! What one radio sends, and when. Each revocation has a timer after Trickle (RFC 6206), and those that are due share
-//! the radio fairly down the tree. Time is counted in turns, whose length the app chooses to suit its radio.
+//! Decides what one radio sends, and when. Each revocation has a timer in the style of Trickle (RFC 6206),
+//! and those that are due share the radio fairly down the tree. Time is counted in turns, whose length the
+//! app chooses to suit its radio.
 
 use std::collections::HashMap;
 
@@ -35,7 +36,7 @@ pub struct Broadcast {
 }
 
 struct Timer {
-    home: Subtree,
+    first_subtree: Subtree,
     substitute: Option<Vec<u8>>,
     doublings: u32,
     /// `None` once it has stopped.
@@ -68,7 +69,7 @@ impl Broadcast {
         let recent = view.recently_revoked()?;
         self.follow(&view, &recent)?;
         self.turn += 1;
-        while let Some(key) = self.most_deserving(&recent)
+        while let Some(key) = self.next_due(&recent)
             && let Some(timer) = self.timers.get_mut(&key)
         {
             if timer.overheard >= Some(ENOUGH_OVERHEARD) {
@@ -77,7 +78,10 @@ impl Broadcast {
                 && let Some(datagram) = self.device.datagram(&key, self.max_bytes)?
             {
                 timer.back_off(self.turn, &mut self.random);
-                self.served.extend((1..=timer.home.len()).map(|depth| (timer.home.up_to(depth), self.turn)));
+                self.served.extend(
+                    (1..=timer.first_subtree.len())
+                        .map(|depth| (timer.first_subtree.up_to(depth), self.turn)),
+                );
                 return Ok(Some(datagram));
             } else {
                 timer.due = None;
@@ -104,36 +108,41 @@ impl Broadcast {
             if self.timers.get(key).is_some_and(|timer| timer.substitute == substitute) {
                 continue;
             }
-            // Nothing says which were sent before a restart, but the older ones are the likelier.
+            // Nothing records which were sent before a restart, so the older ones start with longer
+            // intervals.
             let doublings = if self.turn == 0 { DOUBLINGS.min(place) } else { 0 };
             let due = self.turn + wait(doublings, &mut self.random);
-            let home = view.first_subtree(key)?.unwrap_or_else(|| Subtree::from_iter([*key]));
-            self.timers.insert(*key, Timer { home, substitute, doublings, due: Some(due), overheard: None });
+            let first_subtree = view.first_subtree(key)?.unwrap_or_else(|| Subtree::from_iter([*key]));
+            self.timers.insert(
+                *key,
+                Timer { first_subtree, substitute, doublings, due: Some(due), overheard: None },
+            );
         }
         if self.timers.len() > recent.len() {
             self.timers.retain(|key, _| recent.contains(key));
-            self.served.retain(|subtree, _| self.timers.values().any(|timer| subtree.holds(&timer.home)));
+            self.served
+                .retain(|subtree, _| self.timers.values().any(|timer| subtree.holds(&timer.first_subtree)));
         }
         Ok(())
     }
 
-    /// Of the keys that are due, it steps down into the subtree that has waited longest. A key goes before all that
-    /// lie below it, so a thief's flood never delays the thief's own revocation.
-    fn most_deserving(&self, recent: &[Key]) -> Option<Key> {
+    /// The next key to send. Among those that are due, it descends into the subtree that has waited longest.
+    /// A key goes before all that lie below it, so a thief's flood never delays the thief's own revocation.
+    fn next_due(&self, recent: &[Key]) -> Option<Key> {
         let is_due = |timer: &&Timer| timer.due.is_some_and(|due| due <= self.turn);
-        let mut homes = recent
+        let mut first_subtrees = recent
             .iter()
             .filter_map(|key| self.timers.get(key))
             .filter(is_due)
-            .map(|timer| &timer.home)
+            .map(|timer| &timer.first_subtree)
             .collect_vec();
         for depth in 1.. {
-            let children = homes.iter().map(|home| home.up_to(depth));
+            let children = first_subtrees.iter().map(|first_subtree| first_subtree.up_to(depth));
             let child = children.min_by_key(|child| self.served.get(child))?;
-            if homes.contains(&&child) {
+            if first_subtrees.contains(&&child) {
                 return child.last().copied();
             }
-            homes.retain(|home| child.holds(home));
+            first_subtrees.retain(|first_subtree| child.holds(first_subtree));
         }
         None
     }

@@ -1,7 +1,8 @@
-//! Revocations with no connection: each in one datagram, for any radio that can broadcast a hundred bytes.
+//! Sends revocations without a connection: each in one datagram, for any radio that can broadcast a hundred
+//! bytes.
 //!
-//! A datagram counts as a peer's revocation, so it is verified and is taken only if its key is trusted. It is no
-//! meeting, and does nothing for freshness.
+//! A datagram counts as a peer's revocation, so it is verified and is taken only if its key is trusted. It is
+//! not a meeting, and makes no agreement.
 
 mod broadcast;
 mod packing;
@@ -18,7 +19,7 @@ use crate::ingest::{Obstacle, Refusal};
 use crate::store::View;
 
 pub use broadcast::Broadcast;
-use packing::{Packed, Unpacked};
+use packing::{PackedRevocation, UnpackOutcome};
 
 /// What came of a datagram.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,10 +45,12 @@ pub enum Heard {
     Unreadable,
 }
 
-/// Packed revocations that were heard and verified, and that travel better than the one stored for their key.
+/// Packed revocations that were heard and verified, and that suit a datagram better than the one stored for
+/// their key.
 ///
-/// A store keeps only a key's first revocation, and a thief can get there first with one that fits no datagram.
-/// There is at most one for each of the [recently revoked](View::recently_revoked) keys, in memory only.
+/// A store keeps only a key's first revocation, and a thief can get there first with one that fits no
+/// datagram. There is at most one substitute for each [recently revoked](View::recently_revoked) key, in
+/// memory only.
 #[derive(Default)]
 pub(super) struct Substitutes(Mutex<HashMap<Key, Vec<u8>>>);
 
@@ -64,8 +67,8 @@ impl Device {
     /// To let the library choose what to send and when, use [`Device::broadcast`].
     pub fn datagram(&self, key: &Key, max_bytes: usize) -> Result<Option<Vec<u8>>, Error> {
         let candidates = self.packed_revocations(self.trust()?.view(), key)?;
-        let fits = |packed: &Packed| packed.bytes.len() + sealing::OVERHEAD_BYTES <= max_bytes;
-        let best = candidates.into_iter().filter(fits).min_by_key(Packed::rank);
+        let fits = |packed: &PackedRevocation| packed.bytes.len() + sealing::OVERHEAD_BYTES <= max_bytes;
+        let best = candidates.into_iter().filter(fits).min_by_key(PackedRevocation::rank);
         let Some((packed, secret)) = best.zip(self.members_secret()) else { return Ok(None) };
         Ok(sealing::seal(secret, &packed.bytes, self.seed()?))
     }
@@ -78,9 +81,9 @@ impl Device {
         };
         let trust = self.trust()?;
         let (key, revocation, packed) = match packing::unpack(trust.view(), &bytes)? {
-            Unpacked::Revocation(key, revocation, packed) => (key, revocation, packed),
-            Unpacked::UnknownEnrollment => return Ok(Heard::UnknownKey),
-            Unpacked::Malformed => return Ok(Heard::Invalid),
+            UnpackOutcome::Revocation(key, revocation, packed) => (key, revocation, packed),
+            UnpackOutcome::UnknownEnrollment => return Ok(Heard::UnknownKey),
+            UnpackOutcome::Malformed => return Ok(Heard::Invalid),
         };
         let heard = match trust.revocation(&key)? {
             None if trust.looks_trusted(&key)? => self.hear_first(key, revocation.clone())?,
@@ -109,9 +112,9 @@ impl Device {
         }
     }
 
-    fn keep_if_better(&self, key: Key, revocation: &Fact, as_heard: Packed) -> Result<(), Error> {
+    fn keep_if_better(&self, key: Key, revocation: &Fact, as_heard: PackedRevocation) -> Result<(), Error> {
         let view = self.store().view()?;
-        let best = std::cmp::min_by_key(as_heard, packing::pack(&view, revocation)?, Packed::rank);
+        let best = std::cmp::min_by_key(as_heard, packing::pack(&view, revocation)?, PackedRevocation::rank);
         if self.packed_revocations(&view, &key)?.iter().all(|known| best.rank() < known.rank()) {
             let recent = view.recently_revoked()?;
             let mut substitutes = self.0.substitutes.0.lock();
@@ -122,11 +125,11 @@ impl Device {
     }
 
     /// The stored revocation of `key`, and its substitute if it has one.
-    fn packed_revocations(&self, view: &View, key: &Key) -> Result<Vec<Packed>, Error> {
+    fn packed_revocations(&self, view: &View, key: &Key) -> Result<Vec<PackedRevocation>, Error> {
         let stored = view.revocation(key)?.ok_or(CallerError::NotRevoked(*key))?;
         let mut all = vec![packing::pack(view, &stored)?];
         if let Some(bytes) = self.0.substitutes.get(key)
-            && let Unpacked::Revocation(_, _, substitute) = packing::unpack(view, &bytes)?
+            && let UnpackOutcome::Revocation(_, _, substitute) = packing::unpack(view, &bytes)?
         {
             all.push(substitute);
         }

@@ -1,7 +1,8 @@
-//! A revocation without the keys and consents that its hearer has already. `docs/protocol.md` has the bytes.
+//! Packs a revocation without the keys and consents that the receiver already has. `docs/protocol.md` has the
+//! bytes.
 //!
-//! It names an enrollment, not a key: a thief can give its key any number of sponsors, and the hearer would have to
-//! try each one's consent. Nothing that is unpacked is believed until it has been verified.
+//! It names an enrollment instead of a key: a thief can give its key any number of sponsors, and the receiver
+//! would have to try each one's consent. Nothing that is unpacked is trusted until it has been verified.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,12 +20,12 @@ const ON_CHAIN: u8 = 1;
 const BY_GUARDIANS: u8 = 2;
 const OF_ROOT: u8 = 3;
 
-/// To begin like a given enrollment, another would have to be signed 2^64 times.
+/// Grinding an enrollment with the same prefix as a given one would take 2^64 signatures.
 const ID_BYTES: usize = 8;
 /// A place in a list, and a signature.
 const COSIGNATURE_BYTES: usize = 1 + 64;
 
-pub struct Packed {
+pub struct PackedRevocation {
     pub bytes: Vec<u8>,
     names: Rank,
 }
@@ -39,30 +40,30 @@ fn rank_of(view: &View, link: &EnrollmentLink) -> Result<Rank> {
     Ok((view.first_revoked(&link.chain)?.is_some(), link.at))
 }
 
-impl Packed {
+impl PackedRevocation {
     /// The lower travels better.
     pub fn rank(&self) -> (Rank, usize) {
         (self.names, self.bytes.len())
     }
 }
 
-pub enum Unpacked {
+pub enum UnpackOutcome {
     /// With its key, and the form that it came in.
-    Revocation(Key, Fact, Packed),
+    Revocation(Key, Fact, PackedRevocation),
     UnknownEnrollment,
     Malformed,
 }
 
 /// The best form that unpacks to the very same bytes here.
-pub fn pack(view: &View, fact: &Fact) -> Result<Packed> {
+pub fn pack(view: &View, fact: &Fact) -> Result<PackedRevocation> {
     for bytes in short_forms(view, fact)? {
-        if let Unpacked::Revocation(_, rebuilt, packed) = unpack(view, &bytes)?
+        if let UnpackOutcome::Revocation(_, rebuilt, packed) = unpack(view, &bytes)?
             && rebuilt == *fact
         {
             return Ok(packed);
         }
     }
-    Ok(Packed { bytes: [&[WHOLE], fact.bytes()].concat(), names: NAMES_NONE })
+    Ok(PackedRevocation { bytes: [&[WHOLE], fact.bytes()].concat(), names: NAMES_NONE })
 }
 
 /// The forms that `fact` may have, the best first.
@@ -114,28 +115,30 @@ fn place(list: &[Key], key: Key) -> Option<u8> {
 }
 
 /// It reads one enrollment, and at most the seven above it.
-pub fn unpack(view: &View, bytes: &[u8]) -> Result<Unpacked> {
+pub fn unpack(view: &View, bytes: &[u8]) -> Result<UnpackOutcome> {
     let unpacked =
         |fact: Option<Fact>, names| match fact.as_ref().and_then(Fact::as_revocation).zip(fact.clone()) {
-            Some((revocation, fact)) => {
-                Unpacked::Revocation(revocation.key, fact, Packed { bytes: bytes.into(), names })
-            }
-            None => Unpacked::Malformed,
+            Some((revocation, fact)) => UnpackOutcome::Revocation(
+                revocation.key,
+                fact,
+                PackedRevocation { bytes: bytes.into(), names },
+            ),
+            None => UnpackOutcome::Malformed,
         };
     if let [WHOLE, fact @ ..] = bytes {
         return Ok(unpacked(Fact::decode(fact).ok(), NAMES_NONE));
     }
-    let Some((form, date, signature, fields)) = split(bytes) else { return Ok(Unpacked::Malformed) };
+    let Some((form, date, signature, fields)) = split(bytes) else { return Ok(UnpackOutcome::Malformed) };
     let (names, parts) = match (form, fields.split_first_chunk::<ID_BYTES>()) {
         (OF_ROOT, _) => ((false, 0), of_root(view.roots(), fields)),
         (ON_CHAIN | BY_GUARDIANS, Some((id, by))) => {
-            let Some(link) = enrollment(view, id)? else { return Ok(Unpacked::UnknownEnrollment) };
+            let Some(link) = enrollment(view, id)? else { return Ok(UnpackOutcome::UnknownEnrollment) };
             (
                 rank_of(view, &link)?,
                 if form == ON_CHAIN { on_chain(view, link, by)? } else { by_guardians(&link, by) },
             )
         }
-        _ => return Ok(Unpacked::Malformed),
+        _ => return Ok(UnpackOutcome::Malformed),
     };
     let assemble = |(author, revocation)| {
         let (network_tag, body) = (view.network().network_tag(), Body::Revocation(revocation));
@@ -151,15 +154,16 @@ fn split(bytes: &[u8]) -> Option<(u8, Date, Signature, &[u8])> {
     Some((*form, Date::from_be_bytes(*date), Signature(*signature), fields))
 }
 
-/// Of several facts that begin so it takes the one held longest, since a thief can only imitate one that exists.
+/// Of several facts with this prefix it takes the oldest, since a thief can only imitate one that already
+/// exists.
 fn enrollment(view: &View, id: &[u8; ID_BYTES]) -> Result<Option<Arc<EnrollmentLink>>> {
     view.with_id_prefix(id)?.next().transpose()?.map_or(Ok(None), |record| view.link_from(record))
 }
 
 /// A revocation's author, and its body.
-type Parts = (Key, Revocation);
+type AuthorAndBody = (Key, Revocation);
 
-fn on_chain(view: &View, link: Arc<EnrollmentLink>, fields: &[u8]) -> Result<Option<Parts>> {
+fn on_chain(view: &View, link: Arc<EnrollmentLink>, fields: &[u8]) -> Result<Option<AuthorAndBody>> {
     let key = link.enrollment().key;
     let steps = match *fields {
         [0] => return Ok(Some((key, Revocation { key, proof: Proof::Itself }))),
@@ -177,7 +181,7 @@ fn on_chain(view: &View, link: Arc<EnrollmentLink>, fields: &[u8]) -> Result<Opt
     Ok(None)
 }
 
-fn by_guardians(link: &EnrollmentLink, fields: &[u8]) -> Option<Parts> {
+fn by_guardians(link: &EnrollmentLink, fields: &[u8]) -> Option<AuthorAndBody> {
     let (sponsor, enrollment) = (link.fact.author(), link.enrollment());
     let (author, cosignatures) = unpack_signers(&enrollment.guardians.keys, fields)?;
     let (guardians, consent) = (enrollment.guardians.clone(), enrollment.consent);
@@ -185,7 +189,7 @@ fn by_guardians(link: &EnrollmentLink, fields: &[u8]) -> Option<Parts> {
     Some((author, Revocation { key: enrollment.key, proof }))
 }
 
-fn of_root(roots: &[Key], fields: &[u8]) -> Option<Parts> {
+fn of_root(roots: &[Key], fields: &[u8]) -> Option<AuthorAndBody> {
     let (root, by) = fields.split_first()?;
     let (key, (author, cosignatures)) = (*roots.get(usize::from(*root))?, unpack_signers(roots, by)?);
     let is_own = author == key && cosignatures.is_empty();

@@ -1,6 +1,8 @@
-//! The fact by which a key consents to a successor. It travels like any other, so it needs no errand.
+//! The fact by which a key consents to a successor. It spreads like any other fact, so nobody has to carry
+//! it.
 //!
-//! It is of a kind that the trust rules do not know, so it changes no verdict, and earlier releases forward it.
+//! It is of a kind that the trust rules do not know, so it changes no verdict, and earlier releases forward
+//! it.
 
 use crate::fact::{Body, Consent, Fact, Key, Signature};
 use crate::store::address::notices_and_unknown;

@@ -1,28 +1,28 @@
-//! Handing a leaving admin's keys over to a successor, with no new keys: `journal/handover.md`.
+//! Hands a leaving admin's keys over to a successor, with no new keys. `journal/handover.md` has the reasons.
 //!
-//! A fact lives only while its whole chain does. So the successor enrolls the keys directly below the leaver, and
-//! then each key below signs its own facts again under the new chain. The copies say just what the originals say,
-//! so they change no verdict until the leaver is revoked.
+//! A fact is live only while its whole chain is. So the successor enrolls the keys directly below the leaver,
+//! and then each key below signs its own facts again under the new chain. The copies say exactly what the
+//! originals say, so they change no verdict until the leaver is revoked.
 
 mod consent;
-mod work;
+mod facts_to_copy;
 
 use std::collections::HashSet;
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::answers::Grounds;
+use super::answers::AnswerContext;
 use super::{CallerError, ConsentRefusal, Device, Error, WhenStale};
 use crate::fact::limits::MAX_CHAIN;
 use crate::fact::{Author, Body, Enrollment, Fact, Key, Role, Scope};
 use crate::ticket::Invitation;
 use crate::trust::{Grant, Trust};
-use work::{Draft, Work};
+use facts_to_copy::{Draft, FactsToCopy};
 
-/// A device follows only the first so many chains that it is enrolled under, cut-off ones included. Two stolen
-/// admins can make up any number of chains, and each would have it sign everything once more. Chains as an admin
-/// come first, so they can use that number up twice for a device, by promoting it.
+/// A device signs its facts again under at most this many chains, counting those that are cut off. Two stolen
+/// admins can make up any number of chains, and each would have it sign everything once more. Chains as an
+/// admin come first, so by promoting a device they can use this number up twice.
 const MAX_CHAINS_FOLLOWED: usize = 16;
 /// A stolen sponsor can enroll a key any number of times.
 const MAX_GRANTS_READ: usize = 256;
@@ -96,16 +96,16 @@ impl Device {
         if handed_chains(&self.trust()?, &own)?.is_empty() {
             return Ok(0);
         }
-        let Some(grounds) = unless_stale(self.grounds())? else { return Ok(0) };
-        let trust = &grounds.trust;
-        let work = Work::own(trust, &own, &live_chains(trust, &own)?.concat())?;
+        let Some(context) = unless_stale(self.answer_context())? else { return Ok(0) };
+        let trust = &context.trust;
+        let to_copy = FactsToCopy::own(trust, &own, &live_chains(trust, &own)?.concat())?;
         let mut signed = 0;
         for grants in handed_chains(trust, &own)? {
             let mut drafts = Vec::new();
-            for (body, date) in work.bodies() {
+            for (body, date) in to_copy.bodies() {
                 if let Some(grant) = grants.iter().find(|grant| permits(grant, &body))
-                    && !work.has(trust, grant, &body)?
-                    && unless_stale(is_sure_of(&grounds, grant, &body))? == Some(true)
+                    && !to_copy.has(trust, grant, &body)?
+                    && unless_stale(is_sure_of(&context, grant, &body))? == Some(true)
                 {
                     drafts.push(Draft { via: grant.id, date, body });
                 }
@@ -121,16 +121,18 @@ impl Device {
         leaver: &Key,
         is_chosen: impl Fn(&Key) -> bool,
     ) -> Result<(Takeover, Vec<Draft>), Error> {
-        let grounds = self.grounds()?;
-        let (trust, own) = (&grounds.trust, self.key());
+        let context = self.answer_context()?;
+        let (trust, own) = (&context.trust, self.key());
         let mut grants = live_chains(trust, &own)?.concat();
         grants.retain(|grant| grant.role == Role::Admin && !grant.subtree().contains(leaver));
-        if grants.is_empty() || *leaver == own || !grounds.verdict(leaver, None)?.value {
+        if grants.is_empty() || *leaver == own || !context.verdict(leaver, None)?.value {
             return Err(Error::Caller(CallerError::NotEntitled));
         }
         let leavers_grants = trust.live_grants(leaver)?;
-        let (theirs, ours) =
-            (Work::of_leaver(trust, leaver, &leavers_grants)?, Work::own(trust, &own, &grants)?);
+        let (theirs, ours) = (
+            FactsToCopy::of_leaver(trust, leaver, &leavers_grants)?,
+            FactsToCopy::own(trust, &own, &grants)?,
+        );
         let mut drafts = Vec::new();
         for (mut body, date) in theirs.bodies() {
             if let Body::Enrollment(enrollment) = &mut body {
@@ -146,7 +148,7 @@ impl Device {
             }
             if let Some(grant) = grants.iter().find(|grant| permits(grant, &body))
                 && !ours.has(trust, grant, &body)?
-                && is_sure_of(&grounds, grant, &body)?
+                && is_sure_of(&context, grant, &body)?
             {
                 drafts.push(Draft { via: grant.id, date, body });
             }
@@ -182,8 +184,9 @@ impl Takeover {
     }
 }
 
-/// The chains that a handover has given `key`: by a successor to which it has consented as one, or by a sponsor that
-/// has itself been handed over. A mere second sponsor is neither, since nobody was asked about the keys below.
+/// The chains that a handover has given `key`: under a successor to which it has consented, or under a
+/// sponsor that has itself been handed over. An ordinary second sponsor does not count, since nobody agreed
+/// to move the keys below.
 fn handed_chains(trust: &Trust, key: &Key) -> Result<Vec<Vec<Grant>>, Error> {
     let (chains, mut handed) = (live_chains(trust, key)?, Vec::new());
     for (one, other) in chains.iter().cartesian_product(&chains).filter(|(one, other)| one != other) {
@@ -225,14 +228,14 @@ fn may_enroll(grant: &Grant, key: &Key, role: Role, scope: &Scope) -> bool {
 }
 
 /// Whether the device would sign this by hand, and would answer that the key which it enrolls is trusted.
-fn is_sure_of(grounds: &Grounds, grant: &Grant, body: &Body) -> Result<bool, Error> {
+fn is_sure_of(context: &AnswerContext, grant: &Grant, body: &Body) -> Result<bool, Error> {
     match body {
         Body::Enrollment(enrollment) => {
-            grounds.require(grant, None)?;
-            Ok(grounds.verdict(&enrollment.key, None)?.value)
+            context.require(grant, None)?;
+            Ok(context.verdict(&enrollment.key, None)?.value)
         }
-        Body::Roster(roster) => grounds.require(grant, Some(&roster.team)).map(|()| true),
-        _ => grounds.require(grant, None).map(|()| true),
+        Body::Roster(roster) => context.require(grant, Some(&roster.team)).map(|()| true),
+        _ => context.require(grant, None).map(|()| true),
     }
 }
 

@@ -13,11 +13,11 @@ use super::limits::{MARKING_STEPS, REVOCATIONS_AHEAD_BYTES};
 use super::message::{Message, Omission};
 use super::parameters::Parameters;
 use super::probe::Probes;
-use super::progress::Progress;
-use super::reconcile::{Action, Context, Reconciler};
+use super::progress::MeetingProgress;
+use super::reconcile::{Action, ExchangeContext, Reconciler};
 use super::transfer::{Inbox, Outbox};
 use super::unvouched::Unvouched;
-use super::{Findings, Host, Report, Result, Side, eager};
+use super::{Host, MeetingFindings, Report, Result, Side, eager};
 use crate::store::{Subtree, View};
 
 pub struct Exchange {
@@ -26,7 +26,7 @@ pub struct Exchange {
     inbox: Inbox,
     outbox: Outbox,
     probes: Probes,
-    progress: Progress,
+    progress: MeetingProgress,
     full: FullSubtrees,
     unvouched: Unvouched,
     late: LateFacts,
@@ -54,7 +54,7 @@ impl Exchange {
             inbox: Inbox::default(),
             outbox: Outbox::new(&parameters.salt),
             probes: Probes::new(&parameters.salt),
-            progress: Progress::new(*view.caps()),
+            progress: MeetingProgress::new(*view.caps()),
             full: FullSubtrees::default(),
             unvouched: Unvouched::default(),
             late: LateFacts::new(view),
@@ -146,7 +146,7 @@ impl Exchange {
         self.parameters.peer = peer;
     }
 
-    pub fn progress(&self) -> &Progress {
+    pub fn progress(&self) -> &MeetingProgress {
         &self.progress
     }
 
@@ -160,7 +160,7 @@ impl Exchange {
     }
 
     /// Hands over its counts of facts, and what it has found out about subtrees since the last call.
-    pub fn report_to(&mut self, report: &mut Report, findings: &mut Findings) {
+    pub fn report_to(&mut self, report: &mut Report, findings: &mut MeetingFindings) {
         (report.facts_received, report.facts_sent) = (self.inbox.facts, self.outbox.facts_sent());
         report.peer_facts = self.reconciler.peer().items;
         findings.full.append(&mut self.found_full);
@@ -188,14 +188,22 @@ impl Exchange {
     fn reconcile(
         &mut self,
         host: &Host,
-        step: impl FnOnce(&mut Reconciler, &Context) -> Result<Vec<Action>>,
+        step: impl FnOnce(&mut Reconciler, &ExchangeContext) -> Result<Vec<Action>>,
     ) -> Result<bool> {
         let is_idle = self.is_idle();
         let has_revocations_to_send = self.awaits_probe
             || (self.outbox.has_queued() && self.outbox.packed_bytes < REVOCATIONS_AHEAD_BYTES);
         let Self { reconciler, parameters, progress, full, inbox, outbox, .. } = self;
-        let context =
-            Context { host, parameters, progress, full, inbox, outbox, is_idle, has_revocations_to_send };
+        let context = ExchangeContext {
+            host,
+            parameters,
+            progress,
+            full,
+            inbox,
+            outbox,
+            is_idle,
+            has_revocations_to_send,
+        };
         let actions = step(reconciler, &context)?;
         let has_acted = !actions.is_empty();
         actions.into_iter().try_for_each(|action| self.act(host, action))?;

@@ -4,7 +4,7 @@
 //! the time the answer arrives, so every sketch would be too short. But the leader knows what has changed,
 //! and guesses that the follower lacks exactly that. `journal/depot.md` has the figures.
 
-use super::Context;
+use super::ExchangeContext;
 use super::difference::held;
 use super::sketching::is_whole_tiers;
 use crate::meeting::Result;
@@ -25,7 +25,7 @@ pub struct ConcurrentChanges {
 impl ConcurrentChanges {
     /// Starts tracking, but only for whole tiers, whose sketches are in memory. A part of a tier sees only
     /// its share of the changes.
-    pub fn from_now(context: &Context, view: &View, span: &Span) -> Result<Option<Self>> {
+    pub fn from_now(context: &ExchangeContext, view: &View, span: &Span) -> Result<Option<Self>> {
         if !is_whole_tiers(span) {
             return Ok(None);
         }
@@ -40,7 +40,7 @@ impl ConcurrentChanges {
     }
 
     /// The items that have come or been cut off, unless they are too many to tell.
-    pub fn changes(&self, context: &Context, view: &View, span: &Span) -> Result<Vec<ShortId>> {
+    pub fn changes(&self, context: &ExchangeContext, view: &View, span: &Span) -> Result<Vec<ShortId>> {
         if facts_from_elsewhere(context, view) == self.facts_from_elsewhere {
             return Ok(Vec::new());
         }
@@ -56,12 +56,12 @@ impl ConcurrentChanges {
     }
 }
 
-fn facts_from_elsewhere(context: &Context, view: &View) -> u64 {
+fn facts_from_elsewhere(context: &ExchangeContext, view: &View) -> u64 {
     view.len().wrapping_sub(context.inbox.facts)
 }
 
 /// Whether a change follows from a revocation that the follower has sent.
-fn is_from_peer(context: &Context, view: &View, span: &Span, short: &ShortId) -> Result<bool> {
+fn is_from_peer(context: &ExchangeContext, view: &View, span: &Span, short: &ShortId) -> Result<bool> {
     if context.inbox.known_revoked.is_empty() {
         return Ok(false);
     }

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use super::Context;
+use super::ExchangeContext;
 use super::open::{OpenSpan, SpanState};
 use super::task::Task;
 use crate::meeting::limits::{
@@ -29,7 +29,7 @@ impl Lookahead {
 
     /// Subtracts the bytes that have crossed from those that are expected, whichever span they were for. So
     /// new spans start at the link's rate, even while one with huge facts is slow to end.
-    pub fn account(&mut self, context: &Context, open: &mut BTreeMap<SpanId, OpenSpan>) {
+    pub fn account(&mut self, context: &ExchangeContext, open: &mut BTreeMap<SpanId, OpenSpan>) {
         let total = context.bytes_on_link();
         let mut crossed = total - std::mem::replace(&mut self.bytes_accounted, total);
         if crossed > 0 {
@@ -44,12 +44,12 @@ impl Lookahead {
 
     /// What the link carries in a short time. The send window alone says nothing if all the facts are
     /// incoming.
-    pub fn window(&self, context: &Context) -> u64 {
+    pub fn window(&self, context: &ExchangeContext) -> u64 {
         context.outbox.window_bytes().max(self.throughput.bytes() as u64)
     }
 
     /// How many differing items make one slice on this link.
-    pub fn slice(&self, context: &Context) -> u64 {
+    pub fn slice(&self, context: &ExchangeContext) -> u64 {
         (self.window(context) / BYTES_PER_ITEM).clamp(*SLICE_DIFFERENCE.start(), *SLICE_DIFFERENCE.end())
     }
 
@@ -57,7 +57,7 @@ impl Lookahead {
     /// deep in the tree, and must not block other slices. So deeper spans do not count against a slice.
     pub fn room_test(
         &self,
-        context: &Context,
+        context: &ExchangeContext,
         open: &BTreeMap<SpanId, OpenSpan>,
     ) -> impl Fn(&Task) -> bool + use<> {
         let ahead: Vec<_> = open.values().map(|open| (open.task.depth(), open.expected_bytes)).collect();

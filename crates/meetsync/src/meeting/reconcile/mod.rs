@@ -27,7 +27,7 @@ use super::full::FullSubtrees;
 use super::limits::{MAX_PARTS, USUAL_PARTS};
 use super::message::{Message, SpanId, Step};
 use super::parameters::Parameters;
-use super::progress::Progress;
+use super::progress::MeetingProgress;
 use super::transfer::{Inbox, Outbox};
 use super::{Host, Result, Side};
 use crate::store::address::{Address, Span, Tier};
@@ -40,10 +40,10 @@ pub enum Reconciler {
 }
 
 /// What the reconciler may read of the rest of the exchange.
-pub struct Context<'a> {
+pub struct ExchangeContext<'a> {
     pub host: &'a Host<'a>,
     pub parameters: &'a Parameters,
-    pub progress: &'a Progress,
+    pub progress: &'a MeetingProgress,
     pub full: &'a FullSubtrees,
     pub inbox: &'a Inbox,
     pub outbox: &'a Outbox,
@@ -106,14 +106,14 @@ impl Reconciler {
         }
     }
 
-    pub fn begin(&mut self, context: &Context) -> Result<Vec<Action>> {
+    pub fn begin(&mut self, context: &ExchangeContext) -> Result<Vec<Action>> {
         match self {
             Self::Leader(leader) => leader.begin(context),
             Self::Follower(_) => Ok(Vec::new()),
         }
     }
 
-    pub fn handle(&mut self, context: &Context, message: Message) -> Result<Vec<Action>> {
+    pub fn handle(&mut self, context: &ExchangeContext, message: Message) -> Result<Vec<Action>> {
         match self {
             Self::Leader(leader) => leader.handle(context, message),
             Self::Follower(follower) => follower.handle(context, message),
@@ -121,7 +121,7 @@ impl Reconciler {
     }
 
     /// Call it again once its actions have been carried out, until it returns none.
-    pub fn advance(&mut self, context: &Context) -> Result<Vec<Action>> {
+    pub fn advance(&mut self, context: &ExchangeContext) -> Result<Vec<Action>> {
         match self {
             Self::Leader(leader) => leader.advance(context),
             Self::Follower(follower) => Ok(follower.advance(context)),
@@ -154,7 +154,7 @@ impl Reconciler {
     }
 }
 
-impl Context<'_> {
+impl ExchangeContext<'_> {
     fn view(&self) -> store::Result<View> {
         self.host.view()
     }

@@ -9,7 +9,7 @@ use itertools::Itertools;
 use super::concurrent_changes::ConcurrentChanges;
 use super::difference::{self, Difference};
 use super::task::Task;
-use super::{Action, Context};
+use super::{Action, ExchangeContext};
 use crate::meeting::codec::{List, ShortId, in_only_one, short};
 use crate::meeting::limits::{BYTES_PER_ITEM, MAX_LIST};
 use crate::meeting::message::{Contents, Items, Message, SpanId};
@@ -121,7 +121,7 @@ impl OpenSpan {
         matches!(self.state, SpanState::Asked | SpanState::NeedsCells(_))
     }
 
-    pub fn on_contents(&mut self, context: &Context, mut contents: Contents) -> Result<AfterAnswer> {
+    pub fn on_contents(&mut self, context: &ExchangeContext, mut contents: Contents) -> Result<AfterAnswer> {
         let view = context.view()?;
         self.hints = std::mem::take(&mut contents.hints.0);
         for hint in self.hints.iter().unique() {
@@ -133,7 +133,7 @@ impl OpenSpan {
     }
 
     /// Tries to decode the difference. `contents` holds only the hints that were right.
-    fn decode(&mut self, context: &Context, contents: Contents) -> Result<AfterAnswer> {
+    fn decode(&mut self, context: &ExchangeContext, contents: Contents) -> Result<AfterAnswer> {
         let (view, span) = (context.view()?, &self.task.span);
         let difference = match &contents.items {
             Items::Listed(theirs) => match view.items_cheaply(span, theirs.0.len() + MAX_LIST + 1)? {
@@ -196,7 +196,7 @@ impl OpenSpan {
         Ok(AfterAnswer::Move)
     }
 
-    pub fn on_cells(&mut self, context: &Context, more: &[u8]) -> Result<AfterAnswer> {
+    pub fn on_cells(&mut self, context: &ExchangeContext, more: &[u8]) -> Result<AfterAnswer> {
         let SpanState::NeedsCells(mut contents) = std::mem::replace(&mut self.state, SpanState::Asked) else {
             return Err(Failure::OUT_OF_TURN);
         };
@@ -215,7 +215,7 @@ impl OpenSpan {
 
     /// Starts to transfer a difference that was found. `ahead` is the bytes that are expected for all open
     /// spans.
-    pub fn start(&mut self, id: SpanId, context: &Context, ahead: u64) -> Vec<Action> {
+    pub fn start(&mut self, id: SpanId, context: &ExchangeContext, ahead: u64) -> Vec<Action> {
         let SpanState::Found(difference, check) = std::mem::replace(&mut self.state, SpanState::Asked) else {
             unreachable!("a span is started only once its difference is found");
         };
@@ -246,7 +246,7 @@ impl OpenSpan {
     }
 
     /// How the span has ended, if it has.
-    pub fn conclude(&mut self, id: SpanId, view: &View, context: &Context) -> Result<Option<End>> {
+    pub fn conclude(&mut self, id: SpanId, view: &View, context: &ExchangeContext) -> Result<Option<End>> {
         let SpanState::Moving(moving) = &mut self.state else { return Ok(None) };
         if moving.looked_at.replace(view.end()) != Some(view.end()) {
             while let Some(short) = moving.awaited.last() {

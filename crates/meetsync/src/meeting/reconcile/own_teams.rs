@@ -3,7 +3,7 @@
 
 use std::collections::HashSet;
 
-use super::Context;
+use super::ExchangeContext;
 use crate::meeting::Result;
 use crate::meeting::limits::MAX_OWN_TEAM_SPANS;
 use crate::store::Position;
@@ -27,7 +27,7 @@ impl OwnTeams {
 
     /// The spans that have not been asked about yet. They are worked out again after each commit: once a team's
     /// highest roster has come, the versions below it no longer matter.
-    pub fn new_spans(&mut self, context: &Context) -> Result<Vec<Span>> {
+    pub fn new_spans(&mut self, context: &ExchangeContext) -> Result<Vec<Span>> {
         let trust = context.host.ledger.trust()?;
         let is_settled = self.needed.iter().all(|span| is_of_subkeys(span) || context.progress.covers(span));
         if self.as_of.is_none_or(|end| end != trust.view().end() && !is_settled) && !self.within.is_empty() {

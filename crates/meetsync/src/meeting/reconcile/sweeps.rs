@@ -1,7 +1,7 @@
 //! Decides whether the leader, once its queue is empty, starts another **sweep** over the spans that were
 //! dropped or given up.
 
-use super::Context;
+use super::ExchangeContext;
 use crate::meeting::limits::MAX_DISTURBED_SWEEPS;
 
 #[derive(Default)]
@@ -21,7 +21,7 @@ struct SweepCounts {
 
 impl Sweeps {
     /// A sweep is due if anything has changed since the last one.
-    pub fn is_due(&mut self, context: &Context, facts_held: u64) -> bool {
+    pub fn is_due(&mut self, context: &ExchangeContext, facts_held: u64) -> bool {
         let now = SweepCounts {
             changes: context.progress.changes,
             thinnings: context.progress.thinnings,

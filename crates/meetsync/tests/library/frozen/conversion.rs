@@ -18,7 +18,7 @@ const LAST_SEGMENT: u64 = 0x1000_133f;
 
 /// Even the story's few facts then take several runs, and a merge.
 fn settings() -> Settings {
-    Settings { seal_after_facts: 1, ..crate::support::settings() }
+    Settings { flush_after_facts: 1, ..crate::support::settings() }
 }
 
 fn old_store() -> Arc<dyn Disk> {
@@ -217,7 +217,7 @@ fn indexed_up_to_the_closed_end(mut image: Image) -> Image {
 #[test]
 fn an_old_snapshot_of_either_provenance_catches_a_device_up() {
     let (root, facts) = (&roots()[0], &story().0[..CLOSED_FACTS]);
-    // A voucher is for the facts, however they are stored.
+    // An attestation is for the facts, however they are stored.
     let (mut image, today) = (indexed_up_to_the_closed_end(old_snapshot()), MemoryDisk::default());
     Phone::caught_up(root).holding(facts).snapshot(&today).unwrap();
     image.insert("voucher".into(), tamper::contents(&today).remove("voucher").unwrap());

@@ -91,7 +91,7 @@ fn searches_find_what_a_plain_walk_does_in_new_views_and_old() {
     let mut long_walks = 0;
     for seed in 0..24 {
         let rng = &mut rng(seed);
-        let settings = Settings { seal_after_facts: *[3, 20, 1000].choose(rng).unwrap(), ..settings() };
+        let settings = Settings { flush_after_facts: *[3, 20, 1000].choose(rng).unwrap(), ..settings() };
         let (phone, mut views) = (Phone::with(&roots()[0], settings), Vec::new());
         for batch in world(rng).chunks(8) {
             phone.add(batch);

@@ -14,7 +14,7 @@ use meetsync_testkit::{Member, VirtualClock, secret};
 
 /// It seals early, so that even a small test reads from runs on disk.
 pub fn settings() -> Settings {
-    Settings { seal_after_facts: 4, verify_threads: 2, disk_reserve_bytes: 4096, ..Settings::default() }
+    Settings { flush_after_facts: 4, verify_threads: 2, disk_reserve_bytes: 4096, ..Settings::default() }
 }
 
 pub struct Phone {

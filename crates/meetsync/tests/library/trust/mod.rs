@@ -28,7 +28,7 @@ fn deliver_roughly(facts: &[Fact], seed: u64, mut after_batch: impl FnMut(&Phone
     let mut facts: Vec<Fact> = facts.iter().chain(repeats).cloned().collect();
     facts.shuffle(&mut rng);
     let mut phone =
-        Phone::with(&roots()[0], Settings { seal_after_facts: rng.random_range(1..12), ..settings() });
+        Phone::with(&roots()[0], Settings { flush_after_facts: rng.random_range(1..12), ..settings() });
     let (mut given, largest_batch) = (0, [1, 4, 16, 100][rng.random_range(0..4)]);
     while given < facts.len() {
         let end = facts.len().min(given + rng.random_range(1..=largest_batch));

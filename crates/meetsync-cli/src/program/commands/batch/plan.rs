@@ -11,7 +11,7 @@ use meetsync_cli::api::{KeySummary, TeamView};
 use meetsync_cli::folder::AtPath;
 use serde::Serialize;
 
-use super::sheet::{self, Row};
+use super::sheet::{self, SheetRow};
 use crate::commands::{Context, describe};
 use crate::failure::{Failure, Result};
 use crate::input::{self, LabelledRequest};
@@ -29,7 +29,7 @@ pub struct Plan {
 }
 
 pub struct PlannedEnrollment {
-    pub row: Row,
+    pub row: SheetRow,
     pub consent: Consent,
     /// The row's, or else the one in the request.
     pub label: Option<Label>,
@@ -51,7 +51,7 @@ pub struct NextRoster {
 }
 
 impl Plan {
-    pub fn make(context: &Context, folder: &Path, rows: Vec<Row>) -> Result<Self> {
+    pub fn make(context: &Context, folder: &Path, rows: Vec<SheetRow>) -> Result<Self> {
         let status = context.client()?.status()?.device;
         check_reach(context, status.key, &rows)?;
         let mut plan = Self::default();
@@ -76,7 +76,7 @@ impl Plan {
     fn read_requests(
         &mut self,
         folder: &Path,
-        rows: Vec<Row>,
+        rows: Vec<SheetRow>,
         network: NetworkId,
         own: Key,
     ) -> Result<Vec<PlannedEnrollment>> {
@@ -129,12 +129,12 @@ impl Plan {
         Ok(single)
     }
 
-    fn leave_out(&mut self, row: &Row, why: String) {
+    fn leave_out(&mut self, row: &SheetRow, why: String) {
         self.left_out.push(LeftOut { row: row.number, request: row.request.clone(), why });
     }
 }
 
-fn read_request(path: &Path, row: &Row, network: NetworkId, own: Key) -> Result<LabelledRequest> {
+fn read_request(path: &Path, row: &SheetRow, network: NetworkId, own: Key) -> Result<LabelledRequest> {
     let labelled = input::parse_request(&input::text_in(File::open(path).at(path)?, path)?)?;
     let request = &labelled.request;
     if request.check(network, own)?.is_some() {
@@ -151,14 +151,14 @@ fn read_request(path: &Path, row: &Row, network: NetworkId, own: Key) -> Result<
 }
 
 /// Every scope and team must lie within this admin's own.
-fn check_reach(context: &Context, own: Key, rows: &[Row]) -> Result<()> {
+fn check_reach(context: &Context, own: Key, rows: &[SheetRow]) -> Result<()> {
     let chains = context.client()?.explain(own, None)?.chains;
     let grants = chains.iter().filter(|chain| chain.live).filter_map(|chain| chain.links.last());
     let scopes = grants.filter(|own| own.role == Role::Admin).map(|own| &own.scope).collect_vec();
     if scopes.is_empty() {
         return Err(meetsync::Error::Caller(CallerError::NotEntitled).into());
     }
-    let mistake = |row: &Row| {
+    let mistake = |row: &SheetRow| {
         let outside =
             row.scope.iter().chain(&row.team).find(|path| !scopes.iter().any(|own| own.holds(path)))?;
         Some((row.number, format!("this device is no admin of {outside}")))

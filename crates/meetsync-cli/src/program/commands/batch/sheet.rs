@@ -15,7 +15,7 @@ use crate::failure::{Failure, Result};
 const COLUMNS: [&str; 6] = ["request", "label", "team", "role", "scope", "key"];
 const MISTAKES_SHOWN: usize = 20;
 
-pub struct Row {
+pub struct SheetRow {
     /// As the spreadsheet numbers it.
     pub number: usize,
     /// A file's name, with or without its extension.
@@ -31,7 +31,7 @@ pub struct Row {
 
 /// Other columns are the organisation's own, and are passed over.
 pub struct Sheet {
-    pub rows: Vec<Row>,
+    pub rows: Vec<SheetRow>,
     pub other_columns: Vec<String>,
 }
 
@@ -85,7 +85,7 @@ pub fn refuse(mistakes: &[(usize, String)]) -> Result<()> {
     )))
 }
 
-fn parse(number: usize, cells: &HashMap<&str, &str>) -> Result<Row, String> {
+fn parse(number: usize, cells: &HashMap<&str, &str>) -> Result<SheetRow, String> {
     let role = match cells.get("role").map(|role| role.to_lowercase()).as_deref() {
         None | Some("device") => Role::Device,
         Some("admin") => Role::Admin,
@@ -109,7 +109,7 @@ fn parse(number: usize, cells: &HashMap<&str, &str>) -> Result<Row, String> {
         return Err("an admin needs a scope or a team".into());
     }
     let request = cell(cells, "request")?.ok_or("it names no request")?;
-    Ok(Row { number, request, label, team, role, scope, digits })
+    Ok(SheetRow { number, request, label, team, role, scope, digits })
 }
 
 fn cell<T: FromStr<Err: Display>>(cells: &HashMap<&str, &str>, column: &str) -> Result<Option<T>, String> {

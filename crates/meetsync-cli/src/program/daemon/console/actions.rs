@@ -59,7 +59,7 @@ async fn open_for_phone(
 
 #[derive(Deserialize)]
 #[serde(tag = "action", rename_all = "snake_case", deny_unknown_fields)]
-enum Action {
+enum ConsoleAction {
     Enroll {
         ticket: String,
         role: Role,
@@ -91,7 +91,7 @@ enum Action {
     },
 }
 
-impl Action {
+impl ConsoleAction {
     /// The command's arguments, and its input. A ticket is never an argument: that could name a file, and other
     /// users could read it.
     fn command(self) -> (Vec<String>, String) {
@@ -131,11 +131,11 @@ impl Action {
 async fn run(
     State(node): State<Arc<Node>>,
     Extension(endpoint): Extension<Arc<Endpoint>>,
-    Json(action): Json<Action>,
+    Json(action): Json<ConsoleAction>,
 ) -> Reply {
     let printed = blocking(node, move |node| {
         let printed = match action {
-            Action::Rescue { .. } => node.console.keeping(&endpoint, || execute(node, action)),
+            ConsoleAction::Rescue { .. } => node.console.keeping(&endpoint, || execute(node, action)),
             _ => execute(node, action),
         };
         printed.map_err(|error| ErrorCode::Failed.because(format!("the command could not be run: {error}")))
@@ -145,7 +145,7 @@ async fn run(
     Ok((status, axum::Json(printed)).into_response())
 }
 
-fn execute(node: &Node, action: Action) -> io::Result<Value> {
+fn execute(node: &Node, action: ConsoleAction) -> io::Result<Value> {
     let (arguments, input) = action.command();
     // Find the program by name, as a restart does: after an upgrade, this process's own file is gone.
     let mut child = Command::new(std::env::args_os().next().unwrap_or_default())

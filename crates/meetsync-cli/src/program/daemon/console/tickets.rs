@@ -15,7 +15,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::daemon::Node;
-use crate::daemon::routes::plumbing::{Body, Json, Reply, answer, respond};
+use crate::daemon::routes::plumbing::{Json, LimitedBody, Reply, answer, respond};
 use crate::failure::{Failure, Result};
 use crate::input::{self, LabelledRequest};
 use crate::qr::Qr;
@@ -30,7 +30,7 @@ pub async fn draw(Json(Text { text }): Json<Text>) -> Reply {
 }
 
 /// Takes a picture of a ticket, or its text, and says what it asks for. Nothing is signed or stored.
-pub async fn scan(State(node): State<Arc<Node>>, Body(bytes): Body) -> Reply {
+pub async fn scan(State(node): State<Arc<Node>>, LimitedBody(bytes): LimitedBody) -> Reply {
     answer(node, move |node| {
         let unreadable = |failure| ErrorCode::NotFound.because(failure);
         let text = input::text_in(&bytes[..], Path::new("the picture")).map_err(unreadable)?;

@@ -17,13 +17,13 @@ use tokio::time::sleep;
 use super::{Node, meetings};
 use bluetooth::Bluetooth;
 
-pub struct Peers {
+pub struct PeerFinder {
     schedule: Mutex<Schedule>,
     rescheduled: Notify,
     is_finding: AtomicBool,
 }
 
-impl Peers {
+impl PeerFinder {
     pub fn new(schedule: Schedule) -> Self {
         Self {
             schedule: Mutex::new(schedule),

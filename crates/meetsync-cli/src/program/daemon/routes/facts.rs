@@ -14,7 +14,7 @@ use meetsync_cli::api::{self, Added, ApiError, Arrivals, ArrivalsQuery, ErrorCod
 use serde::de::{Deserialize, Deserializer, IgnoredAny, SeqAccess, Visitor};
 
 use super::Shared;
-use super::plumbing::{Body, Query, Reply, answer, bad_request, blocking, respond, too_large};
+use super::plumbing::{LimitedBody, Query, Reply, answer, bad_request, blocking, respond, too_large};
 
 const ARRIVALS_IN_PAGE: usize = 4096;
 /// Only the ids are kept, so this bounds the whole facts that a page holds in memory at once.
@@ -30,7 +30,7 @@ type RawFact<'a> = Result<Cow<'a, [u8]>, FormatError>;
     request_body(content((api::FactList = "application/json"), ("application/octet-stream"))),
     responses((status = OK, body = Added))
 )]
-pub async fn add(State(node): Shared, headers: HeaderMap, Body(body): Body) -> Reply {
+pub async fn add(State(node): Shared, headers: HeaderMap, LimitedBody(body): LimitedBody) -> Reply {
     let is_file = headers.get(CONTENT_TYPE).is_some_and(|kind| kind == "application/octet-stream");
     answer(node, move |node| {
         let entries = if is_file { file_entries(&body) } else { json_entries(&body)? };

@@ -82,9 +82,9 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
 }
 
 /// A body of at most [`api::MAX_BODY_BYTES`].
-pub struct Body(pub Bytes);
+pub struct LimitedBody(pub Bytes);
 
-impl<S: Send + Sync> FromRequest<S> for Body {
+impl<S: Send + Sync> FromRequest<S> for LimitedBody {
     type Rejection = Rejection;
 
     async fn from_request(request: Request, state: &S) -> Result<Self, Rejection> {
@@ -108,7 +108,7 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Json<T> {
     type Rejection = Rejection;
 
     async fn from_request(request: Request, state: &S) -> Result<Self, Rejection> {
-        let Body(body) = Body::from_request(request, state).await?;
+        let LimitedBody(body) = LimitedBody::from_request(request, state).await?;
         Ok(Self(serde_json::from_slice(&body).map_err(|error| bad_request("body", error))?))
     }
 }

@@ -8,7 +8,7 @@ use crate::meeting::estimator::Estimator;
 use crate::meeting::limits::{MAX_PARTS, OWN_TEAMS_FIRST_FROM, PROBED_FROM_DIFFERENCE};
 use crate::meeting::message::SpanId;
 use crate::meeting::reconcile::task::{SpanSize, Task};
-use crate::meeting::reconcile::{self, Action, Context};
+use crate::meeting::reconcile::{self, Action, ExchangeContext};
 use crate::meeting::schedule::Schedulable;
 use crate::meeting::{Failure, Result};
 use crate::store::address::{self, Tier};
@@ -17,7 +17,7 @@ use crate::store::sums::Counts;
 impl Leader {
     pub(super) fn on_parts(
         &mut self,
-        context: &Context,
+        context: &ExchangeContext,
         id: SpanId,
         bounds: &[Bound],
         theirs: &[Estimator],
@@ -85,7 +85,7 @@ impl Leader {
 
     /// Divides a span whose items are nearly all on this side, without asking. The follower could not divide
     /// it, since it does not know those children.
-    pub(super) fn divide_alone(&mut self, context: &Context, task: &Task) -> Result<bool> {
+    pub(super) fn divide_alone(&mut self, context: &ExchangeContext, task: &Task) -> Result<bool> {
         let (theirs, slice) = (task.size.theirs, self.lookahead.slice(context));
         if !task.is_divided_alone() {
             return Ok(false);

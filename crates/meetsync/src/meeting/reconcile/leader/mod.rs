@@ -12,7 +12,7 @@ use super::open::{AfterAnswer, End, OpenSpan, SpanState};
 use super::own_teams::OwnTeams;
 use super::sweeps::Sweeps;
 use super::task::{SpanSize, Task};
-use super::{Action, Context, PeerState};
+use super::{Action, ExchangeContext, PeerState};
 use crate::meeting::codec::WireSpan;
 use crate::meeting::estimator::Estimator;
 use crate::meeting::limits::{
@@ -68,7 +68,7 @@ impl Leader {
     }
 
     /// Asks about the revoked members, the members, and all the rest.
-    pub fn begin(&mut self, context: &Context) -> Result<Vec<Action>> {
+    pub fn begin(&mut self, context: &ExchangeContext) -> Result<Vec<Action>> {
         let (view, everything) = (context.view()?, address::everything());
         let digest = view.sum(&everything, &Digest::default())?;
         let [fingerprint, answer] = [Side::Listener, Side::Dialer]
@@ -82,7 +82,7 @@ impl Leader {
         Ok(std::mem::take(&mut self.actions))
     }
 
-    pub fn handle(&mut self, context: &Context, message: Message) -> Result<Vec<Action>> {
+    pub fn handle(&mut self, context: &ExchangeContext, message: Message) -> Result<Vec<Action>> {
         if let Message::Contents(Contents { id, cells_to_come, .. }) = message {
             *self.cells_to_come.get_mut(usize::from(id)).ok_or(Failure::OUT_OF_TURN)? = cells_to_come;
         }
@@ -116,7 +116,7 @@ impl Leader {
 
     /// Ends the spans that are done, and starts those that there is room for. It stops at the first step with
     /// actions, since the next step reads their effects.
-    pub fn advance(&mut self, context: &Context) -> Result<Vec<Action>> {
+    pub fn advance(&mut self, context: &ExchangeContext) -> Result<Vec<Action>> {
         self.lookahead.account(context, &mut self.open);
         for step in [Self::ask_again, Self::move_differences, Self::conclude, Self::ask_on] {
             if self.actions.is_empty() {
@@ -128,7 +128,7 @@ impl Leader {
 
     /// Repeats the first questions that the follower has deferred, once this side's revocations have been
     /// sent.
-    fn ask_again(&mut self, context: &Context) -> Result<()> {
+    fn ask_again(&mut self, context: &ExchangeContext) -> Result<()> {
         let is_due = |_: &SpanId, open: &mut OpenSpan| {
             matches!(open.state, SpanState::Deferred) && !context.has_revocations_to_send
         };
@@ -138,7 +138,7 @@ impl Leader {
         Ok(())
     }
 
-    fn move_differences(&mut self, context: &Context) -> Result<()> {
+    fn move_differences(&mut self, context: &ExchangeContext) -> Result<()> {
         // Nothing more is asked for from a subtree that has turned out to be full.
         self.open.retain(|_, open| {
             !matches!(open.state, SpanState::Found(..))
@@ -169,7 +169,7 @@ impl Leader {
         Ok(())
     }
 
-    fn conclude(&mut self, context: &Context) -> Result<()> {
+    fn conclude(&mut self, context: &ExchangeContext) -> Result<()> {
         let view = context.view()?;
         for id in self.open.keys().copied().collect_vec() {
             let open = self.open.get_mut(&id).expect("closing a span closes no other");
@@ -180,7 +180,7 @@ impl Leader {
         Ok(())
     }
 
-    fn ask_on(&mut self, context: &Context) -> Result<()> {
+    fn ask_on(&mut self, context: &ExchangeContext) -> Result<()> {
         for span in self.own_teams.new_spans(context)? {
             self.push(Task { level: 1, ..Task::new(span, Step::OwnTeams) });
         }
@@ -208,7 +208,7 @@ impl Leader {
         self.actions.push(Action::Say(message));
     }
 
-    fn on_cells(&mut self, context: &Context, id: SpanId, cells: &[u8]) -> Result<()> {
+    fn on_cells(&mut self, context: &ExchangeContext, id: SpanId, cells: &[u8]) -> Result<()> {
         let to_come = self.cells_to_come.get_mut(usize::from(id)).ok_or(Failure::OUT_OF_TURN)?;
         let is_unasked = std::mem::replace(to_come, to_come.saturating_sub(1)) > 0;
         match self.open.get_mut(&id).filter(|open| matches!(open.state, SpanState::NeedsCells(_))) {
@@ -219,7 +219,7 @@ impl Leader {
         }
     }
 
-    fn go_on(&mut self, context: &Context, id: SpanId, next: AfterAnswer) -> Result<()> {
+    fn go_on(&mut self, context: &ExchangeContext, id: SpanId, next: AfterAnswer) -> Result<()> {
         match next {
             AfterAnswer::Move => {}
             AfterAnswer::AwaitCells if self.cells_to_come[usize::from(id)] > 0 => {}
@@ -236,7 +236,7 @@ impl Leader {
             .ok_or(Failure::OUT_OF_TURN)
     }
 
-    fn start_tasks(&mut self, context: &Context) -> Result<()> {
+    fn start_tasks(&mut self, context: &ExchangeContext) -> Result<()> {
         while self.open.len() < MAX_OPEN_SPANS.into() {
             let window = self.lookahead.window(context);
             // Answers queue on the link like facts, and a revocation's next step would wait behind them.
@@ -282,7 +282,7 @@ impl Leader {
 
     /// Widens a task to the whole cut-off subtree around it, if there is one. The sizes of its parts no
     /// longer hold, and one question settles them all. `None` if that question is already open.
-    fn widened_if_cut_off(&self, context: &Context, task: Task) -> Result<Option<Task>> {
+    fn widened_if_cut_off(&self, context: &ExchangeContext, task: Task) -> Result<Option<Task>> {
         let Some(span) = cut_off_around(&context.view()?, &task)? else { return Ok(Some(task)) };
         // If it has a full subtree, or its items still count, it would be cut up and each piece widened again.
         let still_counts = context.view()?.sum(&span, &Counts::default())?.count > 0;
@@ -293,7 +293,7 @@ impl Leader {
         Ok((!is_asked).then_some(Task { span, size: SpanSize::default(), ..task }))
     }
 
-    fn ask(&mut self, context: &Context, task: Task) -> Result<()> {
+    fn ask(&mut self, context: &ExchangeContext, task: Task) -> Result<()> {
         let view = context.view()?;
         let (mine, concurrent_changes) = (
             view.sum(&task.span, &Counts::default())?,
@@ -331,7 +331,7 @@ impl Leader {
         }
     }
 
-    fn close(&mut self, context: &Context, id: SpanId, end: End) -> Result<()> {
+    fn close(&mut self, context: &ExchangeContext, id: SpanId, end: End) -> Result<()> {
         let OpenSpan { task, .. } = self.open.remove(&id).expect("only an open span can end");
         self.actions.push(Action::Cancel(id));
         let failures = match end {
@@ -370,7 +370,12 @@ impl Leader {
     }
 
     /// This side vouches only if it could when it took its sums, and still can.
-    fn agree(&mut self, context: &Context, span: Span, [could, peer_vouches]: [bool; 2]) -> Result<()> {
+    fn agree(
+        &mut self,
+        context: &ExchangeContext,
+        span: Span,
+        [could, peer_vouches]: [bool; 2],
+    ) -> Result<()> {
         let vouches = could && context.host.vouches_for(&context.view()?);
         self.say(Message::Agreed { span: WireSpan::of(&span), vouches });
         self.actions.push(Action::Agree { span, peer_vouches });

@@ -1,4 +1,5 @@
-//! A device's signed word that it had caught up, and that a snapshot or a bundle holds all that it had accepted.
+//! An attestation: a device's signed statement that it had caught up, and that a snapshot or a bundle holds
+//! all that it had accepted.
 
 use super::Error;
 use crate::fact::signature::Claim;
@@ -9,28 +10,28 @@ use crate::store::{self, Snapshot, View, address};
 use crate::trust::Trust;
 
 /// A key and a signature.
-const VOUCHER_BYTES: usize = 96;
+const ATTESTATION_BYTES: usize = 96;
 
 /// Without it anyone could leave a revocation out of a snapshot or a bundle, and pass the rest off as caught up.
 #[derive(Clone, Copy, Debug)]
-pub struct Voucher {
+pub struct Attestation {
     /// Who it says signed it.
     pub signer: Key,
     signature: Signature,
 }
 
-impl Voucher {
+impl Attestation {
     /// The one in a snapshot, not yet verified.
     pub fn of(snapshot: &Snapshot) -> Result<Option<Self>, Error> {
-        Ok(snapshot.voucher()?.and_then(|bytes| Some(Self::from_bytes(&bytes.try_into().ok()?))))
+        Ok(snapshot.attestation()?.and_then(|bytes| Some(Self::from_bytes(&bytes.try_into().ok()?))))
     }
 
-    pub fn from_bytes(bytes: &[u8; VOUCHER_BYTES]) -> Self {
+    pub fn from_bytes(bytes: &[u8; ATTESTATION_BYTES]) -> Self {
         let signature = Signature(std::array::from_fn(|i| bytes[size_of::<Key>() + i]));
         Self { signer: Key(std::array::from_fn(|i| bytes[i])), signature }
     }
 
-    pub fn to_bytes(self) -> [u8; VOUCHER_BYTES] {
+    pub fn to_bytes(self) -> [u8; ATTESTATION_BYTES] {
         let bytes = [&self.signer.0[..], &self.signature.0].concat();
         std::array::from_fn(|i| bytes[i])
     }
@@ -44,7 +45,7 @@ impl Voucher {
 
     /// Whether it is for a bundle with these contents, and its signer is trusted.
     pub fn holds_for_bundle(&self, contents: &[u8; 32], trust: &Trust) -> store::Result<bool> {
-        self.is_members_word(Purpose::Bundle.message(trust.view().network(), contents), trust)
+        self.is_signed_by_member(Purpose::Bundle.message(trust.view().network(), contents), trust)
     }
 
     pub(super) fn sign(signer: &dyn Signer, facts: &View) -> Result<Self, Error> {
@@ -52,16 +53,16 @@ impl Voucher {
     }
 
     pub(super) fn write(&self, snapshot: &dyn Disk) -> store::Result<()> {
-        Snapshot::add_voucher(snapshot, self.to_bytes().into())
+        Snapshot::add_attestation(snapshot, self.to_bytes().into())
     }
 
     /// Whether it is for exactly the accepted facts and revoked keys of `facts`, and its signer is trusted.
     pub(super) fn holds_for(&self, facts: &View, trust: &Trust) -> store::Result<bool> {
-        self.is_members_word(snapshot_message(facts)?, trust)
+        self.is_signed_by_member(snapshot_message(facts)?, trust)
     }
 
     /// Whether a trusted root, admin or device has signed `message`.
-    fn is_members_word(&self, message: Vec<u8>, trust: &Trust) -> store::Result<bool> {
+    fn is_signed_by_member(&self, message: Vec<u8>, trust: &Trust) -> store::Result<bool> {
         let claim = Claim { key: self.signer, message, signature: self.signature };
         Ok(claim.holds() && trust.member_grant(&self.signer)?.is_some())
     }

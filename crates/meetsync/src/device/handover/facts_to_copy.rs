@@ -1,4 +1,4 @@
-//! What a key has signed that should outlive its chain.
+//! Collects the facts that a key has signed and that should be signed again under a new chain.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
@@ -13,7 +13,7 @@ use crate::{CallerError, Error};
 /// A successor is shown each key and team once. This many further facts may come with them: notices, more enrollments
 /// of a key, more rosters of a team. A stolen leaver could otherwise have its flood copied, and so outlast it.
 const MAX_UNLISTED: usize = 4096;
-/// So many members of a roster take the room of a usual fact.
+/// This many members of a roster take as much space as a usual fact.
 const MEMBERS_PER_FACT: usize = 8;
 
 /// A fact to sign. It keeps the date of its original, so that a device which signs it twice makes one fact.
@@ -24,7 +24,7 @@ pub struct Draft {
 }
 
 #[derive(Default)]
-pub struct Work {
+pub struct FactsToCopy {
     /// The distinct live enrollments of keys that are not revoked.
     enrollments: BTreeMap<Key, Vec<(Enrollment, Date)>>,
     /// The same, by the key's subtree under each.
@@ -39,7 +39,7 @@ pub struct Work {
     noticed: HashSet<(Subtree, Key)>,
 }
 
-impl Work {
+impl FactsToCopy {
     /// This device's own. Rosters and notices are looked for only under `grants`.
     pub fn own(trust: &Trust, author: &Key, grants: &[Grant]) -> Result<Self, Error> {
         Self::of(trust, author, grants, usize::MAX)
@@ -51,7 +51,7 @@ impl Work {
     }
 
     fn of(trust: &Trust, author: &Key, grants: &[Grant], mut room: usize) -> Result<Self, Error> {
-        let (mut work, mut revoked) = (Self::default(), BTreeSet::new());
+        let (mut to_copy, mut revoked) = (Self::default(), BTreeSet::new());
         let mut count_unlisted = |facts: usize| {
             room.checked_sub(facts)
                 .map(|left| room = left)
@@ -66,31 +66,32 @@ impl Work {
             if trust.is_revoked(&enrollment.key)? {
                 revoked.extend((enrollment.role != Role::Subkey).then_some(enrollment.key));
             } else if trust.is_live(&chain)? {
-                work.held.entry(chain.child(enrollment.key)).or_default().push(enrollment.clone());
-                let distinct = work.enrollments.entry(enrollment.key).or_default();
+                to_copy.held.entry(chain.child(enrollment.key)).or_default().push(enrollment.clone());
+                let distinct = to_copy.enrollments.entry(enrollment.key).or_default();
                 if distinct.iter().all(|(other, _)| other != enrollment) {
                     count_unlisted(usize::from(!distinct.is_empty()))?;
                     distinct.push((enrollment.clone(), fact.date()));
                 }
             }
         }
-        work.rosters = current_rosters(trust, grants)?;
-        for ((one, _), (next, _)) in work.rosters.iter().tuple_windows() {
+        to_copy.rosters = current_rosters(trust, grants)?;
+        for ((one, _), (next, _)) in to_copy.rosters.iter().tuple_windows() {
             if one.team == next.team {
                 count_unlisted(1 + next.members.len() / MEMBERS_PER_FACT)?;
             }
         }
         for chain in grants.iter().map(Grant::subtree).unique() {
             for item in trust.view().items(&notices_and_unknown(&chain), usize::MAX)? {
-                work.noticed
+                to_copy
+                    .noticed
                     .extend(trust.view().read(item.at)?.fact.revoked_key().map(|key| (chain.clone(), key)));
             }
         }
-        revoked.extend(work.noticed.iter().map(|(_, key)| key));
-        revoked.extend(work.rosters.iter().flat_map(|(roster, _)| &roster.members));
-        work.revocations = revoked.iter().map(|key| trust.revocation(key)).flatten_ok().try_collect()?;
-        count_unlisted(work.revocations.len())?;
-        Ok(work)
+        revoked.extend(to_copy.noticed.iter().map(|(_, key)| key));
+        revoked.extend(to_copy.rosters.iter().flat_map(|(roster, _)| &roster.members));
+        to_copy.revocations = revoked.iter().map(|key| trust.revocation(key)).flatten_ok().try_collect()?;
+        count_unlisted(to_copy.revocations.len())?;
+        Ok(to_copy)
     }
 
     /// The notices come first, so that no crash leaves the rest without them.

@@ -1,15 +1,16 @@
-//! How a newly enrolled device gets the members' secret from its first peer, so that nobody need carry a
+//! How a newly enrolled device gets the members' secret from its first peer, so that nobody has to carry a
 //! welcome back to it.
 //!
-//! A device without the secret begins with a **knock**: its key, and a reply key that this has signed. The
-//! peer answers with the secret, sealed to the reply key, if it trusts that key for meetings. The ordinary
-//! meeting follows on the same stream.
+//! A device without the secret begins with a **request** (a "knock" in `docs/protocol.md`): its key, and a
+//! reply key that it has signed. If the peer trusts that key for meetings, it answers with the secret,
+//! encrypted to the reply key. The ordinary meeting follows on the same stream.
 //!
 //! If the peer has no secret either, as when a team was provisioned from a snapshot, it answers with a
-//! **stand-in** that its own key has signed. The two meet under that if each trusts the other, and neither keeps it.
+//! **stand-in** secret that its own key has signed. The two meet under that if each trusts the other, and
+//! neither keeps it.
 //!
-//! Any other knock gets an answer of the same size that nobody can open, and no answer names its sender. So
-//! an outsider learns nothing by knocking, or by replaying a knock.
+//! Any other request gets an answer of the same size that nobody can open, and no answer names its sender. So
+//! an outsider learns nothing by making or replaying a request.
 
 use zeroize::Zeroizing;
 
@@ -19,13 +20,13 @@ use crate::fact::signature::Claim;
 use crate::fact::{Key, MembersSecret, NetworkId, Purpose, SignError, Signature, Signer};
 use crate::meeting::Side;
 
-/// Comes before a knock or an answer, in place of a frame's length, which is never zero.
-const MARK: [u8; 2] = [0, 0];
+/// Comes before a request or an answer, in place of a frame's length, which is never zero.
+const MARKER: [u8; 2] = [0, 0];
 /// A key, 32 bytes, and the key's signature of those.
 const SIGNED_BYTES: usize = 32 + 32 + 64;
-const KNOCK_BYTES: usize = SIGNED_BYTES + OVERHEAD_BYTES;
+const REQUEST_BYTES: usize = SIGNED_BYTES + OVERHEAD_BYTES;
 pub(super) const ANSWER_BYTES: usize = SIGNED_BYTES + OVERHEAD_BYTES;
-/// What a listener keeps of a meeting that it cannot read yet.
+/// The most that a listener buffers of a meeting that it cannot decrypt yet.
 const MAX_FIRST_FLIGHT_BYTES: usize = 64 * 1024;
 
 const NOT_GIVEN: &str = "this device does not have the members' secret yet, and the peer did not give it: the peer \
@@ -35,15 +36,16 @@ const NOT_GIVEN: &str = "this device does not have the members' secret yet, and 
 const NOT_KNOWN: &str = "the peer does not have the members' secret yet, and this device does not know the peer's \
     key as trusted; let the peer meet the device that enrolled it, or accept a welcome from that";
 
-/// What a device without the secret knocks and answers with. It is made at the start, so that no meeting needs the signer.
-pub(super) struct Knocker {
+/// The request and the stand-in answer of a device without the secret. They are signed at the start, so that
+/// no meeting needs the signer.
+pub(super) struct SecretRequester {
     reply_key: Opener,
-    knock: Vec<u8>,
+    request: Vec<u8>,
     stand_in: MembersSecret,
     answer: Vec<u8>,
 }
 
-impl Knocker {
+impl SecretRequester {
     pub fn new(signer: &dyn Signer, network: NetworkId, seed: [u8; 32]) -> Result<Self, SignError> {
         let reply_key = Opener::from_bytes(seed);
         let Recipient(reply_to) = reply_key.recipient();
@@ -52,27 +54,28 @@ impl Knocker {
             let signature = signer.sign(&purpose.message(network, payload))?;
             Ok::<_, SignError>([&signer.key().0[..], payload, &signature.0].concat())
         };
-        let (knock, answer) = (sign(Purpose::Knock, &reply_to)?, sign(Purpose::StandIn, stand_in.expose())?);
-        Ok(Self { reply_key, knock, stand_in, answer })
+        let (request, answer) =
+            (sign(Purpose::SecretRequest, &reply_to)?, sign(Purpose::StandIn, stand_in.expose())?);
+        Ok(Self { reply_key, request, stand_in, answer })
     }
 }
 
-/// The first bytes of a link, which may include a knock and its answer.
+/// The first bytes of a link, which may include a request for the secret and its answer.
 pub(super) struct Prelude {
-    stage: Stage,
+    stage: PreludeStage,
     received: Vec<u8>,
     unsent: Option<Vec<u8>>,
-    /// What has crossed that the meeting has not seen, for the report.
+    /// The bytes sent outside the meeting, for the report.
     pub bytes_sent: u64,
-    /// What was given in answer to the knock, by either side. It keys the meeting.
+    /// The secret that either side gave in answer to the request. The meeting is keyed with it.
     pub secret: Option<MembersSecret>,
-    /// Why a knock came to nothing.
+    /// Why a request failed.
     pub refusal: Option<&'static str>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Stage {
-    /// The peer's first bytes will tell whether it knocks.
+enum PreludeStage {
+    /// The peer's first bytes will tell whether it asks for the secret.
     Listening {
         lacks_secret: bool,
     },
@@ -84,26 +87,26 @@ enum Stage {
 impl Prelude {
     pub fn new(device: &Device, side: Side) -> Self {
         let lacks_secret = device.members_secret().is_none();
-        let stage = Stage::Listening { lacks_secret };
+        let stage = PreludeStage::Listening { lacks_secret };
         let mut prelude =
             Self { stage, received: Vec::new(), unsent: None, bytes_sent: 0, secret: None, refusal: None };
         if lacks_secret && side == Side::Dialer {
-            prelude.knock(device);
+            prelude.ask_for_secret(device);
         }
         prelude
     }
 
     /// Whether this link began without the secret, and has not brought it.
     pub fn lacks_secret(&self) -> bool {
-        !matches!(self.stage, Stage::Listening { lacks_secret: false } | Stage::Over)
+        !matches!(self.stage, PreludeStage::Listening { lacks_secret: false } | PreludeStage::Over)
     }
 
     pub fn is_turned_away(&self) -> bool {
-        self.stage == Stage::TurnedAway
+        self.stage == PreludeStage::TurnedAway
     }
 
     pub fn is_over(&self) -> bool {
-        self.stage == Stage::Over
+        self.stage == PreludeStage::Over
     }
 
     pub fn has_unsent(&self) -> bool {
@@ -111,7 +114,7 @@ impl Prelude {
     }
 
     pub fn transmit(&mut self) -> Option<Vec<u8>> {
-        let bytes = [&MARK[..], &self.unsent.take()?].concat();
+        let bytes = [&MARKER[..], &self.unsent.take()?].concat();
         self.bytes_sent += bytes.len() as u64;
         Some(bytes)
     }
@@ -123,39 +126,45 @@ impl Prelude {
         }
         self.received.extend(bytes);
         self.stage = match self.stage {
-            Stage::Listening { lacks_secret } if *self.received.first_chunk()? == MARK => {
-                let knock = self.take_marked(0, KNOCK_BYTES)?;
-                self.answer(device, &knock);
+            PreludeStage::Listening { lacks_secret } if *self.received.first_chunk()? == MARKER => {
+                let request = self.take_after_marker(0, REQUEST_BYTES)?;
+                self.answer(device, &request);
                 // With the secret it goes on either way, so that an outsider cannot tell whom it trusts.
-                if lacks_secret && self.secret.is_none() { Stage::TurnedAway } else { Stage::Over }
+                if lacks_secret && self.secret.is_none() {
+                    PreludeStage::TurnedAway
+                } else {
+                    PreludeStage::Over
+                }
             }
-            Stage::Listening { lacks_secret: true } => {
-                self.knock(device);
+            PreludeStage::Listening { lacks_secret: true } => {
+                self.ask_for_secret(device);
                 return None;
             }
-            Stage::AwaitingAnswer => self.read_answer(device)?,
-            _ => Stage::Over,
+            PreludeStage::AwaitingAnswer => self.read_answer(device)?,
+            _ => PreludeStage::Over,
         };
         let rest = std::mem::take(&mut self.received);
         self.is_over().then_some(rest)
     }
 
-    fn knock(&mut self, device: &Device) {
-        let seal =
-            |knocker: &Knocker| network_key(device).recipient().seal(&knocker.knock, device.seed().ok()?);
-        self.unsent = device.0.knocker.as_ref().and_then(seal);
-        self.stage = if self.has_unsent() { Stage::AwaitingAnswer } else { self.turned_away() };
+    fn ask_for_secret(&mut self, device: &Device) {
+        let seal = |secret_requester: &SecretRequester| {
+            network_key(device).recipient().seal(&secret_requester.request, device.seed().ok()?)
+        };
+        self.unsent = device.0.secret_requester.as_ref().and_then(seal);
+        self.stage = if self.has_unsent() { PreludeStage::AwaitingAnswer } else { self.turned_away() };
     }
 
-    fn turned_away(&mut self) -> Stage {
+    fn turned_away(&mut self) -> PreludeStage {
         self.refusal = Some(NOT_GIVEN);
-        Stage::TurnedAway
+        PreludeStage::TurnedAway
     }
 
-    fn answer(&mut self, device: &Device, knock: &[u8]) {
+    fn answer(&mut self, device: &Device, request: &[u8]) {
         let Ok(seed) = device.seed() else { return };
-        let reply_to =
-            network_key(device).open(knock).and_then(|knock| by_member(device, Purpose::Knock, &knock));
+        let reply_to = network_key(device)
+            .open(request)
+            .and_then(|request| by_member(device, Purpose::SecretRequest, &request));
         let given = reply_to.zip(secret_to_give(device)).and_then(|(reply_to, (secret, plaintext))| {
             Some((secret, Recipient(reply_to).seal(&plaintext, seed)?))
         });
@@ -167,50 +176,53 @@ impl Prelude {
         }
     }
 
-    /// The next stage, once that is known. A dialer's answer comes behind the frames that began its meeting.
-    fn read_answer(&mut self, device: &Device) -> Option<Stage> {
+    /// The next stage, once that is known. A dialer's answer comes after the frames with which it began its
+    /// meeting.
+    fn read_answer(&mut self, device: &Device) -> Option<PreludeStage> {
         let mut start = 0;
         while let len @ 1.. = u16::from_be_bytes(*self.received.get(start..)?.first_chunk()?) {
-            start += MARK.len() + usize::from(len);
+            start += MARKER.len() + usize::from(len);
             if start > MAX_FIRST_FLIGHT_BYTES {
                 return Some(self.turned_away());
             }
         }
-        self.secret = take_answer(device, &self.take_marked(start, ANSWER_BYTES)?);
-        Some(if self.secret.is_some() { Stage::Over } else { self.turned_away() })
+        self.secret = take_answer(device, &self.take_after_marker(start, ANSWER_BYTES)?);
+        Some(if self.secret.is_some() { PreludeStage::Over } else { self.turned_away() })
     }
 
-    /// Removes the mark at `start` and returns the `len` bytes behind it, if they have all come.
-    fn take_marked(&mut self, start: usize, len: usize) -> Option<Vec<u8>> {
-        let end = start + MARK.len() + len;
-        (self.received.len() >= end).then(|| self.received.drain(start..end).skip(MARK.len()).collect())
+    /// Removes the marker at `start` and returns the `len` bytes after it, if they have all arrived.
+    fn take_after_marker(&mut self, start: usize, len: usize) -> Option<Vec<u8>> {
+        let end = start + MARKER.len() + len;
+        (self.received.len() >= end).then(|| self.received.drain(start..end).skip(MARKER.len()).collect())
     }
 }
 
-/// Whoever has an invitation has this too. It hides a knock from all the others.
+/// The key that requests are encrypted to. Anyone with an invitation can derive it, but nobody else.
 fn network_key(device: &Device) -> Opener {
     Opener::from_bytes(blake3::derive_key("meetsync 2 knock", &device.network().0))
 }
 
-/// The members' secret or else the stand-in, and the answer that gives it. The charter vouches for the first, so
-/// that has zeros for a key and a signature.
+/// The members' secret or else the stand-in, and the answer that gives it. The real secret is checked against
+/// the charter, so its answer has zeros for the key and the signature.
 fn secret_to_give(device: &Device) -> Option<(MembersSecret, Zeroizing<Vec<u8>>)> {
     match device.members_secret() {
         Some(secret) => Some((secret.clone(), [&[0; 32][..], secret.expose(), &[0; 64]].concat().into())),
-        None => device.0.knocker.as_ref().map(|own| (own.stand_in.clone(), own.answer.clone().into())),
+        None => {
+            device.0.secret_requester.as_ref().map(|own| (own.stand_in.clone(), own.answer.clone().into()))
+        }
     }
 }
 
 /// The secret in an answer. The device keeps it, unless it is a stand-in.
 fn take_answer(device: &Device, answer: &[u8]) -> Option<MembersSecret> {
-    let plaintext = device.0.knocker.as_ref()?.reply_key.open(answer)?;
+    let plaintext = device.0.secret_requester.as_ref()?.reply_key.open(answer)?;
     match MembersSecret::checked(plaintext.get(32..64)?, device.charter()) {
         Some(secret) => Some(device.0.members_secret.get_or_init(|| secret).clone()),
         None => by_member(device, Purpose::StandIn, &plaintext).map(MembersSecret::from_bytes),
     }
 }
 
-/// The 32 bytes in `signed`, if a key that is due the secret has signed them.
+/// The 32 bytes in `signed`, if a trusted root, admin or device has signed them.
 fn by_member(device: &Device, purpose: Purpose, signed: &[u8]) -> Option<[u8; 32]> {
     let (key, rest) = signed.split_first_chunk()?;
     let (payload, signature) = rest.split_first_chunk()?;
