@@ -122,7 +122,9 @@ impl Store {
         start: Position,
     ) -> Result<Extent> {
         let file = self.disk.create(&SEGMENTS.name(start))?;
-        let (mut end, mut log_checksum) = (start, LogChecksum::default());
+        // The copy hides any damage, so it begins with a byte that is no record, to have it verified.
+        file.write_at(&[0], 0)?;
+        let (mut end, mut log_checksum) = (start + 1, LogChecksum::default());
         for (index, old) in all.iter().enumerate().skip(first) {
             let readings = self.readings(network, &all[..index], *old)?.into_iter().map(|log| {
                 let mut records = log.records(old.start, old.end);
@@ -130,15 +132,9 @@ impl Store {
             });
             let position = |record: &Result<Record>| record.as_ref().ok().map(|record| record.at);
             let merged = readings.kmerge_by(|a, b| position(a) < position(b));
-            let mut expected = old.start;
             // Never treat errors as duplicates: a read that keeps failing yields them without end.
             for record in merged.dedup_by(|a, b| a.is_ok() && position(a) == position(b)) {
                 let record = record?;
-                // A gap stays one, so that what follows it is verified.
-                if std::mem::replace(&mut expected, record.end()) != record.at {
-                    file.write_at(&[0], end - start)?;
-                    end += 1;
-                }
                 let (fact, mut bytes) = (record.fact.clone(), Vec::new());
                 let mut staged = Staged::new(Record { at: end, ..record }, &PackedRecord::whole(&fact));
                 staged.end_commit();
@@ -196,7 +192,7 @@ impl Store {
         for segment in segments {
             // Even with no intact record, it may have a card that others need.
             repaired.closed.push(Extent { end: segment.start, ..*segment });
-            let mut salvage = Salvage::new(view.log.records(segment.start, segment.end), &self.options);
+            let mut salvage = Salvage::new(&view.log, segment, &self.options)?;
             while let Some(record) = salvage.next(&view)? {
                 match repaired.closed.last_mut() {
                     Some(last) if (last.segment, last.end) == (segment.segment, record.at) => {

@@ -1,7 +1,8 @@
 //! Reading the records of a damaged segment.
 //!
 //! Past damage, nothing says where the next record begins, and the checksum has no secret. So what looks like one
-//! may lie inside a fact of a thief's, and may reach on into the next. From there on, each is verified again.
+//! may lie inside a fact of a thief's, and may reach on into the next. Nor need damage show where it begins: a thief
+//! can plant the checksum that its record has with one bit flipped. So all of a damaged segment is verified again.
 
 use std::collections::VecDeque;
 
@@ -9,7 +10,7 @@ use itertools::Itertools;
 
 use super::StoreOptions;
 use super::error::Result;
-use super::log::{Record, Records};
+use super::log::{Extent, Log, Record, Records};
 use super::view::View;
 use crate::fact::verify_on;
 
@@ -19,13 +20,15 @@ const BATCH_BYTES: usize = 1 << 20;
 pub(super) struct Salvage<'a> {
     records: Records,
     options: &'a StoreOptions,
-    is_past_damage: bool,
+    is_damaged: bool,
     well_signed: VecDeque<Record>,
 }
 
 impl<'a> Salvage<'a> {
-    pub fn new(records: Records, options: &'a StoreOptions) -> Self {
-        Self { records, options, is_past_damage: false, well_signed: VecDeque::new() }
+    pub fn new(log: &Log, segment: &Extent, options: &'a StoreOptions) -> Result<Self> {
+        let records = || log.records(segment.start, segment.end);
+        let is_damaged = !records().are_intact()?;
+        Ok(Self { records: records(), options, is_damaged, well_signed: VecDeque::new() })
     }
 
     /// The next record that may be indexed in `view`, which has all before it.
@@ -41,10 +44,8 @@ impl<'a> Salvage<'a> {
                     return Ok(Some(record));
                 }
             }
-            let expected = self.records.position();
             let Some(record) = self.records.salvage()? else { return Ok(None) };
-            self.is_past_damage |= record.at != expected;
-            if !self.is_past_damage {
+            if !self.is_damaged {
                 return Ok(Some(record));
             }
             self.verify_from(record, view)?;

@@ -184,7 +184,9 @@ impl Log {
                 _ => continue,
             };
             if let Some(record) = unchecked.confirm(fact) {
-                return Ok(Ok(FoundRecord { record, members: unpacker.members }));
+                // Only cards that gave their keys by themselves are fit for new records to refer to.
+                let members = if source == SignerSource::Cards { unpacker.members } else { Vec::new() };
+                return Ok(Ok(FoundRecord { record, members }));
             }
         }
         Ok(match format_12::parse(at, bytes) {

@@ -72,7 +72,7 @@ pub struct SubkeyTerms {
 }
 
 /// A card comes directly after its fact. Its length varies with the scope.
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 pub struct Card<'a> {
     /// Where to look first for the fact, if the rest of the card is damaged.
     #[serde(with = "postcard::fixint::le")]
@@ -82,10 +82,17 @@ pub struct Card<'a> {
     pub scope: &'a str,
 }
 
-impl Card<'_> {
+impl<'a> Card<'a> {
     pub const KEY_OFFSET: usize = size_of::<u16>();
     const FIXED_BYTES: usize = Self::KEY_OFFSET + 64;
     pub const MAX_BYTES: usize = Self::FIXED_BYTES + 2 + MAX_SCOPE_BYTES;
+
+    /// Only the enrollment of an admin or a device has one.
+    pub fn of(fact: &'a Fact) -> Option<Self> {
+        let body = fact.as_enrollment().filter(|body| body.role != Role::Subkey)?;
+        let fact_len = fact.bytes().len() as u16;
+        Some(Self { fact_len, key: body.key.0, id: fact.id().0, scope: body.scope.as_str() })
+    }
 
     pub fn len(&self) -> usize {
         Self::FIXED_BYTES + if self.scope.len() < 0x80 { 1 } else { 2 } + self.scope.len()
@@ -106,14 +113,7 @@ pub trait EarlierRecords {
 
 impl<'a> PackedRecord<'a> {
     pub fn whole(fact: &'a Fact) -> Self {
-        match fact.as_enrollment().filter(|body| body.role != Role::Subkey) {
-            Some(body) => {
-                let (bytes, scope) = (fact.bytes(), body.scope.as_str());
-                let card = Card { fact_len: bytes.len() as u16, key: body.key.0, id: fact.id().0, scope };
-                Self::Signer { fact: bytes, card }
-            }
-            None => Self::Whole(fact.bytes()),
-        }
+        Card::of(fact).map_or(Self::Whole(fact.bytes()), |card| Self::Signer { fact: fact.bytes(), card })
     }
 
     /// Packs a valid fact whose record will be at position `at`.

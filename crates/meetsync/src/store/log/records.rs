@@ -34,6 +34,16 @@ impl Records {
         Ok(None)
     }
 
+    /// Whether the bytes are records from end to end. If not, it reports no damage.
+    pub(in crate::store) fn are_intact(mut self) -> Result<bool> {
+        while self.skip_gap() {
+            if self.parse_here()?.is_none() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     /// Moves over a gap between extents, and says whether anything is left.
     fn skip_gap(&mut self) -> bool {
         let start = self.log.extent_from(self.position).map_or(self.end, |(extent, _)| extent.start);

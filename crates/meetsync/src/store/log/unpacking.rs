@@ -1,11 +1,12 @@
 //! Rebuilds a packed fact from its record. Only the record's checksum says whether the result is right.
 
-use super::packing::{Card, PackedRecord, SignedPart, SubkeyTerms, sponsors_proof};
+use super::packing::{Card, MAX_PACKED_MEMBERS, PackedRecord, SignedPart, SubkeyTerms, sponsors_proof};
 use super::record::UncheckedRecord;
 use super::{Log, Position};
 use crate::fact::limits::MAX_ENROLLMENT_BYTES;
 use crate::fact::signature::joined;
 use crate::fact::{Body, Enrollment, Fact, FactId, Key, Revocation, Role, Roster, Scope, Statement, verify};
+use crate::platform::work;
 use crate::store::error::StoreError;
 
 /// Cards within this many bytes of each other are fetched by one read. A team is often enrolled all at once.
@@ -52,8 +53,14 @@ impl RecordUnpacker<'_> {
         let before =
             |distance: u64| at.checked_sub(distance).filter(|_| distance > 0).ok_or(UnpackError::Garbled);
         match packed {
-            PackedRecord::Whole(fact) | PackedRecord::Signer { fact, .. } => {
-                Fact::decode(fact).map_err(|_| UnpackError::Garbled)
+            PackedRecord::Whole(fact) => Fact::decode(fact).map_err(|_| UnpackError::Garbled),
+            // No signature covers the card, and later records will rest on it.
+            PackedRecord::Signer { fact, card } => Fact::decode(fact)
+                .ok()
+                .filter(|fact| Card::of(fact).as_ref() == Some(card))
+                .ok_or(UnpackError::Garbled),
+            PackedRecord::Roster { cards, .. } if cards.len() > MAX_PACKED_MEMBERS => {
+                Err(UnpackError::Garbled)
             }
             PackedRecord::Subkey { signed, key, consent, terms } => {
                 let signer = self.signer(before(signed.rests_on)?)?;
@@ -121,6 +128,7 @@ impl RecordUnpacker<'_> {
     /// The intact fact that ends at `end`. Any part of its card may be damaged, so if the card's id does not
     /// match, the signatures decide.
     fn fact_before(&self, end: Position, card: Option<&Card>) -> Result<Option<Fact>> {
+        work::note_read();
         let start = end.saturating_sub(MAX_ENROLLMENT_BYTES as u64).max(self.log.segment_of(end));
         let mut buffer = vec![0; (end - start) as usize];
         let bytes = self.log.bytes_at(start, &mut buffer)?;
