@@ -23,6 +23,19 @@ The price is speed. The programs search lists and count in unary, so a case take
 - **Cases are committed,** so that the test command needs no Coq. They take 140 KB.
 - **Accepted facts and compaction are relations,** not functions. A device may keep any revocation of a key, and any of the cut-off facts, so the laws cover every such choice.
 
+## The results
+
+The proofs and cases are those of `77e77d0`.
+
+| | command | result |
+| --- | --- | --- |
+| the nine laws, as 16 statements, and 24 examples | `scripts/prove` | proved, with no axiom |
+| the 300 committed cases, of 10,968 facts | `cargo test -p meetsync --test proof` | no difference from the library |
+| 30,000 further cases | `scripts/prove --replay 30000` | no difference |
+| 22 bugs, planted one at a time in validity, verdicts, what answers rest on, compaction and export | `scripts/prove --plant` | the committed cases catch all 22 |
+
+We also saw `scripts/prove` fail on an admitted proof, on a proof that used the law of the excluded middle, on a law with no theorem, and on a changed limit in the rules.
+
 ## What we guessed wrong
 
 - **That the laws were true as they read.** Four needed a condition, and three of those are about pending facts. The text already had the one for compaction. It now has the others too. None is a bug in the library.
