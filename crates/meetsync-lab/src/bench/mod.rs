@@ -45,9 +45,6 @@ pub enum Benchmark {
     /// Meetings against the `negentropy` crate on the same stores and link, with a plot
     #[cfg(feature = "rivals")]
     Alternatives(rivals::alternatives::Args),
-    /// Verdicts against the `keyline_memory` crate on the same members
-    #[cfg(feature = "rivals")]
-    Keyline(rivals::keyline::Args),
 }
 
 /// What every benchmark works with.
@@ -79,8 +76,6 @@ impl Bench {
             Benchmark::Thief(args) => thief::run(self, args)?,
             #[cfg(feature = "rivals")]
             Benchmark::Alternatives(args) => rivals::alternatives::run(self, args)?,
-            #[cfg(feature = "rivals")]
-            Benchmark::Keyline(args) => rivals::keyline::run(self, args)?,
         };
         let name: &str = benchmark.into();
         let mut text = format!(

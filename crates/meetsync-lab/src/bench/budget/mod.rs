@@ -60,8 +60,6 @@ enum Part {
     /// Hostile peers that do not keep to the protocol
     Liars,
     Month,
-    /// The month again, with pauses to follow its memory
-    Ageing,
 }
 
 pub fn run(bench: &Bench, args: &Args) -> Result<Vec<Table>> {
@@ -81,7 +79,6 @@ pub fn run(bench: &Bench, args: &Args) -> Result<Vec<Table>> {
             Part::Hostile => hostile::measure(bench, &mut grounds, args.peers, &mut table)?,
             Part::Liars => liars::measure(bench, args, &mut table)?,
             Part::Month => month::measure(bench, &mut grounds, args.days, &mut table)?,
-            Part::Ageing => month::age(bench, &mut grounds, args.days, &mut table)?,
         }
     }
     Ok(vec![table])

@@ -54,19 +54,6 @@ pub fn measure(bench: &Bench, grounds: &mut [Ground], days: u32, table: &mut Tab
     disk_row(&format!("after {days} days"), grounds, &pairs, table)
 }
 
-/// Memory each time that the number of meetings has doubled. Caches level off in such a series, and a leak does not.
-pub fn age(bench: &Bench, grounds: &mut [Ground], days: u32, table: &mut Table) -> Result<()> {
-    let (mut pairs, all, mut done) = (pairs(bench, grounds)?, meetings_in(days), 0);
-    for due in (0..10).rev().map(|halvings| all >> halvings).filter(|due| *due > 0) {
-        for (ground, pair) in grounds.iter_mut().zip(&mut pairs) {
-            live(ground, pair, due - done)?;
-        }
-        done = due;
-        memory_rows(&mut pairs, &format!("{due} meetings"), table)?;
-    }
-    Ok(())
-}
-
 fn meetings_in(days: u32) -> u32 {
     (f64::from(days) * DAY_S / SECONDS_PER_FACT) as u32 / MEETING_FACTS
 }

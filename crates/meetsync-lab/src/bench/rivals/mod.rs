@@ -1,4 +1,3 @@
 //! Other projects' crates on the same work. Built only with `--features rivals`.
 
 pub mod alternatives;
-pub mod keyline;
