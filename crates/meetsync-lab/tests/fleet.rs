@@ -13,7 +13,7 @@ use meetsync_lab::report::Report;
 use tempfile::TempDir;
 
 const MACHINES: usize = 3;
-const STORY: &str = "--hours 0.6 --facts 2000 --teams 4 --flood 2000";
+const STORY: &str = "--hours 0.6 --facts 2000 --teams 4 --flood 2000 --days-behind 0";
 
 struct Fleet(TempDir);
 

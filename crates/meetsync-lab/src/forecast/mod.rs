@@ -46,7 +46,8 @@ pub struct Question {
 pub enum Links {
     Standard,
     Weak,
-    /// As in a generated schedule
+    Poor,
+    /// 70% standard and 30% weak
     Mixed,
 }
 
@@ -131,6 +132,7 @@ impl Links {
         let radio = match self {
             Self::Standard => Radio::Standard,
             Self::Weak => Radio::Weak,
+            Self::Poor => Radio::Poor,
             Self::Mixed => contact.radio,
         };
         Capacity::of(costs, radio.shape(), contact.seconds)

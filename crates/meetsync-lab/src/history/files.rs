@@ -41,6 +41,12 @@ pub enum MachineEvent {
         at: WallMs,
     },
     Sample(Sample),
+    /// A node that was due to answer about its own team began to refuse.
+    Refusal {
+        node: String,
+        at: WallMs,
+        reason: String,
+    },
     /// It played to the end.
     Finished,
 }
@@ -53,6 +59,12 @@ pub struct Sample {
     pub facts: u64,
     pub flood_facts: u64,
     pub running: u32,
+    /// Those that answer about their own team, in a run by the clock.
+    pub answering: u32,
+    /// Those that have had a meeting of 3 s with a witness since their start, the flooders' teams aside, and how many
+    /// of them answer.
+    pub due_to_answer: u32,
+    pub due_and_answering: u32,
     /// Since the sample before.
     pub devices_cpu_ms: u64,
     pub lab_cpu_ms: u64,

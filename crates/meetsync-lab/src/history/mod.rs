@@ -2,6 +2,7 @@
 
 mod files;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -141,10 +142,12 @@ pub struct MeetingRecord {
     pub differing: u64,
     pub carried: u64,
     pub revoked_ms: Option<f64>,
+    /// What the link had carried by then, in both directions.
+    pub revoked_after_bytes: Option<u64>,
     pub synced_ms: Option<f64>,
-    /// Whether either side held any of a flood.
+    /// For each flooder of whose live junk the two held different parts, how many of its facts crossed.
     #[serde(default, skip_serializing_if = "is_default")]
-    pub flooded: bool,
+    pub floods: BTreeMap<String, u64>,
     /// Whether either side was in another meeting too, or was handed facts meanwhile.
     #[serde(default, skip_serializing_if = "is_default")]
     pub overlapped: bool,
@@ -172,8 +175,9 @@ impl MeetingRecord {
             differing: 0,
             carried: 0,
             revoked_ms: None,
+            revoked_after_bytes: None,
             synced_ms: None,
-            flooded: false,
+            floods: BTreeMap::new(),
             overlapped: false,
             interrupted: false,
         }
@@ -184,20 +188,29 @@ impl MeetingRecord {
         self.outcome != Outcome::Unreachable && !self.interrupted
     }
 
+    /// Whether it owed somebody a revocation. One that is refused owes none: a revoked key gets no news.
+    pub fn is_carrier(&self) -> bool {
+        self.carried > 0 && self.outcome != Outcome::Refused
+    }
+
     /// Whether the link was to last for twice the floor.
     pub fn had_twice_the_floor(&self) -> bool {
         self.seconds * 1e3 >= 2.0 * self.floor_ms().unwrap_or(0.0)
     }
 
-    /// The least time in which any protocol could sync these two. An unshaped link has none.
+    /// An unshaped link has none.
     pub fn floor_ms(&self) -> Option<f64> {
-        let airtime_ms = self.link.airtime_ms(FLOOR_BYTES_PER_FACT * self.differing);
-        Some(FLOOR_ROUND_TRIPS * self.link.rtt_ms.unwrap_or(0.0) + airtime_ms).filter(|&floor| floor > 0.0)
+        Some(floor_ms(self.link, self.differing)).filter(|&floor| floor > 0.0)
     }
 
     pub fn round_trip_ms(&self) -> Option<f64> {
         self.link.rtt_ms.filter(|&rtt| rtt > 0.0)
     }
+}
+
+/// The least time in which any protocol could sync two devices.
+pub fn floor_ms(link: Shape, differing: u64) -> f64 {
+    FLOOR_ROUND_TRIPS * link.rtt_ms.unwrap_or(0.0) + link.airtime_ms(FLOOR_BYTES_PER_FACT * differing)
 }
 
 /// To the microsecond.

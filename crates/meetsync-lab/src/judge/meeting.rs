@@ -10,7 +10,7 @@ use crate::history::{MeetingRecord, ms};
 use crate::ledger::{FactSet, KeyRef, Ledger, Standing};
 use crate::link::{Call, Traffic};
 use crate::scenario::Outcome;
-use crate::script::{Meeting, Script};
+use crate::script::{Flooder, Meeting, Script};
 
 /// What was seen of one side.
 #[derive(Serialize, Deserialize)]
@@ -119,10 +119,17 @@ impl<'a> Observation<'a> {
 
     pub fn record(&self, meeting: &Meeting) -> MeetingRecord {
         let ([a, b], script) = (&self.sides, self.script);
-        let differing = script.difference(&a.before, &b.before) - &self.flooded;
+        let all_differing = script.difference(&a.before, &b.before);
+        let differing = &all_differing - &self.flooded;
         let crossed = (&a.after - &a.before) | (&b.after - &b.before);
         let carried: Vec<_> = self.carried(a, b).chain(self.carried(b, a)).collect();
-        let traffic = self.traffic();
+        let (traffic, count) = (self.traffic(), carried.len() as u64);
+        let times = carried.into_iter().collect::<Option<Vec<_>>>();
+        let revoked = times.and_then(|times| self.since_link_up(times.into_iter().max()?));
+        let floods = script.flooders.iter().filter(|flooder| flooder.has_reached(&all_differing));
+        let crossed_of = |flooder: &Flooder| {
+            (script.ledger.keys.name(flooder.key).into(), flooder.junk.intersection_len(&crossed))
+        };
         MeetingRecord {
             outcome: self.outcome(),
             claimed: self.call.claim.as_ref().map(|claim| {
@@ -134,11 +141,11 @@ impl<'a> Observation<'a> {
             facts: crossed.len(),
             fact_bytes: script.ledger.bytes_of(&crossed),
             differing: differing.len(),
-            carried: carried.len() as u64,
-            revoked_ms: (carried.into_iter().collect::<Option<Vec<_>>>())
-                .and_then(|times| self.since_link_up(times.into_iter().max()?)),
+            carried: count,
+            revoked_ms: revoked.map(ms),
+            revoked_after_bytes: revoked.map(|time| traffic.bytes_by(time)),
             synced_ms: self.synced_ms(&differing),
-            flooded: !self.flooded.is_empty(),
+            floods: floods.map(crossed_of).collect(),
             overlapped: !(a.was_alone && b.was_alone),
             interrupted: !(a.was_read && b.was_read),
             ..MeetingRecord::lost(script, meeting)
@@ -217,14 +224,14 @@ impl<'a> Observation<'a> {
 
     /// Until the last of `differing` arrived, or 0 if there is none.
     fn synced_ms(&self, differing: &FactSet) -> Option<f64> {
-        let (up, _) = self.call.link.filter(|_| self.is_synced())?;
+        let &(up, _) = self.call.link.as_ref().filter(|_| self.is_synced())?;
         // What crossed may be another revocation of the same key.
         let revoked = differing.iter().filter_map(|fact| self.script.ledger[fact].revoked_key());
         let awaited =
             differing | revoked.flat_map(|key| self.script.ledger.revocations(key)).collect::<FactSet>();
         let arrivals = self.sides.iter().flat_map(Side::arrivals);
         let last = arrivals.filter(|(_, new)| !new.is_disjoint(&awaited)).map(|(at, _)| at).max();
-        self.since_link_up(last.unwrap_or(up))
+        self.since_link_up(last.unwrap_or(up)).map(ms)
     }
 
     /// How `side` must treat its peer at the end.
@@ -257,11 +264,13 @@ impl<'a> Observation<'a> {
         self.script.ledger.keys.name(side.key)
     }
 
-    fn traffic(&self) -> Traffic {
-        self.call.link.map(|(_, traffic)| traffic).unwrap_or_default()
+    fn traffic(&self) -> &Traffic {
+        static NONE: Traffic =
+            Traffic { bytes: [0; 2], lasted: Duration::ZERO, was_cut: false, progress: Vec::new() };
+        self.call.link.as_ref().map_or(&NONE, |(_, traffic)| traffic)
     }
 
-    fn since_link_up(&self, at: Instant) -> Option<f64> {
-        self.call.link.map(|(up, _)| ms(at - up))
+    fn since_link_up(&self, at: Instant) -> Option<Duration> {
+        self.call.link.as_ref().map(|&(up, _)| at - up)
     }
 }

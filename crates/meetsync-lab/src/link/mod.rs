@@ -34,6 +34,8 @@ impl Shape {
     pub const STANDARD: Self = Self { kbit: Some(1000.0), rtt_ms: Some(50.0) };
     /// Bluetooth LE as apps often get it.
     pub const WEAK: Self = Self { kbit: Some(250.0), rtt_ms: Some(120.0) };
+    /// At the edge of its range.
+    pub const POOR: Self = Self { kbit: Some(60.0), rtt_ms: Some(300.0) };
 
     /// This shape, with what it leaves out taken from `other`.
     pub fn or(self, other: Self) -> Self {
@@ -72,13 +74,23 @@ pub struct Connection {
 }
 
 /// What a link carried.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Traffic {
     /// From the dialer, and to it.
     pub bytes: [u64; 2],
     pub lasted: Duration,
     /// Whether time ran out before both had hung up.
     pub was_cut: bool,
+    /// Times since link-up, each with the bytes that had crossed by then.
+    pub progress: Vec<(Duration, u64)>,
+}
+
+impl Traffic {
+    pub fn bytes_by(&self, time: Duration) -> u64 {
+        self.progress[..self.progress.partition_point(|&(at, _)| at <= time)]
+            .last()
+            .map_or(0, |&(_, bytes)| bytes)
+    }
 }
 
 impl Link {
@@ -118,7 +130,7 @@ impl Connection {
     /// nodes that are `awake` have closed their ends, so that they are done with what they got.
     pub fn carry(mut self, limit: Duration, awake: [bool; 2]) -> io::Result<Traffic> {
         let cut = self.up + limit;
-        let mut buffer = vec![0; 1 << 16];
+        let (mut buffer, mut progress) = (vec![0; 1 << 16], Vec::<(Duration, u64)>::new());
         loop {
             let now = Instant::now().min(cut);
             self.radio.advance(now);
@@ -127,10 +139,18 @@ impl Connection {
                 self.collect(from, &mut buffer, now);
             }
             self.radio.advance(now);
+            let crossed = self.radio.carried().iter().sum();
+            if progress.last().is_none_or(|&(_, bytes)| bytes < crossed) {
+                progress.push((now - self.up, crossed));
+            }
             let has_hung_up = self.radio.has_ended(0) && self.radio.has_ended(1);
             if has_hung_up || now == cut {
-                let traffic =
-                    Traffic { bytes: self.radio.carried(), lasted: now - self.up, was_cut: !has_hung_up };
+                let traffic = Traffic {
+                    bytes: self.radio.carried(),
+                    lasted: now - self.up,
+                    was_cut: !has_hung_up,
+                    progress,
+                };
                 self.wind_down(awake, &mut buffer);
                 return Ok(traffic);
             }

@@ -80,9 +80,8 @@ impl Distribution {
     }
 }
 
-/// The meetings that owed somebody a revocation. One that is refused owes none: a revoked key gets no news.
-pub fn carriers<'a>(meetings: &[&'a MeetingRecord]) -> impl Iterator<Item = &'a MeetingRecord> {
-    meetings.iter().copied().filter(|meeting| meeting.carried > 0 && meeting.outcome != Outcome::Refused)
+fn carriers<'a>(meetings: &[&'a MeetingRecord]) -> impl Iterator<Item = &'a MeetingRecord> {
+    meetings.iter().copied().filter(|meeting| meeting.is_carrier())
 }
 
 /// Each carrier's time to revocation, in round trips of its own link.
@@ -113,7 +112,9 @@ impl Figures {
             .map(|m| m.was_held() && m.outcome.is_synced())
             .collect(),
             median_bytes: median(
-                all().filter(|m| m.outcome == Outcome::Complete && !m.flooded).map(|m| m.bytes as f64),
+                all()
+                    .filter(|m| m.outcome == Outcome::Complete && m.floods.is_empty())
+                    .map(|m| m.bytes as f64),
             ),
             revoked_ms: Distribution::of(carriers(meetings).map(|m| m.revoked_ms)),
             revoked_round_trips: Distribution::of(revoked_round_trips(meetings)),
@@ -200,24 +201,30 @@ pub struct LinkCosts {
 impl LinkCosts {
     pub fn of(link: Shape, meetings: &[&MeetingRecord]) -> Self {
         let is_plain = |m: &&MeetingRecord| {
-            m.link == link && m.was_held() && !m.flooded && m.outcome != Outcome::Refused
+            m.link == link && m.was_held() && m.floods.is_empty() && m.outcome != Outcome::Refused
         };
         let plain = meetings.iter().copied().filter(is_plain).collect_vec();
         let synced = plain.iter().filter(|m| m.differing > 0);
         let points = synced.filter_map(|m| Some((m.differing as f64, m.synced_ms?))).collect_vec();
-        let mean = |value: &dyn Fn(&(f64, f64)) -> f64| {
-            points.iter().map(value).sum::<f64>() / points.len().max(1) as f64
-        };
-        let (facts, ms) = (mean(&|point| point.0), mean(&|point| point.1));
-        let slope =
-            mean(&|(x, y)| (x - facts) * (y - ms)) / mean(&|(x, _)| (x - facts).powi(2)).max(f64::EPSILON);
+        let (fixed_ms, ms_per_fact) = line_through(&points);
         Self {
             link,
-            fixed_ms: rounded(ms - slope * facts),
-            ms_per_fact: rounded(slope),
+            fixed_ms: rounded(fixed_ms),
+            ms_per_fact: rounded(ms_per_fact),
             median_revoked_ms: Distribution::of(carriers(&plain).map(|m| m.revoked_ms)).p50,
         }
     }
+}
+
+/// By least squares: its value at 0, and its slope.
+pub fn line_through(points: &[(f64, f64)]) -> (f64, f64) {
+    let mean = |value: &dyn Fn(&(f64, f64)) -> f64| {
+        points.iter().map(value).sum::<f64>() / points.len().max(1) as f64
+    };
+    let (mean_x, mean_y) = (mean(&|point| point.0), mean(&|point| point.1));
+    let slope =
+        mean(&|(x, y)| (x - mean_x) * (y - mean_y)) / mean(&|(x, _)| (x - mean_x).powi(2)).max(f64::EPSILON);
+    (mean_y - slope * mean_x, slope)
 }
 
 pub fn median(values: impl IntoIterator<Item = f64>) -> Option<f64> {

@@ -11,6 +11,9 @@ use crate::schedule::is_long_enough;
 /// The least number of differing facts in each class of meetings.
 const SIZES: [u64; 7] = [0, 1, 30, 100, 300, 1000, 3000];
 
+/// From here on, a process that wakes up is likely to wait for a core.
+const BUSY_PERCENT: u8 = 80;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Group {
     pub name: String,
@@ -21,23 +24,41 @@ pub struct Group {
 /// Over the meetings that were held. A group with none is left out.
 pub fn groups(merged: &Merged) -> Vec<Group> {
     let mut groups = Vec::new();
-    let mut add = |name: &str, is_in: &dyn Fn(&MeetingRecord) -> bool| {
-        let meetings =
-            merged.meetings().map(|(_, meeting)| meeting).filter(|m| m.was_held() && is_in(m)).collect_vec();
+    let mut add = |name: &str, is_in: &dyn Fn(usize, &MeetingRecord) -> bool| {
+        let meetings = merged
+            .meetings()
+            .filter(|&(step, m)| m.was_held() && is_in(step, m))
+            .map(|(_, m)| m)
+            .collect_vec();
         if !meetings.is_empty() {
             groups.push(Group { name: name.into(), figures: Figures::of(&meetings) });
         }
     };
-    add("of at least 10 round trips", &|m| is_long_enough(m.seconds, m.link));
-    add("of at least twice the floor", &MeetingRecord::had_twice_the_floor);
-    add("beside a flood", &|m| m.flooded);
+    add("of at least 10 round trips", &|_, m| is_long_enough(m.seconds, m.link));
+    add("of at least twice the floor", &|_, m| m.had_twice_the_floor());
+    add("beside a flood", &|_, m| !m.floods.is_empty());
+    add("beside no flood", &|_, m| m.floods.is_empty());
+    add("on a busy machine", &|step, _| is_busy(merged, step));
+    add("on quiet machines", &|step, _| !is_busy(merged, step));
+    add("quiet, and with no flood", &|step, m| !is_busy(merged, step) && m.floods.is_empty());
+    add("beside another meeting", &|_, m| m.overlapped);
     for (least, next) in SIZES.into_iter().chain([u64::MAX]).tuple_windows() {
         let name = match next {
-            1 => "with no differing fact".into(),
-            u64::MAX => format!("with {least} or more"),
-            _ => format!("with {least} to {}", next - 1),
+            1 => "0 differing facts".into(),
+            u64::MAX => format!("{least} or more differing facts"),
+            _ => format!("{least} to {} differing facts", next - 1),
         };
-        add(&name, &|m| (least..next).contains(&m.differing));
+        add(&name, &|_, m| (least..next).contains(&m.differing));
     }
     groups
+}
+
+/// Whether the machine of either side was busy in the sample that covers a meeting's link-up.
+pub fn is_busy(merged: &Merged, step: usize) -> bool {
+    let up = merged.during(step).start;
+    merged.script.steps[step].nodes().into_iter().any(|node| {
+        let samples = &merged.machines[merged.machine_of(node)].samples;
+        let covering = samples.get(samples.partition_point(|sample| sample.at < up));
+        covering.is_some_and(|sample| sample.machine_busy_percent >= BUSY_PERCENT)
+    })
 }

@@ -1,4 +1,4 @@
-//! The backlog, memory and processor time, over the run.
+//! The backlog, who can answer, memory and processor time, over the run.
 
 use std::collections::BTreeMap;
 
@@ -6,7 +6,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::merged::Merged;
-use super::{Distribution, Rows, count, rounded};
+use super::{Distribution, Ratio, Rows, count, rounded};
 use crate::history::{SAMPLE_EVERY, Sample};
 use crate::ledger::FactSet;
 use crate::script::Action;
@@ -26,6 +26,9 @@ pub struct Load {
     pub machine_busy_percent: Distribution,
     /// How long after its step was due a link came up.
     pub late_ms: Distribution,
+    /// Over all samples: of the running devices that had had a meeting of 3 s with a witness since their start, the
+    /// flooders' teams aside, how many answered about their own team.
+    pub answering_when_due: Ratio,
     pub over_time: Vec<Moment>,
 }
 
@@ -37,6 +40,9 @@ pub struct Moment {
     /// The facts that exist and that a device lacks, floods aside.
     pub backlog: f64,
     pub flood_facts: f64,
+    /// Of the running devices, and of those that were due to answer if there were any.
+    pub percent_answering: f64,
+    pub percent_answering_when_due: Option<f64>,
     pub device_mib: f64,
     pub machine_busy_percent: f64,
 }
@@ -60,6 +66,10 @@ impl Load {
             largest_device_mib: rounded(
                 samples().map(|sample| sample.largest_device_kib).max().unwrap_or(0) as f64 / 1024.0,
             ),
+            answering_when_due: Ratio {
+                hits: samples().map(|sample| u64::from(sample.due_and_answering)).sum(),
+                of: samples().map(|sample| u64::from(sample.due_to_answer)).sum(),
+            },
             late_ms: Distribution::of(merged.meetings().filter_map(|(step, meeting)| {
                 Some(Some(rounded(meeting.up_ms? - f64::from(merged.starts[step]))))
             })),
@@ -122,11 +132,15 @@ fn over_time(merged: &Merged) -> Vec<Moment> {
         let devices =
             looks.keys().map(|machine| shares.get(machine).unwrap_or(&0)).sum::<usize>().max(1) as f64;
         let running = sum(|sample| sample.running.into());
+        let due = sum(|sample| sample.due_to_answer.into());
         Moment {
             schedule_s: rounded(merged.schedule_s(number * period)),
             devices_running: running as u64,
             backlog: rounded((made.len() as f64 - sum(|sample| sample.facts) / devices).max(0.0)),
             flood_facts: rounded(sum(|sample| sample.flood_facts) / devices),
+            percent_answering: rounded(100.0 * sum(|sample| sample.answering.into()) / running.max(1.0)),
+            percent_answering_when_due: (due > 0.0)
+                .then(|| rounded(100.0 * sum(|sample| sample.due_and_answering.into()) / due)),
             device_mib: rounded(sum(|sample| sample.devices_kib) / 1024.0 / running.max(1.0)),
             machine_busy_percent: rounded(
                 sum(|sample| sample.machine_busy_percent.into()) / looks.len() as f64,

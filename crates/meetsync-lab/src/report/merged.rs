@@ -122,7 +122,7 @@ impl<'a> Merged<'a> {
                     life.samples.push(sample);
                 }
                 (MachineEvent::Finished, Some(up)) => up.end = WallMs::MAX,
-                (_, None) => {}
+                _ => {}
             }
         }
         // It was prepared, and never played.

@@ -2,12 +2,14 @@
 //! `report.html`, and in a few lines for the terminal.
 
 mod figures;
+mod floods;
 mod groups;
 mod ideal;
 mod load;
 mod merged;
 mod page;
 pub(crate) mod plots;
+mod slowest;
 mod spread;
 
 use std::cmp::Reverse;
@@ -28,14 +30,22 @@ use crate::script::Script;
 use crate::timetable::WallMs;
 use crate::world::WorldSpec;
 pub use figures::{Distribution, Figures, LinkCosts, Ratio, median};
+use floods::FloodCost;
 use groups::Group;
 use load::Load;
 pub use merged::Partition;
 use merged::{Loss, Merged};
+use slowest::Slowest;
 use spread::Spreading;
 
 /// Of the (device, revocation) pairs that the ideal reaches, the share that must be no later than it.
 const ON_TIME_TARGET: f64 = 0.999;
+/// The same, of the pairs whose device was not cut off.
+const ON_TIME_IF_OWED_TARGET: f64 = 0.9999;
+/// Of the devices that are due to answer about their own team, the share that must.
+const ANSWERING_TARGET: f64 = 0.99;
+/// For the slowest 1% of revocations, over all meetings.
+const ROUND_TRIPS_TARGET: f64 = 4.0;
 /// Of the meetings that had twice the time they needed, the share that must finish.
 const FINISH_TARGET: f64 = 0.99;
 const FLOOD_ROWS_IN_SUMMARY: usize = 6;
@@ -65,7 +75,9 @@ pub struct Report {
     pub by_link: Vec<LinkFigures>,
     pub link_costs: Vec<LinkCosts>,
     pub groups: Vec<Group>,
+    pub slowest_revocations: Slowest,
     pub spreading: Spreading,
+    pub floods: Vec<FloodCost>,
     /// For each flooder and node, the most of its junk from peers that the node held at once. The largest first.
     pub flood_bytes: Vec<FloodBytes>,
     pub load: Load,
@@ -131,6 +143,11 @@ impl Report {
         let violations = records.iter().flat_map(|record| {
             record.violations.iter().map(|what| Violation { line: record.line, what: what.clone() })
         });
+        let flood_bytes = (records.iter().flat_map(|record| &record.flood_bytes))
+            .sorted_by_key(|taken| Reverse(taken.bytes))
+            .unique_by(|taken| (&taken.flooder, &taken.node))
+            .cloned()
+            .collect_vec();
         Ok(Self {
             scenario: scenario.header.name.clone(),
             seed: scenario.header.seed,
@@ -165,12 +182,10 @@ impl Report {
                 .collect(),
             link_costs: links.iter().map(|&link| LinkCosts::of(link, &meetings)).collect(),
             groups: groups::groups(&merged),
+            slowest_revocations: Slowest::of(&merged),
             spreading: Spreading::of(&merged),
-            flood_bytes: (records.iter().flat_map(|record| &record.flood_bytes))
-                .sorted_by_key(|taken| Reverse(taken.bytes))
-                .unique_by(|taken| (&taken.flooder, &taken.node))
-                .cloned()
-                .collect(),
+            floods: FloodCost::all(&merged, &flood_bytes),
+            flood_bytes,
             load: Load::of(&merged),
             pictures: Pictures {
                 time_to_revocation: plots::time_to_revocation(&meetings)?,
@@ -194,17 +209,34 @@ impl Report {
 
     /// What a fleet's run must show besides the promises, each with whether it does. Other runs have their `expect`.
     pub fn targets(&self) -> Vec<(bool, String)> {
-        let targets = [
-            (
-                self.spreading.on_time,
+        if self.max_rate.is_none() {
+            return Vec::new();
+        }
+        let at_least = |target: f64, ratio: Ratio, what| {
+            (ratio.share() >= target, format!("{ratio} {what}; the target is {}%", rounded(target * 100.0)))
+        };
+        let revoked = self.figures.revoked_round_trips;
+        let [_, slowest, _] = revoked.percentiles(2);
+        vec![
+            at_least(
                 ON_TIME_TARGET,
+                self.spreading.on_time,
                 "(device, revocation) pairs were no later than the ideal",
             ),
-            (self.figures.finished, FINISH_TARGET, "meetings that had twice the floor finished"),
-        ];
-        let judge =
-            |(ratio, target, what): (Ratio, f64, &str)| (ratio.share() >= target, format!("{ratio} {what}"));
-        targets.into_iter().filter(|_| self.max_rate.is_some()).map(judge).collect()
+            at_least(ON_TIME_IF_OWED_TARGET, self.spreading.on_time_if_owed(), "were, cut-off devices aside"),
+            at_least(FINISH_TARGET, self.figures.finished, "meetings that had twice the floor finished"),
+            at_least(
+                ANSWERING_TARGET,
+                self.load.answering_when_due,
+                "times a device that had met a witness answered for its team",
+            ),
+            (
+                revoked.p99.is_some_and(|p99| p99 <= ROUND_TRIPS_TARGET),
+                format!(
+                    "Round trips for the slowest 1% of revocations: {slowest}; the target is {ROUND_TRIPS_TARGET}"
+                ),
+            ),
+        ]
     }
 
     pub fn has_passed(&self) -> bool {
@@ -224,6 +256,10 @@ impl Report {
             (format!("by {node}, of {flooder}"), format!("{:.3} MB in {facts} facts", *bytes as f64 / 1e6))
         };
         self.flood_bytes.iter().take(at_most).map(row).collect()
+    }
+
+    fn flood_cost_rows(&self, at_most: usize) -> Rows {
+        self.floods.iter().take(at_most).flat_map(FloodCost::rows).collect()
     }
 
     fn fleet_rows(&self) -> Rows {
@@ -247,6 +283,11 @@ impl Report {
         add(&"the most junk taken from peers", self.flood_rows(FLOOD_ROWS_IN_SUMMARY));
         if self.max_rate.is_some() {
             add(&"all links", self.figures.rows());
+            let by_group =
+                |group: &Group| Some((group.name.clone(), group.figures.revoked_round_trips.describe(2)?));
+            add(&"round trips to revocation", self.groups.iter().filter_map(by_group).collect());
+            add(&"the slowest 1% of revocations", self.slowest_revocations.rows());
+            add(&"the floods", self.flood_cost_rows(FLOOD_ROWS_IN_SUMMARY));
             add(&"the fleet", self.fleet_rows());
         }
         let violations = self.violations.iter().take(VIOLATIONS_IN_SUMMARY);

@@ -99,6 +99,14 @@ fn meetings(report: &Report) -> Markup {
              by then. The dashed line marks 2 round trips. A miss keeps the curve short of 100%.",
             report.pictures.time_to_revocation.as_deref(),
         ))
+        @if report.slowest_revocations.meetings > 0 {
+            h2 { "The slowest 1% of revocations" }
+            p {
+                "These are " (count(report.slowest_revocations.meetings as u64)) " meetings. The air is free while a \
+                packet is on its way to the other side, and while a device works."
+            }
+            (table(&report.slowest_revocations.rows()))
+        }
         (figure(
             "Time to sync",
             "One dot for each meeting. The dashed lines are the floor (2 round trips, and 122 bytes for \
@@ -106,6 +114,9 @@ fn meetings(report: &Report) -> Markup {
             report.pictures.time_to_sync.as_deref(),
         ))
         @if !report.flood_bytes.is_empty() {
+            h2 { "What the floods cost" }
+            p { "Airtime is what meetings carried beyond what others need for as many honest facts." }
+            (table(&report.flood_cost_rows(MAX_ROWS)))
             h2 { "Junk taken from peers" }
             p { "What each node took of each flooder's facts in meetings, counted in the facts' own bytes." }
             (table(&report.flood_rows(MAX_ROWS)))
@@ -172,19 +183,29 @@ fn spreading(spreading: &Spreading) -> Result<Markup> {
 
 fn load(report: &Report) -> Result<Markup> {
     let load = &report.load;
+    let answering: [plots::Series; 2] = [
+        ("of all that run", |moment| Some(moment.percent_answering)),
+        ("of those that are due to", |moment| moment.percent_answering_when_due),
+    ];
     Ok(html! {
+        (figure(
+            "Devices that can answer for their own team",
+            "Every device refuses from its start until it has agreed with a witness. One is due to answer once it has \
+             had a meeting of 3 s with a witness, unless it is in a flooder's team.",
+            plots::over_time(load, "%", &answering)?.as_deref().filter(|_| report.max_rate.is_some()),
+        ))
         (figure(
             "Backlog",
             "The facts that exist somewhere and that the average device lacks, floods aside.",
-            plots::over_time(load, "facts", |moment| moment.backlog)?.as_deref(),
+            plots::over_time(load, "facts", &[("", |moment| Some(moment.backlog))])?.as_deref(),
         ))
         h2 { "Memory and processor" }
         (table(&load.rows()))
-        (figure("", "A device's own memory, on average.", plots::over_time(load, "MiB", |moment| moment.device_mib)?.as_deref()))
+        (figure("", "A device's own memory, on average.", plots::over_time(load, "MiB", &[("", |moment| Some(moment.device_mib))])?.as_deref()))
         (figure(
             "",
             "How busy the average machine was, with the lab and the network.",
-            plots::over_time(load, "% busy", |moment| moment.machine_busy_percent)?.as_deref(),
+            plots::over_time(load, "% busy", &[("", |moment| Some(moment.machine_busy_percent))])?.as_deref(),
         ))
     })
 }

@@ -68,14 +68,14 @@ pub fn lines(x: &str, y: &str, series: &[(&str, Vec<(f64, f64)>)]) -> Result<Str
             line.label(*name)
                 .legend(move |(x, y)| PathElement::new([(x, y), (x + 20, y)], colour.stroke_width(2)));
         }
-        if series.len() > 1 { legend(chart, SeriesLabelPosition::UpperLeft) } else { Ok(()) }
+        if series.len() > 1 { legend(chart) } else { Ok(()) }
     })
 }
 
-fn legend<'a>(chart: &mut Chart<'a, 'a>, position: SeriesLabelPosition) -> Result<()> {
+fn legend<'a>(chart: &mut Chart<'a, 'a>) -> Result<()> {
     Ok(chart
         .configure_series_labels()
-        .position(position)
+        .position(SeriesLabelPosition::LowerRight)
         .label_font(FONT)
         .background_style(WHITE.mix(0.8))
         .draw()?)
@@ -117,16 +117,25 @@ pub fn spreading(spreading: &Spreading, size: (u32, u32)) -> Result<Option<Strin
             let key = move |(x, y)| PathElement::new([(x, y), (x + 20, y)], styles[which]);
             chart.draw_series(LineSeries::new([], styles[which]))?.label(label).legend(key);
         }
-        legend(chart, SeriesLabelPosition::LowerRight)
+        legend(chart)
     });
     picture.map(Some)
 }
 
-pub fn over_time(load: &Load, what: &str, value: fn(&Moment) -> f64) -> Result<Option<String>> {
+/// A line's name, and its value at each moment that has one.
+pub type Series<'a> = (&'a str, fn(&Moment) -> Option<f64>);
+
+pub fn over_time(load: &Load, what: &str, series: &[Series]) -> Result<Option<String>> {
     let [_, .., last] = &load.over_time[..] else { return Ok(None) };
     let (unit, unit_s) = unit_of_time(last.schedule_s);
-    let points = load.over_time.iter().map(|moment| (moment.schedule_s / unit_s, value(moment))).collect();
-    lines(&format!("{unit} of the schedule"), what, &[("", points)]).map(Some)
+    let points = |value: fn(&Moment) -> Option<f64>| {
+        load.over_time
+            .iter()
+            .filter_map(|moment| Some((moment.schedule_s / unit_s, value(moment)?)))
+            .collect()
+    };
+    let series = series.iter().map(|&(name, value)| (name, points(value))).collect_vec();
+    lines(&format!("{unit} of the schedule"), what, &series).map(Some)
 }
 
 pub fn time_to_revocation(meetings: &[&MeetingRecord]) -> Result<Option<String>> {

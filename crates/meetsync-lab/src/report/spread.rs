@@ -9,6 +9,7 @@ use super::ideal::ideal;
 use super::merged::Merged;
 use super::{Ratio, Rows, count, rounded};
 use crate::ledger::FactRef;
+use crate::scenario::Outcome;
 use crate::script::{Action, NodeRef};
 use crate::timetable::WallMs;
 
@@ -35,6 +36,8 @@ pub struct Spreading {
 pub enum Cause {
     #[strum(to_string = "the meeting was held with a carrier, and did not pass it on in time")]
     NotPassedOn,
+    #[strum(to_string = "the device was refused, since its own admin is revoked, and so it is owed no news")]
+    CutOff,
     #[strum(to_string = "the meeting was lost with no machine at fault")]
     MeetingLost,
     #[strum(to_string = "the device's machine died within seconds, before its history could tell")]
@@ -103,13 +106,20 @@ impl Spreading {
                     _ => (cause, step),
                 };
                 *spreading.misses_by_cause.entry(cause).or_default() += 1;
-                if cause != Cause::CarrierWasLate && spreading.first_misses.len() < MISSES_LISTED {
+                if !matches!(cause, Cause::CarrierWasLate | Cause::CutOff)
+                    && spreading.first_misses.len() < MISSES_LISTED
+                {
                     spreading.first_misses.push(tracer.tell(device, &revocation.key, step, cause));
                 }
             }
             spreading.revocations.push(revocation);
         }
         spreading
+    }
+
+    /// [`Self::on_time`], less the pairs that were late only because the device was cut off.
+    pub fn on_time_if_owed(&self) -> Ratio {
+        Ratio { of: self.on_time.of - self.misses_by_cause.get(&Cause::CutOff).unwrap_or(&0), ..self.on_time }
     }
 
     pub fn rows(&self) -> Rows {
@@ -179,10 +189,24 @@ impl<'a> Tracer<'a> {
         let cause = match self.merged.loss(step) {
             _ if !meeting.sides.iter().any(|&side| has_by(side, during.start)) => Cause::CarrierWasLate,
             None if !self.merged.was_up(self.merged.machine_of(device), &during) => Cause::HistoryEnds,
+            None if self.was_refused_as_cut_off(device, fact, step) => Cause::CutOff,
             None => Cause::NotPassedOn,
             Some(_) => Cause::MeetingLost,
         };
         (!has_by(device, during.end)).then_some(cause)
+    }
+
+    /// Whether the meeting at `step` was refused, and its carrier knew of another revocation that cuts `device` off.
+    fn was_refused_as_cut_off(&self, device: NodeRef, fact: FactRef, step: usize) -> bool {
+        let (merged, ledger) = (self.merged, &self.merged.script.ledger);
+        let above = ledger.enrollments(merged.script.nodes[device]).flat_map(|fact| ledger.chain(fact));
+        let cutting_off = above.flat_map(|key| ledger.revocations(key)).collect_vec();
+        let knew =
+            |side, fact| self.learnt.get(&(side, fact)).is_some_and(|&at| at <= merged.during(step).end);
+        let mut carriers = merged.script.steps[step].nodes().into_iter().filter(|&side| side != device);
+        merged.meeting(step).is_some_and(|meeting| meeting.outcome == Outcome::Refused)
+            && !cutting_off.contains(&fact)
+            && carriers.any(|carrier| cutting_off.iter().any(|&fact| knew(carrier, fact)))
     }
 
     /// Whom `device` meets at `step`, and the step at which the ideal reached that one.
@@ -202,7 +226,7 @@ impl<'a> Tracer<'a> {
         let mut text = format!("{name} and the revocation of {key}, line {line}: {cause}");
         if let Some(held) = merged.meeting(step).filter(|meeting| meeting.was_held()) {
             let late_ms = merged.during(step).start.saturating_sub(merged.starts[step]);
-            let flood = if held.flooded { ", with a flood" } else { "" };
+            let flood = if held.floods.is_empty() { "" } else { ", with a flood" };
             text += &format!(
                 " (up {late_ms} ms late, {} after {:.0} ms on {}{flood})",
                 held.outcome, held.link_ms, held.link

@@ -30,8 +30,9 @@ impl Node<'_> {
             self.blame(format_args!("lacks {} valid facts that it acknowledged or held before", lost.len()));
             *owed -= lost;
         }
-        let beyond_the_world = held.range_cardinality(self.script.world.end..);
-        *self.counts.lock() = (beyond_the_world, held.intersection_len(&self.script.junk));
+        let mut glance = self.glance.lock();
+        (glance.facts, glance.junk) =
+            (held.range_cardinality(self.script.world.end..), held.intersection_len(&self.script.junk));
         true
     }
 

@@ -24,6 +24,8 @@ use crate::script::Meeting;
 
 /// How long a follower may outlive its meeting.
 const LONG_POLL: Duration = Duration::from_secs(1);
+/// After a meeting of this length with a witness, a node ought to answer about its own team.
+const ENOUGH_TO_ANSWER: Duration = Duration::from_secs(3);
 
 enum News {
     Page(Arrivals, Instant),
@@ -58,11 +60,15 @@ impl Machine<'_> {
         let Some(theirs) = theirs else {
             // Nobody saw the other side, so the two may have agreed on anything.
             let witness = self.script.nodes[meeting.sides[1]];
-            self.end_meeting(dialer, call.link.map(|_| WitnessMeeting::new(witness, FactSet::new())));
+            self.end_meeting(
+                dialer,
+                meeting,
+                call.link.map(|_| WitnessMeeting::new(witness, FactSet::new())),
+            );
             return Ok(MeetingRecord::lost(self.script, meeting));
         };
 
-        let up_ms = call.link.map(|(up, _)| self.ms_at(up));
+        let up_ms = call.link.as_ref().map(|&(up, _)| self.ms_at(up));
         let observation = Observation::new(self.script, [ours, theirs], call);
         let record = MeetingRecord { up_ms, ..observation.record(meeting) };
         violations.extend(observation.broken_promises());
@@ -77,21 +83,22 @@ impl Machine<'_> {
             ));
         }
         if let Some(peer) = peer {
-            self.end_meeting(peer, observation.witnessed(1));
+            self.end_meeting(peer, meeting, observation.witnessed(1));
         } else if let Some(line) = line {
             line.conclude(observation.witnessed(1));
         }
-        self.end_meeting(dialer, observation.witnessed(0));
+        self.end_meeting(dialer, meeting, observation.witnessed(0));
         Ok(record)
     }
 
     /// Follows each [`Node::watch_meeting`], with what the node may have agreed on if its peer was a witness.
-    pub fn end_meeting(&self, node: &Node, witnessed: Option<WitnessMeeting>) {
+    pub fn end_meeting(&self, node: &Node, meeting: &Meeting, witnessed: Option<WitnessMeeting>) {
         let mut state = node.state();
         state.open_meetings -= 1;
         if let Some(met) = witnessed {
             state.disk.catch_up = state.disk.catch_up.after(&met, node.view(&state.disk.held));
             state.witnessed.push(met);
+            node.glance.lock().has_met |= meeting.limit >= ENOUGH_TO_ANSWER;
         }
         let unasked = (&self.script.named_facts & &state.disk.held) - &state.probed;
         drop(state);

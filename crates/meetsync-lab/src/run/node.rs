@@ -31,8 +31,18 @@ pub struct Node<'a> {
     state: Mutex<State>,
     /// Taken after `state`, if both are, and never held for long.
     pub notes: Mutex<Notes>,
-    /// How many facts it holds beyond the world's, and how many of those are a flood's. Also never held for long.
-    pub counts: Mutex<(u64, u64)>,
+    pub glance: Mutex<Glance>,
+}
+
+/// What a sample of the machine needs to know of a node, without waiting for its `State`.
+#[derive(Clone, Copy, Default)]
+pub struct Glance {
+    /// Those that it holds beyond the world's, and how many of them are a flood's.
+    pub facts: u64,
+    pub junk: u64,
+    /// Whether it has had a meeting since its start that was long enough for it to answer.
+    pub has_met: bool,
+    pub is_refusing: bool,
 }
 
 pub struct State {
@@ -110,8 +120,8 @@ impl<'a> Node<'a> {
             deferred: FactSet::new(),
             probed: FactSet::new(),
         });
-        let (is_killed_midway, notes, counts) = Default::default();
-        Self { script, number, key, daemon, stale_after, journal, is_killed_midway, state, notes, counts }
+        let (is_killed_midway, notes, glance) = Default::default();
+        Self { script, number, key, daemon, stale_after, journal, is_killed_midway, state, notes, glance }
     }
 
     /// Makes its folder, with the world and its own chain if that is in the world.
@@ -164,6 +174,7 @@ impl<'a> Node<'a> {
         if self.daemon.address().is_some() {
             return Ok(());
         }
+        self.glance.lock().has_met = false;
         let last_met = std::mem::take(&mut state.witnessed).pop();
         self.daemon.start()?;
         // The kill may have come before there was a process.

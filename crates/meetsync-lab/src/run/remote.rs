@@ -91,7 +91,7 @@ impl Machine<'_> {
             exchange::<()>(&mut stream, &port, meeting.limit + TIMEOUT)
         });
         let lacking = exchange(&mut stream, &side.compacted(), TIMEOUT).unwrap_or(Some(FactSet::new()));
-        self.end_meeting(node, lacking.map(|lacking| WitnessMeeting::new(dialer, lacking)));
+        self.end_meeting(node, meeting, lacking.map(|lacking| WitnessMeeting::new(dialer, lacking)));
         self.write_notes([node.number], Some(step), Vec::new()).ok()
     }
 }

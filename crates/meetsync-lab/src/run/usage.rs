@@ -8,6 +8,7 @@ use std::time::Instant;
 use anyhow::Result;
 
 use super::machine::Machine;
+use super::node::{Glance, Node};
 use crate::history::{MachineEvent, SAMPLE_EVERY, Sample};
 use system::{cpu_ms, machine_ticks, own_kib};
 
@@ -37,15 +38,41 @@ impl Machine<'_> {
 
     fn sample(&self, meter: &mut Meter) -> Result<()> {
         let mut sample = Sample { at: self.ms_at(Instant::now()) as _, ..meter.read(self.pids()) };
-        for (facts, junk) in self.nodes.values().map(|node| *node.counts.lock()) {
+        for Glance { facts, junk, .. } in self.nodes.values().map(|node| *node.glance.lock()) {
             sample.facts += facts - junk;
             sample.flood_facts += junk;
         }
         if self.is_by_clock {
+            self.nodes.values().try_for_each(|node| self.ask_about_own_team(node, &mut sample))?;
             // A node that dies between its meetings is then on record even if its machine never comes back.
             self.write_notes(self.nodes.keys().copied(), None, Vec::new())?;
         }
         self.events.add(&MachineEvent::Sample(sample))
+    }
+
+    /// Counts whether a node answers if its own key may act for its team. A node that fails to is counted as refusing.
+    fn ask_about_own_team(&self, node: &Node, sample: &mut Sample) -> Result<()> {
+        let ledger = &self.script.ledger;
+        let team_of = |key| Some(ledger.grant(ledger.enrollments(key).next()?, key)?.scope);
+        let Some(team) = team_of(node.key).filter(|_| node.daemon.is_awake()) else { return Ok(()) };
+        let is_flooded =
+            self.script.flooders.iter().filter_map(|f| team_of(f.key)).any(|scope| ledger.holds(scope, team));
+        let is_due = node.glance.lock().has_met && !is_flooded;
+        let answer = node.daemon.client().check(ledger.keys.public(node.key), Some(&ledger[team].parse()?));
+        if !node.daemon.is_awake() {
+            return Ok(());
+        }
+        sample.answering += u32::from(answer.is_ok());
+        sample.due_to_answer += u32::from(is_due);
+        sample.due_and_answering += u32::from(is_due && answer.is_ok());
+        let refusal = answer.err().filter(|_| is_due);
+        let was_refusing = std::mem::replace(&mut node.glance.lock().is_refusing, refusal.is_some());
+        let Some(error) = refusal.filter(|_| !was_refusing) else { return Ok(()) };
+        self.events.add(&MachineEvent::Refusal {
+            node: node.name().into(),
+            at: sample.at,
+            reason: error.to_string(),
+        })
     }
 
     fn pids(&self) -> impl Iterator<Item = u32> {

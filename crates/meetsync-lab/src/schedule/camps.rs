@@ -13,7 +13,7 @@ use crate::world::{DAY_S, Random};
 const MEETINGS_PER_DEVICE_HOUR: f64 = 3.75;
 const CAMP_SIZE: u32 = 5 * TEAM_SIZE;
 /// The last device of every so many is a driver's: two or three in a camp.
-const DEVICES_PER_DRIVER: u32 = 2 * TEAM_SIZE;
+pub const DEVICES_PER_DRIVER: u32 = 2 * TEAM_SIZE;
 /// How long a driver stays in one camp.
 const STINT_S: f64 = 1200.0;
 /// How many camps away, on a ring, most trips go.
@@ -80,6 +80,15 @@ impl Camps {
     pub fn is_on(&self, device: DeviceNumber, at_s: f64) -> bool {
         let (phase_s, off_s) = self.days_off[device as usize];
         off_s == 0.0 || (at_s + phase_s).rem_euclid(DAYS_OFF_CYCLE_S) >= off_s
+    }
+
+    /// The first time off that overlaps `during_s`.
+    pub fn days_off(&self, device: DeviceNumber, during_s: Range<f64>) -> Option<Range<f64>> {
+        let (phase_s, off_s) = self.days_off[device as usize];
+        let last_s = during_s.start - (during_s.start + phase_s).rem_euclid(DAYS_OFF_CYCLE_S);
+        let mut times_off =
+            [last_s, last_s + DAYS_OFF_CYCLE_S].map(|from_s| from_s..from_s + off_s).into_iter();
+        times_off.find(|off| !off.is_empty() && off.end > during_s.start && off.start < during_s.end)
     }
 
     pub fn devices(&self) -> u32 {

@@ -35,6 +35,7 @@ pub struct Contact {
 pub enum Radio {
     Standard,
     Weak,
+    Poor,
 }
 
 impl Radio {
@@ -48,6 +49,7 @@ impl Radio {
         match self {
             Self::Standard => Shape::STANDARD,
             Self::Weak => Shape::WEAK,
+            Self::Poor => Shape::POOR,
         }
     }
 }

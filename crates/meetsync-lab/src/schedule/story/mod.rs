@@ -1,6 +1,8 @@
 //! What happens to a fleet while its devices meet, written as a scenario.
 
-use std::collections::{HashMap, HashSet};
+mod absences;
+
+use std::collections::HashSet;
 use std::io::Write;
 use std::ops::Range;
 
@@ -10,22 +12,23 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 
-use super::{Camps, Contact, DeviceNumber, HOUR_S, Radio, TEAM_SIZE};
-use crate::world::{DAY_S, Random, SECONDS_PER_FACT, WorldSpec};
+use super::camps::DEVICES_PER_DRIVER;
+use super::{Camps, Contact, DeviceNumber, HOUR_S, Radio, TEAM_SIZE, is_driver};
+use crate::world::{Random, SECONDS_PER_FACT, WorldSpec};
+use absences::{Absences, recent_news};
 
-/// The backlog is the news of so long before the start, in as many waves as a word has bits.
+/// The contacts of so long before the start decide who holds the latest facts.
 const PAST_S: f64 = 6.0 * HOUR_S;
-const WAVES: u32 = u64::BITS;
-const THEFTS: u32 = 8;
-const RESTARTS_PER_DEVICE: f64 = 0.05;
 const SURGE_TEMPO: f64 = 10.0;
+const POOR_LINK_SHARE: f64 = 0.03;
+/// A small fleet loses at most one device in so many.
+const DEVICES_PER_THEFT: u32 = 6;
 
 /// When things happen, as shares of the whole time.
-const THEFTS_DURING: Range<f64> = 0.01..0.5;
-const FLOOD_UNOPPOSED: Range<f64> = 0.15..0.25;
+const THEFTS_DURING: Range<f64> = 0.01..0.75;
+const FLOODER_REVOKED_AT: f64 = 0.25;
 const DOUBLE_VERSION_AT: f64 = 0.1;
 const SURGE: Range<f64> = 0.55..0.6125;
-const RESTART_TAKES: f64 = 0.02;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Story {
@@ -38,9 +41,15 @@ pub struct Story {
     /// How many teams the network has, whether or not their devices run
     #[arg(long, default_value_t = 2500)]
     pub teams: u32,
-    /// How many facts the thief of the busiest team's admin signs
+    /// How many facts each of the two flooders signs
     #[arg(long, default_value_t = 1_000_000)]
     pub flood: u32,
+    /// How many devices are stolen, besides the flooders
+    #[arg(long, default_value_t = 40)]
+    pub thefts: u32,
+    /// The most days of facts that a device which was off has missed. All others are handed those before the start
+    #[arg(long, default_value_t = 3.0)]
+    pub days_behind: f64,
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
 }
@@ -57,7 +66,7 @@ impl Story {
             [(-PAST_S..surge.start, 1.0), (surge.clone(), SURGE_TEMPO), (surge.end..self.at(1.0), 1.0)];
         let contacts =
             times.into_iter().flat_map(|(during, tempo)| camps.contacts(during, tempo)).collect_vec();
-        self.write(&format!("fleet-{devices}"), devices, &contacts, out)
+        self.write(&format!("fleet-{devices}"), devices, contacts, Some(&camps), out)
     }
 
     /// Writes the scenario of a trace, from `from_s` into it.
@@ -72,7 +81,7 @@ impl Story {
         self.check(devices)?;
         contacts.iter_mut().for_each(|contact| contact.at_s -= from_s);
         contacts.retain(|contact| (-PAST_S..self.at(1.0)).contains(&contact.at_s));
-        self.write(&format!("trace-{devices}"), devices, &contacts, out)
+        self.write(&format!("trace-{devices}"), devices, contacts, None, out)
     }
 
     fn check(&self, devices: u32) -> Result<()> {
@@ -82,24 +91,36 @@ impl Story {
             "a fleet needs two teams at least, which is {} devices",
             2 * TEAM_SIZE
         );
-        ensure!(devices.div_ceil(TEAM_SIZE) <= self.teams, "{devices} devices need more --teams");
+        ensure!((0.0..=3.0).contains(&self.days_behind), "--days-behind must be from 0 to 3");
+        ensure!(devices.div_ceil(TEAM_SIZE).max(3) <= self.teams, "{devices} devices need more --teams");
         Ok(())
     }
 
     /// Contacts before time 0 only spread the backlog.
-    fn write(&self, name: &str, devices: u32, contacts: &[Contact], out: &mut dyn Write) -> Result<()> {
+    fn write(
+        &self,
+        name: &str,
+        devices: u32,
+        mut contacts: Vec<Contact>,
+        camps: Option<&Camps>,
+        out: &mut dyn Write,
+    ) -> Result<()> {
         let random = &mut Random::seed_from_u64(self.seed);
+        let absences = Absences::draw(self, devices, camps, random);
+        contacts.retain(|contact| absences.allow(contact));
+        for contact in &mut contacts {
+            if random.random_bool(POOR_LINK_SHARE) {
+                contact.radio = Radio::Poor;
+            }
+        }
         let (past, contacts) = contacts.split_at(contacts.partition_point(|contact| contact.at_s < 0.0));
-        let mut events = backlog(devices, past);
+        let mut events = absences.old_news(devices, self.days_behind);
+        events.extend(recent_news(devices, past));
+        events.extend(self.floods(devices));
         events.extend(self.news());
-        events.extend(self.thefts(contacts, random)?);
-        events.extend(self.flood_and_double_version());
-        let mut away = self.restarts(devices, &mut events, random);
-        // The stolen admin tablet comes back with its flood.
-        away.insert(0, 0.0..self.at(FLOOD_UNOPPOSED.start));
-        let is_away = |contact: &Contact| {
-            contact.sides.iter().any(|side| away.get(side).is_some_and(|away| away.contains(&contact.at_s)))
-        };
+        events.extend(self.thefts(self.thefts.min(devices / DEVICES_PER_THEFT), contacts, random)?);
+        events.extend(self.double_version());
+        events.extend(absences.kills_and_starts(self.at(1.0)));
         events.sort_by(|a, b| a.0.total_cmp(&b.0));
 
         let world = WorldSpec {
@@ -113,7 +134,7 @@ impl Story {
             "link": Radio::Standard.shape(),
         });
         writeln!(out, "{header}")?;
-        let meetings = contacts.iter().filter(|contact| !is_away(contact)).map(meeting);
+        let meetings = contacts.iter().map(meeting);
         for (at_s, mut event) in events.into_iter().merge_by(meetings, |a, b| a.0 <= b.0) {
             event["at"] = json!((at_s * 1e3).ceil() / 1e3);
             writeln!(out, "{event}")?;
@@ -133,61 +154,50 @@ impl Story {
     }
 
     /// Each stolen device is revoked by its admin, who is about to meet someone. The thieves go on meeting.
-    fn thefts(&self, contacts: &[Contact], random: &mut Random) -> Result<Vec<Event>> {
+    /// No driver is stolen, since two of them must carry the floods.
+    fn thefts(&self, count: u32, contacts: &[Contact], random: &mut Random) -> Result<Vec<Event>> {
         let during = self.during(THEFTS_DURING);
         let mut stolen = HashSet::new();
         let theft = |number| {
-            let at_s = during.start + (during.end - during.start) * f64::from(number) / f64::from(THEFTS);
+            let at_s = during.start + (during.end - during.start) * f64::from(number) / f64::from(count);
             let soon =
                 contacts.iter().skip_while(|contact| contact.at_s < at_s).flat_map(|contact| contact.sides);
             let admins = soon.filter(|device| device % TEAM_SIZE == 0 && *device > 0).take(20).collect_vec();
             let admin =
                 *admins.choose(random).context("no admin meets anyone; choose a longer or busier time")?;
             let mut draw = || admin + random.random_range(1..TEAM_SIZE);
-            let key = std::iter::repeat_with(&mut draw).find(|&key| stolen.insert(key)).unwrap_or(admin);
+            let key = std::iter::repeat_with(&mut draw)
+                .take(1000)
+                .find(|&key| !is_driver(key) && stolen.insert(key));
+            let key = key.context("a team has no device left to steal; choose fewer --thefts")?;
             Ok((at_s, json!({"do": "revoke", "by": name(admin), "key": name(key), "to": name(admin)})))
         };
-        (0..THEFTS).map(theft).collect()
+        (0..count).map(theft).collect()
     }
 
-    /// The busiest team's admin floods until its guardians revoke it, and the next team's signs two versions 7.
-    fn flood_and_double_version(&self) -> Vec<Event> {
-        let version_7 = |members: Range<DeviceNumber>| {
+    /// Two stolen admins have each left a flood with a driver. The busiest team's is spread over many new admins, and
+    /// ends when its guardians revoke it. The other is made of revocations, and its author is never found out.
+    fn floods(&self, devices: u32) -> [Event; 3] {
+        let flood = |by, driver: u32, shape| {
+            let to = name(driver * DEVICES_PER_DRIVER + DEVICES_PER_DRIVER - 1);
+            (0.0, json!({"do": "flood", "by": name(by), "count": self.flood, "to": to, "shape": shape}))
+        };
+        let revocation = json!({"do": "revoke", "by": "d1", "cosigners": ["d2"], "key": "d0", "to": "d1"});
+        [
+            flood(0, 0, "sybils"),
+            flood(2 * TEAM_SIZE, devices / DEVICES_PER_DRIVER / 2, "revocations"),
+            (self.at(FLOODER_REVOKED_AT), revocation),
+        ]
+    }
+
+    /// The second team's admin signs two versions 7, and gives them to different devices.
+    fn double_version(&self) -> [Event; 2] {
+        [TEAM_SIZE..2 * TEAM_SIZE, TEAM_SIZE..2 * TEAM_SIZE - 1].map(|members| {
             let (by, to, members) = (name(TEAM_SIZE), name(members.end - 1), members.map(name).collect_vec());
             let roster =
                 json!({"do": "roster", "by": by, "team": 1, "version": 7, "members": members, "to": to});
             (self.at(DOUBLE_VERSION_AT), roster)
-        };
-        let revocation = json!({"do": "revoke", "by": "d1", "cosigners": ["d2"], "key": "d0", "to": "d1"});
-        vec![
-            (
-                0.0,
-                json!({"do": "flood", "by": "d0", "count": self.flood, "to": "d0", "shape": "enrollments"}),
-            ),
-            (self.at(FLOOD_UNOPPOSED.end), revocation),
-            version_7(TEAM_SIZE..2 * TEAM_SIZE),
-            version_7(TEAM_SIZE..2 * TEAM_SIZE - 1),
-        ]
-    }
-
-    /// Adds kills and starts to `events`, and returns when each of those devices is down.
-    fn restarts(
-        &self,
-        devices: u32,
-        events: &mut Vec<Event>,
-        random: &mut Random,
-    ) -> HashMap<DeviceNumber, Range<f64>> {
-        let mut down = HashMap::new();
-        for device in 1..devices {
-            if random.random_bool(RESTARTS_PER_DEVICE) {
-                let from = random.random_range(RESTART_TAKES..1.0 - RESTART_TAKES);
-                let during = self.during(from..from + RESTART_TAKES);
-                events.push((during.start, json!({"do": "kill", "node": name(device)})));
-                events.push((during.end, json!({"do": "start", "node": name(device)})));
-                down.insert(device, during);
-            }
-        }
-        down
+        })
     }
 
     fn at(&self, share: f64) -> f64 {
@@ -197,31 +207,6 @@ impl Story {
     fn during(&self, shares: Range<f64>) -> Range<f64> {
         self.at(shares.start)..self.at(shares.end)
     }
-}
-
-/// The facts that are still spreading at the start: each wave began at one device, and has got as far as the
-/// contacts of the `past` could take it.
-fn backlog(devices: u32, past: &[Contact]) -> Vec<Event> {
-    let wave_s = PAST_S / f64::from(WAVES);
-    let mut waves_held = vec![0_u64; devices as usize];
-    let mut next_wave = 0;
-    for contact in past {
-        let [a, b] = contact.sides.map(|side| side as usize);
-        if next_wave < WAVES && contact.at_s + PAST_S >= f64::from(next_wave) * wave_s {
-            waves_held[a] |= 1 << next_wave;
-            next_wave += 1;
-        }
-        waves_held[a] |= waves_held[b];
-        waves_held[b] = waves_held[a];
-    }
-    let wave = |wave: u32| {
-        let holders = (0..devices).filter(|&device| waves_held[device as usize] >> wave & 1 == 1);
-        let (count, age_days) =
-            ((wave_s / SECONDS_PER_FACT) as u32, f64::from(WAVES - wave) * wave_s / DAY_S);
-        let to = holders.map(name).collect_vec();
-        (0.0, json!({"do": "churn", "count": count, "age_days": age_days, "share": 1.0, "to": to}))
-    };
-    (0..next_wave).map(wave).collect()
 }
 
 fn meeting(contact: &Contact) -> Event {
