@@ -102,6 +102,9 @@ fn a_machine_that_dies_rejoins_and_one_that_stays_dead_stops_nobody() {
         (1, 1)
     );
     assert!(report.answers_checked > 0 && report.load.facts_per_meeting > 0.0);
+    assert!(
+        report.load.answering_when_due.hits > 0 && report.floods.iter().any(|flood| flood.junk_facts > 0)
+    );
     let spreading = report.spreading;
     assert!(spreading.on_time.of < spreading.on_time_by_schedule_alone.of);
     assert!(spreading.on_time_by_schedule_alone.hits < spreading.on_time_by_schedule_alone.of);
@@ -133,6 +136,26 @@ fn a_device_that_comes_back_with_fewer_facts_is_a_broken_promise() {
     assert_eq!(fleet.lab(&play(0)).wait().unwrap().code(), Some(1));
     machines.iter_mut().for_each(|machine| _ = machine.wait().unwrap());
     assert!(fleet.report().violations.iter().any(|violation| violation.what.contains("d3 lacks")));
+}
+
+#[test]
+fn the_schedule_has_what_its_page_says() {
+    let fleet = Fleet::new();
+    fleet.must("generate --devices 1000 --out scenario");
+    let text = fs::read_to_string(fleet.path("scenario")).unwrap();
+    let count =
+        |parts: &[&str]| text.lines().filter(|line| parts.iter().all(|part| line.contains(part))).count();
+    assert_eq!((count(&[r#""do":"revoke""#]), count(&[r#""do":"flood""#])), (41, 2));
+    assert_eq!((100.0 * count(&[r#""kbit":60.0"#]) as f64 / count(&[r#""do":"meet""#]) as f64).round(), 3.0);
+    let events: Vec<serde_json::Value> =
+        text.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    let has_the_last_days =
+        |node| events[1..12].iter().filter(|churn| churn["to"].as_array().unwrap().contains(node)).count();
+    let starts = events.iter().filter(|event| event["do"] == "start");
+    assert!(
+        starts.filter(|start| has_the_last_days(&start["node"]) <= 7).count() >= 10,
+        "few come back a day behind"
+    );
 }
 
 #[test]

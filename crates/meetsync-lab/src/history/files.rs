@@ -61,8 +61,8 @@ pub struct Sample {
     pub running: u32,
     /// Those that answer about their own team, in a run by the clock.
     pub answering: u32,
-    /// Those that have had a meeting of 3 s with a witness since their start, the flooders' teams aside, and how many
-    /// of them answer.
+    /// Those that have had a meeting of 3 s with a witness since their start, stolen ones and the flooders'
+    /// teams aside, and how many of them answer.
     pub due_to_answer: u32,
     pub due_and_answering: u32,
     /// Since the sample before.

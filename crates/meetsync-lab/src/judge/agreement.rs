@@ -15,7 +15,7 @@ use crate::script::Script;
 
 /// A meeting with a witness.
 pub struct WitnessMeeting {
-    witness: KeyRef,
+    pub witness: KeyRef,
     ended: Instant,
     /// What the witness held at link-up, and the device still lacked at the end.
     pub lacking: FactSet,

@@ -28,6 +28,8 @@ impl Observation<'_> {
             // Otherwise nobody can say where the peer's new facts came from.
             if peer.was_alone {
                 self.check_what_travelled(side, peer, &mut broken);
+            } else {
+                self.check_junk_taken(side, peer, &mut broken);
             }
         }
         broken
@@ -119,6 +121,17 @@ impl Observation<'_> {
             && let count @ 1.. = crossed.iter().filter(revives_a_key).count()
         {
             broken.push(format!("{to} was left trusting {count} new keys that {from} knew to be revoked"));
+        }
+    }
+
+    /// Only an accomplice is handed junk. Any other node has it from a peer, and it does not matter from which.
+    fn check_junk_taken(&self, giver: &Side, taker: &Side, broken: &mut Vec<String>) {
+        let script = self.script;
+        let junk = giver.brought_to(taker, &script.ledger) & &script.junk;
+        if let count @ 1.. = junk.len() - script.live_among(junk, &taker.before).len()
+            && !script.is_handed_a_flood(taker.key)
+        {
+            broken.push(format!("{} took {count} facts that it knew to be cut off", self.name(taker)));
         }
     }
 

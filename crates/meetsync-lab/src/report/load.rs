@@ -26,8 +26,8 @@ pub struct Load {
     pub machine_busy_percent: Distribution,
     /// How long after its step was due a link came up.
     pub late_ms: Distribution,
-    /// Over all samples: of the running devices that had had a meeting of 3 s with a witness since their start, the
-    /// flooders' teams aside, how many answered about their own team.
+    /// Over all samples: of the running devices that had had a meeting of 3 s with a witness since their start, stolen
+    /// ones and the flooders' teams aside, how many answered about their own team.
     pub answering_when_due: Ratio,
     pub over_time: Vec<Moment>,
 }

@@ -11,6 +11,8 @@ mod page;
 pub(crate) mod plots;
 mod slowest;
 mod spread;
+#[cfg(test)]
+mod tests;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;

@@ -191,7 +191,7 @@ fn load(report: &Report) -> Result<Markup> {
         (figure(
             "Devices that can answer for their own team",
             "Every device refuses from its start until it has agreed with a witness. One is due to answer once it has \
-             had a meeting of 3 s with a witness, unless it is in a flooder's team.",
+             had a meeting of 3 s with a witness, unless it is stolen or in a flooder's team.",
             plots::over_time(load, "%", &answering)?.as_deref().filter(|_| report.max_rate.is_some()),
         ))
         (figure(

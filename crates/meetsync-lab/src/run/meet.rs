@@ -18,7 +18,7 @@ use super::node::Node;
 use super::remote::Line;
 use crate::history::MeetingRecord;
 use crate::judge::{Observation, Side, WitnessMeeting};
-use crate::ledger::FactSet;
+use crate::ledger::{FactSet, Standing};
 use crate::link::{Call, dial};
 use crate::script::Meeting;
 
@@ -97,8 +97,10 @@ impl Machine<'_> {
         state.open_meetings -= 1;
         if let Some(met) = witnessed {
             state.disk.catch_up = state.disk.catch_up.after(&met, node.view(&state.disk.held));
+            let was_refused =
+                self.script.verdicts(&state.disk.held).standing(met.witness) != Standing::Trusted;
+            node.glance.lock().has_met |= meeting.limit >= ENOUGH_TO_ANSWER && !was_refused;
             state.witnessed.push(met);
-            node.glance.lock().has_met |= meeting.limit >= ENOUGH_TO_ANSWER;
         }
         let unasked = (&self.script.named_facts & &state.disk.held) - &state.probed;
         drop(state);

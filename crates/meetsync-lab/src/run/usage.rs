@@ -57,7 +57,7 @@ impl Machine<'_> {
         let Some(team) = team_of(node.key).filter(|_| node.daemon.is_awake()) else { return Ok(()) };
         let is_flooded =
             self.script.flooders.iter().filter_map(|f| team_of(f.key)).any(|scope| ledger.holds(scope, team));
-        let is_due = node.glance.lock().has_met && !is_flooded;
+        let is_due = node.glance.lock().has_met && !is_flooded && !self.script.is_stolen(node.key);
         let answer = node.daemon.client().check(ledger.keys.public(node.key), Some(&ledger[team].parse()?));
         if !node.daemon.is_awake() {
             return Ok(());

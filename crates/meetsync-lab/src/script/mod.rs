@@ -170,9 +170,19 @@ impl Script {
         self.steps.binary_search_by_key(&line, |step| step.line).ok()
     }
 
-    /// For each node, whether no `revoke` event ever names it.
+    /// Whether a `revoke` event ever names `key`.
+    pub fn is_stolen(&self, key: KeyRef) -> bool {
+        self.revocable.contains_key(&key)
+    }
+
+    pub fn is_handed_a_flood(&self, key: KeyRef) -> bool {
+        let has_it = |to: &[NodeRef]| to.iter().any(|&node| self.nodes[node] == key);
+        self.steps.iter().any(|step| matches!(&step.action, Action::Flood { to, .. } if has_it(to)))
+    }
+
+    /// For each node, whether it is never stolen.
     pub fn honest_nodes(&self) -> Vec<bool> {
-        self.nodes.iter().map(|key| !self.revocable.contains_key(key)).collect()
+        self.nodes.iter().map(|&key| !self.is_stolen(key)).collect()
     }
 
     /// The valid revocations of `revoke` events for which some of `facts` stand.

@@ -137,6 +137,18 @@ fn not_one_cut_off_fact_may_be_passed_on_or_taken() {
 }
 
 #[test]
+fn junk_that_is_cut_off_may_not_be_taken_even_beside_other_meetings() {
+    let (judge, up) = (Judge::new(), Instant::now());
+    let broken = |knew: &[&str]| {
+        let mut sides = [judge.side(0, knew, &["flood"], up), judge.side(1, &["flood"], &[], up)];
+        sides[0].was_alone = false;
+        Observation::new(&judge.script, sides, call(up, Claim::Cut)).broken_promises().join("; ")
+    };
+    assert_eq!(broken(&[]), "");
+    assert!(broken(&["flooder revoked"]).contains("d0 took 3 facts"));
+}
+
+#[test]
 fn a_device_takes_one_revocation_of_a_key_that_it_trusts_and_no_other() {
     let (judge, common) = (Judge::new(), ["flooder revoked", "second sponsor"]);
     let (first, second) = ("shared revoked", "shared revoked again");

@@ -1,0 +1,90 @@
+//! The figures and targets of a fleet's report, from a made-up history.
+
+use serde_json::{Value, json};
+
+use super::spread::Cause;
+use super::*;
+
+/// `d4` is the admin of `d5`. A thief has it, and floods.
+const SCENARIO: &str = r#"{"scenario": "t", "world": {"regions": 1, "teams": 2, "team_size": 4, "facts": 0}, "nodes": 8, "link": {"kbit": 8, "rtt_ms": 100}}
+{"at": 1, "do": "flood", "by": "d4", "count": 10, "shape": "enrollments", "to": "d1"}
+{"at": 1, "do": "revoke", "by": "d0", "key": "d3", "to": "d0"}
+{"at": 10, "do": "meet", "a": "d0", "b": "d1", "seconds": 3}
+{"at": 20, "do": "revoke", "by": "c0", "key": "d4", "to": "d0"}
+{"at": 30, "do": "meet", "a": "d0", "b": "d5", "seconds": 3}
+{"at": 40, "do": "meet", "a": "d0", "b": "d2", "seconds": 3}"#;
+
+fn report(cut_off_devices_meeting: &str) -> Report {
+    let scenario = Scenario::parse(SCENARIO).unwrap();
+    let script = Script::outline(&scenario, 1.0).unwrap();
+    let record = |line: usize, learnt: &[(&str, usize)], mut fields: Value| {
+        let at_ms = script.steps[line - 2].at.unwrap().as_secs_f64() * 1e3;
+        let learnt =
+            learnt.iter().map(|(node, line)| json!({"node": node, "line": line, "key": "", "at_ms": at_ms}));
+        if let crate::script::Action::Meet(meeting) = &script.steps[line - 2].action {
+            let Value::Object(mut whole) = json!(crate::history::MeetingRecord::lost(&script, meeting))
+            else {
+                panic!()
+            };
+            whole.extend(fields.as_object().unwrap().clone());
+            fields = whole.into();
+        }
+        let common =
+            json!({"line": line, "do": "", "start_ms": at_ms, "ms": 1, "learnt": learnt.collect_vec()});
+        fields.as_object_mut().unwrap().extend(common.as_object().unwrap().clone());
+        serde_json::from_value(fields).unwrap()
+    };
+    let beside_the_flood = json!({
+        "outcome": "honest", "bytes": 3000, "facts": 7, "floods": {"d4": 5}, "carried": 1, "revoked_ms": 900, "revoked_after_bytes": 600,
+    });
+    let records = vec![
+        record(3, &[("d0", 3)], json!({})),
+        record(4, &[("d1", 3)], beside_the_flood),
+        record(5, &[("d0", 5)], json!({})),
+        record(6, &[("d5", 5)], json!({"outcome": cut_off_devices_meeting})),
+        record(
+            7,
+            &[("d2", 3), ("d2", 5)],
+            json!({"outcome": "complete", "bytes": 1000, "facts": 2, "carried": 2, "revoked_ms": 100}),
+        ),
+    ];
+    let run = json!({"scenario": scenario.hash, "machines": 1, "speed": {"factor": 1, "max_rate": 100}, "start": 0});
+    let sample = |at, busy, answering| {
+        let sample = crate::history::Sample {
+            at,
+            machine_busy_percent: busy,
+            due_to_answer: 4,
+            due_and_answering: answering,
+            ..Default::default()
+        };
+        json!({"sample": sample})
+    };
+    let events = json!([{"joined": {"run": run, "machine": 0, "at": 0}}, sample(15_000, 95, 3), sample(50_000, 10, 4), "finished"]);
+    let history = MachineHistory { records, events: serde_json::from_value(events).unwrap() };
+    Report::new(&scenario, &script, vec![history], None).unwrap()
+}
+
+#[test]
+fn a_slow_revocation_is_counted_beside_its_flood_and_its_busy_machine() {
+    let report = report("refused");
+    let slowest_in =
+        |name| report.groups.iter().find(|group| group.name == name).unwrap().figures.revoked_round_trips.max;
+    assert_eq!(
+        ["beside a flood", "on a busy machine", "quiet, and with no flood"].map(slowest_in),
+        [9.0, 9.0, 1.0].map(Some)
+    );
+    let times = report.slowest_revocations.traits.iter().take(3).map(|one| one.of_the_slowest).collect_vec();
+    assert_eq!(times, [9.0, 6.0, 3.0].map(Some));
+    assert_eq!((report.floods[0].airtime_s, report.floods[0].percent_of_all_airtime), (2.0, 50.0));
+    assert_eq!(report.load.answering_when_due, Ratio { hits: 7, of: 8 });
+}
+
+#[test]
+fn each_target_can_be_missed_and_only_a_refusal_excuses_a_cut_off_device() {
+    let are_met = |report: &Report| report.targets().into_iter().map(|(is_met, _)| is_met).collect_vec();
+    let (refused, cut) = (report("refused"), report("cut"));
+    assert_eq!(refused.spreading.misses_by_cause, [(Cause::CutOff, 1)].into());
+    assert_eq!(are_met(&refused), [false, true, true, false, false]);
+    assert_eq!(cut.spreading.misses_by_cause, [(Cause::NotPassedOn, 1)].into());
+    assert_eq!(are_met(&cut), [false; 5]);
+}
