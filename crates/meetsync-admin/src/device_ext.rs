@@ -3,7 +3,7 @@ use std::borrow::Borrow;
 use meetsync::fact::{Fact, Key, Scope};
 use meetsync::{Device, Error};
 
-use crate::bundle::{ATTESTATION_BYTES, BundleStart, Contents, vouching};
+use crate::bundle::{ATTESTATION_BYTES, BundleStart, ContentsHash, vouching};
 use crate::{
     Arrivals, Audit, ConflictCursor, ConflictPage, Explanation, ExportPart, HandoverProgress, Inspector,
     Preview, SuccessorRoster, UrgentChoice, UrgentExport, audit, explain, export, listing, preview, rescue,
@@ -85,7 +85,7 @@ pub trait DeviceExt: Borrow<Device> {
     fn vouch_for_bundle(
         &self,
         start: &BundleStart,
-        contents: &Contents,
+        contents: &ContentsHash,
     ) -> Result<Option<[u8; ATTESTATION_BYTES]>, Error> {
         vouching::vouch_for_bundle(self.borrow(), start, contents)
     }
@@ -95,7 +95,7 @@ pub trait DeviceExt: Borrow<Device> {
     fn catch_up_from_bundle(
         &self,
         start: &BundleStart,
-        contents: &Contents,
+        contents: &ContentsHash,
         attestation: &[u8; ATTESTATION_BYTES],
     ) -> Result<bool, Error> {
         vouching::catch_up_from_bundle(self.borrow(), start, contents, attestation)

@@ -32,7 +32,7 @@ pub use audit::Audit;
 pub use device_ext::DeviceExt;
 pub use explain::{Authority, Chain, ChainLink, Explanation, RevocationDetails, TeamExplanation};
 pub use export::{ExportPart, UrgentChoice, UrgentExport};
-pub use inspector::{Inspector, Members, Placement};
+pub use inspector::{FoundMembers, Inspector, Placement};
 pub use listing::{Arrivals, ConflictPage};
 #[doc(inline)]
 pub use meetsync::fact::file as fact_file;

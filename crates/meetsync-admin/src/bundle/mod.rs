@@ -8,7 +8,7 @@
 //! device trusting a stolen key that it had not known before. Nothing here is secret.
 //!
 //! A bundle of everything may end in an attestation, after the four zero bytes: a key, and its signature of the
-//! [`Contents`]. It says that the signer had caught up, and that the bundle holds all that it had accepted.
+//! [`ContentsHash`]. It says that the signer had caught up, and that the bundle holds all that it had accepted.
 
 mod tickets;
 pub(crate) mod vouching;
@@ -47,7 +47,7 @@ pub enum BundleError {
 }
 
 /// The BLAKE3 hash of the hashes of a bundle's parts, in order.
-pub type Contents = [u8; 32];
+pub type ContentsHash = [u8; 32];
 
 /// Writes a bundle, a part at a time.
 pub struct Writer<W> {
@@ -75,7 +75,7 @@ impl<W: Write> Writer<W> {
     }
 
     /// The hash of the parts so far.
-    pub fn contents(&self) -> Contents {
+    pub fn contents(&self) -> ContentsHash {
         self.parts.finalize().into()
     }
 
@@ -118,7 +118,7 @@ impl<R: Read> Reader<R> {
     }
 
     /// What the bundle ends in, unverified, once every part has been read.
-    pub fn attestation(&self) -> Option<(Contents, [u8; ATTESTATION_BYTES])> {
+    pub fn attestation(&self) -> Option<(ContentsHash, [u8; ATTESTATION_BYTES])> {
         Some((self.parts.finalize().into(), self.attestation?))
     }
 }

@@ -4,7 +4,7 @@ use meetsync::device::Attestation;
 use meetsync::{Device, Error};
 use serde::{Deserialize, Serialize};
 
-use super::{ATTESTATION_BYTES, Contents};
+use super::{ATTESTATION_BYTES, ContentsHash};
 
 /// How the store stood before the first part of a whole bundle was exported or added. It shows at the end whether
 /// a repair or a compaction has come between the parts.
@@ -25,7 +25,7 @@ pub fn start_bundle(device: &Device) -> Result<BundleStart, Error> {
 pub fn vouch_for_bundle(
     device: &Device,
     start: &BundleStart,
-    contents: &Contents,
+    contents: &ContentsHash,
 ) -> Result<Option<[u8; ATTESTATION_BYTES]>, Error> {
     let now = start_bundle(device)?;
     if !(start.confirmed && now.confirmed && start.lineage == now.lineage) {
@@ -37,7 +37,7 @@ pub fn vouch_for_bundle(
 pub fn catch_up_from_bundle(
     device: &Device,
     start: &BundleStart,
-    contents: &Contents,
+    contents: &ContentsHash,
     attestation: &[u8; ATTESTATION_BYTES],
 ) -> Result<bool, Error> {
     let trust = device.trust()?;

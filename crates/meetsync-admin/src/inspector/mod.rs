@@ -8,7 +8,7 @@ use meetsync::trust::{Conflict, ConflictCursor, Trust};
 use meetsync::{Device, Error, InForce, Standing};
 
 use crate::ConflictPage;
-pub use search::Members;
+pub use search::FoundMembers;
 
 /// All that follows from the facts that a device held at one moment, however old those are.
 ///

@@ -17,7 +17,7 @@ const READ_PER_TURN: usize = 1024;
 /// What [`Inspector::members`] found.
 #[derive(Clone, Debug)]
 #[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
-pub struct Members {
+pub struct FoundMembers {
     /// Each key once.
     pub keys: Vec<Key>,
     /// False if there was too much to read.
@@ -68,7 +68,7 @@ impl Inspector<'_> {
         scope: &Scope,
         wanted: impl Fn(&Enrollment) -> bool,
         max_read: usize,
-    ) -> Result<Members, Error> {
+    ) -> Result<FoundMembers, Error> {
         let mut admins: HashSet<Key> = self.roots().iter().copied().collect();
         let (mut trusted, mut fallen) =
             (VecDeque::from_iter(self.roots().iter().map(|root| (*root, 0))), VecDeque::new());
@@ -100,7 +100,7 @@ impl Inspector<'_> {
                 if self.trust.looks_trusted(&admin)? { &mut trusted } else { &mut fallen }.push_back(turn);
             }
         }
-        Ok(Members {
+        Ok(FoundMembers {
             keys: keys.into_iter().unique().collect(),
             complete: trusted.is_empty() && fallen.is_empty(),
         })

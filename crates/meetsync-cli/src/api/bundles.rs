@@ -1,6 +1,6 @@
 //! Vouching for a whole bundle, and catching up from one.
 
-use meetsync_admin::bundle::{ATTESTATION_BYTES, BundleStart, Contents};
+use meetsync_admin::bundle::{ATTESTATION_BYTES, BundleStart, ContentsHash};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -13,7 +13,7 @@ pub struct BundleEnd {
     /// The BLAKE3 hash of the BLAKE3 hashes of its parts, in hex.
     #[serde(with = "hex")]
     #[schema(value_type = String)]
-    pub contents: Contents,
+    pub contents: ContentsHash,
     /// For catching up: the bytes in which the bundle ends.
     pub voucher: Option<VoucherBytes>,
 }

@@ -246,7 +246,7 @@ impl Device {
     /// # let identity = Identity { signer, charter, chain: Vec::new(), members_secret: Some(secret) };
     /// # let disk = MemoryDisk::default();
     /// # let mut settings = Settings::default();
-    /// # settings.seal_after_facts = 1;
+    /// # settings.flush_after_facts = 1;
     /// # let device = Device::found(Platform::on(Arc::new(disk)), identity, settings)?;
     /// let (wake, woken) = mpsc::sync_channel(1);
     /// device.on_change(move || _ = wake.try_send(()));

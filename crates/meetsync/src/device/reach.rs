@@ -31,7 +31,7 @@ impl ReachLog {
             // So that a thief's many keys push out only each other.
             let branch = busiest_subtree(self.0.iter().map(|shared| &shared.peer));
             let oldest = self.0.iter().position(|shared| branch.holds(&shared.peer));
-            self.0.remove(oldest.unwrap_or(0));
+            self.0.remove(oldest.expect("the busiest subtree has an entry"));
         }
     }
 }

@@ -55,7 +55,7 @@ impl Default for Settings {
 impl Settings {
     pub(super) fn store(&self, charter: &Fact, new_id: store::StoreId) -> store::StoreOptions {
         store::StoreOptions {
-            roots: charter.as_charter().map(|charter| charter.roots[..].into()).unwrap_or_default(),
+            roots: charter.as_charter().expect("the charter has been checked").roots[..].into(),
             new_id,
             flush_after_facts: self.flush_after_facts.max(1),
             reserve_bytes: self.disk_reserve_bytes,

@@ -4,7 +4,7 @@
 use itertools::Itertools;
 use meetsync::fact::{Enrollment, Key, Scope};
 use meetsync::{Error, Standing};
-use meetsync_admin::{Inspector, Members};
+use meetsync_admin::{FoundMembers, Inspector};
 use meetsync_cli::api::{KeySummary, MAX_LISTED};
 use meetsync_cli::labels::{self, LabelWarning};
 
@@ -49,6 +49,6 @@ pub fn members(
     inspector: &Inspector,
     scope: &Scope,
     wanted: impl Fn(&Enrollment) -> bool,
-) -> Result<Members, Error> {
+) -> Result<FoundMembers, Error> {
     inspector.members(scope, wanted, MAX_LISTED)
 }

@@ -101,7 +101,8 @@ impl Device {
     }
 
     fn hear_first(&self, key: Key, revocation: Fact) -> Result<Heard, Error> {
-        let delivery = self.0.ledger.deliver(&[vec![revocation]], || {})?.pop().unwrap_or_default();
+        let delivery =
+            self.0.ledger.deliver(&[vec![revocation]], || {})?.pop().expect("each group has a delivery");
         match delivery.obstacle {
             Some(Obstacle::Refused(Refusal::DiskFull)) => Err(Error::Disk(DiskError::Full)),
             Some(_) => Ok(Heard::Invalid),
