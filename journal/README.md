@@ -90,6 +90,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [peers-and-console](peers-and-console.md) | When to dial a peer; how the console keeps its secret |
 | [console-for-the-bad-day](console-for-the-bad-day.md) | Letting a phone in; showing whom a revocation has reached |
 | [three-days](three-days.md) | Where three new users stumbled, and what was changed |
+| [cold-read](cold-read.md) | Where a new developer stumbled, and what was changed |
 | [packages](packages.md) | How the wheel, the Debian package and the Android code are built and checked |
 
 **How it is tested**

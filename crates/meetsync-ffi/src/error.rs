@@ -84,7 +84,7 @@ impl From<Error> for MeetsyncError {
             Error::Disk(DiskError::Damaged(_)) => Self::Damaged { reason },
             Error::Disk(DiskError::Full) => Self::DiskFull { reason },
             Error::Disk(DiskError::Io(_)) | Error::Entropy(_) => Self::Platform { reason },
-            Error::Disk(DiskError::FormatTooNew(format)) | Error::Disk(DiskError::FormatTooOld(format)) => {
+            Error::Disk(DiskError::FormatTooNew(format) | DiskError::FormatTooOld(format)) => {
                 Self::StoreFormat { format, reason }
             }
             Error::Caller(CallerError::UnknownKey(_)) => Self::UnknownKey { reason },
@@ -94,7 +94,7 @@ impl From<Error> for MeetsyncError {
                 Self::Refused { code: refusal.code().into(), reason }
             }
             Error::Sign(SignError::KeyStore(_)) => Self::Signing { reason },
-            _ => Self::InvalidArgument { reason },
+            Error::Caller(_) | Error::Sign(SignError::Format(_)) => Self::InvalidArgument { reason },
         }
     }
 }

@@ -85,14 +85,15 @@ impl From<Error> for ApiError {
             Error::Caller(CallerError::UnknownKey(_)) => ErrorCode::UnknownKey,
             Error::Caller(CallerError::NoConsent(ConsentRefusal::BadInvitation)) => ErrorCode::BadRequest,
             Error::Caller(CallerError::NoConsent(ConsentRefusal::NotAgreed)) => ErrorCode::AskOwner,
-            Error::Caller(CallerError::NotEntitled) | Error::Caller(CallerError::NoConsent(_)) => {
-                ErrorCode::NotEntitled
-            }
+            Error::Caller(CallerError::NotEntitled | CallerError::NoConsent(_)) => ErrorCode::NotEntitled,
             Error::Caller(CallerError::TooMuchToTakeOver) => ErrorCode::BadRequest,
             Error::Caller(CallerError::NoNextVersion) | Error::Sign(meetsync::fact::SignError::Format(_)) => {
                 ErrorCode::BadRequest
             }
-            _ => ErrorCode::Failed,
+            Error::Caller(CallerError::ForeignStore | CallerError::BadCharter)
+            | Error::Disk(DiskError::Io(_) | DiskError::FormatTooNew(_) | DiskError::FormatTooOld(_))
+            | Error::Sign(meetsync::fact::SignError::KeyStore(_))
+            | Error::Entropy(_) => ErrorCode::Failed,
         };
         code.because(error)
     }

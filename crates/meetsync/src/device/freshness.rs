@@ -11,7 +11,9 @@ use crate::meeting::Agreement;
 use crate::store::{EnrollmentFilter, EnrollmentLink, Subtree, View};
 use crate::trust::{Grant, Standing, Trust};
 
-/// Why a device refuses a privileged request, and what cures that. With the first four it refuses all of them.
+/// Why a device refuses a privileged request, and what cures that.
+///
+/// `NotCaughtUp`, `JustStarted`, `Expired` and `Excluded` refuse every request. The others refuse only some.
 ///
 /// A **witness** is a trusted root, admin or device that has caught up and is confirmed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -31,7 +33,8 @@ pub enum Staleness {
         /// The age of that agreement.
         seconds: u64,
     },
-    /// It stands for any of the three above, since no meeting can cure them then.
+    /// Its own key is revoked or cut off. This is said instead of `NotCaughtUp`, `JustStarted` or `Expired`, since no
+    /// meeting can cure those then.
     #[error(
         "its own key is revoked or cut off, so no device will meet it; have a trusted admin rescue it under a fresh key"
     )]

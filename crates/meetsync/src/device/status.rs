@@ -55,7 +55,7 @@ impl Device {
         let freshness = self.freshness(view);
         let partly_stale = match self.answer_context() {
             Err(Error::Stale(_)) => None,
-            context => context?.limit()?,
+            context => context?.partial_staleness()?,
         };
         let answers_own_team =
             freshness.is_ok() && (partly_stale.is_none() || self.answers_own_team(&trust)?);

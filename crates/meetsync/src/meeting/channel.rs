@@ -20,8 +20,8 @@ use zeroize::Zeroizing;
 
 use super::Fault;
 use super::limits::{
-    ANNOUNCEMENT_BYTES, FIRST_FLIGHT_BYTES, FIRST_OPTIONAL_MESSAGE, MAX_LIST, MAX_MESSAGE_BYTES,
-    MAX_WAITING_BYTES, VERSIONS,
+    FIRST_FLIGHT_BYTES, FIRST_OPTIONAL_MESSAGE, MAX_LIST, MAX_MESSAGE_BYTES, MAX_WAITING_BYTES,
+    PADDED_ANNOUNCEMENT_BYTES, VERSIONS,
 };
 use super::message::Message;
 use super::opening::{ECHO_BYTES, Opening, SEALED_BYTES};
@@ -266,7 +266,7 @@ impl Channel {
         }
         if !std::mem::replace(&mut self.has_announced, true) {
             let is_announcement = |body: &Vec<u8>| {
-                body.len() <= ANNOUNCEMENT_BYTES
+                body.len() <= PADDED_ANNOUNCEMENT_BYTES
                     && matches!(postcard::from_bytes(body), Ok(Message::Announcement(_)))
             };
             let first =

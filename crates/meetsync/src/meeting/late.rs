@@ -124,7 +124,7 @@ impl LateFacts {
             // No agreement depends on these, but in a long meeting the peer should not have to wait for the
             // next one.
             if has_room {
-                latest = eager::latest(view, since, EAGER_REVOCATIONS)?;
+                latest = eager::member_revocations_since(view, since, EAGER_REVOCATIONS)?;
                 latest.retain(|record| is_news(record) && !items.contains(&ItemRef::Mark(record.at)));
             }
         }

@@ -10,13 +10,13 @@ use chacha20poly1305::{ChaCha20Poly1305, KeyInit};
 use zeroize::Zeroizing;
 
 use super::Fault;
-use super::limits::ANNOUNCEMENT_BYTES;
+use super::limits::PADDED_ANNOUNCEMENT_BYTES;
 use super::{Failure, Result, Side};
 use crate::fact::MembersSecret;
 
 const NONCE_BYTES: usize = 16;
 const TAG_BYTES: usize = 16;
-pub const SEALED_BYTES: usize = NONCE_BYTES + ANNOUNCEMENT_BYTES + TAG_BYTES;
+pub const SEALED_BYTES: usize = NONCE_BYTES + PADDED_ANNOUNCEMENT_BYTES + TAG_BYTES;
 pub const ECHO_BYTES: usize = TAG_BYTES;
 
 const FOREIGN: Failure =
@@ -56,7 +56,7 @@ impl Opening {
 
     /// `plaintext` is padded with zeros.
     pub fn announce(&self, mut plaintext: Vec<u8>) -> Result<Vec<u8>> {
-        plaintext.resize(ANNOUNCEMENT_BYTES, 0);
+        plaintext.resize(PADDED_ANNOUNCEMENT_BYTES, 0);
         let (cipher, aad) = self.of_announcement(self.side, &self.own);
         let sealed =
             cipher.encrypt(&Default::default(), Payload { msg: &plaintext, aad }).map_err(|_| FOREIGN)?;

@@ -39,7 +39,7 @@ impl RecentlyRevoked {
         let mut places = (0..self.0.len()).collect_vec();
         for level in 0..=MAX_CHAIN {
             let most = MOST_IN_SUBTREE.get(level).copied().unwrap_or(1);
-            let children = places.iter().copied().into_group_map_by(|place| branch(&self.0[*place], level));
+            let children = places.iter().copied().into_group_map_by(|place| share_at(&self.0[*place], level));
             match children.into_values().max_by_key(|child| (child.len(), child.last().copied())) {
                 Some(child) if child.len() > most => places = child,
                 _ => break,
@@ -67,7 +67,7 @@ impl View {
         let (mut first, mut behind): (Vec<&Subtree>, _) = (Vec::new(), Vec::new());
         for first_subtree in dated.into_iter().map(|(_, first_subtree)| first_subtree).chain(earlier) {
             let has_room = |(level, most): (usize, &usize)| {
-                first.iter().filter(|other| branch(other, level) == branch(first_subtree, level)).count()
+                first.iter().filter(|other| share_at(other, level) == share_at(first_subtree, level)).count()
                     < *most
             };
             if MOST_IN_SUBTREE.iter().enumerate().all(has_room) {
@@ -84,10 +84,19 @@ impl View {
     }
 }
 
-/// The subtree at `level` that an entry counts against. It is never the revoked key's own, which a thief
-/// could fill.
-fn branch(first_subtree: &Subtree, level: usize) -> (&[Key], bool) {
-    (&first_subtree[..first_subtree.len().min(level + 1)], first_subtree.len() > level + 1)
+/// The entries that compete for the same places at one level of the tree.
+#[derive(PartialEq, Eq, Hash)]
+struct ShareOfList<'a> {
+    /// The chain down to that level.
+    top: &'a [Key],
+    /// Whether they lie below the last key of `top`. That key's own revocation has a share apart, which its thief
+    /// cannot fill.
+    is_below: bool,
+}
+
+fn share_at(first_subtree: &Subtree, level: usize) -> ShareOfList<'_> {
+    let depth = first_subtree.len().min(level + 1);
+    ShareOfList { top: &first_subtree[..depth], is_below: first_subtree.len() > depth }
 }
 
 #[cfg(test)]

@@ -4,7 +4,7 @@ use meetsync::fact::{Date, FactId, Key, NetworkId, Scope};
 use meetsync::transport::Hint;
 use meetsync::{AllowanceWarning, Event, Fault, Outcome, Report, Side, Staleness, Standing, Status};
 
-/// Why a device refuses a privileged request. With the first four it refuses all of them.
+/// Why a device refuses a privileged request. `NotCaughtUp`, `JustStarted`, `Expired` and `Excluded` refuse all of them.
 #[uniffi::remote(Enum)]
 enum Staleness {
     NotCaughtUp,

@@ -13,7 +13,8 @@ use crate::store::{self, Item, View};
 impl Exchange {
     /// Sends the revocations that the peer's announcement shows it to lack.
     pub fn answer(&mut self, host: &Host, theirs: &Announcement) -> Result<()> {
-        let EagerReply { marks, latest, revoked, eager_push } = eager::answer(&host.view()?, theirs)?;
+        let EagerReply { marks, latest, revoked, eager_push } =
+            eager::reply_to_announcement(&host.view()?, theirs)?;
         if !latest.is_empty() {
             self.outgoing.push(Message::Latest(latest.into()));
         }
