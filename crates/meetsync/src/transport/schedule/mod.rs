@@ -263,6 +263,8 @@ impl Schedule {
             other.key.take_if(|key| Some(*key) == admitted);
         }
         let Some(entry) = self.entries.get_mut(address) else { return };
+        // The goodbye was false, unless it came during this try and another is owed.
+        entry.said_goodbye &= entry.due.is_some();
         let doubled = entry.pause.saturating_mul(2).max(SHORTEST_PAUSE);
         let pause = match attempt {
             Attempt::News => SHORTEST_PAUSE,

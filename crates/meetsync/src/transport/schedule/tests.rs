@@ -175,6 +175,18 @@ fn neither_a_forged_goodbye_nor_a_relay_displaces_a_proven_peer() {
     assert!(start_all(&mut schedule).contains(&"peer".into()));
 }
 
+/// The transport still knows the peer's true name, so it would never report the peer again.
+#[test]
+fn a_forged_goodbye_does_not_outlast_the_meeting_that_disproves_it() {
+    let (mut schedule, clock) = empty();
+    schedule.found("peer".into(), "peer".into());
+    pauses(&mut schedule, &clock, &[Attempt::NothingNew]);
+    schedule.found("peer".into(), "a stranger's name".into());
+    schedule.lost("a stranger's name");
+    pauses(&mut schedule, &clock, &[Attempt::NothingNew, Attempt::Unreachable]);
+    assert_eq!(schedule.peers().len(), 1);
+}
+
 #[test]
 fn only_a_new_name_makes_an_announcement_news() {
     let (mut schedule, clock) = empty();
