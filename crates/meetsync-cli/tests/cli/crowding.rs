@@ -4,9 +4,11 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use meetsync::Identity;
-use meetsync::fact::{Fact, Role, SecretKey, Signer};
+use meetsync::fact::{Role, SecretKey, Signer, file};
 use meetsync::meeting::wire::{Channel, Message};
 use meetsync::meeting::{LinkKey, Side};
+use meetsync::trust::Standing;
+use meetsync_cli::Config;
 
 use crate::harness::{Daemon, Device, eventually};
 
@@ -28,24 +30,41 @@ pub fn call(hub: &Daemon, member: &Identity, secret: &SecretKey, message: Messag
 
 #[test]
 fn a_thief_who_calls_with_many_keys_cuts_only_its_own_meetings() {
+    crowd(false);
+}
+
+/// Such keys get meetings by the chains that they show, but the store does not know whose they are.
+#[test]
+fn also_if_its_subtree_is_too_full_for_their_enrollments() {
+    crowd(true);
+}
+
+fn crowd(is_full: bool) {
     let root = Device::founder();
-    root.configure(meetsync_cli::Config { max_meetings: 3.try_into().unwrap(), ..Default::default() });
+    let region_allowance_bytes = if is_full { 1 } else { 1 << 20 };
+    root.configure(Config {
+        max_meetings: 3.try_into().unwrap(),
+        region_allowance_bytes,
+        ..Config::default()
+    });
     let identity = root.folder().identity().unwrap();
-    let [honest, thief, sybils @ ..] = [1, 2, 3, 4, 5, 6, 7].map(|seed| SecretKey::from_seed([seed; 32]));
-    let stolen = root.as_member().recruit_on(0, thief, Role::Admin);
-    let enroll = |sybil: &SecretKey| stolen.recruit_on(0, sybil.clone(), Role::Device).enrollment();
-    let mut facts: Vec<Fact> = sybils.iter().map(enroll).collect();
-    facts.extend([stolen.enrollment(), root.forge_enrollment(&honest, Role::Device)]);
+    let [honest, sybils @ ..] = [1, 2, 3, 4, 5, 6].map(|seed| SecretKey::from_seed([seed; 32]));
+    let stolen = root.as_member().enroll("stolen", Role::Admin, "north");
+    let facts = [stolen.enrollment(), root.forge_enrollment(&honest, Role::Device)];
     let hub = root.serve();
     root.client().add_facts(&facts).unwrap();
 
     let is_meeting = |secret: &SecretKey| {
         root.client().activity().unwrap().meetings.iter().any(|open| open.report.peer == Some(secret.key()))
     };
-    let mut calls = Vec::new();
-    for caller in [&honest].into_iter().chain(&sybils) {
-        calls.push(call(&hub, &identity, caller, Message::ShowChain));
-        eventually(|| is_meeting(caller));
+    let mut calls = vec![call(&hub, &identity, &honest, Message::ShowChain)];
+    eventually(|| is_meeting(&honest));
+    for sybil in &sybils {
+        let chain = [stolen.enrollment(), stolen.recruit_on(0, sybil.clone(), Role::Device).enrollment()];
+        calls.push(call(&hub, &identity, sybil, Message::Chain(file::encode(chain).into())));
+        eventually(|| is_meeting(sybil));
+        let standing = root.client().explain(sybil.key(), None).unwrap().standing;
+        assert_eq!(standing == Standing::Trusted, !is_full);
     }
     assert!(is_meeting(&honest));
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::budget::BudgetedMeeting;
 use super::secret_request::{ANSWER_BYTES, Prelude};
 use super::{Device, Error};
-use crate::fact::MembersSecret;
+use crate::fact::{Key, MembersSecret};
 use crate::meeting::{Host, Meeting, MeetingFindings, Outcome, Report, Share, Side};
 
 /// One side of a meeting, over any reliable byte stream.
@@ -102,6 +102,13 @@ impl Session {
     /// Whether the peer has proved a key that earns it a full meeting.
     pub fn is_admitted(&self) -> bool {
         self.budgeted.meeting.lock().is_admitted()
+    }
+
+    /// The keys from a root down to the peer, once it is admitted. Share any places for meetings by these, and not
+    /// by what the store says of the peer: a full subtree does not hold its enrollment.
+    pub fn peer_chain(&self) -> Option<Vec<Key>> {
+        let meeting = self.budgeted.meeting.lock();
+        meeting.is_admitted().then(|| meeting.subtree().to_vec())
     }
 
     /// How it stands so far.

@@ -56,17 +56,21 @@ impl Link {
     }
 
     /// Moves bytes both ways until the session is over, the link goes, or `limit` has passed since link-up.
-    pub fn carry(&self, session: Session, limit: Option<Duration>, on_admit: impl FnOnce(Key)) -> Report {
+    pub fn carry(
+        &self,
+        session: Session,
+        limit: Option<Duration>,
+        on_admit: impl FnOnce(Vec<Key>),
+    ) -> Report {
         let mut on_admit = Some(on_admit);
         let limit = limit.map(|limit| limit.saturating_sub(self.up_since.elapsed()));
         let report = Driver::new(session, limit).run(&self.stream, |session| {
-            let so_far = session.report();
-            if let Some(peer) = so_far.peer.filter(|_| session.is_admitted())
+            if let Some(chain) = session.peer_chain()
                 && let Some(on_admit) = on_admit.take()
             {
-                on_admit(peer);
+                on_admit(chain);
             }
-            *self.so_far.lock() = Some(so_far);
+            *self.so_far.lock() = Some(session.report());
         });
         if report.outcome == Outcome::Cut {
             self.cut();

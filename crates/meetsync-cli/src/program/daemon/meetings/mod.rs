@@ -12,7 +12,6 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use meetsync::fact::Key;
 use meetsync::{Report, Side};
-use meetsync_admin::DeviceExt;
 use meetsync_cli::api::{ApiError, ErrorCode, MeetRequest, OpenMeeting, PastMeeting};
 use parking_lot::Mutex;
 use socket2::Socket;
@@ -78,10 +77,10 @@ impl Meetings {
         self.dialed.lock().iter().for_each(|link| link.cut());
     }
 
-    fn admit(&self, link: &Arc<Link>, sponsors: &[Key], peer: Key) {
+    fn admit(&self, link: &Arc<Link>, chain: Vec<Key>) {
         self.strangers.lock().leave(link);
         let mut admitted = self.admitted.lock();
-        if let Some(displaced) = admitted.enter([sponsors, &[peer]].concat(), link.clone()) {
+        if let Some(displaced) = admitted.enter(chain, link.clone()) {
             tracing::warn!(address = displaced.address(), "too many meetings at once; cutting one");
             displaced.cut();
         }
@@ -134,13 +133,7 @@ pub fn answer(
     spawn(move || {
         let _ended = ended;
         let Registration { node, link } = &registration;
-        let admit = |key| {
-            let placement =
-                node.device.inspect().ok().and_then(|inspector| inspector.placement(&key).ok().flatten());
-            let sponsors = placement.map(|placement| placement.sponsors).unwrap_or_default();
-            node.meetings.admit(link, &sponsors, key);
-        };
-        if let Err(error) = run_meeting(node, link, None, admit) {
+        if let Err(error) = run_meeting(node, link, None, |chain| node.meetings.admit(link, chain)) {
             tracing::warn!(from = link.address(), %error, "could not meet a caller");
         }
     })?;
@@ -177,8 +170,8 @@ pub async fn dial_over(
     let (ended, report) = oneshot::channel();
     let meeting = node.clone();
     spawn(move || {
-        let admit = |key| {
-            let is_with_key = |other: &OpenMeeting| other.report.peer == Some(key);
+        let admit = |chain: Vec<Key>| {
+            let is_with_key = |other: &OpenMeeting| other.report.peer.as_ref() == chain.last();
             // This one may be listed too, if the key was proved a step before it was admitted.
             let is_another = |other: &&OpenMeeting| other.address != link.address() || !other.dialed;
             if if_meeting == IfMeetingAlready::HangUp
@@ -225,7 +218,7 @@ fn run_meeting(
     node: &Node,
     link: &Link,
     limit: Option<Duration>,
-    on_admit: impl FnOnce(Key),
+    on_admit: impl FnOnce(Vec<Key>),
 ) -> Result<Report, meetsync::Error> {
     let report = link.carry(node.device.meet(link.side())?, limit, on_admit);
     if report.facts_received > 0 || node.has_unkept_secret() {
