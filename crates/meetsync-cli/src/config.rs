@@ -20,8 +20,8 @@ pub struct Config {
     pub meet_every: Duration,
     #[serde(with = "humantime_serde")]
     pub stale_after: Duration,
-    #[serde(with = "humantime_serde")]
-    pub meeting_patience: Duration,
+    #[serde(with = "humantime_serde", alias = "meeting_patience")]
+    pub idle_timeout: Duration,
     pub max_meetings: NonZeroUsize,
     pub device_allowance_bytes: u64,
     pub team_allowance_bytes: u64,
@@ -51,7 +51,7 @@ impl Default for Config {
             peers: Vec::new(),
             meet_every: Duration::from_secs(300),
             stale_after: settings.stale_after,
-            meeting_patience: settings.meeting_patience,
+            idle_timeout: settings.idle_timeout,
             max_meetings: const { NonZeroUsize::new(64).unwrap() },
             device_allowance_bytes: settings.allowances.device_bytes,
             team_allowance_bytes: settings.allowances.team_bytes,
@@ -79,7 +79,7 @@ impl Config {
         let defaults = Settings::default();
         Settings {
             stale_after: self.stale_after,
-            meeting_patience: self.meeting_patience,
+            idle_timeout: self.idle_timeout,
             meeting_memory_bytes: defaults
                 .meeting_memory_bytes
                 .max(self.max_meetings.get().saturating_mul(BYTES_PER_MEETING)),
@@ -105,8 +105,8 @@ impl Config {
         let Self { disk_reserve_bytes, verify_threads, find_peers, .. } = self;
         let Self { device_allowance_bytes, team_allowance_bytes, region_allowance_bytes, .. } = self;
         let peers = toml::Value::from(self.peers.clone());
-        let [meet_every, stale_after, meeting_patience] =
-            [self.meet_every, self.stale_after, self.meeting_patience].map(humantime::format_duration);
+        let [meet_every, stale_after, idle_timeout] =
+            [self.meet_every, self.stale_after, self.idle_timeout].map(humantime::format_duration);
         let Self { kiss_baud, kiss_callsign, kiss_max_bytes, .. } = self;
         let kiss_port = toml::Value::from(self.kiss_port.clone());
         let kiss_every = humantime::format_duration(self.kiss_every);
@@ -132,7 +132,7 @@ meet_every = "{meet_every}"
 stale_after = "{stale_after}"
 
 # A meeting in which nothing has moved for this long is given up.
-meeting_patience = "{meeting_patience}"
+idle_timeout = "{idle_timeout}"
 
 # The most meetings at once that peers may open, and the most that this device dials.
 # Together they may hold 16 MiB of memory, or 256 KiB for each of this number if that is more.
@@ -181,7 +181,7 @@ mod tests {
             peers: vec!["[::1]:7".into(), "a\"b:8".into()],
             meet_every: Duration::from_secs(7),
             stale_after: Duration::from_millis(90_061_001),
-            meeting_patience: Duration::from_secs(1),
+            idle_timeout: Duration::from_secs(1),
             max_meetings: NonZeroUsize::MIN,
             device_allowance_bytes: 1,
             team_allowance_bytes: 2,
@@ -197,5 +197,11 @@ mod tests {
         };
         assert_eq!(toml::from_str::<Config>(&config.to_toml()).unwrap(), config);
         assert_eq!(toml::from_str::<Config>("").unwrap(), Config::default());
+    }
+
+    #[test]
+    fn the_idle_timeout_is_still_read_under_its_earlier_name() {
+        let config: Config = toml::from_str("meeting_patience = \"7s\"").unwrap();
+        assert_eq!(config.idle_timeout, Duration::from_secs(7));
     }
 }

@@ -12,9 +12,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use meetsync::fact::{Fact, FactId};
-use meetsync::ingest::Intake;
 use meetsync::platform::Folder;
-use meetsync::{Device, Platform, STORE_FORMAT, Settings};
+use meetsync::{Device, Intake, Platform, STORE_FORMAT, Settings};
 use meetsync_cli::Credentials;
 pub use meetsync_testkit::world::*;
 

@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
-use meetsync::meeting::Side;
 use meetsync::meeting::wire::Message;
 use meetsync::platform::MemoryDisk;
-use meetsync::{Platform, Settings};
+use meetsync::{Platform, Settings, Side};
 use meetsync_sim::link::wire;
 use meetsync_sim::node::open_caught_up;
 use meetsync_sim::world::genesis::GENESIS;

@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use meetsync::Device;
-use meetsync::device::Session;
+use meetsync::meeting::LinkKey;
 use meetsync::meeting::wire::Channel;
-use meetsync::meeting::{LinkKey, Outcome, Report, Side};
+use meetsync::{Device, Outcome, Report, Session, Side};
 
 use crate::radio::{Radio, Speed};
 use crate::{Member, VirtualClock, members_secret};

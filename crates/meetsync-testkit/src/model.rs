@@ -4,8 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
+use meetsync::Standing;
 use meetsync::fact::{Body, Charter, Fact, FactId, Key, Proof, Role, Scope};
-use meetsync::trust::Standing;
 
 pub type Facts = BTreeMap<FactId, Fact>;
 

@@ -6,9 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use meetsync::fact::{Body, Fact, FactId, Guardians, Role, Scope, SecretKey, Signer};
-use meetsync::ingest::Intake;
 use meetsync::platform::{Disk, Entropy, MemoryDisk};
-use meetsync::{Device, Identity, Platform, Settings};
+use meetsync::{Device, Identity, Intake, Platform, Settings};
 use meetsync_admin::DeviceExt;
 
 use crate::link::Meeting;

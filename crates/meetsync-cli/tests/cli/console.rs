@@ -68,9 +68,9 @@ fn only_the_page_with_the_secret_may_revoke() {
         assert_eq!(status(link.send("GET /v1/status", headers, "")), "403", "{headers:?}");
     }
     let standing = || root.client().search(&phone.key()).unwrap().keys[0].standing;
-    assert_eq!(standing(), meetsync::trust::Standing::Trusted);
+    assert_eq!(standing(), meetsync::Standing::Trusted);
     assert_eq!(status(link.as_owner(revoke, &body)), "200");
-    assert_eq!(standing(), meetsync::trust::Standing::Revoked);
+    assert_eq!(standing(), meetsync::Standing::Revoked);
 }
 
 #[test]

@@ -3,11 +3,10 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
-use meetsync::Identity;
 use meetsync::fact::{Role, SecretKey, Signer, file};
+use meetsync::meeting::LinkKey;
 use meetsync::meeting::wire::{Channel, Message};
-use meetsync::meeting::{LinkKey, Side};
-use meetsync::trust::Standing;
+use meetsync::{Identity, Side, Standing};
 use meetsync_cli::Config;
 
 use crate::harness::{Daemon, Device, eventually};

@@ -6,7 +6,7 @@ use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
-use meetsync::meeting::Outcome;
+use meetsync::Outcome;
 use rustix::process::Signal;
 
 use crate::harness::*;
@@ -70,12 +70,9 @@ fn a_signal_ends_it_cleanly_with_a_meeting_under_way() {
 }
 
 #[test]
-fn a_meeting_with_a_silent_peer_ends_at_the_limit_or_the_patience() {
+fn a_meeting_with_a_silent_peer_ends_at_the_limit_or_the_idle_timeout() {
     let root = Device::founder();
-    root.configure(meetsync_cli::Config {
-        meeting_patience: Duration::from_millis(300),
-        ..Default::default()
-    });
+    root.configure(meetsync_cli::Config { idle_timeout: Duration::from_millis(300), ..Default::default() });
     let silent_peer = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = silent_peer.local_addr().unwrap().to_string();
     assert_eq!(root.expect(NO, &["meet", &address, "--limit", "0s"])["reason"], "its time was up");

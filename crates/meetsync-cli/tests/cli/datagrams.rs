@@ -6,7 +6,7 @@ use std::net::{TcpListener, TcpStream};
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
-use meetsync::trust::Standing;
+use meetsync::Standing;
 use meetsync_cli::Config;
 
 use crate::harness::{Daemon, Device, NO, STALE, eventually, terminal, text};

@@ -4,10 +4,8 @@ use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 
-use meetsync::Error;
-use meetsync::device::{AccessError, Denial, Need};
 use meetsync::fact::{Key, SecretKey, SignError, Signature, Signer};
-use meetsync::meeting::{Outcome, Side};
+use meetsync::{AccessError, Denial, Error, Need, Outcome, Side};
 use meetsync_cli::api::{AccessQuery, Decision};
 use meetsync_tls::{Verifier, peer_key};
 use rustls::{CertificateError, ClientConfig, ClientConnection, ServerConfig, ServerConnection, Stream};

@@ -52,7 +52,7 @@ pub struct Settings {
     pub stale_after: Option<Duration>,
     /// A meeting in which nothing has moved for this long is given up.
     #[uniffi(default = None)]
-    pub meeting_patience: Option<Duration>,
+    pub idle_timeout: Option<Duration>,
     /// The least that peers may add to the store below one device, in bytes of facts.
     #[uniffi(default = None)]
     pub device_allowance_bytes: Option<u64>,
@@ -75,7 +75,7 @@ impl Settings {
         let (chosen, default) = (chosen.unwrap_or_default(), meetsync::Settings::default());
         meetsync::Settings {
             stale_after: chosen.stale_after.unwrap_or(default.stale_after),
-            meeting_patience: chosen.meeting_patience.unwrap_or(default.meeting_patience),
+            idle_timeout: chosen.idle_timeout.unwrap_or(default.idle_timeout),
             allowances: Allowances {
                 device_bytes: chosen.device_allowance_bytes.unwrap_or(default.allowances.device_bytes),
                 team_bytes: chosen.team_allowance_bytes.unwrap_or(default.allowances.team_bytes),

@@ -84,7 +84,7 @@ class Meetings(NetworkTest):
         self.assertTrue(phone.status().confirmed and phone.is_trusted(neighbour.key()))
 
     def test_a_silent_peer_is_given_up(self):
-        phone = self.join(settings=Settings(meeting_patience=timedelta(milliseconds=50)))
+        phone = self.join(settings=Settings(idle_timeout=timedelta(milliseconds=50)))
         meeting = phone.meet(Side.LISTENER, 185)
         self.assertLessEqual(len(b"".join(iter(meeting.next_packet, None))), 2 + 892, "only its announcement")
         report = meeting.finish()

@@ -3,8 +3,7 @@
 use std::thread;
 
 use anyhow::{Result, ensure};
-use meetsync::ingest::Intake;
-use meetsync::{Device, Platform, Settings};
+use meetsync::{Device, Intake, Platform, Settings};
 use meetsync_cli::{Config, DeviceFolder};
 use tempfile::TempDir;
 

@@ -4,8 +4,8 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use meetsync::meeting::{Outcome, Report};
 use meetsync::store::Position;
+use meetsync::{Outcome, Report};
 use meetsync_cli::api::Fate;
 use meetsync_cli::{Client, Config, DeviceFolder};
 

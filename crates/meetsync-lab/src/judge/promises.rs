@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 
 use itertools::Itertools;
+use meetsync::Outcome as Claim;
 use meetsync::fact::Role;
-use meetsync::meeting::Outcome as Claim;
 
 use super::meeting::{Observation, Side};
 use crate::ledger::{FactRef, FactSet, Revoking, Says, Standing};

@@ -5,7 +5,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use meetsync::meeting::Report;
+use meetsync::Report;
 use meetsync_cli::Client;
 
 use super::{Link, Shape, Traffic};

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use meetsync::trust::Standing;
+use meetsync::Standing;
 use meetsync_cli::api::Arrivals;
 
 use super::node::{Disk, Node, State};

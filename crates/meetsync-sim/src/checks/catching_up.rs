@@ -1,7 +1,7 @@
 //! A device says that it has caught up, or is confirmed. It is believed only if its meetings bear that out.
 
 use itertools::{Itertools, iproduct};
-use meetsync::device::Status;
+use meetsync::Status;
 use meetsync::fact::Key;
 
 use super::{Checked, Contact, Observer, ensure, with_crowds};

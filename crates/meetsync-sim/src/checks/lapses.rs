@@ -3,9 +3,8 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use meetsync::Caps;
 use meetsync::fact::{Fact, Key, Role, Scope};
-use meetsync::trust::Standing;
+use meetsync::{Caps, Standing};
 use meetsync_testkit::Model;
 
 use super::{Item, Observer, Question, Says, with_crowds};

@@ -6,8 +6,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use meetsync::fact::{Fact, FactId, Key};
-use meetsync::ingest::{Allowances, Intake, Refusal};
-use meetsync::{CallerError, Caps, Device, DiskError, Error, Settings};
+use meetsync::{Allowances, CallerError, Caps, Device, DiskError, Error, Intake, Refusal, Settings};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::model::Facts;
 use meetsync_testkit::{Model, VirtualClock};

@@ -1,8 +1,7 @@
 //! Holding what a device shows to whoever looks against the model. That works however stale it is.
 
-use meetsync::Device;
 use meetsync::fact::{Key, Scope};
-use meetsync::trust::Standing;
+use meetsync::{Device, Standing};
 use meetsync_admin::DeviceExt;
 
 use super::{Checked, Observer, ensure};

@@ -3,9 +3,8 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use meetsync::device::WhenStale;
 use meetsync::fact::{Fact, Key, Scope};
-use meetsync::ingest::Intake;
+use meetsync::{Intake, WhenStale};
 use meetsync_testkit::disk::DiskFault;
 use meetsync_testkit::scope;
 

@@ -2,9 +2,7 @@
 
 use itertools::Itertools;
 use meetsync::fact::Key;
-use meetsync::ingest::Allowances;
-use meetsync::meeting::Outcome;
-use meetsync::{Caps, Device};
+use meetsync::{Allowances, Caps, Device, Outcome};
 use meetsync_testkit::disk::DiskFault;
 use meetsync_testkit::{FaultyDisk, scope};
 

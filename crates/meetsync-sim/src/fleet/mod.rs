@@ -11,8 +11,7 @@ mod thieves;
 use std::time::Duration;
 
 use fastrand::Rng;
-use meetsync::ingest::Allowances;
-use meetsync::{Caps, Device, Settings};
+use meetsync::{Allowances, Caps, Device, Settings};
 use meetsync_testkit::FaultyDisk;
 
 use crate::checks::{CatchUp, Checked};

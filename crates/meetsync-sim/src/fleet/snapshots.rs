@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use meetsync::Platform;
-use meetsync::device::{Provenance, provision};
+use meetsync::{Platform, Provenance, provision};
 use meetsync_testkit::FaultyDisk;
 use meetsync_testkit::disk::DiskFault;
 

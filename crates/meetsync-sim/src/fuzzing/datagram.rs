@@ -5,9 +5,9 @@ use std::sync::LazyLock;
 use chacha20poly1305::aead::Aead;
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit};
 use itertools::Itertools;
-use meetsync::device::{Heard, Staleness};
 use meetsync::fact::Fact;
 use meetsync::platform::work;
+use meetsync::{Heard, Staleness};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::members_secret;
 

@@ -1,6 +1,6 @@
 //! Decoders that need no device. Whatever one accepts must encode back to the same.
 
-use meetsync::device::Credentials;
+use meetsync::Credentials;
 use meetsync::fact::{self, Fact, Key, Label, Scope, file};
 use meetsync::store::sums::{Counts, Digest, Sketch, Sum, Totals};
 use meetsync_admin::bundle;

@@ -6,11 +6,9 @@
 use std::time::Duration;
 
 use itertools::Itertools;
-use meetsync::device::Session;
 use meetsync::meeting::wire::{Channel, Message};
-use meetsync::meeting::{Outcome, Side};
 use meetsync::platform::Entropy;
-use meetsync::{Device, Identity, Settings};
+use meetsync::{Device, Identity, Outcome, Session, Settings, Side};
 use meetsync_testkit::disk::Image;
 use meetsync_testkit::link::channel;
 use meetsync_testkit::{FaultyDisk, Member, VirtualClock, members_secret};
@@ -93,7 +91,7 @@ pub fn talk_to(side: Side, input: &[u8]) {
         }
     }
     drain(&mut session);
-    time.advance(Settings::default().meeting_patience);
+    time.advance(Settings::default().idle_timeout);
     assert!(session.is_over(), "a silent peer holds the meeting open");
     let report = session.finish();
     let got_nothing = report.facts_sent == 0 && matches!(report.outcome, Outcome::Cut | Outcome::Refused);

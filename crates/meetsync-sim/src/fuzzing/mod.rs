@@ -13,7 +13,7 @@ mod signed;
 mod store;
 mod ticket;
 
-use meetsync::meeting::Side;
+use meetsync::Side;
 
 pub struct Target {
     pub name: &'static str,

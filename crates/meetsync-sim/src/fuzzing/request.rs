@@ -2,10 +2,8 @@
 
 use std::sync::LazyLock;
 
-use meetsync::Device;
-use meetsync::device::{AccessError, Denial, Need, WhenStale};
 use meetsync::fact::{Challenge, Key, Scope};
-use meetsync::meeting::Side;
+use meetsync::{AccessError, Denial, Device, Need, Side, WhenStale};
 use meetsync_testkit::disk::Image;
 use meetsync_testkit::{Member, VirtualClock, scope};
 

@@ -4,11 +4,8 @@
 //! An input is a fact file. Each fact in it is signed afresh, as is the consent in an enrollment.
 
 use itertools::Itertools;
-use meetsync::Device;
-use meetsync::device::WhenStale;
 use meetsync::fact::{Body, Consent, Fact, Guardians, Key, Revocation, Roster, file};
-use meetsync::meeting::Side;
-use meetsync::trust::Standing;
+use meetsync::{Device, Side, Standing, WhenStale};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::{FaultyDisk, Member, VirtualClock};
 

@@ -6,10 +6,7 @@
 use std::sync::{Arc, LazyLock};
 
 use itertools::Itertools;
-use meetsync::Device;
-use meetsync::device::{Provenance, provision};
-use meetsync::meeting::Side;
-use meetsync::trust::Standing;
+use meetsync::{Device, Provenance, Side, Standing, provision};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::disk::Image;
 use meetsync_testkit::{FaultyDisk, VirtualClock, scope};

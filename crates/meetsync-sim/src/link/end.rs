@@ -3,10 +3,9 @@
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use meetsync::device::Session;
 use meetsync::fact::Key;
 use meetsync::meeting::wire::Channel;
-use meetsync::meeting::{Report, Side};
+use meetsync::{Report, Session, Side};
 use meetsync_testkit::Model;
 use meetsync_testkit::link::channel;
 

@@ -1,8 +1,7 @@
 //! What a meeting of two members must have achieved, if no fault touched it.
 
-use meetsync::Caps;
 use meetsync::fact::{Fact, Key};
-use meetsync::meeting::Outcome;
+use meetsync::{Caps, Outcome};
 
 use super::Link;
 use crate::checks::{CatchUp, Checked, Question, ensure, with_crowds};

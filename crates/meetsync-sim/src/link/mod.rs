@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use meetsync::meeting::wire::Message;
-use meetsync::meeting::{Outcome, Side};
+use meetsync::{Outcome, Side};
 
 use crate::checks::Items;
 use crate::checks::{Checked, Contact, ensure};
@@ -256,7 +256,7 @@ impl Link {
         self.faults.cut_after_bytes == Some(self.carried)
     }
 
-    /// A meeting has its patience, and earns time only by moving facts, at no less than a slow radio's rate.
+    /// A meeting has its idle timeout, and earns time only by moving facts, at no less than a slow radio's rate.
     /// Both are as many times longer as its opening took seconds.
     fn time_limit(&self, nodes: &[Node]) -> Duration {
         const SLOWEST_BYTES_PER_SECOND: u64 = 200;
@@ -267,8 +267,8 @@ impl Link {
         let earned = Duration::from_secs(facts * LARGEST_GROUP_BYTES / SLOWEST_BYTES_PER_SECOND);
         let opening = self.opening.min(LONGEST_OPENING);
         let slowness = opening.as_secs().clamp(1, MAX_SLOWNESS) as u32;
-        let patience = nodes[self.ends[0].node].settings.meeting_patience;
-        opening + (patience + earned) * slowness + Duration::from_secs(5) + self.slept
+        let idle_timeout = nodes[self.ends[0].node].settings.idle_timeout;
+        opening + (idle_timeout + earned) * slowness + Duration::from_secs(5) + self.slept
     }
 
     /// No meeting runs while any device waits for its disk.

@@ -1,10 +1,9 @@
 //! Calling a session, and what must hold of a meeting after each call.
 
 use itertools::Itertools;
-use meetsync::device::Session;
 use meetsync::fact::Fact;
 use meetsync::meeting::wire::{Message, Omission};
-use meetsync::meeting::{Outcome, Report, Side};
+use meetsync::{Outcome, Report, Session, Side};
 use meetsync_testkit::Model;
 
 use super::{Link, wire};

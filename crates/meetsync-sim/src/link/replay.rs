@@ -1,7 +1,7 @@
 //! Playing back to a device what it was once sent, by someone who has no key at all.
 
 use meetsync::fact::Key;
-use meetsync::meeting::{Outcome, Side};
+use meetsync::{Outcome, Side};
 
 use crate::checks::{Checked, ensure};
 use crate::node::Node;

@@ -1,6 +1,6 @@
 //! The little that liars and fuzzers need to know of the wire in order to speak on it.
 
-use meetsync::device::Session;
+use meetsync::Session;
 use meetsync::fact::file;
 use meetsync::meeting::wire::{Announcement, Channel, Message, Packed};
 

@@ -8,8 +8,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use meetsync::fact::{Fact, FactId, Key, Role, Scope};
-use meetsync::ingest::Intake;
-use meetsync::{Device, DiskError, Error, Identity, Platform, Settings};
+use meetsync::{Device, DiskError, Error, Identity, Intake, Platform, Settings};
 use meetsync_testkit::disk::{DiskFault, Image};
 use meetsync_testkit::{FaultyDisk, Member, Model, VirtualClock};
 

@@ -5,15 +5,12 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use fastrand::Rng;
-use meetsync::device::Session;
 use meetsync::fact::Body;
 pub use meetsync::fact::{Fact, FactId, Key, Role};
-use meetsync::ingest::Allowances;
-use meetsync::meeting::Side;
 use meetsync::platform::work;
 use meetsync::store::address::mark_id;
 use meetsync::store::sums::{Counts, Sketch, Sum};
-use meetsync::{Device, Platform, Settings};
+use meetsync::{Allowances, Device, Platform, Session, Settings, Side};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::link::channel;
 use meetsync_testkit::{FaultyDisk, Member, VirtualClock};

@@ -12,7 +12,7 @@ use crate::meeting::{Host, Meeting, MeetingFindings, Outcome, Report, Share, Sid
 /// One side of a meeting, over any reliable byte stream.
 ///
 /// Until [`is_over`](Self::is_over): send whatever [`transmit`](Self::transmit) gives until it gives nothing,
-/// asking for more only once the link has taken it, and hand over whatever arrives. Wait no longer than [`patience`](Self::patience).
+/// asking for more only once the link has taken it, and hand over whatever arrives. Wait no longer than [`time_left`](Self::time_left).
 /// When it is over, or the link goes, call [`finish`](Self::finish). What crossed is kept either way.
 ///
 /// A [`Driver`](crate::transport::Driver) does all this over a stream.
@@ -60,7 +60,7 @@ impl Device {
             share,
             ledger: &inner.ledger,
             link_key: &inner.link_key,
-            idle_timeout: inner.settings.meeting_patience,
+            idle_timeout: inner.settings.idle_timeout,
             now: inner.platform.clock.uptime(),
         }
     }
@@ -89,14 +89,14 @@ impl Session {
     }
 
     /// How long to wait for the link before giving up. Once it is zero, the meeting is over.
-    pub fn patience(&self) -> Duration {
+    pub fn time_left(&self) -> Duration {
         self.budgeted.meeting.lock().time_left(&self.host())
     }
 
     /// Whether there is nothing left to send or to wait for.
     pub fn is_over(&self) -> bool {
         let is_over = self.budgeted.meeting.lock().is_over() || self.prelude.is_turned_away();
-        (is_over && !self.prelude.has_unsent()) || self.patience().is_zero()
+        (is_over && !self.prelude.has_unsent()) || self.time_left().is_zero()
     }
 
     /// Whether the peer has proved a key that earns it a full meeting.

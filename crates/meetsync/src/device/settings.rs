@@ -13,7 +13,7 @@ pub struct Settings {
     /// How long an agreement with a trusted peer lets the device answer.
     pub stale_after: Duration,
     /// A meeting in which nothing has moved for this long is given up.
-    pub meeting_patience: Duration,
+    pub idle_timeout: Duration,
     /// What all meetings together may hold in memory. Beyond it, one of the subtree that holds the most is cut.
     pub meeting_memory_bytes: usize,
     /// How much each subtree may add to the store through meetings.
@@ -39,7 +39,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             stale_after: Duration::from_secs(24 * 60 * 60),
-            meeting_patience: Duration::from_secs(30),
+            idle_timeout: Duration::from_secs(30),
             meeting_memory_bytes: 16 << 20,
             allowances: Allowances::default(),
             max_pending_facts: 10_000,

@@ -76,12 +76,12 @@ impl Timeouts {
 mod tests {
     use super::*;
 
-    const PATIENCE: Duration = Duration::from_secs(30);
+    const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
     fn seconds_left(bytes_at_second_120: u64, is_admitted: bool) -> u64 {
         let (mut timeouts, now) = (Timeouts::new(Duration::from_secs(100)), Duration::from_secs(120));
         timeouts.moved(now, bytes_at_second_120);
-        timeouts.time_left(now, PATIENCE, is_admitted).as_secs()
+        timeouts.time_left(now, IDLE_TIMEOUT, is_admitted).as_secs()
     }
 
     #[test]
@@ -97,7 +97,7 @@ mod tests {
         let mut timeouts = Timeouts::new(Duration::ZERO);
         let mut is_given_up = |second: &u64| {
             timeouts.heard_stranger(Duration::from_secs(*second), bytes);
-            timeouts.time_left(Duration::from_secs(*second), PATIENCE, false).is_zero()
+            timeouts.time_left(Duration::from_secs(*second), IDLE_TIMEOUT, false).is_zero()
         };
         (1..).find(&mut is_given_up).unwrap()
     }
@@ -111,7 +111,7 @@ mod tests {
     fn what_moved_earlier_is_no_excuse_for_standing_still() {
         let mut timeouts = Timeouts::new(Duration::ZERO);
         timeouts.moved(Duration::ZERO, 1 << 30);
-        timeouts.moved(PATIENCE, 1 << 30);
-        assert!(timeouts.time_left(PATIENCE, PATIENCE, true).is_zero());
+        timeouts.moved(IDLE_TIMEOUT, 1 << 30);
+        assert!(timeouts.time_left(IDLE_TIMEOUT, IDLE_TIMEOUT, true).is_zero());
     }
 }

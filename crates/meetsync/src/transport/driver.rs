@@ -104,9 +104,9 @@ impl Driver {
         }
         let said_all = (is_mid_frame && self.has_said_all) || self.send(stream);
         self.has_said_all = said_all;
-        let (now, patience) = (self.session.now(), self.session.patience());
+        let (now, time_left) = (self.session.now(), self.session.time_left());
         let left = self.deadline.map_or(Duration::MAX, |deadline| deadline.saturating_sub(now));
-        if patience.is_zero() {
+        if time_left.is_zero() {
             return DriverStep::Over("the peer fell silent");
         }
         if said_all && (self.session.is_over() || !self.reading) {
@@ -119,7 +119,7 @@ impl Driver {
         let waits = said_all || !self.unsent.is_empty();
         self.reads_first = waits || now >= self.writes_until;
         if waits {
-            DriverStep::Wait { read: self.reading, write: !self.unsent.is_empty(), time: left.min(patience) }
+            DriverStep::Wait { read: self.reading, write: !self.unsent.is_empty(), time: left.min(time_left) }
         } else {
             DriverStep::Again
         }

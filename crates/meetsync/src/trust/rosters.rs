@@ -66,9 +66,8 @@ impl Trust<'_> {
     /// The highest live version that is not in conflict.
     pub fn apparent_roster(&self, team: &Scope) -> Result<Option<InForce>> {
         let Some((version, at)) = self.find_in_force(team)? else { return Ok(None) };
-        let fact = self.view.read(at)?.fact;
-        let members = fact.as_roster().map(|roster| roster.members.clone()).unwrap_or_default();
-        Ok(Some(InForce { version, members, id: fact.id(), signer: fact.author() }))
+        let (roster, fact) = self.view.roster_at(at)?;
+        Ok(Some(InForce { version, members: roster.members, id: fact.id(), signer: fact.author() }))
     }
 
     /// The highest live version, in conflict or not.

@@ -2,13 +2,9 @@
 
 use std::sync::Arc;
 
-use meetsync::device::events::Event;
-use meetsync::device::{Staleness, WhenStale};
 use meetsync::fact::{Fact, Role};
-use meetsync::ingest::Allowances;
-use meetsync::meeting::Outcome;
 use meetsync::platform::MemoryDisk;
-use meetsync::{Device, Error, Settings};
+use meetsync::{Allowances, Device, Error, Event, Outcome, Settings, Staleness, WhenStale};
 use meetsync_testkit::link::both_ways;
 use meetsync_testkit::network::{TEAMS, count_held, give, held, is_revoked, settings};
 use meetsync_testkit::{Member, Network};

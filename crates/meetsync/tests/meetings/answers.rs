@@ -3,11 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use meetsync::device::{Staleness, WhenStale};
 use meetsync::fact::{Key, Role};
-use meetsync::meeting::Outcome;
 use meetsync::platform::MemoryDisk;
-use meetsync::{Device, Error};
+use meetsync::{Device, Error, Outcome, Staleness, WhenStale};
 use meetsync_testkit::link::both_ways;
 use meetsync_testkit::network::{TEAMS, give, settings};
 use meetsync_testkit::{Member, Network};

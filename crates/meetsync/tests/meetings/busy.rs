@@ -1,8 +1,7 @@
 //! A listener whose store moves on while its first questions are under way, as a depot's does.
 
-use meetsync::Device;
 use meetsync::fact::{Fact, Role};
-use meetsync::meeting::Outcome;
+use meetsync::{Device, Outcome};
 use meetsync_testkit::Network;
 use meetsync_testkit::link::Meeting;
 use meetsync_testkit::network::{count_held, give, is_revoked};

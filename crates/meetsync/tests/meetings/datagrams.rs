@@ -3,9 +3,8 @@
 use std::collections::HashSet;
 
 use itertools::Itertools;
-use meetsync::device::{Broadcast, Heard};
 use meetsync::fact::{Fact, Guardians, Role};
-use meetsync::{CallerError, Device, Error, Identity, Settings};
+use meetsync::{Broadcast, CallerError, Device, Error, Heard, Identity, Settings};
 use meetsync_testkit::network::{give, is_revoked};
 use meetsync_testkit::{Member, Network, key, roots};
 use proptest::prelude::*;

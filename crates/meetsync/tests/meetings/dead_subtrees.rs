@@ -1,7 +1,7 @@
 //! Nothing below a revoked key travels, but for the evidence that a key with a live enrollment is revoked.
 
+use meetsync::Outcome;
 use meetsync::fact::{Fact, Role};
-use meetsync::meeting::Outcome;
 use meetsync_testkit::link::both_ways;
 use meetsync_testkit::network::{count_held, give, held, is_revoked};
 use meetsync_testkit::{Member, Network};

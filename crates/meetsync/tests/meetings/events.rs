@@ -4,11 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use meetsync::device::Staleness;
-use meetsync::device::events::{Event, Watcher};
 use meetsync::fact::{Fact, Role};
 use meetsync::platform::{Disk, MemoryDisk};
-use meetsync::{CallerError, Device, Error, Platform, Settings};
+use meetsync::{CallerError, Device, Error, Event, Platform, Settings, Staleness, Watcher};
 use meetsync_testkit::Network;
 use meetsync_testkit::network::{give, settings};
 

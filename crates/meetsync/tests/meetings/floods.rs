@@ -1,8 +1,7 @@
 //! Floods, at a size that is quick to sign. The scenarios have them at a million facts.
 
-use meetsync::Error;
 use meetsync::fact::{Fact, Guardians, Role};
-use meetsync::meeting::Outcome;
+use meetsync::{Error, Outcome};
 use meetsync_testkit::link::both_ways;
 use meetsync_testkit::network::{TEAMS, count_held, give, held, is_revoked};
 use meetsync_testkit::{Member, Network};

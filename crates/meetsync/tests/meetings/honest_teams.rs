@@ -5,10 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use itertools::Itertools;
-use meetsync::device::{Provenance, Staleness, provision};
 use meetsync::fact::{Fact, Role};
 use meetsync::platform::{Disk, MemoryDisk};
-use meetsync::{CallerError, Device, Error, Identity, Platform, Settings};
+use meetsync::{CallerError, Device, Error, Identity, Platform, Provenance, Settings, Staleness, provision};
 use meetsync_testkit::network::give;
 use meetsync_testkit::{Member, Network, roots, scope};
 use rand::SeedableRng;

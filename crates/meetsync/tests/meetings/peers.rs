@@ -1,8 +1,7 @@
 //! The table of who gets what.
 
 use meetsync::fact::Role;
-use meetsync::meeting::{Outcome, Side};
-use meetsync::{Device, Error};
+use meetsync::{Device, Error, Outcome, Side};
 use meetsync_testkit::Network;
 use meetsync_testkit::link::both_ways;
 use meetsync_testkit::network::{count_held, give, held, is_revoked};

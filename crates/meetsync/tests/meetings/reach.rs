@@ -1,8 +1,7 @@
 //! Whom a device says that a revocation has reached.
 
-use meetsync::Device;
 use meetsync::fact::{Key, Role};
-use meetsync::meeting::Outcome;
+use meetsync::{Device, Outcome};
 use meetsync_testkit::link::both_ways;
 use meetsync_testkit::network::{give, is_revoked};
 use meetsync_testkit::{Member, Network};

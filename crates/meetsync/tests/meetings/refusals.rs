@@ -2,11 +2,8 @@
 
 use std::sync::Arc;
 
-use meetsync::device::Staleness;
 use meetsync::fact::Key;
-use meetsync::meeting::Outcome;
-use meetsync::trust::Standing;
-use meetsync::{Device, Error, Settings};
+use meetsync::{Device, Error, Outcome, Settings, Staleness, Standing};
 use meetsync_testkit::network::give;
 use meetsync_testkit::{FaultyDisk, Member, Network, roots};
 

@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use meetsync::Error;
-use meetsync::device::Staleness;
-use meetsync::meeting::Outcome;
+use meetsync::{Error, Outcome, Staleness};
 use meetsync_testkit::Network;
 use meetsync_testkit::link::both_ways;
 use meetsync_testkit::network::give;

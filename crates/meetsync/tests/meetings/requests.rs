@@ -4,12 +4,9 @@ use std::time::Duration;
 
 use coset::cbor::Value;
 use coset::{CoseSign1, TaggedCborSerializable};
-use meetsync::device::{AccessError, Denial, Need, Staleness};
 use meetsync::fact::limits::{MAX_CHAIN, MAX_GUARDIANS, MAX_MEMBERS, MAX_REQUEST_BODY_BYTES};
 use meetsync::fact::{Body, Consent, Enrollment, Fact, Guardians, Key, Role, Roster, Scope, Signer};
-use meetsync::ingest::Allowances;
-use meetsync::meeting::Outcome;
-use meetsync::{Device, Error, Settings};
+use meetsync::{AccessError, Allowances, Denial, Device, Error, Need, Outcome, Settings, Staleness};
 use meetsync_testkit::network::{count_held, give, held, settings};
 use meetsync_testkit::{Member, Network};
 

@@ -1,9 +1,7 @@
 //! Revocations that touch more than one place.
 
-use meetsync::Settings;
 use meetsync::fact::{Fact, Role};
-use meetsync::ingest::Allowances;
-use meetsync::meeting::Outcome;
+use meetsync::{Allowances, Outcome, Settings};
 use meetsync_testkit::Network;
 use meetsync_testkit::link::both_ways;
 use meetsync_testkit::network::{count_held, give, settings};

@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use meetsync::meeting::Outcome;
-use meetsync::{Device, Identity};
+use meetsync::{Device, Identity, Outcome};
 use meetsync_testkit::Network;
 use meetsync_testkit::link::both_ways;
 use meetsync_testkit::network::{give, settings};

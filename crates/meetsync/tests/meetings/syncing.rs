@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
-use meetsync::Error;
 use meetsync::fact::{Fact, Role};
-use meetsync::meeting::Outcome;
 use meetsync::platform::MemoryDisk;
+use meetsync::{Error, Outcome};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::link::both_ways;
 use meetsync_testkit::network::{count_held, give, held, is_revoked, settings};

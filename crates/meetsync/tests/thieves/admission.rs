@@ -2,12 +2,10 @@
 
 use std::time::Duration;
 
-use meetsync::Error;
-use meetsync::device::Staleness;
 use meetsync::fact::{Fact, Role, file};
 use meetsync::meeting::wire::{Message, WireSpan};
-use meetsync::meeting::{Outcome, Side};
 use meetsync::store::address;
+use meetsync::{Error, Outcome, Side, Staleness};
 use meetsync_testkit::Network;
 use meetsync_testkit::network::{count_held, give, is_revoked};
 

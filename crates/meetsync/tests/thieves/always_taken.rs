@@ -2,9 +2,8 @@
 //! these ways from an earlier design (`journal/revocations.md`). All have the default settings.
 
 use itertools::iproduct;
-use meetsync::Device;
 use meetsync::fact::{Fact, Role};
-use meetsync::meeting::Outcome;
+use meetsync::{Device, Outcome};
 use meetsync_testkit::link::both_ways;
 use meetsync_testkit::network::{REGIONS, give, is_revoked};
 use meetsync_testkit::{Member, Network};

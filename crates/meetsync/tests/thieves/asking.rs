@@ -1,7 +1,7 @@
 //! How questions are put and how spans are divided: the numbers on which hints and slices rest.
 
+use meetsync::Side;
 use meetsync::fact::{Fact, Role};
-use meetsync::meeting::Side;
 use meetsync::meeting::wire::{Ask, Estimator, Items, Message, WireSpan};
 use meetsync::store::address::{self, Span, Tier};
 use meetsync::store::sums::Counts;

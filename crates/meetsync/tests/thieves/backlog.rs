@@ -2,14 +2,12 @@
 
 use std::sync::Arc;
 
-use meetsync::device::Provenance;
 use meetsync::fact::{Fact, Role};
 use meetsync::meeting::wire::{Ask, Contents, Estimator, Items, List, Message, WireSpan};
-use meetsync::meeting::{Outcome, Side};
 use meetsync::platform::{Disk, MemoryDisk};
 use meetsync::store::address::Tier;
 use meetsync::store::sums::Counts;
-use meetsync::{Device, Settings};
+use meetsync::{Device, Outcome, Provenance, Settings, Side};
 use meetsync_testkit::network::{give, settings};
 use meetsync_testkit::{FaultyDisk, Network};
 

@@ -3,11 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use meetsync::device::{Provenance, Staleness, provision};
 use meetsync::fact::{Body, Fact};
-use meetsync::meeting::Report;
 use meetsync::platform::{Disk, work};
-use meetsync::{Device, Error, Settings};
+use meetsync::{Device, Error, Provenance, Report, Settings, Staleness, provision};
 use meetsync_testkit::link::meet_through;
 use meetsync_testkit::network::maintain;
 use meetsync_testkit::{Member, Network};

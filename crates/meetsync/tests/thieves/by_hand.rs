@@ -1,11 +1,9 @@
 //! A peer that speaks the protocol by hand.
 
-use meetsync::Device;
-use meetsync::device::Session;
 use meetsync::fact::Fact;
 use meetsync::meeting::wire::{Channel, Message, Packed};
-use meetsync::meeting::{Report, Side};
 use meetsync::store::Subtree;
+use meetsync::{Device, Report, Session, Side};
 use meetsync_testkit::Member;
 use meetsync_testkit::link::channel;
 

@@ -1,11 +1,10 @@
 //! Nothing that a peer merely says makes a device refuse to answer.
 
-use meetsync::Device;
 use meetsync::fact::{Fact, Role, file};
 use meetsync::meeting::wire::{Ask, Contents, Estimator, Items, List, Message, Omission, WireSpan};
-use meetsync::meeting::{Outcome, Side};
 use meetsync::store::address::{self, Tier};
 use meetsync::store::sums::Counts;
+use meetsync::{Device, Outcome, Side};
 use meetsync_testkit::link::both_ways;
 use meetsync_testkit::network::give;
 use meetsync_testkit::{Member, Network};

@@ -1,7 +1,7 @@
 //! Revocations that cross while the first questions are on their way: `AskAgain` and `Revoked`.
 
+use meetsync::Side;
 use meetsync::fact::{Fact, Role};
-use meetsync::meeting::Side;
 use meetsync::meeting::wire::{Announcement, Ask, Estimator, List, Message};
 use meetsync::store::sums::Sketch;
 use meetsync_testkit::network::{count_held, settings};

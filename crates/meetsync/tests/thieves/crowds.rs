@@ -2,10 +2,9 @@
 
 use std::sync::{Arc, mpsc};
 
-use meetsync::Settings;
 use meetsync::fact::{Fact, Role};
 use meetsync::meeting::wire::{List, Message, Step};
-use meetsync::meeting::{Outcome, Side};
+use meetsync::{Outcome, Settings, Side};
 use meetsync_testkit::network::{count_held, settings};
 use meetsync_testkit::{FaultyDisk, Member, Network};
 

@@ -3,11 +3,9 @@
 use std::sync::Arc;
 
 use itertools::iproduct;
-use meetsync::device::{Provenance, Staleness};
 use meetsync::fact::{Fact, Role};
-use meetsync::meeting::{Outcome, Side};
 use meetsync::platform::MemoryDisk;
-use meetsync::{Device, Error};
+use meetsync::{Device, Error, Outcome, Provenance, Side, Staleness};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::link::both_ways;
 use meetsync_testkit::network::{give, is_revoked};

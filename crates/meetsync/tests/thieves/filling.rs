@@ -1,9 +1,7 @@
 //! A thief fills its subtree, at the default settings. It gets no further, and silences nobody else.
 
 use meetsync::fact::{Body, Enrollment, Fact, Key, Role, Signer};
-use meetsync::ingest::Allowances;
-use meetsync::meeting::Outcome;
-use meetsync::{Caps, Device, Settings};
+use meetsync::{Allowances, Caps, Device, Outcome, Settings};
 use meetsync_testkit::link::both_ways;
 use meetsync_testkit::network::{REGIONS, TEAMS, bytes_held, count_held, give, is_revoked};
 use meetsync_testkit::{Member, Network};
@@ -79,7 +77,7 @@ fn no_estimate_makes_an_empty_subtree_full() {
 fn any_number_of_full_puppets_silences_only_their_thief() {
     both_ways(|order| {
         let net = Network::new();
-        let allowances = meetsync::ingest::Allowances { device_bytes: 1000, ..Default::default() };
+        let allowances = meetsync::Allowances { device_bytes: 1000, ..Default::default() };
         let settings = meetsync::Settings { allowances, ..Default::default() };
         let mut sponsor = net.teams[0][0].clone();
         while sponsor.chain.len() < 6 {
@@ -103,7 +101,7 @@ fn any_number_of_full_puppets_silences_only_their_thief() {
 #[test]
 fn a_full_team_silences_no_other_in_a_region_with_hundreds_of_admins() {
     let net = Network::new();
-    let allowances = meetsync::ingest::Allowances { team_bytes: 100_000, ..Default::default() };
+    let allowances = meetsync::Allowances { team_bytes: 100_000, ..Default::default() };
     let thief = &net.teams[0][0];
     let coordinator = net.coordinators.iter().find(|each| each.scope.holds(&thief.scope)).unwrap();
     let admins = (0..300).map(|_| net.enroll(coordinator, Role::Admin).enrollment());

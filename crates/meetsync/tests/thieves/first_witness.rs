@@ -1,8 +1,7 @@
 //! A device that has lost its past catches up from a thief, which leaves out its own revocation.
 
-use meetsync::Error;
-use meetsync::device::Staleness;
 use meetsync::fact::Role;
+use meetsync::{Error, Staleness};
 use meetsync_testkit::Network;
 
 use crate::bulk::{device, dock};

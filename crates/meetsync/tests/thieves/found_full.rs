@@ -1,8 +1,7 @@
 //! A device finds a subtree full in one meeting, while another is under way.
 
-use meetsync::Settings;
 use meetsync::fact::Body;
-use meetsync::ingest::Allowances;
+use meetsync::{Allowances, Settings};
 use meetsync_testkit::Network;
 use meetsync_testkit::link::both_ways;
 use meetsync_testkit::network::settings;

@@ -1,11 +1,10 @@
 //! Whatever a peer can make a meeting hold counts against the budget, each kind by itself.
 
 use meetsync::fact::{Fact, Role};
-use meetsync::meeting::Side;
 use meetsync::meeting::wire::{Ask, Estimator, List, Message, Step, WireSpan};
 use meetsync::store::address::Tier;
 use meetsync::store::sums::Counts;
-use meetsync::{Device, Settings};
+use meetsync::{Device, Settings, Side};
 use meetsync_testkit::Network;
 use meetsync_testkit::network::{count_held, give, settings};
 

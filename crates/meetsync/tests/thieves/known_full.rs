@@ -1,12 +1,10 @@
 //! What the two sides tell each other of full subtrees, and what follows from it.
 
 use meetsync::fact::{Fact, Role};
-use meetsync::ingest::Allowances;
 use meetsync::meeting::wire::{Bound, Estimator, GroupError, List, Message, Omission, WireSpan};
-use meetsync::meeting::{Outcome, Side};
 use meetsync::store::Subtree;
 use meetsync::store::address::{self, Tier};
-use meetsync::{Caps, Device, Settings};
+use meetsync::{Allowances, Caps, Device, Outcome, Settings, Side};
 use meetsync_testkit::Network;
 use meetsync_testkit::network::{give, settings};
 

@@ -1,10 +1,8 @@
 //! Rosters that are small on the air and large on the disk.
 
-use meetsync::Settings;
 use meetsync::fact::Fact;
 use meetsync::fact::limits::MAX_MEMBERS;
-use meetsync::ingest::Allowances;
-use meetsync::meeting::Outcome;
+use meetsync::{Allowances, Outcome, Settings};
 use meetsync_testkit::link::both_ways;
 use meetsync_testkit::network::{count_held, give, settings};
 use meetsync_testkit::{Member, Network};

@@ -1,11 +1,10 @@
 //! What a leader asks, and when it stops, as a follower that is played by hand sees it.
 
 use meetsync::fact::{Fact, Role};
-use meetsync::meeting::Side;
 use meetsync::meeting::wire::{Ask, Bound, Contents, Estimator, Items, List, Message};
 use meetsync::store::address::{self, Span, Tier};
 use meetsync::store::sums::{Counts, Sketch};
-use meetsync::{Fault, Report, Settings};
+use meetsync::{Fault, Report, Settings, Side};
 use meetsync_testkit::Network;
 use meetsync_testkit::network::settings;
 

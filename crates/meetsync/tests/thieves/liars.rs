@@ -1,8 +1,8 @@
 //! Lies whose harm could outlast the liar's own meeting. The simulator tells many more.
 
 use meetsync::meeting::wire::{Contents, Items, Message};
-use meetsync::meeting::{Outcome, Side};
 use meetsync::store::sums::Sketch;
+use meetsync::{Outcome, Side};
 use meetsync_testkit::Network;
 use meetsync_testkit::link::both_ways;
 use meetsync_testkit::network::{count_held, give, held};

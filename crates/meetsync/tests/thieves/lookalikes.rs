@@ -1,8 +1,8 @@
 //! Made-up keys that begin like one with thousands of enrollments. The index knows a key by its first eight bytes,
 //! and a name in a roster, or in a revocation that is yet to be verified, needs no secret.
 
+use meetsync::Outcome;
 use meetsync::fact::{Body, Fact, Key, Role, Roster};
-use meetsync::meeting::Outcome;
 use meetsync_testkit::network::{count_held, give};
 use meetsync_testkit::{Member, Network};
 

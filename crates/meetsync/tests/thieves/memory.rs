@@ -1,8 +1,8 @@
 //! Messages that are small on the air and large in memory.
 
+use meetsync::Side;
 use meetsync::fact::limits::MAX_MEMBERS;
 use meetsync::fact::{Fact, Role};
-use meetsync::meeting::Side;
 use meetsync::meeting::wire::{Bound, Estimator, List, Members, Message, Packed};
 use meetsync_testkit::{Member, Network};
 

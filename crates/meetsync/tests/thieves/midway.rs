@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use itertools::iproduct;
 use meetsync::fact::{Fact, Role};
-use meetsync::meeting::{Outcome, Side};
+use meetsync::{Outcome, Side};
 use meetsync_testkit::link::both_ways;
 use meetsync_testkit::network::{give, is_revoked};
 use meetsync_testkit::{Member, Network};

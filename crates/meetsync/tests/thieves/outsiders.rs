@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use meetsync::fact::{MembersSecret, Role};
+use meetsync::meeting::LinkKey;
 use meetsync::meeting::wire::{Channel, Message};
-use meetsync::meeting::{LinkKey, Outcome, Side};
 use meetsync::platform::MemoryDisk;
-use meetsync::{Device, Identity, Platform};
+use meetsync::{Device, Identity, Outcome, Platform, Side};
 use meetsync_testkit::network::{held, settings};
 use meetsync_testkit::{Member, Network};
 
@@ -53,7 +53,7 @@ fn assert_all_answer_alike(devices: &[Device], flights: &[Vec<u8>]) -> usize {
             session.receive(flight);
             let answer = std::iter::from_fn(|| session.transmit()).concat();
             assert!(!session.is_admitted());
-            shape.push((answer.len(), session.is_over(), session.patience()));
+            shape.push((answer.len(), session.is_over(), session.time_left()));
             pieces.extend(answer.array_windows::<12>().copied());
         }
         assert_eq!(session.finish().peer, None);

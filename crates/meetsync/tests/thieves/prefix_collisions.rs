@@ -2,8 +2,8 @@
 
 use std::collections::HashMap;
 
+use meetsync::Outcome;
 use meetsync::fact::{Body, Fact, Guardians, Role, Roster, Signer};
-use meetsync::meeting::Outcome;
 use meetsync_testkit::link::both_ways;
 use meetsync_testkit::network::{TEAMS, count_held, give, is_revoked};
 use meetsync_testkit::{Member, Network};

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use meetsync::Side;
 use meetsync::fact::Role;
-use meetsync::meeting::Side;
 use meetsync::meeting::wire::{GroupError, List, Message, Step};
 use meetsync::store::{Subtree, address};
 use meetsync_testkit::network::{give, is_revoked, settings};

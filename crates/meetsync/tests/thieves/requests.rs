@@ -1,8 +1,7 @@
 //! A thief can send a verifier any number of signed requests, with whatever it likes in them.
 
-use meetsync::Device;
-use meetsync::device::{AccessError, Denial, Need};
 use meetsync::fact::Role;
+use meetsync::{AccessError, Denial, Device, Need};
 use meetsync_testkit::network::give;
 use meetsync_testkit::{Member, Network};
 

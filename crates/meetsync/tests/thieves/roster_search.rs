@@ -2,12 +2,11 @@
 
 use std::sync::Arc;
 
-use meetsync::Device;
 use meetsync::fact::{Fact, Role};
-use meetsync::meeting::Side;
 use meetsync::meeting::wire::{Estimator, List, Message};
 use meetsync::store::sums::Counts;
 use meetsync::trust::Trust;
+use meetsync::{Device, Side};
 use meetsync_testkit::network::give;
 use meetsync_testkit::{FaultyDisk, Network};
 

@@ -1,7 +1,7 @@
 //! What a follower sends, and when it stops, as a leader that is played by hand sees it.
 
+use meetsync::Side;
 use meetsync::fact::{Body, Enrollment, Fact, Role};
-use meetsync::meeting::Side;
 use meetsync::meeting::wire::{
     Announcement, Ask, Contents, Estimator, GroupError, Items, List, Message, Step, WireSpan,
 };

@@ -2,9 +2,8 @@
 
 use std::sync::Arc;
 
-use meetsync::Settings;
-use meetsync::device::{Provenance, provision};
 use meetsync::platform::MemoryDisk;
+use meetsync::{Provenance, Settings, provision};
 use meetsync_testkit::Network;
 
 use crate::bulk::{MB, ballast, device};

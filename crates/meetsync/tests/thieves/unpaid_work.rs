@@ -3,8 +3,8 @@
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use meetsync::Side;
 use meetsync::fact::{Fact, Role};
-use meetsync::meeting::Side;
 use meetsync::meeting::wire::{Contents, Items, List, Message, WireSpan};
 use meetsync::store::address::{self, Tier};
 use meetsync_testkit::network::{count_held, give, is_revoked};

@@ -1,10 +1,8 @@
 //! Peers of other releases.
 
 use meetsync::fact::{Body, Fact};
-use meetsync::ingest::Allowances;
 use meetsync::meeting::wire::{Message, Offer};
-use meetsync::meeting::{Outcome, Side};
-use meetsync::{Device, Settings};
+use meetsync::{Allowances, Device, Outcome, Settings, Side};
 use meetsync_testkit::link::both_ways;
 use meetsync_testkit::network::{count_held, give, is_revoked, settings};
 use meetsync_testkit::{Member, Network};

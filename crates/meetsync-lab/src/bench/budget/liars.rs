@@ -11,8 +11,9 @@ use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use meetsync::fact::limits::MAX_MEMBERS;
 use meetsync::fact::{Fact, MembersSecret, NetworkId, Role};
+use meetsync::meeting::LinkKey;
 use meetsync::meeting::wire::{Channel, Message};
-use meetsync::meeting::{LinkKey, Outcome, Side};
+use meetsync::{Outcome, Side};
 
 use super::lies::Lie;
 use super::{Args, IDLE_MIB, MEETING_FACTS, PEAK_MIB, WIND_DOWN};

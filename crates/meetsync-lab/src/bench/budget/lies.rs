@@ -2,8 +2,8 @@
 
 use anyhow::{Context, Result};
 use itertools::Itertools;
+use meetsync::Side;
 use meetsync::fact::{Fact, FactId, Key};
-use meetsync::meeting::Side;
 use meetsync::meeting::wire::{Bound, Estimator, List, Members, Message, Packed, Step, WireSpan};
 use meetsync::store::Subtree;
 use meetsync::store::address::{Address, Tier};

@@ -6,11 +6,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
-use meetsync::Device;
-use meetsync::device::Session;
 use meetsync::fact::{Fact, Role, Signature};
+use meetsync::meeting::LinkKey;
 use meetsync::meeting::wire::{Channel, Message, Packed};
-use meetsync::meeting::{LinkKey, Side};
+use meetsync::{Device, Session, Side};
 
 use crate::ledger::{FactRef, Ledger};
 use crate::world::Member;

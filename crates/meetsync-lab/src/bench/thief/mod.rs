@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::ValueEnum;
-use meetsync::ingest::Allowances;
+use meetsync::Allowances;
 
 use super::table::{Table, Target, number};
 use super::{Bench, largest, median};

@@ -7,9 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use itertools::Itertools;
 use meetsync::fact::{Fact, Key, Scope};
-use meetsync::ingest::Intake;
-use meetsync::meeting::{Outcome, Side};
-use meetsync::{Device, Error};
+use meetsync::{Device, Error, Intake, Outcome, Side};
 use rand::{RngExt, SeedableRng};
 
 use super::attacks::{Attack, Plan};

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use meetsync::meeting::{Outcome as Claim, Report};
+use meetsync::{Outcome as Claim, Report};
 
 use super::Judge;
 use crate::history::MeetingRecord;

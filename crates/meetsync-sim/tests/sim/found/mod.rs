@@ -10,10 +10,8 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use meetsync::fact::{Body, Fact, Guardians, Role, Roster, Scope};
-use meetsync::ingest::Allowances;
-use meetsync::meeting::Outcome;
 use meetsync::platform::Disk;
-use meetsync::{Caps, Device, Settings};
+use meetsync::{Allowances, Caps, Device, Outcome, Settings};
 use meetsync_sim::checks::{CatchUp, Checked, Question};
 use meetsync_sim::link::{Link, LinkFaults};
 use meetsync_sim::machine::Corruption;

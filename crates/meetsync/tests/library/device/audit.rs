@@ -1,8 +1,7 @@
 //! The audit can fail, and its digests say what they should. The trust tests check its counts.
 
 use meetsync::fact::Role;
-use meetsync::trust::Standing;
-use meetsync::{DiskError, Error};
+use meetsync::{DiskError, Error, Standing};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::roots;
 

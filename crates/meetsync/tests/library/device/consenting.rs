@@ -1,9 +1,8 @@
 //! A consent lets the sponsor revoke the key for good, so an enrolled key gives a second one only with care.
 
-use meetsync::device::{ConsentRefusal, WhenStale};
 use meetsync::fact::{Guardians, Role};
 use meetsync::ticket::{Invitation, TicketError};
-use meetsync::{CallerError, Device, Error};
+use meetsync::{CallerError, ConsentRefusal, Device, Error, WhenStale};
 use meetsync_testkit::link::meet;
 use meetsync_testkit::{Member, key, roots};
 

@@ -5,9 +5,8 @@ use std::thread;
 use std::time::Duration;
 
 use meetsync::fact::Role;
-use meetsync::meeting::{Outcome, Report, Side};
 use meetsync::transport::{Driver, Hint, Next};
-use meetsync::{Device, Fault};
+use meetsync::{Device, Fault, Outcome, Report, Side};
 use meetsync_testkit::Member;
 use meetsync_testkit::link::meet;
 

@@ -1,8 +1,7 @@
 //! What an explanation says in the cases that a person will meet. The trust tests check it at random.
 
-use meetsync::device::Staleness;
 use meetsync::fact::{Guardians, Role};
-use meetsync::trust::Standing;
+use meetsync::{Staleness, Standing};
 use meetsync_admin::{Authority, DeviceExt};
 use meetsync_testkit::link::meet;
 use meetsync_testkit::{key, roots, scope};

@@ -3,11 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use meetsync::device::{Staleness, WhenStale};
 use meetsync::fact::{Consent, Guardians, Role};
-use meetsync::meeting::Outcome;
 use meetsync::platform::Folder;
-use meetsync::{DiskError, Error, Settings};
+use meetsync::{DiskError, Error, Outcome, Settings, Staleness, WhenStale};
 use meetsync_testkit::link::meet;
 use meetsync_testkit::{Member, roots, scope};
 

@@ -1,10 +1,8 @@
 //! An admin leaves, and its keys go to a successor. The thieves here try to make devices sign by themselves.
 
-use meetsync::device::{ConsentRefusal, WhenStale};
 use meetsync::fact::{Body, Consent, Fact, Guardians, Key, Role};
 use meetsync::ticket::Invitation;
-use meetsync::trust::Standing;
-use meetsync::{CallerError, Error};
+use meetsync::{CallerError, ConsentRefusal, Error, Standing, WhenStale};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::link::meet;
 use meetsync_testkit::{Member, key, roots, scope, secret};

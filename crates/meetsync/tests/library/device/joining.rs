@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use meetsync::device::{Credentials, CredentialsError};
 use meetsync::fact::{Key, MembersSecret, Role, SecretKey, SignError, Signature, Signer};
-use meetsync::meeting::{Outcome, Side};
 use meetsync::platform::MemoryDisk;
 use meetsync::ticket::Welcome;
-use meetsync::{CallerError, Device, Error, Identity, Platform};
+use meetsync::{
+    CallerError, Credentials, CredentialsError, Device, Error, Identity, Outcome, Platform, Side,
+};
 use meetsync_testkit::link::meet;
 use meetsync_testkit::{Member, members_secret, roots};
 

@@ -1,10 +1,8 @@
 //! Signing with a device's own key.
 
-use meetsync::device::Terms;
-use meetsync::device::WhenStale::{self, SignAnyway};
+use meetsync::WhenStale::{self, SignAnyway};
 use meetsync::fact::{Consent, Enrollment, Guardians, Role};
-use meetsync::trust::Standing;
-use meetsync::{CallerError, Error};
+use meetsync::{CallerError, Error, Standing, Terms};
 use meetsync_testkit::{key, roots, scope};
 
 use crate::support::Phone;

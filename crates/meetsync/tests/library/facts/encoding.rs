@@ -2,9 +2,9 @@
 
 use std::sync::LazyLock;
 
+use meetsync::Intake;
 use meetsync::fact::limits::{MAX_FACT_BYTES, MAX_MEMBERS, MAX_SCOPE_BYTES};
 use meetsync::fact::{Body, Enrollment, Fact, Guardians, Key, Role, Roster, file};
-use meetsync::ingest::Intake;
 use meetsync_testkit::{roots, scope};
 use proptest::prelude::*;
 use proptest::sample::Index;

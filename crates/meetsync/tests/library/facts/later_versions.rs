@@ -2,9 +2,7 @@
 
 use meetsync::fact::limits::{MAX_FACT_BYTES, MAX_SIGNED_BYTES};
 use meetsync::fact::{Author, Body, Fact, Key, Role, SecretKey, SignError, Signature, Signer};
-use meetsync::ingest::{Intake, Refusal};
-use meetsync::meeting::Outcome;
-use meetsync::trust::Unauthorised;
+use meetsync::{Intake, Outcome, Refusal, Unauthorised};
 use meetsync_testkit::link::meet;
 use meetsync_testkit::{Member, roots};
 

@@ -1,6 +1,7 @@
 //! The bytes of each form of revocation and of a notice: their layout, their sizes, and what is refused.
 
 use itertools::Itertools;
+use meetsync::Standing;
 use meetsync::fact::limits::{
     MAX_CHAIN, MAX_GUARDIANS, MAX_QUORUM, MAX_REVOCATION_BYTES, MAX_ROOTS, USUAL_REVOCATION_BYTES,
 };
@@ -8,7 +9,6 @@ use meetsync::fact::{
     Body, Charter, Cosignature, Fact, FormatError, Guardians, Notice, PathConsent, Proof, Revocation, Role,
     Signer, Statement, VerifyError,
 };
-use meetsync::trust::Standing;
 use meetsync_admin::bundle;
 use meetsync_testkit::{Member, key, members_secret, roots, secret};
 

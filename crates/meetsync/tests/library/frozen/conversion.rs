@@ -2,11 +2,9 @@
 
 use std::sync::Arc;
 
-use meetsync::device::{Provenance, provision};
 use meetsync::fact::{Fact, FactId, Role};
 use meetsync::platform::{Disk, MemoryDisk};
-use meetsync::trust::Standing;
-use meetsync::{Device, DiskError, Error, Platform, Settings};
+use meetsync::{Device, DiskError, Error, Platform, Provenance, Settings, Standing, provision};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::{FaultyDisk, key, roots};
 

@@ -13,16 +13,12 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 
-use meetsync::device::Credentials;
 use meetsync::fact::{
     Body, Consent, Enrollment, Fact, Guardians, Key, Kind, RescueProof, Role, Roster, file,
 };
-use meetsync::ingest::Intake;
-use meetsync::meeting::Side;
 use meetsync::platform::{Entropy, MemoryDisk};
 use meetsync::ticket::{Cosigned, Invitation, Petition, Request, Ticket, TicketError, Welcome};
-use meetsync::trust::Standing;
-use meetsync::{Device, Identity, Platform};
+use meetsync::{Credentials, Device, Identity, Intake, Platform, Side, Standing};
 use meetsync_admin::bundle::{self, Bundle, Paper};
 use meetsync_testkit::{key, members_secret, roots, scope, secret};
 use serde::{Deserialize, Serialize};

@@ -4,13 +4,12 @@
 
 use std::sync::Arc;
 
-use meetsync::device::{Provenance, provision};
 use meetsync::fact::{Body, Fact, Guardians, Role};
-use meetsync::ingest::Allowances;
 use meetsync::platform::{Disk, Folder, MemoryDisk};
 use meetsync::store::Subtree;
-use meetsync::trust::Standing;
-use meetsync::{Device, DiskError, Error, Platform, STORE_FORMAT, Settings};
+use meetsync::{
+    Allowances, Device, DiskError, Error, Platform, Provenance, STORE_FORMAT, Settings, Standing, provision,
+};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::{Member, key, roots};
 

@@ -2,13 +2,10 @@
 
 use std::sync::Arc;
 
-use meetsync::Settings;
-use meetsync::device::{Provenance, provision};
 use meetsync::fact::{Fact, Role};
-use meetsync::ingest::Allowances;
-use meetsync::meeting::Outcome;
 use meetsync::platform::{MemoryDisk, Platform};
 use meetsync::store::{Subtree, cost_of};
+use meetsync::{Allowances, Outcome, Provenance, Settings, provision};
 use meetsync_testkit::link::meet;
 use meetsync_testkit::{Member, roots};
 

@@ -6,9 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use itertools::Itertools;
 use meetsync::fact::{Fact, Role};
-use meetsync::ingest::{Intake, Refusal};
 use meetsync::platform::Folder;
-use meetsync::{CallerError, Device, Error, Platform, Settings};
+use meetsync::{CallerError, Device, Error, Intake, Platform, Refusal, Settings};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::Member;
 

@@ -3,10 +3,9 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use meetsync::device::events::Event;
 use meetsync::fact::{Fact, Kind, Role};
 use meetsync::platform::{Disk, MemoryDisk};
-use meetsync::trust::Standing;
+use meetsync::{Event, Standing};
 use meetsync_admin::{DeviceExt, UrgentChoice};
 use meetsync_testkit::link::meet;
 use meetsync_testkit::{Member, roots};

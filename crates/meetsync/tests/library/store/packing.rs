@@ -4,11 +4,10 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use meetsync::device::WhenStale;
 use meetsync::fact::limits::{MAX_GUARDIANS, MAX_LABEL_BYTES, MAX_SCOPE_BYTES};
 use meetsync::fact::{Body, Consent, Enrollment, Fact, FactId, Guardians, Key, Role, Roster};
 use meetsync::platform::{Disk, MemoryDisk};
-use meetsync::{DiskError, Error};
+use meetsync::{DiskError, Error, WhenStale};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::{FaultyDisk, Member, key, roots, scope, secret};
 use proptest::prelude::*;

@@ -4,12 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use itertools::Itertools;
-use meetsync::device::{Provenance, provision};
 use meetsync::fact::{Fact, Role};
-use meetsync::meeting::Outcome;
 use meetsync::platform::{Disk, MemoryDisk};
-use meetsync::trust::Standing;
-use meetsync::{Device, DiskError, Error, Platform, Settings};
+use meetsync::{Device, DiskError, Error, Outcome, Platform, Provenance, Settings, Standing, provision};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::link::meet;
 use meetsync_testkit::{FaultyDisk, Member, roots};
@@ -207,7 +204,7 @@ fn a_device_that_cannot_read_the_copy_neither_answers_nor_meets() {
     let copy = FaultyDisk::holding(fixture.copy.clone());
     copy.time_out(0, usize::MAX);
     let phone = fixture.open(tamper::disk_with(fixture.store_before.clone()), Arc::new(copy.clone()));
-    assert!(matches!(phone.meet(meetsync::meeting::Side::Listener), Err(Error::Disk(DiskError::Io(_)))));
+    assert!(matches!(phone.meet(meetsync::Side::Listener), Err(Error::Disk(DiskError::Io(_)))));
     assert!(matches!(phone.is_trusted(&fixture.stolen.key()), Err(Error::Disk(DiskError::Io(_)))));
     while phone.maintain().is_ok_and(|worked| worked) {}
     assert!(phone.trust().is_err() && !phone.needs_maintenance());

@@ -1,10 +1,9 @@
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 
-use meetsync::device::{Provenance, Staleness, provision};
 use meetsync::fact::{Fact, Role};
 use meetsync::platform::{Disk, Folder, MemoryDisk};
-use meetsync::{CallerError, Error, Platform};
+use meetsync::{CallerError, Error, Platform, Provenance, Staleness, provision};
 use meetsync_testkit::Member;
 
 use super::{assert_holds, fill, history};

@@ -5,10 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meetsync::fact::{Fact, Key};
-use meetsync::ingest::Intake;
 use meetsync::platform::{Disk, MemoryDisk};
-use meetsync::trust::Standing;
-use meetsync::{Device, Identity, Platform, Settings};
+use meetsync::{Device, Identity, Intake, Platform, Settings, Standing};
 use meetsync_admin::{Audit, DeviceExt};
 use meetsync_testkit::{Member, VirtualClock, secret};
 

@@ -47,7 +47,7 @@ fn check(phone: &Phone, (trusted, teams): &Verdicts) -> bool {
         is_misled |= trust.looks_trusted(key).unwrap() && !trusted.contains(key);
     }
     for (name, team) in TEAMS.iter().zip(teams) {
-        let plain = |roster: meetsync::trust::InForce| (roster.version, roster.members);
+        let plain = |roster: meetsync::InForce| (roster.version, roster.members);
         if let Some(roster) = answered(phone.roster(&scope(name))) {
             assert_eq!(roster.map(plain), team.in_force, "the roster of {name:?}");
         }

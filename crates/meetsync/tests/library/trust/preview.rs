@@ -1,7 +1,7 @@
 //! What a revocation would change, told before it is signed.
 
+use meetsync::Standing;
 use meetsync::fact::Role;
-use meetsync::trust::Standing;
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::{roots, scope};
 

@@ -1,8 +1,7 @@
 //! The model's table of who may revoke. The laws would also hold if nobody could.
 
 use itertools::Itertools;
-use meetsync::ingest::Intake;
-use meetsync::trust::Standing;
+use meetsync::{Intake, Standing};
 use meetsync_testkit::{key, roots};
 
 use super::judge::{check_audit, model_of};

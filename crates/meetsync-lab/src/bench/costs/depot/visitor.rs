@@ -6,8 +6,8 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use itertools::Itertools;
+use meetsync::Standing;
 use meetsync::fact::{FactId, Key};
-use meetsync::trust::Standing;
 use meetsync_cli::api::Fate;
 
 use super::feed::Feed;

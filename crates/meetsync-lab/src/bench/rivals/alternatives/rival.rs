@@ -11,8 +11,7 @@ use std::thread;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
-use meetsync::Device;
-use meetsync::ingest::Intake;
+use meetsync::{Device, Intake};
 use negentropy::{Id, Negentropy, NegentropyStorageVector};
 use serde::{Deserialize, Serialize};
 

@@ -3,12 +3,12 @@
 
 use std::sync::{Arc, LazyLock};
 
-use meetsync::device::{Credentials, CredentialsError, Provenance, provision};
 use meetsync::fact::{Fact, FormatError};
-use meetsync::ingest::Intake;
 use meetsync::platform::MemoryDisk;
 use meetsync::ticket::{Cosigned, Invitation, Petition, Request, Ticket, TicketError, Welcome};
-use meetsync::{Device, DiskError, Error, Platform};
+use meetsync::{
+    Credentials, CredentialsError, Device, DiskError, Error, Intake, Platform, Provenance, provision,
+};
 use meetsync_admin::bundle::{Bundle, Paper};
 use meetsync_testkit::roots;
 

@@ -14,8 +14,9 @@ use std::collections::BTreeMap;
 use std::io::Write;
 use std::sync::LazyLock;
 
+use meetsync::Side;
+use meetsync::meeting::LinkKey;
 use meetsync::meeting::wire::{Channel, Offer};
-use meetsync::meeting::{LinkKey, Side};
 use meetsync_testkit::{Member, members_secret};
 use serde::Serialize;
 use serde::de::DeserializeOwned;

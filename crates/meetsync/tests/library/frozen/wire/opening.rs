@@ -4,7 +4,7 @@
 //! does now, though no peer could tell.
 
 use itertools::Itertools;
-use meetsync::meeting::Side;
+use meetsync::Side;
 use meetsync::meeting::wire::{Announcement, Message};
 use meetsync_testkit::roots;
 

@@ -1,7 +1,7 @@
 //! Every packed form of a fact, and the fact that it must be rebuilt into.
 
+use meetsync::Side;
 use meetsync::fact::{Body, Cosignature, Date, Enrollment, Fact, Guardians, Role, Roster, Signature};
-use meetsync::meeting::Side;
 use meetsync::meeting::wire::{List, Member, Members, Message, Packed, Revoker};
 use meetsync_testkit::{key, roots, scope};
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meetsync::meeting::Side;
+use meetsync::Side;
 use meetsync::meeting::wire::{Ask, Contents, Estimator, Items, Message, Step, WireSpan};
 use meetsync::store::address::Span;
 use meetsync::store::sums::{Counts, Sketch, Sum};

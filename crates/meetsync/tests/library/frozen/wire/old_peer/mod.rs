@@ -11,14 +11,12 @@ mod leader;
 use std::collections::{BTreeSet, VecDeque};
 
 use itertools::Itertools;
-use meetsync::device::Session;
 use meetsync::fact::{Fact, Key, Role};
 use meetsync::meeting::wire::{Announcement, Channel, List, Message, Packed};
-use meetsync::meeting::{Outcome, Side};
 use meetsync::store::View;
 use meetsync::store::address::{self, Span};
 use meetsync::store::sums::{Digest, Sum};
-use meetsync::trust::Standing;
+use meetsync::{Outcome, Session, Side, Standing};
 use meetsync_testkit::{Member, key, roots};
 
 use super::{channel, encode};
