@@ -181,7 +181,7 @@ pub fn execute(command: FleetCommand) -> Result<ExitCode> {
         FleetCommand::Play { args: RunArgs { scenario, out, speed, machine }, hosts, index, start } => {
             let options =
                 Options { hosts: Hosts::read(&hosts, index)?, ..machine.options(out, speed.into())? };
-            return play_part(&Scenario::read(&scenario)?, &options, start);
+            return play_part(&scenario, &options, start);
         }
         FleetCommand::Check { scenario, histories, partition, out } => {
             let report = Report::of_machines(&Scenario::read(&scenario)?, &histories, partition)?;
@@ -200,9 +200,9 @@ fn link_costs(report: &Path) -> Result<Vec<LinkCosts>> {
     Ok(report::read::<Costs>(report)?.link_costs)
 }
 
-fn play_part(scenario: &Scenario, options: &Options, start: Option<u64>) -> Result<ExitCode> {
+fn play_part(scenario: &Path, options: &Options, start: Option<u64>) -> Result<ExitCode> {
     let began = Instant::now();
-    let part = Part::resumable(scenario, options)?;
+    let part = Part::resumable(&Scenario::read(scenario)?, options)?;
     part.timetable
         .as_ref()
         .inspect(|table| println!("the facts are signed after {:.0?}; {table}", began.elapsed()));

@@ -84,8 +84,10 @@ fn forget_earlier_run(Options { out, .. }: &Options) -> Result<()> {
 
 /// One machine's part of a run, with its world made and its facts signed.
 pub struct Part<'a> {
-    scenario: &'a Scenario,
     options: &'a Options,
+    /// All that is kept of the scenario itself, whose lines take hundreds of megabytes for a large fleet.
+    scenario_hash: String,
+    config: Config,
     script: Script,
     /// The world as a device's store.
     snapshot: PathBuf,
@@ -97,7 +99,7 @@ pub struct Part<'a> {
 
 impl<'a> Part<'a> {
     /// A part that outlives the lab: it takes up what an earlier start left in the cache and in `options.out`.
-    pub fn resumable(scenario: &'a Scenario, options: &'a Options) -> Result<Self> {
+    pub fn resumable(scenario: &Scenario, options: &'a Options) -> Result<Self> {
         let Options { out, hosts, cache, .. } = options;
         fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display()))?;
         let (index, machines, out) = (hosts.index, hosts.addresses.len(), out.canonicalize()?);
@@ -111,10 +113,10 @@ impl<'a> Part<'a> {
         Self::load(scenario, options, Some(folder))
     }
 
-    fn load(scenario: &'a Scenario, options: &'a Options, kept_in: Option<PathBuf>) -> Result<Self> {
+    fn load(scenario: &Scenario, options: &'a Options, kept_in: Option<PathBuf>) -> Result<Self> {
         let Options { out, speed, hosts, program, cache } = options;
         // A mistake in the scenario should show before the minutes that a new world takes.
-        scenario.header.config(speed.factor)?;
+        let config = scenario.header.config(speed.factor)?;
         let mut script = Script::outline(scenario, speed.of_steps())?;
         let timetable = Timetable::of(&script, hosts.addresses.len(), *speed)?;
         let snapshot = script.sign(cache, kept_in.as_ref().map(|folder| folder.join("facts")).as_deref())?;
@@ -122,7 +124,16 @@ impl<'a> Part<'a> {
             Some(folder) => Site::lasting(program.clone(), folder.join("devices"), out.join("logs"))?,
             None => Site::new(program.clone(), cache, out.join("logs"))?,
         };
-        Ok(Self { scenario, options, script, snapshot, timetable, site, kept_in })
+        Ok(Self {
+            options,
+            scenario_hash: scenario.hash.clone(),
+            config,
+            script,
+            snapshot,
+            timetable,
+            site,
+            kept_in,
+        })
     }
 
     /// Gives the nodes their folders and their backlog, unless they have them. Returns how many they are.
@@ -146,7 +157,7 @@ impl<'a> Part<'a> {
 
     fn start_nodes<'b>(&'b self, start: u64, observer: Observer<'b>) -> Result<Machine<'b>> {
         let (script, Options { out, hosts, speed, .. }) = (&self.script, self.options);
-        let config = self.scenario.header.config(speed.factor)?;
+        let config = &self.config;
         let is_here =
             |&node: &NodeRef| self.timetable.as_ref().is_none_or(|t| t.machine_of(node) == hosts.index);
         let numbers = (0..script.nodes.len()).filter(is_here).collect_vec();
@@ -169,7 +180,7 @@ impl<'a> Part<'a> {
         }
         let world_ends = nodes.first().and_then(|node| node.state().disk.world_ends).unwrap_or(0);
         let run = RunId {
-            scenario: self.scenario.hash.clone(),
+            scenario: self.scenario_hash.clone(),
             machines: hosts.addresses.len(),
             speed: *speed,
             start,
