@@ -8,16 +8,16 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use meetsync_lab::forecast::{DatagramQuestion, Question, Totals};
+use meetsync_lab::forecast::{DatagramParameters, Parameters, Totals};
 use meetsync_lab::history::MachineHistory;
 use meetsync_lab::report::{self, LinkCosts, Partition, Report};
 use meetsync_lab::run::{Hosts, Options, Part};
 use meetsync_lab::scenario::Scenario;
 use meetsync_lab::schedule::{Story, read_trace};
 use meetsync_lab::script::Script;
-use meetsync_lab::timetable::{Speed, Timetable};
+use meetsync_lab::timetable::{Playback, Timetable};
 
-use crate::{Machine, conclude, play};
+use crate::{Paths, conclude, play};
 
 #[derive(Subcommand)]
 pub enum FleetCommand {
@@ -85,7 +85,7 @@ pub enum FleetCommand {
         #[arg(long, value_name = "FILE")]
         costs: PathBuf,
         #[command(flatten)]
-        question: Question,
+        parameters: Parameters,
         /// Gets `.json` and `.svg` added
         #[arg(long, value_name = "PATH")]
         out: PathBuf,
@@ -96,7 +96,7 @@ pub enum FleetCommand {
         #[arg(long, value_name = "FILE")]
         costs: PathBuf,
         #[command(flatten)]
-        question: DatagramQuestion,
+        parameters: DatagramParameters,
         /// Gets `.json` and `.svg` added
         #[arg(long, value_name = "PATH")]
         out: PathBuf,
@@ -121,7 +121,7 @@ pub struct RunArgs {
     #[command(flatten)]
     speed: SpeedArgs,
     #[command(flatten)]
-    machine: Machine,
+    paths: Paths,
 }
 
 #[derive(Args)]
@@ -134,7 +134,7 @@ pub struct SpeedArgs {
     max_rate: f64,
 }
 
-impl From<SpeedArgs> for Speed {
+impl From<SpeedArgs> for Playback {
     fn from(args: SpeedArgs) -> Self {
         Self { factor: args.speed, max_rate: Some(args.max_rate) }
     }
@@ -159,14 +159,14 @@ pub fn execute(command: FleetCommand) -> Result<ExitCode> {
             let script = Script::outline(&Scenario::read(&scenario)?, 1.0)?;
             Timetable::of(&script, machines, speed.into())?.inspect(|timetable| println!("{timetable}"));
         }
-        FleetCommand::Simulate { costs, question, out } => {
-            let forecast = question.answer(&link_costs(&costs)?)?;
+        FleetCommand::Simulate { costs, parameters, out } => {
+            let forecast = parameters.simulate(&link_costs(&costs)?)?;
             serde_json::to_writer(create(&out.with_added_extension("json"))?, &forecast)?;
             create(&out.with_added_extension("svg"))?.write_all(forecast.plot()?.as_bytes())?;
             print!("{}", forecast.summary());
         }
-        FleetCommand::Datagrams { costs, question, out } => {
-            let forecast = question.answer(&link_costs(&costs)?)?;
+        FleetCommand::Datagrams { costs, parameters, out } => {
+            let forecast = parameters.simulate(&link_costs(&costs)?)?;
             serde_json::to_writer(create(&out.with_added_extension("json"))?, &forecast)?;
             create(&out.with_added_extension("svg"))?.write_all(forecast.plot()?.as_bytes())?;
             print!("{}", forecast.summary());
@@ -175,12 +175,11 @@ pub fn execute(command: FleetCommand) -> Result<ExitCode> {
             let forecast = Totals::forecast(&Scenario::read(&scenario)?, &link_costs(&costs)?)?;
             println!("forecast: {forecast}\nmeasured: {}", Totals::measured(&report::read(&report)?));
         }
-        FleetCommand::Run(RunArgs { scenario, out, speed, machine }) => {
-            return play(&Scenario::read(&scenario)?, &machine.options(out, speed.into())?);
+        FleetCommand::Run(RunArgs { scenario, out, speed, paths }) => {
+            return play(&Scenario::read(&scenario)?, &paths.options(out, speed.into())?);
         }
-        FleetCommand::Play { args: RunArgs { scenario, out, speed, machine }, hosts, index, start } => {
-            let options =
-                Options { hosts: Hosts::read(&hosts, index)?, ..machine.options(out, speed.into())? };
+        FleetCommand::Play { args: RunArgs { scenario, out, speed, paths }, hosts, index, start } => {
+            let options = Options { hosts: Hosts::read(&hosts, index)?, ..paths.options(out, speed.into())? };
             return play_part(&scenario, &options, start);
         }
         FleetCommand::Check { scenario, histories, partition, out } => {

@@ -11,7 +11,7 @@ use meetsync_lab::processes::Program;
 use meetsync_lab::report::Report;
 use meetsync_lab::run::{Hosts, Options, run};
 use meetsync_lab::scenario::Scenario;
-use meetsync_lab::timetable::Speed;
+use meetsync_lab::timetable::Playback;
 use meetsync_lab::world::Cache;
 use meetsync_lab::{demo, progress};
 
@@ -25,7 +25,7 @@ enum Command {
         #[arg(long, value_name = "DIR", default_value = "target/demo")]
         out: PathBuf,
         #[command(flatten)]
-        machine: Machine,
+        paths: Paths,
     },
     /// Generate, play and check the scenario of a whole fleet, on one machine or many (see docs/fleet.md)
     #[command(subcommand)]
@@ -40,7 +40,7 @@ enum Command {
         #[arg(long, value_name = "N", default_value_t = 1.0)]
         speed: f64,
         #[command(flatten)]
-        machine: Machine,
+        paths: Paths,
     },
     /// Run a benchmark, and print its table. Those against other projects need `--features rivals`
     #[cfg(target_os = "linux")]
@@ -54,12 +54,12 @@ enum Command {
         #[arg(long, global = true)]
         seed: Option<u64>,
         #[command(flatten)]
-        machine: Machine,
+        paths: Paths,
     },
 }
 
 #[derive(Args)]
-struct Machine {
+struct Paths {
     /// The `meetsync` program to run [default: the one beside this program]
     #[arg(long, global = true, value_name = "FILE", env = "MEETSYNC")]
     meetsync: Option<PathBuf>,
@@ -68,8 +68,8 @@ struct Machine {
     cache: Option<PathBuf>,
 }
 
-impl Machine {
-    fn options(self, out: PathBuf, speed: Speed) -> Result<Options> {
+impl Paths {
+    fn options(self, out: PathBuf, speed: Playback) -> Result<Options> {
         let program = self.meetsync.map_or_else(Program::beside_lab, |path| Program::at(&path))?;
         let cache = self.cache.map_or_else(Cache::of_user, |path| Cache::at(&path))?;
         Ok(Options { out, speed, hosts: Hosts::only_this(), program, cache })
@@ -85,22 +85,22 @@ fn main() -> ExitCode {
 
 fn execute(command: Command) -> Result<ExitCode> {
     match command {
-        Command::Demo { out, machine } => {
-            let options = machine.options(out, Speed::AS_WRITTEN)?;
+        Command::Demo { out, paths } => {
+            let options = paths.options(out, Playback::AS_WRITTEN)?;
             Ok(conclude(&demo::run(&options)?, &options.out))
         }
         Command::Fleet(command) => fleet_commands::execute(command),
-        Command::Run { scenario: path, out, speed, machine } => {
+        Command::Run { scenario: path, out, speed, paths } => {
             let (scenario, options) =
-                (Scenario::read(&path)?, machine.options(out, Speed { factor: speed, max_rate: None })?);
+                (Scenario::read(&path)?, paths.options(out, Playback { factor: speed, max_rate: None })?);
             for (line, field) in scenario.unknown_fields(&std::fs::read_to_string(path)?) {
                 eprintln!("warning: line {line}: `{field}` is unknown, and is ignored; check its spelling");
             }
             play(&scenario, &options)
         }
         #[cfg(target_os = "linux")]
-        Command::Bench { benchmark, out, seed, machine } => {
-            let Options { out, program, cache, .. } = machine.options(out, Speed::AS_WRITTEN)?;
+        Command::Bench { benchmark, out, seed, paths } => {
+            let Options { out, program, cache, .. } = paths.options(out, Playback::AS_WRITTEN)?;
             let seed = seed.unwrap_or(std::time::UNIX_EPOCH.elapsed()?.as_secs());
             print!("{}", bench::Bench::new(out, seed, program, cache)?.run(&benchmark)?);
             Ok(ExitCode::SUCCESS)

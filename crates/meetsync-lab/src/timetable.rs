@@ -27,7 +27,7 @@ const MINUTE_MS: f64 = 60_000.0;
 
 /// How fast the schedule is played. A meeting's own length and link are never sped up.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Speed {
+pub struct Playback {
     /// How many times as fast as it is written.
     pub factor: f64,
     /// How many meetings a second a machine may dial. With it, steps start by a [`Timetable`], which slows down
@@ -35,7 +35,7 @@ pub struct Speed {
     pub max_rate: Option<f64>,
 }
 
-impl Speed {
+impl Playback {
     pub const AS_WRITTEN: Self = Self { factor: 1.0, max_rate: None };
 
     /// What the steps' times are divided by. A timetable starts from them as they are written.
@@ -62,7 +62,7 @@ pub struct Timetable {
 impl Timetable {
     /// Each device does its steps in the scenario's order, so news can take the same paths at any speed.
     /// `None` if `speed` asks for no timetable.
-    pub fn of(script: &Script, machines: usize, speed: Speed) -> Result<Option<Self>> {
+    pub fn of(script: &Script, machines: usize, speed: Playback) -> Result<Option<Self>> {
         let Some(max_rate) = speed.max_rate else {
             ensure!(machines == 1, "several machines need a --max-rate");
             return Ok(None);

@@ -23,7 +23,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use anyhow::Result;
 use clap::Subcommand;
 
-use crate::processes::{Program, Site};
+use crate::processes::{Program, Sandbox};
 use crate::world::{Cache, Style, WorldSpec};
 use ground::Ground;
 
@@ -54,13 +54,13 @@ pub struct Bench {
     /// Decides the facts that are signed on top of a world.
     seed: u64,
     cache: Cache,
-    site: Arc<Site>,
+    site: Arc<Sandbox>,
     devices: AtomicUsize,
 }
 
 impl Bench {
     pub fn new(out: PathBuf, seed: u64, program: Program, cache: Cache) -> Result<Self> {
-        let site = Site::new(program, &cache, out.join("logs"))?;
+        let site = Sandbox::new(program, &cache, out.join("logs"))?;
         Ok(Self { out, seed, cache, site, devices: 0.into() })
     }
 

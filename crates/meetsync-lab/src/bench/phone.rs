@@ -141,19 +141,23 @@ impl Phone {
     }
 
     /// All that it takes to hold a complete meeting over a shaped link, apart from the two phones.
-    pub fn call(&self, peer: &Self, shape: Shape) -> Result<impl FnOnce() -> Result<Call> + Send + use<>> {
+    pub fn call(
+        &self,
+        peer: &Self,
+        shape: Shape,
+    ) -> Result<impl FnOnce() -> Result<CompleteCall> + Send + use<>> {
         let (peer, client) = (peer.address()?, self.client.clone());
         Ok(move || {
             let call = dial(client, peer, shape, PATIENCE, || true)?;
             let ((up, traffic), report) = call.link.zip(call.claim).context("a meeting failed")?;
-            Ok(Call { up, traffic, report: complete(report)? })
+            Ok(CompleteCall { up, traffic, report: complete(report)? })
         })
     }
 }
 
 /// A complete meeting over a shaped link.
 #[cfg_attr(not(feature = "rivals"), expect(dead_code, reason = "only the comparison times its calls"))]
-pub struct Call {
+pub struct CompleteCall {
     pub up: Instant,
     pub traffic: Traffic,
     pub report: Report,

@@ -33,7 +33,7 @@ const EARSHOT_LASTS_S: f64 = 1200.0;
 const LONG_RANGE_LOSS: f64 = 0.3;
 
 #[derive(Clone, Debug, clap::Args)]
-pub struct DatagramQuestion {
+pub struct DatagramParameters {
     #[arg(long, default_value_t = 40_000)]
     pub devices: u32,
     /// The percentages of its team to try as being within a device's earshot
@@ -59,8 +59,8 @@ struct Case {
     reach_among_those_always_on: Reach,
 }
 
-impl DatagramQuestion {
-    pub fn answer(&self, costs: &[LinkCosts]) -> Result<DatagramForecast> {
+impl DatagramParameters {
+    pub fn simulate(&self, costs: &[LinkCosts]) -> Result<DatagramForecast> {
         let teams = self.devices / TEAM_SIZE;
         ensure!(teams > 0 && self.stations.iter().all(|&count| count <= teams), "a station needs a team");
         let cases =
@@ -254,22 +254,22 @@ impl Case {
 #[cfg(test)]
 #[test]
 fn each_kind_of_radio_hastens_a_revocation_and_none_changes_the_meetings() {
-    use crate::schedule::Radio;
+    use crate::schedule::LinkKind;
 
-    let costs = [Radio::Standard, Radio::Weak].map(|radio| LinkCosts {
+    let costs = [LinkKind::Standard, LinkKind::Weak].map(|radio| LinkCosts {
         link: radio.shape(),
         fixed_ms: 100.0,
         ms_per_fact: 1.0,
         median_revoked_ms: Some(100.0),
     });
-    let question = DatagramQuestion {
+    let parameters = DatagramParameters {
         devices: 800,
         earshot: vec![0, 25],
         stations: vec![0, 10],
         signed_at_station: false,
         seed: 1,
     };
-    let cases = question.answer(&costs).unwrap().0;
+    let cases = parameters.simulate(&costs).unwrap().0;
     let [alone, stations, earshot, both] =
         [0, 1, 2, 3].map(|case| cases[case].curve().iter().map(|(_, percent)| percent).sum::<f64>());
     assert!(
@@ -277,7 +277,7 @@ fn each_kind_of_radio_hastens_a_revocation_and_none_changes_the_meetings() {
         "{alone} {stations} {earshot} {both}"
     );
 
-    let plain = super::Question { devices: 800, days: DAYS, rates: Vec::new(), links: Vec::new(), seed: 1 };
-    let plain = plain.answer(&costs).unwrap().reach_among_those_always_on;
+    let plain = super::Parameters { devices: 800, days: DAYS, rates: Vec::new(), links: Vec::new(), seed: 1 };
+    let plain = plain.simulate(&costs).unwrap().reach_among_those_always_on;
     assert_eq!(plain.curve, cases[0].reach_among_those_always_on.curve);
 }

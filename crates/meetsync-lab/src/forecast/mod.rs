@@ -13,8 +13,8 @@ use serde::Serialize;
 use crate::progress;
 use crate::report::LinkCosts;
 use crate::report::plots::lines;
-use crate::schedule::{Camps, Contact, HOUR_S, Radio};
-pub use datagrams::DatagramQuestion;
+use crate::schedule::{Camps, Contact, HOUR_S, LinkKind};
+pub use datagrams::DatagramParameters;
 use model::{Capacity, Holdings};
 pub use replay::Totals;
 use revocations::{Reach, Revocations};
@@ -25,7 +25,7 @@ const PARCELS_PER_HOUR: usize = 24;
 const STEADY_GROWTH: f64 = 0.02;
 
 #[derive(Clone, Debug, clap::Args)]
-pub struct Question {
+pub struct Parameters {
     #[arg(long, default_value_t = 40_000)]
     pub devices: u32,
     #[arg(long, default_value_t = 7, value_parser = clap::value_parser!(u32).range(2..=365))]
@@ -79,8 +79,8 @@ struct Trial {
     cut: u64,
 }
 
-impl Question {
-    pub fn answer(&self, costs: &[LinkCosts]) -> Result<Forecast> {
+impl Parameters {
+    pub fn simulate(&self, costs: &[LinkCosts]) -> Result<Forecast> {
         ensure!(
             self.devices >= 2 && !self.rates.contains(&0),
             "it takes two devices at least, and rates above 0"
@@ -130,10 +130,10 @@ impl Question {
 impl Links {
     fn capacity(self, contact: &Contact, costs: &[LinkCosts]) -> Result<Capacity> {
         let radio = match self {
-            Self::Standard => Radio::Standard,
-            Self::Weak => Radio::Weak,
-            Self::Poor => Radio::Poor,
-            Self::Mixed => contact.radio,
+            Self::Standard => LinkKind::Standard,
+            Self::Weak => LinkKind::Weak,
+            Self::Poor => LinkKind::Poor,
+            Self::Mixed => contact.link,
         };
         Capacity::of(costs, radio.shape(), contact.seconds)
             .with_context(|| format!("the run did not measure the {radio} link"))
@@ -219,15 +219,15 @@ impl Forecast {
 #[cfg(test)]
 #[test]
 fn a_small_fleet_keeps_up_with_a_trickle_of_facts() {
-    let costs = [Radio::Standard, Radio::Weak].map(|radio| LinkCosts {
+    let costs = [LinkKind::Standard, LinkKind::Weak].map(|radio| LinkCosts {
         link: radio.shape(),
         fixed_ms: 100.0,
         ms_per_fact: 1.0,
         median_revoked_ms: Some(100.0),
     });
     for devices in [2, 40] {
-        let question =
-            Question { devices, days: 6, rates: vec![1000], links: vec![Links::Standard], seed: 1 };
-        assert!(question.answer(&costs).unwrap().backlogs[0].keeps_up()[0], "{devices} devices");
+        let parameters =
+            Parameters { devices, days: 6, rates: vec![1000], links: vec![Links::Standard], seed: 1 };
+        assert!(parameters.simulate(&costs).unwrap().backlogs[0].keeps_up()[0], "{devices} devices");
     }
 }

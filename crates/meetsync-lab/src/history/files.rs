@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::Record;
-use crate::timetable::{Speed, WallMs};
+use crate::timetable::{Playback, WallMs};
 
 /// Holds [`Record`]s.
 pub const HISTORY_FILE: &str = "history.jsonl";
@@ -26,7 +26,7 @@ pub struct RunId {
     /// The hash of the scenario's file.
     pub scenario: String,
     pub machines: usize,
-    pub speed: Speed,
+    pub speed: Playback,
     /// In seconds since 1970, or 0 if the only machine began as soon as its nodes were up.
     pub start: u64,
 }

@@ -16,13 +16,13 @@ use meetsync_cli::{Client, DeviceFolder};
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
-use super::Site;
+use super::Sandbox;
 
 /// A node that is silent for this long hangs.
 const TIMEOUT: Duration = Duration::from_secs(300);
 
 pub struct Daemon {
-    site: Arc<Site>,
+    sandbox: Arc<Sandbox>,
     pub folder: DeviceFolder,
     /// Its standard error, over all its starts.
     pub log: PathBuf,
@@ -37,10 +37,10 @@ struct Process {
 }
 
 impl Daemon {
-    pub(super) fn new(site: Arc<Site>, folder: DeviceFolder, log: PathBuf) -> Self {
+    pub(super) fn new(sandbox: Arc<Sandbox>, folder: DeviceFolder, log: PathBuf) -> Self {
         // An earlier run may have left one.
         std::fs::remove_file(&log).ok();
-        Self { site, folder, log, process: Mutex::new(None) }
+        Self { sandbox, folder, log, process: Mutex::new(None) }
     }
 
     /// Returns once the process is ready or has died. [`Self::address`] tells which.
@@ -133,10 +133,10 @@ impl Daemon {
     }
 
     fn command(&self, verb: &str) -> Result<Command> {
-        let mut command = self.site.program.command();
+        let mut command = self.sandbox.program.command();
         command.args([verb, "--json", "--dir"]).arg(self.folder.path());
         command.stdin(Stdio::null()).stderr(self.open_log()?);
-        self.site.watchdog.adopt(&mut command);
+        self.sandbox.watchdog.adopt(&mut command);
         Ok(command)
     }
 

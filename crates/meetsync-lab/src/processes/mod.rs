@@ -19,14 +19,14 @@ pub use program::Program;
 use watchdog::Watchdog;
 
 /// Where the nodes of one run live. When it goes, however the lab ends, so do their processes and folders.
-pub struct Site {
+pub struct Sandbox {
     program: Program,
     folder: PathBuf,
     logs: PathBuf,
     watchdog: Watchdog,
 }
 
-impl Site {
+impl Sandbox {
     /// The nodes' folders go in the cache, since hard links to the world cannot leave its file system.
     pub fn new(program: Program, cache: &Cache, logs: PathBuf) -> Result<Arc<Self>> {
         let folder = tempfile::Builder::new().prefix("run-").tempdir_in(cache.root())?;
@@ -34,7 +34,7 @@ impl Site {
         Self::open(program, folder.keep(), logs, watchdog)
     }
 
-    /// A site whose folders stay, so that a later run of the lab can take them up again.
+    /// A sandbox whose folders stay, so that a later run of the lab can take them up again.
     pub fn lasting(program: Program, folder: PathBuf, logs: PathBuf) -> Result<Arc<Self>> {
         Self::open(program, folder, logs, Watchdog::start(None))
     }
@@ -53,7 +53,7 @@ impl Site {
         Ok(Arc::new(Self { program, folder, logs, watchdog }))
     }
 
-    /// What is put here goes with the site.
+    /// What is put here goes with the sandbox.
     pub fn folder(&self) -> &Path {
         &self.folder
     }

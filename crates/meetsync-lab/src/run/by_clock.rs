@@ -10,7 +10,7 @@ use anyhow::Result;
 use itertools::Itertools;
 
 use super::machine::Machine;
-use super::remote::{CONNECT_AHEAD, GRACE, Line};
+use super::remote::{CONNECT_AHEAD, GRACE, RemoteLab};
 use crate::ledger::FactSet;
 use crate::script::{Action, NodeRef, Step};
 use crate::timetable::{Timetable, WallMs, is_setup};
@@ -43,9 +43,10 @@ impl Machine<'_> {
         thread::scope(|scope| {
             if let Some(listener) = listener {
                 scope.spawn(move || {
-                    for line in listener.incoming().take_while(|_| !is_over.load(Ordering::Relaxed)).flatten()
+                    for stream in
+                        listener.incoming().take_while(|_| !is_over.load(Ordering::Relaxed)).flatten()
                     {
-                        scope.spawn(move || self.answer(line));
+                        scope.spawn(move || self.answer(stream));
                     }
                 });
             }
@@ -84,15 +85,15 @@ impl Machine<'_> {
 
     /// One step's failure must not end the run for the other machines, so it is written down as a violation.
     fn play_at(&self, time: Instant, step: &Step, timetable: &Timetable) {
-        let line = match &step.action {
+        let remote = match &step.action {
             Action::Meet(meeting) if !self.nodes.contains_key(&meeting.sides[1]) => {
                 let host = self.hosts.addresses[timetable.machine_of(meeting.sides[1])];
-                Line::open(host, (self.run.start, step.line), time + GRACE)
+                RemoteLab::open(host, (self.run.start, step.line), time + GRACE)
             }
             _ => None,
         };
         sleep_until(time);
-        if let Err(error) = self.play(step, line) {
+        if let Err(error) = self.play(step, remote) {
             self.write_notes([], Some(step), vec![format!("the lab failed: {error:#}")]).ok();
         }
     }

@@ -8,7 +8,7 @@ use anyhow::Result;
 use parking_lot::Mutex;
 
 use super::node::Node;
-use super::remote::Line;
+use super::remote::RemoteLab;
 use super::{Hosts, Observer, Options};
 use crate::history::{HISTORY_FILE, JsonLines, Learnt, MACHINE_FILE, MachineEvent, Record, RunId, Seen, ms};
 use crate::script::{Action, NodeRef, Script, Step, TimedKill};
@@ -66,14 +66,14 @@ impl<'a> Machine<'a> {
         self.write_notes(self.nodes.keys().copied(), None, Vec::new())
     }
 
-    /// Plays a step now. A meeting with a node of another machine needs the `line` to that.
-    pub fn play(&self, step: &Step, line: Option<Line>) -> Result<()> {
+    /// Plays a step now. A meeting with a node of another machine needs a connection to that.
+    pub fn play(&self, step: &Step, remote: Option<RemoteLab>) -> Result<()> {
         let start = Instant::now();
         thread::scope(|scope| {
             let kills: Vec<_> =
                 step.kills.iter().map(|kill| scope.spawn(move || self.kill(kill, start))).collect();
             let mut violations = Vec::new();
-            let seen = self.act(step, line, &mut violations)?;
+            let seen = self.act(step, remote, &mut violations)?;
             let mut record = Record { violations, ..self.record(step.line, step.verb, start, seen) };
             let kills: Vec<_> = kills.into_iter().map(crate::join).collect();
             self.collect_notes(step.nodes(), &mut record);
@@ -84,11 +84,11 @@ impl<'a> Machine<'a> {
         })
     }
 
-    fn act(&self, step: &Step, line: Option<Line>, violations: &mut Vec<String>) -> Result<Seen> {
+    fn act(&self, step: &Step, remote: Option<RemoteLab>, violations: &mut Vec<String>) -> Result<Seen> {
         Ok(match &step.action {
             Action::Give { facts, to } => self.give(facts, *to)?,
             Action::Churn(_) | Action::Flood { .. } => self.give_in_bulk(self.shares(&step.action))?,
-            Action::Meet(meeting) => Seen::Meeting(self.meet(meeting, line, violations)?),
+            Action::Meet(meeting) => Seen::Meeting(self.meet(meeting, remote, violations)?),
             Action::Ask(question) => self.ask(question, violations),
             Action::AskRoster(question) => self.ask_roster(question, violations),
             Action::Same(nodes) => self.same(nodes, violations),

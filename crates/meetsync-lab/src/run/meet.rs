@@ -15,7 +15,7 @@ use meetsync_cli::api::Arrivals;
 
 use super::machine::Machine;
 use super::node::Node;
-use super::remote::Line;
+use super::remote::RemoteLab;
 use crate::history::MeetingRecord;
 use crate::judge::{Observation, Side, WitnessMeeting};
 use crate::ledger::{FactSet, Standing};
@@ -33,11 +33,11 @@ enum News {
 }
 
 impl Machine<'_> {
-    /// The dialer is on this machine. If its peer is not, `line` leads there, unless that cannot be reached.
+    /// The dialer is on this machine. If its peer is not, `remote` leads there, unless that cannot be reached.
     pub fn meet(
         &self,
         meeting: &Meeting,
-        mut line: Option<Line>,
+        mut remote: Option<RemoteLab>,
         violations: &mut Vec<String>,
     ) -> Result<MeetingRecord> {
         let (dialer, peer) = (&self.nodes[&meeting.sides[0]], self.nodes.get(&meeting.sides[1]));
@@ -52,9 +52,9 @@ impl Machine<'_> {
                 dialer.watch_meeting(|| peer.watch_meeting(|| call(peer.daemon.address())));
             (ours, Some(theirs), call)
         } else {
-            let (ours, call) = dialer.watch_meeting(|| call(line.as_mut().and_then(Line::begin)));
+            let (ours, call) = dialer.watch_meeting(|| call(remote.as_mut().and_then(RemoteLab::begin)));
             let has_met = call.as_ref().is_ok_and(|call| call.link.is_some());
-            (ours, line.as_mut().filter(|_| has_met).and_then(Line::end), call)
+            (ours, remote.as_mut().filter(|_| has_met).and_then(RemoteLab::end), call)
         };
         let call = call?;
         let Some(theirs) = theirs else {
@@ -84,8 +84,8 @@ impl Machine<'_> {
         }
         if let Some(peer) = peer {
             self.end_meeting(peer, meeting, observation.witnessed(1));
-        } else if let Some(line) = line {
-            line.conclude(observation.witnessed(1));
+        } else if let Some(remote) = remote {
+            remote.conclude(observation.witnessed(1));
         }
         self.end_meeting(dialer, meeting, observation.witnessed(0));
         Ok(record)

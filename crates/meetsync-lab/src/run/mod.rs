@@ -32,11 +32,11 @@ use meetsync::STORE_FORMAT;
 use meetsync_cli::Config;
 
 use crate::history::{self, HISTORY_FILE, JsonLines, MACHINE_FILE, MachineHistory, Record, RunId};
-use crate::processes::{Program, Site};
+use crate::processes::{Program, Sandbox};
 use crate::report::Report;
 use crate::scenario::Scenario;
 use crate::script::{NodeRef, Script};
-use crate::timetable::{Speed, Timetable};
+use crate::timetable::{Playback, Timetable};
 use crate::world::Cache;
 pub use hosts::Hosts;
 use journal::Journal;
@@ -46,7 +46,7 @@ use node::Node;
 pub struct Options {
     /// Gets the history, the reports and the nodes' logs.
     pub out: PathBuf,
-    pub speed: Speed,
+    pub speed: Playback,
     pub hosts: Hosts,
     pub program: Program,
     pub cache: Cache,
@@ -92,7 +92,7 @@ pub struct Part<'a> {
     /// The world as a device's store.
     snapshot: PathBuf,
     pub timetable: Option<Timetable>,
-    site: Arc<Site>,
+    sandbox: Arc<Sandbox>,
     /// Keeps the nodes' folders and the signed facts, if the machine is to rejoin after a crash.
     kept_in: Option<PathBuf>,
 }
@@ -120,9 +120,9 @@ impl<'a> Part<'a> {
         let mut script = Script::outline(scenario, speed.of_steps())?;
         let timetable = Timetable::of(&script, hosts.addresses.len(), *speed)?;
         let snapshot = script.sign(cache, kept_in.as_ref().map(|folder| folder.join("facts")).as_deref())?;
-        let site = match &kept_in {
-            Some(folder) => Site::lasting(program.clone(), folder.join("devices"), out.join("logs"))?,
-            None => Site::new(program.clone(), cache, out.join("logs"))?,
+        let sandbox = match &kept_in {
+            Some(folder) => Sandbox::lasting(program.clone(), folder.join("devices"), out.join("logs"))?,
+            None => Sandbox::new(program.clone(), cache, out.join("logs"))?,
         };
         Ok(Self {
             options,
@@ -131,7 +131,7 @@ impl<'a> Part<'a> {
             script,
             snapshot,
             timetable,
-            site,
+            sandbox,
             kept_in,
         })
     }
@@ -163,7 +163,8 @@ impl<'a> Part<'a> {
         let numbers = (0..script.nodes.len()).filter(is_here).collect_vec();
         let earlier = Journal::read(out)?;
         let journal = self.kept_in.is_some().then(|| Journal::open(out).map(Arc::new)).transpose()?;
-        let new_node = |&number| Node::new(script, number, &self.site, config.stale_after, journal.clone());
+        let new_node =
+            |&number| Node::new(script, number, &self.sandbox, config.stale_after, journal.clone());
         let nodes = numbers.iter().map(new_node).collect_vec();
         let bar = crate::progress::bar("starting the nodes", nodes.len());
         if let Some(earlier) = &earlier {

@@ -15,7 +15,7 @@ use super::journal::{Earlier, Journal};
 use crate::history::FloodBytes;
 use crate::judge::{CatchUp, NodeView, WitnessMeeting};
 use crate::ledger::{CHARTER, FactRef, FactSet, KeyRef, set_of};
-use crate::processes::{Daemon, Site};
+use crate::processes::{Daemon, Sandbox};
 use crate::script::{Action, NodeRef, Script};
 use crate::world::credentials;
 
@@ -105,11 +105,11 @@ impl<'a> Node<'a> {
     pub fn new(
         script: &'a Script,
         number: NodeRef,
-        site: &Arc<Site>,
+        sandbox: &Arc<Sandbox>,
         stale_after: Duration,
         journal: Option<Arc<Journal>>,
     ) -> Self {
-        let (key, daemon) = (script.nodes[number], site.daemon(script.name(number)));
+        let (key, daemon) = (script.nodes[number], sandbox.daemon(script.name(number)));
         let state = Mutex::new(State {
             client: daemon.client(),
             disk: Disk::wiped(),

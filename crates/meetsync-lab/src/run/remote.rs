@@ -1,6 +1,6 @@
 //! A meeting between nodes on two machines.
 //!
-//! The dialer's machine shapes the link and judges the meeting. Beside the link it keeps a line to the other
+//! The dialer's machine shapes the link and judges the meeting. Beside the link it keeps a connection to the other
 //! machine's lab, over which that tells what its node held before, and what arrived when:
 //!
 //! ```text
@@ -33,8 +33,8 @@ const MAX_MESSAGE_BYTES: u32 = 16 << 20;
 /// The run's agreed start, and the meeting's line in the scenario.
 type MeetingId = (u64, usize);
 
-/// The dialer's end.
-pub struct Line {
+/// The dialer's end of that connection.
+pub struct RemoteLab {
     stream: TcpStream,
     host: SocketAddr,
     meeting: MeetingId,
@@ -43,7 +43,7 @@ pub struct Line {
     began: Instant,
 }
 
-impl Line {
+impl RemoteLab {
     /// Goes on trying, since the other machine may be about to rejoin, or a partition to heal.
     pub fn open(host: SocketAddr, meeting: MeetingId, deadline: Instant) -> Option<Self> {
         loop {
@@ -57,8 +57,8 @@ impl Line {
 
     /// Has the other machine begin to watch its node, and returns where that listens if it is up.
     pub fn begin(&mut self) -> Option<SocketAddr> {
-        let ask = |line: &mut Self| exchange::<Option<u16>>(&mut line.stream, &line.meeting, GRACE).ok();
-        // The other machine may have died and rejoined since the line was made.
+        let ask = |lab: &mut Self| exchange::<Option<u16>>(&mut lab.stream, &lab.meeting, GRACE).ok();
+        // The other machine may have died and rejoined since the connection was made.
         let port = ask(self).or_else(|| {
             *self = Self::open(self.host, self.meeting, self.deadline)?;
             ask(self)

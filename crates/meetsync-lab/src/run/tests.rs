@@ -34,7 +34,7 @@ fn violations(mislead: impl FnOnce(&Case)) -> String {
     let (folder, scenario) = (TempDir::new().unwrap(), Scenario::parse(SCENARIO).unwrap());
     let options = Options {
         out: folder.path().into(),
-        speed: Speed::AS_WRITTEN,
+        speed: Playback::AS_WRITTEN,
         hosts: Hosts::only_this(),
         program: Program::beside_lab().unwrap(),
         cache: Cache::at(folder.path()).unwrap(),

@@ -6,7 +6,7 @@ use rand::distr::weighted::WeightedIndex;
 use rand::{RngExt, SeedableRng};
 use rand_distr::LogNormal;
 
-use super::{Contact, DeviceNumber, HOUR_S, Radio, TEAM_SIZE};
+use super::{Contact, DeviceNumber, HOUR_S, LinkKind, TEAM_SIZE};
 use crate::world::{DAY_S, Random};
 
 /// 150,000 an hour among 40,000 devices.
@@ -68,7 +68,7 @@ impl Camps {
             self.move_drivers(at_s);
             let sides = std::iter::repeat_with(|| self.draw_pair(at_s)).flatten().next()?;
             let seconds = (self.random.sample(length).clamp(0.5, 10.0) * 10.0).round() / 10.0;
-            Some(Contact { at_s, sides, seconds, radio: Radio::draw(&mut self.random) })
+            Some(Contact { at_s, sides, seconds, link: LinkKind::draw(&mut self.random) })
         };
         times.into_iter().filter_map(contact).collect()
     }

@@ -27,18 +27,18 @@ pub struct Contact {
     /// The dialer first.
     pub sides: [DeviceNumber; 2],
     pub seconds: f64,
-    pub radio: Radio,
+    pub link: LinkKind,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display)]
 #[strum(serialize_all = "snake_case")]
-pub enum Radio {
+pub enum LinkKind {
     Standard,
     Weak,
     Poor,
 }
 
-impl Radio {
+impl LinkKind {
     const WEAK_SHARE: f64 = 0.3;
 
     fn draw(random: &mut Random) -> Self {

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use itertools::Itertools;
 use rand::SeedableRng;
 
-use super::{Contact, Radio};
+use super::{Contact, LinkKind};
 use crate::world::Random;
 
 /// Reads lines of `start_s,a,b,seconds` under one line of headings. Person `n` carries the device `d{n}`.
@@ -18,8 +18,8 @@ pub fn read_trace(path: &Path, longest_s: f64, seed: u64) -> Result<Vec<Contact>
         let (at_s, a, b, seconds) = line.split(',').map(str::trim).collect_tuple()?;
         let time = |text: &str| text.parse().ok().filter(|time: &f64| time.is_finite() && *time >= 0.0);
         let sides = Some([a.parse().ok()?, b.parse().ok()?]).filter(|[a, b]| a != b)?;
-        let radio = Radio::draw(&mut random);
-        Some(Contact { at_s: time(at_s)?, sides, seconds: time(seconds)?.min(longest_s), radio })
+        let link = LinkKind::draw(&mut random);
+        Some(Contact { at_s: time(at_s)?, sides, seconds: time(seconds)?.min(longest_s), link })
     };
     let lines = (1..).zip(text.lines()).skip(1).filter(|(_, line)| !line.trim().is_empty());
     let malformed = |number| format!("line {number} of {} is not `start_s,a,b,seconds`", path.display());

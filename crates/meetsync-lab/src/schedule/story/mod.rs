@@ -13,7 +13,7 @@ use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 
 use super::camps::DEVICES_PER_DRIVER;
-use super::{Camps, Contact, DeviceNumber, HOUR_S, Radio, TEAM_SIZE, is_driver};
+use super::{Camps, Contact, DeviceNumber, HOUR_S, LinkKind, TEAM_SIZE, is_driver};
 use crate::world::{Random, SECONDS_PER_FACT, WorldSpec};
 use absences::{Absences, recent_news};
 
@@ -110,7 +110,7 @@ impl Story {
         contacts.retain(|contact| absences.allow(contact));
         for contact in &mut contacts {
             if random.random_bool(POOR_LINK_SHARE) {
-                contact.radio = Radio::Poor;
+                contact.link = LinkKind::Poor;
             }
         }
         let (past, contacts) = contacts.split_at(contacts.partition_point(|contact| contact.at_s < 0.0));
@@ -131,7 +131,7 @@ impl Story {
         };
         let header = json!({
             "scenario": name, "seed": self.seed, "world": world, "nodes": devices,
-            "link": Radio::Standard.shape(),
+            "link": LinkKind::Standard.shape(),
         });
         writeln!(out, "{header}")?;
         let meetings = contacts.iter().map(meeting);
@@ -212,8 +212,8 @@ impl Story {
 fn meeting(contact: &Contact) -> Event {
     let [a, b] = contact.sides.map(name);
     let mut event = json!({"do": "meet", "a": a, "b": b, "seconds": contact.seconds});
-    if contact.radio != Radio::Standard {
-        event["link"] = json!(contact.radio.shape());
+    if contact.link != LinkKind::Standard {
+        event["link"] = json!(contact.link.shape());
     }
     (contact.at_s, event)
 }
