@@ -159,3 +159,29 @@ These held:
 - One name, repeated 4,096 times in each of 20 requests for facts or revocations, was answered once, at about 1 µs for each byte.
 
 Two real keys with the same 8 bytes take about 2^32 tries, and were not made.
+
+### Those fixes again, and live daemons
+
+A second independent check attacked the fixes above, and then daemons on loopback and in network namespaces. The store's tests are in `thieves/smuggling.rs`.
+
+| attack | result | what was done |
+| --- | --- | --- |
+| Plant the checksum that a thief's record has once one bit of its form flips. It then reads as a shorter record, and forged ones follow | **A wrong yes.** They came before the first sign of damage, so the repair did not verify them | All of a damaged segment is verified. A first pass over the checksums spares the intact ones |
+| The same, in a commit that reached the log but not the head | **A wrong yes, with no repair**: the bad bytes passed for a torn write | A start verifies the signatures of those commits. The first misread record cannot be well signed |
+| Smuggle an honest admin's enrollment with a false card | **Facts acknowledged later were lost**, a subkey's revocation among them. They were packed against that card | A card must be that of its fact |
+| Smuggle rosters that name false places for honest keys' cards | **An honest roster was lost** in the same way | Only places that read right as cards are remembered |
+| Smuggle what looks like a roster of 16,000 cards | 134 ms of a repair for each | No more than are ever packed |
+| Chain smuggled records from one fact of the thief's to the next | **One bit hid 210 KB**, where 33 KB was stated | Left. Promise 6 now says so |
+| A stolen admin fills its subtree, and calls with keys that cannot be stored | **The honest caller was cut.** The daemon took chains from the store, so each such key counted as a root | It uses the chain that admitted the caller (`cli/crowding.rs`) |
+| With no key, announce two daemons' addresses under other names, and withdraw those | **At their next failed try they forgot each other.** A revocation had not crossed after 130 s | A goodbye counts only for the next try |
+| Relay a peer's first meeting, and then announce 256 addresses (on the schedule alone) | **The peer's true address was pushed out** | Left, and [stated](../docs/cli.md#finding-peers). No meeting shows which address is the relay |
+
+These held:
+
+- A revocation crossed a line of three daemons while the middle one had 1,500 and more half-open, junk or knocking calls from one address or thousands, 1 GB of noise from its modem, slow requests at its console, a full disk, and a restart on that disk. It took 281 threads and 36 MiB at most.
+- 600 altered tickets with good checksums, 200 altered bundles and 348 odd requests to the local API caused no panic. Nor did a thief's whole bundle bring it back on a wiped device.
+- The console and its phone link refused empty and wrong secrets, a code used twice, and paths with `..`. 300 idle connections did not keep the phone out. `authorized-keys` printed no key for an offer with a second line or options.
+- A forged record of format 12 was refused by the repair, and was in no snapshot of either provenance afterwards. The cache of keys that begin alike stayed right through a compaction and a repair.
+- The library's own assertions were read against their callers, and none can be reached. The one that rests on a check elsewhere, that the reserve is asked only for revocations, was tried with charters and notices on a full disk.
+
+Not tried: a thief's fact in a store that is being converted, smuggling in the second copy, and Bluetooth.

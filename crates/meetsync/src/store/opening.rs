@@ -8,11 +8,11 @@ use super::error::{Result, StoreError, damaged, unless_damaged};
 use super::head::Head;
 use super::health::Health;
 use super::index::TABLE_FILES;
-use super::log::{Log, Position, SEGMENTS};
+use super::log::{Log, Position, Record, SEGMENTS};
 use super::manifest::Manifest;
 use super::view::View;
 use super::{ManifestCache, Store, StoreOptions, files};
-use crate::fact::NetworkId;
+use crate::fact::{NetworkId, verify_on};
 use crate::platform::Disk;
 
 impl Store {
@@ -109,7 +109,7 @@ pub(super) fn load(
     if !head.fits(disk, manifest)? {
         return Err(damaged("the log is not the one that was acknowledged"));
     }
-    let unacknowledged = whole_commits_after(disk, manifest, &appender)?;
+    let unacknowledged = whole_commits_after(disk, manifest, options, &appender)?;
     if !unacknowledged.is_empty() {
         // They may be only in the page cache, which a failed sync can even mark clean, so write them again.
         appender.overwrite_tail(&unacknowledged)?;
@@ -125,14 +125,22 @@ pub(super) fn load(
 }
 
 /// The commits that reached the log but not the head. Keeping them makes it harmless if the head is an old
-/// copy.
-fn whole_commits_after(disk: &dyn Disk, manifest: &Manifest, appender: &Appender) -> Result<Vec<u8>> {
+/// copy. Damage here passes for a torn write, so they are verified, [as in a repair](super::salvage).
+fn whole_commits_after(
+    disk: &dyn Disk,
+    manifest: &Manifest,
+    options: &StoreOptions,
+    appender: &Appender,
+) -> Result<Vec<u8>> {
     // A torn record is expected here, so this reader reports to nobody.
-    let (log, mut whole) = (manifest.open_log(disk, Health::silent())?, appender.end());
-    for record in log.records(appender.end(), Position::MAX) {
-        let Some(record) = unless_damaged(record)? else { break };
-        whole = if record.ends_commit { record.end() } else { whole };
-    }
+    let log = manifest.open_log(disk, Health::silent())?;
+    let intact =
+        log.records(appender.end(), Position::MAX).map_while(|record| unless_damaged(record).transpose());
+    let records = intact.collect::<Result<Vec<_>>>()?;
+    let facts: Vec<_> = records.iter().map(|record| record.fact.clone()).collect();
+    let checked = verify_on(options.verify_threads, manifest.network, &facts);
+    let well_signed = &records[..checked.iter().take_while(|fact| fact.is_ok()).count()];
+    let whole = well_signed.iter().rfind(|record| record.ends_commit).map_or(appender.end(), Record::end);
     let segment = files::open(disk, &SEGMENTS.name(manifest.segment))?;
     files::read(&*segment, appender.end() - manifest.segment, (whole - appender.end()) as usize)
 }

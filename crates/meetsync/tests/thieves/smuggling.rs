@@ -22,11 +22,11 @@ fn checksummed(at: u64, packed: &[u8], fact: &[u8]) -> Vec<u8> {
     [packed, &checksum.to_le_bytes()].concat()
 }
 
-/// `facts` as whole records that are to lie from `at` on.
+/// `facts` as whole records, each a commit, that are to lie from `at` on.
 fn records(at: u64, facts: &[Fact]) -> Vec<u8> {
     let mut bytes = Vec::new();
     for fact in facts {
-        let packed = [&[0xa0, 0][..], &postcard::to_stdvec(fact.bytes()).unwrap()].concat();
+        let packed = [&[0xa2, 0][..], &postcard::to_stdvec(fact.bytes()).unwrap(), &[0; 4]].concat();
         bytes.extend(checksummed(at + bytes.len() as u64, &packed, fact.bytes()));
     }
     bytes
@@ -148,7 +148,7 @@ fn nor_is_one_taken_that_comes_before_any_sign_of_damage() {
     const BODY_BYTES: usize = 1000;
     let net = Network::new();
     let (thief, puppet) = (&net.teams[0][4], net.enroll(&net.root, Role::Admin));
-    for overlaps in [false, true] {
+    for (overlaps, is_acknowledged) in [(false, true), (true, true), (false, false)] {
         let victim = Victim::new(&net);
         // The fact's length becomes the distance to its author's card, which is found among these zeros.
         give(&victim.device, &[wrapper(thief, vec![0; 2 * BODY_BYTES])]);
@@ -163,8 +163,14 @@ fn nor_is_one_taken_that_comes_before_any_sign_of_damage() {
         let mut bytes = checksummed(at, &packed, &subkey);
         bytes.extend(records(at + bytes.len() as u64, &[forged(&net, &net.root, &puppet.enrollment())]));
         bytes.resize(HEADER_BYTES as usize + BODY_BYTES, 0);
+        let (head, mut old_head) = (victim.disk.open("head").unwrap(), vec![0; 8192]);
+        let len = head.read_at(&mut old_head, 0).unwrap();
         give(&victim.device, &[wrapper(thief, bytes.split_off(HEADER_BYTES as usize))]);
         victim.flip(at + 1, 2);
+        // A start takes bad bytes beyond the head for a torn write, and makes no repair.
+        if !is_acknowledged {
+            head.write_at(&old_head[..len], 0).unwrap();
+        }
         if overlaps {
             victim.closed.write_at(&[0], victim.closed.size().unwrap()).unwrap();
         }
