@@ -180,8 +180,8 @@ These held:
 
 - A revocation crossed a line of three daemons while the middle one had 1,500 and more half-open, junk or knocking calls from one address or thousands, 1 GB of noise from its modem, slow requests at its console, a full disk, and a restart on that disk. It took 281 threads and 36 MiB at most.
 - 600 altered tickets with good checksums, 200 altered bundles and 348 odd requests to the local API caused no panic. Nor did a thief's whole bundle bring it back on a wiped device.
-- The console and its phone link refused empty and wrong secrets, a code used twice, and paths with `..`. 300 idle connections did not keep the phone out. `authorized-keys` printed no key for an offer with a second line or options.
-- A forged record of format 12 was refused by the repair, and was in no snapshot of either provenance afterwards. The cache of keys that begin alike stayed right through a compaction and a repair.
+- The console and its phone link refused empty and wrong secrets, a code used twice, and paths with `..`. 300 idle connections did not keep the phone out. `authorized-keys` passed on no second line or option from an offer, and no revoked key.
+- A forged record of format 12 was refused by a conversion and by a repair, and was in no snapshot of either provenance afterwards. So was a forged entry in the second copy. The cache of keys that begin alike stayed right through a compaction and a repair.
 - The library's own assertions were read against their callers, and none can be reached. The one that rests on a check elsewhere, that the reserve is asked only for revocations, was tried with charters and notices on a full disk.
 
-Not tried: a thief's fact in a store that is being converted, smuggling in the second copy, and Bluetooth.
+Not tried: Bluetooth.
