@@ -19,7 +19,7 @@ use std::hash::Hash;
 pub use attempt::ItemRef;
 pub use inbox::Inbox;
 pub use outbox::Outbox;
-pub use packing::{Member, Members, Packed, Packer, Revoker, prefix};
+pub use packing::{Member, Members, Packed, Packer, Prefix, Revoker, Style, prefix};
 pub use unpacking::{Groups, Unpacker};
 pub use window::Throughput;
 

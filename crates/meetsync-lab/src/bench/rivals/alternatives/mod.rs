@@ -1,5 +1,6 @@
 //! Meetsync and negentropy on the same stores, the same difference and the same shaped link.
 
+mod packing;
 mod plot;
 mod rival;
 
@@ -17,7 +18,7 @@ use crate::bench::{Bench, median};
 use crate::link::Shape;
 use crate::progress;
 use crate::world::{self, SECONDS_PER_FACT, START};
-use rival::Rival;
+use rival::{Form, Rival};
 
 /// The two messages of meetsync's handshake, which negentropy does without.
 const HANDSHAKE_BYTES: u64 = 2 * 192;
@@ -65,6 +66,8 @@ struct Point {
     facts: u32,
     meetsync: Timing,
     negentropy: Timing,
+    /// Negentropy, with its facts packed as meetsync packs them.
+    packed: Timing,
 }
 
 pub fn run(bench: &Bench, args: &Args) -> Result<Vec<Table>> {
@@ -81,8 +84,11 @@ pub fn run(bench: &Bench, args: &Args) -> Result<Vec<Table>> {
     let next = || cases.lock().pop();
     let work = || -> Result<()> {
         while let Some((case, hands)) = next() {
-            let timings =
-                [meetsync(bench, &ground, &hands)?, rival.meet(bench, &ground, &hands, Shape::STANDARD)?];
+            let timings = [
+                meetsync(bench, &ground, &hands)?,
+                rival.meet(bench, &ground, &hands, Form::Whole)?,
+                rival.meet(bench, &ground, &hands, Form::Packed)?,
+            ];
             results.lock().push((case, timings));
             bar.inc(1);
         }
@@ -94,12 +100,12 @@ pub fn run(bench: &Bench, args: &Args) -> Result<Vec<Table>> {
 
     let by_case = results.into_inner().into_iter().into_group_map();
     let points = by_case.into_iter().sorted_by_key(|(case, _)| *case).map(|((age, facts), runs)| {
-        let [meetsync, negentropy] = [0, 1].map(|way| Timing {
+        let [meetsync, negentropy, packed] = [0, 1, 2].map(|way| Timing {
             seconds: median(runs.iter().map(|timings| timings[way].seconds)),
             kilobytes: median(runs.iter().map(|timings| timings[way].kilobytes)),
         });
 
-        Point { age, facts, meetsync, negentropy }
+        Point { age, facts, meetsync, negentropy, packed }
     });
     let points = points.collect_vec();
     let setting = format!("{} facts in each store; {}", number(args.facts.into()), Shape::STANDARD);
@@ -141,11 +147,21 @@ fn table(points: &[Point], setting: &str, link: Shape) -> Table {
     let mut table = Table::new(
         format!(
             "From link-up until both hold everything, verified and on disk. {setting}.\nNegentropy has no handshake \
-             or encryption, and its index is built beforehand."
+             or encryption, and its index is built beforehand. \"Packed\" is negentropy with meetsync's packing."
         ),
-        ["difference", "meetsync s", "negentropy s", "times as fast", "meetsync KB", "negentropy KB"],
+        [
+            "difference",
+            "meetsync s",
+            "negentropy s",
+            "packed s",
+            "times as fast",
+            "than packed",
+            "meetsync KB",
+            "negentropy KB",
+            "packed KB",
+        ],
     );
-    for &Point { age, facts, meetsync: ours, negentropy: theirs } in points {
+    for &Point { age, facts, meetsync: ours, negentropy: theirs, packed } in points {
         let ratio = theirs.seconds / ours.seconds;
         let behind_ms = (ours.seconds - theirs.seconds) * 1e3;
         let target = match (facts, age) {
@@ -153,7 +169,16 @@ fn table(points: &[Point], setting: &str, link: Shape) -> Table {
             (EVERYDAY_FACTS, Age::Scattered) => Target::at_least(4.0, ratio),
             _ => Target::Is(format!("≤ {handshake_ms:.0} ms behind"), behind_ms <= handshake_ms),
         };
-        let figures = [ours.seconds, theirs.seconds, ratio, ours.kilobytes, theirs.kilobytes];
+        let figures = [
+            ours.seconds,
+            theirs.seconds,
+            packed.seconds,
+            ratio,
+            packed.seconds / ours.seconds,
+            ours.kilobytes,
+            theirs.kilobytes,
+            packed.kilobytes,
+        ];
         table.row(format!("{} {age}", number(facts.into())), &figures, target);
     }
     table

@@ -15,6 +15,7 @@ use crate::report::plots::{FONT, GUIDE, INK, MISS};
 /// A logarithmic axis has no zero, so that is drawn here.
 const ZERO_AT: f64 = 0.1;
 const SHORTEST_S: f64 = 0.04;
+const PACKED: RGBColor = RGBColor(214, 126, 20);
 
 type Seconds = fn(&Point) -> f64;
 
@@ -59,10 +60,11 @@ fn draw_panel(
         .draw()?;
 
     let key = |color: RGBColor| move |(x, y)| PathElement::new([(x, y), (x + 22, y)], color.stroke_width(2));
-    let (theirs, ours): (Seconds, Seconds) =
-        (|point| point.negentropy.seconds, |point| point.meetsync.seconds);
+    let [theirs, packed, ours]: [Seconds; 3] =
+        [|point| point.negentropy.seconds, |point| point.packed.seconds, |point| point.meetsync.seconds];
     let ways = [
         ("negentropy", MISS, theirs, Pos::new(HPos::Right, VPos::Bottom), (-6, -4)),
+        ("negentropy, packed", PACKED, packed, Pos::new(HPos::Left, VPos::Top), (30, -8)),
         ("meetsync", INK, ours, Pos::new(HPos::Left, VPos::Top), (22, -2)),
     ];
     for (name, color, seconds, anchor, offset) in ways {

@@ -1,4 +1,4 @@
-//! A meeting built on the `negentropy` crate: ids in timestamp order, then whole facts into meetsync's store.
+//! A meeting built on the `negentropy` crate: ids in timestamp order, then the facts into meetsync's store.
 //!
 //! It gets every advantage that costs nothing to give. There is no handshake, encryption, closing digest or
 //! frame limit; its index is in memory before the link comes up; a fact is asked for by 8 bytes of its id, as
@@ -11,11 +11,14 @@ use std::thread;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
+use meetsync::store::View;
 use meetsync::{Device, Intake};
 use negentropy::{Id, Negentropy, NegentropyStorageVector};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::Timing;
+use super::packing::{self, FACTS_PER_MESSAGE, Unsent};
 use crate::bench::Bench;
 use crate::bench::embedded::Embedded;
 use crate::bench::ground::{Batch, Ground};
@@ -29,7 +32,15 @@ type ShortId = [u8; 8];
 enum Message {
     Ranges(Vec<u8>),
     Wants(Vec<ShortId>),
-    Fact(Vec<u8>),
+    /// One whole fact, or several packed ones.
+    Facts(Vec<u8>),
+}
+
+/// How facts cross the link.
+#[derive(Clone, Copy)]
+pub enum Form {
+    Whole,
+    Packed,
 }
 
 /// Holds the world's index, from which each side's is made.
@@ -38,6 +49,8 @@ pub struct Rival(NegentropyStorageVector);
 struct Side {
     store: Embedded,
     index: NegentropyStorageVector,
+    form: Form,
+    unsent: Mutex<Unsent>,
 }
 
 /// When a side had no more to find out, and when it last stored a fact.
@@ -48,14 +61,16 @@ impl Rival {
         extend(NegentropyStorageVector::new(), ground, 0..ground.world.end).map(Self)
     }
 
-    pub fn meet(&self, bench: &Bench, ground: &Ground, hands: &[Batch; 2], shape: Shape) -> Result<Timing> {
+    pub fn meet(&self, bench: &Bench, ground: &Ground, hands: &[Batch; 2], form: Form) -> Result<Timing> {
         let side = |hand: &Batch| -> Result<Side> {
             let mut store = Embedded::new(bench, ground)?;
+            let shared_end = view(&store.device)?.end();
             store.load(hand)?;
-            Ok(Side { store, index: extend(self.0.clone(), ground, &hand.facts)? })
+            let unsent = Mutex::new(Unsent::after(&view(&store.device)?, shared_end)?);
+            Ok(Side { store, index: extend(self.0.clone(), ground, &hand.facts)?, form, unsent })
         };
         let sides = [side(&hands[0])?, side(&hands[1])?];
-        let (link, listener) = (Link::new(shape)?, TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?);
+        let (link, listener) = (Link::new(Shape::STANDARD)?, TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?);
         let dialer = TcpStream::connect(link.address()?)?;
         let connection = link.connect(listener.local_addr()?, || true)?;
         let (up, dialed) = (connection.up, listener.accept()?.0);
@@ -104,7 +119,7 @@ impl Side {
         thread::scope(|scope| {
             let reader = scope.spawn(|| read(&stream, inbox, facts));
             let writer = scope.spawn(|| write(&stream, to_write));
-            let storer = scope.spawn(|| store(&self.store.device, to_store));
+            let storer = scope.spawn(|| store(&self.store.device, self.form, to_store));
             let reconciled = self.reconcile(is_dialer, to_handle, outbox);
             crate::join(reader).and(crate::join(writer))?;
             Ok((reconciled?, crate::join(storer)?))
@@ -139,7 +154,7 @@ impl Side {
                 }
                 Message::Ranges(ranges) => outbox.send(Message::Ranges(session.reconcile(&ranges)?))?,
                 Message::Wants(ids) => self.send_facts(ids, &outbox)?,
-                Message::Fact(_) => bail!("a fact went past the store"),
+                Message::Facts(_) => bail!("a fact went past the store"),
             }
         }
         Ok(Instant::now())
@@ -147,13 +162,23 @@ impl Side {
 
     /// In the order of the log, so that each comes after those that it names.
     fn send_facts(&self, ids: impl IntoIterator<Item = ShortId>, outbox: &Sender<Message>) -> Result<()> {
-        let (trust, mut records) = (self.store.device.trust()?, Vec::new());
+        let (view, mut records) = (view(&self.store.device)?, Vec::new());
         for id in ids {
-            records.extend(trust.view().with_id_prefix(&id)?.collect::<Result<Vec<_>, _>>()?);
+            records.extend(view.with_id_prefix(&id)?.collect::<Result<Vec<_>, _>>()?);
         }
         records.sort_by_key(|record| record.at);
-        records.iter().try_for_each(|record| Ok(outbox.send(Message::Fact(record.fact.bytes().to_vec()))?))
+        let send = |bytes| Ok(outbox.send(Message::Facts(bytes))?);
+        match self.form {
+            Form::Whole => records.iter().try_for_each(|record| send(record.fact.bytes().to_vec())),
+            Form::Packed => records
+                .chunks(FACTS_PER_MESSAGE)
+                .try_for_each(|some| send(self.unsent.lock().pack(&view, some)?)),
+        }
     }
+}
+
+fn view(device: &Device) -> Result<View> {
+    Ok(device.trust()?.view().clone())
 }
 
 fn shorten(id: &Id) -> ShortId {
@@ -164,7 +189,7 @@ fn read(stream: &TcpStream, inbox: Sender<Message>, facts: Sender<Vec<u8>>) -> R
     let mut stream = BufReader::new(stream);
     while !stream.fill_buf()?.is_empty() {
         match postcard::from_io((stream.by_ref(), &mut [][..]))?.0 {
-            Message::Fact(bytes) => facts.send(bytes)?,
+            Message::Facts(bytes) => facts.send(bytes)?,
             message => inbox.send(message)?,
         }
     }
@@ -179,10 +204,14 @@ fn write(mut stream: &TcpStream, messages: Receiver<Message>) -> Result<()> {
 }
 
 /// Returns when it last stored something.
-fn store(device: &Device, facts: Receiver<Vec<u8>>) -> Result<Option<Instant>> {
+fn store(device: &Device, form: Form, facts: Receiver<Vec<u8>>) -> Result<Option<Instant>> {
     let mut stored = None;
     while let Ok(first) = facts.recv() {
         let batch: Vec<_> = [first].into_iter().chain(facts.try_iter()).collect();
+        let batch = match form {
+            Form::Whole => batch,
+            Form::Packed => packing::unpack(view(device)?, &batch)?,
+        };
         let intakes = device.add_facts(&batch)?;
         stored = Some(Instant::now());
         ensure!(
