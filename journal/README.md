@@ -99,6 +99,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | --- | --- |
 | [proof](proof.md) | The laws are proved of a model, and that same model answers the library's test cases |
 | [faults](faults.md) | A deterministic simulator, and the bugs that it found |
+| [test-kit](test-kit.md) | The tests share one model, signer, radio and disk, and which copies stay |
 | [small-caps](small-caps.md) | The simulator overflows every list, and counts work |
 | [flood-search](flood-search.md) | A search for the most harmful flood |
 | [real-faults](real-faults.md) | An independent checker of real machines that lose power |
