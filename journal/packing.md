@@ -50,10 +50,10 @@ The aim for a 300-fact meeting was 3 times its signatures. We expected to get th
 Searches of the index fell from 25% of the profile to about 15%. But reading a record rose from 3% to 8%, since it now takes two or three reads. Our estimate of each search was also three times too low:
 with a store of 700 MB nearly every step misses the processor's caches, and finding one roster takes 24 µs. What is left is flat: signatures 23%, filing 14%, unpacking 12%, sending 9%, syncs 8%, finding the difference 8%, with the allocator a tenth of it all.
 
-A week's backlog on a fast link became slower, 14.0 s against 12.0: running totals are further apart, and a large table now takes a search where it took one line of a filter. So the lookups by name are now shared among the threads that check signatures,
+A week's backlog on a fast link became slower, 14.0 s against 12.0: running totals are further apart, and a large table now takes a search where it took one line of a filter. So `2a1797f` shared the lookups by name among the threads that check signatures,
 which had gained nothing [when they were cheaper](processor.md#a-weeks-backlog-again). In turn with the same code without that, it reached 12.8, 10.0 and 12.9% of the rate of signatures, against 10.2, 10.5 and 10.2.
 We expected that to win the loss back, and **it did not**. Timed on an idle machine, the backlog takes 13.8 s with it, against 11.5 s before the store was packed: a fifth slower, and the ranges do not overlap ([every run](../results/costs.md#with-a-backlogs-lookups-shared-among-threads)).
-Without the threads the loss was a sixth, on another machine. So this scenario shows no gain from them, and they should go unless a run with and without them shows one.
+Without the threads the loss was a sixth, on another machine. So this scenario shows no gain from them, and the earlier gain was within its noise. They were removed again.
 
 Catching up is bound by one thread on each side, at 50 to 60 µs a fact, where half the rate of signatures on four cores leaves 14. A path that streams the log would free the sender. We did not build it: the receiver's unpacking and filing alone take 27 µs,
 and a stream in the order of arrival breaks the contracts on order and fair shares.

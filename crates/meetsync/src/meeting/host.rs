@@ -44,11 +44,6 @@ impl Host<'_> {
         self.ledger.deliver(groups, || _ = self.share.yield_turn())
     }
 
-    /// How many threads may share a long list of lookups.
-    pub(super) fn threads(&self) -> usize {
-        if self.share.is_contended() { 1 } else { self.ledger.threads() }
-    }
-
     pub(super) fn view(&self) -> store::Result<View> {
         self.ledger.store().view()
     }

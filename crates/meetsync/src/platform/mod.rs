@@ -20,7 +20,7 @@ pub use memory::MemoryDisk;
 pub use system::{Folder, SystemClock, SystemEntropy};
 #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
 pub(crate) use threads::in_parallel;
-pub(crate) use threads::{MIN_ITEMS_PER_THREAD, look_up_each, map_pipelined};
+pub(crate) use threads::{MIN_ITEMS_PER_THREAD, map_pipelined};
 
 /// All that a device needs from the outside world, but for links.
 #[derive(Clone)]

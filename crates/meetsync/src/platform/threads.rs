@@ -6,8 +6,6 @@ use std::sync::mpsc;
 use itertools::Itertools;
 use parking_lot::Mutex;
 
-use super::work;
-
 /// A thread is not worth starting for fewer facts than this.
 pub(crate) const MIN_ITEMS_PER_THREAD: usize = 128;
 
@@ -18,18 +16,6 @@ pub fn in_parallel<T: Sync, R: Send>(threads: usize, items: &[T], work: impl Fn(
         return vec![work(items)];
     }
     map_pipelined(threads, items.chunks(items.len().div_ceil(threads)), work)
-}
-
-/// Calls `look_up` for each of `names`, in parallel as [`in_parallel`] does.
-pub(crate) fn look_up_each<T: Sync, R: Send, E: Send>(
-    threads: usize,
-    names: &[T],
-    look_up: impl Fn(&T) -> Result<R, E> + Sync,
-) -> Result<Vec<R>, E> {
-    let shares =
-        in_parallel(threads, names, |share| work::uncounted(|| share.iter().map(&look_up).collect_vec()));
-    work::note_reads(shares.iter().map(|(_, reads)| reads).sum());
-    shares.into_iter().flat_map(|(found, _)| found).collect()
 }
 
 /// Maps `work` over `jobs`, keeping their order. Other threads start on the first jobs while this one is

@@ -21,18 +21,7 @@ pub fn so_far() -> Work {
 }
 
 pub(crate) fn note_read() {
-    note_reads(1);
-}
-
-pub(crate) fn note_reads(count: u64) {
-    READS.set(READS.get() + count);
-}
-
-/// Does `work`, and returns its reads instead of counting them, for the thread that asked for it to count.
-pub(crate) fn uncounted<T>(work: impl FnOnce() -> T) -> (T, u64) {
-    let before = READS.get();
-    let result = work();
-    (result, READS.replace(before) - before)
+    READS.set(READS.get() + 1);
 }
 
 pub(crate) fn note_signatures(count: usize) {

@@ -7,7 +7,6 @@ use crate::meeting::late::DueFacts;
 use crate::meeting::limits::{BYTES_PER_QUEUED_FACT, LOOKUPS_PER_TURN};
 use crate::meeting::message::{Announcement, Message, Omission, SpanId, Step};
 use crate::meeting::{Host, Result};
-use crate::platform::look_up_each;
 use crate::store::{self, Item, View};
 
 impl Exchange {
@@ -39,11 +38,9 @@ impl Exchange {
     ) -> Result<()> {
         host.reserve(shorts.len() * BYTES_PER_QUEUED_FACT)?;
         let (view, mut items) = (host.view()?, Vec::new());
-        // Each thread has a turn's worth.
-        let threads = host.threads().min(4);
-        for shorts in shorts.chunks(threads * LOOKUPS_PER_TURN) {
-            items.extend(look_up_each(threads, shorts, |short| meaning(&view, short))?.into_iter().flatten());
-            if shorts.len() == threads * LOOKUPS_PER_TURN {
+        for (done, short) in (1..).zip(shorts) {
+            items.extend(meaning(&view, short)?);
+            if done % LOOKUPS_PER_TURN == 0 {
                 host.yield_turn()?;
             }
         }

@@ -3,7 +3,6 @@
 use std::collections::HashSet;
 
 use crate::meeting::codec::{ShortId, in_only_one, short};
-use crate::platform::look_up_each;
 use crate::store::address::{self, Span};
 use crate::store::sums::{Sketch, Sum};
 use crate::store::{Item, Result, View};
@@ -22,13 +21,7 @@ pub struct Difference {
 impl Difference {
     /// `None` if `theirs` has too few cells. `guess` lists the items that seem to differ, so the sketch only
     /// has to correct it. With no cells, the guess is taken as it is.
-    pub fn from_sketch(
-        view: &View,
-        span: &Span,
-        theirs: &Sketch,
-        guess: &[ShortId],
-        threads: usize,
-    ) -> Result<Option<Self>> {
+    pub fn from_sketch(view: &View, span: &Span, theirs: &Sketch, guess: &[ShortId]) -> Result<Option<Self>> {
         let (mut difference, mut corrections) = (Self::default(), Vec::new());
         if theirs.cells() > 0 {
             let mut sketch = view.sum(span, &Sketch::empty(theirs.cells()))?;
@@ -37,15 +30,11 @@ impl Difference {
             let Some(shorts) = sketch.decode() else { return Ok(None) };
             corrections.extend(shorts.into_iter().map(u64::to_be_bytes));
         }
-        let shorts = in_only_one(guess, &corrections);
-        let find = |short: &ShortId| {
-            held(view, span, short)?.pop().map(|item| is_live(view, &item).map(|is| (item, is))).transpose()
-        };
-        for (short, found) in shorts.iter().zip(look_up_each(threads, &shorts, find)?) {
-            match found {
-                None => difference.missing.push(*short),
-                Some((item, true)) => difference.mine.push(item),
-                Some((_, false)) => difference.cut_off.push(*short),
+        for short in in_only_one(guess, &corrections) {
+            match held(view, span, &short)?.pop() {
+                None => difference.missing.push(short),
+                Some(item) if is_live(view, &item)? => difference.mine.push(item),
+                Some(_) => difference.cut_off.push(short),
             }
         }
         Ok(Some(difference))

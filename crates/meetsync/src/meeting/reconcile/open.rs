@@ -152,7 +152,7 @@ impl OpenSpan {
                     None => own_guess(&view, span, &contents, &theirs)?,
                 };
                 let guess = contents.hints.0.iter().copied().chain(own).unique().collect_vec();
-                Difference::from_sketch(&view, span, &theirs, &guess, context.host.threads())?
+                Difference::from_sketch(&view, span, &theirs, &guess)?
             }
         };
         let was_listed = matches!(contents.items, Items::Listed(_));
