@@ -131,10 +131,10 @@ fn edit(blocks: &[Block], input: &[u8]) -> (Image, bool) {
         }
     }
     let mut image = Image::new();
-    for Block { file, bytes, checksum, is_packed } in blocks {
+    for Block { file, mut bytes, checksum, is_packed } in blocks {
         let offset = image.get(&file).map_or(0, Vec::len);
         let forged = (forges && !checksum.is_empty()).then(|| match segment_named(&file) {
-            Some(segment) if is_packed => Log::of(&image, None).forge(segment + offset as u64, &bytes),
+            Some(segment) if is_packed => Log::of(&image, None).forge(segment + offset as u64, &mut bytes),
             _ => {
                 let mut hasher = hasher_at(&file, offset);
                 hasher.update(&bytes);

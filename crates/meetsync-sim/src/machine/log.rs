@@ -20,6 +20,8 @@ const MARKER: u8 = 0xa;
 const ENDS_COMMIT: u8 = 2;
 const HISTORY_BYTES: usize = 4;
 const CHECKSUM_BYTES: usize = 4;
+/// Behind the fact's length and the key.
+const CARD_ID_OFFSET: usize = 2 + 32;
 
 #[derive(Deserialize)]
 enum Packed<'a> {
@@ -109,9 +111,15 @@ impl<'a> Log<'a> {
     }
 
     /// The checksum under which the library would take `bytes` for a record at `at`, if there is one.
-    pub fn forge(&self, at: Position, bytes: &[u8]) -> Option<[u8; CHECKSUM_BYTES]> {
+    /// The library holds a card against its fact, so the id on a card is set right first.
+    pub fn forge(&self, at: Position, bytes: &mut [u8]) -> Option<[u8; CHECKSUM_BYTES]> {
         let shape = Candidate::parse(at, bytes)?;
-        Some(shape.checksum(&self.unpack(&shape, at)?))
+        let fact = self.unpack(&shape, at)?;
+        if let Packed::Signer(_) = shape.packed {
+            let id_offset = (shape.anchor - at) as usize + CARD_ID_OFFSET;
+            bytes[id_offset..][..size_of::<FactId>()].copy_from_slice(&fact.id().0);
+        }
+        Some(Candidate::parse(at, bytes)?.checksum(&fact))
     }
 
     fn record(&self, segment: Position, offset: usize) -> Option<Stored> {
