@@ -230,3 +230,32 @@ impl Manifest {
         self.update(disk, |manifest| manifest.discarded.clear())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fact::FactId;
+    use crate::platform::MemoryDisk;
+
+    #[test]
+    fn a_number_that_no_log_can_have_is_damage_even_under_a_good_checksum() {
+        let places: [fn(&mut Manifest, u64); 6] = [
+            |manifest, number| manifest.segment = number,
+            |manifest, number| manifest.indexed = number,
+            |manifest, number| manifest.indexing.tables.push(number),
+            |manifest, segment| manifest.closed.push(Extent { segment, start: 0, end: 0 }),
+            |manifest, start| manifest.closed.push(Extent { segment: 0, start, end: 0 }),
+            |manifest, end| manifest.closed.push(Extent { segment: 0, start: 0, end }),
+        ];
+        for place in places {
+            let read_with = |number| {
+                let mut manifest = Manifest::empty(FactId([0; 32]), StoreId::default());
+                let disk = MemoryDisk::default();
+                manifest.update(&disk, |manifest| place(manifest, number)).unwrap();
+                Manifest::read(&disk)
+            };
+            assert!(read_with(1).is_ok());
+            assert!(matches!(read_with(u64::MAX), Err(StoreError::Damaged(_))));
+        }
+    }
+}
