@@ -188,7 +188,8 @@ def check_health(findings, run):
     findings.count("starts")
     if run.death:
         findings.count("starts that a full disk prevented", run.death["free"] < FULL_DISK_BYTES)
-        findings.require(run.death["error"] and run.death["free"] < FULL_DISK_BYTES, RUNNING, run, f"died: {run.death}")
+        blames_the_disk = "disk is full" in (run.death["error"] or {}).get("message", "")
+        findings.require(blames_the_disk and run.death["free"] < FULL_DISK_BYTES, RUNNING, run, f"died: {run.death}")
     if run.stop and run.stop["signal"] == "SIGTERM" and not run.death:
         findings.require(run.stop["exit"] == 0, RUNNING, run, f"did not stop cleanly: {run.stop}")
     for call in run.all_calls:

@@ -135,6 +135,9 @@ class Story(Script):
         return self.first_meeting, self.rosters, self.theft, self.outsider, self.crash, self.old_disk, self.wipe, self.damage, self.restore, self.ending
 
     def first_meeting(self):
+        if death := self.said("a start fails", None):
+            self.note("start", run=-1, device="a")
+            self.note("died", run=-1, exit=1, **death)
         for device in "abcr":
             self.start(device, *FIRST)
             self.link(device)

@@ -162,6 +162,13 @@ class Doctored(unittest.TestCase):
                 self.assertEqual(violations({meeting: True}), {})
                 self.assertIn(DURABLE, violations({meeting: True, "status after the repair": status(caught_up=True)}))
 
+    def test_a_start_may_fail_only_on_a_full_disk_and_must_say_so(self):
+        full, other = {"message": "the disk is full"}, {"message": "the manifest is malformed"}
+        self.assertEqual(violations({"a start fails": {"error": full, "free": 0}}), {})
+        for said, free in (full, 1 << 20), (other, 0), (None, 0):
+            with self.subTest(said=said, free=free):
+                self.assertIn(RUNNING, violations({"a start fails": {"error": said, "free": free}}))
+
     def test_a_repair_does_not_excuse_what_was_acknowledged_after_it(self):
         self.assertIn(DURABLE, violations({"it takes a fact after the repair": True}))
 
