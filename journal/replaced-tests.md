@@ -38,8 +38,8 @@ The full minutes of each check are in the history: `git show af4eb1e:journal/NAM
 | A meeting that no status shows to follow a repair came before it | The recorder had been killed just after the repair | **Weaker.** A false "caught up" before that meeting passed. Narrowed |
 | A refused meeting agrees on nothing | What was agreed before the refusal stands | As strict |
 | One flipped bit costs one fact | In the packed log it can cost a subkey and its revocation, as promised | **Too wide:** it also excused what the device had signed itself, which is stored whole. Narrowed. A second check found it as strict as the promise |
-| A start that fails for a full disk has left under 1 MiB free | The filler had let go before the recorder looked. It now also looks before the start, as for a request | Not yet checked |
-| A disk that is called full was seen to be so, before or after | The filler asked for all the room at once, filled the disk, failed and gave it all back between the two looks. It now fills by halves, to the same last block. The judge is unchanged | Not yet checked |
+| A start that fails for a full disk has left under 1 MiB free | The filler had let go before the recorder looked. It now also looks before the start, as for a request | **Too wide,** as was the old one: any error passed on a full disk. The error must now say that the disk is full, as 194 of 194 recorded ones do |
+| A disk that is called full was seen to be so, before or after | The filler asked for all the room at once, filled the disk, failed and gave it all back between the two looks. It now fills by halves, to the same last block. The judge is unchanged | As strict: on 3,000 modelled disks it left no block free |
 
 ## The simulator
 
@@ -71,8 +71,22 @@ The full minutes of each check are in the history: `git show af4eb1e:journal/NAM
 | Tests that changed with hints and streamed sketches | The protocol changed | Two were too wide. Narrowed |
 | A full queue, and a revoked admin's last words | [Mutation testing](../results/mutants.md) showed that three tests no longer reached their cases | Stricter: they catch seven planted bugs, of which the old ones caught none |
 | After a handover nobody is locked out when the leaver is revoked | A revocation [overtakes the copies](handover.md#what-failed), as it must | Not as strict alone, but a test of the library has the dropped case |
-| Four tests read a record from the disk (`f9a164c`, `9feaea2`) | The new cache of records had it, so they now empty that first | As strict, but for a bound on the log's bytes, which packing had made half as loose again. It is a tenth of the log once more |
-| Over 50 facts are kept when a Bluetooth link drops after 25 KB | Both directions count, and 25 KB carries 38 to 50. The cut was moved to 45 KB | **Weaker:** keeping 51 of about 120 passed. Both cuts are now made, and what is kept must match the bytes received, to within one group |
+| Four tests read a record from the disk (`f9a164c`, `9feaea2`) | The new cache of records had it, so they now empty that first | As strict, but for a bound on the log's bytes, which packing had made half as loose again. It is a tenth of the log once more. A second check agreed |
+| Over 50 facts are kept when a Bluetooth link drops after 25 KB | Both directions count, and 25 KB carries 38 to 50. The cut was moved to 45 KB | **Weaker:** keeping 51 of about 120 passed. Both cuts are now made, and what is kept must match the bytes received, to within one group. A second check found that stricter than both |
+| Four saved inputs of the store's fuzzer (`85d392a`) | They no longer reached what they had found. A sweep of huge numbers replaced them | **Missed one.** With six old fixes taken out in turn, four failed, and a later fix guards the fifth. The manifest's range check was unguarded, and now has a test |
+| Forged records of every form pass the log's checksum | Since `5c7e807` a card is held against its fact, so the forger no longer reached admins and devices, and **this test failed** | The checker mended the forger, and left the test as it was. Nobody else has checked that |
+
+## One test kit, one runner, and reworded promises
+
+An independent check compared these with `a33b370`. It read both sides; only the fuzzer's row above rests on planted bugs.
+
+| what changed | the independent check said |
+| --- | --- |
+| The tests moved onto the test kit | As strict. All 1,173 have a successor, and no limit, seed or workload is looser. The one disk leaves half a write when it fills, and one more state after a crash |
+| The lab's two judges became one | Stricter: every check of either remains, and times run between the same two events. A fleet's report lost its table by size and its figure for long links, and its time to sync now counts short meetings too, so that does not compare with older runs |
+| The history checker mixes releases, and judges requests, datagrams and coverage | Stricter. The new requests take 6% of the clients' turns from the old ones |
+| The promises were reworded | The same, but for five limits that attacks added: two after a flipped bit in a thief's fact (more facts lost, and a reckoned wrong yes), two slow lookups, and an allowance raised in a handover. Promise 6 hid the wrong yes, and still said that whole records are lost only with their own bytes. Mended |
+| The proof narrowed three laws | Each has its counterexample. But promise 5 kept the wide form of "Agreement is enough", and "Meetings end" has the same exception as "Accepted is enough". Both now say so. No law is vacuous. "Contained" assumes that the thief holds no honest cosignature, which is now stated |
 
 ## What was left weaker
 

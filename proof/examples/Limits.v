@@ -9,6 +9,11 @@ Example a_revocation_stays_behind (S := Revocation phone_revoked :: after_theft)
   accepted_facts S (accepted S) /\ revoked S phone /\ ~ revoked (accepted S) phone.
 Proof. split; [apply accepted_is_right | run]. Qed.
 
+(** So a meeting, too, can end with a key that only one side knows to be revoked. *)
+Example a_meeting_ends_without_it (A := Revocation phone_revoked :: after_theft) (B := after_theft) :
+  all_valid A /\ all_valid B /\ nothing_is_new A B /\ revoked (A ++ B) phone /\ ~ revoked B phone.
+Proof. split; [run | split; [run | split; [apply is_quiet |]; run]]. Qed.
+
 (** Compaction is not safe after *any* further facts. A notice comes alone, and the enrollment that it was signed
     under is gone, so it stays pending. The device that compacted goes on trusting the key. *)
 Example a_notice_finds_its_chain_dropped
