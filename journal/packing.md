@@ -85,3 +85,11 @@ The first step began as a repair. An independent check found that a store whose 
 Three million facts took 9 minutes of the processor (with debug assertions on), 29 MiB of memory and 616 MB of free room. The device does not meet meanwhile.
 
 The same check found three ways in which damage cost more than it had to: a roster with one member's card and another's fact damaged, new rosters resting on a card that had lost its spare, and a segment from another history hiding the cards of others.
+
+## What the next format should change
+
+A record's checksum has no secret, so a thief can put what look like records inside a fact. That is harmless until a bit of that fact flips. [Two rounds of attacks](attacks.md) then got six ways in, and each has its own defence:
+verifying all of a damaged segment and the unacknowledged tail, and checking cards against their facts. Those cost a slower repair, and [promise 6](../docs/promises.md#6-damage-is-never-answered-from) still has two exceptions.
+
+One change should need none of them: begin each checksum with a random number that is drawn for each segment. A thief could then plant a good checksum only by luck. It was not built.
+The number must survive a flipped bit and the loss of the manifest, or one bit would cost a whole segment, and every tool that damages or forges a store in our tests would change with it.
