@@ -1,12 +1,12 @@
 //! What the two sides tell each other of full subtrees, and what follows from it.
 
 use meetsync::fact::{Fact, Role};
-use meetsync::meeting::wire::{Bound, Estimator, GroupError, List, Message, Omission, WireSpan};
+use meetsync::meeting::wire::{Bound, Estimator, GroupError, List, Message, Omission, Step, WireSpan};
 use meetsync::store::Subtree;
 use meetsync::store::address::{self, Tier};
 use meetsync::{Allowances, Caps, Device, Outcome, Settings, Side};
-use meetsync_testkit::Network;
-use meetsync_testkit::network::{give, settings};
+use meetsync_testkit::network::{give, open_caught_up, settings};
+use meetsync_testkit::{Network, roots};
 
 use crate::by_hand::{Call, raw, subtree_of};
 use crate::guessing::{question, subkeys};
@@ -156,5 +156,21 @@ fn a_revocation_is_sent_although_the_peer_calls_its_subtree_full() {
     let [admin, .., stolen] = &net.teams[4][..] else { unreachable!() };
     let mut call = leading(&net, &[net.revoke(admin, stolen)]);
     call.say([Message::KnownFull(List(vec![subtree_of(admin)])), want_mark(stolen)]).listen();
+    assert_eq!(call.count_heard(is_facts), 1);
+}
+
+#[test]
+fn a_roots_revocation_is_sent_also_from_within_a_notice_in_a_full_subtree() {
+    let (net, [first, second, stolen]) = (Network::new(), roots());
+    let [thief, giver, taker] =
+        ["thief", "giver", "taker"].map(|name| first.enroll(name, Role::Device, "north"));
+    let giver = open_caught_up(net.platform(), &first, giver.identity(), settings());
+    let notice = thief.notice(&first.revoke_with(&stolen, &[&second]));
+    give(&giver, &[thief.enrollment(), taker.enrollment(), notice]);
+
+    let mut call = Call::new(&taker, Side::Listener, &giver);
+    let declined = Message::Ack { messages: 0, failed: List(vec![]), full: List(vec![subtree_of(&thief)]) };
+    let mark = address::mark_id(&Subtree::default(), Role::Admin, &stolen.key()).short().to_be_bytes();
+    call.say([declined, Message::Want { id: 0, step: Step::Rest, items: List(vec![mark]) }]).listen();
     assert_eq!(call.count_heard(is_facts), 1);
 }
