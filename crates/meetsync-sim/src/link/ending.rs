@@ -126,7 +126,10 @@ impl Link {
             observer.caps.agreements < Caps::default().agreements && observer.contacts.len() > 1;
         let doubts = with_crowds(doubts, observer.caps.left_out);
         let is_doubted = |chain: Vec<Key>| doubts.iter().any(|top| chain.starts_with(top));
+        // As with a full subtree, cutting one out of an agreement can leave more spans than are kept.
+        let is_ragged = !doubts.is_empty() && observer.caps.kept_spans < Caps::default().kept_spans;
         let has_excuse = is_pushed_out
+            || is_ragged
             || observer.model.member_chains(witness).any(is_doubted)
             || observer.may_withhold(&question, self.ends[index].at_start.calls);
         ensure!(Progress, answers || has_excuse, "{} does not answer", node.name());
