@@ -36,7 +36,7 @@ def check(history, findings):
 def runs_with_own_facts(history, timeline):
     """Each run, with the facts that it may have got without a peer: those signed or handed in, and those waiting on its disk."""
     mask = history.numbering.mask
-    pending = ever_pending = held = ever_held = 0
+    pending = ever_pending = held = ever_held = unlisted = 0
     was_damaged = False
     for run in timeline:
         if not isinstance(run, Run):
@@ -44,10 +44,10 @@ def runs_with_own_facts(history, timeline):
             if run.get("kind") == "restore":
                 pending, held = ever_pending, ever_held
             elif run["event"] == "emptied" or run.get("kind") == "new disk":
-                pending = held = 0
+                pending = held = unlisted = 0
             continue
         if was_damaged and run.listings:
-            pending |= stranded(history, held, run.listings[0].mask)
+            pending |= stranded(history, held | unlisted, run.listings[0].mask)
             was_damaged = run.on_damage
         own = signed_in(history, run)
         for call in (call for call in run.all_calls if call.op == "facts"):
@@ -55,9 +55,19 @@ def runs_with_own_facts(history, timeline):
             pending |= mask(each["id"] for each in call.body["results"] if each["result"] == "pending") if call.body else offered
         yield run, own, pending
         held |= mask(id for call in run.all_calls for id in call.acknowledged()) if run.on_damage else run.acks[-1].mask
+        unlisted = (0 if run.listings and not run.on_damage else unlisted) | taken_unseen(history, run)
         ever_held |= held
         ever_pending |= pending
         pending &= ~run.acks[-1].mask
+
+
+def taken_unseen(history, run):
+    """What meetings may rightly have brought after the run's last listing."""
+    last, taken = run.listings[-1].time if run.listings else 0, 0
+    for visit in (visit for visit in run.contacts if visit.meeting.end + history.skew > last):
+        offered = visit.peer.listed_after(visit.meeting.end + history.skew) or visit.peer.acks[-1]
+        taken |= offered.mask & ~history.items.before(visit.peer, visit.meeting.start - history.skew).cut_off
+    return taken and taken & ~history.items.before(run, last).cut_off
 
 
 def stranded(history, held_before, held):

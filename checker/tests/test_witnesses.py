@@ -87,6 +87,13 @@ class Doctored(unittest.TestCase):
         self.assertIn(TAKEN, violations({"a wipe comes first": True}, Repair))
         self.assertIn(TAKEN, violations({"after a repair": page("et", "rt"), "later": page("junk")}, Repair))
 
+    def test_or_facts_that_a_peer_can_have_brought_after_the_last_listing(self):
+        label = "it comes just before the damage, from a peer that holds"
+        self.assertEqual(violations({label: ["junk"]}, Repair), {})
+        for lies in {label: ["r1"]}, {label: ["junk", "rt"]}, {label: ["junk"], "a listing shows that it did not come": True}, {label: ["junk"], "a wipe comes first": True}:
+            with self.subTest(lies=lies):
+                self.assertIn(TAKEN, violations(lies, Repair))
+
     def test_a_meeting_makes_up_for_a_repair_that_an_earlier_run_made(self):
         self.assertEqual(violations({}, UnseenRepair), {})
         for lies in {"its meeting": CUT}, {"the witness has more": ["r2"]}, {"it mends only after the meeting": True}, {"it owns up to no loss": True}:

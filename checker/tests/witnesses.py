@@ -147,7 +147,15 @@ class Repair(Witnesses):
         kept = self.said("the enrollment is kept", ())
         self.start("d", *FIRST, "rt")
         self.link("d")
-        self.start("r", *FIRST, "junk")
+        if givers := self.said("it comes just before the damage, from a peer that holds", None):
+            self.start("a", *FIRST, *givers)
+            self.link("a")
+            self.start("r", *FIRST)
+            self.call("r", "meetings", CUT, address="a")
+            if self.said("a listing shows that it did not come", False):
+                self.follow("r")
+        else:
+            self.start("r", *FIRST, "junk")
         if self.said("a wipe comes first", False):
             self.note("fault", device="r", kind="wipe")
             self.note("emptied", device="r")
