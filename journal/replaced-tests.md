@@ -41,6 +41,7 @@ The full minutes of each check are in the history: `git show af4eb1e:journal/NAM
 | A start that fails for a full disk has left under 1 MiB free | The filler had let go before the recorder looked. It now also looks before the start, as for a request | **Too wide,** as was the old one: any error passed on a full disk. The error must now say that the disk is full, as 194 of 194 recorded ones do |
 | A disk that is called full was seen to be so, before or after | The filler asked for all the room at once, filled the disk, failed and gave it all back between the two looks. It now fills by halves, to the same last block. The judge is unchanged | As strict: on 3,000 modelled disks it left no block free |
 | After a repair, only facts that were once listed can come back without a peer | One had come by a meeting between the last listing and the kill. Facts that such a peer could rightly have sent now count too. Four doctored histories still fail | Not yet checked |
+| A start that fails on a full disk says "the disk is full" | If the store's folder cannot be made, it says "No space left on device", which is as true. Any other error still fails | Not yet checked |
 
 ## The simulator
 

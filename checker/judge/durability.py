@@ -188,7 +188,7 @@ def check_health(findings, run):
     findings.count("starts")
     if run.death:
         findings.count("starts that a full disk prevented", run.death["free"] < FULL_DISK_BYTES)
-        blames_the_disk = "disk is full" in (run.death["error"] or {}).get("message", "")
+        blames_the_disk = any(words in (run.death["error"] or {}).get("message", "") for words in ("disk is full", "No space left on device"))
         findings.require(blames_the_disk and run.death["free"] < FULL_DISK_BYTES, RUNNING, run, f"died: {run.death}")
     if run.stop and run.stop["signal"] == "SIGTERM" and not run.death:
         findings.require(run.stop["exit"] == 0, RUNNING, run, f"did not stop cleanly: {run.stop}")
