@@ -53,9 +53,22 @@ Each had 50 daemons on 10 machines of one core, and was made once. The power los
 | **violations** | **2, of one bug** | **0** | **0** | **0** | **8, of two bugs** | **0** | **0** |
 
 A run on `d146f04` had no violation either (60 power losses, 594,305 requests). Two more were recorded on later commits, but their records were lost before they had been judged, so they count for nothing.
+The runs of the packed store, of two releases together and of the drills are in [the release check](../results/release-check.md#real-faults).
 
 Between these, about 30 longer runs were made on one machine, without real power losses. They found most of the bugs below.
 The short run in the tests is random, so it was made 227 times. Six failed, for three mistakes of the judge's ([replaced-tests](replaced-tests.md#the-history-checker)). The last 71 came after those were mended, and none failed. Nor did 47 with denser faults.
+
+## Conversions, compactions and two releases
+
+A random power loss hardly ever hits a conversion or a compaction: either takes about a second, and a machine loses power about once a minute.
+
+| option | why, or why not |
+| --- | --- |
+| larger stores, or more losses | Still luck, and the record cannot show which losses hit |
+| **freeze the program at a chosen moment, and cut the power a few seconds later** | Chosen, as [drills](../checker/README.md#drills). What it had not synced is lost all the same. The kernel may write some of it meanwhile, so the drill needs a control that fails |
+
+For two releases there is no drill. The whole fleet starts on the old one, and an upgrade is one more fault, also of a store that has just been damaged. So every check applies, with no new rule.
+A decision on a signed request, and a team that is listed as agreed, are judged as the questions that they stand for.
 
 ## What it found
 
@@ -75,6 +88,7 @@ Most of these happened once in a run, so a clean run afterwards is little eviden
 | third | **With over 256 admins in a region, one full team stopped the answers about all the others.** The simulator had excused that | `a_full_team_silences_no_other_in_a_region_with_hundreds_of_admins` |
 | third | A complete meeting did not catch a device up, when a full subtree's key was revoked midway. The cause was read from the code, and not reproduced | the simulator's script of a subtree that gets room |
 | third | A device that was wiped on a full disk said that the disk had failed, and went on saying so for ten seconds after there was room. An app that embeds the library gets the true cause only from `maintain` | `a_request_says_why_the_second_copy_cannot_be_checked_and_succeeds_once_it_can` |
+| third | A cut-off device that was wiped on a full disk could not store its own chain. It said that it had not caught up, and advised a meeting that nobody would give it. Both releases did that | `nor_is_one_that_was_wiped_on_a_disk_with_no_room_for_its_own_chain` |
 
 None of the third design's gave a wrong answer or lost a fact.
 
@@ -83,6 +97,7 @@ It also found what the documents had wrong or left out. All of this is now in th
 - A repaired device may still count as caught up, if every acknowledged fact is intact. The API's page had said otherwise.
 - A device that is restored from a copy cannot know it, and still counts as a witness.
 - A fleet in which no device has caught up stays stale for good. The first workload enrolled its devices without a meeting with the founder, and got 3,711 refusals and no answer.
+- An upgraded device does not start until its new index fits. The field guide had said that it works with any room.
 - On a disk with no room, a revocation is acknowledged from the reserve, but has only one copy until there is room. Only the daemon's log says so.
 
 ## The check can fail
@@ -96,10 +111,12 @@ It also found what the documents had wrong or left out. All of this is now in th
 
 - **"The judge covers the promises."** Someone new then listed [the claims](../docs/claims.md) from the documents, before reading the checker, and wrote a lie for each. 30 of those lies passed.
   The worst gap: a device with an old or empty disk could answer after any call, even one that was cut and brought nothing.
+- **"The runs cover devices that answer for some teams only."** Clients never asked about the one team that thieves fill. Now they ask about it and then about another, and the judge counts how often only the second is answered.
+- **"One machine's disks fail like the others'."** A disk in memory gives back all of a failed allocation, and needs no block for a folder. The first misled the recorder, and the second a check of an error's words.
 - At first any fact in the next list of arrivals could excuse an answer, even one signed after it.
 - **About half of the excuses that we added after a failure were wider than their cases.** [replaced-tests](replaced-tests.md) has each, and what the independent check made of it.
 
 ## Not covered
 
-Lying peers, and clocks that are set, are left to the tests and the simulator. So are allowances other than a team's, the airtime of a flood, the budget of memory, mixed releases, a revoked root, and catching up from a bundle.
+Lying peers, and clocks that are set, are left to the tests and the simulator. So are allowances other than a team's, the airtime of a flood, the budget of memory, a revoked root, and catching up from a bundle.
 The checker cannot see which revocations were announced, or what a refused peer hands over.
