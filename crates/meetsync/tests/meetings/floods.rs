@@ -1,9 +1,12 @@
 //! Floods, at a size that is quick to sign. The scenarios have them at a million facts.
 
+use std::time::Duration;
+
 use meetsync::fact::{Fact, Guardians, Role};
 use meetsync::{Error, Outcome};
-use meetsync_testkit::link::both_ways;
+use meetsync_testkit::link::{Meeting, both_ways};
 use meetsync_testkit::network::{TEAMS, count_held, give, held, is_revoked};
+use meetsync_testkit::radio::Speed;
 use meetsync_testkit::{Member, Network};
 use proptest::prelude::*;
 
@@ -377,5 +380,30 @@ fn answers_to_a_flood_of_enrollments_leave_room_for_honest_facts() {
             || count_held(&enroller, &honest[0]) + count_held(&answerer, &honest[1]) == honest.concat().len();
         let [dialer, listener] = order([&answerer, &enroller]);
         net.meet_until(dialer, listener, 3.0, has_crossed).assert_reached_within(30.0);
+    });
+}
+
+/// The device with the junk guesses rightly what the other lacks, and has a whole window of that to push at once.
+#[test]
+fn a_device_asks_for_an_older_revocation_before_it_pushes_a_window_of_junk() {
+    let poor =
+        Speed { byte: Duration::from_micros(133), round_trip: Duration::from_millis(300), ..Speed::STANDARD };
+    both_ways(|order| {
+        let net = Network::new();
+        let (flooder, stolen) = (&net.teams[0][0], &net.teams[5][4]);
+        let (carrier, taker) = net.pair(&revocations(&net, flooder, 1200));
+        let later: Vec<Fact> =
+            (6..19).map(|team| net.revoke(&net.teams[team][0], &net.teams[team][4])).collect();
+        give(&carrier, &[&[net.revoke(&net.teams[5][0], stolen)], &later[..]].concat());
+        give(&taker, &[later, revocations(&net, flooder, 400)].concat());
+        let is_told = || is_revoked(&taker, stolen);
+        let meeting = Meeting::over_radio(
+            order([&carrier, &taker]),
+            poor,
+            Duration::from_secs(30),
+            &net.clock,
+            is_told,
+        );
+        meeting.assert_both(Outcome::Complete).assert_reached_within(5.0);
     });
 }

@@ -43,6 +43,8 @@ pub struct Exchange {
     is_interrupted: bool,
     /// This side has named its revoked keys, and the peer has not yet answered with a probe.
     awaits_probe: bool,
+    /// The peer is expected to name its revoked keys. That ends when it does, or acknowledges anything.
+    awaits_revoked: bool,
     has_heard_revoked: bool,
 }
 
@@ -65,6 +67,7 @@ impl Exchange {
             has_peer_joined: false,
             is_interrupted: false,
             awaits_probe: false,
+            awaits_revoked: false,
             has_heard_revoked: false,
             parameters,
         };
@@ -86,6 +89,7 @@ impl Exchange {
         match message {
             Message::Latest(packed) => self.take_revocations(host, eager::hear(host, &packed)?),
             Message::Revoked(List(keys)) if !std::mem::replace(&mut self.has_heard_revoked, true) => {
+                self.awaits_revoked = false;
                 self.outgoing.push(self.outbox.send_probe(host, eager::still_trusted(host, &keys)?));
                 Ok(())
             }

@@ -94,6 +94,7 @@ impl Exchange {
                 self.leave_out(Omission::Full, &subtree);
             }
         }
+        self.awaits_revoked = false;
         self.outbox.acknowledge(host, messages, failed)
     }
 

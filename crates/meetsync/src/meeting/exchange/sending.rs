@@ -12,7 +12,7 @@ use crate::store::{self, Item, View};
 impl Exchange {
     /// Sends the revocations that the peer's announcement shows it to lack.
     pub fn answer(&mut self, host: &Host, theirs: &Announcement) -> Result<()> {
-        let EagerReply { marks, latest, revoked, eager_push } =
+        let EagerReply { marks, latest, revoked, will_peer_name_keys, eager_push } =
             eager::reply_to_announcement(&host.view()?, theirs)?;
         if !latest.is_empty() {
             self.outgoing.push(Message::Latest(latest.into()));
@@ -21,6 +21,7 @@ impl Exchange {
             self.awaits_probe = true;
             self.outgoing.push(Message::Revoked(List(revoked)));
         }
+        self.awaits_revoked = will_peer_name_keys && !self.has_heard_revoked;
         self.reconciler.note_eager_push(eager_push);
         self.outbox.push(None, Step::Rest, marks);
         self.send_facts(host)?;
@@ -50,6 +51,10 @@ impl Exchange {
 
     /// Adds the next message of facts or probes, if the window has room. Returns whether any work was done.
     pub(super) fn send_facts(&mut self, host: &Host) -> Result<bool> {
+        // The probe that answers the peer's keys must not wait behind a whole window of what may be junk.
+        if self.awaits_revoked && !self.outbox.is_acknowledged() {
+            return Ok(false);
+        }
         if !self.probes.is_done() && self.outbox.has_room_for_probe() {
             let keys = self.probes.next(&host.view()?)?;
             if !keys.is_empty() {
