@@ -165,15 +165,15 @@ impl Device {
     }
 }
 
-/// Whether any of `keys` is enrolled in `branch`. With a second sponsor, a thief could otherwise confirm itself.
+/// Whether any of `keys` is or was enrolled in `branch`. With a second sponsor, a thief could otherwise confirm
+/// itself. Cut-off enrollments count, since the thief may bring its first sponsor's revocation when it likes.
 pub(super) fn is_of_branch(trust: &Trust, keys: &[Key], branch: &Subtree) -> Result<bool, Error> {
     let (view, test) = (trust.view(), |link: &EnrollmentLink| branch.holds(&link.subtree()));
     let name = blake3::derive_key("a search for a branch", &branch.path().0);
+    let in_branch = EnrollmentFilter { name, test: &test, with_cut_off: true, ..EnrollmentFilter::ANY };
     for key in keys {
         if view.first_subtree(key)?.is_some_and(|first_subtree| branch.holds(&first_subtree))
-            || !view
-                .live_enrollments(key, EnrollmentFilter { name, test: &test, ..EnrollmentFilter::ANY }, 0)?
-                .is_empty()
+            || !view.live_enrollments(key, in_branch, 0)?.is_empty()
         {
             return Ok(true);
         }
