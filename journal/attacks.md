@@ -185,3 +185,25 @@ These held:
 - The library's own assertions were read against their callers, and none can be reached. The one that rests on a check elsewhere, that the reserve is asked only for revocations, was tried with charters and notices on a full disk.
 
 Not tried: Bluetooth.
+
+### Crossing and answers, on a sound disk
+
+A third independent check went for two things only: keeping a revocation from crossing, and a wrong yes. All ran in one process.
+
+| attack | result | what was done |
+| --- | --- | --- |
+| The thief of an admin's key that was handed over meets a wiped device three times: to show its chain under the successor, as a puppet under the leaver, and to bring the leaver's revocation | **A wrong yes, with one key.** Its enrollment in the first witness's branch was by then neither its first nor live, so it confirmed the device itself | Cut-off enrollments count too (`thieves/first_witness.rs`). With 3,000 of them the first question takes 6,141 reads, and the next 140 |
+| A revoked leaver enrolls a wiped tablet again, as an admin, under the old consent | **It is then on the tablet's own chain, confirms it, and is trusted** | Left, and stated in promise 5. Going by the credentials would not end it, since the daemon rewrites them from the store |
+| A stolen leaver enrolls a team's admin again, for the whole region | The plan shows the team. **The successor signs both**, and the key is an admin of every team there after the leaver is revoked | Left, and stated in promise 3 |
+| Between releases with no version in common, sign 60 later revocations | They take the 32 places. The announcement still carries the revocation of one thief or two, but not of six | Left, and stated in promise 10 |
+| Repeat a forged goodbye before every try | The schedule forgets the peer at its first failed try | Left, and [stated](../docs/cli.md#finding-peers) |
+
+These held:
+
+- 16,200 meetings in 8,100 random networks, judged by the test kit's model. They had keys with several sponsors and roles, guardians, notices by any key, conflicts, tiny caps and allowances, and compacted stores. Half had a cut set at a random packet, and in half further facts arrived midway.
+  None of 188,103 yeses was wrong. All 3,892 revocations of trusted keys crossed in the meetings that ran to their end, and 3,155 undisturbed complete ones left the same keys trusted and revoked.
+- The first attack above with a compaction between the meetings: the device has to catch up anew.
+- 200 signed requests, each verified on eight threads at once, got one yes each.
+- No spliced, borrowed or forged chain got a puppet counted under another sponsor.
+
+Not tried: live daemons, and more attacks on a repair.
