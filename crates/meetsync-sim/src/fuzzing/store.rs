@@ -134,7 +134,9 @@ fn edit(blocks: &[Block], input: &[u8]) -> (Image, bool) {
     for Block { file, mut bytes, checksum, is_packed } in blocks {
         let offset = image.get(&file).map_or(0, Vec::len);
         let forged = (forges && !checksum.is_empty()).then(|| match segment_named(&file) {
-            Some(segment) if is_packed => Log::of(&image, None).forge(segment + offset as u64, &mut bytes),
+            Some(segment) if is_packed => {
+                Log::of(&image, None).forge(segment + offset as u64, &mut bytes, &FIXTURE.registry)
+            }
             _ => {
                 let mut hasher = hasher_at(&file, offset);
                 hasher.update(&bytes);
@@ -258,5 +260,33 @@ mod tests {
             forms.insert(block.bytes[1]);
         }
         assert_eq!(forms, (0..5).collect());
+    }
+
+    /// No signature covers a card, and later records rest on it.
+    #[test]
+    fn a_genuine_fact_with_a_false_card_is_not_read_even_under_a_good_checksum() {
+        const WHOLE: u8 = 0;
+        const WITH_CARD: u8 = 1;
+        // The fact's length, the key, the id and the scope's length.
+        const CARD_BEFORE_SCOPE: usize = 2 + 32 + 32 + 1;
+        let is_read_after = |form: u8, change: &dyn Fn(&mut Vec<u8>, usize)| {
+            let mut blocks = SNAPSHOT.clone();
+            let bytes = &mut blocks.iter_mut().rfind(|it| it.is_packed && it.bytes[1] == form).unwrap().bytes;
+            let (fact, behind) = postcard::take_from_bytes::<Vec<u8>>(&bytes[2..]).unwrap();
+            let card = bytes.len() - behind.len();
+            change(bytes, card);
+            let disk = Arc::new(FaultyDisk::holding(edit(&blocks, &[FORGES]).0));
+            let records = meetsync::store::Snapshot::open(disk).unwrap().records().unwrap();
+            records.map_while(Result::ok).any(|record| record.fact.bytes() == fact)
+        };
+        assert!(is_read_after(WITH_CARD, &|_, _| {}) && is_read_after(WHOLE, &|_, _| {}));
+        for byte in 0..=CARD_BEFORE_SCOPE {
+            assert!(!is_read_after(WITH_CARD, &|bytes, card| bytes[card + byte] ^= 1), "byte {byte}");
+        }
+        let add_card = |bytes: &mut Vec<u8>, card| {
+            bytes[1] = WITH_CARD;
+            bytes.splice(card..card, [0; CARD_BEFORE_SCOPE]);
+        };
+        assert!(!is_read_after(WHOLE, &add_card), "only admins and devices have cards");
     }
 }

@@ -111,11 +111,12 @@ impl<'a> Log<'a> {
     }
 
     /// The checksum under which the library would take `bytes` for a record at `at`, if there is one.
-    /// The library holds a card against its fact, so the id on a card is set right first.
-    pub fn forge(&self, at: Position, bytes: &mut [u8]) -> Option<[u8; CHECKSUM_BYTES]> {
+    /// The library holds a card against its fact, so a fact that is not `genuine` gets its new id on its card.
+    /// The card of a genuine one stays as it is, so that a false id can be forged too.
+    pub fn forge(&self, at: Position, bytes: &mut [u8], genuine: &Registry) -> Option<[u8; CHECKSUM_BYTES]> {
         let shape = Candidate::parse(at, bytes)?;
         let fact = self.unpack(&shape, at)?;
-        if let Packed::Signer(_) = shape.packed {
+        if matches!(shape.packed, Packed::Signer(_)) && genuine.find(fact.bytes()).is_none() {
             let id_offset = (shape.anchor - at) as usize + CARD_ID_OFFSET;
             bytes[id_offset..][..size_of::<FactId>()].copy_from_slice(&fact.id().0);
         }
