@@ -40,4 +40,17 @@ mod tests {
             !early.vouches_for(&host, &view) && fixture.parameters(Side::Dialer).vouches_for(&host, &view)
         );
     }
+
+    /// Each of the two conditions hides a mistake in the other from the simulator.
+    #[test]
+    fn having_caught_up_from_one_branch_does_not_count_as_confirmed() {
+        let fixture = Fixture::new();
+        let (host, store) = (fixture.host(), fixture.ledger.store());
+        let view = host.view().unwrap();
+        store.mark_caught_up_from_branch(&view, Some(fixture.parameters(Side::Dialer).peer)).unwrap();
+        assert!(store.is_caught_up() && !host.vouches_for(&view));
+        let early = fixture.parameters(Side::Dialer);
+        store.mark_caught_up(&view).unwrap();
+        assert!(host.vouches_for(&view) && !early.vouches_for(&host, &view));
+    }
 }
