@@ -17,9 +17,9 @@ def check(history, findings):
     chains = catalog.with_names(id for key in [*history.keys.values(), *callers] for id in catalog.enrollments.get(key, ()))
     may_always_be_sent = mask(chains) | history.items.known & ~history.items.tree
     for timeline in history.timelines.values():
-        taken = {}
-        for run, own, waiting in runs_with_own_facts(history, timeline):
-            taken[run] = 0
+        taken, taken_or_stranded = {}, {}
+        for run, own, waiting, presumed in runs_with_own_facts(history, timeline):
+            taken[run] = taken_or_stranded[run] = 0
             for earlier, later in pairwise(run.listings):
                 new = later.mask & ~earlier.mask & history.items.known
                 released = mask(id for id in history.numbering.members(new & waiting) if mask(catalog.names(id)) & new)
@@ -28,15 +28,19 @@ def check(history, findings):
                     check_taken(history, findings, run, earlier, later, from_peers)
                     check_sent(history, findings, run, earlier, later, from_peers & ~may_always_be_sent)
                     taken[run] |= from_peers & ~waiting
+                taken_or_stranded[run] |= taken[run] | new & presumed & ~own
         check_allowances(history, findings, timeline, taken)
+        if taken_or_stranded != taken:  # one allowance before the repair, and one after it
+            check_allowances(history, findings, timeline, taken_or_stranded, allowances=2)
     for flood in history.floods:
         findings.count(f"floods whose key is revoked: {flood['revoked']}")
 
 
 def runs_with_own_facts(history, timeline):
-    """Each run, with the facts that it may have got without a peer: those signed or handed in, and those waiting on its disk."""
+    """Each run, with the facts that it may have got without a peer: those signed or handed in, and those waiting on its disk.
+    Last come those of the waiting ones that are only presumed to be there, since a peer may have brought them unseen."""
     mask = history.numbering.mask
-    pending = ever_pending = held = ever_held = unlisted = 0
+    pending = ever_pending = held = ever_held = unlisted = presumed = 0
     was_damaged = False
     for run in timeline:
         if not isinstance(run, Run):
@@ -44,21 +48,24 @@ def runs_with_own_facts(history, timeline):
             if run.get("kind") == "restore":
                 pending, held = ever_pending, ever_held
             elif run["event"] == "emptied" or run.get("kind") == "new disk":
-                pending = held = unlisted = 0
+                pending = held = unlisted = presumed = 0
             continue
         if was_damaged and run.listings:
-            pending |= stranded(history, held | unlisted, run.listings[0].mask)
+            pending |= stranded(history, held, run.listings[0].mask)
+            presumed |= stranded(history, unlisted, run.listings[0].mask) & ~pending
+            pending |= presumed
             was_damaged = run.on_damage
         own = signed_in(history, run)
         for call in (call for call in run.all_calls if call.op == "facts"):
             own |= (offered := mask(history.id_of[fact] for fact in call.args["facts"] if fact in history.id_of))
             pending |= mask(each["id"] for each in call.body["results"] if each["result"] == "pending") if call.body else offered
-        yield run, own, pending
+        yield run, own, pending, presumed
         held |= mask(id for call in run.all_calls for id in call.acknowledged()) if run.on_damage else run.acks[-1].mask
         unlisted = (0 if run.listings and not run.on_damage else unlisted) | taken_unseen(history, run)
         ever_held |= held
         ever_pending |= pending
         pending &= ~run.acks[-1].mask
+        presumed &= pending
 
 
 def taken_unseen(history, run):
@@ -99,7 +106,7 @@ def check_taken(history, findings, run, earlier, later, from_peers):
             findings.require(items.enrollments[key] & enrolled, TAKEN, run, f"took {id} from a peer, though its key had no live enrollment")
 
 
-def check_allowances(history, findings, timeline, taken):
+def check_allowances(history, findings, timeline, taken, allowances=1):
     """What peers added to one subtree, over all the runs since the disk last lost anything."""
     catalog, items = history.catalog, history.items
     from_peers = 0
@@ -111,10 +118,10 @@ def check_allowances(history, findings, timeline, taken):
             from_peers = (from_peers | taken[item]) & item.listings[-1].mask
             known = [id for id in item.arrivals if id in history.views]
             store = sum(catalog.size(id) + PREPAID_BYTES * (catalog.kind(id) == "enrollment") for id in known)
-            allowance = max(history.boots[0]["team_allowance"], TEAMS_SHARE * store)
+            allowance = allowances * max(history.boots[0]["team_allowance"], TEAMS_SHARE * store)
             for key in (key for key in items.fillable_keys if taken[item] & items.below[key]):
                 added = sum(map(catalog.size, history.numbering.members(from_peers & items.below[key])))
-                findings.count("subtrees that peers filled to over half of the allowance", added > allowance / 2)
+                findings.count("subtrees that peers filled to over half of the allowance", allowances == 1 and added > allowance / 2)
                 findings.require(added <= allowance, ALLOWANCE, item, f"took {added} bytes below {key}, of {allowance:.0f} allowed")
 
 

@@ -122,3 +122,25 @@ class Limits(Witnesses):
         self.call("b", "meetings", CUT, address="a")
         self.follow("b", label="after a restart it brings")
         self.ask("b", "trusted", NOT_AGREED, "a stranger beside a full subtree", key="Z")
+
+
+class FloodAfterRepair(Witnesses):
+    KIT = [*Limits.KIT, *({**roster(f"j{version}", "F", "n/f", version), "bytes": f"#j{version}:600"} for version in (3, 4, 5))]
+
+    def chapters(self):
+        return (self.flood,)
+
+    def flood(self):
+        """b is damaged just after meeting a, so some of F's flood may wait on its disk. One allowance of it, at most."""
+        self.start("a", *FIRST, "j1", "j2", "j3", "j4", "j5")
+        self.link("a")
+        self.start("b", *FIRST[:-2])
+        self.call("b", "meetings", CUT, address="a")
+        self.note("fault", device="b", kind="delete")
+        self.start("b", mended="a file", caught_up=False)
+        self.note("examined", device="b")
+        self.start("b", *FIRST[:-2], caught_up=False)
+        self.call("b", "meetings", CUT, address="a")
+        self.follow("b", "ef", "j1", "j2", label="with the enrollment")
+        self.call("b", "meetings", CUT, address="a")
+        self.follow("b", label="later")

@@ -164,8 +164,10 @@ class Doctored(unittest.TestCase):
 
     def test_a_start_may_fail_only_on_a_full_disk_and_must_say_so(self):
         full, other = {"message": "the disk is full"}, {"message": "the manifest is malformed"}
-        self.assertEqual(violations({"a start fails": {"error": full, "free": 0}}), {})
-        for said, free in (full, 1 << 20), (other, 0), (None, 0):
+        no_space = {"message": "No space left on device (os error 28)"}
+        for said in full, no_space:
+            self.assertEqual(violations({"a start fails": {"error": said, "free": 0}}), {})
+        for said, free in (full, 1 << 20), (no_space, 1 << 20), (other, 0), (None, 0):
             with self.subTest(said=said, free=free):
                 self.assertIn(RUNNING, violations({"a start fails": {"error": said, "free": free}}))
 

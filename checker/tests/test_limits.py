@@ -11,7 +11,7 @@ from ..judge.reasons import REASON, STATUS
 from ..judge.revocations import ALWAYS, DECLINED, RESERVE
 from ..judge.travel import ALLOWANCE, TAKEN
 from ..judge.verdicts import FINAL
-from .limits import ALL_CLEAR, FIRST, Limits, declined, refusal
+from .limits import ALL_CLEAR, FIRST, FloodAfterRepair, Limits, declined, refusal
 from .story import CUT, JUST_STARTED, NOT_AGREED, NOT_CAUGHT_UP, export, page, results, stale, status
 from .test_witnesses import violations
 from .witnesses import TRUSTED, UNCONFIRMED, UNTRUSTED
@@ -78,6 +78,12 @@ class Doctored(unittest.TestCase):
         ):
             with self.subTest(lies=lies):
                 self.assertIn(AVAILABLE, violations(lies, Limits))
+
+    def test_what_a_peer_may_have_brought_before_a_repair_is_one_allowance_at_most(self):
+        self.assertEqual(violations({}, FloodAfterRepair), {})
+        for lies in {"with the enrollment": page("ef", "j1", "j2", "j3", "j4")}, {"later": page("j3", "j4")}:
+            with self.subTest(lies=lies):
+                self.assertIn(ALLOWANCE, violations(lies, FloodAfterRepair))
 
     def test_each_lie_is_caught(self):
         for promise, label, lie in LIES:
