@@ -38,10 +38,10 @@ The full minutes of each check are in the history: `git show af4eb1e:journal/NAM
 | A meeting that no status shows to follow a repair came before it | The recorder had been killed just after the repair | **Weaker.** A false "caught up" before that meeting passed. Narrowed |
 | A refused meeting agrees on nothing | What was agreed before the refusal stands | As strict |
 | One flipped bit costs one fact | In the packed log it can cost a subkey and its revocation, as promised | **Too wide:** it also excused what the device had signed itself, which is stored whole. Narrowed. A second check found it as strict as the promise |
-| A start that fails for a full disk has left under 1 MiB free | The filler had let go before the recorder looked. It now also looks before the start, as for a request | **Too wide,** as was the old one: any error passed on a full disk. The error must now say that the disk is full, as 194 of 194 recorded ones do |
+| A start that fails for a full disk has left under 1 MiB free | The filler had let go before the recorder looked. It now also looks before the start, as for a request | **Too wide,** as was the old one: any error passed on a full disk. The error must now say that the disk is full, as 194 of 194 recorded ones do. A second check found that stricter: with either half of the rule taken out, a doctored history passes |
 | A disk that is called full was seen to be so, before or after | The filler asked for all the room at once, filled the disk, failed and gave it all back between the two looks. It now fills by halves, to the same last block. The judge is unchanged | As strict: on 3,000 modelled disks it left no block free |
-| After a repair, only facts that were once listed can come back without a peer | One had come by a meeting between the last listing and the kill. Facts that such a peer could rightly have sent now count too. Four doctored histories still fail | Not yet checked |
-| A start that fails on a full disk says "the disk is full" | If the store's folder cannot be made, it says "No space left on device", which is as true. Any other error still fails | Not yet checked |
+| After a repair, only facts that were once listed can come back without a peer | One had come by a meeting between the last listing and the kill. Facts that such a peer could rightly have sent now count too. Four doctored histories still fail | **Weaker.** All that such a peer held below a missing enrollment was exempt from the allowance, so a whole flood passed. Narrowed to one allowance before the repair and one after, which two recorded runs on 10 virtual machines keep to. Nobody else has checked that |
+| A start that fails on a full disk says "the disk is full" | If the store's folder cannot be made, it says "No space left on device", which is as true. Any other error still fails | As narrow as its case: the disk must still have been seen full. It now has doctored histories |
 
 ## The simulator
 
@@ -59,7 +59,7 @@ The full minutes of each check are in the history: `git show af4eb1e:journal/NAM
 | Five seeds of the last 200,000 (`2ac4e78`, `03833e4`) | It killed a device before every repair, forgot what was full, misread a liar, and panicked on a typed error | The old checks were wrong. **Two of four changes were too wide.** Narrowed |
 | A fact is lost only with its own bytes (`438a90a`) | A packed record also rests on others | **Too wide:** it excused whatever the format made unreadable. Now one flipped bit may destroy two records at most (`5efdc0f`), and a second check found no more |
 | A record that was already unreadable cannot be destroyed (`af4eb1e`) | The library had still read that revocation, from what was left of its subkey's record | As strict: damage to a record's own bytes has always excused it, and nothing else is added |
-| A device answers about its witness, which has left out another subtree for a declined revocation (seed 51093145) | It was set to keep 2 spans of an agreement instead of 128, and the gap made more. That was excused already for a full subtree | Not yet checked |
+| A device answers about its witness, which has left out another subtree for a declined revocation (seed 51093145) | It was set to keep 2 spans of an agreement instead of 128, and the gap made more. That was excused already for a full subtree | As narrow as its case: one subtree cuts up to seven gaps, and a small cap is at most 4. The seed fails without the excuse. But seeds seldom reach this check: a planted bug that lets one doubt void the whole agreement passed 1,500 of them, even without the excuse. Five tests in `thieves/declined.rs` catch it |
 | The flood search: no revocation of a cut-off key crosses | A device must send one [when asked about that key](flood-search.md#answers-about-cut-off-keys) | The old check was wrong, but **the new one missed 97 of 564 planted leaks.** Narrowed |
 
 ## The lab and the library's tests
@@ -77,7 +77,7 @@ The full minutes of each check are in the history: `git show af4eb1e:journal/NAM
 | Four tests read a record from the disk (`f9a164c`, `9feaea2`) | The new cache of records had it, so they now empty that first | As strict, but for a bound on the log's bytes, which packing had made half as loose again. It is a tenth of the log once more. A second check agreed |
 | Over 50 facts are kept when a Bluetooth link drops after 25 KB | Both directions count, and 25 KB carries 38 to 50. The cut was moved to 45 KB | **Weaker:** keeping 51 of about 120 passed. Both cuts are now made, and what is kept must match the bytes received, to within one group. A second check found that stricter than both |
 | Four saved inputs of the store's fuzzer (`85d392a`) | They no longer reached what they had found. A sweep of huge numbers replaced them | **Missed one.** With six old fixes taken out in turn, four failed, and a later fix guards the fifth. The manifest's range check was unguarded, and now has a test |
-| Forged records of every form pass the log's checksum | Since `5c7e807` a card is held against its fact, so the forger no longer reached admins and devices, and **this test failed** | The checker mended the forger, and left the test as it was. Nobody else has checked that |
+| Forged records of every form pass the log's checksum | Since `5c7e807` a card is held against its fact, so the forger no longer reached admins and devices, and **this test failed** | The checker mended the forger, and left the test as it was. A second check found it **weaker:** no input could leave a false id on a card. And the one test of a false card had three wrong fields at once, so it missed five of six planted bugs. The forger now leaves a genuine fact's card alone, and a new test catches all six |
 
 ## One test kit, one runner, and reworded promises
 
@@ -86,6 +86,8 @@ An independent check compared these with `a33b370`. It read both sides; only the
 | what changed | the independent check said |
 | --- | --- |
 | The tests moved onto the test kit | As strict. All 1,173 have a successor, and no limit, seed or workload is looser. The one disk leaves half a write when it fills, and one more state after a crash |
+| The kit's disk reports unlimited room, where the simulator's reported a terabyte | A second check, by reading both: no kinder. That figure is the only difference in what the simulator's disk does, and no seed comes near it. Torn writes, failed syncs, lost names and full disks are the same, draw for draw |
+| The planted bug `unconfirmed-witness` now breaks two conditions | It is the bug that it says: 95 of 200 seeds fail, as when a device answers with no witness. With either half alone none does, and the tests of witnesses passed too. A unit test now catches each half |
 | The lab's two judges became one | Stricter: every check of either remains, and times run between the same two events. A fleet's report lost its table by size and its figure for long links, and its time to sync now counts short meetings too, so that does not compare with older runs |
 | The history checker mixes releases, and judges requests, datagrams and coverage | Stricter. The new requests take 6% of the clients' turns from the old ones |
 | The promises were reworded | The same, but for five limits that attacks added: two after a flipped bit in a thief's fact (more facts lost, and a reckoned wrong yes), two slow lookups, and an allowance raised in a handover. Promise 6 hid the wrong yes, and still said that whole records are lost only with their own bytes. Mended |
@@ -101,6 +103,7 @@ These were found by those checks and not narrowed. They are as they stood at eac
 - The simulator's meeting that is cut inside a flood no longer demands that the flooder alone is named. The flood of `bench budget` shows how much was taken, but sets no limit on it.
 - A device with a full disk keeps neither the enrollment nor the revocation of a key that it had not heard of, and then meets that key. It used to refuse it.
 - A key's revocation is read from the index alone, so a flipped bit in the fact gives the right no, where it gave "damaged".
+- If a device met a peer just before it was damaged, the history checker may let a subtree add two allowances after the repair. It cannot tell which facts had waited on the disk.
 - The simulator excuses:
   - catching up although a subtree was skipped that is full only at the witness (2 of 8,000 seeds);
   - a no for an unknown key although the disk declined a revocation in that meeting (1 of 28,000). No revocation can make that a yes;
