@@ -8,12 +8,12 @@ use crate::script::{Action, Control, NodeRef, Step};
 /// For each device, the step by which it has `revocation`, if any.
 ///
 /// Only `honest` devices pass it on or get it: a stolen one is owed nothing, and owes nothing.
-/// `was_possible` rules out the steps that the world outside the schedule prevented.
+/// `was_possible` rules out the steps that could not have brought it to a device, for a reason outside the schedule.
 pub fn ideal(
     steps: &[Step],
     revocation: FactRef,
     honest: &[bool],
-    was_possible: impl Fn(usize) -> bool,
+    was_possible: impl Fn(usize, NodeRef) -> bool,
 ) -> Vec<Option<usize>> {
     let mut reached = vec![None; honest.len()];
     let mut running = honest.to_vec();
@@ -26,7 +26,8 @@ pub fn ideal(
                 running[*device] = honest[*device] && !matches!(control, Control::Kill | Control::Pause)
             }
             Action::Give { facts, to }
-                if facts.iter().any(|&(_, fact)| fact == revocation) && was_possible(number) =>
+                if facts.iter().any(|&(_, fact)| fact == revocation)
+                    && to.is_some_and(|to| was_possible(number, to)) =>
             {
                 owed.extend(to)
             }
@@ -36,7 +37,7 @@ pub fn ideal(
                     && running[a]
                     && running[b]
                     && is_long_enough(meeting.limit.as_secs_f64(), meeting.link)
-                    && was_possible(number)
+                    && was_possible(number, if reached[a].is_some() { b } else { a })
                 {
                     reached[a].get_or_insert(number);
                     reached[b].get_or_insert(number);
@@ -76,11 +77,11 @@ mod tests {
         let (revocation, honest) =
             (*script.revocations.keys().next().unwrap(), [true, true, true, true, true, false]);
         assert_eq!(
-            ideal(&script.steps, revocation, &honest, |_| true),
+            ideal(&script.steps, revocation, &honest, |_, _| true),
             [Some(1), None, Some(3), Some(9), None, None]
         );
         assert_eq!(
-            ideal(&script.steps, revocation, &honest, |step| step != 3),
+            ideal(&script.steps, revocation, &honest, |step, _| step != 3),
             [Some(1), None, None, None, None, None]
         );
     }

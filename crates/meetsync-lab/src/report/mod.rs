@@ -42,7 +42,7 @@ use spread::Spreading;
 
 /// Of the (device, revocation) pairs that the ideal reaches, the share that must be no later than it.
 const ON_TIME_TARGET: f64 = 0.999;
-/// The same, of the pairs whose device was not cut off.
+/// The same, if the ideal too brings no news to devices that are cut off.
 const ON_TIME_IF_OWED_TARGET: f64 = 0.9999;
 /// Of the devices that are due to answer about their own team, the share that must.
 const ANSWERING_TARGET: f64 = 0.99;
@@ -225,7 +225,7 @@ impl Report {
                 self.spreading.on_time,
                 "(device, revocation) pairs were no later than the ideal",
             ),
-            at_least(ON_TIME_IF_OWED_TARGET, self.spreading.on_time_if_owed(), "were, cut-off devices aside"),
+            at_least(ON_TIME_IF_OWED_TARGET, self.spreading.on_time_if_owed, "were, cut-off devices aside"),
             at_least(FINISH_TARGET, self.figures.finished, "meetings that had twice the floor finished"),
             at_least(
                 ANSWERING_TARGET,

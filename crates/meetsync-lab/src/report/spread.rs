@@ -26,6 +26,8 @@ pub struct Spreading {
     pub on_time: Ratio,
     /// The same, had nothing failed.
     pub on_time_by_schedule_alone: Ratio,
+    /// The same as `on_time`, with an ideal in which no meeting brings news to a device that it refuses as cut off.
+    pub on_time_if_owed: Ratio,
     pub misses_by_cause: BTreeMap<Cause, u64>,
     pub first_misses: Vec<String>,
     pub revocations: Vec<Revocation>,
@@ -78,18 +80,27 @@ impl Spreading {
             honest_devices: tracer.honest.iter().filter(|&&is_honest| is_honest).count(),
             on_time: Ratio::default(),
             on_time_by_schedule_alone: Ratio::default(),
+            on_time_if_owed: Ratio::default(),
             misses_by_cause: BTreeMap::new(),
             first_misses: Vec::new(),
             revocations: Vec::new(),
         };
         for &fact in merged.script.revocations.keys() {
             let ideals = [
-                tracer.ideal_given_failures(fact),
-                ideal(&merged.script.steps, fact, &tracer.honest, |_| true),
+                tracer.ideal_given_failures(fact, |_, _| true),
+                ideal(&merged.script.steps, fact, &tracer.honest, |_, _| true),
+                tracer.ideal_given_failures(fact, |step, device| {
+                    !tracer.was_refused_as_cut_off(device, fact, step)
+                }),
             ];
             let revocation = tracer.describe(fact, &ideals, spreading.honest_devices);
-            for (ratio, ideal) in
-                [&mut spreading.on_time, &mut spreading.on_time_by_schedule_alone].into_iter().zip(&ideals)
+            for (ratio, ideal) in [
+                &mut spreading.on_time,
+                &mut spreading.on_time_by_schedule_alone,
+                &mut spreading.on_time_if_owed,
+            ]
+            .into_iter()
+            .zip(&ideals)
             {
                 let pairs: Ratio =
                     reached(ideal).map(|(device, step)| tracer.miss(device, fact, step).is_none()).collect();
@@ -115,11 +126,6 @@ impl Spreading {
             spreading.revocations.push(revocation);
         }
         spreading
-    }
-
-    /// [`Self::on_time`], less the pairs that were late only because the device was cut off.
-    pub fn on_time_if_owed(&self) -> Ratio {
-        Ratio { of: self.on_time.of - self.misses_by_cause.get(&Cause::CutOff).unwrap_or(&0), ..self.on_time }
     }
 
     pub fn rows(&self) -> Rows {
@@ -159,7 +165,11 @@ impl<'a> Tracer<'a> {
 
     /// The ideal without the meetings that were lost to a failure. If the signer's machine was down when it was
     /// to be signed, it sets out once that is back.
-    fn ideal_given_failures(&self, fact: FactRef) -> Vec<Option<usize>> {
+    fn ideal_given_failures(
+        &self,
+        fact: FactRef,
+        is_owed: impl Fn(usize, NodeRef) -> bool,
+    ) -> Vec<Option<usize>> {
         let (merged, steps) = (self.merged, &self.merged.script.steps);
         let was_delayed = steps.iter().zip(&merged.starts).any(|(step, &at)| match &step.action {
             Action::Give { facts, to: Some(device) } if facts.iter().any(|&(_, given)| given == fact) => {
@@ -170,9 +180,11 @@ impl<'a> Tracer<'a> {
         let first_held =
             || self.learnt.iter().filter(|((_, learnt), _)| *learnt == fact).map(|(_, &at)| at).min();
         let born = if was_delayed { first_held() } else { Some(0) };
-        let was_possible = |step: usize| match &steps[step].action {
+        let was_possible = |step: usize, device| match &steps[step].action {
             Action::Meet(_) => {
-                !merged.is_excused(step) && born.is_some_and(|born| born <= merged.during(step).start)
+                !merged.is_excused(step)
+                    && is_owed(step, device)
+                    && born.is_some_and(|born| born <= merged.during(step).start)
             }
             _ => !merged.failed_gives.contains(&step),
         };
@@ -235,12 +247,12 @@ impl<'a> Tracer<'a> {
         text
     }
 
-    fn describe(&self, fact: FactRef, ideals: &[Vec<Option<usize>>; 2], fleet: usize) -> Revocation {
+    fn describe(&self, fact: FactRef, ideals: &[Vec<Option<usize>>; 3], fleet: usize) -> Revocation {
         let merged = self.merged;
         let in_order = |steps: Vec<usize>| {
             steps.into_iter().map(|step| merged.step_s(step)).sorted_by(f64::total_cmp).collect_vec()
         };
-        let [ideal, unfailing] =
+        let [ideal, unfailing, _] =
             ideals.each_ref().map(|ideal| in_order(ideal.iter().flatten().copied().collect()));
         let honest = (0..self.honest.len()).filter(|&device| self.honest[device]);
         let run = in_order(

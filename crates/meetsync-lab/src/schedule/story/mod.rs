@@ -41,7 +41,7 @@ pub struct Story {
     /// How many teams the network has, whether or not their devices run
     #[arg(long, default_value_t = 2500)]
     pub teams: u32,
-    /// How many facts each of the two flooders signs
+    /// How many facts the first flooder signs. The second signs a fifth as many
     #[arg(long, default_value_t = 1_000_000)]
     pub flood: u32,
     /// How many devices are stolen, besides the flooders
@@ -177,15 +177,16 @@ impl Story {
 
     /// Two stolen admins have each left a flood with a driver. The busiest team's is spread over many new admins, and
     /// ends when its guardians revoke it. The other is made of revocations, and its author is never found out.
+    /// That one stays within its allowance, since devices stop passing on a subtree that is full.
     fn floods(&self, devices: u32) -> [Event; 3] {
-        let flood = |by, driver: u32, shape| {
+        let flood = |by, driver: u32, shape, count| {
             let to = name(driver * DEVICES_PER_DRIVER + DEVICES_PER_DRIVER - 1);
-            (0.0, json!({"do": "flood", "by": name(by), "count": self.flood, "to": to, "shape": shape}))
+            (0.0, json!({"do": "flood", "by": name(by), "count": count, "to": to, "shape": shape}))
         };
         let revocation = json!({"do": "revoke", "by": "d1", "cosigners": ["d2"], "key": "d0", "to": "d1"});
         [
-            flood(0, 0, "sybils"),
-            flood(2 * TEAM_SIZE, devices / DEVICES_PER_DRIVER / 2, "revocations"),
+            flood(0, 0, "sybils", self.flood),
+            flood(2 * TEAM_SIZE, devices / DEVICES_PER_DRIVER / 2, "revocations", self.flood / 5),
             (self.at(FLOODER_REVOKED_AT), revocation),
         ]
     }
