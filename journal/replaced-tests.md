@@ -76,6 +76,7 @@ The full minutes of each check are in the history: `git show af4eb1e:journal/NAM
 | After a handover nobody is locked out when the leaver is revoked | A revocation [overtakes the copies](handover.md#what-failed), as it must | Not as strict alone, but a test of the library has the dropped case |
 | Four tests read a record from the disk (`f9a164c`, `9feaea2`) | The new cache of records had it, so they now empty that first | As strict, but for a bound on the log's bytes, which packing had made half as loose again. It is a tenth of the log once more. A second check agreed |
 | Over 50 facts are kept when a Bluetooth link drops after 25 KB | Both directions count, and 25 KB carries 38 to 50. The cut was moved to 45 KB | **Weaker:** keeping 51 of about 120 passed. Both cuts are now made, and what is kept must match the bytes received, to within one group. A second check found that stricter than both |
+| A meeting over Bluetooth received every byte that arrived. Now only one that did not complete must have (`faeda74`) | A complete meeting ends while the link is up, so more may still come | Stricter than at `a33b370`, which had no such check, and the cut meeting cannot avoid it. The reason is true: 6 of 20 complete meetings had 21 to 27 bytes more arrive, and none of 20 cut ones. An app that drops its queue at the cut fails over GATT; over L2CAP it lost nothing |
 | Four saved inputs of the store's fuzzer (`85d392a`) | They no longer reached what they had found. A sweep of huge numbers replaced them | **Missed one.** With six old fixes taken out in turn, four failed, and a later fix guards the fifth. The manifest's range check was unguarded, and now has a test |
 | Forged records of every form pass the log's checksum | Since `5c7e807` a card is held against its fact, so the forger no longer reached admins and devices, and **this test failed** | The checker mended the forger, and left the test as it was. A second check found it **weaker:** no input could leave a false id on a card. And the one test of a false card had three wrong fields at once, so it missed five of six planted bugs. The forger now leaves a genuine fact's card alone, and a new test catches all six |
 
