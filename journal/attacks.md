@@ -207,3 +207,24 @@ These held:
 - No spliced, borrowed or forged chain got a puppet counted under another sponsor.
 
 Not tried: live daemons, and more attacks on a repair.
+
+### The last three fixes
+
+A fourth independent check attacked `aec0808`, `fb98ff6` and `8340519`, in one process. It broke no promise, and changed no code. Its random searches were not kept as tests.
+
+| attack | result |
+| --- | --- |
+| One stolen key with several sponsors, and its puppets, call a wiped device 25 times. They bring handovers and revocations in any order, and fill subtrees, between restarts and compactions. Keys on the device's own chain, and former sponsors, are left out as known limits | No yes for that key in 150,175 calls to 6,007 devices. With `aec0808` undone, 93 of those devices said yes |
+| A stolen root, or its puppet, is the first witness and signs a roster | Refused as unconfirmed |
+| A thief below a revoked leaver is the first witness, under its old chain | **Honest devices that were handed over do not confirm the device**, and it refuses about its own team. Its own admin or another region's device does. The same happens without `aec0808`. Left, and stated in promise 5 |
+| Give 200 admins of one team 100 cut-off enrollments each | An unconfirmed device's first question about that team takes 60 ms (8 ms without `aec0808`), and the next 3 ms. Another team's takes 48 reads. The promises already admit such a first lookup |
+| Wrap the revocation of a root, admin, device or subkey in a notice, whose author is live, revoked or cut off, with full subtrees on either side and six thieves' junk | It crossed in all of 4,000 meetings. But those also pass with `fb98ff6` undone. So in 1,500 more the peer first declined a subtree and then asked: none was held back, against 361 with it undone |
+| Send such a notice where it does not fit. Or compact a root's away, and wipe the store | The revocation is taken, and the second copy brings it back |
+| Make a side await a list of revoked keys, with plain or padded junk, on slow links, between peers that must show their chains or change sponsors midway | All of 1,000 meetings were complete, and so were 1,000 in which the list was never sent. Facts were held back 1,112 times |
+| Never name keys nor acknowledge | Only the liar's own meeting waits, with its usual timeout running |
+| A stranger flips, drops, cuts, repeats or swaps one flight of such a meeting, and replays them all | No wrong yes in 4,000 meetings. No replay counted, and the next clean meeting was always complete |
+
+One margin is worth knowing. A side that holds its facts back would also hold back the rest of a message that goes in pieces, and the peer acknowledges only the last piece. That needs a first message of over 5,632 bytes.
+It ends after `FIRST_REVOCATIONS_BYTES` and one more group, and the largest seen had 1,760. Keep that in mind when changing that limit or `FIRST_WINDOW_BYTES`.
+
+Not tried: live daemons, damaged disks, and a real older release, which was imitated by leaving the list out.
