@@ -1,4 +1,4 @@
-use meetsync::{CallerError, ConsentRefusal, DiskError, Error, Refusal, Staleness};
+use meetsync::{CallerError, ConsentRefusal, DiskError, Error, Staleness};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -72,9 +72,7 @@ impl From<Error> for ApiError {
             Error::Stale(why) => {
                 return Self { stale: Some(why.clone()), ..ErrorCode::Stale.because(&error) };
             }
-            Error::Disk(DiskError::Full) | Error::Caller(CallerError::Refused(Refusal::DiskFull)) => {
-                ErrorCode::DiskFull
-            }
+            Error::Disk(DiskError::Full) => ErrorCode::DiskFull,
             Error::Caller(CallerError::Refused(refusal)) => {
                 return Self { refusal: Some(refusal.code().into()), ..ErrorCode::Refused.because(&error) };
             }

@@ -63,7 +63,7 @@ pub enum CallerError {
         "a live roster of that team has the last version there is; revoke its signer if that key is stolen, or name a version"
     )]
     NoNextVersion,
-    /// A handover is only for a leaver who is trusted.
+    /// A handover would copy thousands of facts that its plan does not list.
     #[error(
         "the leaver has signed thousands of notices, repeated enrollments or contested rosters, as a stolen key would; revoke it, and rescue its keys"
     )]
@@ -103,7 +103,10 @@ pub enum DiskError {
 
 impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Self {
-        CallerError::Refused(refusal).into()
+        match refusal {
+            Refusal::DiskFull => DiskError::Full.into(),
+            refusal => CallerError::Refused(refusal).into(),
+        }
     }
 }
 

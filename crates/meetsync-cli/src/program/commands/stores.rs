@@ -147,7 +147,6 @@ fn unusable(snapshot: &Path, error: Error) -> Failure {
         Error::Disk(DiskError::Damaged(what)) => what,
         Error::Disk(DiskError::FormatTooOld(_)) => "it is from before the first release of meetsync".into(),
         Error::Disk(DiskError::FormatTooNew(_)) => "a later release of meetsync wrote it".into(),
-        Error::Caller(CallerError::Refused(Refusal::DiskFull)) => return Error::Disk(DiskError::Full).into(),
         Error::Caller(CallerError::Refused(refusal)) => format!("a fact in it was refused: {refusal}"),
         error => return error.into(),
     };

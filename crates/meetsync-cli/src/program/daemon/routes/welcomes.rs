@@ -2,7 +2,7 @@
 
 use axum::extract::State;
 use meetsync::ticket::{Ticket, Welcome};
-use meetsync::{CallerError, Error, Intake};
+use meetsync::{Error, Intake};
 use meetsync_cli::api::{ErrorCode, FactList, KeyQuery, WelcomeTicket};
 
 use super::Shared;
@@ -32,7 +32,7 @@ pub async fn accept(State(node): Shared, Json(WelcomeTicket { welcome }): Json<W
         }
         for intake in node.device.adopt(&credentials)? {
             if let Intake::Refused(refusal) = intake {
-                return Err(Error::Caller(CallerError::Refused(refusal)).into());
+                return Err(Error::from(refusal).into());
             }
         }
         node.try_keep_credentials().map_err(|error| ErrorCode::Failed.because(error.to_string()))?;
