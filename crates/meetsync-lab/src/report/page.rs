@@ -15,7 +15,7 @@ p { margin: .3em 0; color: #57606a }
 .held { background: #e2f5e6 } .broken { background: #fde7e4 }
 table { border-collapse: collapse; width: 100%; margin-top: .5em; font-variant-numeric: tabular-nums }
 th, td { text-align: left; padding: .3em 0; border-top: 1px solid #e3e6ea } th { font-weight: normal; color: #57606a; width: 17em }
-.grid { margin-top: 1.2em } .grid th { width: auto } .grid td { padding-right: 1em } .held + .held, .held + .broken, .broken + * { margin-top: -.6em }
+.grid { margin-top: 1.2em } .grid th { width: auto } .grid :is(th, td) { padding-right: 1em } .held + .held, .held + .broken, .broken + * { margin-top: -.6em }
 svg { max-width: 100%; height: auto }
 .lead { font-size: 1.1em }
 .story { list-style: none; padding: 0; margin: 1.5em 0 2.5em; counter-reset: step }
@@ -33,6 +33,7 @@ svg { max-width: 100%; height: auto }
 
 /// Longer lists are only in `report.json`.
 const MAX_ROWS: usize = 100;
+const JUNK_ROWS: usize = 20;
 
 /// A `story` comes before all the figures.
 pub fn render(report: &Report, story: Option<Markup>) -> Result<String> {
@@ -118,8 +119,8 @@ fn meetings(report: &Report) -> Markup {
             p { "Airtime is what meetings carried beyond what others need for as many honest facts." }
             (table(&report.flood_cost_rows(MAX_ROWS)))
             h2 { "Junk taken from peers" }
-            p { "What each node took of each flooder's facts in meetings, counted in the facts' own bytes." }
-            (table(&report.flood_rows(MAX_ROWS)))
+            p { "The most that any nodes took of a flooder's facts in meetings, counted in the facts' own bytes." }
+            (table(&report.flood_rows(JUNK_ROWS)))
         }
     }
 }
