@@ -108,4 +108,5 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [blind-spots](blind-spots.md) | Why every check missed ten breaks, and the rules for tests since |
 | [replaced-tests](replaced-tests.md) | Which fault tests were replaced, why, and what the independent check said |
 | [fleet](fleet.md) | Running thousands of devices on many machines, with no master |
+| [harder-fleet](harder-fleet.md) | Floods that travel, and where the slowest 1% of revocations spend their time |
 | [one-runner](one-runner.md) | A run on one machine is a run on many with one host |
