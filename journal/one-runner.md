@@ -20,7 +20,7 @@ Two things still depend on the rule. A fleet's scenario asks no questions, so th
 ## The trust rules
 
 The test kit's plain model starts from scratch for each set of facts, and keeps every fact's bytes. The lab judges sets of 3 million facts several times in every meeting, so it cannot use it.
-Its ledger, which keeps a small record of each fact and reads verdicts from indexes, moved to the test kit with the planner of large worlds. A test holds it to the model on random parts of the two scenarios that sign every form of fact.
+Its ledger (now `Catalog`), which keeps a small record of each fact and reads verdicts from indexes, moved to the test kit with the planner of large worlds. A test holds it to the model on random parts of the two scenarios that sign every form of fact.
 So there are still two implementations, but one definition. The lab's link now takes its timing from the test kit's radio, and the benchmarks dial through the same function as runs do.
 
 ## Lines of Rust

@@ -39,7 +39,7 @@ The five disks had 970 lines, and the one has 639. Most of the simulator is chec
 | --- | --- |
 | the audit, the Python client, the history checker, the models in Python and Coq | Being independent is their purpose |
 | the simulator's reader of the log, and the old peer in `tests/library/frozen` | The same, for the store's format and for the wire |
-| the kit's `ledger` | The model starts from scratch for each set of facts, which millions of facts cannot afford |
+| the kit's `catalog` | The model starts from scratch for each set of facts, which millions of facts cannot afford |
 | `trust/script.rs` | It signs the Python model's cases, whose revocations may have any consents and cosigners. `Member` picks a form that fits |
 | the expected index in `store/sums.rs` | It models addresses and costs, and no verdict |
 | `meeting/fixture.rs`, and the clock of the schedule's unit tests | A unit test is compiled into a second copy of the library, whose types are not the kit's |

@@ -5,7 +5,7 @@
 //! | module | what it does |
 //! | --- | --- |
 //! | [`link`] | shapes a meeting's link like a radio |
-//! | [`ledger`] | the test kit's record of every fact, which signs them and says what the trust rules make of a set of them |
+//! | [`catalog`] | the test kit's record of every fact, which signs them and says what the trust rules make of a set of them |
 //! | [`world`] | caches the history that nodes start with, which the test kit plans, as a snapshot |
 //! | [`scenario`] | reads scenario files |
 //! | [`script`] | turns a scenario into steps, with all its facts signed beforehand |
@@ -37,7 +37,7 @@ pub mod script;
 pub mod timetable;
 pub mod world;
 
-pub use meetsync_testkit::ledger;
+pub use meetsync_testkit::catalog;
 
 /// A thread's result, or its panic.
 fn join<T>(thread: std::thread::ScopedJoinHandle<T>) -> T {

@@ -17,11 +17,11 @@ use meetsync::{Device, Intake, Platform, STORE_FORMAT, Settings};
 use meetsync_cli::Credentials;
 pub use meetsync_testkit::world::*;
 
-use crate::ledger::{CHARTER, FactRef, KeyRef, Ledger, Stamp};
+use crate::catalog::{CHARTER, Catalog, FactRef, KeyRef, Stamp};
 use crate::progress;
 
 const SNAPSHOT: &str = "snapshot";
-/// The id and the size of each fact, in the ledger's order.
+/// The id and the size of each fact, in the catalog's order.
 const STAMPS: &str = "stamps";
 const MAINTAINERS: usize = 4;
 
@@ -45,11 +45,11 @@ impl Cache {
         &self.root
     }
 
-    /// Where `world` lies as a device's snapshot, built if need be. Its facts in `ledger` count as signed after.
-    pub fn snapshot(&self, world: &World, ledger: &mut Ledger) -> Result<PathBuf> {
+    /// Where `world` lies as a device's snapshot, built if need be. Its facts in `catalog` count as signed after.
+    pub fn snapshot(&self, world: &World, catalog: &mut Catalog) -> Result<PathBuf> {
         // The charter's id stands for the encoding of facts.
-        ledger.sign_batch(CHARTER + 1);
-        let network = ledger.stamp(CHARTER).id;
+        catalog.sign_batch(CHARTER + 1);
+        let network = catalog.stamp(CHARTER).id;
         let name = format!("{}-g{GENERATOR_VERSION}-s{STORE_FORMAT}-{network:.8}", world.spec.label());
         let style = if world.style == Style::Lifelike { "-lifelike" } else { "" };
         let folder = self.root.join("worlds").join(name + style);
@@ -60,10 +60,10 @@ impl Cache {
         }
         if folder.exists() {
             drop(lock);
-            read_stamps(&folder.join(STAMPS), world, ledger)
+            read_stamps(&folder.join(STAMPS), world, catalog)
                 .with_context(|| format!("the cached world is damaged; delete {}", folder.display()))?;
         } else {
-            build(&folder, world, ledger)
+            build(&folder, world, catalog)
                 .with_context(|| format!("cannot make a world in {}", folder.display()))?;
         }
         Ok(folder.join(SNAPSHOT))
@@ -71,9 +71,9 @@ impl Cache {
 }
 
 /// The charter, and the chain down to `enrollment`.
-pub fn credentials(ledger: &Ledger, enrollment: FactRef) -> Result<Credentials> {
-    let decode = |fact| Fact::decode(&ledger.sign_again(fact));
-    let mut chain = ledger.path(enrollment).map(decode).collect::<Result<Vec<_>, _>>()?;
+pub fn credentials(catalog: &Catalog, enrollment: FactRef) -> Result<Credentials> {
+    let decode = |fact| Fact::decode(&catalog.sign_again(fact));
+    let mut chain = catalog.path(enrollment).map(decode).collect::<Result<Vec<_>, _>>()?;
     chain.reverse();
     Ok(Credentials {
         charter: decode(CHARTER)?,
@@ -82,38 +82,38 @@ pub fn credentials(ledger: &Ledger, enrollment: FactRef) -> Result<Credentials> 
     })
 }
 
-fn build(folder: &Path, world: &World, ledger: &mut Ledger) -> Result<()> {
+fn build(folder: &Path, world: &World, catalog: &mut Catalog) -> Result<()> {
     let unfinished = folder.with_extension("unfinished");
     if unfinished.exists() {
         fs::remove_dir_all(&unfinished)?;
     }
     let store = unfinished.join("founder");
     let identity =
-        credentials(ledger, CHARTER)?.identity(Arc::new(ledger.keys.secret(KeyRef::ROOTS[0]).into_owned()));
+        credentials(catalog, CHARTER)?.identity(Arc::new(catalog.keys.secret(KeyRef::ROOTS[0]).into_owned()));
     let founder = Device::found(Platform::system(&store)?, identity, Settings::default())?;
     let is_fed = AtomicBool::new(false);
     thread::scope(|scope| {
         let maintainers: Vec<_> =
             (0..MAINTAINERS).map(|_| scope.spawn(|| maintain(&founder, &is_fed))).collect();
-        let fed = feed(&founder, world, ledger);
+        let fed = feed(&founder, world, catalog);
         is_fed.store(true, Ordering::Relaxed);
         maintainers.into_iter().try_for_each(crate::join).and(fed)
     })?;
     founder.snapshot(&Folder::lock(&unfinished.join(SNAPSHOT))?)?;
     drop(founder);
     fs::remove_dir_all(store)?;
-    write_stamps(&unfinished.join(STAMPS), world, ledger)?;
+    write_stamps(&unfinished.join(STAMPS), world, catalog)?;
     File::open(&unfinished)?.sync_all()?;
     Ok(fs::rename(unfinished, folder)?)
 }
 
 /// Signs one batch while the device verifies and stores the one before.
-fn feed(device: &Device, world: &World, ledger: &mut Ledger) -> Result<()> {
+fn feed(device: &Device, world: &World, catalog: &mut Catalog) -> Result<()> {
     let bar = progress::bar("making the world", world.end as usize);
     let (batches, to_store) = std::sync::mpsc::sync_channel(1);
     thread::scope(|scope| {
         scope.spawn(move || {
-            std::iter::from_fn(|| ledger.sign_batch(world.end)).try_for_each(|b| batches.send(b))
+            std::iter::from_fn(|| catalog.sign_batch(world.end)).try_for_each(|b| batches.send(b))
         });
         for batch in to_store {
             let intakes = device.add_facts(&batch)?;
@@ -137,16 +137,16 @@ fn maintain(device: &Device, is_fed: &AtomicBool) -> Result<()> {
     }
 }
 
-fn write_stamps(path: &Path, world: &World, ledger: &Ledger) -> Result<()> {
+fn write_stamps(path: &Path, world: &World, catalog: &Catalog) -> Result<()> {
     let mut file = BufWriter::new(File::create(path)?);
-    for Stamp { id, size } in (CHARTER + 1..world.end).map(|fact| ledger.stamp(fact)) {
+    for Stamp { id, size } in (CHARTER + 1..world.end).map(|fact| catalog.stamp(fact)) {
         file.write_all(&id.0)?;
         file.write_all(&size.to_le_bytes())?;
     }
     Ok(file.into_inner()?.sync_all()?)
 }
 
-fn read_stamps(path: &Path, world: &World, ledger: &mut Ledger) -> Result<()> {
+fn read_stamps(path: &Path, world: &World, catalog: &mut Catalog) -> Result<()> {
     let mut file = BufReader::new(File::open(path)?);
     let read = |_| {
         let (mut id, mut size) = ([0; 32], [0; 2]);
@@ -154,8 +154,8 @@ fn read_stamps(path: &Path, world: &World, ledger: &mut Ledger) -> Result<()> {
         file.read_exact(&mut size)?;
         Ok(Stamp { id: FactId(id), size: u16::from_le_bytes(size) })
     };
-    ledger.add_stamps(&(CHARTER + 1..world.end).map(read).collect::<Result<Vec<_>>>()?);
+    catalog.add_stamps(&(CHARTER + 1..world.end).map(read).collect::<Result<Vec<_>>>()?);
     let last = world.end - 1;
-    ensure!(FactId::of(&ledger.sign_again(last)) == ledger.stamp(last).id, "it holds other facts");
+    ensure!(FactId::of(&catalog.sign_again(last)) == catalog.stamp(last).id, "it holds other facts");
     Ok(())
 }

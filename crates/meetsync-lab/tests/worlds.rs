@@ -1,10 +1,10 @@
-//! A world is what `docs/scenarios.md` says it is, and the ledger judges its facts as the plain model does.
+//! A world is what `docs/scenarios.md` says it is, and the catalog judges its facts as the plain model does.
 
 use std::slice::from_ref;
 
 use itertools::Itertools;
 use meetsync::fact::{Fact, Role, verify};
-use meetsync_lab::ledger::{CHARTER, FactRef, FactSet, ListRef, Says, Standing, Verdicts, set_of};
+use meetsync_lab::catalog::{CHARTER, FactRef, FactSet, ListRef, Says, Standing, Verdicts, set_of};
 use meetsync_lab::scenario::Scenario;
 use meetsync_lab::script::Script;
 use meetsync_lab::world::{Random, START, World, WorldSpec};
@@ -13,11 +13,11 @@ use rand::{RngExt, SeedableRng};
 
 #[test]
 fn the_full_world_has_the_stated_mix() {
-    let (world, ledger, _) =
+    let (world, catalog, _) =
         World::plan(WorldSpec { regions: 25, teams: 2500, team_size: 16, facts: 3_000_000 }).unwrap();
     assert_eq!(world.end, 3_000_000);
     let filler = 40_026..world.end;
-    let kinds = filler.clone().counts_by(|fact| match ledger[fact].says {
+    let kinds = filler.clone().counts_by(|fact| match catalog[fact].says {
         Says::Enrollment(grant) if grant.role == Role::Subkey => 60,
         Says::Roster { .. } => 30,
         Says::Revocation(_) => 10,
@@ -27,9 +27,9 @@ fn the_full_world_has_the_stated_mix() {
         assert_eq!((count as f64 / filler.len() as f64 * 100.0).round(), f64::from(percent));
     }
     let busiest = world.teams[0].devices.iter().map(|device| device.key).collect_vec();
-    assert!(filler.clone().filter(|&fact| busiest.contains(&ledger[fact].author)).count() > 50_000);
+    assert!(filler.clone().filter(|&fact| busiest.contains(&catalog[fact].author)).count() > 50_000);
     assert!(world.teams.iter().all(|team| team.last_version > 0));
-    let last_day = filler.filter(|&fact| ledger[fact].date > START - 86_400).count();
+    let last_day = filler.filter(|&fact| catalog[fact].date > START - 86_400).count();
     assert!((19_000..21_000).contains(&last_day));
 }
 
@@ -37,11 +37,12 @@ fn the_full_world_has_the_stated_mix() {
 fn worlds_of_any_size_are_valid_and_always_the_same() {
     for (regions, teams, team_size, facts) in [(1, 1, 1, 0), (3, 2, 2, 50), (2, 8, 8, 1000)] {
         let sign = || {
-            let (world, mut ledger, _) = World::plan(WorldSpec { regions, teams, team_size, facts }).unwrap();
-            let bytes = ledger.sign_batch(world.end).unwrap();
-            assert!(ledger.invalid().is_empty());
+            let (world, mut catalog, _) =
+                World::plan(WorldSpec { regions, teams, team_size, facts }).unwrap();
+            let bytes = catalog.sign_batch(world.end).unwrap();
+            assert!(catalog.invalid().is_empty());
             let (team, held) = (&world.teams[0], &set_of(0..world.end));
-            assert!(Verdicts { ledger: &ledger, held }.is_allowed(team.devices[0].key, team.scope));
+            assert!(Verdicts { catalog: &catalog, held }.is_allowed(team.devices[0].key, team.scope));
             bytes
         };
         assert_eq!(sign(), sign());
@@ -50,15 +51,15 @@ fn worlds_of_any_size_are_valid_and_always_the_same() {
 
 /// The shipped scenarios sign every form of fact, valid and not. Each holder has a random part of them.
 #[test]
-fn the_ledger_gives_the_answers_of_the_plain_model() {
+fn the_catalog_gives_the_answers_of_the_plain_model() {
     let random = &mut Random::seed_from_u64(1);
     for text in [
         include_str!("../../../scenarios/every-event.jsonl"),
         include_str!("../../../scenarios/revocation-forms.jsonl"),
     ] {
         let mut script = Script::outline(&Scenario::parse(text).unwrap(), 1.0).unwrap();
-        let bytes = script.ledger.sign_batch(script.ledger.end()).unwrap();
-        let (ledger, charter) = (&script.ledger, Fact::decode(&bytes[0]).unwrap());
+        let bytes = script.catalog.sign_batch(script.catalog.end()).unwrap();
+        let (catalog, charter) = (&script.catalog, Fact::decode(&bytes[0]).unwrap());
         // The model checks no signature.
         let verified = |bytes: &Vec<u8>| {
             Fact::decode(bytes).ok().filter(|f| verify(charter.id(), from_ref(f))[0].is_ok())
@@ -67,32 +68,36 @@ fn the_ledger_gives_the_answers_of_the_plain_model() {
         for share in [1.0, 0.99, 0.9, 0.9, 0.7, 0.7, 0.5] {
             let model = Model::of(&charter, facts.iter().flatten().filter(|_| random.random_bool(share)));
             let held: &FactSet =
-                &model.valid.keys().map(|id| ledger.find(id).unwrap()).chain([CHARTER]).collect();
+                &model.valid.keys().map(|id| catalog.find(id).unwrap()).chain([CHARTER]).collect();
             if share == 1.0 {
-                assert_eq!(set_of(0..ledger.end()) - held, *ledger.invalid());
+                assert_eq!(set_of(0..catalog.end()) - held, *catalog.invalid());
             }
-            compare(&script, Verdicts { ledger, held }, &model);
+            compare(&script, Verdicts { catalog, held }, &model);
         }
     }
 }
 
 fn compare(script: &Script, verdicts: Verdicts, model: &Model) {
-    let ledger = verdicts.ledger;
-    let named = |fact: FactRef| match ledger[fact].says {
+    let catalog = verdicts.catalog;
+    let named = |fact: FactRef| match catalog[fact].says {
         Says::Enrollment(grant) => Some(grant.key).filter(|key| key.is_named()),
-        _ => ledger[fact].revoked_key(),
+        _ => catalog[fact].revoked_key(),
     };
-    let keys =
-        (0..ledger.end()).filter_map(named).unique().map(|key| (key, ledger.keys.public(key))).collect_vec();
+    let keys = (0..catalog.end())
+        .filter_map(named)
+        .unique()
+        .map(|key| (key, catalog.keys.public(key)))
+        .collect_vec();
     for &(key, public) in &keys {
         assert_eq!(verdicts.is_revoked(key), model.revoked.contains(&public));
         assert_eq!(verdicts.is_trusted(key), model.is_trusted(public));
         assert_eq!(verdicts.standing(key) == Standing::Trusted, model.is_trusted_peer(public));
     }
     for team in script.world.teams.iter().map(|team| team.scope) {
-        let (roster, path) = (verdicts.roster(team), ledger[team].parse().unwrap());
-        let members =
-            |list: ListRef| Vec::from_iter(ledger[list].iter().map(|&key| ledger.keys.public(key)).sorted());
+        let (roster, path) = (verdicts.roster(team), catalog[team].parse().unwrap());
+        let members = |list: ListRef| {
+            Vec::from_iter(catalog[list].iter().map(|&key| catalog.keys.public(key)).sorted())
+        };
         assert_eq!(roster.in_force.map(|(version, list)| (version, members(list))), model.roster(&path));
         assert_eq!(roster.conflicts.into_iter().rev().collect_vec(), model.conflicts(&path));
         let allowed = model.allowed(&path);

@@ -15,13 +15,13 @@
 //!
 //! | module | what it is |
 //! | --- | --- |
-//! | `ledger` | facts as small records, signed on demand, with an index that gives the model's answers at once |
+//! | `catalog` | facts as small records, signed on demand, with an index that gives the model's answers at once |
 //! | `world` | plans the networks of `docs/scenarios.md`, their everyday facts and their floods |
 
+#[cfg(feature = "large")]
+pub mod catalog;
 pub mod clock;
 pub mod disk;
-#[cfg(feature = "large")]
-pub mod ledger;
 pub mod link;
 pub mod member;
 pub mod model;

@@ -9,7 +9,7 @@ use tempfile::TempDir;
 
 use super::Bench;
 use super::ground::{Batch, Ground};
-use crate::ledger::{FactSet, Verdicts, set_of};
+use crate::catalog::{FactSet, Verdicts, set_of};
 use crate::world::Member;
 use crate::world::credentials;
 
@@ -30,7 +30,7 @@ impl Embedded {
 
     pub fn of(bench: &Bench, ground: &Ground, who: Member) -> Result<Self> {
         let (secret, credentials) =
-            (ground.ledger.keys.secret(who.key), credentials(&ground.ledger, who.enrollment)?);
+            (ground.catalog.keys.secret(who.key), credentials(&ground.catalog, who.enrollment)?);
         let temporary = tempfile::tempdir_in(bench.site.folder())?;
         let folder = DeviceFolder::create(
             temporary.path(),
@@ -81,7 +81,7 @@ impl Embedded {
 
     /// What it ought to answer.
     pub fn verdicts<'a>(&'a self, ground: &'a Ground) -> Verdicts<'a> {
-        Verdicts { ledger: &ground.ledger, held: &self.held }
+        Verdicts { catalog: &ground.catalog, held: &self.held }
     }
 }
 

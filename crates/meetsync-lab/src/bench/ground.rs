@@ -8,14 +8,14 @@ use rand::{RngExt, SeedableRng};
 
 use super::Bench;
 use super::usage::{Cost, timed};
-use crate::ledger::{CHARTER, FactSet, Grant, Ledger, ListRef, ScopeRef};
+use crate::catalog::{CHARTER, Catalog, EnrollmentTerms, FactSet, ListRef, ScopeRef};
 use crate::world::{
     self, Filler, FloodShape, Junk, Member, Random, SECONDS_PER_FACT, START, Style, World, WorldSpec,
 };
 
 pub struct Ground {
     pub world: World,
-    pub ledger: Ledger,
+    pub catalog: Catalog,
     pub snapshot: PathBuf,
     pub random: Random,
     filler: Filler,
@@ -32,13 +32,13 @@ pub struct Batch {
 
 impl Ground {
     pub fn new(style: Style, spec: WorldSpec, bench: &Bench) -> Result<Self> {
-        let (world, mut ledger, filler) = World::plan_in(style, spec)?;
-        let snapshot = bench.cache.snapshot(&world, &mut ledger)?;
-        Ok(Self { world, ledger, snapshot, random: Random::seed_from_u64(bench.seed), filler, now: START })
+        let (world, mut catalog, filler) = World::plan_in(style, spec)?;
+        let snapshot = bench.cache.snapshot(&world, &mut catalog)?;
+        Ok(Self { world, catalog, snapshot, random: Random::seed_from_u64(bench.seed), filler, now: START })
     }
 
     pub fn network(&self) -> NetworkId {
-        self.ledger.stamp(CHARTER).id
+        self.catalog.stamp(CHARTER).id
     }
 
     /// The date of one more fact, at the world's pace.
@@ -47,10 +47,10 @@ impl Ground {
         self.now
     }
 
-    /// All that has been put in the ledger since the last call.
+    /// All that has been put in the catalog since the last call.
     pub fn sign(&mut self) -> Batch {
-        let (facts, end) = (self.ledger.unsigned().collect(), self.ledger.end());
-        Batch { facts, bytes: std::iter::from_fn(|| self.ledger.sign_batch(end)).flatten().collect() }
+        let (facts, end) = (self.catalog.unsigned().collect(), self.catalog.end());
+        Batch { facts, bytes: std::iter::from_fn(|| self.catalog.sign_batch(end)).flatten().collect() }
     }
 
     /// The world's next everyday facts.
@@ -69,29 +69,30 @@ impl Ground {
 
     fn churn_on(&mut self, dates: &[Date]) -> Batch {
         let changes = self.world.style.roster_changes();
-        self.filler.churn(&mut self.ledger, &self.world.teams, &mut self.random, dates, changes);
+        self.filler.churn(&mut self.catalog, &self.world.teams, &mut self.random, dates, changes);
         self.sign()
     }
 
     /// A new subkey's enrollment.
     pub fn subkey(&mut self, sponsor: Member) -> Batch {
         let scope =
-            self.ledger.grant(sponsor.enrollment, sponsor.key).map_or(ScopeRef::ALL, |grant| grant.scope);
-        let (date, grant) = (self.tick(), Grant::unguarded(self.ledger.new_key(), Role::Subkey, scope));
-        sponsor.enrolls(&mut self.ledger, date, grant);
+            self.catalog.grant(sponsor.enrollment, sponsor.key).map_or(ScopeRef::ALL, |grant| grant.scope);
+        let (date, grant) =
+            (self.tick(), EnrollmentTerms::unguarded(self.catalog.new_key(), Role::Subkey, scope));
+        sponsor.enrolls(&mut self.catalog, date, grant);
         self.sign()
     }
 
     /// By its sponsor.
     pub fn revocation(&mut self, of: Member) -> Batch {
         let date = self.tick();
-        world::revoke(&mut self.ledger, of.enrollment, date);
+        world::revoke(&mut self.catalog, of.enrollment, date);
         self.sign()
     }
 
     pub fn flood(&mut self, by: Member, shape: FloodShape, count: u32, members: Option<ListRef>) -> Batch {
         let junk = Junk { by, shape, count, members };
-        world::flood(&mut self.ledger, &self.world, &mut self.random, self.now, junk);
+        world::flood(&mut self.catalog, &self.world, &mut self.random, self.now, junk);
         self.sign()
     }
 
@@ -99,7 +100,7 @@ impl Ground {
     pub fn deal(&mut self, batch: Batch) -> [Batch; 2] {
         let mut hands = [Batch::default(), Batch::default()];
         for (fact, bytes) in batch.facts.iter().zip(batch.bytes) {
-            let has_parent = |hand: &Batch| hand.facts.contains(self.ledger[fact].parent());
+            let has_parent = |hand: &Batch| hand.facts.contains(self.catalog[fact].parent());
             let side = hands.iter().position(has_parent).unwrap_or_else(|| self.random.random_range(0..2));
             hands[side].facts.insert(fact);
             hands[side].bytes.push(bytes);

@@ -12,7 +12,7 @@ use meetsync_cli::{Client, Config, DeviceFolder};
 use super::Bench;
 use super::ground::{Batch, Ground};
 use super::usage::Usage;
-use crate::ledger::{CHARTER, FactSet, set_of};
+use crate::catalog::{CHARTER, FactSet, set_of};
 use crate::link::{Shape, Traffic, dial};
 use crate::processes::Daemon;
 use crate::world::Member;
@@ -34,7 +34,7 @@ impl Phone {
     pub fn provisioned(bench: &Bench, ground: &Ground, who: Member) -> Result<Self> {
         let mut phone = Self::start(bench, ground, who, true)?;
         (phone.held, phone.cursor) = (set_of(0..ground.world.end), phone.client.status()?.device.cursor);
-        phone.held.extend(ground.ledger.path(who.enrollment));
+        phone.held.extend(ground.catalog.path(who.enrollment));
         phone.confirm(ground, &FactSet::new())?;
         Ok(phone)
     }
@@ -48,7 +48,7 @@ impl Phone {
         let daemon = bench.site.daemon(&bench.new_name());
         let config = Config { listen: (Ipv4Addr::LOCALHOST, 0).into(), ..Config::default() };
         let (secret, credentials) =
-            (ground.ledger.keys.secret(who.key), credentials(&ground.ledger, who.enrollment)?);
+            (ground.catalog.keys.secret(who.key), credentials(&ground.catalog, who.enrollment)?);
         let snapshot = has_world.then_some(ground.snapshot.as_path());
         DeviceFolder::create(daemon.folder.path(), &secret, &credentials, &config, snapshot)?;
         let client = daemon.client().with_timeout(PATIENCE);
@@ -96,7 +96,7 @@ impl Phone {
             let page = self.client.arrivals(self.cursor, wait)?;
             at = Instant::now();
             ensure!(!page.ids.is_empty(), "a node lacks {} facts that it should hold", missing.len());
-            let arrived: Option<FactSet> = page.ids.iter().map(|id| ground.ledger.find(id)).collect();
+            let arrived: Option<FactSet> = page.ids.iter().map(|id| ground.catalog.find(id)).collect();
             let arrived = arrived.filter(|arrived| arrived.is_subset(&missing));
             missing -= arrived.context("a node holds a fact that it was never sent")?;
             self.cursor = page.next;
@@ -123,7 +123,7 @@ impl Phone {
                 return Ok(new);
             }
             for id in &page.ids {
-                new.insert(ground.ledger.find(id).context("a node holds a fact that nobody signed")?);
+                new.insert(ground.catalog.find(id).context("a node holds a fact that nobody signed")?);
             }
             self.cursor = page.next;
         }

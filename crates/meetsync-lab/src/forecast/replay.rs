@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 
 use super::model::{Capacity, Holdings};
-use crate::ledger::FactSet;
+use crate::catalog::FactSet;
 use crate::report::{LinkCosts, Report};
 use crate::scenario::{Outcome, Scenario};
 use crate::script::{Action, Script};

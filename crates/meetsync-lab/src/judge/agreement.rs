@@ -10,7 +10,7 @@ use itertools::Itertools;
 use meetsync::fact::Role;
 use serde::{Deserialize, Serialize};
 
-use crate::ledger::{FactRef, FactSet, KeyRef, Ledger, Revoking, Says, ScopeRef, Standing, Verdicts};
+use crate::catalog::{Catalog, FactRef, FactSet, KeyRef, Revoking, Says, ScopeRef, Standing, Verdicts};
 use crate::script::Script;
 
 /// A meeting with a witness.
@@ -67,23 +67,23 @@ impl<'a> NodeView<'a> {
 
     /// Where the chain of `witness` leaves the device's own. `None` if it is on that chain, or has several.
     fn branch_of(self, witness: KeyRef) -> Option<KeyRef> {
-        let ledger = &self.script.ledger;
-        let own = self.verdicts().roles(self.key).flat_map(|(fact, _)| ledger.chain(fact)).collect_vec();
+        let catalog = &self.script.catalog;
+        let own = self.verdicts().roles(self.key).flat_map(|(fact, _)| catalog.chain(fact)).collect_vec();
         let (enrollment, _) = self.verdicts().roles(witness).exactly_one().ok()?;
-        let upwards = [witness].into_iter().chain(ledger.chain(enrollment));
+        let upwards = [witness].into_iter().chain(catalog.chain(enrollment));
         upwards.take_while(|key| *key != self.key && !own.contains(key)).last()
     }
 
     /// The lab knows no allowance. It knows that only a flood fills a subtree, and that a root's has no limit.
     fn may_be_all_in_full_subtrees(self, met: &WitnessMeeting) -> bool {
-        let ledger = &self.script.ledger;
+        let catalog = &self.script.catalog;
         let flooded = (self.script.flooders.iter())
             .filter(|flooder| flooder.has_reached(self.held))
-            .flat_map(|flooder| flooder.junk.min().into_iter().flat_map(|fact| ledger.chain(fact)))
+            .flat_map(|flooder| flooder.junk.min().into_iter().flat_map(|fact| catalog.chain(fact)))
             .filter(|key| !key.is_root())
             .unique()
             .collect_vec();
-        met.lacking.iter().all(|fact| ledger.filed_under(fact).any(|key| flooded.contains(&key)))
+        met.lacking.iter().all(|fact| catalog.filed_under(fact).any(|key| flooded.contains(&key)))
     }
 }
 
@@ -149,14 +149,14 @@ impl Evidence<'_> {
     }
 
     fn check_chain(&self, key: KeyRef, enrollment: FactRef) -> Result<(), Unjustified> {
-        let ledger = self.ledger();
-        let keys = [key].into_iter().chain(ledger.chain(enrollment)).collect_vec();
+        let catalog = self.catalog();
+        let keys = [key].into_iter().chain(catalog.chain(enrollment)).collect_vec();
         for (place, &key) in keys.iter().enumerate() {
             require(self.catch_up != CatchUp::Unconfirmed { branch: key }, Unjustified::Unconfirmed)?;
             let sponsor = keys.get(place + 1).copied();
-            let live = ledger.enrollments(key).filter(|&fact| self.device.verdicts().is_live(fact));
-            let by_sponsor = live.filter(|&fact| Some(ledger[fact].author) == sponsor);
-            let revocations = ledger.revocations(key).filter(|&fact| ledger[fact].is_revocation());
+            let live = catalog.enrollments(key).filter(|&fact| self.device.verdicts().is_live(fact));
+            let by_sponsor = live.filter(|&fact| Some(catalog[fact].author) == sponsor);
+            let revocations = catalog.revocations(key).filter(|&fact| catalog[fact].is_revocation());
             let slot: FactSet = by_sponsor.chain(revocations).collect();
             require(self.may_have_agreed(|lacking| lacking.is_disjoint(&slot)), Unjustified::Chain)?;
         }
@@ -164,15 +164,15 @@ impl Evidence<'_> {
     }
 
     fn check_team(&self, team: ScopeRef) -> Result<(), Unjustified> {
-        let (ledger, verdicts) = (self.ledger(), self.device.verdicts());
+        let (catalog, verdicts) = (self.catalog(), self.device.verdicts());
         let in_force = verdicts.roster(team).in_force.map_or(0, |(version, _)| version);
         let makes_admin = |enrollment, key| {
-            ledger
+            catalog
                 .grant(enrollment, key)
-                .is_some_and(|g| g.role == Role::Admin && ledger.holds(g.scope, team))
+                .is_some_and(|g| g.role == Role::Admin && catalog.holds(g.scope, team))
                 && verdicts.is_live(enrollment)
         };
-        let bears_on_team = |fact: FactRef| match ledger[fact].says {
+        let bears_on_team = |fact: FactRef| match catalog[fact].says {
             Says::Roster { team: of, version, .. } => {
                 of == team && version >= in_force && verdicts.is_live(fact)
             }
@@ -203,8 +203,8 @@ impl Evidence<'_> {
         self.recent().filter(|met| self.device.verdicts().standing(met.witness) == Standing::Trusted)
     }
 
-    fn ledger(&self) -> &Ledger {
-        &self.device.script.ledger
+    fn catalog(&self) -> &Catalog {
+        &self.device.script.catalog
     }
 }
 

@@ -6,8 +6,8 @@ use meetsync::fact::Role;
 use serde::{Deserialize, Serialize};
 
 use super::agreement::{CatchUp, WitnessMeeting};
+use crate::catalog::{Catalog, FactSet, KeyRef, Standing};
 use crate::history::{MeetingRecord, ms};
-use crate::ledger::{FactSet, KeyRef, Ledger, Standing};
 use crate::link::{Call, Traffic};
 use crate::scenario::Outcome;
 use crate::script::{Flooder, Meeting, Script};
@@ -75,13 +75,13 @@ impl Side {
     }
 
     /// What it could pass on at link-up. A notice's revocation can go without it.
-    fn offered(&self, ledger: &Ledger) -> FactSet {
-        &self.before | ledger.revocations_in(&self.before)
+    fn offered(&self, catalog: &Catalog) -> FactSet {
+        &self.before | catalog.revocations_in(&self.before)
     }
 
     /// The facts of this side that `taker` can have got from nowhere else, if it was alone.
-    pub(super) fn brought_to(&self, taker: &Self, ledger: &Ledger) -> FactSet {
-        (&taker.after - &taker.before - &taker.pending) & self.offered(ledger)
+    pub(super) fn brought_to(&self, taker: &Self, catalog: &Catalog) -> FactSet {
+        (&taker.after - &taker.before - &taker.pending) & self.offered(catalog)
     }
 }
 
@@ -100,7 +100,8 @@ impl<'a> Observation<'a> {
     /// held when it began.
     pub fn new(script: &'a Script, mut sides: [Side; 2], call: Call) -> Self {
         let is_overlapped = !sides.iter().all(|side| side.was_alone);
-        let owed = is_overlapped.then(|| sides[0].offered(&script.ledger) | sides[1].offered(&script.ledger));
+        let owed =
+            is_overlapped.then(|| sides[0].offered(&script.catalog) | sides[1].offered(&script.catalog));
         if let Some(owed) = &owed {
             // Wherever it came from, a revocation that arrives midway cuts off what lies below its key.
             let heeded = owed | &script.revoke_events;
@@ -128,7 +129,7 @@ impl<'a> Observation<'a> {
         let revoked = times.and_then(|times| self.since_link_up(times.into_iter().max()?));
         let floods = script.flooders.iter().filter(|flooder| flooder.has_reached(&all_differing));
         let crossed_of = |flooder: &Flooder| {
-            (script.ledger.keys.name(flooder.key).into(), flooder.junk.intersection_len(&crossed))
+            (script.catalog.keys.name(flooder.key).into(), flooder.junk.intersection_len(&crossed))
         };
         MeetingRecord {
             outcome: self.outcome(),
@@ -139,7 +140,7 @@ impl<'a> Observation<'a> {
             link_ms: ms(traffic.lasted),
             bytes: traffic.bytes.iter().sum(),
             facts: crossed.len(),
-            fact_bytes: script.ledger.bytes_of(&crossed),
+            fact_bytes: script.catalog.bytes_of(&crossed),
             differing: differing.len(),
             carried: count,
             revoked_ms: revoked.map(ms),
@@ -179,7 +180,7 @@ impl<'a> Observation<'a> {
     pub fn describe_missing(&self) -> String {
         let describe = |(side, peer): (&Side, &Side)| {
             let lacks = self.script.lacking(&side.after, &peer.after) & &self.missing;
-            let example = self.script.ledger.describe((&lacks - &self.flooded).min().or(lacks.min())?);
+            let example = self.script.catalog.describe((&lacks - &self.flooded).min().or(lacks.min())?);
             Some(format!("{} lacks {} facts, such as {example}", self.name(side), lacks.len()))
         };
         let [a, b] = &self.sides;
@@ -203,18 +204,18 @@ impl<'a> Observation<'a> {
 
     /// For each key that `taker` trusted and `giver` held revoked: when that came into force, if it did.
     fn carried<'b>(&'b self, giver: &'b Side, taker: &'b Side) -> impl Iterator<Item = Option<Instant>> {
-        let (script, ledger) = (self.script, &self.script.ledger);
+        let (script, catalog) = (self.script, &self.script.catalog);
         let arrival_of_revocation = move |key| {
             let is_in = |new: &FactSet| {
-                ledger.revocations(key).any(|fact| new.contains(fact) && !taker.not_in_force.contains(fact))
+                catalog.revocations(key).any(|fact| new.contains(fact) && !taker.not_in_force.contains(fact))
             };
             taker.arrivals().find(|(_, new)| is_in(new)).map(|(at, _)| at)
         };
         // A revocation may stay behind if its key is cut off. Then that is what must be in force.
         let cutting_off = move |key| {
-            let chains = ledger.enrollments(key).filter(|&fact| taker.after.contains(fact));
+            let chains = catalog.enrollments(key).filter(|&fact| taker.after.contains(fact));
             let live = chains.filter(|&fact| script.verdicts(&taker.before).is_live(fact));
-            let times = live.map(|fact| ledger.chain(fact).filter_map(arrival_of_revocation).min());
+            let times = live.map(|fact| catalog.chain(fact).filter_map(arrival_of_revocation).min());
             times.collect::<Option<Vec<_>>>()?.into_iter().max()
         };
         (script.revoked_keys(&giver.before))
@@ -226,9 +227,9 @@ impl<'a> Observation<'a> {
     fn synced_ms(&self, differing: &FactSet) -> Option<f64> {
         let &(up, _) = self.call.link.as_ref().filter(|_| self.is_synced())?;
         // What crossed may be another revocation of the same key.
-        let revoked = differing.iter().filter_map(|fact| self.script.ledger[fact].revoked_key());
+        let revoked = differing.iter().filter_map(|fact| self.script.catalog[fact].revoked_key());
         let awaited =
-            differing | revoked.flat_map(|key| self.script.ledger.revocations(key)).collect::<FactSet>();
+            differing | revoked.flat_map(|key| self.script.catalog.revocations(key)).collect::<FactSet>();
         let arrivals = self.sides.iter().flat_map(Side::arrivals);
         let last = arrivals.filter(|(_, new)| !new.is_disjoint(&awaited)).map(|(at, _)| at).max();
         self.since_link_up(last.unwrap_or(up)).map(ms)
@@ -261,7 +262,7 @@ impl<'a> Observation<'a> {
     }
 
     pub(super) fn name(&self, side: &Side) -> &str {
-        self.script.ledger.keys.name(side.key)
+        self.script.catalog.keys.name(side.key)
     }
 
     fn traffic(&self) -> &Traffic {

@@ -7,7 +7,7 @@ use meetsync::Outcome as Claim;
 use meetsync::fact::Role;
 
 use super::meeting::{Observation, Side};
-use crate::ledger::{FactRef, FactSet, Revoking, Says, Standing};
+use crate::catalog::{FactRef, FactSet, Revoking, Says, Standing};
 
 impl Observation<'_> {
     pub fn broken_promises(&self) -> Vec<String> {
@@ -19,7 +19,7 @@ impl Observation<'_> {
             broken.push(format!("the dialer called it complete, but {}", self.describe_missing()));
         }
         if let Some(fact) = self.missing_outside_named_subtrees() {
-            let fact = self.script.ledger.describe(fact);
+            let fact = self.script.catalog.describe(fact);
             broken.push(format!("the dialer called it partial, but named no subtree that holds {fact}"));
         }
         let [a, b] = &self.sides;
@@ -37,21 +37,22 @@ impl Observation<'_> {
 
     /// A fact that a meeting which was called partial left behind without saying so.
     fn missing_outside_named_subtrees(&self) -> Option<FactRef> {
-        let ledger = &self.script.ledger;
+        let catalog = &self.script.catalog;
         let is_seen = self.sides.iter().all(|side| side.was_read && side.was_alone);
         let claim = self.call.claim.as_ref().filter(|claim| claim.outcome == Claim::Partial && is_seen)?;
         let mut looked_up = HashMap::new();
-        let mut is_named =
-            |key| *looked_up.entry(key).or_insert_with(|| claim.unsettled.contains(&ledger.keys.public(key)));
+        let mut is_named = |key| {
+            *looked_up.entry(key).or_insert_with(|| claim.unsettled.contains(&catalog.keys.public(key)))
+        };
         // An enrollment or a revocation also lies in the slots of its key, wherever those are.
         self.missing.iter().find(|&fact| {
-            let key = match ledger[fact].says {
+            let key = match catalog[fact].says {
                 Says::Enrollment(grant) => Some(grant.key),
                 Says::Revocation(revoking) => Some(revoking.key),
                 _ => None,
             };
-            let slots = key.into_iter().flat_map(|key| ledger.enrollments(key));
-            let above = [fact].into_iter().chain(slots).flat_map(|fact| ledger.chain(fact));
+            let slots = key.into_iter().flat_map(|key| catalog.enrollments(key));
+            let above = [fact].into_iter().chain(slots).flat_map(|fact| catalog.chain(fact));
             !above.chain(key).any(&mut is_named)
         })
     }
@@ -68,12 +69,12 @@ impl Observation<'_> {
         if !knew || !side.was_read {
             return;
         }
-        let (ledger, known) = (&self.script.ledger, self.script.verdicts(&side.after));
+        let (catalog, known) = (&self.script.catalog, self.script.verdicts(&side.after));
         // A key is an admin or a device by any of its enrollments, not just by the one that its revocation is made from.
         let is_public = |key| key == peer.key || known.roles(key).any(|(_, role)| role != Role::Subkey);
         let may_be_told = |fact: FactRef| {
-            matches!(ledger[fact].says, Says::Revocation(Revoking { key, enrollment, .. })
-                if is_public(key) || ledger.grant(enrollment, key).is_some_and(|g| g.role != Role::Subkey))
+            matches!(catalog[fact].says, Says::Revocation(Revoking { key, enrollment, .. })
+                if is_public(key) || catalog.grant(enrollment, key).is_some_and(|g| g.role != Role::Subkey))
         };
         if peer.was_alone
             && let count @ 1.. = self.count_besides(side, peer, may_be_told)
@@ -81,7 +82,7 @@ impl Observation<'_> {
             broken.push(format!("{name} was not trusted, but got {count} facts besides revocations"));
         }
         if side.was_alone
-            && let count @ 1.. = self.count_besides(peer, side, |fact| ledger[fact].is_revocation())
+            && let count @ 1.. = self.count_besides(peer, side, |fact| catalog[fact].is_revocation())
         {
             broken.push(format!(
                 "{name} was not trusted, but {count} facts besides revocations were taken from it"
@@ -91,14 +92,14 @@ impl Observation<'_> {
 
     /// How many facts crossed, other than the giver's own chains and the `allowed` ones.
     fn count_besides(&self, giver: &Side, taker: &Side, allowed: impl Fn(FactRef) -> bool) -> usize {
-        let ledger = &self.script.ledger;
-        let chains: FactSet = ledger.enrollments(giver.key).flat_map(|fact| ledger.path(fact)).collect();
-        (giver.brought_to(taker, ledger) - chains).iter().filter(|&fact| !allowed(fact)).count()
+        let catalog = &self.script.catalog;
+        let chains: FactSet = catalog.enrollments(giver.key).flat_map(|fact| catalog.path(fact)).collect();
+        (giver.brought_to(taker, catalog) - chains).iter().filter(|&fact| !allowed(fact)).count()
     }
 
     /// Only accepted facts are sent or taken, and no enrollment without its key's revocation.
     fn check_what_travelled(&self, giver: &Side, taker: &Side, broken: &mut Vec<String>) {
-        let (script, crossed) = (self.script, giver.brought_to(taker, &self.script.ledger));
+        let (script, crossed) = (self.script, giver.brought_to(taker, &self.script.catalog));
         let (from, to) = (self.name(giver), self.name(taker));
         let count_cut_off =
             |judge: &Side| crossed.len() - script.live_among(crossed.clone(), &judge.before).len();
@@ -114,7 +115,7 @@ impl Observation<'_> {
 
         let (knew, knows) = (script.verdicts(&giver.before), script.verdicts(&taker.after));
         let revives_a_key = |&fact: &FactRef| {
-            matches!(script.ledger[fact].says, Says::Enrollment(grant)
+            matches!(script.catalog[fact].says, Says::Enrollment(grant)
                 if knew.is_revoked(grant.key) && !knows.is_revoked(grant.key) && knows.is_live(fact))
         };
         if taker.was_read
@@ -127,7 +128,7 @@ impl Observation<'_> {
     /// Only an accomplice is handed junk. Any other node has it from a peer, and it does not matter from which.
     fn check_junk_taken(&self, giver: &Side, taker: &Side, broken: &mut Vec<String>) {
         let script = self.script;
-        let junk = giver.brought_to(taker, &script.ledger) & &script.junk;
+        let junk = giver.brought_to(taker, &script.catalog) & &script.junk;
         if let count @ 1.. = junk.len() - script.live_among(junk, &taker.before).len()
             && !script.is_handed_a_flood(taker.key)
         {
@@ -137,9 +138,9 @@ impl Observation<'_> {
 
     /// A device takes one revocation of a key that it trusted at some time in the meeting, and no other.
     fn count_needless_revocations(&self, crossed: &FactSet, taker: &Side) -> usize {
-        let ledger = &self.script.ledger;
-        let revocations = crossed.iter().filter(|&fact| ledger[fact].is_revocation());
-        let keys = revocations.filter_map(|fact| ledger[fact].revoked_key()).collect_vec();
+        let catalog = &self.script.catalog;
+        let revocations = crossed.iter().filter(|&fact| catalog[fact].is_revocation());
+        let keys = revocations.filter_map(|fact| catalog[fact].revoked_key()).collect_vec();
         let was_trusted = |&&key: &&_| {
             !self.script.verdicts(&taker.before).is_revoked(key)
                 && self.roles_at_some_time(taker, key).next().is_some()

@@ -55,7 +55,7 @@ impl FloodCost {
             }
         };
         let flooders =
-            merged.script.flooders.iter().map(|flooder| merged.script.ledger.keys.name(flooder.key));
+            merged.script.flooders.iter().map(|flooder| merged.script.catalog.keys.name(flooder.key));
         flooders.map(cost).sorted_by(|a, b| b.airtime_s.total_cmp(&a.airtime_s)).collect()
     }
 

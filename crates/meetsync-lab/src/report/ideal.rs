@@ -1,7 +1,7 @@
 //! When each device could first have had a revocation, if every meeting of at least 10 round trips between
 //! running devices had passed it on.
 
-use crate::ledger::FactRef;
+use crate::catalog::FactRef;
 use crate::schedule::is_long_enough;
 use crate::script::{Action, Control, NodeRef, Step};
 

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::merged::Merged;
 use super::{Distribution, Ratio, Rows, count, rounded};
+use crate::catalog::FactSet;
 use crate::history::{SAMPLE_EVERY, Sample};
-use crate::ledger::FactSet;
 use crate::script::Action;
 use crate::timetable::WallMs;
 

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::ideal::ideal;
 use super::merged::Merged;
 use super::{Ratio, Rows, count, rounded};
-use crate::ledger::FactRef;
+use crate::catalog::FactRef;
 use crate::scenario::Outcome;
 use crate::script::{Action, NodeRef};
 use crate::timetable::WallMs;
@@ -210,9 +210,9 @@ impl<'a> Tracer<'a> {
 
     /// Whether the meeting at `step` was refused, and its carrier knew of another revocation that cuts `device` off.
     fn was_refused_as_cut_off(&self, device: NodeRef, fact: FactRef, step: usize) -> bool {
-        let (merged, ledger) = (self.merged, &self.merged.script.ledger);
-        let above = ledger.enrollments(merged.script.nodes[device]).flat_map(|fact| ledger.chain(fact));
-        let cutting_off = above.flat_map(|key| ledger.revocations(key)).collect_vec();
+        let (merged, catalog) = (self.merged, &self.merged.script.catalog);
+        let above = catalog.enrollments(merged.script.nodes[device]).flat_map(|fact| catalog.chain(fact));
+        let cutting_off = above.flat_map(|key| catalog.revocations(key)).collect_vec();
         let knew =
             |side, fact| self.learnt.get(&(side, fact)).is_some_and(|&at| at <= merged.during(step).end);
         let mut carriers = merged.script.steps[step].nodes().into_iter().filter(|&side| side != device);
@@ -268,9 +268,9 @@ impl<'a> Tracer<'a> {
         };
         Revocation {
             line: merged.script.revocations[&fact],
-            key: merged.script.ledger[fact]
+            key: merged.script.catalog[fact]
                 .revoked_key()
-                .map_or("", |key| merged.script.ledger.keys.name(key))
+                .map_or("", |key| merged.script.catalog.keys.name(key))
                 .into(),
             signed_at_s: rounded(signed),
             reached: run.len() as u64,

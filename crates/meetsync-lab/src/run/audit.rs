@@ -5,8 +5,8 @@ use rayon::prelude::*;
 
 use super::machine::Machine;
 use super::node::Node;
+use crate::catalog::FactSet;
 use crate::history::Seen;
-use crate::ledger::FactSet;
 use crate::script::NodeRef;
 
 /// Each audit keeps several cores busy and may hold a whole store's verdicts in memory.

@@ -11,7 +11,7 @@ use itertools::Itertools;
 
 use super::machine::Machine;
 use super::remote::{CONNECT_AHEAD, GRACE, RemoteLab};
-use crate::ledger::FactSet;
+use crate::catalog::FactSet;
 use crate::script::{Action, NodeRef, Step};
 use crate::timetable::{Timetable, WallMs, is_setup};
 

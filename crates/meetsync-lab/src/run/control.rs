@@ -4,8 +4,8 @@ use anyhow::Result;
 
 use super::machine::Machine;
 use super::node::Disk;
+use crate::catalog::CHARTER;
 use crate::history::Seen;
-use crate::ledger::CHARTER;
 use crate::script::{Control, NodeRef};
 use crate::world::credentials;
 
@@ -44,12 +44,12 @@ impl Machine<'_> {
                 node.start(state)?;
             }
             Control::Wipe { signed } => {
-                let (ledger, held) = (&self.script.ledger, &state.disk.held);
+                let (catalog, held) = (&self.script.catalog, &state.disk.held);
                 let valid =
-                    ledger.enrollments(node.key).filter(|&f| f <= signed && !ledger.invalid().contains(f));
+                    catalog.enrollments(node.key).filter(|&f| f <= signed && !catalog.invalid().contains(f));
                 let best = valid
                     .min_by_key(|&fact| (!self.script.verdicts(held).is_live(fact), !held.contains(fact)));
-                node.daemon.wipe(&credentials(ledger, best.unwrap_or(CHARTER))?)?;
+                node.daemon.wipe(&credentials(catalog, best.unwrap_or(CHARTER))?)?;
                 state.disk = Disk::wiped();
                 node.start(state)?;
             }

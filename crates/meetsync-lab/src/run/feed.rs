@@ -6,8 +6,8 @@ use meetsync::Standing;
 use meetsync_cli::api::Arrivals;
 
 use super::node::{Disk, Node, State};
+use crate::catalog::{FactRef, FactSet};
 use crate::history::FloodBytes;
-use crate::ledger::{FactRef, FactSet};
 
 impl Node<'_> {
     /// Reads the feed to its end, and checks that nothing acknowledged is missing. False if it cannot be read.
@@ -24,7 +24,7 @@ impl Node<'_> {
         }
         let Disk { held, owed, .. } = &mut state.disk;
         *owed -= &*held;
-        let is_due = |&fact: &FactRef| held.contains(self.script.ledger[fact].via);
+        let is_due = |&fact: &FactRef| held.contains(self.script.catalog[fact].via);
         let lost: FactSet = owed.iter().filter(is_due).collect();
         if !lost.is_empty() {
             self.blame(format_args!("lacks {} valid facts that it acknowledged or held before", lost.len()));
@@ -38,15 +38,15 @@ impl Node<'_> {
 
     /// Takes in a page that was received `at`, and returns its valid facts. Two meetings may bring the same page.
     pub fn take_page(&self, state: &mut State, page: &Arrivals, at: Instant) -> FactSet {
-        let (script, ledger) = (self.script, &self.script.ledger);
-        let known: Vec<FactRef> = page.ids.iter().filter_map(|id| ledger.find(id)).collect();
+        let (script, catalog) = (self.script, &self.script.catalog);
+        let known: Vec<FactRef> = page.ids.iter().filter_map(|id| catalog.find(id)).collect();
         if known.len() < page.ids.len() {
             self.blame(format_args!("holds {} facts that nobody signed", page.ids.len() - known.len()));
         }
         let mut shown = FactSet::from_iter(known);
-        if let count @ 1.. = shown.intersection_len(ledger.invalid()) {
+        if let count @ 1.. = shown.intersection_len(catalog.invalid()) {
             self.blame(format_args!("has put {count} facts in force that are not valid"));
-            shown -= ledger.invalid();
+            shown -= catalog.invalid();
         }
         let new = &shown - &state.disk.held;
         if let Some(Err(error)) =
@@ -57,7 +57,7 @@ impl Node<'_> {
         self.confirm_revocations(state, &new);
         let Disk { held, cursor, not_in_force, .. } = &mut state.disk;
         let is_news = |&fact: &FactRef| {
-            ledger[fact].revoked_key().is_some_and(|key| !script.verdicts(held).is_revoked(key))
+            catalog[fact].revoked_key().is_some_and(|key| !script.verdicts(held).is_revoked(key))
         };
         let revocations = script.revocations_known_from(&(&new - &*not_in_force)).into_iter().filter(is_news);
         self.notes.lock().learnt.extend(revocations.map(|fact| (fact, at)));
@@ -68,11 +68,11 @@ impl Node<'_> {
 
     /// The feed says that a revocation is in force. This sees that it is, and that its bytes are the signer's.
     fn confirm_revocations(&self, state: &mut State, new: &FactSet) {
-        let ledger = &self.script.ledger;
+        let catalog = &self.script.catalog;
         let scripted = new & &self.script.revoke_events;
-        for (fact, key) in scripted.iter().filter_map(|fact| Some((fact, ledger[fact].revoked_key()?))) {
-            let (name, id) = (ledger.keys.name(key), ledger.stamp(fact).id);
-            let explanation = self.request(state, |client| client.explain(ledger.keys.public(key), None));
+        for (fact, key) in scripted.iter().filter_map(|fact| Some((fact, catalog[fact].revoked_key()?))) {
+            let (name, id) = (catalog.keys.name(key), catalog.stamp(fact).id);
+            let explanation = self.request(state, |client| client.explain(catalog.keys.public(key), None));
             if explanation.is_some_and(|explanation| explanation.standing != Standing::Revoked) {
                 self.blame(format_args!(
                     "holds a revocation of {name}, but does not take that key for revoked"
@@ -89,14 +89,14 @@ impl Node<'_> {
     /// Notes how much of each flooder's junk it has taken from peers.
     pub fn note_junk(&self, state: &mut State) {
         self.read_feed(state);
-        let (ledger, from_peers) = (&self.script.ledger, &state.disk.held - &state.disk.handed);
+        let (catalog, from_peers) = (&self.script.catalog, &state.disk.held - &state.disk.handed);
         for flooder in self.script.flooders.iter().filter(|flooder| flooder.has_reached(&from_peers)) {
             let junk = &flooder.junk & &from_peers;
             self.notes.lock().flood_bytes.push(FloodBytes {
-                flooder: ledger.keys.name(flooder.key).into(),
+                flooder: catalog.keys.name(flooder.key).into(),
                 node: self.name().into(),
                 facts: junk.len(),
-                bytes: ledger.bytes_of(&junk),
+                bytes: catalog.bytes_of(&junk),
             });
         }
     }

@@ -6,8 +6,8 @@ use meetsync_cli::api::Fate;
 
 use super::machine::Machine;
 use super::node::{Node, State};
+use crate::catalog::{FactRef, FactSet, set_of};
 use crate::history::Seen;
-use crate::ledger::{FactRef, FactSet, set_of};
 use crate::script::{Action, NodeRef};
 
 /// About one request's worth, so that a kill costs no acknowledgement that the node had already given.
@@ -20,7 +20,7 @@ impl Machine<'_> {
         if let Some(node) = to.map(|node| &self.nodes[&node]) {
             let state = &mut *node.state();
             for (name, fact) in facts {
-                let facts = self.script.ledger.with_notice(*fact).collect_vec();
+                let facts = self.script.catalog.with_notice(*fact).collect_vec();
                 if node.hand(state, &facts)?.is_some_and(|taken| taken.contains(*fact)) {
                     acknowledged.push(name.clone());
                 }
@@ -56,7 +56,7 @@ impl Machine<'_> {
 
     /// Hands over `share` with its ancestors. Returns how many facts that is, and how many were acknowledged.
     pub fn hand_in_bulk(&self, node: &Node, state: &mut State, share: &FactSet) -> Result<(u64, u64)> {
-        let facts = self.script.ledger.with_ancestors(share, &state.disk.held);
+        let facts = self.script.catalog.with_ancestors(share, &state.disk.held);
         let mut taken = 0;
         for batch in &facts.iter().chunks(BATCH_FACTS) {
             let Some(acknowledged) = node.hand(state, &batch.collect_vec())? else { break };
@@ -72,16 +72,16 @@ impl Machine<'_> {
 impl Node<'_> {
     /// Those of `facts` that the node acknowledged, if it answered.
     fn hand(&self, state: &mut State, facts: &[FactRef]) -> Result<Option<FactSet>> {
-        let ledger = &self.script.ledger;
+        let catalog = &self.script.catalog;
         let bytes = facts.iter().map(|&fact| self.script.bytes(fact)).collect::<Result<Vec<_>>>()?;
         state.deliveries += 1;
         state.disk.handed.extend(facts.iter().filter(|&&fact| !state.disk.held.contains(fact)));
         let Some(results) = self.request(state, |client| client.add_facts(&bytes)) else { return Ok(None) };
         let (mut acknowledged, mut complaint) = (FactSet::new(), None);
         for (&fact, result) in facts.iter().zip(results) {
-            let is_valid = !ledger.invalid().contains(fact);
+            let is_valid = !catalog.invalid().contains(fact);
             complaint =
-                wrong_fate(&result.fate, is_valid, state.disk.held.contains(ledger[fact].via)).or(complaint);
+                wrong_fate(&result.fate, is_valid, state.disk.held.contains(catalog[fact].via)).or(complaint);
             if is_valid && matches!(result.fate, Fate::Stored | Fate::AlreadyHeld | Fate::Pending) {
                 state.disk.owed.insert(fact);
             }

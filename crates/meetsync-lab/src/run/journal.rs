@@ -8,8 +8,8 @@ use anyhow::Result;
 use meetsync::store::Position;
 use serde::{Deserialize, Serialize};
 
+use crate::catalog::{FactRef, FactSet};
 use crate::history::{self, JsonLines};
-use crate::ledger::{FactRef, FactSet};
 use crate::script::NodeRef;
 
 pub const FILE: &str = "journal.jsonl";

@@ -167,7 +167,7 @@ impl<'a> Machine<'a> {
                 Some(Learnt {
                     node: node.name().into(),
                     line: *self.script.revocations.get(&fact)?,
-                    key: self.script.ledger.keys.name(self.script.ledger[fact].revoked_key()?).into(),
+                    key: self.script.catalog.keys.name(self.script.catalog[fact].revoked_key()?).into(),
                     at_ms: self.ms_at(at),
                 })
             }));

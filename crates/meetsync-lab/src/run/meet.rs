@@ -16,9 +16,9 @@ use meetsync_cli::api::Arrivals;
 use super::machine::Machine;
 use super::node::Node;
 use super::remote::RemoteLab;
+use crate::catalog::{FactSet, Standing};
 use crate::history::MeetingRecord;
 use crate::judge::{Observation, Side, WitnessMeeting};
-use crate::ledger::{FactSet, Standing};
 use crate::link::{Call, dial};
 use crate::script::Meeting;
 

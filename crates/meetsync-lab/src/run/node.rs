@@ -12,9 +12,9 @@ use meetsync_cli::{Client, ClientError, Config, DeviceFolder};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::journal::{Earlier, Journal};
+use crate::catalog::{CHARTER, FactRef, FactSet, KeyRef, set_of};
 use crate::history::FloodBytes;
 use crate::judge::{CatchUp, NodeView, WitnessMeeting};
-use crate::ledger::{CHARTER, FactRef, FactSet, KeyRef, set_of};
 use crate::processes::{Daemon, Sandbox};
 use crate::script::{Action, NodeRef, Script};
 use crate::world::credentials;
@@ -126,10 +126,10 @@ impl<'a> Node<'a> {
 
     /// Makes its folder, with the world and its own chain if that is in the world.
     pub fn provision(&self, config: &Config, snapshot: &Path) -> Result<()> {
-        let ledger = &self.script.ledger;
-        let enrollment = ledger.enrollments(self.key).next().filter(|&fact| fact < self.script.world.end);
+        let catalog = &self.script.catalog;
+        let enrollment = catalog.enrollments(self.key).next().filter(|&fact| fact < self.script.world.end);
         let (secret, credentials) =
-            (ledger.keys.secret(self.key), credentials(ledger, enrollment.unwrap_or(CHARTER))?);
+            (catalog.keys.secret(self.key), credentials(catalog, enrollment.unwrap_or(CHARTER))?);
         DeviceFolder::create(self.daemon.folder.path(), &secret, &credentials, config, Some(snapshot))?;
         Ok(())
     }
@@ -214,7 +214,7 @@ impl<'a> Node<'a> {
     }
 
     pub fn name(&self) -> &'a str {
-        self.script.ledger.keys.name(self.key)
+        self.script.catalog.keys.name(self.key)
     }
 
     pub fn state(&self) -> MutexGuard<'_, State> {

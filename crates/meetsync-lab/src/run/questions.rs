@@ -10,9 +10,9 @@ use meetsync_cli::{Client, ClientError};
 
 use super::machine::Machine;
 use super::node::Node;
+use crate::catalog::{EnrollmentTerms, FactSet, KeyRef, ListRef, Revoking, Says, ScopeRef, Verdicts};
 use crate::history::Seen;
 use crate::judge::{Evidence, Subject};
-use crate::ledger::{FactSet, Grant, KeyRef, ListRef, Revoking, Says, ScopeRef, Verdicts};
 use crate::scenario::{Answer, Version};
 use crate::script::{Question, RosterQuestion};
 
@@ -43,7 +43,7 @@ impl Machine<'_> {
         violations.extend(unexpected(&question.expect, &answer));
         Seen::Answer {
             node: node.name().into(),
-            key: self.script.ledger.keys.name(question.key).into(),
+            key: self.script.catalog.keys.name(question.key).into(),
             answer,
         }
     }
@@ -71,10 +71,10 @@ impl Node<'_> {
     /// Asks the privileged question on which each of `facts` bears.
     pub fn probe(&self, facts: &FactSet) {
         for fact in facts {
-            let is_checked = match self.script.ledger[fact].says {
+            let is_checked = match self.script.catalog[fact].says {
                 Says::Revocation(Revoking { key, .. })
                 | Says::Notice { key, .. }
-                | Says::Enrollment(Grant { key, .. }) => {
+                | Says::Enrollment(EnrollmentTerms { key, .. }) => {
                     matches!(self.ask_key(key, None, Asker::Lab), Reply::Given(_))
                 }
                 Says::Roster { team, .. } => matches!(self.ask_roster(team, 0, Asker::Lab), Reply::Given(_)),
@@ -87,7 +87,7 @@ impl Node<'_> {
     }
 
     fn ask_key(&self, key: KeyRef, team: Option<ScopeRef>, asker: Asker) -> Reply<Answer> {
-        let (keys, scope) = (&self.script.ledger.keys, team.map(|team| self.scope(team)));
+        let (keys, scope) = (&self.script.catalog.keys, team.map(|team| self.scope(team)));
         let ask = |client: &mut Client| {
             Ok(match client.check(keys.public(key), scope.as_ref())? {
                 api::Answer::Trusted => Answer::Trusted,
@@ -156,13 +156,13 @@ impl Node<'_> {
     }
 
     fn scope(&self, team: ScopeRef) -> Scope {
-        self.script.ledger[team].parse().expect("a team's path is a scope")
+        self.script.catalog[team].parse().expect("a team's path is a scope")
     }
 }
 
 fn true_roster(verdicts: Verdicts, team: ScopeRef) -> RosterSeen {
-    let (ledger, verdict) = (verdicts.ledger, verdicts.roster(team));
-    let keys = |list: ListRef| ledger[list].iter().map(|&key| ledger.keys.public(key)).sorted().collect();
+    let (catalog, verdict) = (verdicts.catalog, verdicts.roster(team));
+    let keys = |list: ListRef| catalog[list].iter().map(|&key| catalog.keys.public(key)).sorted().collect();
     (verdict.in_force.map(|(version, members)| (version, keys(members))), verdict.conflicts)
 }
 

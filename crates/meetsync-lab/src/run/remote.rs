@@ -19,8 +19,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::machine::Machine;
+use crate::catalog::FactSet;
 use crate::judge::{Side, WitnessMeeting};
-use crate::ledger::FactSet;
 use crate::script::Action;
 
 /// A first packet between two machines can take seconds, which must not come out of the meeting.

@@ -9,7 +9,7 @@ use tempfile::TempDir;
 
 use super::give::wrong_fate;
 use super::*;
-use crate::ledger::{FactRef, FactSet};
+use crate::catalog::{FactRef, FactSet};
 
 const SCENARIO: &str = r#"{"scenario": "t", "world": {"regions": 1, "teams": 2, "team_size": 4, "facts": 50}, "nodes": 2}
 {"do": "meet", "a": "d0", "b": "d1", "seconds": 60}
@@ -60,7 +60,7 @@ impl Case<'_> {
     }
 
     fn id(&self, fact: FactRef) -> FactId {
-        self.machine.script.ledger.stamp(fact).id
+        self.machine.script.catalog.stamp(fact).id
     }
 
     fn believe_revoked(&self) {

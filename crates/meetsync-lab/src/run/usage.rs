@@ -52,13 +52,17 @@ impl Machine<'_> {
 
     /// Counts whether a node answers if its own key may act for its team. A node that fails to is counted as refusing.
     fn ask_about_own_team(&self, node: &Node, sample: &mut Sample) -> Result<()> {
-        let ledger = &self.script.ledger;
-        let team_of = |key| Some(ledger.grant(ledger.enrollments(key).next()?, key)?.scope);
+        let catalog = &self.script.catalog;
+        let team_of = |key| Some(catalog.grant(catalog.enrollments(key).next()?, key)?.scope);
         let Some(team) = team_of(node.key).filter(|_| node.daemon.is_awake()) else { return Ok(()) };
-        let is_flooded =
-            self.script.flooders.iter().filter_map(|f| team_of(f.key)).any(|scope| ledger.holds(scope, team));
+        let is_flooded = self
+            .script
+            .flooders
+            .iter()
+            .filter_map(|f| team_of(f.key))
+            .any(|scope| catalog.holds(scope, team));
         let is_due = node.glance.lock().has_met && !is_flooded && !self.script.is_stolen(node.key);
-        let answer = node.daemon.client().check(ledger.keys.public(node.key), Some(&ledger[team].parse()?));
+        let answer = node.daemon.client().check(catalog.keys.public(node.key), Some(&catalog[team].parse()?));
         if !node.daemon.is_awake() {
             return Ok(());
         }

@@ -10,7 +10,7 @@ use meetsync::fact::Date;
 use rand::SeedableRng;
 
 use super::{Action, Control, Meeting, NodeRef, Question, RosterQuestion, Step, TimedKill};
-use crate::ledger::{FactRef, KeyRef, Ledger, ListRef, MAX_FACTS, ScopeRef};
+use crate::catalog::{Catalog, FactRef, KeyRef, ListRef, MAX_FACTS, ScopeRef};
 use crate::link::Shape;
 use crate::scenario::{Churn, Event, Flood, Line, Meet, OneOrMany, Scenario, ScenarioError};
 use crate::world::{Filler, Random, START, World};
@@ -28,7 +28,7 @@ pub struct Compiled {
 
 pub struct Compiler<'a> {
     pub world: &'a World,
-    pub ledger: &'a mut Ledger,
+    pub catalog: &'a mut Catalog,
     pub filler: Filler,
     pub random: Random,
     /// The date of the newest honest fact.
@@ -42,12 +42,12 @@ pub struct Compiler<'a> {
     speed: f64,
 }
 
-/// Adds the scenario's facts to `ledger`, unsigned.
+/// Adds the scenario's facts to `catalog`, unsigned.
 pub fn compile(
     scenario: &Scenario,
     speed: f64,
     world: &World,
-    ledger: &mut Ledger,
+    catalog: &mut Catalog,
     mut filler: Filler,
 ) -> Result<Compiled, ScenarioError> {
     let names = scenario.header.nodes.names();
@@ -59,12 +59,12 @@ pub fn compile(
     filler.leave_alone(&scenario.lines.iter().filter_map(scripted_team).collect());
     let mut compiler = Compiler {
         out: Compiled {
-            nodes: names.iter().map(|name| ledger.keys.named(name)).collect(),
+            nodes: names.iter().map(|name| catalog.keys.named(name)).collect(),
             ..Compiled::default()
         },
         node_names: names.into_iter().zip(0..).collect(),
         world,
-        ledger,
+        catalog,
         filler,
         random: Random::seed_from_u64(scenario.header.seed),
         now: START,
@@ -110,7 +110,7 @@ impl Compiler<'_> {
 
     fn action(&mut self, event: &Event) -> Result<Action, Problem> {
         if let Event::Churn(Churn { count, .. }) | Event::Flood(Flood { count, .. }) = event
-            && self.ledger.end().saturating_add(*count) > MAX_FACTS
+            && self.catalog.end().saturating_add(*count) > MAX_FACTS
         {
             return Err(format!("a run can have at most {MAX_FACTS} facts"));
         }
@@ -134,7 +134,7 @@ impl Compiler<'_> {
             Event::Meet(meet) => Action::Meet(self.meeting(meet)?),
             Event::Ask(ask) => Action::Ask(Question {
                 node: self.node(&ask.node)?,
-                key: self.ledger.keys.named(&ask.key),
+                key: self.catalog.keys.named(&ask.key),
                 team: ask.team.map(|team| self.team(team)),
                 expect: OneOrMany::all(&ask.expect).to_vec(),
             }),
@@ -152,7 +152,7 @@ impl Compiler<'_> {
             Event::Resume { node } => self.control(node, Control::Resume)?,
             Event::Backup { node } => self.control(node, Control::Backup)?,
             Event::Restore { node } => self.control(node, Control::Restore)?,
-            Event::Wipe { node } => self.control(node, Control::Wipe { signed: self.ledger.end() - 1 })?,
+            Event::Wipe { node } => self.control(node, Control::Wipe { signed: self.catalog.end() - 1 })?,
             Event::Wait { seconds: wait } => Action::Wait(seconds(wait / self.speed)?),
         })
     }
@@ -194,12 +194,12 @@ impl Compiler<'_> {
     }
 
     pub(super) fn team(&mut self, number: u32) -> ScopeRef {
-        self.ledger.scope(&self.world.spec.team_path(number))
+        self.catalog.scope(&self.world.spec.team_path(number))
     }
 
     pub(super) fn list(&mut self, names: &[String]) -> ListRef {
-        let keys: Vec<KeyRef> = names.iter().map(|name| self.ledger.keys.named(name)).collect();
-        self.ledger.list(keys)
+        let keys: Vec<KeyRef> = names.iter().map(|name| self.catalog.keys.named(name)).collect();
+        self.catalog.list(keys)
     }
 }
 

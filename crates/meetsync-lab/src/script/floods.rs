@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::compile::Compiler;
 use super::subtrees::subtrees;
-use crate::ledger::{FactRef, FactSet, KeyRef, Ledger};
+use crate::catalog::{Catalog, FactRef, FactSet, KeyRef};
 use crate::scenario;
 use crate::world::{self, Junk};
 
@@ -19,13 +19,13 @@ pub struct Flooder {
 
 impl Flooder {
     pub(super) fn all(
-        ledger: &Ledger,
+        catalog: &Catalog,
         keys: impl Iterator<Item = KeyRef>,
         junk: &FactSet,
         revoke_events: &FactSet,
     ) -> Vec<Self> {
         let flooder = |(key, subtree)| Self { key, junk: junk & &subtree, subtree: subtree - revoke_events };
-        subtrees(ledger, keys, |fact| ledger.filed_under(fact)).into_iter().map(flooder).collect()
+        subtrees(catalog, keys, |fact| catalog.filed_under(fact)).into_iter().map(flooder).collect()
     }
 
     pub fn has_reached(&self, held: &FactSet) -> bool {
@@ -38,6 +38,6 @@ impl Compiler<'_> {
         let by = self.first_enrollment(&flood.by);
         let members = flood.members.as_ref().map(|names| self.list(names));
         let junk = Junk { by, shape: flood.shape, count: flood.count, members };
-        world::flood(self.ledger, self.world, &mut self.random, self.now, junk)
+        world::flood(self.catalog, self.world, &mut self.random, self.now, junk)
     }
 }

@@ -16,7 +16,7 @@ use anyhow::Result;
 use indexmap::IndexMap;
 use itertools::Itertools;
 
-use crate::ledger::{FactRef, FactSet, KeyRef, Ledger, ScopeRef, set_of};
+use crate::catalog::{Catalog, FactRef, FactSet, KeyRef, ScopeRef, set_of};
 use crate::link::Shape;
 use crate::scenario::{Answer, Outcome, Scenario, Version};
 use crate::world::{Cache, World};
@@ -30,7 +30,7 @@ pub type NodeRef = usize;
 
 pub struct Script {
     pub world: World,
-    pub ledger: Ledger,
+    pub catalog: Catalog,
     pub nodes: Vec<KeyRef>,
     pub steps: Vec<Step>,
     /// All that `flood` events sign.
@@ -125,23 +125,23 @@ pub enum Control {
 impl Script {
     /// The steps and the facts, which are not yet [signed](Self::sign). `speed` divides `at` and `wait`.
     pub fn outline(scenario: &Scenario, speed: f64) -> Result<Self> {
-        let (world, mut ledger, filler) = World::plan(scenario.header.world)?;
+        let (world, mut catalog, filler) = World::plan(scenario.header.world)?;
         let Compiled { nodes, steps, floods, revocations } =
-            compile::compile(scenario, speed, &world, &mut ledger, filler)?;
+            compile::compile(scenario, speed, &world, &mut catalog, filler)?;
         let junk = floods.iter().fold(FactSet::new(), |junk, facts| junk | set_of(facts.clone()));
         // A flood's first fact is signed by the flooder itself.
-        let authors = floods.iter().map(|facts| ledger[facts.start].author);
-        let flooders = Flooder::all(&ledger, authors, &junk, &revocations.keys().collect());
-        let revoked_keys = revocations.keys().filter_map(|&fact| ledger[fact].revoked_key());
-        let revocable = subtrees::subtrees(&ledger, revoked_keys, |fact| ledger.chain(fact));
-        let revoke_events = revocations.keys().flat_map(|&fact| ledger.with_notice(fact)).collect();
+        let authors = floods.iter().map(|facts| catalog[facts.start].author);
+        let flooders = Flooder::all(&catalog, authors, &junk, &revocations.keys().collect());
+        let revoked_keys = revocations.keys().filter_map(|&fact| catalog[fact].revoked_key());
+        let revocable = subtrees::subtrees(&catalog, revoked_keys, |fact| catalog.chain(fact));
+        let revoke_events = revocations.keys().flat_map(|&fact| catalog.with_notice(fact)).collect();
         let given = steps
             .iter()
             .flat_map(|step| if let Action::Give { facts, .. } = &step.action { &facts[..] } else { &[] });
         let named_facts = given.map(|&(_, fact)| fact).collect();
         Ok(Self {
             world,
-            ledger,
+            catalog,
             nodes,
             steps,
             junk,
@@ -157,10 +157,10 @@ impl Script {
     /// Signs every fact, and returns where the world lies as a device's store. If the scenario's facts are to be
     /// kept `in_file`, they are not signed a second time.
     pub fn sign(&mut self, cache: &Cache, in_file: Option<&Path>) -> Result<PathBuf> {
-        let snapshot = cache.snapshot(&self.world, &mut self.ledger)?;
+        let snapshot = cache.snapshot(&self.world, &mut self.catalog)?;
         self.spool = Some(match in_file {
-            Some(path) => Spool::lasting(&mut self.ledger, path)?,
-            None => Spool::sign(&mut self.ledger, cache.root())?,
+            Some(path) => Spool::lasting(&mut self.catalog, path)?,
+            None => Spool::sign(&mut self.catalog, cache.root())?,
         });
         Ok(snapshot)
     }
@@ -187,21 +187,21 @@ impl Script {
 
     /// The valid revocations of `revoke` events for which some of `facts` stand.
     pub fn revocations_known_from(&self, facts: &FactSet) -> Vec<FactRef> {
-        let ledger = &self.ledger;
-        let keys = (facts & &self.revoke_events).into_iter().filter_map(|fact| ledger[fact].revoked_key());
+        let catalog = &self.catalog;
+        let keys = (facts & &self.revoke_events).into_iter().filter_map(|fact| catalog[fact].revoked_key());
         let counts =
-            |fact: &FactRef| self.revocations.contains_key(fact) && !ledger.invalid().contains(*fact);
-        keys.unique().flat_map(|key| ledger.revocations(key)).filter(counts).collect()
+            |fact: &FactRef| self.revocations.contains_key(fact) && !catalog.invalid().contains(*fact);
+        keys.unique().flat_map(|key| catalog.revocations(key)).filter(counts).collect()
     }
 
     pub fn name(&self, node: NodeRef) -> &str {
-        self.ledger.keys.name(self.nodes[node])
+        self.catalog.keys.name(self.nodes[node])
     }
 
     pub fn bytes(&self, fact: FactRef) -> Result<Vec<u8>> {
         match self.spool.as_ref().filter(|_| fact >= self.world.end) {
-            Some(spool) => spool.read(&self.ledger, fact),
-            None => Ok(self.ledger.sign_again(fact)),
+            Some(spool) => spool.read(&self.catalog, fact),
+            None => Ok(self.catalog.sign_again(fact)),
         }
     }
 }

@@ -8,22 +8,22 @@ use rand::seq::IndexedRandom;
 
 use super::compile::{Compiler, Problem};
 use super::{Action, NodeRef};
-use crate::ledger::{CHARTER, Entry, FactRef, FactSet, Grant, KeyRef, Revoking, Says, ScopeRef};
+use crate::catalog::{CHARTER, EnrollmentTerms, Entry, FactRef, FactSet, KeyRef, Revoking, Says, ScopeRef};
 use crate::scenario::{Churn, Enroll, Revoke, Roster, Signing};
 use crate::world::{self, DAY_S, Member, SECONDS_PER_FACT};
 
 impl Compiler<'_> {
     pub(super) fn enroll(&mut self, event: &Enroll) -> Result<Action, Problem> {
         let author = self.author(&event.signing)?;
-        let scope = match (&event.scope, self.ledger[author.enrollment].says) {
-            (Some(path), _) => self.ledger.scope(path),
+        let scope = match (&event.scope, self.catalog[author.enrollment].says) {
+            (Some(path), _) => self.catalog.scope(path),
             (None, Says::Enrollment(via)) => via.scope,
             (None, _) => ScopeRef::ALL,
         };
         let guardians = self.list(&event.guardians);
-        let count = self.ledger[guardians].len();
-        let grant = Grant {
-            key: self.ledger.keys.named(&event.key),
+        let count = self.catalog[guardians].len();
+        let grant = EnrollmentTerms {
+            key: self.catalog.keys.named(&event.key),
             role: event.role,
             scope,
             guardians,
@@ -37,7 +37,7 @@ impl Compiler<'_> {
         let author = self.author(&event.signing)?;
         let Member { key, enrollment } = self.enrolled(&event.key, event.enrollment.as_deref())?;
         let revoking = Revoking { key, enrollment, cosigners: self.list(&event.cosigners) };
-        let revocation = self.ledger.end();
+        let revocation = self.catalog.end();
         self.out.revocations.insert(revocation, self.line);
         let action = self.sign(&event.signing, |date| Entry::revocation(author.key, date, revoking))?;
         if self.is_due_a_notice(author, key) {
@@ -48,12 +48,12 @@ impl Compiler<'_> {
 
     /// The tools sign one for an admin or a device, unless the revocation cuts off its own author.
     fn is_due_a_notice(&self, author: Member, key: KeyRef) -> bool {
-        let ledger = &*self.ledger;
-        let mut grants = ledger.enrollments(key).filter_map(|fact| ledger.grant(fact, key));
+        let catalog = &*self.catalog;
+        let mut grants = catalog.enrollments(key).filter_map(|fact| catalog.grant(fact, key));
         !key.is_root()
             && grants.any(|grant| grant.role != Role::Subkey)
             && author.key != key
-            && ledger.chain(author.enrollment).all(|above| above != key)
+            && catalog.chain(author.enrollment).all(|above| above != key)
     }
 
     pub(super) fn roster(&mut self, event: &Roster) -> Result<Action, Problem> {
@@ -74,9 +74,9 @@ impl Compiler<'_> {
     }
 
     fn push(&mut self, signing: &Signing, entry: Entry) -> FactRef {
-        let fact = self.ledger.push(entry);
+        let fact = self.catalog.push(entry);
         if signing.tamper {
-            self.ledger.tamper(fact);
+            self.catalog.tamper(fact);
         }
         fact
     }
@@ -93,14 +93,14 @@ impl Compiler<'_> {
 
     /// A key that nobody has enrolled poses as a root.
     pub(super) fn first_enrollment(&mut self, name: &str) -> Member {
-        let key = self.ledger.keys.named(name);
-        Member { key, enrollment: self.ledger.enrollments(key).next().unwrap_or(CHARTER) }
+        let key = self.catalog.keys.named(name);
+        Member { key, enrollment: self.catalog.enrollments(key).next().unwrap_or(CHARTER) }
     }
 
     /// The fact that an event gave this name, or else the first enrollment of the key with this name.
     pub(super) fn fact(&mut self, name: &str) -> Result<FactRef, Problem> {
-        let key = self.ledger.keys.named(name);
-        (self.fact_names.get(name).copied().or_else(|| self.ledger.enrollments(key).next()))
+        let key = self.catalog.keys.named(name);
+        (self.fact_names.get(name).copied().or_else(|| self.catalog.enrollments(key).next()))
             .ok_or_else(|| format!("no earlier line names a fact `{name}`"))
     }
 
@@ -114,12 +114,12 @@ impl Compiler<'_> {
         }
         let mut by_scope: BTreeMap<ScopeRef, Vec<NodeRef>> = BTreeMap::new();
         for (node, &key) in self.out.nodes.iter().enumerate().filter(|_| churn.to.is_none()) {
-            let grant = self.ledger.enrollments(key).next().and_then(|fact| self.ledger.grant(fact, key));
+            let grant = self.catalog.enrollments(key).next().and_then(|fact| self.catalog.grant(fact, key));
             grant.inspect(|grant| by_scope.entry(grant.scope).or_default().push(node));
         }
         let dates = self.churn_dates(churn);
         let (teams, random) = (&self.world.teams, &mut self.random);
-        let made = self.filler.churn(self.ledger, teams, random, &dates, churn.roster_changes);
+        let made = self.filler.churn(self.catalog, teams, random, &dates, churn.roster_changes);
         if churn.share == Some(1.0) {
             let mut all: FactSet = made.iter().map(|&(_, fact)| fact).collect();
             all.optimize();

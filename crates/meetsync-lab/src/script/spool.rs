@@ -8,7 +8,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use meetsync::fact::{Fact, FactId};
 
-use crate::ledger::{FactRef, Ledger, Stamp};
+use crate::catalog::{Catalog, FactRef, Stamp};
 use crate::progress;
 
 const LENGTH_BYTES: usize = 4;
@@ -20,40 +20,40 @@ pub struct Spool {
 }
 
 impl Spool {
-    /// Signs all that is unsigned in `ledger`, into a file that has no name, so that it goes when the lab does.
-    pub fn sign(ledger: &mut Ledger, folder: &Path) -> Result<Self> {
+    /// Signs all that is unsigned in `catalog`, into a file that has no name, so that it goes when the lab does.
+    pub fn sign(catalog: &mut Catalog, folder: &Path) -> Result<Self> {
         tempfile::tempfile_in(folder)
-            .and_then(|file| Self::fill(ledger, file))
+            .and_then(|file| Self::fill(catalog, file))
             .with_context(|| unwritable(folder))
     }
 
     /// Signs into `path`, or reads what an earlier run of the same scenario signed there.
-    pub fn lasting(ledger: &mut Ledger, path: &Path) -> Result<Self> {
+    pub fn lasting(catalog: &mut Catalog, path: &Path) -> Result<Self> {
         if path.exists() {
-            return Self::reopen(ledger, path)
+            return Self::reopen(catalog, path)
                 .with_context(|| format!("{} is damaged; delete it", path.display()));
         }
         let unfinished = path.with_extension("unfinished");
         let file = File::options().read(true).write(true).create(true).truncate(true).open(&unfinished);
-        let spool = file.and_then(|file| Self::fill(ledger, file));
+        let spool = file.and_then(|file| Self::fill(catalog, file));
         spool.and_then(|spool| fs::rename(unfinished, path).map(|()| spool)).with_context(|| unwritable(path))
     }
 
     /// Writes a fact file.
-    fn fill(ledger: &mut Ledger, mut file: File) -> io::Result<Self> {
-        let first = ledger.unsigned().start;
-        let bar = progress::bar("signing the scenario's facts", ledger.unsigned().len());
-        while let Some(batch) = ledger.sign_batch(ledger.end()) {
+    fn fill(catalog: &mut Catalog, mut file: File) -> io::Result<Self> {
+        let first = catalog.unsigned().start;
+        let bar = progress::bar("signing the scenario's facts", catalog.unsigned().len());
+        while let Some(batch) = catalog.sign_batch(catalog.end()) {
             file.write_all(&meetsync::fact::file::encode(&batch))?;
             bar.inc(batch.len() as u64);
         }
         // Written back later, it would slow the nodes' own syncs in the middle of a meeting.
         file.sync_data()?;
-        Ok(Self::index(ledger, file, first))
+        Ok(Self::index(catalog, file, first))
     }
 
-    fn reopen(ledger: &mut Ledger, path: &Path) -> io::Result<Self> {
-        let (mut file, unsigned) = (BufReader::new(File::open(path)?), ledger.unsigned());
+    fn reopen(catalog: &mut Catalog, path: &Path) -> io::Result<Self> {
+        let (mut file, unsigned) = (BufReader::new(File::open(path)?), catalog.unsigned());
         let (mut length, mut bytes, mut stamps) = ([0; LENGTH_BYTES], Vec::new(), Vec::new());
         for fact in unsigned.clone() {
             file.read_exact(&mut length)?;
@@ -61,26 +61,26 @@ impl Spool {
             bytes.resize(size.into(), 0);
             file.read_exact(&mut bytes)?;
             if Fact::decode(&bytes).is_err() {
-                ledger.tamper(fact);
+                catalog.tamper(fact);
             }
             stamps.push(Stamp { id: FactId::of(&bytes), size });
         }
-        ledger.add_stamps(&stamps);
-        Ok(Self::index(ledger, file.into_inner(), unsigned.start))
+        catalog.add_stamps(&stamps);
+        Ok(Self::index(catalog, file.into_inner(), unsigned.start))
     }
 
-    fn index(ledger: &Ledger, file: File, first: FactRef) -> Self {
+    fn index(catalog: &Catalog, file: File, first: FactRef) -> Self {
         let mut end = 0;
         let offset = |fact| {
             let start = end + LENGTH_BYTES as u64;
-            end = start + u64::from(ledger.stamp(fact).size);
+            end = start + u64::from(catalog.stamp(fact).size);
             start
         };
-        Self { file, first, offsets: (first..ledger.end()).map(offset).collect() }
+        Self { file, first, offsets: (first..catalog.end()).map(offset).collect() }
     }
 
-    pub fn read(&self, ledger: &Ledger, fact: FactRef) -> Result<Vec<u8>> {
-        let mut bytes = vec![0; ledger.stamp(fact).size.into()];
+    pub fn read(&self, catalog: &Catalog, fact: FactRef) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; catalog.stamp(fact).size.into()];
         let offset = self.offsets[(fact - self.first) as usize];
         self.file.read_exact_at(&mut bytes, offset).context("cannot read back the scenario's facts")?;
         Ok(bytes)

@@ -3,16 +3,16 @@
 use indexmap::IndexMap;
 
 use super::Script;
-use crate::ledger::{FactRef, FactSet, KeyRef, Ledger, Verdicts};
+use crate::catalog::{Catalog, FactRef, FactSet, KeyRef, Verdicts};
 
 /// For each of `keys`, the facts that have it among those `above` them.
 pub(super) fn subtrees<Above: Iterator<Item = KeyRef>>(
-    ledger: &Ledger,
+    catalog: &Catalog,
     keys: impl Iterator<Item = KeyRef>,
     above: impl Fn(FactRef) -> Above,
 ) -> IndexMap<KeyRef, FactSet> {
     let mut subtrees: hashbrown::HashMap<_, _> = keys.map(|key| (key, FactSet::new())).collect();
-    for fact in 0..ledger.end() {
+    for fact in 0..catalog.end() {
         for author in above(fact) {
             if let Some(subtree) = subtrees.get_mut(&author) {
                 subtree.insert(fact);
@@ -27,7 +27,7 @@ pub(super) fn subtrees<Above: Iterator<Item = KeyRef>>(
 
 impl Script {
     pub fn verdicts<'a>(&'a self, held: &'a FactSet) -> Verdicts<'a> {
-        Verdicts { ledger: &self.ledger, held }
+        Verdicts { catalog: &self.catalog, held }
     }
 
     /// The keys that a `revoke` event has revoked for the holder of `held`. Filler and floods revoke only keys
@@ -46,15 +46,15 @@ impl Script {
     /// together, and the revocations of the enrolled keys that only `giver` knows to be revoked. Any revocation of a
     /// key settles all of its own.
     pub fn lacking(&self, taker: &FactSet, giver: &FactSet) -> FactSet {
-        let (ledger, both) = (&self.ledger, taker | giver);
+        let (catalog, both) = (&self.catalog, taker | giver);
         let (live, news) = (self.live_among(both.clone(), &both), giver - taker);
         let is_owed = |key| {
-            ledger.enrollments(key).any(|fact| live.contains(fact)) && !self.verdicts(taker).is_revoked(key)
+            catalog.enrollments(key).any(|fact| live.contains(fact)) && !self.verdicts(taker).is_revoked(key)
         };
-        let revocations = ledger.revocations_in(&news).into_iter();
+        let revocations = catalog.revocations_in(&news).into_iter();
         let owed: FactSet =
-            revocations.filter(|&fact| ledger[fact].revoked_key().is_some_and(is_owed)).collect();
-        ledger.tree_facts_in(news & &live) | owed
+            revocations.filter(|&fact| catalog[fact].revoked_key().is_some_and(is_owed)).collect();
+        catalog.tree_facts_in(news & &live) | owed
     }
 
     /// Empty just if the two hold the same accepted facts, and the same keys revoked among those enrolled.

@@ -8,7 +8,7 @@ use rand::distr::weighted::WeightedIndex;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::{Random, Team};
-use crate::ledger::{Entry, FactRef, Grant, Ledger, ListRef, Revoking, Says};
+use crate::catalog::{Catalog, EnrollmentTerms, Entry, FactRef, ListRef, Revoking, Says};
 
 const ZIPF_EXPONENT: f64 = 0.6;
 
@@ -56,7 +56,7 @@ impl Filler {
     /// The world's filler, one fact for each date. It begins with a roster for every team.
     pub(super) fn history(
         &mut self,
-        ledger: &mut Ledger,
+        catalog: &mut Catalog,
         teams: &[Team],
         random: &mut Random,
         dates: &[Date],
@@ -64,7 +64,7 @@ impl Filler {
     ) {
         let (first, rest) = dates.split_at(teams.len());
         for (number, &date) in first.iter().enumerate() {
-            self.teams[number].roster(ledger, &teams[number], date);
+            self.teams[number].roster(catalog, &teams[number], date);
         }
         for (kind, &date) in mix(random, dates.len(), first.len()).into_iter().zip(rest) {
             let Some(number) = self.draw_team(random) else { return };
@@ -72,15 +72,15 @@ impl Filler {
             if kind == Kind::Roster {
                 if roster_changes > 0 {
                     activity.members =
-                        replace_members(ledger, activity.members, roster_changes, teams, random);
+                        replace_members(catalog, activity.members, roster_changes, teams, random);
                 }
-                activity.roster(ledger, &teams[number], date);
+                activity.roster(catalog, &teams[number], date);
             } else if kind == Kind::Revocation
                 && let Some(subkey) = take_any(&mut activity.subkeys, random)
             {
-                revoke(ledger, subkey, date);
+                revoke(catalog, subkey, date);
             } else {
-                activity.subkeys.push(enroll_subkey(ledger, &teams[number], random, date));
+                activity.subkeys.push(enroll_subkey(catalog, &teams[number], random, date));
             }
         }
     }
@@ -89,7 +89,7 @@ impl Filler {
     /// members of the one before.
     pub fn churn(
         &mut self,
-        ledger: &mut Ledger,
+        catalog: &mut Catalog,
         teams: &[Team],
         random: &mut Random,
         dates: &[Date],
@@ -102,15 +102,15 @@ impl Filler {
                 let activity = &mut self.teams[number];
                 activity.members = match roster_changes {
                     0 => teams[number].everyone,
-                    _ => replace_members(ledger, activity.members, roster_changes, teams, random),
+                    _ => replace_members(catalog, activity.members, roster_changes, teams, random),
                 };
-                (number, activity.roster(ledger, &teams[number], date))
+                (number, activity.roster(catalog, &teams[number], date))
             } else if kind == Kind::Revocation
                 && let Some((number, subkey)) = self.take_subkey(number, random)
             {
-                (number, revoke(ledger, subkey, date))
+                (number, revoke(catalog, subkey, date))
             } else {
-                let subkey = (number, enroll_subkey(ledger, &teams[number], random, date));
+                let subkey = (number, enroll_subkey(catalog, &teams[number], random, date));
                 self.new_subkeys.push(subkey);
                 subkey
             });
@@ -134,10 +134,10 @@ impl Filler {
 }
 
 impl Activity {
-    fn roster(&mut self, ledger: &mut Ledger, team: &Team, date: Date) -> FactRef {
+    fn roster(&mut self, catalog: &mut Catalog, team: &Team, date: Date) -> FactRef {
         self.version += 1;
         let says = Says::Roster { team: team.scope, version: self.version, members: self.members };
-        ledger.push(team.devices[0].signs(date, says))
+        catalog.push(team.devices[0].signs(date, says))
     }
 }
 
@@ -158,19 +158,19 @@ fn mix(random: &mut Random, count: usize, rosters_made: usize) -> Vec<Kind> {
     kinds
 }
 
-fn enroll_subkey(ledger: &mut Ledger, team: &Team, random: &mut Random, date: Date) -> FactRef {
+fn enroll_subkey(catalog: &mut Catalog, team: &Team, random: &mut Random, date: Date) -> FactRef {
     let sponsor = team.devices[random.random_range(0..team.devices.len())];
-    let grant = Grant::unguarded(ledger.new_key(), Role::Subkey, team.scope);
-    sponsor.enrolls(ledger, date, grant).enrollment
+    let grant = EnrollmentTerms::unguarded(catalog.new_key(), Role::Subkey, team.scope);
+    sponsor.enrolls(catalog, date, grant).enrollment
 }
 
 /// Has a sponsor revoke the key that it enrolled, with no notice.
-pub fn revoke(ledger: &mut Ledger, enrollment: FactRef, date: Date) -> FactRef {
-    let entry = ledger[enrollment];
-    let Says::Enrollment(Grant { key, .. }) = entry.says else {
+pub fn revoke(catalog: &mut Catalog, enrollment: FactRef, date: Date) -> FactRef {
+    let entry = catalog[enrollment];
+    let Says::Enrollment(EnrollmentTerms { key, .. }) = entry.says else {
         unreachable!("only enrollments are revoked")
     };
-    ledger.push(Entry::revocation(
+    catalog.push(Entry::revocation(
         entry.author,
         date,
         Revoking { key, enrollment, cosigners: ListRef::EMPTY },
@@ -179,13 +179,13 @@ pub fn revoke(ledger: &mut Ledger, enrollment: FactRef, date: Date) -> FactRef {
 
 /// Newcomers are drawn from the whole fleet, so that nobody could guess them.
 fn replace_members(
-    ledger: &mut Ledger,
+    catalog: &mut Catalog,
     list: ListRef,
     count: u32,
     teams: &[Team],
     random: &mut Random,
 ) -> ListRef {
-    let mut members = ledger[list].to_vec();
+    let mut members = catalog[list].to_vec();
     members.shuffle(random);
     for place in 0..members.len().min(count as usize) {
         let newcomer = teams.choose(random).and_then(|team| team.devices.choose(random));
@@ -193,7 +193,7 @@ fn replace_members(
             members[place] = newcomer.key;
         }
     }
-    ledger.list(members)
+    catalog.list(members)
 }
 
 fn take_any<T>(items: &mut Vec<T>, random: &mut Random) -> Option<T> {

@@ -9,7 +9,9 @@ use meetsync::fact::{Date, Role};
 use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
 
-use crate::ledger::{CHARTER, Entry, FactRef, Grant, KeyRef, Ledger, ListRef, MAX_FACTS, Says, ScopeRef};
+use crate::catalog::{
+    CHARTER, Catalog, EnrollmentTerms, Entry, FactRef, KeyRef, ListRef, MAX_FACTS, Says, ScopeRef,
+};
 
 pub use filler::{Filler, revoke};
 pub use flood::{FloodShape, Junk, flood};
@@ -94,8 +96,8 @@ impl Member {
         Entry { author: self.key, via: self.enrollment, date, says }
     }
 
-    pub fn enrolls(self, ledger: &mut Ledger, date: Date, grant: Grant) -> Self {
-        Self { key: grant.key, enrollment: ledger.push(self.signs(date, Says::Enrollment(grant))) }
+    pub fn enrolls(self, catalog: &mut Catalog, date: Date, grant: EnrollmentTerms) -> Self {
+        Self { key: grant.key, enrollment: catalog.push(self.signs(date, Says::Enrollment(grant))) }
     }
 }
 
@@ -108,24 +110,24 @@ pub struct Team {
     pub last_version: u64,
 }
 
-/// A world in outline: who signs what, and when. Its facts are signed through the ledger.
+/// A world in outline: who signs what, and when. Its facts are signed through the catalog.
 pub struct World {
     pub spec: WorldSpec,
     pub style: Style,
     pub teams: Vec<Team>,
-    /// The world is the ledger up to here.
+    /// The world is the catalog up to here.
     pub end: FactRef,
     /// When its charter was signed.
     pub founded: Date,
 }
 
 impl World {
-    /// The world, a ledger that holds it unsigned, and the means to go on with its filler.
-    pub fn plan(spec: WorldSpec) -> Result<(Self, Ledger, Filler)> {
+    /// The world, a catalog that holds it unsigned, and the means to go on with its filler.
+    pub fn plan(spec: WorldSpec) -> Result<(Self, Catalog, Filler)> {
         Self::plan_in(Style::Tidy, spec)
     }
 
-    pub fn plan_in(style: Style, spec: WorldSpec) -> Result<(Self, Ledger, Filler)> {
+    pub fn plan_in(style: Style, spec: WorldSpec) -> Result<(Self, Catalog, Filler)> {
         spec.check()?;
         let mut random = Random::from_seed(blake3::hash(spec.label().as_bytes()).into());
         let founding = spec.founding_facts() as u32;
@@ -135,16 +137,16 @@ impl World {
         let settled = before(START, filler_count);
         let founded = before(settled, founding);
 
-        let mut ledger = Ledger::new(&spec.label(), founded);
-        let teams = found(spec, &mut ledger, dates(&mut random, founding, founded, settled));
+        let mut catalog = Catalog::new(&spec.label(), founded);
+        let teams = found(spec, &mut catalog, dates(&mut random, founding, founded, settled));
         let mut filler = Filler::new(&teams);
         let mut dates = dates(&mut random, filler_count, settled, START);
         style.backdate(&mut dates, &mut random);
-        filler.history(&mut ledger, &teams, &mut random, &dates, style.roster_changes());
+        filler.history(&mut catalog, &teams, &mut random, &dates, style.roster_changes());
         let teams = (teams.into_iter().zip(filler.versions()))
             .map(|(team, last_version)| Team { last_version, ..team })
             .collect();
-        Ok((Self { spec, style, teams, end: ledger.end(), founded }, ledger, filler))
+        Ok((Self { spec, style, teams, end: catalog.end(), founded }, catalog, filler))
     }
 
     /// What a scenario calls version 0 of a team's roster.
@@ -161,32 +163,36 @@ pub fn dates(random: &mut Random, count: u32, from: Date, to: Date) -> Vec<Date>
 }
 
 /// Enrolls the coordinators and the teams.
-fn found(spec: WorldSpec, ledger: &mut Ledger, dates: Vec<Date>) -> Vec<Team> {
+fn found(spec: WorldSpec, catalog: &mut Catalog, dates: Vec<Date>) -> Vec<Team> {
     let mut dates = dates.into_iter();
     let mut enroll =
-        |ledger: &mut Ledger, by: Member, grant| by.enrolls(ledger, dates.next().unwrap_or(START), grant);
+        |catalog: &mut Catalog, by: Member, grant| by.enrolls(catalog, dates.next().unwrap_or(START), grant);
     let root = Member { key: KeyRef::ROOTS[0], enrollment: CHARTER };
     let coordinators: Vec<Member> = (0..spec.regions)
         .map(|region| {
             let (key, scope) =
-                (ledger.keys.named(&format!("c{region}")), ledger.scope(&format!("r{region}")));
-            enroll(ledger, root, Grant::unguarded(key, Role::Admin, scope))
+                (catalog.keys.named(&format!("c{region}")), catalog.scope(&format!("r{region}")));
+            enroll(catalog, root, EnrollmentTerms::unguarded(key, Role::Admin, scope))
         })
         .collect();
     (0..spec.teams)
         .map(|team| {
-            let scope = ledger.scope(&spec.team_path(team));
+            let scope = catalog.scope(&spec.team_path(team));
             let numbers = team * spec.team_size..(team + 1) * spec.team_size;
-            let keys: Vec<KeyRef> = numbers.map(|number| ledger.keys.named(&format!("d{number}"))).collect();
-            let guardians = ledger.list(keys.iter().skip(1).take(3).copied());
-            let quorum = ledger[guardians].len().min(2) as u8;
-            let grant = Grant { guardians, quorum, ..Grant::unguarded(keys[0], Role::Admin, scope) };
-            let admin = enroll(ledger, coordinators[(team % spec.regions) as usize], grant);
+            let keys: Vec<KeyRef> = numbers.map(|number| catalog.keys.named(&format!("d{number}"))).collect();
+            let guardians = catalog.list(keys.iter().skip(1).take(3).copied());
+            let quorum = catalog[guardians].len().min(2) as u8;
+            let grant = EnrollmentTerms {
+                guardians,
+                quorum,
+                ..EnrollmentTerms::unguarded(keys[0], Role::Admin, scope)
+            };
+            let admin = enroll(catalog, coordinators[(team % spec.regions) as usize], grant);
             let others = keys[1..]
                 .iter()
-                .map(|&key| enroll(ledger, admin, Grant::unguarded(key, Role::Device, scope)));
+                .map(|&key| enroll(catalog, admin, EnrollmentTerms::unguarded(key, Role::Device, scope)));
             let devices = std::iter::once(admin).chain(others).collect();
-            Team { scope, devices, everyone: ledger.list(keys), last_version: 0 }
+            Team { scope, devices, everyone: catalog.list(keys), last_version: 0 }
         })
         .collect()
 }

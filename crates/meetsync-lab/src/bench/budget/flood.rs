@@ -20,7 +20,7 @@ pub fn measure(bench: &Bench, grounds: &mut [Ground], count: u32, table: &mut Ta
         seconds.push(victim.dial(accomplice, PATIENCE)?.lasted.as_secs_f64());
         let taken = victim.gains(ground)?;
         ensure!(!taken.is_empty() && taken.is_subset(&flood.facts), "the flood did not cross");
-        megabytes.push(ground.ledger.bytes_of(&taken) as f64 / 1e6);
+        megabytes.push(ground.catalog.bytes_of(&taken) as f64 / 1e6);
     }
     let name = format!("flood of {}", number(count.into()));
     table.row(format!("{name}: seconds, unshaped"), &seconds, Target::None);

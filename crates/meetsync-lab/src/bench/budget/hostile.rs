@@ -16,7 +16,7 @@ use crate::bench::Bench;
 use crate::bench::ground::Ground;
 use crate::bench::phone::Phone;
 use crate::bench::table::{Table, Target};
-use crate::ledger::Grant;
+use crate::catalog::EnrollmentTerms;
 use crate::world::FloodShape;
 
 const SIEGE: Duration = Duration::from_secs(10);
@@ -43,21 +43,21 @@ fn besiege(bench: &Bench, ground: &mut Ground, peers: u32) -> Result<(f64, f64)>
     })?;
     victim.settle()?;
     let taken = victim.gains(ground)?;
-    let has_junk = taken.iter().any(|fact| ground.ledger[fact].via >= ground.world.end);
+    let has_junk = taken.iter().any(|fact| ground.catalog[fact].via >= ground.world.end);
     ensure!(has_junk, "no junk crossed, so the victim was not put to the test");
-    Ok((ground.ledger.bytes_of(&taken) as f64 / 1e6, victim.usage()?.peak_private_mib))
+    Ok((ground.catalog.bytes_of(&taken) as f64 / 1e6, victim.usage()?.peak_private_mib))
 }
 
 fn hostile_peer(bench: &Bench, ground: &mut Ground, number: u32) -> Result<Phone> {
     let (date, team) = (ground.tick(), &ground.world.teams[1]);
-    let grant = Grant::unguarded(ground.ledger.new_key(), Role::Admin, team.scope);
-    let spare = team.devices[0].enrolls(&mut ground.ledger, date, grant);
+    let grant = EnrollmentTerms::unguarded(ground.catalog.new_key(), Role::Admin, team.scope);
+    let spare = team.devices[0].enrolls(&mut ground.catalog, date, grant);
     ground.sign();
     if number % 4 == 3 {
         return Phone::empty(bench, ground, spare);
     }
-    let crowd = (0..MAX_MEMBERS).map(|member| ground.ledger.keys.named(&format!("d{member}"))).collect_vec();
-    let crowd = Some(ground.ledger.list(crowd));
+    let crowd = (0..MAX_MEMBERS).map(|member| ground.catalog.keys.named(&format!("d{member}"))).collect_vec();
+    let crowd = Some(ground.catalog.list(crowd));
     let mut peer = Phone::provisioned(bench, ground, spare)?;
     for (shape, count) in
         [(FloodShape::Rosters, LARGE_ROSTERS_EACH), (FloodShape::Enrollments, ENROLLMENTS_EACH)]

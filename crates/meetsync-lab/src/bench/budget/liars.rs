@@ -22,7 +22,7 @@ use crate::bench::ground::Ground;
 use crate::bench::phone::Phone;
 use crate::bench::table::{Table, Target};
 use crate::bench::usage::{cores, on_cores};
-use crate::ledger::Grant;
+use crate::catalog::EnrollmentTerms;
 use crate::world::FloodShape;
 use crate::world::credentials;
 
@@ -139,21 +139,21 @@ impl Liar {
     /// `phones` get its enrollment, and one roster of the largest size that it has signed.
     fn new(ground: &mut Ground, lie: Lie, phones: [&mut Phone; 2]) -> Result<Self> {
         let (date, team) = (ground.tick(), &ground.world.teams[1]);
-        let grant = Grant::unguarded(ground.ledger.new_key(), Role::Admin, team.scope);
-        let spare = team.devices[0].enrolls(&mut ground.ledger, date, grant);
+        let grant = EnrollmentTerms::unguarded(ground.catalog.new_key(), Role::Admin, team.scope);
+        let spare = team.devices[0].enrolls(&mut ground.catalog, date, grant);
         let crowd =
-            (0..MAX_MEMBERS).map(|member| ground.ledger.keys.named(&format!("d{member}"))).collect_vec();
-        let crowd = ground.ledger.list(crowd);
+            (0..MAX_MEMBERS).map(|member| ground.catalog.keys.named(&format!("d{member}"))).collect_vec();
+        let crowd = ground.catalog.list(crowd);
         let facts = ground.flood(spare, FloodShape::Rosters, 1, Some(crowd));
         phones.into_iter().try_for_each(|phone| phone.give(ground, &facts))?;
 
         let roster = Fact::decode(facts.bytes.last().context("no roster was signed")?)?;
-        let held = (0..ground.world.end).rev().map(|fact| ground.ledger.stamp(fact).id);
+        let held = (0..ground.world.end).rev().map(|fact| ground.catalog.stamp(fact).id);
         Ok(Self {
             lie,
-            link_key: LinkKey::new(&*ground.ledger.keys.secret(spare.key), ground.network(), [7; 32])?,
+            link_key: LinkKey::new(&*ground.catalog.keys.secret(spare.key), ground.network(), [7; 32])?,
             network: ground.network(),
-            secret: credentials(&ground.ledger, spare.enrollment)?.members_secret.context("no secret")?,
+            secret: credentials(&ground.catalog, spare.enrollment)?.members_secret.context("no secret")?,
             flight: lie.flight(&roster, held)?,
         })
     }

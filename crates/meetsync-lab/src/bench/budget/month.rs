@@ -95,7 +95,7 @@ fn questions(ground: &mut Ground) -> Result<Vec<Question>> {
     for (team, next) in teams.iter().zip(teams.iter().cycle().skip(1)) {
         for (of, is_allowed) in [(team, true), (next, false)] {
             let device = of.devices.choose(&mut ground.random).unwrap_or(&of.devices[0]);
-            let (key, team) = (ground.ledger.keys.public(device.key), ground.ledger[team.scope].parse()?);
+            let (key, team) = (ground.catalog.keys.public(device.key), ground.catalog[team.scope].parse()?);
             questions.push(Question { key, team, is_allowed });
         }
     }
@@ -139,7 +139,7 @@ fn stall_rows(what: &str, sizes: &[Vec<Timing>], table: &mut Table) {
 fn disk_row(when: &str, grounds: &[Ground], pairs: &[Pair], table: &mut Table) -> Result<()> {
     let ratio = |(ground, Pair([phone, _])): (&Ground, &Pair)| {
         Ok(100.0 * disk_bytes(&phone.daemon.folder.store())? as f64
-            / ground.ledger.bytes_of(&phone.held) as f64
+            / ground.catalog.bytes_of(&phone.held) as f64
             - 100.0)
     };
     let ratios = grounds.iter().zip(pairs).map(ratio).collect::<Result<Vec<_>>>()?;

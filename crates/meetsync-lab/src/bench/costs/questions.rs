@@ -22,8 +22,8 @@ pub fn measure(bench: &Bench, args: &Args, table: &mut Table) -> Result<()> {
         for (of, is_allowed) in [(team, true), (next, false)] {
             let device = of.devices.choose(&mut ground.random).unwrap_or(&of.devices[0]);
             questions.push((
-                ground.ledger.keys.public(device.key),
-                ground.ledger[team.scope].parse()?,
+                ground.catalog.keys.public(device.key),
+                ground.catalog[team.scope].parse()?,
                 is_allowed,
             ));
         }

@@ -9,7 +9,7 @@ use crate::bench::ground::{Batch, Ground};
 use crate::bench::phone::Pair;
 use crate::bench::table::{Table, number};
 use crate::bench::usage::Cost;
-use crate::ledger::Grant;
+use crate::catalog::EnrollmentTerms;
 use crate::world::Member;
 
 #[derive(Clone, Copy, PartialEq, Eq, strum::Display)]
@@ -49,28 +49,31 @@ pub fn measure(bench: &Bench, args: &Args) -> Result<Table> {
 /// Two devices with one enrollment and one with `count`. None has a fact below it.
 fn enroll_often(ground: &mut Ground, count: u32, sponsors: Sponsors) -> ([Member; 3], Batch) {
     let (admin, scope) = (ground.world.teams[1].devices[0], ground.world.teams[1].scope);
-    let grant = Grant::unguarded(ground.ledger.keys.named(&sponsors.to_string()), Role::Device, scope);
+    let grant =
+        EnrollmentTerms::unguarded(ground.catalog.keys.named(&sponsors.to_string()), Role::Device, scope);
     let date = ground.tick();
-    let first = admin.enrolls(&mut ground.ledger, date, grant);
+    let first = admin.enrolls(&mut ground.catalog, date, grant);
     for _ in 1..count {
-        let (date, ledger) = (ground.tick(), &mut ground.ledger);
+        let (date, catalog) = (ground.tick(), &mut ground.catalog);
         let sponsor = match sponsors {
             Sponsors::One => admin,
-            Sponsors::Each => {
-                admin.enrolls(ledger, date, Grant::unguarded(ledger.new_key(), Role::Admin, scope))
-            }
+            Sponsors::Each => admin.enrolls(
+                catalog,
+                date,
+                EnrollmentTerms::unguarded(catalog.new_key(), Role::Admin, scope),
+            ),
         };
-        sponsor.enrolls(ledger, date, grant);
+        sponsor.enrolls(catalog, date, grant);
     }
     let [one, another] = [(); 2].map(|()| {
-        let grant = Grant { key: ground.ledger.new_key(), ..grant };
-        admin.enrolls(&mut ground.ledger, date, grant)
+        let grant = EnrollmentTerms { key: ground.catalog.new_key(), ..grant };
+        admin.enrolls(&mut ground.catalog, date, grant)
     });
     ([one, another, first], ground.sign())
 }
 
 fn revoke(ground: &mut Ground, pair: &mut Pair, member: Member) -> Result<[Cost; 3]> {
-    let (key, revocation) = (ground.ledger.keys.public(member.key), ground.revocation(member));
+    let (key, revocation) = (ground.catalog.keys.public(member.key), ground.revocation(member));
     let expect = |pair: &mut Pair, side: usize, is_trusted| {
         ensure!(pair.0[side].client.check(key, None)?.is_yes() == is_trusted, "a wrong answer for {key}");
         Ok(())

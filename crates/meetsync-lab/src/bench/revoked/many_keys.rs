@@ -12,8 +12,8 @@ use crate::bench::ground::{Batch, Ground};
 use crate::bench::phone::Pair;
 use crate::bench::table::{Table, number};
 use crate::bench::usage::Cost;
+use crate::catalog::{EnrollmentTerms, Says};
 use crate::history::ms;
-use crate::ledger::{Grant, Says};
 use crate::world::{self, Member};
 
 const MEETING_FACTS: u32 = 300;
@@ -55,7 +55,7 @@ fn sample(ground: &mut Ground, pair: &mut Pair, hands: &[Batch; 2], fact: &Batch
     let team = &ground.world.teams[0];
     let member = team.devices.choose(&mut ground.random).unwrap_or(&team.devices[0]);
     let (key, scope): (_, Scope) =
-        (ground.ledger.keys.public(member.key), ground.ledger[team.scope].parse()?);
+        (ground.catalog.keys.public(member.key), ground.catalog[team.scope].parse()?);
     let adding = cost(pair, |pair| pair.0[0].hand(fact))?;
     let question = cost(pair, |pair| {
         ensure!(pair.0[0].client.check(key, Some(&scope))?.is_yes(), "a member of the team was denied");
@@ -70,23 +70,24 @@ fn sample(ground: &mut Ground, pair: &mut Pair, hands: &[Batch; 2], fact: &Batch
 /// outranks all others of its team.
 fn fallen_keys(ground: &mut Ground, count: u32) -> Batch {
     let date = ground.tick();
-    let ledger = &mut ground.ledger;
+    let catalog = &mut ground.catalog;
     let teams = ground.world.teams.iter().flat_map(|team| [(team, Role::Device), (team, Role::Admin)]);
     for (team, role) in teams.cycle().take(count as usize) {
-        let above = ledger[team.devices[0].enrollment];
+        let above = catalog[team.devices[0].enrollment];
         let coordinator = Member { key: above.author, enrollment: above.via };
-        let mut enroll =
-            |by: Member, role| by.enrolls(ledger, date, Grant::unguarded(ledger.new_key(), role, team.scope));
+        let mut enroll = |by: Member, role| {
+            by.enrolls(catalog, date, EnrollmentTerms::unguarded(catalog.new_key(), role, team.scope))
+        };
         let fallen = enroll(if role == Role::Admin { coordinator } else { team.devices[0] }, role);
         let device = if role == Role::Admin { enroll(fallen, Role::Device) } else { fallen };
         for _ in 0..2 {
             enroll(device, Role::Subkey);
         }
         if role == Role::Admin {
-            let (version, members) = (u32::MAX.into(), ledger.list([fallen.key]));
-            ledger.push(fallen.signs(date, Says::Roster { team: team.scope, version, members }));
+            let (version, members) = (u32::MAX.into(), catalog.list([fallen.key]));
+            catalog.push(fallen.signs(date, Says::Roster { team: team.scope, version, members }));
         }
-        world::revoke(ledger, fallen.enrollment, date);
+        world::revoke(catalog, fallen.enrollment, date);
     }
     ground.sign()
 }

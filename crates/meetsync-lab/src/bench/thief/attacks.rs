@@ -11,7 +11,7 @@ use meetsync::store::address::{self, Span, Tier};
 use super::caller::{Caller, MAX_LAST_WORDS, Speech, copies, speeches};
 use super::forger::Forger;
 use crate::bench::ground::Batch;
-use crate::ledger::{FactRef, FactSet, KeyRef};
+use crate::catalog::{FactRef, FactSet, KeyRef};
 use crate::world::Member;
 
 /// More meetings than the victim gives turns to.
@@ -121,7 +121,7 @@ impl Plot<'_> {
             let words = vec![Message::Revocation(revocation.1.bytes().to_vec().into()); MAX_LAST_WORDS];
             self.callers.extend((0..CROWD).map(|_| Caller::repeating(stolen, words.clone())));
         } else {
-            self.callers.push(Caller::repeating(stolen, copies(self.forger.ledger(), &revocation)?));
+            self.callers.push(Caller::repeating(stolen, copies(self.forger.catalog(), &revocation)?));
         }
         Ok(slots[0].key)
     }
@@ -172,8 +172,8 @@ impl Plot<'_> {
 
     /// A key that shares its counter with a whole region is measured exactly, in each commit that adds to it.
     fn hot_counters(&mut self, subtrees: usize, usage: &Usage) -> Result<KeyRef> {
-        let (above, ledger) = (self.forger.deep_admin(), self.forger.ledger());
-        let region = usage.at_most(&ledger.keys.public(ledger[self.forger.stolen.enrollment].author));
+        let (above, catalog) = (self.forger.deep_admin(), self.forger.catalog());
+        let region = usage.at_most(&catalog.keys.public(catalog[self.forger.stolen.enrollment].author));
         let keys = self.forger.keys_that(subtrees, |key| usage.at_most(key) >= region / 2);
         let devices = keys.iter().map(|&key| self.forger.enroll_key(above, key, Role::Device)).collect_vec();
         let subkeys = self
@@ -236,7 +236,7 @@ impl Plot<'_> {
     fn offer(&mut self, facts: impl IntoIterator<Item = FactRef>) -> Result<Vec<Speech>> {
         let facts = self.forger.facts(facts)?;
         self.offered.extend(facts.iter().map(|(place, _)| *place));
-        speeches(self.forger.ledger(), &facts)
+        speeches(self.forger.catalog(), &facts)
     }
 }
 

@@ -11,7 +11,7 @@ use meetsync::meeting::LinkKey;
 use meetsync::meeting::wire::{Channel, Message, Packed};
 use meetsync::{Device, Session, Side};
 
-use crate::ledger::{FactRef, Ledger};
+use crate::catalog::{Catalog, FactRef};
 use crate::world::Member;
 
 /// These three are the protocol's limits.
@@ -66,8 +66,8 @@ impl Caller {
     }
 
     /// It holds at least one meeting, however soon all `is_over`.
-    pub fn call(&self, ledger: &Ledger, victim: &Device, is_over: &AtomicBool) -> Result<Effect> {
-        let link_key = LinkKey::new(&*ledger.keys.secret(self.who.key), victim.network(), [7; 32])?;
+    pub fn call(&self, catalog: &Catalog, victim: &Device, is_over: &AtomicBool) -> Result<Effect> {
+        let link_key = LinkKey::new(&*catalog.keys.secret(self.who.key), victim.network(), [7; 32])?;
         let mut effect = Effect::default();
         for speech in self.speeches.iter().chain(self.refrain.iter().cycle()) {
             effect = effect.plus(say(&link_key, speech, victim)?);
@@ -108,21 +108,22 @@ fn hear(session: &mut Session, channel: &mut Channel) -> Result<()> {
 }
 
 /// `facts` in the largest groups, since a commit cannot end inside one.
-pub fn speeches(ledger: &Ledger, facts: &[(FactRef, Fact)]) -> Result<Vec<Speech>> {
+pub fn speeches(catalog: &Catalog, facts: &[(FactRef, Fact)]) -> Result<Vec<Speech>> {
     let per_message = |facts: &[(FactRef, Fact)]| {
         let largest = facts.iter().map(|(_, fact)| fact.bytes().len() + 8).max().unwrap_or(1);
         MAX_MESSAGE_BYTES / largest / MAX_GROUP_FACTS * MAX_GROUP_FACTS
     };
-    let speech = |facts: &[_]| facts.chunks(per_message(facts)).map(|facts| message(ledger, facts)).collect();
+    let speech =
+        |facts: &[_]| facts.chunks(per_message(facts)).map(|facts| message(catalog, facts)).collect();
     facts.chunks(FACTS_PER_MEETING).map(speech).collect()
 }
 
-fn message(ledger: &Ledger, facts: &[(FactRef, Fact)]) -> Result<Message> {
+fn message(catalog: &Catalog, facts: &[(FactRef, Fact)]) -> Result<Message> {
     let (mut bytes, mut last_date) = (Vec::new(), 0);
     for group in facts.chunks(MAX_GROUP_FACTS) {
         bytes = postcard::to_extend(&Packed::Group(group.len() as u8), bytes)?;
         for (place, fact) in group {
-            let parent = ledger.stamp(ledger[*place].parent()).id.0;
+            let parent = catalog.stamp(catalog[*place].parent()).id.0;
             let parent = *parent.first_chunk().context("an id is longer than that")?;
             let mut date = || fact.date().wrapping_sub(std::mem::replace(&mut last_date, fact.date())) as i32;
             let signature = halves(fact.signature());
@@ -143,8 +144,8 @@ fn message(ledger: &Ledger, facts: &[(FactRef, Fact)]) -> Result<Message> {
 }
 
 /// One fact, as often as a meeting's speech has room for.
-pub fn copies(ledger: &Ledger, fact: &(FactRef, Fact)) -> Result<Speech> {
-    Ok(speeches(ledger, &vec![fact.clone(); FACTS_PER_MEETING])?.into_iter().flatten().collect_vec())
+pub fn copies(catalog: &Catalog, fact: &(FactRef, Fact)) -> Result<Speech> {
+    Ok(speeches(catalog, &vec![fact.clone(); FACTS_PER_MEETING])?.into_iter().flatten().collect_vec())
 }
 
 fn halves(signature: Signature) -> [[u8; 32]; 2] {

@@ -8,7 +8,7 @@ use meetsync::store::cost_of;
 use rayon::prelude::*;
 
 use crate::bench::ground::{Batch, Ground};
-use crate::ledger::{FactRef, FactSet, Grant, KeyRef, Ledger, ListRef, Says};
+use crate::catalog::{Catalog, EnrollmentTerms, FactRef, FactSet, KeyRef, ListRef, Says};
 use crate::world::{self, Member};
 
 /// So many keys are tried at once, in search of some with a given property.
@@ -28,28 +28,28 @@ pub struct Forger<'a> {
 impl<'a> Forger<'a> {
     pub fn new(ground: &'a mut Ground, allowance: u64) -> Self {
         let (date, team) = (ground.tick(), &ground.world.teams[0]);
-        let above = ground.ledger[team.devices[0].enrollment];
-        let grant = Grant::unguarded(ground.ledger.new_key(), Role::Admin, team.scope);
+        let above = ground.catalog[team.devices[0].enrollment];
+        let grant = EnrollmentTerms::unguarded(ground.catalog.new_key(), Role::Admin, team.scope);
         let stolen =
-            Member { key: above.author, enrollment: above.via }.enrolls(&mut ground.ledger, date, grant);
+            Member { key: above.author, enrollment: above.via }.enrolls(&mut ground.catalog, date, grant);
         Self { ground, stolen, left: allowance, date, signed: Vec::new(), names: 0 }
     }
 
-    pub fn ledger(&self) -> &Ledger {
-        &self.ground.ledger
+    pub fn catalog(&self) -> &Catalog {
+        &self.ground.catalog
     }
 
     /// A key that can be enrolled any number of times.
     pub fn key(&mut self) -> KeyRef {
         self.names += 1;
-        self.ground.ledger.keys.named(&format!("puppet {} {}", self.stolen.enrollment, self.names))
+        self.ground.catalog.keys.named(&format!("puppet {} {}", self.stolen.enrollment, self.names))
     }
 
     pub fn keys_that(&mut self, count: usize, is_wanted: impl Fn(&Key) -> bool + Sync) -> Vec<KeyRef> {
         let mut found = Vec::new();
         while found.len() < count {
             let tried = (0..KEYS_PER_TRY).map(|_| self.key()).collect_vec();
-            let keys = &self.ground.ledger.keys;
+            let keys = &self.ground.catalog.keys;
             found.par_extend(tried.into_par_iter().filter(|&key| is_wanted(&keys.public(key))));
         }
         found.truncate(count);
@@ -57,12 +57,12 @@ impl<'a> Forger<'a> {
     }
 
     pub fn enroll(&mut self, by: Member, role: Role) -> Member {
-        self.enroll_key(by, self.ground.ledger.new_key(), role)
+        self.enroll_key(by, self.ground.catalog.new_key(), role)
     }
 
     pub fn enroll_key(&mut self, by: Member, key: KeyRef, role: Role) -> Member {
-        let grant = Grant::unguarded(key, role, self.ground.world.teams[0].scope);
-        by.enrolls(&mut self.ground.ledger, self.date, grant)
+        let grant = EnrollmentTerms::unguarded(key, role, self.ground.world.teams[0].scope);
+        by.enrolls(&mut self.ground.catalog, self.date, grant)
     }
 
     /// An admin so far down that only two more levels can sign. Every check of a chain is longest there.
@@ -73,15 +73,15 @@ impl<'a> Forger<'a> {
 
     /// By its sponsor.
     pub fn revoke(&mut self, member: Member) -> FactRef {
-        world::revoke(&mut self.ground.ledger, member.enrollment, self.date)
+        world::revoke(&mut self.ground.catalog, member.enrollment, self.date)
     }
 
     /// So many versions above the team's last honest roster. It lists its author, or nobody.
     pub fn roster(&mut self, by: Member, ahead: u64, is_empty: bool) -> FactRef {
-        let (team, ledger) = (&self.ground.world.teams[0], &mut self.ground.ledger);
-        let members = if is_empty { ListRef::EMPTY } else { ledger.list([by.key]) };
+        let (team, catalog) = (&self.ground.world.teams[0], &mut self.ground.catalog);
+        let members = if is_empty { ListRef::EMPTY } else { catalog.list([by.key]) };
         let says = Says::Roster { team: team.scope, version: team.last_version + ahead, members };
-        ledger.push(by.signs(self.date, says))
+        catalog.push(by.signs(self.date, says))
     }
 
     /// Repeats `step` as often as fits into what is left of the allowance, judging by the first.

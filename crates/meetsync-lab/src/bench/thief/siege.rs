@@ -58,11 +58,12 @@ struct Siege<'a> {
 
 impl Honest {
     pub fn new(ground: &mut Ground) -> Result<Self> {
-        let (date, teams, ledger) = (ground.tick(), &ground.world.teams, &mut ground.ledger);
-        let member = |team: &Team| Ok((ledger.keys.public(team.devices[1].key), ledger[team.scope].parse()?));
+        let (date, teams, catalog) = (ground.tick(), &ground.world.teams, &mut ground.catalog);
+        let member =
+            |team: &Team| Ok((catalog.keys.public(team.devices[1].key), catalog[team.scope].parse()?));
         let members = teams.iter().take(1 + TEAMS_ASKED_ABOUT).map(member).collect::<Result<_>>()?;
         for device in teams.iter().rev().flat_map(|team| &team.devices[4..]).take(REVOCATIONS) {
-            world::revoke(ledger, device.enrollment, date);
+            world::revoke(catalog, device.enrollment, date);
         }
         Ok(Self { members, revocations: ground.sign().decode()? })
     }
@@ -97,7 +98,7 @@ pub fn measure(
         "the victim took nothing, so it was not put to the test"
     );
     let first_questions =
-        first_questions(&victim.restart()?.device, honest, ground.ledger.keys.public(plan.suspect))?;
+        first_questions(&victim.restart()?.device, honest, ground.catalog.keys.public(plan.suspect))?;
     Ok(Samples { first_questions, ..samples })
 }
 
@@ -125,7 +126,7 @@ impl Siege<'_> {
             let carrying = scope.spawn(|| self.now_and_then(to_carry, |fact| self.carry(fact)));
             let callers = (plan.callers.iter())
                 .map(|caller| {
-                    (caller, scope.spawn(|| caller.call(&ground.ledger, self.victim, &self.is_over)))
+                    (caller, scope.spawn(|| caller.call(&ground.catalog, self.victim, &self.is_over)))
                 })
                 .collect_vec();
 

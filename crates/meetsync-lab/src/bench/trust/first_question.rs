@@ -13,7 +13,7 @@ use crate::bench::ground::Ground;
 use crate::bench::table::{Table, Target, number};
 use crate::bench::usage::{Cost, timed};
 use crate::bench::{Bench, largest, median};
-use crate::ledger::{Grant, Ledger, ListRef, Says, ScopeRef};
+use crate::catalog::{Catalog, EnrollmentTerms, ListRef, Says, ScopeRef};
 use crate::world::{self, Member};
 
 const LIMIT_MS: f64 = 100.0;
@@ -78,7 +78,7 @@ pub fn measure(bench: &Bench, ground: &mut Ground, args: &Args) -> Result<Table>
 /// Times one question about a member, and checks the roster that it rests on.
 fn ask(store: &Embedded, ground: &Ground) -> Result<Cost> {
     let (busiest, name) = (&ground.world.teams[0], team(ground)?);
-    let key = ground.ledger.keys.public(busiest.devices[1].key);
+    let key = ground.catalog.keys.public(busiest.devices[1].key);
     let (is_allowed, cost) = timed(|| Ok(store.device.trust()?.looks_allowed(&key, &name)?))?;
     let expected = store.verdicts(ground).roster(busiest.scope).in_force.map(|(version, _)| version);
     let found = store.device.trust()?.apparent_roster(&name)?.map(|roster| roster.version);
@@ -98,12 +98,12 @@ fn spend(
     let mut thief = Thief::new(shape, stolen, allowance, ground);
     let mut store_signed = |ground: &mut Ground| {
         let batch = ground.sign();
-        store.load(&batch).map(|()| ground.ledger.bytes_of(&batch.facts))
+        store.load(&batch).map(|()| ground.catalog.bytes_of(&batch.facts))
     };
     left = left.saturating_sub(store_signed(ground)?);
     let mut versions = 1;
     while versions > 0 {
-        (0..versions).for_each(|_| thief.sign_next_version(&mut ground.ledger));
+        (0..versions).for_each(|_| thief.sign_next_version(&mut ground.catalog));
         let bytes = store_signed(ground)?;
         left = left.saturating_sub(bytes);
         // Half of what seems to fit, since higher numbers may take more room.
@@ -125,49 +125,50 @@ struct Thief {
 
 impl Thief {
     fn new(shape: Shape, admin: Member, allowance: u64, ground: &mut Ground) -> Self {
-        let (date, team, ledger) = (ground.tick(), &ground.world.teams[0], &mut ground.ledger);
+        let (date, team, catalog) = (ground.tick(), &ground.world.teams[0], &mut ground.catalog);
         let mut thief =
             Self { shape, admin, signers: Vec::new(), team: team.scope, version: team.last_version, date };
         if matches!(shape, Shape::DeepRepeats | Shape::DeepSigners) {
             // A root, a coordinator and the stolen admin are on the chain already.
-            (3..MAX_CHAIN).for_each(|_| thief.admin = thief.new_admin(ledger));
+            (3..MAX_CHAIN).for_each(|_| thief.admin = thief.new_admin(catalog));
         }
         if matches!(shape, Shape::ManySigners | Shape::DeepRepeats) {
-            thief.signers = (0..2 + allowance / BYTES_PER_SIGNER).map(|_| thief.new_admin(ledger)).collect();
+            thief.signers = (0..2 + allowance / BYTES_PER_SIGNER).map(|_| thief.new_admin(catalog)).collect();
         }
         thief
     }
 
-    fn sign_next_version(&mut self, ledger: &mut Ledger) {
+    fn sign_next_version(&mut self, catalog: &mut Catalog) {
         self.version += 1;
         let taking_turn = |ahead| self.signers[(self.version as usize + ahead) % self.signers.len()];
         let signers = match self.shape {
             Shape::OneSigner => vec![self.admin; 2],
             Shape::ManySigners => vec![taking_turn(0), taking_turn(1)],
             Shape::DeepRepeats => vec![taking_turn(0), taking_turn(1), taking_turn(0)],
-            Shape::SignerEach | Shape::DeepSigners => vec![self.new_admin(ledger), self.new_admin(ledger)],
-            Shape::RevokedSigners => vec![self.revoked_admin(ledger)],
-            Shape::Interleaved => vec![self.admin, self.new_admin(ledger), self.revoked_admin(ledger)],
+            Shape::SignerEach | Shape::DeepSigners => vec![self.new_admin(catalog), self.new_admin(catalog)],
+            Shape::RevokedSigners => vec![self.revoked_admin(catalog)],
+            Shape::Interleaved => vec![self.admin, self.new_admin(catalog), self.revoked_admin(catalog)],
         };
-        let lists = [ListRef::EMPTY, ledger.list([self.admin.key])];
+        let lists = [ListRef::EMPTY, catalog.list([self.admin.key])];
         for (turn, signer) in (0..).zip(signers) {
             let says =
                 Says::Roster { team: self.team, version: self.version, members: lists[turn as usize % 2] };
             // The date keeps a repeat from being the same fact.
-            ledger.push(signer.signs(self.date + turn, says));
+            catalog.push(signer.signs(self.date + turn, says));
         }
     }
 
-    fn new_admin(&self, ledger: &mut Ledger) -> Member {
-        let grant = Grant::unguarded(ledger.new_key(), Role::Admin, self.team);
-        self.admin.enrolls(ledger, self.date, grant)
+    fn new_admin(&self, catalog: &mut Catalog) -> Member {
+        let grant = EnrollmentTerms::unguarded(catalog.new_key(), Role::Admin, self.team);
+        self.admin.enrolls(catalog, self.date, grant)
     }
 
     /// It gets a name, since the lab's own verdicts take no account of revoked keys that have none.
-    fn revoked_admin(&self, ledger: &mut Ledger) -> Member {
-        let key = ledger.keys.named(&format!("{} {}", self.shape, self.version));
-        let admin = self.admin.enrolls(ledger, self.date, Grant::unguarded(key, Role::Admin, self.team));
-        world::revoke(ledger, admin.enrollment, self.date);
+    fn revoked_admin(&self, catalog: &mut Catalog) -> Member {
+        let key = catalog.keys.named(&format!("{} {}", self.shape, self.version));
+        let admin =
+            self.admin.enrolls(catalog, self.date, EnrollmentTerms::unguarded(key, Role::Admin, self.team));
+        world::revoke(catalog, admin.enrollment, self.date);
         admin
     }
 }

@@ -13,7 +13,7 @@ use crate::bench::ground::{Batch, Ground};
 use crate::bench::table::{Table, Target, number};
 use crate::bench::usage::{Cost, timed};
 use crate::bench::{Bench, largest, median};
-use crate::ledger::{Grant, Says};
+use crate::catalog::{EnrollmentTerms, Says};
 use crate::world::{FloodShape, Member};
 
 #[derive(Clone, Copy, Debug, ValueEnum, strum::Display)]
@@ -88,11 +88,11 @@ pub fn measure(bench: &Bench, small: &mut Ground, large: &mut Ground, args: &Arg
 
 /// A second admin of the busiest team, so that the team goes on after that one is revoked.
 pub fn standby_admin(ground: &mut Ground, name: &str) -> (Member, Batch) {
-    let (team, ledger) = (&ground.world.teams[0], &mut ground.ledger);
-    let enrollment = ledger[team.devices[0].enrollment];
+    let (team, catalog) = (&ground.world.teams[0], &mut ground.catalog);
+    let enrollment = catalog[team.devices[0].enrollment];
     let coordinator = Member { key: enrollment.author, enrollment: enrollment.via };
-    let grant = Grant::unguarded(ledger.keys.named(name), Role::Admin, team.scope);
-    (coordinator.enrolls(ledger, enrollment.date, grant), ground.sign())
+    let grant = EnrollmentTerms::unguarded(catalog.keys.named(name), Role::Admin, team.scope);
+    (coordinator.enrolls(catalog, enrollment.date, grant), ground.sign())
 }
 
 fn flood(ground: &mut Ground, by: Member, kind: Flood, count: u32) -> Batch {
@@ -109,7 +109,7 @@ fn flood(ground: &mut Ground, by: Member, kind: Flood, count: u32) -> Batch {
 
 fn conflicting_rosters(ground: &mut Ground, by: Member, versions: u32) -> Batch {
     let mut pairs = ground.flood(by, FloodShape::Rosters, versions, None);
-    let alone = ground.ledger.list([by.key]);
+    let alone = ground.catalog.list([by.key]);
     let rivals = ground.flood(by, FloodShape::Rosters, versions, Some(alone));
     pairs.facts |= rivals.facts;
     pairs.bytes.extend(rivals.bytes);
@@ -119,14 +119,14 @@ fn conflicting_rosters(ground: &mut Ground, by: Member, versions: u32) -> Batch 
 /// The first signer of each version lists the whole team, and a second lists only `by`.
 fn signers(ground: &mut Ground, by: Member, count: u32, per_version: u32) -> Batch {
     let date = ground.tick();
-    let (team, ledger) = (&ground.world.teams[0], &mut ground.ledger);
-    let lists = [team.everyone, ledger.list([by.key])];
+    let (team, catalog) = (&ground.world.teams[0], &mut ground.catalog);
+    let lists = [team.everyone, catalog.list([by.key])];
     for number in 0..count {
-        let grant = Grant::unguarded(ledger.new_key(), Role::Admin, team.scope);
-        let signer = by.enrolls(ledger, date, grant);
+        let grant = EnrollmentTerms::unguarded(catalog.new_key(), Role::Admin, team.scope);
+        let signer = by.enrolls(catalog, date, grant);
         let version = team.last_version + 1 + u64::from(number / per_version);
         let members = lists[(number % per_version) as usize];
-        ledger.push(signer.signs(date, Says::Roster { team: team.scope, version, members }));
+        catalog.push(signer.signs(date, Says::Roster { team: team.scope, version, members }));
     }
     ground.sign()
 }
@@ -145,7 +145,7 @@ impl Subject {
             *devices.choose(&mut ground.random).unwrap_or(&devices[0])
         });
         let fact = if turn.is_multiple_of(3) { self.next_roster(ground) } else { ground.subkey(sponsor) };
-        let (key, team) = (ground.ledger.keys.public(asked.key), team(ground)?);
+        let (key, team) = (ground.catalog.keys.public(asked.key), team(ground)?);
 
         self.facts.push(timed(|| self.store.commit(&fact))?.1);
         let (is_allowed, cost) = timed(|| Ok(self.store.device.trust()?.looks_allowed(&key, &team)?))?;
@@ -158,7 +158,7 @@ impl Subject {
         self.version += 1;
         let (date, team) = (ground.tick(), &ground.world.teams[0]);
         let says = Says::Roster { team: team.scope, version: self.version, members: team.everyone };
-        ground.ledger.push(team.devices[0].signs(date, says));
+        ground.catalog.push(team.devices[0].signs(date, says));
         ground.sign()
     }
 
@@ -188,5 +188,5 @@ impl Subject {
 }
 
 pub fn team(ground: &Ground) -> Result<Scope> {
-    Ok(ground.ledger[ground.world.teams[0].scope].parse()?)
+    Ok(ground.catalog[ground.world.teams[0].scope].parse()?)
 }

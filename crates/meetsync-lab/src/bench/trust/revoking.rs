@@ -37,8 +37,8 @@ pub fn measure(bench: &Bench, ground: &mut Ground, repeats: u32) -> Result<Table
     );
     let cpu = |costs: &[Cost]| median(costs.iter().map(|cost| cost.cpu_ms * 1e3));
     for ((name, revoked, _), samples) in cases.iter().zip(&costs) {
-        let ledger = &ground.ledger;
-        let is_below = |&fact: &u32| ledger.path(fact).skip(1).any(|above| above == revoked.enrollment);
+        let catalog = &ground.catalog;
+        let is_below = |&fact: &u32| catalog.path(fact).skip(1).any(|above| above == revoked.enrollment);
         let below = (0..ground.world.end).filter(is_below).count() as f64;
         let ratio = cpu(samples) / cpu(&costs[0]);
         let figures = [below, median(samples.iter().map(|cost| cost.wall_ms * 1e3)), cpu(samples), ratio];
@@ -53,7 +53,7 @@ fn revoke(bench: &Bench, ground: &mut Ground, revoked: Member, dependent: Member
     // The first commit after provisioning also starts a log of the device's own.
     let (first, revocation) = (ground.subkey(dependent), ground.revocation(revoked));
     store.commit(&first)?;
-    let key = ground.ledger.keys.public(dependent.key);
+    let key = ground.catalog.keys.public(dependent.key);
     ensure!(store.device.trust()?.looks_trusted(&key)?, "a key is not trusted before its revocation");
     let (is_trusted, cost) = timed(|| {
         store.commit(&revocation)?;

@@ -93,7 +93,7 @@ fn an_older_agreement_stands_until_its_witness_is_revoked() {
 #[test]
 fn a_no_for_an_unknown_key_needs_a_complete_meeting() {
     let mut judge = Judge::new();
-    let subject = Subject::Key { key: judge.script.ledger.keys.named("spare"), team: None };
+    let subject = Subject::Key { key: judge.script.catalog.keys.named("spare"), team: None };
     assert_eq!(judge.case(&[], &[(2, &[])]).check(subject), Ok(()));
     assert_eq!(judge.case(&[], &[(2, &["flood"])]).check(subject), Err(Unjustified::NoCompleteMeeting));
     let revoked = ["spare revoked from above"];

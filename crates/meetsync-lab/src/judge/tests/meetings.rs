@@ -5,9 +5,9 @@ use std::time::{Duration, Instant};
 use meetsync::{Outcome as Claim, Report};
 
 use super::Judge;
+use crate::catalog::FactSet;
 use crate::history::MeetingRecord;
 use crate::judge::{CatchUp, Observation, Side};
-use crate::ledger::FactSet;
 use crate::link::{Call, Shape, Traffic};
 use crate::scenario::Outcome;
 use crate::script::Meeting;
@@ -75,7 +75,7 @@ fn a_complete_meeting_owes_every_accepted_fact_and_no_cut_off_one() {
 fn a_partial_meeting_names_every_subtree_that_it_left() {
     let (judge, up) = (Judge::new(), Instant::now());
     let holds = |left_behind: &[&str], named: usize| {
-        let unsettled = vec![judge.script.ledger.keys.public(judge.device(named))];
+        let unsettled = vec![judge.script.catalog.keys.public(judge.device(named))];
         let claim = Some(Report { outcome: Claim::Partial, unsettled, ..Report::default() });
         let sides = [judge.side(0, &[], &[], up), judge.side(1, left_behind, &[], up)];
         let call = Call { claim, ..call(up, Claim::Partial) };

@@ -5,7 +5,7 @@ mod meetings;
 
 use tempfile::TempDir;
 
-use crate::ledger::{FactSet, KeyRef, set_of};
+use crate::catalog::{FactSet, KeyRef, set_of};
 use crate::scenario::Scenario;
 use crate::script::{Action, Script};
 use crate::world::Cache;
@@ -56,7 +56,7 @@ impl Judge {
                 Action::Flood { facts, .. } if *name == "flood" => Some(set_of(facts.clone())),
                 Action::Give { facts, .. } if facts[0].0 == *name => Some([facts[0].1].into()),
                 Action::Give { facts, .. } if name.strip_prefix("notice: ") == Some(&facts[0].0) => {
-                    Some([self.script.ledger.with_notice(facts[0].1).nth(1)?].into())
+                    Some([self.script.catalog.with_notice(facts[0].1).nth(1)?].into())
                 }
                 _ => None,
             })

@@ -21,7 +21,7 @@ use crate::bench::phone::Phone;
 use crate::bench::table::Table;
 use crate::bench::usage::{cores, on_cores};
 use crate::bench::{Bench, median};
-use crate::ledger::KeyRef;
+use crate::catalog::KeyRef;
 use crate::report::Distribution;
 use crate::world::{Member, Team};
 use feed::Feed;
@@ -124,7 +124,7 @@ impl Queue {
         while let Some(neediest) = visitors.iter().position(|visitor| visitor.lacks_facts(turns)) {
             let batch = ground.churn(visitors[neediest].facts_per_turn as u32 * 10);
             for (fact, bytes) in batch.facts.iter().zip(batch.bytes) {
-                let author = ground.ledger[fact].author;
+                let author = ground.catalog[fact].author;
                 if !is_victim.contains(&author) {
                     visitors[*self.bringers.entry(author).or_insert(neediest)].facts.push_back(bytes);
                 }
@@ -135,7 +135,7 @@ impl Queue {
                 && let Some(&victim) = self.victims.get(self.revocations.len())
             {
                 let bytes = ground.revocation(victim).bytes.concat();
-                self.revocations.insert(FactId::of(&bytes), ground.ledger.keys.public(victim.key));
+                self.revocations.insert(FactId::of(&bytes), ground.catalog.keys.public(victim.key));
                 visitor.revocations.push_back(bytes);
             }
         }

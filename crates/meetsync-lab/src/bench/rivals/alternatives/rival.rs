@@ -23,7 +23,7 @@ use crate::bench::Bench;
 use crate::bench::embedded::Embedded;
 use crate::bench::ground::{Batch, Ground};
 use crate::bench::phone::PATIENCE;
-use crate::ledger::FactRef;
+use crate::catalog::FactRef;
 use crate::link::{Link, Shape};
 
 type ShortId = [u8; 8];
@@ -89,7 +89,10 @@ impl Rival {
                 "the counts differ"
             );
             for fact in &all {
-                store.device.fact(&ground.ledger.stamp(fact).id)?.context("negentropy left a fact behind")?;
+                store
+                    .device
+                    .fact(&ground.catalog.stamp(fact).id)?
+                    .context("negentropy left a fact behind")?;
             }
         }
         let seconds = (stored_a.max(stored_b).unwrap_or(reconciled) - up).as_secs_f64();
@@ -104,7 +107,8 @@ fn extend(
 ) -> Result<NegentropyStorageVector> {
     index.unseal()?;
     for fact in facts {
-        index.insert(ground.ledger[fact].date.into(), Id::from_byte_array(ground.ledger.stamp(fact).id.0))?;
+        index
+            .insert(ground.catalog[fact].date.into(), Id::from_byte_array(ground.catalog.stamp(fact).id.0))?;
     }
     index.seal()?;
     Ok(index)

@@ -1,6 +1,6 @@
 //! Every fact of a run, the world's included, as a small record without its bytes.
 //!
-//! Facts are known by their place in the ledger, so what a node holds is a compressed bitmap, and the
+//! Facts are known by their place in the catalog, so what a node holds is a compressed bitmap, and the
 //! difference between two nodes with millions of facts each takes microseconds to find.
 
 mod keys;
@@ -18,7 +18,7 @@ use roaring::RoaringBitmap;
 pub use keys::{KeyRef, Keys};
 pub use rules::{RosterVerdict, Standing, Verdicts};
 
-/// A fact's place in the ledger. A fact comes after those that it is made from.
+/// A fact's place in the catalog. A fact comes after those that it is made from.
 pub type FactRef = u32;
 pub type FactSet = RoaringBitmap;
 
@@ -54,7 +54,7 @@ pub struct Entry {
 #[derive(Clone, Copy, Debug)]
 pub enum Says {
     Charter,
-    Enrollment(Grant),
+    Enrollment(EnrollmentTerms),
     Revocation(Revoking),
     Notice { key: KeyRef, revocation: FactRef },
     Roster { team: ScopeRef, version: u64, members: ListRef },
@@ -71,7 +71,7 @@ pub struct Revoking {
 
 /// What an enrollment gives, and what the charter gives each root.
 #[derive(Clone, Copy, Debug)]
-pub struct Grant {
+pub struct EnrollmentTerms {
     pub key: KeyRef,
     pub role: Role,
     pub scope: ScopeRef,
@@ -80,7 +80,7 @@ pub struct Grant {
     pub consent: bool,
 }
 
-impl Grant {
+impl EnrollmentTerms {
     pub fn unguarded(key: KeyRef, role: Role, scope: ScopeRef) -> Self {
         Self { key, role, scope, guardians: ListRef::EMPTY, quorum: 0, consent: true }
     }
@@ -117,7 +117,7 @@ pub struct Stamp {
     pub size: u16,
 }
 
-pub struct Ledger {
+pub struct Catalog {
     pub keys: Keys,
     entries: Vec<Entry>,
     scopes: indexmap::IndexSet<String>,
@@ -136,8 +136,8 @@ pub struct Ledger {
     invalid: FactSet,
 }
 
-impl Ledger {
-    /// A ledger with only the charter. `salt` decides every key.
+impl Catalog {
+    /// A catalog with only the charter. `salt` decides every key.
     pub fn new(salt: &str, founded: Date) -> Self {
         Self {
             keys: Keys::new(salt),
@@ -169,7 +169,7 @@ impl Ledger {
     pub fn push(&mut self, entry: Entry) -> FactRef {
         let fact = self.end();
         match entry.says {
-            Says::Enrollment(Grant { key, .. })
+            Says::Enrollment(EnrollmentTerms { key, .. })
             | Says::Revocation(Revoking { key, .. })
             | Says::Notice { key, .. }
                 if key.is_named() =>
@@ -327,7 +327,7 @@ impl Ledger {
     }
 }
 
-impl Index<FactRef> for Ledger {
+impl Index<FactRef> for Catalog {
     type Output = Entry;
 
     fn index(&self, fact: FactRef) -> &Entry {
@@ -335,7 +335,7 @@ impl Index<FactRef> for Ledger {
     }
 }
 
-impl Index<ScopeRef> for Ledger {
+impl Index<ScopeRef> for Catalog {
     type Output = str;
 
     fn index(&self, scope: ScopeRef) -> &str {
@@ -343,7 +343,7 @@ impl Index<ScopeRef> for Ledger {
     }
 }
 
-impl Index<ListRef> for Ledger {
+impl Index<ListRef> for Catalog {
     type Output = [KeyRef];
 
     fn index(&self, list: ListRef) -> &[KeyRef] {

@@ -1,4 +1,4 @@
-//! The answers of the [`Model`](crate::Model), read from the ledger's indexes without a pass over all facts. A test
+//! The answers of the [`Model`](crate::Model), read from the catalog's indexes without a pass over all facts. A test
 //! of the lab holds the two against each other. They share no code with the library, whose answers they judge.
 
 use std::collections::HashMap;
@@ -7,13 +7,15 @@ use itertools::Itertools;
 use meetsync::fact::Role;
 use meetsync::fact::limits::MAX_CHAIN;
 
-use super::{FactRef, FactSet, Grant, KeyRef, Ledger, ListRef, Says, ScopeRef};
+use super::{Catalog, EnrollmentTerms, FactRef, FactSet, KeyRef, ListRef, Says, ScopeRef};
 
-impl Ledger {
+impl Catalog {
     /// What `enrollment` gives `key`, if it enrolls that key.
-    pub fn grant(&self, enrollment: FactRef, key: KeyRef) -> Option<Grant> {
+    pub fn grant(&self, enrollment: FactRef, key: KeyRef) -> Option<EnrollmentTerms> {
         match self[enrollment].says {
-            Says::Charter if key.is_root() => Some(Grant::unguarded(key, Role::Admin, ScopeRef::ALL)),
+            Says::Charter if key.is_root() => {
+                Some(EnrollmentTerms::unguarded(key, Role::Admin, ScopeRef::ALL))
+            }
             Says::Enrollment(grant) if grant.key == key => Some(grant),
             _ => None,
         }
@@ -60,7 +62,7 @@ impl Ledger {
 /// What follows from holding a set of valid facts.
 #[derive(Clone, Copy)]
 pub struct Verdicts<'a> {
-    pub ledger: &'a Ledger,
+    pub catalog: &'a Catalog,
     pub held: &'a FactSet,
 }
 
@@ -81,17 +83,17 @@ pub enum Standing {
 
 impl Verdicts<'_> {
     pub fn is_revoked(self, key: KeyRef) -> bool {
-        self.ledger.revocations(key).any(|fact| self.held.contains(fact))
+        self.catalog.revocations(key).any(|fact| self.held.contains(fact))
     }
 
     pub fn is_live(self, fact: FactRef) -> bool {
-        !self.ledger.chain(fact).any(|author| self.is_revoked(author))
+        !self.catalog.chain(fact).any(|author| self.is_revoked(author))
     }
 
     /// The enrollments of `key` that are held, live or not, with the role that each gives.
     pub fn roles(self, key: KeyRef) -> impl Iterator<Item = (FactRef, Role)> {
-        let held = self.ledger.enrollments(key).filter(move |&fact| self.held.contains(fact));
-        held.filter_map(move |fact| Some((fact, self.ledger.grant(fact, key)?.role)))
+        let held = self.catalog.enrollments(key).filter(move |&fact| self.held.contains(fact));
+        held.filter_map(move |fact| Some((fact, self.catalog.grant(fact, key)?.role)))
     }
 
     /// Whether `key` is a root or has a live enrollment. It may be revoked.
@@ -106,8 +108,8 @@ impl Verdicts<'_> {
     pub fn roster(self, team: ScopeRef) -> RosterVerdict {
         let mut liveness = HashMap::new();
         let mut documents = Vec::new();
-        for &fact in self.ledger.rosters.get(&team).into_iter().flatten() {
-            let entry = &self.ledger[fact];
+        for &fact in self.catalog.rosters.get(&team).into_iter().flatten() {
+            let entry = &self.catalog[fact];
             if let Says::Roster { version, members, .. } = entry.says
                 && self.held.contains(fact)
                 && *liveness.entry((entry.author, entry.via)).or_insert_with(|| self.is_live(fact))
@@ -135,8 +137,8 @@ impl Verdicts<'_> {
     pub fn allowing(self, key: KeyRef, team: ScopeRef) -> Vec<FactRef> {
         let Some((_, members)) = self.roster(team).in_force else { return Vec::new() };
         let allows = |&(fact, role): &(FactRef, Role)| {
-            let must_be_listed = if role == Role::Subkey { self.ledger[fact].author } else { key };
-            self.is_live(fact) && self.ledger[members].contains(&must_be_listed)
+            let must_be_listed = if role == Role::Subkey { self.catalog[fact].author } else { key };
+            self.is_live(fact) && self.catalog[members].contains(&must_be_listed)
         };
         self.roles(key).filter(allows).map(|(fact, _)| fact).collect()
     }

@@ -3,12 +3,12 @@
 use itertools::Itertools;
 use meetsync::fact::limits::MAX_CHAIN;
 
-use super::{FactRef, Grant, KeyRef, Ledger, ListRef, ROOT_QUORUM, Revoking, Says};
+use super::{Catalog, EnrollmentTerms, FactRef, KeyRef, ListRef, ROOT_QUORUM, Revoking, Says};
 
 /// The consent that an enrollment holds. It is as good if the enrollment is not valid.
 #[derive(Clone, Copy)]
 pub(super) struct Consent {
-    pub grant: Grant,
+    pub grant: EnrollmentTerms,
     pub sponsor: KeyRef,
 }
 
@@ -26,7 +26,7 @@ pub(super) struct Votes {
     make_quorum: bool,
 }
 
-impl Ledger {
+impl Catalog {
     /// The best that `author` can show, which may not be enough.
     pub(super) fn proof(&self, author: KeyRef, revoking: Revoking) -> Proof {
         let Revoking { key, enrollment, cosigners } = revoking;
@@ -44,7 +44,7 @@ impl Ledger {
         } else if let Some(last) = upwards.iter().position(|consent| consent.sponsor == author) {
             Proof::Sponsor(upwards[..=last].to_vec())
         } else {
-            let Grant { guardians, quorum, .. } = upwards[0].grant;
+            let EnrollmentTerms { guardians, quorum, .. } = upwards[0].grant;
             Proof::Guardians(upwards[0], votes(&self[guardians], quorum))
         }
     }

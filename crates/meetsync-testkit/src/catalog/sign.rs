@@ -7,13 +7,15 @@ use meetsync::fact::{
 };
 use rayon::prelude::*;
 
-use super::{CHARTER, Entry, FactRef, Grant, KeyRef, Ledger, ROOT_QUORUM, Revoking, Says, Stamp, proof};
+use super::{
+    CHARTER, Catalog, EnrollmentTerms, Entry, FactRef, KeyRef, ROOT_QUORUM, Revoking, Says, Stamp, proof,
+};
 use crate::members_secret;
 
 /// Keeps all cores busy, and the facts in memory to some tens of megabytes.
 const BATCH: usize = 50_000;
 
-impl Ledger {
+impl Catalog {
     /// Signs the next unsigned entries before `end` on all cores. Returns their bytes, in order, until none are left.
     pub fn sign_batch(&mut self, end: FactRef) -> Option<Vec<Vec<u8>>> {
         let start = self.unsigned().start;
@@ -88,7 +90,12 @@ impl Ledger {
         Author { signer: &*signer, network, via: id_of(entry.via) }.sign(entry.date, body)
     }
 
-    fn consent(&self, network: NetworkId, sponsor: KeyRef, grant: Grant) -> Result<Consent, SignError> {
+    fn consent(
+        &self,
+        network: NetworkId,
+        sponsor: KeyRef,
+        grant: EnrollmentTerms,
+    ) -> Result<Consent, SignError> {
         let guardians = Guardians::new(self.public(&self[grant.guardians]), grant.quorum);
         // Without consent the sponsor has only what the key once gave to somebody else.
         let sponsor = if grant.consent { sponsor } else { KeyRef::unnamed(CHARTER) };
