@@ -60,7 +60,9 @@ impl Store {
             Ok(u64::from(u32::from_le_bytes(view.log.log_checksum_before(checkpoint.end)?))
                 == checkpoint.log_checksum)
         };
-        if checkpoint.lineage == self.lineage() && checkpoint.end <= view.end {
+        // Two repairs of copies of one store have the same lineage, and only later commits tell them apart.
+        let has_evidence = checkpoint.end > checkpoint.lineage.rebuilt_at;
+        if has_evidence && checkpoint.lineage == self.lineage() && checkpoint.end <= view.end {
             log_checksum()
         } else {
             Ok(false)

@@ -482,3 +482,16 @@ fn beside_a_bad_sector_new_revocations_are_copied_without_trying_the_rewrite_aga
     phone.restart();
     assert!(copy.usage().bytes_read < whole, "the copy was not rewritten, so a start read all of it");
 }
+
+#[test]
+fn two_repairs_of_one_old_store_are_not_taken_for_the_same() {
+    let fixture = Fixture::new();
+    let (copy, store) = (tamper::disk_with(fixture.copy.clone()), tamper::disk_with(fixture.store.clone()));
+    let backup = tamper::copy_of(&*store);
+    let (segment, offset) = tamper::locate(&*store, &fixture.stolen.enrollment());
+    tamper::flip_bit(&*store, &segment, offset);
+    assert!(!fixture.thief_gets_back_in(&fixture.open(store, copy.clone())));
+
+    backup.remove(&segment).unwrap();
+    assert!(!fixture.thief_gets_back_in(&fixture.open(backup, copy)));
+}
