@@ -62,6 +62,7 @@ impl Device {
             link_key: &inner.link_key,
             idle_timeout: inner.settings.idle_timeout,
             now: inner.platform.clock.uptime(),
+            generation: None,
         }
     }
 }
@@ -181,7 +182,8 @@ impl Session {
 
     fn work<T>(&self, input_bytes: usize, step: impl FnOnce(&mut Meeting, &Host) -> T) -> Option<T> {
         self.budgeted.work(input_bytes, |meeting| {
-            let result = step(meeting, &self.host());
+            let host = Host { generation: Some(meeting.generation()), ..self.host() };
+            let result = step(meeting, &host);
             self.act_on(meeting);
             result
         })

@@ -95,7 +95,7 @@ impl Fixture {
 
     pub fn host(&self) -> Host<'_> {
         let Self { ledger, link_key, share, now, .. } = self;
-        Host { ledger, link_key, share, idle_timeout: Duration::from_secs(30), now: *now }
+        Host { ledger, link_key, share, idle_timeout: Duration::from_secs(30), now: *now, generation: None }
     }
 
     pub fn parameters(&self, side: Side) -> Parameters {

@@ -4,7 +4,7 @@ use super::channel::LinkKey;
 use super::{Failure, Result};
 use crate::fact::Fact;
 use crate::ingest::{Delivery, Ledger};
-use crate::store::{self, Subtree, View};
+use crate::store::{self, Generation, StoreError, Subtree, View};
 
 /// What the device provides to a meeting for the length of one call.
 pub struct Host<'a> {
@@ -14,6 +14,8 @@ pub struct Host<'a> {
     /// How long a meeting may go without moving a fact.
     pub idle_timeout: Duration,
     pub now: Duration,
+    /// That of the meeting, for a call that may read the store. The positions that it holds mean nothing in another.
+    pub generation: Option<Generation>,
 }
 
 /// One meeting's share of the device's memory and processor time. A method that returns false means that the
@@ -45,7 +47,11 @@ impl Host<'_> {
     }
 
     pub(super) fn view(&self) -> store::Result<View> {
-        self.ledger.store().view()
+        let view = self.ledger.store().view()?;
+        if self.generation.is_some_and(|generation| generation != view.generation()) {
+            return Err(StoreError::Damaged("it was repaired or compacted during the meeting".into()));
+        }
+        Ok(view)
     }
 
     /// Whether this device can be a witness for `view`.

@@ -140,6 +140,11 @@ impl Log {
         self.cards.clear();
     }
 
+    /// Beyond the one position that is left out before a new segment.
+    pub fn has_gaps(&self) -> bool {
+        self.extents.array_windows().any(|[(a, _), (b, _)]| b.start - a.end > 1)
+    }
+
     pub fn bytes_before(&self, end: Position) -> u64 {
         self.extents.iter().map(|(extent, _)| extent.end.min(end).saturating_sub(extent.start)).sum()
     }
