@@ -236,6 +236,10 @@ impl Draw {
     }
 
     fn vary_thief(&mut self, thief: &mut Thief, target: Seat) {
+        // Simplifying a saved case can leave a thief that signs nothing.
+        if thief.floods.is_empty() {
+            return thief.floods.push(self.flood_for(thief));
+        }
         let (index, other) = (self.rng.usize(..thief.floods.len()), self.thief(target));
         match self.rng.u8(..20) {
             0 => thief.seat = other.seat,
