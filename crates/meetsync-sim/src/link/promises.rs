@@ -180,7 +180,9 @@ impl Link {
         let is_declined =
             self.ends[index].at_start.declined.contains(&contact.peer) && observer.knows_declined_singly();
         ensure!(Admission, !is_declined, "it meets {:?}, whose revocation it has declined", contact.peer);
-        ensure!(Admission, admits(&observer.model) || admits(&with_shown()), "it meets {:?}", contact.peer);
+        // A compaction may have dropped the chain since the message was put together.
+        let is_admitted = admits(&observer.model) || admits(known) || admits(&with_shown());
+        ensure!(Admission, is_admitted, "it meets {:?}", contact.peer);
         Ok(())
     }
 
