@@ -32,11 +32,14 @@ struct Case<'a> {
 /// The violations that follow from `mislead`.
 fn violations(mislead: impl FnOnce(&Case)) -> String {
     let (folder, scenario) = (TempDir::new().unwrap(), Scenario::parse(SCENARIO).unwrap());
+    // `scripts/test` has built it already, with other features than cargo would now pick.
+    let program =
+        std::env::var_os("MEETSYNC").map_or_else(Program::beside_lab, |path| Program::at(path.as_ref()));
     let options = Options {
         out: folder.path().into(),
         speed: Playback::AS_WRITTEN,
         hosts: Hosts::only_this(),
-        program: Program::beside_lab().unwrap(),
+        program: program.unwrap(),
         cache: Cache::at(folder.path()).unwrap(),
     };
     let (part, observer) = (Part::load(&scenario, &options, None).unwrap(), &mut |_: &Record| {});
