@@ -27,7 +27,7 @@ def check(history, findings):
                     findings.count("facts taken from peers", from_peers.bit_count())
                     check_taken(history, findings, run, earlier, later, from_peers)
                     check_sent(history, findings, run, earlier, later, from_peers & ~may_always_be_sent)
-                    taken[run] |= from_peers & ~waiting
+                    taken[run] |= from_peers & (~waiting | presumed)  # had it waited, it would have come with what it names
                 taken_or_stranded[run] |= taken[run] | new & presumed & ~own
         check_allowances(history, findings, timeline, taken)
         if taken_or_stranded != taken:  # one allowance before the repair, and one after it
@@ -40,13 +40,13 @@ def runs_with_own_facts(history, timeline):
     """Each run, with the facts that it may have got without a peer: those signed or handed in, and those waiting on its disk.
     Last come those of the waiting ones that are only presumed to be there, since a peer may have brought them unseen."""
     mask = history.numbering.mask
-    pending = ever_pending = held = ever_held = unlisted = presumed = 0
+    pending = ever_pending = held = ever_held = unlisted = presumed = ever_certain = 0
     was_damaged = False
     for run in timeline:
         if not isinstance(run, Run):
             was_damaged |= run.get("kind") in DAMAGE
             if run.get("kind") == "restore":
-                pending, held = ever_pending, ever_held
+                pending, held, presumed = ever_pending, ever_held, ever_pending & ~ever_certain
             elif run["event"] == "emptied" or run.get("kind") == "new disk":
                 pending = held = unlisted = presumed = 0
             continue
@@ -64,6 +64,7 @@ def runs_with_own_facts(history, timeline):
         unlisted = (0 if run.listings and not run.on_damage else unlisted) | taken_unseen(history, run)
         ever_held |= held
         ever_pending |= pending
+        ever_certain |= pending & ~presumed
         pending &= ~run.acks[-1].mask
         presumed &= pending
 

@@ -128,12 +128,14 @@ class FloodAfterRepair(Witnesses):
     KIT = [*Limits.KIT, *({**roster(f"j{version}", "F", "n/f", version), "bytes": f"#j{version}:600"} for version in (3, 4, 5))]
 
     def chapters(self):
-        return (self.flood,)
+        return self.flood, self.restore
 
     def flood(self):
         """b is damaged just after meeting a, so some of F's flood may wait on its disk. One allowance of it, at most."""
         self.start("a", *FIRST, "j1", "j2", "j3", "j4", "j5")
         self.link("a")
+        self.start("b", *FIRST[:-2])
+        self.note("fault", device="b", kind="backup", copy="old")
         self.start("b", *FIRST[:-2])
         self.call("b", "meetings", CUT, address="a")
         self.note("fault", device="b", kind="delete")
@@ -144,3 +146,10 @@ class FloodAfterRepair(Witnesses):
         self.follow("b", "ef", "j1", "j2", label="with the enrollment")
         self.call("b", "meetings", CUT, address="a")
         self.follow("b", label="later")
+
+    def restore(self):
+        self.note("emptied", device="b")
+        self.note("fault", device="b", kind="restore", copy="old")
+        self.start("b", *FIRST[:-2], caught_up=False)
+        self.call("b", "meetings", CUT, address="a")
+        self.follow("b", "ef", "j1", label="after a restore")

@@ -81,7 +81,12 @@ class Doctored(unittest.TestCase):
 
     def test_what_a_peer_may_have_brought_before_a_repair_is_one_allowance_at_most(self):
         self.assertEqual(violations({}, FloodAfterRepair), {})
-        for lies in {"with the enrollment": page("ef", "j1", "j2", "j3", "j4")}, {"later": page("j3", "j4")}:
+        for lies in (
+            {"with the enrollment": page("ef", "j1", "j2", "j3", "j4")},
+            {"later": page("j3", "j4")},
+            {"with the enrollment": page("ef"), "later": page("j1", "j2")},
+            {"after a restore": page("ef", "j1", "j2", "j3", "j4", "j5")},
+        ):
             with self.subTest(lies=lies):
                 self.assertIn(ALLOWANCE, violations(lies, FloodAfterRepair))
 

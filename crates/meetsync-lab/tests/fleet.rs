@@ -79,9 +79,10 @@ impl Fleet {
 }
 
 /// Below the ports that the system hands out, one of which a device could get meanwhile.
+/// A process has ten of its own: tests that start together have neighbouring ids, and bind their ports only later.
 fn free_port() -> u16 {
     static TRIED: AtomicU16 = AtomicU16::new(0);
-    let next = || 20_000 + (std::process::id() % 10_000) as u16 + TRIED.fetch_add(1, Ordering::Relaxed);
+    let next = || 20_000 + (std::process::id() % 1000) as u16 * 10 + TRIED.fetch_add(1, Ordering::Relaxed);
     std::iter::repeat_with(next).find(|&port| TcpListener::bind(("127.0.0.1", port)).is_ok()).unwrap()
 }
 
