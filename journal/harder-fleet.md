@@ -47,6 +47,7 @@ Beside a flood the poor link also moves next to nothing else: in some meetings o
   So the second flood now has 200,000. It is why 3.8% of the meetings that had twice their floor did not finish.
 - **The ideal owed news to devices that are cut off.** When the first flooder is revoked, so in effect are its 15 devices, and others refuse them. Every late pair of the second rehearsal is one of those, or follows from one.
   The old figure and its target stay, so a small fleet misses that. The new figure is beside it.
+  It was defined after the first rehearsal, which had missed 99.99% with 99.5% when only the refused devices' own pairs were left out. It also drops two pairs that a cut-off carrier held and did not hand over.
 - **Meetings that stay open overlap**, since the schedule is sped up and they are not: 57% of those that carried a revocation. What a device passes on is checked in full only in the others.
 
 ## For the large run

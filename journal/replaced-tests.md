@@ -40,7 +40,7 @@ The full minutes of each check are in the history: `git show af4eb1e:journal/NAM
 | One flipped bit costs one fact | In the packed log it can cost a subkey and its revocation, as promised | **Too wide:** it also excused what the device had signed itself, which is stored whole. Narrowed. A second check found it as strict as the promise |
 | A start that fails for a full disk has left under 1 MiB free | The filler had let go before the recorder looked. It now also looks before the start, as for a request | **Too wide,** as was the old one: any error passed on a full disk. The error must now say that the disk is full, as 194 of 194 recorded ones do. A second check found that stricter: with either half of the rule taken out, a doctored history passes |
 | A disk that is called full was seen to be so, before or after | The filler asked for all the room at once, filled the disk, failed and gave it all back between the two looks. It now fills by halves, to the same last block. The judge is unchanged | As strict: on 3,000 modelled disks it left no block free |
-| After a repair, only facts that were once listed can come back without a peer | One had come by a meeting between the last listing and the kill. Facts that such a peer could rightly have sent now count too. Four doctored histories still fail | **Weaker.** All that such a peer held below a missing enrollment was exempt from the allowance, so a whole flood passed. Narrowed to one allowance before the repair and one after, which two recorded runs on 10 virtual machines keep to. Nobody else has checked that |
+| After a repair, only facts that were once listed can come back without a peer | One had come by a meeting between the last listing and the kill. Facts that such a peer could rightly have sent now count too. Four doctored histories still fail | **Weaker.** All that such a peer held below a missing enrollment was exempt from the allowance, so a whole flood passed. Narrowed to one allowance before the repair and one after (`9e85b67`). A second check found that **still weaker, twice:** facts that came after their enrollment, and so had not waited, got two allowances, and after a restore there was no bound. Narrowed again; five recorded runs on 10 virtual machines keep to it. Nobody else has checked that last step |
 | A start that fails on a full disk says "the disk is full" | If the store's folder cannot be made, it says "No space left on device", which is as true. Any other error still fails | As narrow as its case: the disk must still have been seen full. It now has doctored histories |
 
 ## The simulator
@@ -61,6 +61,7 @@ The full minutes of each check are in the history: `git show af4eb1e:journal/NAM
 | A record that was already unreadable cannot be destroyed (`af4eb1e`) | The library had still read that revocation, from what was left of its subkey's record | As strict: damage to a record's own bytes has always excused it, and nothing else is added |
 | A device answers about its witness, which has left out another subtree for a declined revocation (seed 51093145) | It was set to keep 2 spans of an agreement instead of 128, and the gap made more. That was excused already for a full subtree | As narrow as its case: one subtree cuts up to seven gaps, and a small cap is at most 4. The seed fails without the excuse. But seeds seldom reach this check: a planted bug that lets one doubt void the whole agreement passed 1,500 of them, even without the excuse. Five tests in `thieves/declined.rs` catch it |
 | The flood search: no revocation of a cut-off key crosses | A device must send one [when asked about that key](flood-search.md#answers-about-cut-off-keys) | The old check was wrong, but **the new one missed 97 of 564 planted leaks.** Narrowed |
+| A device holds its peer's chain when a message leaves (`391a7c8`, seed 60051740) | A compaction dropped the chain after the listener had put its first messages together | As narrow as its case: the chain must have been held then, with no key on it known to be revoked. The same meeting passed before, if nothing was compacted. Both planted bugs of admission are still caught within 500 seeds |
 
 ## The lab and the library's tests
 
@@ -79,6 +80,8 @@ The full minutes of each check are in the history: `git show af4eb1e:journal/NAM
 | A meeting over Bluetooth received every byte that arrived. Now only one that did not complete must have (`faeda74`) | A complete meeting ends while the link is up, so more may still come | Stricter than at `a33b370`, which had no such check, and the cut meeting cannot avoid it. The reason is true: 6 of 20 complete meetings had 21 to 27 bytes more arrive, and none of 20 cut ones. An app that drops its queue at the cut fails over GATT; over L2CAP it lost nothing |
 | Four saved inputs of the store's fuzzer (`85d392a`) | They no longer reached what they had found. A sweep of huge numbers replaced them | **Missed one.** With six old fixes taken out in turn, four failed, and a later fix guards the fifth. The manifest's range check was unguarded, and now has a test |
 | Forged records of every form pass the log's checksum | Since `5c7e807` a card is held against its fact, so the forger no longer reached admins and devices, and **this test failed** | The checker mended the forger, and left the test as it was. A second check found it **weaker:** no input could leave a false id on a card. And the one test of a false card had three wrong fields at once, so it missed five of six planted bugs. The forger now leaves a genuine fact's card alone, and a new test catches all six |
+| The fleet's tests played an easier schedule (`4f19166`, `8b43621`) | [It could not show slow revocations](harder-fleet.md) | Stricter. Every assertion, the seed, the speed and both old targets stay. Three targets and a check of junk are new. The flood is now of new admins, and a driver carries it. The tests leave out the days of old facts, as they always did. They passed on one core shared with 12 busy loops. **One failed by chance:** two tests with neighbouring process ids chose the same port, as they could at `a33b370`. Mended |
+| 99.99% of pairs are on time, less those of cut-off devices; a second flood of a million facts (`6a3c2b5`) | The ideal also owed news to whoever a cut-off device would have told. That flood overfilled its subtree, and hardly travelled | **Both changed after a rehearsal had missed its targets.** The smaller flood is harder: 96.2% of meetings finish where 98.7% did. **The new figure is weaker:** the same history goes from 99.5% to 100%. Its excuse is narrow, a refusal by a carrier that knew the device to be cut off, and never for the revocation that cuts it off. But it also drops two real misses, where a cut-off device handed over two of its four revocations. It is no looser than `a33b370`: the target of 99.9% over all devices stays, counts those two, and is missed |
 
 ## One test kit, one runner, and reworded promises
 
@@ -105,6 +108,7 @@ These were found by those checks and not narrowed. They are as they stood at eac
 - A device with a full disk keeps neither the enrollment nor the revocation of a key that it had not heard of, and then meets that key. It used to refuse it.
 - A key's revocation is read from the index alone, so a flipped bit in the fact gives the right no, where it gave "damaged".
 - If a device met a peer just before it was damaged, the history checker may let a subtree add two allowances after the repair. It cannot tell which facts had waited on the disk.
+- A fleet's figure for cut-off devices asks a cut-off carrier only for what the ideal had brought it, though it may hold more. The figure over all devices still counts those misses.
 - The simulator excuses:
   - catching up although a subtree was skipped that is full only at the witness (2 of 8,000 seeds);
   - a no for an unknown key although the disk declined a revocation in that meeting (1 of 28,000). No revocation can make that a yes;
