@@ -135,6 +135,8 @@ What it does not do:
 
 ![Time to sync, against negentropy](../results/bench/alternatives.svg)
 
+The plot is of the release, and [its figures](../results/README.md#against-negentropy) measure the share of packing. What follows is of the first design.
+
 At 300 differing facts meetsync takes 0.5 s. That is 3.5 times as fast on recent facts and 6.9 times on scattered ones; the aims were 2.2 and 4.
 It is ahead at every size from 0 to 20,000. Two earlier runs gave 3.3 and 3.4, and 6.7 and 6.8.
 
