@@ -231,19 +231,19 @@ Not tried: live daemons, damaged disks, and a real older release, which was imit
 
 ### The second copy's checkpoint, and meetings beside a compaction
 
-A fifth independent check attacked `6312337` and `3e15ba9`, in one process. It found two faults, too late for a change to be checked. Both are stated in promise 6, and reproduced by `cargo test -p meetsync --test thieves old_stores -- --ignored`. Its random searches were not kept as tests.
+A fifth independent check attacked `6312337` and `3e15ba9`, in one process. It found two faults. Both are mended, with its reproductions as tests (`thieves/old_stores.rs`). Its random searches were not kept as tests.
 
 | attack | result |
 | --- | --- |
-| From one backup, the store gets a thief's padded fact. Put back, it gets the thief's revocation, which is as long. Each time it is compacted, takes the same enrollment and restarts. Then the first is put back | **A wrong yes. Not mended.** Both have the same lineage, end and last checksum, so the second copy is not read. With less padding it is |
-| Mix in a longer first segment from another history, and lose the manifest | **Arrivals list 3 facts twice. Not mended.** The repair moves the overlapping segment, and leaves two gaps of one position, which `has_gaps` passes over |
+| From one backup, the store gets a thief's padded fact. Put back, it gets the thief's revocation, which is as long. Each time it is compacted, takes the same enrollment and restarts. Then the first is put back | **A wrong yes.** Both had the same lineage, end and last checksum, so the second copy was not read. The checkpoint now covers the earlier extents too, in four bytes that were zero. One that an earlier release wrote is judged as before, until the next revocation replaces it |
+| Mix in a longer first segment from another history, and lose the manifest | **Arrivals list 3 facts twice.** The repair moves the overlapping segment, and leaves two gaps of one position, which `has_gaps` passed over. It now counts any gap within a segment |
 | 1,000 devices take 30 random steps each: revocations, notices, junk, compactions, snapshots and restarts, and 10,082 old, mixed or damaged stores beside an intact second copy | No revocation was forgotten, maintenance always ended, and no restart of a sound store lost its catching up. After 149 of the steps, arrivals had a fact twice |
 | Repair two copies of a store, one without its log. Give both the same commit, the second while its second copy cannot be read | The revocation came back |
 | A revoked thief, a live one and an honest peer keep calling on three threads, some with noise, through 1,120 compactions | 994 of 22,423 meetings were ended by a compaction. No store counted as damaged, no yes was given for the revoked key, and the honest peer's revocation always crossed |
 | Thieves put 8,000 revocations in the second copy before a compaction | Each start then reads 3.4 MB of it, and maintenance writes 3.3 MB, until a start has followed a commit. The file's size bounds that. Left, and stated in promise 6 |
 | The fourth check's random searches again, with fewer seeds | Nothing in 37,725 calls to wiped devices, 1,500 wrapped revocations, 300 meetings that await a list, and 1,200 that a stranger disturbed |
 
-Two trial changes confirmed the causes, and were thrown away. If a checkpoint never counts in a store that was ever rebuilt, the first test passes. But every start of such a store then reads the whole copy, and snapshots are not covered: the checksum should cover every extent, as the manifest's does.
+Two trial changes confirmed the causes, and were thrown away. If a checkpoint never counts in a store that was ever rebuilt, the first test passes. But every start of such a store then reads the whole copy, and snapshots are not covered, so the checksum was widened instead.
 If `took_effect` always looks the fact up, the second test passes, and the 149 become 0.
 
 Not tried: live daemons, a power loss during these steps, and the first attack with a repair or a snapshot in place of the compaction, which by the code should work as well.

@@ -39,6 +39,8 @@ impl std::fmt::Display for Lineage {
 #[derive(Clone, Copy, Debug)]
 pub struct Checkpoint {
     lineage: Lineage,
+    /// The log's last extent in the low half, and the earlier ones in the high half, since two histories may differ
+    /// only there. Earlier releases left the high half zero.
     log_checksum: u64,
     /// Where the log ended.
     pub end: Position,
@@ -48,25 +50,22 @@ pub struct Checkpoint {
 
 impl Store {
     pub fn checkpoint(&self, view: &View, unread_before: Position) -> Result<Checkpoint> {
-        let (lineage, log_checksum) =
-            (self.lineage(), u32::from_le_bytes(view.log.log_checksum_before(view.end)?).into());
+        let (lineage, (last, earlier)) = (self.lineage(), view.log.checksums_before(view.end)?);
+        let log_checksum = u64::from(earlier) << 32 | u64::from(last);
         // The lineage is that of the view only if no repair has come between.
         view.check().map(|()| Checkpoint { lineage, log_checksum, end: view.end, unread_before })
     }
 
     /// Whether the store still holds all that it held at `checkpoint`.
     pub fn has_passed(&self, view: &View, checkpoint: &Checkpoint) -> Result<bool> {
-        let log_checksum = || {
-            Ok(u64::from(u32::from_le_bytes(view.log.log_checksum_before(checkpoint.end)?))
-                == checkpoint.log_checksum)
-        };
         // Two repairs of copies of one store have the same lineage, and only later commits tell them apart.
         let has_evidence = checkpoint.end > checkpoint.lineage.rebuilt_at;
-        if has_evidence && checkpoint.lineage == self.lineage() && checkpoint.end <= view.end {
-            log_checksum()
-        } else {
-            Ok(false)
+        if !has_evidence || checkpoint.lineage != self.lineage() || checkpoint.end > view.end {
+            return Ok(false);
         }
+        let (last, earlier) = view.log.checksums_before(checkpoint.end)?;
+        let earlier_then = (checkpoint.log_checksum >> 32) as u32;
+        Ok(last == checkpoint.log_checksum as u32 && (earlier_then == 0 || earlier_then == earlier))
     }
 }
 

@@ -1,4 +1,4 @@
-//! Known faults, in stores that are put together from old copies. `docs/promises.md` states them.
+//! Stores that are put together from old copies.
 
 use std::sync::Arc;
 
@@ -24,7 +24,6 @@ fn copy_of(disk: &FaultyDisk) -> Arc<FaultyDisk> {
 
 /// The thief's fact has to take as much of the log as its revocation does, so each length is tried.
 #[test]
-#[ignore = "known fault: a checkpoint's checksum covers only what was committed since the last compaction"]
 fn a_store_that_diverged_before_a_compaction_is_restored_from_the_second_copy() {
     let net = Network::new();
     let cut_off = [
@@ -59,7 +58,6 @@ fn a_store_that_diverged_before_a_compaction_is_restored_from_the_second_copy() 
 }
 
 #[test]
-#[ignore = "known fault: segments that a repair has moved leave no gap, so their facts are not looked up"]
 fn a_repair_of_overlapping_segments_lists_each_fact_once() {
     let (net, store) = (Network::new(), Arc::<FaultyDisk>::default());
     let (owner, news) = (&net.teams[21][4], net.filler(6));

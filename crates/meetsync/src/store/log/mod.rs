@@ -140,9 +140,10 @@ impl Log {
         self.cards.clear();
     }
 
-    /// Beyond the one position that is left out before a new segment.
+    /// Whether a repair has left anything out: within a segment, or more than the one position before a new one.
     pub fn has_gaps(&self) -> bool {
-        self.extents.array_windows().any(|[(a, _), (b, _)]| b.start - a.end > 1)
+        self.extents.iter().any(|(extent, _)| extent.start != extent.segment)
+            || self.extents.array_windows().any(|[(a, _), (b, _)]| b.start - a.end > 1)
     }
 
     pub fn bytes_before(&self, end: Position) -> u64 {
@@ -155,12 +156,15 @@ impl Log {
             || unless_damaged(self.probe(at))?.is_some())
     }
 
-    /// The checksum of the record that ends at `end`, which covers everything before it in its segment.
-    pub fn log_checksum_before(&self, end: Position) -> Result<LogChecksum> {
-        match self.extent_from(end.saturating_sub(1)).filter(|(extent, _)| extent.start < end) {
-            Some((extent, file)) => log_checksum_at(&**file, end - extent.segment),
-            None => Ok(LogChecksum::default()),
+    /// Two checksums of the log before `end`: that of its last extent, and the sum of those of the others.
+    pub fn checksums_before(&self, end: Position) -> Result<(u32, u32)> {
+        let (mut last, mut earlier) = (0u32, 0u32);
+        for (extent, file) in self.extents.iter().filter(|(extent, _)| extent.start < end) {
+            let checksum =
+                u32::from_le_bytes(log_checksum_at(&**file, extent.end.min(end) - extent.segment)?);
+            if extent.end >= end { last = checksum } else { earlier = earlier.wrapping_add(checksum) }
         }
+        Ok((last, earlier))
     }
 
     fn probe(&self, at: Position) -> Result<FoundRecord> {
