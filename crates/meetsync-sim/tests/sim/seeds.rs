@@ -56,6 +56,12 @@ fn seeds_that_once_took_too_many_reads_pass() {
     }
 }
 
+/// The revocation is already in the message that is being packed, and that attempt is given up in a full subtree.
+#[test]
+fn a_probe_is_answered_although_its_revocation_is_about_to_be_sent() {
+    assert_eq!(run(61_163_054, false).verdict, Ok(()));
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     (100..130).into_par_iter().for_each(|seed| assert_eq!(run(seed, false), run(seed, false), "seed {seed}"));
