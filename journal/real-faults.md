@@ -89,6 +89,8 @@ Most of these happened once in a run, so a clean run afterwards is little eviden
 | third | A complete meeting did not catch a device up, when a full subtree's key was revoked midway. The cause was read from the code, and not reproduced | the simulator's script of a subtree that gets room |
 | third | A device that was wiped on a full disk said that the disk had failed, and went on saying so for ten seconds after there was room. An app that embeds the library gets the true cause only from `maintain` | `a_request_says_why_the_second_copy_cannot_be_checked_and_succeeds_once_it_can` |
 | third | A cut-off device that was wiped on a full disk could not store its own chain. It said that it had not caught up, and advised a meeting that nobody would give it. Both releases did that | `nor_is_one_that_was_wiped_on_a_disk_with_no_room_for_its_own_chain` |
+| third | **A compaction that ended in the middle of a meeting's step made a sound store count as damaged.** The meeting read its old positions in the new log. The simulator compacts only between steps, so it could not see this | `one_that_ends_in_the_middle_of_a_meetings_step_is_not_taken_for_damage` |
+| third | The repair after that found both logs, and the arrivals then listed most facts twice | `a_repair_that_finds_both_logs_lists_each_fact_once` |
 
 None of the third design's gave a wrong answer or lost a fact.
 
@@ -113,6 +115,9 @@ It also found what the documents had wrong or left out. All of this is now in th
   The worst gap: a device with an old or empty disk could answer after any call, even one that was cut and brought nothing.
 - **"The runs cover devices that answer for some teams only."** Clients never asked about the one team that thieves fill. Now they ask about it and then about another, and the judge counts how often only the second is answered.
 - **"One machine's disks fail like the others'."** A disk in memory gives back all of a failed allocation, and needs no block for a folder. The first misled the recorder, and the second a check of an error's words.
+- **"Ten machines find more than one."** The compaction's race showed in one of eight short runs on one machine, whose daemons have many cores, and in none of nine on machines of one core.
+- **"Clean seeds mean that the code is clean."** Each of three long runs of fresh seeds found [one real bug](../results/release-check.md#the-simulator), the last after the code was final. A further run would probably find another.
+- A power loss after `--until` spoils a run's ending, since a restarted recorder signs its markers again. We lost two endings that way.
 - At first any fact in the next list of arrivals could excuse an answer, even one signed after it.
 - **About half of the excuses that we added after a failure were wider than their cases.** [replaced-tests](replaced-tests.md) has each, and what the independent check made of it.
 
