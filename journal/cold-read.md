@@ -21,5 +21,5 @@ Their explanation was right in outline. The table of where to change what led th
 
 ## A wrong guess
 
-We had just renamed the library's private words, and expected no complaint about names. All five of the reader's worst finds were names or comments: two constants that differed by a few letters, "the first four" variants of an enum, helpers called `for_any` and `limit`,
+We had just renamed the library's private words, and expected no complaint about names. All five of the reader's worst finds were names or comments: two constants that differed by a few letters, "the first four" variants of an enum, functions called `for_any` and `limit`,
 a function `latest` that does not fill the field `latest`, and an unexplained pair. None was a private word. Each was clear only to someone who knew the code around it, which is what its authors cannot judge.
