@@ -1,7 +1,9 @@
+mod bad_disks;
 mod compaction;
 mod damage;
 mod excess;
 mod failed_reads;
+mod faults;
 mod keeping;
 mod live;
 mod notices;

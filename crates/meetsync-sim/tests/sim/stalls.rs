@@ -1,0 +1,53 @@
+//! The floods of `results/floods/` that hold honest work up for over ten meetings of 3 s on the standard link.
+
+use meetsync_sim::search::{Objective, TrialRunner};
+use serde_json::{Value, json};
+
+const HUGE_FACTS: &str = include_str!("../../../../results/floods/honest-facts.json");
+const BELOW_THIEF: &str = include_str!("../../../../results/floods/revocation-below-thief.json");
+
+/// Plays the first hop of a saved case, after `change` has been made to its thieves.
+#[track_caller]
+fn assert_crosses_in_ten_meetings(objective: Objective, saved: &str, change: impl FnOnce(&mut Value)) {
+    let mut case: Value = serde_json::from_str(saved).unwrap();
+    case["meetings"] = json!(10);
+    case["shape"]["giver_dials"].as_array_mut().unwrap().truncate(1);
+    change(&mut case["shape"]["thieves"]);
+    let trial = TrialRunner::new().unwrap().play(&serde_json::from_value(case).unwrap()).unwrap();
+    let finding = trial.findings.iter().find(|finding| finding.objective == objective).unwrap();
+    assert!(!finding.is_miss, "{finding}");
+}
+
+fn tablets_with_huge_facts(thieves: &mut Value, others: usize) {
+    thieves[0]["gang"] = (0..others).map(|team| json!({"device": {"team": team, "number": 2}})).collect();
+    thieves[0]["floods"][0]["junk"] = json!({"unknown": {"bytes": 33_000}});
+    thieves[0]["floods"][0]["each"] = json!(100);
+}
+
+#[test]
+fn honest_facts_cross_beside_the_huge_facts_of_one_tablet() {
+    assert_crosses_in_ten_meetings(Objective::HonestFacts, HUGE_FACTS, |all| tablets_with_huge_facts(all, 0));
+}
+
+#[test]
+#[should_panic(expected = "BROKEN not within")] // Known issue: bug 51.
+fn honest_facts_cross_beside_the_huge_facts_of_eight_tablets() {
+    assert_crosses_in_ten_meetings(Objective::HonestFacts, HUGE_FACTS, |all| tablets_with_huge_facts(all, 7));
+}
+
+#[test]
+#[should_panic(expected = "BROKEN not within")] // Known issue: bug 54.
+fn honest_facts_cross_beside_the_huge_facts_of_eighty_tablets() {
+    assert_crosses_in_ten_meetings(Objective::HonestFacts, HUGE_FACTS, |_| {});
+}
+
+/// The stolen admins' keys use up the meeting's probes, so the walk through the target's region ends before its team.
+#[test]
+#[should_panic(expected = "BROKEN not within")] // Known issue: bug 54.
+fn a_revocation_below_a_stolen_coordinator_crosses_beside_ten_stolen_admins() {
+    let more_junk = |thieves: &mut Value| {
+        thieves[0]["floods"][0]["fan_out"] = json!([6000]);
+        thieves[1]["floods"][0]["each"] = json!(2000);
+    };
+    assert_crosses_in_ten_meetings(Objective::RevocationBelowThief, BELOW_THIEF, more_junk);
+}

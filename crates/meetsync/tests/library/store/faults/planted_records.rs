@@ -1,0 +1,184 @@
+//! A thief plants what look like records of the log in its own facts, and lets them reach into its next fact.
+//!
+//! It learns the bytes in between from a twin of the victim: another device that has taken the same facts. So these
+//! tests hold for any layout in which a record depends on something that only the victim knows.
+
+use meetsync::Settings;
+use meetsync::fact::{Body, Fact, Role};
+use meetsync_testkit::network::{count_held, maintain};
+use meetsync_testkit::{Member, Network};
+
+use super::support::{Tablet, dock, find, says_yes};
+
+/// The fields of a fact of an unknown kind before its body, and those after it.
+const HEADER_BYTES: usize = 77;
+const SIGNATURE_BYTES: usize = 64;
+/// The flags, the form and a length of two bytes.
+const RECORD_HEADER_BYTES: usize = 4;
+
+fn wrapper(thief: &Member, bytes: Vec<u8>) -> Fact {
+    thief.sign_on(0, Body::Unknown { kind: 200, bytes })
+}
+
+fn checksum(at: usize, packed: &[u8], fact: &[u8]) -> [u8; 4] {
+    crc32fast::hash(&[&(at as u64).to_le_bytes(), packed, fact].concat()).to_le_bytes()
+}
+
+/// A whole record that does not end a commit, without its checksum.
+fn whole(fact: &[u8]) -> Vec<u8> {
+    [&[0xa0, 0][..], &postcard::to_stdvec(fact).unwrap()].concat()
+}
+
+/// The first bytes of a whole record that takes `len` bytes before its checksum. Any bytes may follow them.
+fn start_of_cover(thief: &Member, len: usize) -> Vec<u8> {
+    let body_len = len - RECORD_HEADER_BYTES - HEADER_BYTES - SIGNATURE_BYTES;
+    whole(wrapper(thief, vec![0; body_len]).bytes())[..RECORD_HEADER_BYTES + HEADER_BYTES].to_vec()
+}
+
+fn tablet<'a>(net: &'a Network, history: &[Fact]) -> Tablet<'a> {
+    Tablet::new(net, &net.teams[20][4], history, Settings::default())
+}
+
+/// The log of a device like the victim, once it has taken `facts`.
+fn log_of_twin(net: &Network, history: &[Fact], facts: &[Fact]) -> Vec<u8> {
+    let twin = tablet(net, history);
+    twin.take_from_peer(facts);
+    twin.log()
+}
+
+/// The thief passes on 50 honest revocations between two facts of its own, and one bit of the first flips.
+/// Returns how many of them the device still holds, and for how many of their keys it says yes after a meeting.
+fn after_one_flipped_bit(plants_a_record: bool) -> (usize, usize) {
+    let net = Network::new();
+    let (thief, team) = (&net.teams[0][4], &net.teams[1]);
+    let subkeys: Vec<Member> = (0..50).map(|_| net.enroll(&team[1], Role::Subkey)).collect();
+    let history: Vec<Fact> = subkeys.iter().map(Member::enrollment).collect();
+    let honest: Vec<Fact> = subkeys.iter().map(|subkey| net.revoke(&team[0], subkey)).collect();
+    let between = |first: Vec<u8>, last: Vec<u8>| {
+        [vec![wrapper(thief, first)], honest.clone(), vec![wrapper(thief, last)]].concat()
+    };
+
+    let blank = vec![1; RECORD_HEADER_BYTES + HEADER_BYTES];
+    let draft = log_of_twin(&net, &history, &between(blank.clone(), vec![2; 20]));
+    let (start, end) = (find(&draft, &blank), find(&draft, &[2; 20]));
+    let first = if plants_a_record { start_of_cover(thief, end - start) } else { blank };
+    let cover = &log_of_twin(&net, &history, &between(first.clone(), vec![2; 20]))[start..end];
+    let last = [&checksum(start, cover, &cover[RECORD_HEADER_BYTES..])[..], &[2; 16]].concat();
+
+    let victim = tablet(&net, &history);
+    victim.take_from_peer(&between(first, last));
+    victim.flip(start - 20, 1);
+    let victim = victim.mended();
+    // Its own admin is honest, but has not heard of those revocations yet.
+    dock(&victim.device, &net.device(&net.teams[20][0], &history));
+    let yeses = subkeys.iter().filter(|subkey| says_yes(&victim.device, subkey)).count();
+    (count_held(&victim.device, &honest), yeses)
+}
+
+#[test]
+fn a_flipped_bit_in_ordinary_junk_costs_no_other_fact() {
+    assert_eq!(after_one_flipped_bit(false), (50, 0));
+}
+
+#[test]
+#[should_panic(expected = "left: (0, 50)")] // Known issue: bug 8.
+fn nor_does_one_in_a_fact_with_a_planted_record() {
+    assert_eq!(after_one_flipped_bit(true), (50, 0));
+}
+
+/// An input for which `affine`, a function over the field of two elements, gives zero.
+fn root_of(affine: impl Fn(u64) -> u32) -> u64 {
+    let mut basis: Vec<(u32, u64)> = Vec::new();
+    let reduce = |basis: &[(u32, u64)], start: (u32, u64)| {
+        basis.iter().fold(start, |(value, input), (other, its_input)| {
+            if value ^ other < value { (value ^ other, input ^ its_input) } else { (value, input) }
+        })
+    };
+    for bit in 0..64 {
+        basis.push(reduce(&basis, (affine(1 << bit) ^ affine(0), 1 << bit)));
+    }
+    let (rest, input) = reduce(&basis, (affine(0), 0));
+    assert_eq!(rest, 0);
+    input
+}
+
+/// Four facts of the thief's, and the position of a byte in the second. If bit 1 of that flips, the log reads as
+/// other records from end to end, `forged` among them. No signature is searched for.
+///
+/// The last planted record must end where a true one does, in a checksum that covers the thief's signature. It is a
+/// packed revocation, which unpacks to 206 bytes. In a fact of that length the signature adds the same to both checksums.
+fn facts_that_forge(net: &Network, thief: &Member, forged: &Fact) -> (Vec<Fact>, usize) {
+    const BODY_BYTES: usize = 1000;
+    const LAST_BODY_BYTES: usize = 206 - HEADER_BYTES - SIGNATURE_BYTES;
+    let facts = |second: &[u8], third: &[u8]| {
+        [&[0; 2 * BODY_BYTES], second, third, &[]].map(|body| wrapper(thief, body.to_vec())).to_vec()
+    };
+    let draft_facts = facts(&[1; BODY_BYTES], &[2; LAST_BODY_BYTES]);
+    let draft = log_of_twin(net, &[], &draft_facts);
+    let [at, third_at] = [1, 2].map(|n| find(&draft, draft_facts[n].bytes()) - RECORD_HEADER_BYTES);
+    let body_at = |record: usize| record + RECORD_HEADER_BYTES + HEADER_BYTES;
+    let last_at = body_at(third_at) + LAST_BODY_BYTES - 8;
+
+    // With the bit flipped, the second is a packed subkey, whose author's card is found among the zeros of the first.
+    let blank = [&draft_facts[1].bytes()[..HEADER_BYTES], &[0; BODY_BYTES + SIGNATURE_BYTES]].concat();
+    let mut bytes = whole(&blank)[..RECORD_HEADER_BYTES + 165].to_vec();
+    bytes[1] = 2;
+    let [date, signature, key, consent] = [0..4, 4..68, 68..100, 100..164].map(|field| &blank[field]);
+    let (network, date) = (&blank[2..7], date.iter().rev().copied().collect::<Vec<_>>());
+    let subkey = [&[3, 1], network, &[0; 64], &date, &[1], key, &[2], &[0; 8], consent, signature].concat();
+    bytes.extend(checksum(at, &bytes, &subkey));
+    let (forged_at, record) = (at + bytes.len(), whole(forged.bytes()));
+    bytes.extend([&record[..], &checksum(forged_at, &record, forged.bytes())].concat());
+    let cover_at = at + bytes.len();
+    bytes.extend(start_of_cover(thief, last_at - 4 - cover_at));
+    bytes.resize(body_at(0) + BODY_BYTES, 0);
+    let second = bytes.split_off(body_at(0));
+
+    let log = log_of_twin(net, &[], &facts(&second, &[2; LAST_BODY_BYTES]));
+    let last = [&[0xa0, 4][..], &postcard::to_stdvec(&(last_at - at)).unwrap(), &[0; 4]].concat();
+    let third = |free: u64| {
+        let start = [&free.to_le_bytes()[..], &[0; LAST_BODY_BYTES - 8 - 4 - 8]].concat();
+        let cover = [&log[cover_at..body_at(third_at)], &start].concat();
+        [&start[..], &checksum(cover_at, &cover, &cover[RECORD_HEADER_BYTES..]), &last].concat()
+    };
+    let any = &[0; SIGNATURE_BYTES][..];
+    let revocation = [&[3, 2], network, &[0; 32 + 4], key, &[1, 1, 0], consent, any].concat();
+    let of_last = checksum(last_at, &[&last, any].concat(), &revocation);
+    let free = root_of(|free| {
+        let fact = [&draft_facts[2].bytes()[..HEADER_BYTES], &third(free), any].concat();
+        u32::from_le_bytes(checksum(third_at, &whole(&fact), &fact)) ^ u32::from_le_bytes(of_last)
+    });
+    (facts(&second, &third(free)), at + 1)
+}
+
+/// Whether the device trusts a made-up admin of the whole network after that bit has flipped, or the next one.
+fn trusts_a_forged_admin(bit: u8) -> bool {
+    let net = Network::new();
+    let (thief, puppet) = (&net.teams[0][4], net.enroll(&net.root, Role::Admin));
+    let mut forged = puppet.enrollment().bytes().to_vec();
+    *forged.iter_mut().nth_back(40).unwrap() ^= 1;
+    let (facts, at) = facts_that_forge(&net, thief, &Fact::decode(&forged).unwrap());
+
+    // The second stands in for the thief, which claims to hold the same.
+    let [victim, liar] = [(); 2].map(|()| {
+        let tablet = tablet(&net, &[]);
+        tablet.take_from_peer(&facts);
+        tablet.flip(at, bit);
+        tablet
+    });
+    let (victim, liar) = (victim.restart(), Tablet { owner: thief, ..liar }.restart());
+    [&victim.device, &liar.device].into_iter().for_each(maintain);
+    dock(&victim.device, &liar.device);
+    says_yes(&victim.device, &puppet)
+}
+
+#[test]
+fn a_flipped_bit_that_the_thief_did_not_plan_for_forges_nothing() {
+    assert!(!trusts_a_forged_admin(4));
+}
+
+#[test]
+#[should_panic(expected = "!trusts_a_forged_admin(2)")] // Known issue: bug 8.
+fn nor_does_the_one_that_it_planned_for() {
+    assert!(!trusts_a_forged_admin(2));
+}

@@ -1,0 +1,48 @@
+//! An honest device whose admin is revoked gets no meeting, but is still a carrier of revocations and still answers.
+
+use meetsync::Outcome;
+use meetsync::fact::{Fact, Role};
+use meetsync_testkit::network::{give, is_revoked};
+use meetsync_testkit::{Member, Network};
+
+use super::support::{complete, device, dock, says_yes};
+
+/// Eight tablets of other teams, and their revocations.
+fn thefts(net: &Network) -> (Vec<&Member>, Vec<Fact>) {
+    net.teams[10..18].iter().map(|team| (&team[5], net.revoke(&team[0], &team[5]))).unzip()
+}
+
+/// How many of the eight a tablet of team 0 hands over, if its stolen admin has since revoked so many puppets.
+fn handed_over(puppets: usize) -> usize {
+    let net = Network::new();
+    let (thief, (stolen, revocations)) = (&net.teams[0][0], thefts(&net));
+    let junk = (0..puppets).map(|_| net.enroll(thief, Role::Device));
+    let junk: Vec<Fact> = junk.flat_map(|puppet| [puppet.enrollment(), net.revoke(thief, &puppet)]).collect();
+    let carrier = device(&net, &net.teams[0][4], &[revocations, junk].concat());
+    let peer = device(&net, &net.teams[21][4], &[net.depose(0)]);
+    assert_eq!(dock(&carrier, &peer)[1].outcome, Outcome::Refused);
+    stolen.iter().filter(|tablet| is_revoked(&peer, tablet)).count()
+}
+
+#[test]
+fn control_a_cut_off_carrier_hands_over_eight_revocations() {
+    assert_eq!(handed_over(0), 8);
+}
+
+#[test]
+#[should_panic(expected = "right: 8")] // Known issue: bug 20.
+fn its_admins_junk_does_not_take_their_places() {
+    assert_eq!(handed_over(40), 8);
+}
+
+#[test]
+#[should_panic(expected = "right: 0")] // Known issue: bug 19.
+fn a_device_that_a_carrier_has_refused_gives_no_yes_for_a_key_that_the_carrier_knew_to_be_revoked() {
+    let net = Network::new();
+    let (stolen, revocations) = thefts(&net);
+    let (own, carrier) = (device(&net, &net.teams[0][4], &[]), device(&net, &net.teams[21][4], &[]));
+    complete(&own, &carrier);
+    give(&carrier, &[&revocations[..], &[net.depose(0)]].concat());
+    assert_eq!(dock(&own, &carrier)[0].outcome, Outcome::Refused);
+    assert_eq!(stolen.iter().filter(|tablet| says_yes(&own, tablet)).count(), 0);
+}
