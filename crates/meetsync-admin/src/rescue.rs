@@ -3,7 +3,7 @@
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use meetsync::fact::{Key, Scope};
+use meetsync::fact::{Basis, Key, Scope};
 use meetsync::store::Subtree;
 use meetsync::trust::Trust;
 use meetsync::{Device, Error, Standing};
@@ -15,6 +15,8 @@ use meetsync::{Device, Error, Standing};
 pub struct SuccessorRoster {
     /// The team's name.
     pub team: Scope,
+    /// The roster that this was made from: sign it with [`Device::edit_roster`].
+    pub basis: Basis,
     /// The roster in force, with the new key in place of the old, and without revoked and cut-off keys.
     pub members: Vec<Key>,
     /// Whether the old key was in the roster in force, or in the last one signed by a key above it.
@@ -38,7 +40,8 @@ pub fn successor_roster(device: &Device, team: Scope, old: Key, new: Key) -> Res
     for key in fallen.into_iter().filter(|key| *key != old && !members.contains(key)) {
         not_carried_over.extend(trust.looks_trusted(&key)?.then_some(key));
     }
-    Ok(SuccessorRoster { team, members, was_listed, not_carried_over })
+    let basis = trust.roster_to_edit(&team)?.basis;
+    Ok(SuccessorRoster { team, basis, members, was_listed, not_carried_over })
 }
 
 /// The members of the last roster by each key on the cut-off part of `key`'s chain.

@@ -38,6 +38,9 @@ pub enum MeetsyncError {
     /// This device's key has no right to sign that.
     #[error("{reason}")]
     NotEntitled { reason: String },
+    /// What was read or shown is no longer so, and nothing was signed. Read it again.
+    #[error("{reason}")]
+    Changed { reason: String },
     /// This device's key gave no consent to a second sponsor.
     #[error("{reason}")]
     NoConsent { why: ConsentRefusal, reason: String },
@@ -89,6 +92,7 @@ impl From<Error> for MeetsyncError {
             }
             Error::Caller(CallerError::UnknownKey(_)) => Self::UnknownKey { reason },
             Error::Caller(CallerError::NotEntitled) => Self::NotEntitled { reason },
+            Error::Caller(CallerError::RosterChanged(_)) => Self::Changed { reason },
             Error::Caller(CallerError::NoConsent(why)) => Self::NoConsent { why, reason },
             Error::Caller(CallerError::Refused(refusal)) => {
                 Self::Refused { code: refusal.code().into(), reason }

@@ -5,7 +5,7 @@ mod search;
 use meetsync::fact::{Fact, FactId, Key, Role, Scope};
 use meetsync::store::Subtree;
 use meetsync::trust::{Conflict, ConflictCursor, Trust};
-use meetsync::{Device, Error, InForce, Standing};
+use meetsync::{Device, Error, InForce, RosterToEdit, Standing};
 
 use crate::ConflictPage;
 pub use search::FoundMembers;
@@ -110,6 +110,11 @@ impl<'a> Inspector<'a> {
     /// A team's highest live roster that is not in conflict.
     pub fn apparent_roster(&self, team: &Scope) -> Result<Option<InForce>, Error> {
         Ok(self.trust.apparent_roster(team)?)
+    }
+
+    /// As [`Device::roster_to_edit`].
+    pub fn roster_to_edit(&self, team: &Scope) -> Result<RosterToEdit, Error> {
+        Ok(self.trust.roster_to_edit(team)?)
     }
 
     /// A team's highest live version, in conflict or not.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 
-use meetsync::fact::{Key, Label, Role, Scope};
+use meetsync::fact::{Basis, Key, Label, Role, Scope};
 use meetsync::{InForce, Staleness, Standing};
 use meetsync_admin::Conflict;
 use serde::{Deserialize, Serialize};
@@ -60,6 +60,8 @@ pub struct TeamView {
     pub members: Vec<KeySummary>,
     /// The first few, highest version first.
     pub conflicts: Vec<Conflict>,
+    /// Names the roster and the conflicts above it. Give it back with an edit.
+    pub basis: Basis,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

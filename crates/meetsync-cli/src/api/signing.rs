@@ -1,7 +1,7 @@
 //! Signing with the device's key.
 
 use meetsync::RevocationPlan;
-use meetsync::fact::{Consent, Cosignature, Fact, Guardians, Key, Label, Role, Scope};
+use meetsync::fact::{Basis, Consent, Cosignature, Fact, Guardians, Key, Label, Role, Scope};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -67,6 +67,10 @@ pub struct AllowanceRequest {
 #[serde(deny_unknown_fields)]
 pub struct RosterRequest {
     pub team: Scope,
+    /// For an edit: the `basis` of the team's view that it was made from. If that has changed, nothing is signed.
+    /// Without it, `members` replaces whatever is in force.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub basis: Option<Basis>,
     /// By default, one more than the highest live version.
     pub version: Option<u64>,
     pub members: Vec<Key>,

@@ -1,6 +1,7 @@
 //! Settling a roster conflict, and what is still said of it afterwards.
 
 use meetsync::fact::{Author, Body, Roster, file};
+use meetsync::fact::{SecretKey, Signer};
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -130,4 +131,24 @@ fn settled_conflicts_do_not_crowd_out_the_unsettled_ones() {
     assert_eq!(versions(&first), Vec::from_iter((5..=14).rev()));
     let rest = root.ok(&["roster", "conflicts", "--unsettled", "--from", &text(&first["more_conflicts"])]);
     assert_eq!((versions(&rest), &rest["more_conflicts"]), (vec![4, 3], &Value::Null));
+}
+
+#[test]
+fn eight_removals_at_once_are_all_in_force() {
+    let root = Device::founder();
+    let _daemon = root.serve();
+    let keys: [_; 8] = std::array::from_fn(|n| SecretKey::from_seed([n as u8; 32]).key().to_string());
+    let keys = keys.each_ref().map(String::as_str);
+    for _ in 0..5 {
+        root.ok(&[&["roster", "sign", "team", "self", "--even-if-stale"], &keys[..]].concat());
+        std::thread::scope(|scope| {
+            for key in keys {
+                let root = &root;
+                scope.spawn(move || root.ok(&["roster", "remove", "team", key, "--even-if-stale"]));
+            }
+        });
+        let view = root.client().team(&"team".parse().unwrap()).unwrap();
+        assert_eq!(view.roster.unwrap().members, [root.key().parse().unwrap()]);
+        assert!(view.conflicts.is_empty());
+    }
 }

@@ -4,6 +4,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use meetsync::fact::{Role, SecretKey, Signer};
+use serde_json::{Value, json};
 
 use crate::harness::{Device, eventually, text};
 
@@ -177,4 +178,36 @@ fn search_finds_keys_by_their_start_and_teams_by_any_part() {
     assert_eq!(teams("north/"), ["north/water"]);
     assert_eq!(teams("/wa"), ["north/water", "south/water"]);
     assert!(teams("<é>").is_empty());
+}
+
+#[test]
+fn of_eight_edits_at_once_every_one_that_succeeds_is_in_force() {
+    let root = Device::founder();
+    let _daemon = root.serve();
+    let link = Link::open(&root, &[]);
+    let keys: [_; 8] = std::array::from_fn(|n| SecretKey::from_seed([n as u8; 32]).key().to_string());
+    let read = || {
+        let response = link.as_owner("GET /v1/team?team=t", "");
+        serde_json::from_str::<Value>(response.split_once("\r\n\r\n").unwrap().1).unwrap()
+    };
+    let sign = |basis: &Value, members: Vec<&Value>| {
+        let body = json!({ "team": "t", "basis": basis, "members": members, "even_if_stale": true });
+        status(link.as_owner("POST /v1/rosters", &body.to_string()))
+    };
+    let keys = keys.map(Value::from);
+    for _ in 0..10 {
+        assert_eq!(sign(&read()["basis"], keys.iter().collect()), "200");
+        let remove = |key| {
+            let view = read();
+            let members = view["roster"]["members"].as_array().unwrap();
+            sign(&view["basis"], members.iter().filter(|one| *one != key).collect())
+        };
+        let outcomes = std::thread::scope(|scope| {
+            keys.each_ref().map(|key| scope.spawn(move || remove(key))).map(|one| one.join().unwrap())
+        });
+        let view = read();
+        let is_listed = |key| view["roster"]["members"].as_array().unwrap().contains(key);
+        assert_eq!(outcomes, keys.each_ref().map(|key| if is_listed(key) { "409" } else { "200" }));
+        assert!(outcomes.contains(&"200".into()) && view["conflicts"] == json!([]));
+    }
 }

@@ -1,7 +1,7 @@
 //! Signing with the device's own key. Each fact is durable and in force before it is returned.
 
-use meetsync::fact::{Consent, Cosignature, Key, Label, Role, Scope};
-use meetsync::{RevocationPlan, Terms, WhenStale};
+use meetsync::fact::{Basis, Consent, Cosignature, Key, Label, Role, Scope};
+use meetsync::{RevocationPlan, RosterToEdit, Terms, WhenStale};
 
 use super::Device;
 use crate::Fact;
@@ -32,7 +32,26 @@ impl Device {
         Ok(self.inner()?.raise_allowance(&key, allowance_mb, when_stale(even_if_stale))?.into())
     }
 
-    /// Signs a team's list of members. Without a version, it follows the highest live one.
+    /// What an edit of a team's roster starts from. It works when stale, so never decide by it who may act.
+    pub fn roster_to_edit(&self, team: Scope) -> Result<RosterToEdit> {
+        Ok(self.inner()?.roster_to_edit(&team)?)
+    }
+
+    /// Signs the roster that replaces the one from which `basis` was read. If that has changed since, it signs
+    /// nothing and throws `Changed`.
+    #[uniffi::method(default(even_if_stale = false))]
+    pub fn edit_roster(
+        &self,
+        team: Scope,
+        basis: Basis,
+        members: Vec<Key>,
+        even_if_stale: bool,
+    ) -> Result<Fact> {
+        Ok(self.inner()?.edit_roster(team, basis, None, members, when_stale(even_if_stale))?.into())
+    }
+
+    /// Signs a team's whole list of members, whatever the one in force says. Without a version, it follows the
+    /// highest live one. To add or drop a member, use `edit_roster`: this could undo another's change.
     #[uniffi::method(default(version = None, even_if_stale = false))]
     pub fn sign_roster(
         &self,

@@ -5,7 +5,7 @@ mod mirrored;
 
 use std::time::Duration;
 
-use meetsync::fact::{self, Body, Challenge, FactId, Guardians, Key, Label, Role, Scope, Signature};
+use meetsync::fact::{self, Basis, Body, Challenge, FactId, Guardians, Key, Label, Role, Scope, Signature};
 use meetsync::{Allowances, InForce, ingest};
 
 use crate::MeetsyncError;
@@ -27,6 +27,7 @@ as_text!(Key, "a key; give 64 hex digits");
 as_text!(FactId, "an id; give 64 hex digits");
 as_text!(Signature, "a signature; give 128 hex digits");
 as_text!(Challenge, "a challenge; give 64 hex digits");
+as_text!(Basis, "a basis; give it as it was read");
 as_text!(Scope, "a team or scope; give up to 128 of a-z, 0-9 and '-', in segments joined by '/'");
 
 uniffi::custom_type!(Label, String, {

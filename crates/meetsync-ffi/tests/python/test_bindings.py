@@ -4,6 +4,7 @@ import sys
 import threading
 import time
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from pathlib import Path
 
@@ -134,6 +135,26 @@ class Signing(NetworkTest):
         request = standby.read_request(phone.request(invitation, willing, Guardians(keys=[other.key()], quorum=1)))
         self.assertEqual(willing.asked, [(standby.key(), [other.key()])])
         self.assertEqual(standby.enroll(request.consent, Role.DEVICE, even_if_stale=True).content.key, phone.key())
+
+    def test_of_eight_edits_at_once_every_one_that_succeeds_is_in_force(self):
+        keys, start = [new_signer().key() for _ in range(8)], threading.Barrier(8)
+
+        def remove(key):
+            start.wait()
+            read = self.root.roster_to_edit("t")
+            try:
+                self.root.edit_roster("t", read.basis, [one for one in read.in_force.members if one != key], even_if_stale=True)
+            except MeetsyncError.Changed:
+                return None
+            return key
+
+        for _ in range(10):
+            self.root.sign_roster("t", keys, even_if_stale=True)
+            with ThreadPoolExecutor(len(keys)) as threads:
+                removed = set(threads.map(remove, keys)) - {None}
+            now = self.root.roster_to_edit("t")
+            self.assertTrue(removed and not now.is_in_conflict)
+            self.assertEqual(set(now.in_force.members), set(keys) - removed)
 
     def test_a_device_follows_a_handover_by_itself(self):
         leaver, successor, signer, app = self.join(role=Role.ADMIN), self.join(role=Role.ADMIN), new_signer(), new_signer()

@@ -3,7 +3,7 @@
 use std::io;
 
 use super::{ConsentRefusal, Staleness};
-use crate::fact::{Key, SignError};
+use crate::fact::{Key, Scope, SignError};
 use crate::ingest::Refusal;
 use crate::store::{STORE_FORMAT, StoreError};
 
@@ -58,11 +58,16 @@ pub enum CallerError {
     /// The device's role or scope does not cover what it was to sign.
     #[error("this device's key has no enrollment that lets it sign that; ask an admin above it")]
     NotEntitled,
-    /// A roster's version cannot be counted up.
+    /// A roster's version cannot be counted up, or is so high that the team could run out of versions.
     #[error(
-        "a live roster of that team has the last version there is; revoke its signer if that key is stolen, or name a version"
+        "a live roster of that team has a version at or near the last there is; revoke its signer if that key is stolen, or name a version"
     )]
     NoNextVersion,
+    /// The team's roster, or a conflict above it, is no longer the one that was edited.
+    #[error(
+        "the roster of {0} has changed meanwhile, so this one was not signed; look at it, and edit it again"
+    )]
+    RosterChanged(Scope),
     /// A handover would copy thousands of facts that its plan does not list.
     #[error(
         "the leaver has signed thousands of notices, repeated enrollments or contested rosters, as a stolen key would; revoke it, and rescue its keys"

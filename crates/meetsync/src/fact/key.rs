@@ -1,6 +1,7 @@
 //! Keys, ids and signatures.
 
 use std::fmt;
+use std::hash::{Hash, Hasher};
 use std::str::FromStr;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -74,6 +75,29 @@ bytes_type!(
     /// [`Device::challenge`](crate::Device::challenge).
     Challenge, 32
 );
+bytes_type!(
+    /// The hash of what a person was shown. A call that is given it signs only while that still stands. It is part
+    /// of no fact, and may differ between releases.
+    Basis, 32
+);
+
+impl Basis {
+    pub(crate) fn of(shown: &impl Hash) -> Self {
+        struct Whole(blake3::Hasher);
+        impl Hasher for Whole {
+            fn write(&mut self, bytes: &[u8]) {
+                self.0.update(bytes);
+            }
+
+            fn finish(&self) -> u64 {
+                u64::from_le_bytes(self.0.finalize().as_bytes().as_chunks().0[0])
+            }
+        }
+        let mut hasher = Whole(blake3::Hasher::new());
+        shown.hash(&mut hasher);
+        Self(hasher.0.finalize().into())
+    }
+}
 
 /// A network is named by the id of its charter.
 pub type NetworkId = FactId;

@@ -3,7 +3,7 @@
 use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
 use utoipa::{PartialSchema, ToSchema};
 
-use super::{Challenge, Fact, FactId, Key, Signature};
+use super::{Basis, Challenge, Fact, FactId, Key, Signature};
 
 macro_rules! hex_schema {
     ($name:ident, $repeat:literal, $description:literal) => {
@@ -24,3 +24,4 @@ hex_schema!(FactId, "{32}", "The BLAKE3 hash of a fact's bytes, in hex.");
 hex_schema!(Signature, "{64}", "An Ed25519 signature, in hex.");
 hex_schema!(Fact, "+", "A fact's bytes, in hex.");
 hex_schema!(Challenge, "{32}", "A challenge for a signed request, in hex.");
+hex_schema!(Basis, "{32}", "The hash of what was read or shown, in hex.");

@@ -4,7 +4,7 @@ use std::io::{self, IsTerminal};
 
 use itertools::Itertools;
 use meetsync::Standing;
-use meetsync::fact::{Body, Key, Role, Scope};
+use meetsync::fact::{Basis, Body, Key, Role, Scope};
 use meetsync::ticket::{Nickname, Request};
 use meetsync_admin::{Chain, ChainLink, SuccessorRoster};
 use meetsync_cli::api::{AllowanceRequest, EnrollRequest, Enrolled, FactView, RosterRequest, SuccessorQuery};
@@ -68,10 +68,17 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
         context.folder.write_names(&names)?;
     }
     let (successor, roster) = match (&old, &args.team) {
-        (Some(old), _) => offer_successor(context, args, old, key)?,
+        (Some(old), _) => rosters::again_if_changed(|was_shown| {
+            *was_shown = !args.yes && args.team.is_none();
+            offer_successor(context, args, old, key)
+        })?,
         (None, Some(team)) => {
-            let members = [rosters::members(rosters::in_force(context, team)?), vec![key]].concat();
-            (None, Some(put_in_force(context, args, team, members)?))
+            let roster = rosters::again_if_changed(|_| {
+                let view = context.client()?.team(team)?;
+                let members = [rosters::members(view.roster), vec![key]].concat();
+                put_in_force(context, args, team, view.basis, members)
+            })?;
+            (None, Some(roster))
         }
         (None, None) => (None, None),
     };
@@ -181,7 +188,13 @@ fn already_enrolled(context: &Context, request: &EnrollRequest) -> Result<Option
 }
 
 /// Signs the team's next roster, unless the one in force has these members already.
-fn put_in_force(context: &Context, args: &Enroll, team: &Scope, members: Vec<Key>) -> Result<FactView> {
+fn put_in_force(
+    context: &Context,
+    args: &Enroll,
+    team: &Scope,
+    basis: Basis,
+    members: Vec<Key>,
+) -> Result<FactView> {
     let members = members.into_iter().sorted().dedup().collect_vec();
     if let Some(same) = rosters::in_force(context, team)?.filter(|roster| roster.members == members)
         && let Some(roster) = context.client()?.fact(same.id)?
@@ -193,8 +206,8 @@ fn put_in_force(context: &Context, args: &Enroll, team: &Scope, members: Vec<Key
     if let Some(dispute) = Dispute::of(context, team)? {
         return Err(dispute.refusal());
     }
-    let request =
-        RosterRequest { team: team.clone(), version: None, members, even_if_stale: args.even_if_stale };
+    let (basis, even_if_stale) = (Some(basis), args.even_if_stale);
+    let request = RosterRequest { team: team.clone(), basis, version: None, members, even_if_stale };
     let roster = rosters::signed(context, &request)?;
     context.output.advise(&format!("Signed: {}", describe::body(&roster.body)));
     Ok(roster)
@@ -271,7 +284,7 @@ fn offer_successor(
         ));
         return Ok((None, None));
     };
-    let SuccessorRoster { team, members, not_carried_over, .. } = successor.clone();
+    let SuccessorRoster { team, basis, members, not_carried_over, .. } = successor.clone();
     if let Some(dispute) = Dispute::of(context, &team)? {
         output.advise(&format!("It is in no team yet, since {}.", dispute.refusal()));
         return Ok((Some(successor), None));
@@ -292,7 +305,14 @@ fn offer_successor(
             .advise(&format!("It is not signed. This would sign it: meetsync roster sign {team} {members}"));
         return Ok((Some(successor), None));
     }
-    let roster = put_in_force(context, args, &team, members)?;
+    let roster = put_in_force(context, args, &team, basis, members).inspect_err(|failure| {
+        if rosters::has_changed(failure) {
+            let new = spelling(&names.nicknames, &new);
+            output.advise(&format!(
+                "The key is enrolled, but that roster is not signed. `meetsync roster add {team} {new}` puts it in the team."
+            ));
+        }
+    })?;
     Ok((Some(successor), Some(roster)))
 }
 

@@ -69,32 +69,67 @@ pub fn sign(
     team: &Scope,
     version: Option<u64>,
     members: Vec<Key>,
-    RosterSigning { even_if_stale, yes }: RosterSigning,
+    signing: RosterSigning,
 ) -> Result<Exit> {
-    let dispute = Dispute::of(context, team)?;
-    if let Some(dispute) = &dispute {
-        dispute.confirm(context, &members, yes)?;
-    }
-    // The version is fixed, so that a roster which comes while the admin reads is not overridden unseen.
-    let version = version.or_else(|| dispute.as_ref()?.next_version());
+    change(context, team, version, signing, |_| Ok(members.clone()))
+}
+
+/// Signs the list that `edit` makes of the team as it is.
+fn change(
+    context: &Context,
+    team: &Scope,
+    version: Option<u64>,
+    RosterSigning { even_if_stale, yes }: RosterSigning,
+    edit: impl Fn(&TeamView) -> Result<Vec<Key>>,
+) -> Result<Exit> {
     if version == Some(u64::MAX) && !yes {
         context.output.confirm("No version can follow this one until its signer is revoked. Sign it?")?;
     }
-    let brought_back = dispute.map(|dispute| dispute.brought_back(&members));
-    let roster = signed(context, &RosterRequest { team: team.clone(), version, members, even_if_stale })?;
-    let text = format!("Signed: {}\nThe roster is the fact {}", describe::body(&roster.body), roster.id);
-    context.output.result(&SignedRoster { roster, brought_back }, &text)?;
+    let signed = again_if_changed(|was_shown| {
+        // Read first, so that whatever comes while the admin is asked makes it differ.
+        let view = context.client()?.team(team)?;
+        let (members, dispute) = (edit(&view)?, Dispute::of(context, team)?);
+        if let Some(dispute) = &dispute {
+            *was_shown = true;
+            dispute.confirm(context, &members, yes)?;
+        }
+        let brought_back = dispute.map(|dispute| dispute.brought_back(&members));
+        let request =
+            RosterRequest { team: team.clone(), basis: Some(view.basis), version, members, even_if_stale };
+        Ok(SignedRoster { roster: signed(context, &request)?, brought_back })
+    })?;
+    let FactView { body, id, .. } = &signed.roster;
+    context
+        .output
+        .result(&signed, &format!("Signed: {}\nThe roster is the fact {id}", describe::body(body)))?;
     Ok(Exit::Yes)
+}
+
+/// Makes an edit anew if the roster has changed under it, unless it says that a person was shown the old one.
+pub fn again_if_changed<T>(mut edit: impl FnMut(&mut bool) -> Result<T>) -> Result<T> {
+    const MAX_TRIES: usize = 64;
+    let mut was_shown = false;
+    for _ in 1..MAX_TRIES {
+        match edit(&mut was_shown) {
+            Err(failure) if has_changed(&failure) && !was_shown => {}
+            outcome => return outcome,
+        }
+    }
+    edit(&mut was_shown)
+}
+
+pub fn has_changed(failure: &Failure) -> bool {
+    matches!(failure, Failure::Client(error) if error.code() == Some(ErrorCode::Changed))
 }
 
 pub fn add(context: &Context, args: &RosterChangeArgs, new_team: bool) -> Result<Exit> {
     let keys = context.keys(&args.keys)?;
-    let view = context.client()?.team(&args.team)?;
-    if view.roster.is_none() && view.conflicts.is_empty() && !new_team {
-        return Err(no_such_team(&args.team));
-    }
-    let members = [members(view.roster), keys.clone()].concat();
-    let exit = sign(context, &args.team, None, members, args.signing)?;
+    let exit = change(context, &args.team, None, args.signing, |view| {
+        if view.roster.is_none() && view.conflicts.is_empty() && !new_team {
+            return Err(no_such_team(&args.team));
+        }
+        Ok([members(view.roster.clone()), keys.clone()].concat())
+    })?;
     for member in context.client()?.team(&args.team)?.members {
         if member.standing != Standing::Trusted && keys.contains(&member.key) {
             let (key, standing) = (context.names().label(&member.key), describe::standing(member.standing));
@@ -108,15 +143,18 @@ pub fn remove(
     context: &Context,
     RosterChangeArgs { team, keys, signing }: &RosterChangeArgs,
 ) -> Result<Exit> {
-    let (keys, mut members) = (context.keys(keys)?, members(in_force(context, team)?));
-    if let Some(stranger) = keys.iter().find(|key| !members.contains(key)) {
-        let stranger = context.names().label(stranger);
-        return Err(Failure::Usage(format!(
-            "{stranger} is not in that roster; see `meetsync roster show {team}`"
-        )));
-    }
-    members.retain(|key| !keys.contains(key));
-    sign(context, team, None, members, *signing)
+    let keys = context.keys(keys)?;
+    change(context, team, None, *signing, |view| {
+        let mut members = members(view.roster.clone());
+        if let Some(stranger) = keys.iter().find(|key| !members.contains(key)) {
+            let stranger = context.names().label(stranger);
+            return Err(Failure::Usage(format!(
+                "{stranger} is not in that roster; see `meetsync roster show {team}`"
+            )));
+        }
+        members.retain(|key| !keys.contains(key));
+        Ok(members)
+    })
 }
 
 /// This works when the device is stale. Signing is what refuses then.

@@ -62,11 +62,6 @@ impl Dispute {
         Ok(Some(Self { team: team.clone(), in_force, lists, is_partial }))
     }
 
-    /// The version that would settle it.
-    pub fn next_version(&self) -> Option<u64> {
-        self.lists.last()?.version.checked_add(1)
-    }
-
     /// Those of `members` whom one of the lists dropped: it lacks them, though a lower version had them.
     pub fn brought_back(&self, members: &[Key]) -> Vec<Key> {
         let was_dropped_by = |list: &ConflictingList, key: &Key| {

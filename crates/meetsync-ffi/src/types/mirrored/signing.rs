@@ -1,8 +1,8 @@
 //! Joining and revoking.
 
-use meetsync::fact::{Consent, Cosignature, FactId, Guardians, Key, Role, Scope, Signature};
+use meetsync::fact::{Basis, Consent, Cosignature, FactId, Guardians, Key, Role, Scope, Signature};
 use meetsync::ticket::Cosigned;
-use meetsync::{ConsentRefusal, RevocationPlan, Takeover};
+use meetsync::{ConsentRefusal, InForce, RevocationPlan, RosterToEdit, Takeover};
 
 #[uniffi::remote(Enum)]
 enum Role {
@@ -31,6 +31,15 @@ struct Consent {
     key: Key,
     guardians: Guardians,
     signature: Signature,
+}
+
+/// A team's roster at one moment, for `edit_roster`.
+#[uniffi::remote(Record)]
+struct RosterToEdit {
+    in_force: Option<InForce>,
+    /// Whether higher versions are in conflict. An edit then undoes their changes, so show those to a person first.
+    is_in_conflict: bool,
+    basis: Basis,
 }
 
 /// What a successor signs to take a leaver's keys over.

@@ -17,7 +17,6 @@ use super::fresh;
 /// The thief of a standby admin's key signs the last version but one. The team's admin then edits the roster
 /// as on any day, with no version named, before the theft is known.
 #[test]
-#[should_panic(expected = "NoNextVersion")] // Known issue: bug 40.
 fn once_a_thief_is_revoked_the_teams_admin_can_drop_a_member_again() {
     for thiefs_version in [1000, u64::MAX - 1] {
         let net = Network::new();
@@ -51,7 +50,6 @@ impl Clock for SlowToDate {
 
 /// Both lists drop the same member. Neither call names a version.
 #[test]
-#[should_panic(expected = "conflicts, and yeses for the dropped member, in 50")] // Known issue: bug 27.
 fn two_calls_at_once_do_not_put_a_devices_own_rosters_in_conflict() {
     const ROUNDS: usize = 50;
     let net = Network::new();

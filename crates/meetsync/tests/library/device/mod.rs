@@ -8,4 +8,5 @@ mod handover;
 mod joining;
 mod opening;
 mod rescue;
+mod rosters;
 mod signing;

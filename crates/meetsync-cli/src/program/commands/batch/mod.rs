@@ -87,18 +87,10 @@ pub fn enroll_all(context: &Context, args: &Batch) -> Result<Exit> {
 /// is finished simply by enrolling the keys that are still unknown.
 fn sign(context: &Context, plan: &Plan, even_if_stale: bool) -> Result<()> {
     let (mut client, progress) = (context.client()?, ProgressDisplay::start("Signing the rosters"));
-    for (done, NextRoster { team, follows, members, .. }) in plan.rosters.iter().enumerate() {
+    for (done, NextRoster { team, basis, members, .. }) in plan.rosters.iter().enumerate() {
         progress.set(done as u64, plan.rosters.len() as u64);
-        let now = client.team(team)?;
-        if now.roster.map(|roster| roster.version) != *follows
-            || now.conflicts.iter().any(|one| Some(one.version) > *follows)
-        {
-            return Err(Failure::Usage(format!(
-                "the roster of {team} has changed meanwhile; run this again"
-            )));
-        }
-        let request =
-            RosterRequest { team: team.clone(), version: None, members: members.clone(), even_if_stale };
+        let (team, basis, members) = (team.clone(), Some(*basis), members.clone());
+        let request = RosterRequest { team, basis, version: None, members, even_if_stale };
         rosters::signed(context, &request)?;
     }
     drop(progress);

@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use itertools::Itertools;
-use meetsync::fact::{Consent, Key, Label, NetworkId, Role, Roster, Scope};
+use meetsync::fact::{Basis, Consent, Key, Label, NetworkId, Role, Roster, Scope};
 use meetsync::{CallerError, Standing};
 use meetsync_cli::api::{KeySummary, TeamView};
 use meetsync_cli::folder::AtPath;
@@ -45,8 +45,8 @@ pub struct LeftOut {
 pub struct NextRoster {
     pub team: Scope,
     pub is_new: bool,
-    /// The version in force when the plan was made, and the members to follow it.
-    pub follows: Option<u64>,
+    /// The roster when the plan was made, and the members to follow it.
+    pub basis: Basis,
     pub members: Vec<Key>,
 }
 
@@ -201,7 +201,7 @@ fn next_rosters(new: &[PlannedEnrollment], teams: &HashMap<Scope, TeamView>) -> 
     let joining = new.iter().filter_map(|entry| Some((entry.row.team.as_ref()?, entry))).into_group_map();
     let (mut rosters, mut mistakes) = (Vec::new(), Vec::new());
     for (team, entries) in BTreeMap::from_iter(joining) {
-        let TeamView { roster, conflicts, .. } = &teams[team];
+        let TeamView { roster, conflicts, basis, .. } = &teams[team];
         let (follows, listed) =
             (roster.as_ref().map(|roster| roster.version), roster.iter().flat_map(|roster| &roster.members));
         let members = listed
@@ -216,7 +216,7 @@ fn next_rosters(new: &[PlannedEnrollment], teams: &HashMap<Scope, TeamView>) -> 
         } else if members.len() > Roster::MAX_MEMBERS {
             mistake(format!("{team} would have more than {} members", Roster::MAX_MEMBERS));
         } else if roster.as_ref().is_none_or(|roster| roster.members != members) {
-            rosters.push(NextRoster { team: team.clone(), is_new: roster.is_none(), follows, members });
+            rosters.push(NextRoster { team: team.clone(), is_new: roster.is_none(), basis: *basis, members });
         }
     }
     sheet::refuse(&mistakes).map(|()| rosters)

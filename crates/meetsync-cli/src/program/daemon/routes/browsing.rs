@@ -4,6 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use axum::extract::State;
 use itertools::Itertools;
+use meetsync::RosterToEdit;
 use meetsync::fact::{Enrollment, Scope};
 use meetsync_admin::DeviceExt;
 use meetsync_cli::api::{
@@ -60,11 +61,11 @@ pub async fn team(State(node): Shared, Query(TeamQuery { team }): Query<TeamQuer
     answer(node, move |node| {
         let TeamCoverage { team, stale, agreed } = outlook::team_coverage(&node.device, team)?;
         let inspector = node.device.inspect()?;
-        let roster = inspector.apparent_roster(&team)?;
+        let RosterToEdit { in_force: roster, basis, .. } = inspector.roster_to_edit(&team)?;
         let members =
             directory::summaries(&inspector, roster.as_ref().map_or(&[], |roster| &roster.members))?;
         let conflicts = inspector.conflicts(&team, CONFLICTS_IN_TEAM)?;
-        Ok(TeamView { team, stale, agreed, roster, members, conflicts })
+        Ok(TeamView { team, stale, agreed, roster, members, conflicts, basis })
     })
     .await
 }

@@ -69,9 +69,13 @@ pub async fn raise_allowance(State(node): Shared, Json(request): Json<AllowanceR
     responses((status = OK, body = FactView))
 )]
 pub async fn roster(State(node): Shared, Json(request): Json<RosterRequest>) -> Reply {
-    let RosterRequest { team, version, members, even_if_stale } = request;
+    let RosterRequest { team, basis, version, members, even_if_stale } = request;
     answer(node, move |node| {
-        Ok(FactView::from(node.device.sign_roster(team, version, members, when_stale(even_if_stale))?))
+        let (device, when_stale) = (&node.device, when_stale(even_if_stale));
+        Ok(FactView::from(match basis {
+            Some(basis) => device.edit_roster(team, basis, version, members, when_stale)?,
+            None => device.sign_roster(team, version, members, when_stale)?,
+        }))
     })
     .await
 }

@@ -11,9 +11,6 @@ const unsettled = ({ roster, conflicts }) =>
 
 export const isInConflict = (view) => unsettled(view).length > 0;
 
-// What an edit began from. If that changes meanwhile, signing would undo another admin's work unseen.
-const basis = (view) => JSON.stringify([view.roster?.id, unsettled(view)]);
-
 export const editRoster = (team) =>
   step(`Who is in ${team}?`, async () => {
     const view = await get("team", { team });
@@ -92,9 +89,11 @@ const askToSign = (view, members) =>
     if (!added.length && !removed.length && !isInConflict(view))
       return [el("p", "Nothing would change."), actions(cancel("Close"))];
     async function work({ even_if_stale }) {
-      if (basis(await get("team", { team: view.team })) !== basis(view))
+      // With the basis, the device refuses if another admin's work would be undone unseen.
+      await post("rosters", { team: view.team, basis: view.basis, members, even_if_stale }).catch((error) => {
+        if (error.code !== "changed") throw error;
         throw new Error("another admin has changed the roster meanwhile. Cancel, and edit it again");
-      await post("rosters", { team: view.team, members, even_if_stale });
+      });
       step("The roster is signed", () => [el("p", "Other devices learn of it as they meet."), actions(cancel("Done"))]);
     }
     return [

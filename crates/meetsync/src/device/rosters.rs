@@ -1,0 +1,101 @@
+//! Signing rosters. A roster lists every member, so one that is built on an old list undoes whatever has changed
+//! since. An edit therefore names what it was made from, and is stored only while that still stands.
+
+use super::{CallerError, Device, Error, WhenStale};
+use crate::fact::{Basis, Body, Fact, Key, Roster, Scope};
+use crate::trust::{RosterToEdit, Trust};
+
+/// How often a roster that names no basis is signed anew, because a meeting has taken its version.
+const MAX_TRIES: usize = 8;
+
+impl Device {
+    /// What an edit of a team's roster starts from. It works when stale, so never decide by it who may act.
+    pub fn roster_to_edit(&self, team: &Scope) -> Result<RosterToEdit, Error> {
+        Ok(self.trust()?.roster_to_edit(team)?)
+    }
+
+    /// Signs the roster that replaces the one from which `basis` was read, by [`Device::roster_to_edit`]. If that has
+    /// changed since, by another call or by a meeting, this stores nothing and gives [`CallerError::RosterChanged`].
+    /// Without a version, it follows the highest live one.
+    pub fn edit_roster(
+        &self,
+        team: Scope,
+        basis: Basis,
+        version: Option<u64>,
+        members: Vec<Key>,
+        when_stale: WhenStale,
+    ) -> Result<Fact, Error> {
+        let _turn = self.0.signing_roster.lock();
+        self.try_roster(&team, Some(basis), version, &members, when_stale)
+    }
+
+    /// Signs a roster of exactly these members, whatever the one in force says. Without a version, it follows the
+    /// highest live one. To add or drop a member, use [`Device::edit_roster`]: this could undo another's change.
+    pub fn sign_roster(
+        &self,
+        team: Scope,
+        version: Option<u64>,
+        members: Vec<Key>,
+        when_stale: WhenStale,
+    ) -> Result<Fact, Error> {
+        let _turn = self.0.signing_roster.lock();
+        let attempt = || self.try_roster(&team, None, version, &members, when_stale);
+        for _ in 1..MAX_TRIES {
+            match attempt() {
+                Err(Error::Caller(CallerError::RosterChanged(_))) => {}
+                outcome => return outcome,
+            }
+        }
+        attempt()
+    }
+
+    fn try_roster(
+        &self,
+        team: &Scope,
+        basis: Option<Basis>,
+        named: Option<u64>,
+        members: &[Key],
+        when_stale: WhenStale,
+    ) -> Result<Fact, Error> {
+        let grant = || self.grant_to_sign(when_stale, Some(team), |grant| grant.may_sign_roster(team));
+        let via = grant()?;
+        let version = named.map_or_else(|| self.next_version(&self.trust()?, team), Ok)?;
+        let still_stands = |trust: &Trust| {
+            if !trust.is_live(&via.subtree())? {
+                return Err(CallerError::NotEntitled.into());
+            }
+            let is_another = match basis {
+                Some(basis) => trust.roster_to_edit(team)?.basis != basis,
+                None => false,
+            };
+            if is_another || (named.is_none() && self.next_version(trust, team)? != version) {
+                return Err(CallerError::RosterChanged(team.clone()).into());
+            }
+            Ok(())
+        };
+        still_stands(&self.trust()?)?;
+        // A key store may ask a person, who can take any time. So the store is not locked meanwhile, and all is
+        // checked again.
+        let fact = self.sign(via.id, Body::Roster(Roster::new(team.clone(), version, members.to_vec())))?;
+        grant()?;
+        self.keep_if(std::slice::from_ref(&fact), still_stands).map(|()| fact)
+    }
+
+    fn next_version(&self, trust: &Trust, team: &Scope) -> Result<u64, Error> {
+        let highest = trust.highest_version(team)?.unwrap_or(0);
+        let is_own = || Ok::<_, Error>(trust.has_signed_version(&self.key(), team, highest)?);
+        if highest > self.highest_to_follow() && !is_own()? {
+            return Err(CallerError::NoNextVersion.into());
+        }
+        Ok(highest.checked_add(1).ok_or(CallerError::NoNextVersion)?)
+    }
+
+    /// No higher version of another key's is followed or copied unasked. A thief could otherwise have this device
+    /// sign one so near the last that the team runs out, long after the thief is revoked.
+    ///
+    /// It grows with the date, since a thief would sign just below any fixed bound, and leave the team's own admins
+    /// above it for good. Whatever the clock says, a quarter of all versions remain.
+    pub(super) fn highest_to_follow(&self) -> u64 {
+        (1 << 63) + (u64::from(self.0.platform.clock.date()) << 30)
+    }
+}

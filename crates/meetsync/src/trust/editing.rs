@@ -1,0 +1,54 @@
+//! What an edit of a roster starts from.
+
+use itertools::Itertools;
+
+use super::{InForce, Trust};
+use crate::fact::{Basis, Key, Scope};
+use crate::store::Result;
+
+/// No admin is shown more versions in conflict than this.
+const MAX_VERSIONS: usize = 8;
+/// A stolen sponsor can enroll a key any number of times.
+const MAX_GRANTS: usize = 256;
+
+/// A team's roster at one moment, for [`Device::edit_roster`](crate::Device::edit_roster).
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
+pub struct RosterToEdit {
+    /// The highest live version that is not in conflict.
+    pub in_force: Option<InForce>,
+    /// Whether higher versions are in conflict. An edit then undoes their changes, so show those to a person first.
+    pub is_in_conflict: bool,
+    /// Names both, so that the edit is signed only while they stand.
+    pub basis: Basis,
+}
+
+impl Trust<'_> {
+    /// The basis covers versions and members, but not who signed them: a handover's copy changes nothing.
+    pub fn roster_to_edit(&self, team: &Scope) -> Result<RosterToEdit> {
+        let in_force = self.apparent_roster(team)?;
+        let version = in_force.as_ref().map(|roster| roster.version);
+        let members = in_force.iter().flat_map(|roster| &roster.members).collect_vec();
+        let mut in_conflict = Vec::new();
+        for (higher, listings) in self.window(self.view.rosters(team)?, u64::MAX, MAX_VERSIONS)? {
+            if Some(higher) > version {
+                let lists = listings.iter().map(|listing| listing.members.to_vec()).sorted();
+                in_conflict.push((higher, lists.collect_vec()));
+            }
+        }
+        let basis = Basis::of(&(team, version, members, &in_conflict));
+        Ok(RosterToEdit { in_force, is_in_conflict: !in_conflict.is_empty(), basis })
+    }
+
+    /// Whether `key` has itself signed a live roster of that version, and none higher.
+    pub(crate) fn has_signed_version(&self, key: &Key, team: &Scope, version: u64) -> Result<bool> {
+        for grant in self.all_grants(key)?.take(MAX_GRANTS) {
+            let chain = grant?.subtree();
+            let latest = self.view.rosters_by(team, &chain)?.next_listing()?;
+            if latest.is_some_and(|listing| listing.version == version) && self.is_live(&chain)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
