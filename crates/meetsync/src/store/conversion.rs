@@ -2,8 +2,8 @@
 //!
 //! The first step replaces the index, which makes the store one of the current format. It leaves the log and
 //! the head alone, so a torn commit or damage is handled as at any other start. The second step rewrites the
-//! log in packed form, like a compaction that drops nothing. It only saves space, so if it fails it is tried
-//! again at a later start.
+//! log in today's records, like a compaction that drops nothing. The store works without that, so if it fails it
+//! is tried again at a later start.
 
 use super::Store;
 use super::compaction::Keep;

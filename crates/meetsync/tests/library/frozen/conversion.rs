@@ -1,14 +1,17 @@
-//! Converting the store of format 12 loses nothing, whatever happens meanwhile.
+//! Converting the store of an earlier format loses nothing, whatever happens meanwhile.
 
 use std::sync::Arc;
 
 use meetsync::fact::{Fact, FactId, Role};
 use meetsync::platform::{Disk, MemoryDisk};
-use meetsync::{Device, DiskError, Error, Platform, Provenance, Settings, Standing, provision};
+use meetsync::{Device, DiskError, Error, Platform, Provenance, STORE_FORMAT, Settings, Standing, provision};
 use meetsync_admin::DeviceExt;
+use meetsync_testkit::disk::DiskFault;
 use meetsync_testkit::{FaultyDisk, key, roots};
 
-use super::stores::{CLOSED_FACTS, FIRST_FORMAT, REVOKED, frozen, frozen_copy, old_snapshot, stamped, story};
+use super::stores::{
+    CLOSED_FACTS, FIRST_FORMAT, REVOKED, frozen, frozen_copy, image_in, old_snapshot, stamped, story,
+};
 use crate::support::Phone;
 use crate::support::tamper::{self, Image};
 
@@ -228,4 +231,67 @@ fn an_old_snapshot_of_either_provenance_catches_a_device_up() {
         assert!(phone.status().unwrap().caught_up && is_packed(&*phone.disk), "{provenance:?}");
         assert!(tamper::contents(&*snapshot) == image);
     }
+}
+
+/// None of its files of facts is left.
+fn is_rewritten(disk: &dyn Disk, format: u32) -> bool {
+    let old = frozen(format);
+    !disk.list().unwrap().iter().any(|name| name.starts_with("facts-") && old.contains_key(name))
+}
+
+/// Opens the store of each earlier format once for each step that `fail` can strike, and then again in peace.
+fn assert_no_step_harms(fail: impl Fn(&FaultyDisk, usize)) {
+    let facts = story().0;
+    for format in FIRST_FORMAT..STORE_FORMAT {
+        for step in 0.. {
+            let disk = FaultyDisk::holding(frozen(format));
+            fail(&disk, step);
+            drop(Device::open(Platform::on(Arc::new(disk.clone())), roots()[0].identity(), settings()));
+            let halted = disk.halted();
+            disk.stop_failing();
+            if halted.is_none() && !disk.has_failed() {
+                assert!(step > 10);
+                break;
+            }
+            disk.recover_from(halted.unwrap_or(DiskFault::Kill));
+            let phone = open(Arc::new(disk));
+            assert_unharmed(&phone, &facts);
+            assert!(is_rewritten(&*phone.disk, format), "format {format}, step {step}");
+        }
+    }
+}
+
+#[test]
+fn no_earlier_format_loses_anything_to_a_kill_a_power_loss_or_an_error_at_any_step() {
+    for fault in [DiskFault::Kill, DiskFault::PowerLoss, DiskFault::Error] {
+        assert_no_step_harms(|disk, step| disk.fail_after(step, fault));
+    }
+}
+
+#[test]
+fn nor_to_a_disk_that_fills_up_at_any_write() {
+    assert_no_step_harms(|disk, step| disk.fail_writes_after(step, std::io::ErrorKind::StorageFull));
+}
+
+#[test]
+fn nor_does_format_13_in_any_state_that_a_crash_can_leave() {
+    let (facts, disk) = (story().0, FaultyDisk::holding(frozen(13)).recording_crashes());
+    let with_copy = |disk| Phone::with_copy(disk, frozen_copy(13), &roots()[0], settings());
+    with_copy(Arc::new(disk.clone()));
+    let crashes = disk.crashes();
+    assert!(crashes.len() > 50);
+    for crashed in crashes {
+        let phone = with_copy(crashed);
+        assert_unharmed(&phone, &facts);
+        assert!(is_rewritten(&*phone.disk, 13));
+    }
+}
+
+/// The release of format 13 made that store. It took the tablet's revocation, then its enrollment, and then flushed
+/// an index that did not list the revocation.
+#[test]
+fn a_revocation_that_an_old_index_left_out_is_listed() {
+    let phone = open(tamper::disk_with(image_in("store-13-revoked-before-enrolled")));
+    assert_eq!(phone.export_urgent(&Default::default()).unwrap().revoked, [key("tablet")]);
+    assert_eq!(phone.trust().unwrap().view().recently_revoked().unwrap(), [key("tablet")]);
 }
