@@ -42,6 +42,7 @@ pub fn arrivals(device: &Device, after: u64, limit: usize) -> Result<Arrivals, E
 }
 
 pub fn pending_facts(device: &Device) -> Result<impl Iterator<Item = Result<Fact, Error>> + use<>, Error> {
+    device.check_process()?;
     let view = device.ledger().store().view()?;
     Ok(view.pending()?.into_keys().map(move |at| Ok(view.read(at)?.fact)))
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
+use meetsync::platform::Process;
 use parking_lot::{Condvar, Mutex};
 
 use crate::error::{MeetsyncError, Result};
@@ -22,8 +23,9 @@ pub struct Background {
     threads: Mutex<Vec<JoinHandle<()>>>,
 }
 
-#[derive(Default)]
 pub struct Bell {
+    /// A forked process has none of the threads.
+    pub opener: Process,
     state: Mutex<BellState>,
     rung: Condvar,
 }
@@ -36,7 +38,8 @@ struct BellState {
 
 impl Background {
     pub fn start(device: &meetsync::Device) -> Result<Self> {
-        let background = Self { bell: Arc::default(), threads: Mutex::default() };
+        let bell = Bell { opener: Process::current(), state: Mutex::default(), rung: Condvar::new() };
+        let background = Self { bell: Arc::new(bell), threads: Mutex::default() };
         let bell = background.bell.clone();
         device.on_change(move || bell.ring());
         for number in 0..MAINTAINERS {
@@ -61,6 +64,9 @@ impl Background {
 
     /// Waits for every thread but the caller's, which may be a listener's.
     pub fn stop(&self) {
+        if !self.bell.opener.is_current() {
+            return;
+        }
         self.bell.state.lock().is_stopped = true;
         self.bell.ring();
         let threads = std::mem::take(&mut *self.threads.lock());
@@ -75,11 +81,16 @@ impl Background {
 impl Drop for Background {
     fn drop(&mut self) {
         self.stop();
+        // Only a forked process has any left. Its system may have given their places to new threads.
+        self.threads.get_mut().drain(..).for_each(std::mem::forget);
     }
 }
 
 impl Bell {
     pub fn ring(&self) {
+        if !self.opener.is_current() {
+            return;
+        }
         self.state.lock().rings += 1;
         self.rung.notify_all();
     }

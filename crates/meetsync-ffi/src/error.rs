@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::io;
 
 use meetsync::fact::SignError;
+use meetsync::platform::Process;
 use meetsync::ticket::TicketError;
 use meetsync::{AccessError, CallerError, ConsentRefusal, Denial, DiskError, Error, Staleness};
 
@@ -23,7 +24,8 @@ pub enum MeetsyncError {
     Damaged { reason: String },
     #[error("{reason}")]
     DiskFull { reason: String },
-    /// The folder is open already, in this process or another.
+    /// The folder is open already, in this process or another. Or the device was opened before a fork, and this is
+    /// the new process.
     #[error("{reason}")]
     InUse { reason: String },
     /// The operating system failed to give a file, a thread or randomness.
@@ -79,6 +81,11 @@ impl MeetsyncError {
     }
 }
 
+/// The library refuses a forked process by itself. This is for the locks that are taken before the library is called.
+pub(crate) fn check_process(opener: Process) -> Result<()> {
+    if opener.is_current() { Ok(()) } else { Err(Error::Caller(CallerError::OtherProcess).into()) }
+}
+
 impl From<Error> for MeetsyncError {
     fn from(error: Error) -> Self {
         let reason = error.to_string();
@@ -91,6 +98,7 @@ impl From<Error> for MeetsyncError {
                 Self::StoreFormat { format, reason }
             }
             Error::Caller(CallerError::UnknownKey(_)) => Self::UnknownKey { reason },
+            Error::Caller(CallerError::OtherProcess) => Self::InUse { reason },
             Error::Caller(CallerError::NotEntitled) => Self::NotEntitled { reason },
             Error::Caller(CallerError::RosterChanged(_)) => Self::Changed { reason },
             Error::Caller(CallerError::NoConsent(why)) => Self::NoConsent { why, reason },

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meetsync::Report;
+use meetsync::platform::Process;
 use meetsync::transport::{self, Hint, Next};
 use parking_lot::{Condvar, Mutex};
 
@@ -30,6 +31,8 @@ pub struct Schedule {
 }
 
 struct Shared {
+    /// In any other process it counts as stopped.
+    opener: Process,
     /// Empty once it is stopped.
     schedule: Mutex<Option<transport::Schedule>>,
     changed: Condvar,
@@ -39,6 +42,9 @@ struct Shared {
 impl Schedule {
     /// Waits until there is something to do. It gives nothing once the schedule or the device has stopped.
     pub fn next_task(&self) -> Option<TransportTask> {
+        if !self.shared.opener.is_current() {
+            return None;
+        }
         let mut schedule = self.shared.schedule.lock();
         loop {
             match schedule.as_mut()?.next_task() {
@@ -92,7 +98,7 @@ impl Schedule {
 impl Schedule {
     pub(crate) fn start(background: &Background, device: meetsync::Device, every: Duration) -> Result<Self> {
         let schedule = Mutex::new(Some(device.schedule(every)?));
-        let shared = Arc::new(Shared { schedule, changed: Condvar::new() });
+        let shared = Arc::new(Shared { opener: Process::current(), schedule, changed: Condvar::new() });
         // Here too, so that what is heard straight away can be compared.
         shared.update(&device);
         let updated = shared.clone();
@@ -115,6 +121,9 @@ impl Drop for Schedule {
 
 impl Shared {
     fn change<T>(&self, change: impl FnOnce(&mut transport::Schedule) -> T) -> Option<T> {
+        if !self.opener.is_current() {
+            return None;
+        }
         let result = self.schedule.lock().as_mut().map(change);
         self.changed.notify_all();
         result
@@ -128,7 +137,9 @@ impl Shared {
     }
 
     fn stop(&self) {
-        self.schedule.lock().take();
-        self.changed.notify_all();
+        if self.opener.is_current() {
+            self.schedule.lock().take();
+            self.changed.notify_all();
+        }
     }
 }

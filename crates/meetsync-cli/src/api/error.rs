@@ -90,7 +90,9 @@ impl From<Error> for ApiError {
             Error::Caller(CallerError::NoNextVersion) | Error::Sign(meetsync::fact::SignError::Format(_)) => {
                 ErrorCode::BadRequest
             }
-            Error::Caller(CallerError::ForeignStore | CallerError::BadCharter)
+            Error::Caller(
+                CallerError::ForeignStore | CallerError::BadCharter | CallerError::OtherProcess,
+            )
             | Error::Disk(DiskError::Io(_) | DiskError::FormatTooNew(_) | DiskError::FormatTooOld(_))
             | Error::Sign(meetsync::fact::SignError::KeyStore(_))
             | Error::Entropy(_) => ErrorCode::Failed,

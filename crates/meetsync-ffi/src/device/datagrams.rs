@@ -2,10 +2,11 @@
 
 use meetsync::Heard;
 use meetsync::fact::Key;
+use meetsync::platform::Process;
 use parking_lot::Mutex;
 
 use super::Device;
-use crate::error::{MeetsyncError, Result};
+use crate::error::{MeetsyncError, Result, check_process};
 
 /// What came of a datagram. Only `Revoked` has changed anything.
 #[uniffi::remote(Enum)]
@@ -37,29 +38,37 @@ impl Device {
 
     /// Starts to pass revocations on, over one radio whose datagrams have at most `max_bytes`.
     pub fn broadcast(&self, max_bytes: u32) -> Result<Broadcast> {
-        Ok(Broadcast(Mutex::new(Some(self.inner()?.broadcast(max_bytes as usize)?))))
+        let running = Mutex::new(Some(self.inner()?.broadcast(max_bytes as usize)?));
+        Ok(Broadcast { opener: Process::current(), running })
     }
 }
 
 /// Chooses what one radio sends: news at once, then ever more rarely, with a fair share for each subtree.
 #[derive(uniffi::Object)]
-pub struct Broadcast(Mutex<Option<meetsync::Broadcast>>);
+pub struct Broadcast {
+    opener: Process,
+    running: Mutex<Option<meetsync::Broadcast>>,
+}
 
 #[uniffi::export]
 impl Broadcast {
     /// The datagram to send now, if any. Call it at a pace that the radio can afford, with some jitter.
     pub fn next_turn(&self) -> Result<Option<Vec<u8>>> {
-        Ok(self.0.lock().as_mut().ok_or_else(stopped)?.next_turn()?)
+        check_process(self.opener)?;
+        Ok(self.running.lock().as_mut().ok_or_else(stopped)?.next_turn()?)
     }
 
     /// As `Device.hear_datagram`. It also repeats less of what others are sending.
     pub fn hear(&self, datagram: Vec<u8>) -> Result<Heard> {
-        Ok(self.0.lock().as_mut().ok_or_else(stopped)?.hear(&datagram)?)
+        check_process(self.opener)?;
+        Ok(self.running.lock().as_mut().ok_or_else(stopped)?.hear(&datagram)?)
     }
 
     /// Call it before `Device.shut_down`. Until then it keeps the folder in use, as a meeting does.
     pub fn stop(&self) {
-        self.0.lock().take();
+        if self.opener.is_current() {
+            self.running.lock().take();
+        }
     }
 }
 

@@ -18,7 +18,7 @@ use meetsync::{CallerError, DiskError, Identity, Platform, Side};
 use parking_lot::Mutex;
 
 use crate::background::Background;
-use crate::error::{MeetsyncError, Result};
+use crate::error::{MeetsyncError, Result, check_process};
 use crate::{EventListener, Invitation, Meeting, Schedule, Settings, Signer, Subscription};
 pub use asking::EncodedFacts;
 pub use credentials::read_credentials;
@@ -28,6 +28,7 @@ pub use provision::{Progress, provision};
 pub use second_sponsor::Owner;
 
 /// One key and its store. Any thread may call it, but calls wait for the disk, so keep them off a UI thread.
+/// In a process that was forked since it was opened, they throw `InUse`.
 #[derive(uniffi::Object)]
 pub struct Device {
     key: Key,
@@ -165,8 +166,10 @@ impl Device {
     /// Ends the subscriptions and schedules, waits for the maintenance under way, and frees the folder once every meeting
     /// is finished. No fact is lost if an app is killed without it.
     pub fn shut_down(&self) {
-        self.open.lock().take();
-        self.background.stop();
+        if self.background.bell().opener.is_current() {
+            self.open.lock().take();
+            self.background.stop();
+        }
     }
 }
 
@@ -177,6 +180,7 @@ impl Device {
     }
 
     pub(crate) fn inner(&self) -> Result<meetsync::Device> {
+        check_process(self.background.bell().opener)?;
         self.open.lock().clone().ok_or_else(MeetsyncError::shut_down)
     }
 }

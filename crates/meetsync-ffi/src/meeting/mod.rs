@@ -10,8 +10,9 @@ use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
 use std::time::Duration;
 
+use meetsync::platform::Process;
 use meetsync::transport::{Driver, DriverStep};
-use meetsync::{Outcome, Report, Session};
+use meetsync::{CallerError, Fault, Outcome, Report, Session};
 use parking_lot::{Condvar, Mutex};
 
 /// Several times what an honest peer sends before it waits for an answer.
@@ -23,6 +24,8 @@ const MAX_QUEUED_BYTES: usize = 8 << 20;
 /// nothing or the link fails, and then call `finish`.
 #[derive(uniffi::Object)]
 pub struct Meeting {
+    /// In any other process it counts as over.
+    opener: Process,
     packet_bytes: usize,
     /// Taken before the other locks. Empty once the meeting is finished, which lets go of the store.
     running: Mutex<Option<Running>>,
@@ -48,6 +51,7 @@ struct Inbox {
 impl Meeting {
     pub(crate) fn new(session: Session, packet_bytes: usize) -> Self {
         Self {
+            opener: Process::current(),
             packet_bytes,
             running: Mutex::new(Some(Running { driver: Driver::new(session, None), why_over: None })),
             inbox: Mutex::default(),
@@ -57,6 +61,9 @@ impl Meeting {
     }
 
     fn end_input(&self, why: &'static str) {
+        if !self.opener.is_current() {
+            return;
+        }
         self.inbox.lock().ended.get_or_insert(why);
         self.arrived.notify_all();
     }
@@ -100,6 +107,9 @@ impl Write for Packets<'_> {
 impl Meeting {
     /// Takes bytes from the peer, in pieces of any size. It returns at once, and touches no disk.
     pub fn receive(&self, bytes: Vec<u8>) {
+        if !self.opener.is_current() {
+            return;
+        }
         let mut inbox = self.inbox.lock();
         if inbox.bytes.len() + bytes.len() > MAX_QUEUED_BYTES {
             inbox.ended.get_or_insert("too much arrived unread; keep calling next_packet");
@@ -119,6 +129,9 @@ impl Meeting {
     /// fallen silent. Ask only when the link has taken the last one: what is queued there cannot be overtaken
     /// by a revocation.
     pub fn next_packet(&self) -> Option<Vec<u8>> {
+        if !self.opener.is_current() {
+            return None;
+        }
         loop {
             let mut running = self.running.lock();
             let Running { driver, why_over } =
@@ -140,11 +153,18 @@ impl Meeting {
 
     /// How it stands so far. The outcome is `Cut` until a better one is reached.
     pub fn progress(&self) -> Report {
+        if !self.opener.is_current() {
+            let reason = Some(CallerError::OtherProcess.to_string());
+            return Report { reason, fault: Some(Fault::Limit), ..Report::default() };
+        }
         self.report.lock().clone()
     }
 
     /// Ends the meeting, from any thread, and keeps all that has arrived. Calling it again gives the same report.
     pub fn finish(&self) -> Report {
+        if !self.opener.is_current() {
+            return self.progress();
+        }
         self.end_input("this side ended it");
         let mut running = self.running.lock();
         if let Some(Running { driver, why_over }) = running.take() {

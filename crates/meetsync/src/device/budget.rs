@@ -15,7 +15,7 @@ use parking_lot::{Condvar, Mutex};
 
 use super::Settings;
 use crate::meeting::{FairQueue, Flow, Meeting, Schedulable, Share, Step};
-use crate::platform::Clock;
+use crate::platform::{Clock, Process};
 use crate::store::Subtree;
 
 /// With at least two concurrent turns, no single long piece of work holds up all the others.
@@ -24,6 +24,7 @@ const MIN_TURNS: usize = 2;
 const BYTES_PER_TURN: usize = 4 << 20;
 
 pub(super) struct Budget {
+    opener: Process,
     max_bytes: usize,
     clock: Arc<dyn Clock>,
     state: Mutex<BudgetState>,
@@ -75,7 +76,7 @@ impl Budget {
     pub fn new(settings: &Settings, clock: Arc<dyn Clock>) -> Self {
         let max_bytes = settings.meeting_memory_bytes;
         let max_turns = settings.verify_threads.min(max_bytes / BYTES_PER_TURN).max(MIN_TURNS);
-        Self { max_bytes, clock, state: Mutex::new(BudgetState::new(max_turns)) }
+        Self { opener: Process::current(), max_bytes, clock, state: Mutex::new(BudgetState::new(max_turns)) }
     }
 
     pub fn register(self: &Arc<Self>, meeting: Meeting) -> BudgetedMeeting {
@@ -223,7 +224,9 @@ impl Drop for Turn<'_> {
 
 impl Drop for BudgetedMeeting {
     fn drop(&mut self) {
-        self.budget.state.lock().accounts.remove(&self.id);
+        if self.budget.opener.is_current() {
+            self.budget.state.lock().accounts.remove(&self.id);
+        }
     }
 }
 

@@ -44,6 +44,7 @@ pub enum ConsentRefusal {
 impl Device {
     /// An invitation to join under this key, good for any number of devices. It proposes `guardians`.
     pub fn invite(&self, guardians: Guardians) -> Result<Invitation, Error> {
+        self.check_process()?;
         Ok(Invitation::new(self.charter(), &*self.0.identity.signer, guardians)?)
     }
 

@@ -47,6 +47,7 @@ impl Device {
 
     /// Takes the chain and the members' secret of credentials that have come since the device was opened.
     pub fn adopt(&self, credentials: &Credentials) -> Result<Vec<Intake>, Error> {
+        self.check_process()?;
         if let Some(secret) = &credentials.members_secret {
             let secret =
                 MembersSecret::checked(secret.expose(), self.charter()).ok_or(CallerError::BadCharter)?;

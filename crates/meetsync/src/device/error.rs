@@ -41,6 +41,11 @@ pub enum CallerError {
     /// A new store or a snapshot needs an empty disk.
     #[error("the folder is not empty; choose one that is")]
     NotEmpty,
+    /// The device was opened before a fork, and this is the new process.
+    #[error(
+        "another process opened this device, and then forked; use threads, ask that process, or open it only after the fork"
+    )]
+    OtherProcess,
     /// The parts of the [`Identity`](crate::Identity) do not belong together.
     #[error(
         "the charter is badly signed, or the members' secret is not its own; get them again from a device of the network"

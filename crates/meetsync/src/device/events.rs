@@ -129,12 +129,14 @@ impl Device {
     /// Watches for what happens from now on. The first poll also tells how things stand: fresh or stale, and
     /// any subtree near its allowance, full disk or damage.
     pub fn watch(&self) -> Watcher {
-        let place = self.store().view().ok().map(|view| (view.generation(), view.end()));
+        let view = self.check_process().ok().and_then(|()| self.store().view().ok());
+        let place = view.map(|view| (view.generation(), view.end()));
         Watcher { device: self.clone(), place, reported: Reported::default() }
     }
 
     /// As [`Device::watch`], but going on from an earlier [`Watcher::cursor`].
     pub fn watch_from(&self, cursor: Position) -> Result<Watcher, Error> {
+        self.check_process()?;
         let view = self.store().view()?;
         view.arrivals(cursor, 0)?.ok_or(CallerError::UnknownCursor)?;
         Ok(Watcher {
@@ -154,6 +156,7 @@ impl Watcher {
     /// Reads at most 1,024 new facts, however many are waiting. Damage is an event, not an error, and after
     /// an error nothing has been skipped.
     pub fn poll(&mut self) -> Result<Changes, Error> {
+        self.device.check_process()?;
         match self.look() {
             Err(Error::Disk(DiskError::Damaged(what))) => {
                 let is_news = !std::mem::replace(&mut self.reported.damaged, true);

@@ -93,6 +93,10 @@ impl Driver {
 
     /// For a transport with its own way of waiting. It reads and writes at most once, and may wait for the disk.
     pub fn step(&mut self, stream: &mut (impl Read + Write)) -> DriverStep {
+        // Not even a read: the parent may share the stream.
+        if self.session.is_inherited() {
+            return DriverStep::Over("another process began it");
+        }
         let mut is_mid_frame = false;
         if self.reads_first {
             let began = self.session.now();

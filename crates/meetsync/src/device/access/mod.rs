@@ -127,6 +127,7 @@ impl Device {
     /// A challenge for whoever wants to send this device a request. It is no secret, and is good for one yes
     /// within two minutes.
     pub fn challenge(&self) -> Result<Challenge, Error> {
+        self.check_process()?;
         self.0.challenges.lock().issue(self.0.platform.clock.uptime(), || self.seed())
     }
 
@@ -144,6 +145,7 @@ impl Device {
         body: &[u8],
         carry: bool,
     ) -> Result<Vec<u8>, Error> {
+        self.check_process()?;
         let claims = Claims { signer: self.key(), verifier, team: team.clone(), challenge };
         let carried = if carry { to_carry(&self.trust()?, &self.key(), team)? } else { Carried::default() };
         Ok(Envelope::sign(&*self.0.identity.signer, self.network(), claims, body, carried)?.encode())

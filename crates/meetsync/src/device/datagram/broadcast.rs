@@ -62,6 +62,7 @@ impl Device {
 impl Broadcast {
     /// The datagram to send now, if any. A revocation that is new here is due at once, however it came.
     pub fn next_turn(&mut self) -> Result<Option<Vec<u8>>, Error> {
+        self.device.check_process()?;
         if self.device.members_secret().is_none() {
             return Ok(None);
         }

@@ -76,6 +76,7 @@ impl Device {
     /// Takes whatever a radio has received. It costs at most nine signature checks, and none unless a holder of the
     /// members' secret made it. It never makes the device fresh.
     pub fn hear_datagram(&self, datagram: &[u8]) -> Result<Heard, Error> {
+        self.check_process()?;
         let Some(bytes) = self.members_secret().and_then(|secret| sealing::open(secret, datagram)) else {
             return Ok(Heard::Unreadable);
         };
