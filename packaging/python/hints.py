@@ -61,7 +61,7 @@ class Stub:
     def variants(self, node):
         found = {}
         for target, value in self.assignments.items():
-            if target.startswith(f"{node.name}."):
+            if target.startswith(f"{node.name}.") and not target.endswith(".__bool__"):
                 found[target.removeprefix(f"{node.name}.")] = self.classes[value.id]
         for variant in of_type(ast.ClassDef, node.body):
             self.annotate_error(node.name, variant)

@@ -6,7 +6,7 @@ use std::io;
 use meetsync::fact::SignError;
 use meetsync::platform::Process;
 use meetsync::ticket::TicketError;
-use meetsync::{AccessError, CallerError, ConsentRefusal, Denial, DiskError, Error, Staleness};
+use meetsync::{AccessError, CallerError, ConsentRefusal, Denial, DiskError, Error, Staleness, Standing};
 
 pub type Result<T, E = MeetsyncError> = std::result::Result<T, E>;
 
@@ -46,6 +46,9 @@ pub enum MeetsyncError {
     /// This device's key gave no consent to a second sponsor.
     #[error("{reason}")]
     NoConsent { why: ConsentRefusal, reason: String },
+    /// The key that asks a guardian to cosign is not trusted. Tell the person so.
+    #[error("{reason}")]
+    UntrustedAsker { standing: Standing, reason: String },
     /// The fact would not be valid. `code` is as in `Intake`.
     #[error("{reason}")]
     Refused { code: String, reason: String },
@@ -101,6 +104,7 @@ impl From<Error> for MeetsyncError {
             Error::Caller(CallerError::OtherProcess) => Self::InUse { reason },
             Error::Caller(CallerError::NotEntitled) => Self::NotEntitled { reason },
             Error::Caller(CallerError::RosterChanged(_)) => Self::Changed { reason },
+            Error::Caller(CallerError::UntrustedAsker(standing)) => Self::UntrustedAsker { standing, reason },
             Error::Caller(CallerError::NoConsent(why)) => Self::NoConsent { why, reason },
             Error::Caller(CallerError::Refused(refusal)) => {
                 Self::Refused { code: refusal.code().into(), reason }

@@ -29,6 +29,7 @@ pub enum ErrorCode {
     BadRequest,
     NotEntitled,
     AskOwner,
+    UntrustedAsker,
     Forbidden,
     NotFound,
     UnknownKey,
@@ -49,7 +50,7 @@ impl ErrorCode {
     pub fn http_status(self) -> u16 {
         match self {
             Self::BadRequest => 400,
-            Self::NotEntitled | Self::AskOwner | Self::Forbidden => 403,
+            Self::NotEntitled | Self::AskOwner | Self::UntrustedAsker | Self::Forbidden => 403,
             Self::NotFound | Self::UnknownKey | Self::NoSuchEndpoint => 404,
             Self::NotEmpty | Self::Changed => 409,
             Self::UnknownCursor => 410,
@@ -86,6 +87,7 @@ impl From<Error> for ApiError {
             Error::Caller(CallerError::NoConsent(ConsentRefusal::BadInvitation)) => ErrorCode::BadRequest,
             Error::Caller(CallerError::NoConsent(ConsentRefusal::NotAgreed)) => ErrorCode::AskOwner,
             Error::Caller(CallerError::NotEntitled | CallerError::NoConsent(_)) => ErrorCode::NotEntitled,
+            Error::Caller(CallerError::UntrustedAsker(_)) => ErrorCode::UntrustedAsker,
             Error::Caller(CallerError::TooMuchToTakeOver) => ErrorCode::BadRequest,
             Error::Caller(CallerError::NoNextVersion) | Error::Sign(meetsync::fact::SignError::Format(_)) => {
                 ErrorCode::BadRequest

@@ -82,6 +82,9 @@ pub struct RosterRequest {
 #[serde(deny_unknown_fields)]
 pub struct CosignRequest {
     pub plan: RevocationPlan,
+    /// The standing of the plan's author, if a person has been told that it is not trusted, and agrees all the same.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub even_if: Option<meetsync::Standing>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

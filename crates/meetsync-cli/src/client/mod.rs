@@ -230,8 +230,12 @@ impl Client {
         self.get("/v1/revocation-plan", api::KeyQuery { key })
     }
 
-    pub fn cosign(&mut self, plan: &RevocationPlan) -> Result<Cosignature> {
-        self.post("/v1/cosignatures", api::CosignRequest { plan: plan.clone() })
+    pub fn cosign(
+        &mut self,
+        plan: &RevocationPlan,
+        even_if: Option<meetsync::Standing>,
+    ) -> Result<Cosignature> {
+        self.post("/v1/cosignatures", api::CosignRequest { plan: plan.clone(), even_if })
     }
 
     pub fn revoke(&mut self, request: &api::RevokeRequest) -> Result<api::FactView> {

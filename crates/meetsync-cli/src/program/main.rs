@@ -18,7 +18,7 @@ use clap::Parser;
 use tracing::level_filters::LevelFilter;
 
 use args::{Args, Command};
-use failure::Failure;
+use failure::{Exit, Failure};
 use output::Output;
 
 fn main() -> ExitCode {
@@ -26,6 +26,15 @@ fn main() -> ExitCode {
         Ok(args) => args,
         Err(error) if error.use_stderr() && std::env::args_os().any(|argument| argument == "--json") => {
             return ExitCode::from(Output { json: true }.failure(&Failure::Usage(error.to_string())) as u8);
+        }
+        Err(help) if !help.use_stderr() && args::help::is_for_a_question() => {
+            let json = std::env::args_os().any(|argument| argument == "--json");
+            if json {
+                Output { json }.failure(&Failure::Usage(help.to_string()));
+            } else {
+                Output { json }.advise(help.to_string().trim_end());
+            }
+            return ExitCode::from(Exit::Error as u8);
         }
         Err(error) => error.exit(),
     };

@@ -67,3 +67,22 @@ fn two_roots_revoke_the_third() {
     second.ok(&["revoke", &founder.key(), "--cosignature", &cosignature, "--yes"]);
     assert_eq!(second.expect(STALE, &["explain", &founder.key()])["standing"], "revoked");
 }
+
+#[test]
+fn a_guardian_agrees_with_a_revoked_key_only_by_saying_so() {
+    let root = Device::founder();
+    let [asker, helper] = [(); 2].map(|()| root.member());
+    let admin =
+        root.sponsor(&["--guardian", &asker.key(), "--guardian", &helper.key()], &["--role", "admin"]);
+    let hub = root.serve();
+    asker.meet(&hub);
+    let petition = text(&asker.expect(NO, &["revoke", &admin.key()])["petition"]);
+    root.ok(&["revoke", &asker.key(), "--yes"]);
+    helper.meet(&hub);
+
+    assert_eq!(helper.error(&["cosign", &petition, "--yes"]), "untrusted_asker");
+    assert_eq!(helper.error(&["cosign", &petition, "--yes", "--even-if", "cut-off"]), "untrusted_asker");
+    assert!(helper.plain(&["cosign", &petition]).stderr.contains("add --even-if revoked"));
+    let answer = text(&helper.ok(&["cosign", &petition, "--yes", "--even-if", "revoked"])["cosignature"]);
+    assert_eq!(asker.ok(&["revoke", &admin.key(), "--cosignature", &answer, "--yes"])["revoked"], true);
+}

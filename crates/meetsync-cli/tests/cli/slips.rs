@@ -82,3 +82,20 @@ fn a_dash_is_standard_output_and_never_a_file() {
     }
     assert!(!root.scratch.path().join("-").exists());
 }
+
+#[test]
+fn help_does_not_pass_for_a_yes() {
+    let root = Device::founder();
+    let questions = ["check", "explain", "verify", "authorized-keys", "roster show", "handover status"];
+    for (question, word) in
+        questions.into_iter().flat_map(|one| ["-h", "--help", "-hx"].map(|word| (one, word)))
+    {
+        let line: Vec<_> = question.split(' ').chain([word, "--team", "north"]).collect();
+        let printed = root.command(&line).output().unwrap();
+        assert_eq!((printed.status.code(), &printed.stdout[..]), (Some(2), &b""[..]), "{line:?}");
+        assert_eq!(root.error(&line), "usage");
+    }
+    for line in [&["--help"][..], &["help", "check"], &["roster", "help", "show"], &["found", "-h"]] {
+        assert!(root.command(line).output().unwrap().status.success(), "{line:?}");
+    }
+}

@@ -1,7 +1,7 @@
 //! Signing with the device's own key. Each fact is durable and in force before it is returned.
 
 use meetsync::fact::{Basis, Consent, Cosignature, Key, Label, Role, Scope};
-use meetsync::{RevocationPlan, RosterToEdit, Terms, WhenStale};
+use meetsync::{RevocationPlan, RosterToEdit, Standing, Terms, WhenStale};
 
 use super::Device;
 use crate::Fact;
@@ -68,9 +68,11 @@ impl Device {
         Ok(self.inner()?.plan_revocation(key)?)
     }
 
-    /// Agrees, as a guardian, to another device's plan. It cannot be taken back.
-    pub fn cosign(&self, plan: RevocationPlan) -> Result<Cosignature> {
-        Ok(self.inner()?.cosign(&plan)?)
+    /// Agrees, as a guardian, to another device's plan. It cannot be taken back. It throws `UntrustedAsker` if a
+    /// thief may have made the plan. If the person, told of that `standing`, agrees all the same, give it as `even_if`.
+    #[uniffi::method(default(even_if = None))]
+    pub fn cosign(&self, plan: RevocationPlan, even_if: Option<Standing>) -> Result<Cosignature> {
+        Ok(self.inner()?.cosign_even_if(&plan, even_if.unwrap_or(Standing::Trusted))?)
     }
 
     /// Revokes a key, for good, and returns the revocation. It works when stale. That of an admin or a device is

@@ -1,8 +1,8 @@
 //! Petitions, cosignatures, bundles and papers.
 
-use meetsync::RevocationPlan;
 use meetsync::fact::{self, Cosignature, Key};
 use meetsync::ticket::{Cosigned, Petition, Ticket};
+use meetsync::{RevocationPlan, Standing};
 use meetsync_admin::bundle::{self, Bundle, Paper};
 use meetsync_admin::{DeviceExt, UrgentChoice, fact_file};
 
@@ -22,8 +22,14 @@ impl Device {
     }
 
     /// As `cosign`, but as a text for the device that asked.
-    pub fn answer_petition(&self, plan: RevocationPlan) -> Result<String> {
-        Ok(Cosigned { cosignature: self.cosign(plan.clone())?, plan }.to_text())
+    #[uniffi::method(default(even_if = None))]
+    pub fn answer_petition(&self, plan: RevocationPlan, even_if: Option<Standing>) -> Result<String> {
+        Ok(Cosigned { cosignature: self.cosign(plan.clone(), even_if)?, plan }.to_text())
+    }
+
+    /// Whether a guardian has signed this answer. Anyone can write one in any name, so ask before showing or keeping it.
+    pub fn is_genuine(&self, answer: Cosigned) -> Result<bool> {
+        Ok(self.inner()?.is_genuine(&answer)?)
     }
 
     /// The revocations of `keys`. Each is in force on any device that is handed it.
@@ -45,7 +51,7 @@ impl Device {
     }
 }
 
-/// A guardian's answer, for `Device.revoke`.
+/// A guardian's answer, not yet verified, for `Device.is_genuine` and then `Device.revoke`.
 #[uniffi::export]
 pub fn read_cosignature(text: String) -> Result<Cosigned> {
     Ok(Cosigned::parse(&text)?)

@@ -85,7 +85,10 @@ fn check_petition(given: Petition) {
     let Ok(plan) = given.plan_in(GENESIS.charter.id()) else { return };
     let device = owner();
     device.preview(&plan.key).ok();
-    device.cosign(&plan).expect("a key in memory always signs");
+    let doubt = device.untrusted_asker(&plan).expect("a disk in memory never fails");
+    assert_eq!(device.cosign(&plan).is_ok(), doubt.is_none());
+    let shown = doubt.unwrap_or(meetsync::Standing::Trusted);
+    device.cosign_even_if(&plan, shown).expect("a key in memory always signs");
 }
 
 /// The plan is unsigned, so it must not decide what a revocation needs.

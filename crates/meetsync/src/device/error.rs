@@ -6,6 +6,7 @@ use super::{ConsentRefusal, Staleness};
 use crate::fact::{Key, Scope, SignError};
 use crate::ingest::Refusal;
 use crate::store::{STORE_FORMAT, StoreError};
+use crate::trust::Standing;
 
 /// Why a device gave no answer. None of these means yes or no.
 ///
@@ -81,6 +82,12 @@ pub enum CallerError {
     /// The fact that was to be signed or provisioned is not valid.
     #[error("the fact was refused, and nothing changed ({0}); check what was given, and sign again")]
     Refused(#[source] Refusal),
+    /// The key that asks a guardian to cosign has this standing, and the guardian has not been told.
+    #[error(
+        "the key that asks is {}, so a thief may be asking; agree even so only if you know that its owner is, or have a trusted device ask",
+        match .0 { Standing::Revoked => "revoked", Standing::CutOff => "cut off", Standing::Unknown | Standing::Trusted => "unknown here" }
+    )]
+    UntrustedAsker(Standing),
     /// This device's key does not consent to that sponsor.
     #[error(transparent)]
     NoConsent(ConsentRefusal),

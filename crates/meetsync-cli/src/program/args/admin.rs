@@ -164,3 +164,8 @@ fn role() -> impl TypedValueParser<Value = Role> {
     PossibleValuesParser::new(["admin", "device", "subkey"])
         .try_map(|name| serde_json::from_value(name.into()))
 }
+
+pub fn untrusted() -> impl TypedValueParser<Value = meetsync::Standing> {
+    clap::builder::PossibleValuesParser::new(["revoked", "cut-off", "unknown"])
+        .try_map(|name| serde_json::from_value(name.replace('-', "_").into()))
+}

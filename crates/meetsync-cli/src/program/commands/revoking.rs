@@ -1,16 +1,16 @@
 //! Revoking a key: alone, or with guardians who each cosign on their own device; now, or on paper for later.
 
 use itertools::Itertools;
-use meetsync::RevocationPlan;
 use meetsync::fact::Key;
 use meetsync::ticket::{Cosigned, Petition, Ticket};
+use meetsync::{CallerError, RevocationPlan, Standing};
 use meetsync_admin::UrgentChoice;
 use meetsync_admin::bundle::{self, Bundle, Paper};
 use meetsync_cli::ClientError;
-use meetsync_cli::api::{ErrorCode, RevokeRequest};
+use meetsync_cli::api::{ApiError, ErrorCode, RevokeRequest};
 use serde_json::json;
 
-use super::{Context, consequences};
+use super::{Context, consequences, describe};
 use crate::args::{Carry, Revoke};
 use crate::failure::{Exit, Failure, Result};
 use crate::input;
@@ -31,6 +31,13 @@ pub fn revoke(context: &Context, args: &Revoke) -> Result<Exit> {
     };
     if (plan.key, plan.author) != (key, author) || cosigned.iter().any(|other| other.plan != plan) {
         return Err(Failure::usage("a cosignature answers another petition; use those made for this one"));
+    }
+    let network = context.folder.network()?;
+    if let Some(forged) = cosigned.iter().find(|each| !each.cosignature.holds(network, author, key)) {
+        let guardian = context.names().label(&forged.cosignature.signer);
+        return Err(Failure::usage(format!(
+            "the cosignature in the name of {guardian} is forged; leave it out"
+        )));
     }
     consequences::show(context, key);
     let cosignatures =
@@ -113,20 +120,54 @@ fn say_who_may(context: &Context, key: Key, mut error: ClientError) -> Failure {
     error.into()
 }
 
-pub fn cosign(context: &Context, petition: &str, yes: bool, carry: &Carry) -> Result<Exit> {
+pub fn cosign(
+    context: &Context,
+    petition: &str,
+    even_if: Option<Standing>,
+    yes: bool,
+    carry: &Carry,
+) -> Result<Exit> {
     let plan = input::ticket::<Petition>(petition)?.plan_in(context.folder.network()?)?;
     let (RevocationPlan { author, key, .. }, names) = (&plan, context.names());
     consequences::show(context, *key);
     let (asker, target) = (names.label(author), names.label(key));
+    let standing = context.client()?.explain(*author, None)?.standing;
+    // The library refuses too, but only after the person would have been asked in vain.
+    if matches!(standing, Standing::Revoked | Standing::CutOff) && even_if != Some(standing) {
+        let refusal = ApiError::from(meetsync::Error::from(CallerError::UntrustedAsker(standing)));
+        return Err(say_how_to_agree(refusal.into(), standing));
+    }
     if !yes {
-        context.output.confirm(&format!("Agree that {asker} revokes {target}? It cannot be taken back."))?;
+        let which = match standing {
+            Standing::Trusted => String::new(),
+            standing => format!(", which is {},", describe::standing(standing)),
+        };
+        context
+            .output
+            .confirm(&format!("Agree that {asker}{which} revokes {target}? It cannot be taken back."))?;
     }
     let cosignature =
-        Cosigned { cosignature: context.client()?.cosign(&plan)?, plan: plan.clone() }.to_text();
+        context.client()?.cosign(&plan, even_if).map_err(|error| say_how_to_agree(error, standing))?;
+    let cosignature = Cosigned { cosignature, plan: plan.clone() }.to_text();
     context.output.advise(&format!(
         "Agreed to revoke {target}.\nOn the device that asked, {asker}, give this to `meetsync revoke --cosignature`:"
     ));
     let value = json!({ "key": key, "author": author, "cosignature": cosignature });
     context.output.ticket(&value, &cosignature, carry)?;
     Ok(Exit::Yes)
+}
+
+fn say_how_to_agree(mut error: ClientError, standing: Standing) -> Failure {
+    let word = match standing {
+        Standing::Trusted => return error.into(),
+        Standing::Revoked => "revoked",
+        Standing::CutOff => "cut-off",
+        Standing::Unknown => "unknown",
+    };
+    if let ClientError::Api(error) = &mut error
+        && error.code == ErrorCode::UntrustedAsker
+    {
+        error.message += &format!(". To agree even so, add --even-if {word}");
+    }
+    error.into()
 }

@@ -104,3 +104,49 @@ fn a_sponsor_raises_an_allowance_without_the_key_and_changes_nothing_else() {
     sponsor.revoke(&sponsor.plan_revocation(tablet.key()).unwrap(), Vec::new()).unwrap();
     assert!(matches!(raise(&sponsor, 99), Err(Error::Caller(CallerError::NotEntitled))));
 }
+
+#[test]
+fn a_guardian_cosigns_for_an_untrusted_key_only_once_told_of_its_standing() {
+    let [root, ..] = roots();
+    let alma = root.enroll_guarded("alma", Role::Admin, "n", Guardians::new(["sam", "ana"].map(key), 2));
+    let sam = root.enroll("sam", Role::Admin, "n");
+    let ana = Phone::of(&alma.enroll("ana", Role::Device, "n"));
+    let plan = Phone::of(&sam).holding(&[alma.enrollment()]).plan_revocation(alma.key()).unwrap();
+    // Ana has yet to hear of Sam, but Alma has named him.
+    ana.cosign(&plan).unwrap();
+
+    let puppet = sam.enroll("puppet", Role::Device, "n");
+    let ana = ana.holding(&[sam.enrollment(), puppet.enrollment(), root.revoke(&sam)]);
+    for (asker, standing) in
+        [("sam", Standing::Revoked), ("puppet", Standing::CutOff), ("fresh", Standing::Unknown)]
+    {
+        let plan = meetsync::RevocationPlan { author: key(asker), ..plan.clone() };
+        for shown in [Standing::Trusted, Standing::Revoked, Standing::CutOff, Standing::Unknown] {
+            match ana.cosign_even_if(&plan, shown) {
+                Err(Error::Caller(CallerError::UntrustedAsker(told))) => {
+                    assert!(told == standing && told != shown)
+                }
+                signed => assert!(signed.is_ok() && shown == standing),
+            }
+        }
+        assert!(ana.cosign(&plan).is_err());
+    }
+}
+
+#[test]
+fn only_a_guardians_answer_to_a_true_plan_is_genuine() {
+    let [root, ..] = roots();
+    let alma = root.enroll_guarded("alma", Role::Admin, "n", Guardians::new(["sam", "ana"].map(key), 2));
+    let [sam, ana, eve] = ["sam", "ana", "eve"].map(|name| Phone::of(&alma.enroll(name, Role::Device, "n")));
+    let plan = sam.plan_revocation(alma.key()).unwrap();
+    let (real, eves) = (ana.cosign(&plan).unwrap(), eve.cosign(&plan).unwrap());
+    let is_genuine = |plan: &meetsync::RevocationPlan, cosignature| {
+        sam.is_genuine(&meetsync::ticket::Cosigned { plan: plan.clone(), cosignature }).unwrap()
+    };
+    assert!(is_genuine(&plan, real));
+    assert!(!is_genuine(&plan, eves));
+    assert!(!is_genuine(&plan, meetsync::fact::Cosignature { signer: ana.key(), ..eves }));
+    let guardians = Guardians::new(["sam", "eve"].map(key), 2);
+    assert!(!is_genuine(&meetsync::RevocationPlan { guardians, ..plan.clone() }, eves));
+    assert!(!is_genuine(&meetsync::RevocationPlan { cosignatures_needed: 0, ..plan }, real));
+}

@@ -13,6 +13,7 @@ use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Extension, Router};
+use meetsync::Standing;
 use meetsync::fact::{Key, Label, Role, Scope};
 use meetsync_cli::api::{self, ErrorCode};
 use serde::Deserialize;
@@ -82,6 +83,7 @@ enum ConsoleAction {
     },
     Cosign {
         ticket: String,
+        even_if: Option<Standing>,
     },
     Export {
         key: Key,
@@ -120,7 +122,13 @@ impl ConsoleAction {
             }
             // Without --yes, this can only petition.
             Self::Petition { key } => (words(&format!("revoke {key}")), String::new()),
-            Self::Cosign { ticket } => (words("cosign - --yes"), ticket),
+            Self::Cosign { ticket, even_if } => {
+                let mut line = words("cosign - --yes");
+                line.extend(
+                    json!(even_if).as_str().map(|word| format!("--even-if={}", word.replace('_', "-"))),
+                );
+                (line, ticket)
+            }
             Self::Export { key } => (words(&format!("export --urgent --key {key}")), String::new()),
             Self::Import { ticket } => (words("import - --yes"), ticket),
         }

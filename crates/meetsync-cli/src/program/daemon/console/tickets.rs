@@ -55,8 +55,18 @@ fn contents(device: &Device, text: &str) -> Result<Value> {
             let old = request.check(device.network(), device.key())?;
             json!({ "key": request.consent.key, "guardians": request.consent.guardians, "name": request.name, "label": label, "old": old })
         }
-        Petition::KIND => json!({ "plan": Petition::parse(text)?.plan_in(device.network())? }),
-        Cosigned::KIND => json!(Cosigned::parse(text)?),
+        Petition::KIND => {
+            let plan = Petition::parse(text)?.plan_in(device.network())?;
+            json!({ "untrusted_asker": device.untrusted_asker(&plan)?, "plan": plan })
+        }
+        Cosigned::KIND => {
+            let answer = Cosigned::parse(text)?;
+            // The page says whose it is, if it is for another device.
+            if answer.plan.author == device.key() && !device.is_genuine(&answer)? {
+                return Err(Failure::usage("this answer is forged; ask a guardian for another"));
+            }
+            json!(answer)
+        }
         Bundle::KIND => json!({ "revokes": revoked_by(&Bundle::parse(text)?.bytes)? }),
         Paper::KIND => json!({ "revokes": revoked_by(&Paper::parse(text)?.bundle)? }),
         _ => return Err(Failure::usage("this is not a code that the console can use")),

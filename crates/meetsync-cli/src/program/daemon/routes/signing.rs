@@ -103,13 +103,17 @@ pub async fn preview(State(node): Shared, Query(KeyQuery { key }): Query<KeyQuer
     post, path = "/v1/cosignatures", request_body = CosignRequest,
     responses((status = OK, body = Cosignature))
 )]
-pub async fn cosign(State(node): Shared, Json(CosignRequest { plan }): Json<CosignRequest>) -> Reply {
+pub async fn cosign(
+    State(node): Shared,
+    Json(CosignRequest { plan, even_if }): Json<CosignRequest>,
+) -> Reply {
     let own_key = node.device.key();
     if plan.author == own_key || !plan.guardians.keys.contains(&own_key) {
         let why = "only a guardian other than the revocation's author can cosign it; take it to one of them";
         return Err(ErrorCode::NotEntitled.because(why).into());
     }
-    answer(node, move |node| Ok(node.device.cosign(&plan)?)).await
+    let shown = even_if.unwrap_or(meetsync::Standing::Trusted);
+    answer(node, move |node| Ok(node.device.cosign_even_if(&plan, shown)?)).await
 }
 
 /// Revokes a key, for good.

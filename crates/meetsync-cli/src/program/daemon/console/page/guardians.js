@@ -8,7 +8,8 @@ import { confirmRevocation, whatFalls } from "./revoke.js";
 import { scan } from "./scan.js";
 
 // The answers so far outlast a reload, since a guardian may be a walk away.
-const place = ({ author, key }) => `cosignatures ${author} ${key}`;
+// A thief can enroll its key again with guardians of its own, whose answers must not mix with the real ones.
+const place = ({ author, key, enrollment }) => `cosignatures ${author} ${key} ${enrollment}`;
 const answersTo = (plan) => JSON.parse(sessionStorage.getItem(place(plan))) ?? {};
 const missing = (plan) => plan.cosignatures_needed - Object.keys(answersTo(plan)).length;
 const others = ({ guardians, author }) => guardians.keys.filter((key) => key !== author);
@@ -60,19 +61,30 @@ export const takeCosignature = ({ plan, cosignature }) =>
     return missing(plan) > 0 ? showPetition(plan) : [await whatFalls(plan.key), finish(plan)];
   });
 
-export const askToCosign = ({ plan, ticket }) =>
+const UNTRUSTED_ASKERS = {
+  revoked: "The key that asks is revoked",
+  cut_off: "The key that asks is cut off",
+  unknown: "The key that asks is unknown here",
+};
+
+export const askToCosign = ({ plan, ticket, untrusted_asker: even_if }) =>
   step("Agree to revoke it?", async () => {
     if (!others(plan).includes((await get("status")).key))
       throw new Error("this code asks another guardian, not this device. Scan it on theirs");
     return [
+      even_if &&
+        banner("bad", UNTRUSTED_ASKERS[even_if], "A thief may have made this code, to bring down an honest device."),
       await whatFalls(plan.key),
       el("h3", "Who asks"),
       rows([row(who(plan.author), "Anyone can make such a code, so ask them yourself.")]),
       confirmation({
-        statements: ["I know that the device is lost or stolen. I cannot take this back."],
+        statements: [
+          even_if && "I know who is asking, and that their device is in their own hands.",
+          "I know that the device is lost or stolen. I cannot take this back.",
+        ],
         tone: "bad",
         verb: "Agree",
-        work: async () => showAnswer(plan, await run("cosign", { ticket })),
+        work: async () => showAnswer(plan, await run("cosign", { ticket, even_if })),
       }),
     ];
   });

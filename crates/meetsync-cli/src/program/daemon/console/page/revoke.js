@@ -3,7 +3,7 @@
 import { get, post } from "./api.js";
 import { actions, cancel, confirmation, failure, step } from "./flow.js";
 import { offerPetition } from "./guardians.js";
-import { nameKeys } from "./names.js";
+import { nameKeys, summaries } from "./names.js";
 import {
   banner,
   button,
@@ -16,6 +16,7 @@ import {
   present,
   row,
   rows,
+  standingBadge,
   who,
   wholeKey,
 } from "./parts.js";
@@ -24,6 +25,12 @@ import { devicesOf, ownPlace } from "./search.js";
 
 const KEYS_SHOWN = 9;
 
+const choice = ({ key, standing }) =>
+  el(
+    "li",
+    button("choice", [who(key), standing !== "trusted" && [" ", standingBadge(standing)]], () => askToRevoke(key)),
+  );
+
 export const chooseStolen = () =>
   step("Which device was stolen?", async () => {
     const own = await ownPlace();
@@ -31,15 +38,10 @@ export const chooseStolen = () =>
       ? [(await get("team", { team: own.scope })).members, await devicesOf(own.scope, own.key)].flat()
       : [];
     const choices = (devices, ifNone) => {
-      const keys = byLabel(devices)
-        .filter(({ role, standing }) => role && standing !== "revoked")
-        .map(({ key }) => key);
-      const choice = (key) =>
-        el(
-          "li",
-          button("choice", who(key), () => askToRevoke(key)),
-        );
-      return rows([...new Set(keys)].filter((key) => key !== own.key).map(choice), ifNone);
+      const others = devices.filter(({ key, role, standing }) => role && standing !== "revoked" && key !== own.key);
+      // A rescued device is listed twice, and its old key must not be the one that comes to hand.
+      const listed = byLabel(others).sort((a, b) => (b.standing === "trusted") - (a.standing === "trusted"));
+      return rows([...new Map(listed.map((device) => [device.key, device])).values()].map(choice), ifNone);
     };
     const teammates = () => choices(team, "Type its name, or the first digits of its key.");
     const list = el("div", teammates());
@@ -94,7 +96,8 @@ export async function whatFalls(key) {
   const [preview, status] = await Promise.all([get("revocation-preview", { key }), get("status")]);
   const self = await get("explain", { key: status.key });
   if (preview.standing === "revoked") throw new Error("this device is revoked already");
-  return present([subject(key), warnings(preview, status, self), consequences(preview)]);
+  const namesakes = preview.standing === "cut_off" && (await namesakesOf(key).catch(() => false));
+  return present([subject(key), warnings(preview, status, self), namesakes, consequences(preview)]);
 }
 
 const inLine = (keys) => keys.map((key, index) => [index > 0 && ", ", who(key)]);
@@ -103,8 +106,24 @@ const inLine = (keys) => keys.map((key, index) => [index > 0 && ", ", who(key)])
 const fallsWith = (revoked, { standing, chains }) =>
   standing === "trusted" && chains.every(({ live, links }) => !live || links.some(({ key }) => key === revoked));
 
-function warnings({ key, facts, exact }, status, self) {
+// No fact links a rescued device's keys, but a rescue keeps the label.
+async function namesakesOf(key) {
+  const [{ label }] = await summaries([key]);
+  const found = label ? (await get("search", { text: label })).keys : [];
+  const namesakes = found.filter((other) => other.label === label && other.standing === "trusted");
+  return namesakes.length > 0 && [el("h3", "Trusted, with the same name"), rows(namesakes.map(choice))];
+}
+
+const cutOffAlready = () =>
+  banner(
+    "bad",
+    "This key is cut off already",
+    "If its device was rescued since, it has a new key, which stays trusted. To stop the device, revoke that one.",
+  );
+
+function warnings({ key, standing, facts, exact }, status, self) {
   return [
+    standing === "cut_off" && cutOffAlready(),
     fallsWith(key, self) && banner("bad", "This device would fall too", "An admin can rescue it afterwards."),
     status.stale && banner("warn", "This device is stale", "It can still revoke, but more may fall than it knows of."),
     !exact && banner("warn", "More may fall than is shown", `Its ${count(facts, "fact")} are too many to read.`),
