@@ -156,7 +156,6 @@ fn control_a_sound_disk_is_not_said_to_have_failed_if_an_audit_finds_the_damage(
 }
 
 #[test]
-#[should_panic(expected = "has not yet been checked against the second copy")] // Known issue: bug 65.
 fn a_sound_disk_is_not_said_to_have_failed_if_the_second_copys_job_finds_the_damage() {
     assert_only_damage(errors_during_a_repair(false));
 }

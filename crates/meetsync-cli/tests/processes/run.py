@@ -1,0 +1,49 @@
+"""Runs the tests in this folder side by side, each in a process of its own. Arguments pick those whose names contain one."""
+
+import os
+import re
+import subprocess
+import sys
+import time
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+HERE = Path(__file__).parent
+# They mostly wait, so even a small machine can take several.
+JOBS = int(os.environ.get("JOBS", min(16, max(4, os.cpu_count()))))
+# These wait for minutes, so they start first.
+SLOW = ("test_discovery", "test_bluez_goes", "test_daemon_stays_up", "test_images")
+
+
+def names(suite):
+    for test in suite:
+        yield from names(test) if isinstance(test, unittest.TestSuite) else [test.id()]
+
+
+def run(name):
+    module, test = name.split(".", 1)
+    began = time.monotonic()
+    command = [sys.executable, "-B", HERE / f"{module}.py", "--verbose", test]
+    done = subprocess.run(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    outcome = "FAILED" if done.returncode else "skipped" if "OK (skipped" in done.stdout else "ok"
+    bug = re.search(r"failed as expected, by bug \d+", done.stdout)
+    line = f"{name} ... {outcome} in {time.monotonic() - began:.0f} s{f' ({bug[0]})' if bug else ''}\n"
+    print(line if outcome == "ok" else line + done.stdout, end="", flush=True)
+    return outcome
+
+
+def main(words):
+    loader = unittest.TestLoader()
+    found = list(names(loader.discover(HERE)))
+    if loader.errors:
+        return "\n".join(loader.errors)
+    picked = [name for name in found if any(word in name for word in words or [""])]
+    with ThreadPoolExecutor(JOBS) as pool:
+        outcomes = list(pool.map(run, sorted(picked, key=lambda name: not name.startswith(SLOW))))
+    print(f"{outcomes.count('ok')} passed, {outcomes.count('FAILED')} failed, {outcomes.count('skipped')} skipped")
+    return int("FAILED" in outcomes or not outcomes)
+
+
+if __name__ == "__main__":
+    sys.exit(main(sys.argv[1:]))

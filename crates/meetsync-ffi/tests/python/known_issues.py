@@ -1,0 +1,1 @@
+../../../meetsync-cli/tests/processes/known_issues.py
