@@ -60,6 +60,8 @@ def check_answers(history, findings, run):
         if acts_fresh(call):
             findings.require(recent_visits(history, call), STALE, call, "answered with no meeting that could have made it fresh")
             findings.require(call.end >= run.readiness.caught_up, CATCH_UP, call, "answered before it had caught up")
+            if trusts := run.trusts_around(call):
+                findings.require(not trusts[0].finished(history.keys[run.device]), STALE, call, "answered, though it knew itself to be revoked or cut off")
         elif call.error == "stale" and not recent_visits(history, call):
             findings.count("refusals that were certainly due" + (", by expiry" if any(visit.end < call.start for visit in run.visits) else ""))
         if call.body and call.op == "status" and call.body["confirmed"]:
@@ -90,7 +92,8 @@ def check_refusals(history, findings, run, is_as_provisioned):
                 may_be_unsettled = (reason == "not_agreed" or names_fallen_witness(history, call, after)) and may_rest_on_unsettled(history, meeting, call, before, after)
                 # `reasons.py` judges whether a revocation can have been declined.
                 is_due = not is_plain_no and (has_lost_witness or may_be_unconfirmed or may_be_unsettled or reason == "revocation_declined")
-                findings.require(is_due, AVAILABLE, call, f"refused as {call.staleness} after {meeting}")
+                # It also judges whether the device can be shut out.
+                findings.require(is_due or reason == "excluded", AVAILABLE, call, f"refused as {call.staleness} after {meeting}")
 
 
 def names_fallen_witness(history, call, after):

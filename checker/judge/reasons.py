@@ -43,7 +43,9 @@ def may_be_true(history, call, said, before, after):
         case "expired":
             return any(visit.start + max(period, staleness["seconds"]) <= call.end for visit in run.visits) and not before.finished(own_key)
         case "excluded":
-            return not after.trusted(own_key)
+            # Or its disk has declined the revocation that cuts it off.
+            above = {own_key}.union(*history.catalog.lineages(own_key))
+            return not after.trusted(own_key) or run.tight_since <= call.end and not above.isdisjoint(history.catalog.revoked_by.values())
         case "witness_untrusted":
             has_met = any(history.keys[visit.peer.device] == staleness["witness"] and visit.start <= call.end for visit in run.visits)
             return has_met and not after.trusted(staleness["witness"])
@@ -68,5 +70,5 @@ def check_all_clear(history, findings, status, refusals):
             may_have_expired = any(status.start - history.skew <= each.end + period and each.start + period <= call.end + history.skew for each in meetings)
             may_have_fallen = call.staleness["reason"] == "witness_untrusted" and after.cut_off | after.ended != before.cut_off | before.ended
             may_have_filled = call.staleness["reason"] == "not_agreed" and after.held & items.fillable & ~before.cut_off
-            is_due = may_have_expired or may_have_fallen or may_have_filled or call.staleness["reason"] == "revocation_declined"
+            is_due = may_have_expired or may_have_fallen or may_have_filled or call.staleness["reason"] in ("revocation_declined", "excluded")
             findings.require(is_due, STATUS, call, f"refused as {call.staleness} just after {status}")

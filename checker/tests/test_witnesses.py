@@ -10,7 +10,7 @@ from ..judge.meetings import OUTSIDERS, PARTIAL, SAME, SHUT_OUT, TOLD
 from ..judge.replays import HIDDEN, REPLAY
 from ..judge.second_copy import TWICE
 from ..judge.travel import SENT, TAKEN
-from .story import COMPLETE, CUT, error, in_force, page, status
+from .story import COMPLETE, CUT, error, in_force, page, stale, status
 from .witnesses import FIRST, NOT_AGREED, TRUSTED, UNCONFIRMED, UNTRUSTED, Keeping, LateRefusal, Repair, UnseenRepair, Witnesses, partial
 
 # (the promise, the label of a reply in the story, what is said instead)
@@ -101,11 +101,16 @@ class Doctored(unittest.TestCase):
                 self.assertIn(DURABLE, violations(lies, UnseenRepair))
 
     def test_what_was_agreed_before_a_refusal_stands(self):
-        self.assertEqual(violations({}, LateRefusal), {})
+        """The story's last answer is wrong only because the device is cut off by then."""
+        self.assertEqual(violations({"once it is cut off": stale("excluded")}, LateRefusal), {})
+        [(promise, [complaint])] = violations({}, LateRefusal).items()
+        self.assertEqual(promise, STALE)
+        self.assertIn("it knew itself to be revoked or cut off", complaint)
         for lies in {"its meeting": {"outcome": "refused"}}, {"its meeting": {**CUT, "witnessed": True}}, {"the witness has more": ["r2"]}, {"it is told": page()}:
             with self.subTest(lies=lies):
                 self.assertIn(UNHEARD, violations(lies, LateRefusal))
-        self.assertIn(STALE, violations({"the witness has more": ["rt"], "the witness hears": page()}, LateRefusal))
+        complaints = violations({"the witness has more": ["rt"], "the witness hears": page()}, LateRefusal)[STALE]
+        self.assertIn("answered with no meeting", str(complaints))
 
     def test_a_refused_peer_may_go_without_the_revocation_only_if_it_had_no_room(self):
         tight = {"room on the spare key's disk": 4 << 20}

@@ -201,7 +201,7 @@ class LateRefusal(Witnesses):
         self.call("u", "meetings", {**REFUSED, "witnessed": True}, "its meeting", address="a")
         self.follow("a", "rt", label="the witness hears")
         self.follow("u", "rt", label="it is told")
-        self.ask("u", "trusted", UNTRUSTED, None, key="Z")
+        self.ask("u", "trusted", UNTRUSTED, "once it is cut off", key="Z")
 
 
 class Keeping(Witnesses):

@@ -1,5 +1,6 @@
 //! When a device may refuse a question that it has answered before.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -43,7 +44,7 @@ impl Observer {
     pub(super) fn may_have_lapsed(&self, question: &Question, given: &Given) -> bool {
         let (model, then) = (&self.model, &given.model);
         let standings = question.key().map(|key| [then.standing(key), model.standing(key)]);
-        if self.time.now() >= given.until {
+        if self.time.now() >= given.until || self.may_be_excluded() {
             return true;
         }
         if let Some([_, Standing::Revoked | Standing::CutOff]) = standings {
@@ -56,6 +57,23 @@ impl Observer {
             || new.any(|fact| self.is_moved_by(question, fact))
             || self.caps.agreements < Caps::default().agreements
             || self.may_withhold(question, given.calls)
+    }
+
+    /// Whether it knows that its own key has ceased to be a trusted root, admin or device.
+    pub fn is_excluded(&self) -> bool {
+        self.is_excluded_by(&self.declined)
+    }
+
+    pub fn may_be_excluded(&self) -> bool {
+        self.is_excluded_by(&self.maybe_declined)
+    }
+
+    fn is_excluded_by(&self, declined: &BTreeSet<Key>) -> bool {
+        let (model, key) = (&self.model, self.key);
+        let mut live = model.live_grants(key).filter(|grant| grant.role != Role::Subkey);
+        let is_member = model.is_trusted_peer(key)
+            && live.any(|grant| !grant.chain_to(key).iter().any(|key| declined.contains(key)));
+        !is_member && (model.revoked.contains(&key) || model.member_chains(key).next().is_some())
     }
 
     /// Whether a full subtree or a full disk may keep it from answering, since it had made so many calls.

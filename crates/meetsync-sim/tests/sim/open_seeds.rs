@@ -5,7 +5,6 @@ use meetsync_sim::run;
 /// A team has more admins than are listed singly. Another team's marks and enrollments were agreed in different
 /// meetings, and the last step of one closes that subtree's last gap.
 #[test]
-#[should_panic(expected = "check: Lapse")] // Known issue: bug 26.
 fn agreeing_on_more_does_not_end_an_answer() {
     assert_eq!(run(61_010_636, false).verdict, Ok(()));
 }

@@ -172,7 +172,7 @@ impl Watcher {
     fn look(&mut self) -> Result<Changes, Error> {
         // Read the freshness first, so that `Fresh` never comes before the revocations of the meeting that
         // caused it.
-        let freshness = self.device.freshness(&self.device.store().view()?);
+        let freshness = self.device.freshness()?;
         let trust = self.device.trust()?;
         let view = trust.view();
         let (mut events, cursor) = match self.place {

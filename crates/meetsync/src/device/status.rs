@@ -52,7 +52,7 @@ impl Device {
     pub fn status(&self) -> Result<Status, Error> {
         let trust = self.trust()?;
         let view = trust.view();
-        let freshness = self.freshness(view);
+        let freshness = self.freshness()?;
         let partly_stale = match self.answer_context() {
             Err(Error::Stale(_)) => None,
             context => context?.partial_staleness()?,

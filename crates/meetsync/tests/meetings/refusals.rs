@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use meetsync::fact::Key;
+use meetsync::fact::{Key, Role};
 use meetsync::{Device, Error, Outcome, Settings, Staleness, Standing};
 use meetsync_testkit::network::give;
 use meetsync_testkit::{FaultyDisk, Member, Network, roots};
@@ -66,6 +66,45 @@ fn after_a_short_meeting_the_status_says_that_only_some_questions_are_answered()
 
     net.meet(&behind, &ahead, 60.0).assert_both(Outcome::Complete);
     assert_eq!(refusals(&net, &behind), []);
+}
+
+/// A tablet of team 2 that has just agreed on everything, and its disk.
+fn fresh_tablet(net: &Network) -> (Device, Arc<FaultyDisk>) {
+    let disk = Arc::<FaultyDisk>::default();
+    let device = net.device_on(disk.clone(), &net.teams[2][3], &[]);
+    net.meet(&device, &net.device(&net.teams[20][3], &[]), 3.0);
+    assert_eq!(refusals(net, &device), []);
+    (device, disk)
+}
+
+#[test]
+fn a_fresh_device_answers_nothing_while_it_is_cut_off() {
+    let net = Network::new();
+    let (device, _) = fresh_tablet(&net);
+    give(&device, &[net.depose(2)]);
+    assert_eq!(refusals(&net, &device), [Staleness::Excluded]);
+    assert_eq!(device.status().unwrap().stale, Some(Staleness::Excluded));
+
+    // Whoever holds an old consent can do this, and no peer meets a subkey.
+    give(&device, &[net.enroll_again(&net.teams[3][0], &net.teams[2][3], Role::Subkey).enrollment()]);
+    assert_eq!(refusals(&net, &device), [Staleness::Excluded]);
+    give(&device, &[net.enroll_again(&net.teams[4][0], &net.teams[2][3], Role::Device).enrollment()]);
+    assert_eq!(refusals(&net, &device), []);
+}
+
+#[test]
+fn nor_does_one_whose_disk_has_declined_the_revocation_that_cuts_it_off() {
+    let net = Network::new();
+    for has_second_sponsor in [false, true] {
+        let (device, disk) = fresh_tablet(&net);
+        if has_second_sponsor {
+            give(&device, &[net.enroll_again(&net.teams[4][0], &net.teams[2][3], Role::Device).enrollment()]);
+        }
+        disk.fill_up();
+        device.add_facts(&[net.depose(2)]).ok();
+        assert_eq!(device.status().unwrap().standing, Standing::Trusted);
+        assert_eq!(refusals(&net, &device) == [Staleness::Excluded], !has_second_sponsor);
+    }
 }
 
 #[test]

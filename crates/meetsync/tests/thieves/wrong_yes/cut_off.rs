@@ -36,7 +36,6 @@ fn its_admins_junk_does_not_take_their_places() {
 }
 
 #[test]
-#[should_panic(expected = "right: 0")] // Known issue: bug 19.
 fn a_device_that_a_carrier_has_refused_gives_no_yes_for_a_key_that_the_carrier_knew_to_be_revoked() {
     let net = Network::new();
     let (stolen, revocations) = thefts(&net);

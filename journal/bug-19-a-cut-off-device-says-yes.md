@@ -1,0 +1,26 @@
+# Bug 19: a device that knew itself to be cut off went on saying yes
+
+## How it showed
+A tablet agreed with a peer. The peer then learnt of eight thefts, and that the tablet's admin was revoked. It refused the tablet's next call, and told it why.
+The tablet went on saying yes for the stolen keys that the announcement had no room for, on that peer's word, for up to a day.
+
+## Cause
+`excluded` only replaced the reason of a device that was stale anyway.
+
+## Fix
+Every privileged request, the status and the stream of events first ask whether the device is shut out (`device/freshness.rs`). It is if its key is revoked or cut off,
+if its disk has declined the revocations that cut off each of its chains, or if all that is left to it is an enrollment as a subkey. A failed read there is an error, never a yes.
+A new live enrollment, as from a handover, ends the refusal.
+
+## Test
+`thieves/wrong_yes/cut_off.rs`, two new tests in `meetings/refusals.rs`, and the scene `cut-off-listener`.
+The simulator (`Freshness`) and the history checker (`freshness.py`) now fail any answer from a device that knows itself to be shut out.
+
+### Tests that were replaced
+- The simulator's `Lapse` and `Progress`, and the checker's `freshness.py` and `reasons.py`, demanded answers from such a device. They now allow that refusal.
+  The simulator allows it only if the model has the device shut out, by the revocations that it holds or may have declined. The checker allows it if the device's own listing does not trust its key, or if its disk has been tight and a key on its chain is revoked in that run.
+- `test_what_was_agreed_before_a_refusal_stands` called a story honest in which a cut-off device answers. The story and its lies are unchanged. It now demands exactly that one complaint, and none if the device refuses.
+
+## What it cost
+A cut-off device answers nothing, not even no for a revoked key, until it is rescued or handed over. It used to answer for up to a day. `explain` still shows standings.
+Each question looks up the device's own key too.
