@@ -41,7 +41,6 @@ fn a_snapshot_by_a_revoked_admin_confirms_nobody() {
 }
 
 #[test]
-#[should_panic(expected = "left: (true, 0)")] // Known issue: bug 21.
 fn nor_does_one_by_a_key_that_it_has_enrolled_since() {
     assert_eq!(after_a_thiefs_snapshot(true), (false, STALE));
 }
@@ -67,7 +66,6 @@ fn a_device_can_take_any_number_of_snapshots() {
 
 /// The damage lies in a fact that no start reads.
 #[test]
-#[should_panic(expected = "the store is damaged")] // Known issue: bug 65.
 fn damage_that_provisioning_finds_in_the_old_store_is_not_forgotten() {
     let root = Device::founder();
     let (admin, snapshot) = (root.sponsor(&[], &["--role", "admin"]), root.path("snapshot"));

@@ -1,0 +1,17 @@
+# Bug 21: `provision` took a revoked thief's snapshot
+
+## How it showed
+A wiped tablet held a stolen admin's revocation in its second copy. The thief enrolled a new key, and signed a snapshot with that. The tablet was confirmed by it, vouched for another, and said yes for a revoked subkey.
+
+## Cause
+The signer was judged twice: by the old store, which did not know it, and by the snapshot, which lacked the revocation.
+
+## Fix
+It is judged once more when the new store holds the facts of both, and must be a trusted root, admin or device there. Otherwise the new store is thrown away.
+The library's `provision` was sound, since it reads the second copy into the same store.
+
+## Test
+`cli/snapshots.rs`: `nor_does_one_by_a_key_that_it_has_enrolled_since`, and `test_folders.SnapshotOfAThief`.
+
+## What it cost
+The refusal comes only after the whole snapshot has been verified.
