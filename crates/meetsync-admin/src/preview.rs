@@ -8,12 +8,12 @@ use std::collections::{BTreeSet, HashSet, VecDeque};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use meetsync::fact::{Key, Role, Scope};
+use meetsync::fact::{Enrollment, Key, Role, Scope};
 use meetsync::store::address::Tier;
 use meetsync::store::sums::Counts;
 use meetsync::store::{Record, Result, Subtree};
 use meetsync::trust::{Grant, Memos, Trust};
-use meetsync::{CallerError, Device, Error, InForce, Standing};
+use meetsync::{CallerError, Device, Error, InForce, Staleness, Standing};
 
 const MAX_FACTS_READ: usize = 40_000;
 /// So that one flooding key leaves room for the others.
@@ -38,12 +38,16 @@ pub struct Preview {
     pub falling: Falling,
     /// The keys enrolled below it that stay trusted, through another sponsor.
     pub surviving: u64,
+    /// Those of them that would have a lower role, or be admins of less.
+    pub demoted: u64,
     /// How many teams would have another roster in force, or none.
     pub teams: u64,
     /// The first 32 of them, by name.
     pub rosters: Vec<RosterChange>,
     /// False if there was too much to read. All counts but `facts` are then "at least".
     pub exact: bool,
+    /// Set if the device has not lately compared all that lies below the key with a peer. More may then fall.
+    pub stale: Option<Staleness>,
 }
 
 /// The keys that would be cut off, each counted once, in its highest role.
@@ -94,15 +98,23 @@ pub struct HandoverProgress {
 }
 
 impl HandoverProgress {
-    /// Whether revoking the leaver would cost nothing but its own subkeys.
+    /// Whether revoking the leaver would cost nothing but its own subkeys. A stale device cannot know that.
     pub fn is_complete(&self) -> bool {
-        let Preview { falling, teams, exact, .. } = &self.preview;
-        *exact && falling.admins + falling.devices + falling.subkeys == self.own_subkeys && *teams == 0
+        self.looks_complete() && self.preview.stale.is_none()
+    }
+
+    /// The same as far as this device has heard, however long ago.
+    pub fn looks_complete(&self) -> bool {
+        let Preview { falling, demoted, teams, exact, .. } = &self.preview;
+        *exact
+            && falling.admins + falling.devices + falling.subkeys == self.own_subkeys
+            && (*demoted, *teams) == (0, 0)
     }
 }
 
 pub fn preview(device: &Device, key: &Key) -> Result<Preview, Error> {
-    let preview = look(&device.trust()?, key, 1)?.preview;
+    let (trust, stale) = device.trust_and_staleness_below(key)?;
+    let preview = look(&trust, stale, key, 1)?.preview;
     if preview.standing == Standing::Unknown {
         Err(Error::Caller(CallerError::UnknownKey(*key)))
     } else {
@@ -111,10 +123,11 @@ pub fn preview(device: &Device, key: &Key) -> Result<Preview, Error> {
 }
 
 pub fn handover_progress(device: &Device, leaver: &Key) -> Result<HandoverProgress, Error> {
-    Ok(look(&device.trust()?, leaver, HANDOVER_READS_TIMES)?)
+    let (trust, stale) = device.trust_and_staleness_below(leaver)?;
+    Ok(look(&trust, stale, leaver, HANDOVER_READS_TIMES)?)
 }
 
-fn look(trust: &Trust, key: &Key, reads_times: usize) -> Result<HandoverProgress> {
+fn look(trust: &Trust, stale: Option<Staleness>, key: &Key, reads_times: usize) -> Result<HandoverProgress> {
     let standing = trust.standing(key)?;
     let preview = Preview {
         key: *key,
@@ -122,9 +135,11 @@ fn look(trust: &Trust, key: &Key, reads_times: usize) -> Result<HandoverProgress
         facts: 0,
         falling: Falling::default(),
         surviving: 0,
+        demoted: 0,
         teams: 0,
         rosters: Vec::new(),
         exact: true,
+        stale,
     };
     let (to_take_over, to_sign_again) = Default::default();
     let found = HandoverProgress { preview, to_take_over, to_sign_again, own_subkeys: 0 };
@@ -133,7 +148,14 @@ fn look(trust: &Trust, key: &Key, reads_times: usize) -> Result<HandoverProgress
     }
     let memos = Memos::default();
     let after = trust.supposing_revoked(*key, &memos);
-    let mut look = Look { before: trust, after, found, reads_times, seen: HashSet::from([*key]) };
+    let mut look = Look {
+        before: trust,
+        after,
+        found,
+        reads_times,
+        seen: HashSet::from([*key]),
+        demoted: HashSet::new(),
+    };
 
     let live = |grant: Result<Grant>| {
         grant.and_then(|grant| Ok(trust.is_live(&grant.chain)?.then_some(grant))).transpose()
@@ -157,6 +179,7 @@ struct Look<'a> {
     found: HandoverProgress,
     reads_times: usize,
     seen: HashSet<Key>,
+    demoted: HashSet<Key>,
 }
 
 impl Look<'_> {
@@ -176,7 +199,10 @@ impl Look<'_> {
                 continue;
             }
             self.found.preview.teams += 1;
-            if let Some(roster) = &before {
+            // If a higher version comes out of conflict, the one in force need not fall at all.
+            if let Some(roster) = &before
+                && after.as_ref().is_none_or(|after| after.version <= roster.version)
+            {
                 self.note_unless_falling(roster.signer)?;
             }
             if self.found.preview.rosters.len() < MAX_LISTED {
@@ -224,6 +250,7 @@ impl Look<'_> {
                     continue;
                 }
                 self.count(enrollment.key, sponsor)?;
+                self.note_if_demoted(enrollment, sponsor)?;
                 let below = chain.child(enrollment.key);
                 match enrollment.role {
                     Role::Admin if queued.insert(below.clone()) => admins.push_back(below),
@@ -232,6 +259,26 @@ impl Look<'_> {
                 }
             }
         }
+        Ok(())
+    }
+
+    /// A key that stays trusted under another sponsor may have a lesser role or scope there.
+    fn note_if_demoted(&mut self, falling: &Enrollment, sponsor: &Key) -> Result<()> {
+        let Enrollment { key, role, scope, .. } = falling;
+        if *role == Role::Subkey || self.demoted.contains(key) || !self.after.looks_trusted(key)? {
+            return Ok(());
+        }
+        let is_as_good =
+            |grant: &Grant| grant.role <= *role && (*role != Role::Admin || grant.scope.holds(scope));
+        if self.after.live_grants(key)?.iter().any(is_as_good) {
+            return Ok(());
+        }
+        self.demoted.insert(*key);
+        self.found.preview.demoted += 1;
+        if *sponsor != self.found.preview.key {
+            return self.note_unless_falling(*sponsor);
+        }
+        self.found.to_take_over.insert(*key);
         Ok(())
     }
 

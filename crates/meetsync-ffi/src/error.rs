@@ -103,7 +103,9 @@ impl From<Error> for MeetsyncError {
             Error::Caller(CallerError::UnknownKey(_)) => Self::UnknownKey { reason },
             Error::Caller(CallerError::OtherProcess) => Self::InUse { reason },
             Error::Caller(CallerError::NotEntitled) => Self::NotEntitled { reason },
-            Error::Caller(CallerError::RosterChanged(_)) => Self::Changed { reason },
+            Error::Caller(CallerError::RosterChanged(_) | CallerError::TakeoverChanged) => {
+                Self::Changed { reason }
+            }
             Error::Caller(CallerError::UntrustedAsker(standing)) => Self::UntrustedAsker { standing, reason },
             Error::Caller(CallerError::NoConsent(why)) => Self::NoConsent { why, reason },
             Error::Caller(CallerError::Refused(refusal)) => {

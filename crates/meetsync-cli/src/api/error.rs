@@ -80,7 +80,7 @@ impl From<Error> for ApiError {
             }
             Error::Disk(DiskError::Damaged(_)) => ErrorCode::Damaged,
             Error::Caller(CallerError::NotEmpty) => ErrorCode::NotEmpty,
-            Error::Caller(CallerError::RosterChanged(_)) => ErrorCode::Changed,
+            Error::Caller(CallerError::RosterChanged(_) | CallerError::TakeoverChanged) => ErrorCode::Changed,
             Error::Caller(CallerError::UnknownCursor) => ErrorCode::UnknownCursor,
             Error::Caller(CallerError::NotRevoked(_)) => ErrorCode::NotFound,
             Error::Caller(CallerError::UnknownKey(_)) => ErrorCode::UnknownKey,

@@ -1,6 +1,6 @@
 //! Enrolling many keys at once, and handing keys over.
 
-use meetsync::fact::{FactId, Key};
+use meetsync::fact::{Basis, FactId, Key};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -39,4 +39,6 @@ pub struct TakeoverRequest {
     pub leaver: Key,
     /// Those of the plan's keys that a person has agreed to.
     pub keys: Vec<Key>,
+    /// That of the plan which the person was shown. If the plan has changed, nothing is signed.
+    pub basis: Basis,
 }

@@ -1,7 +1,7 @@
 //! The requests for batches and handovers.
 
 use meetsync::Takeover;
-use meetsync::fact::Key;
+use meetsync::fact::{Basis, Key};
 use meetsync_admin::HandoverProgress;
 
 use super::{Client, Result};
@@ -21,8 +21,8 @@ impl Client {
         self.get("/v1/handover/takeover", api::KeyQuery { key: leaver })
     }
 
-    pub fn take_over(&mut self, leaver: Key, keys: Vec<Key>) -> Result<Takeover> {
-        self.post("/v1/handover/takeover", api::TakeoverRequest { leaver, keys })
+    pub fn take_over(&mut self, leaver: Key, keys: Vec<Key>, basis: Basis) -> Result<Takeover> {
+        self.post("/v1/handover/takeover", api::TakeoverRequest { leaver, keys, basis })
     }
 
     pub fn handover_progress(&mut self, leaver: Key) -> Result<HandoverProgress> {

@@ -95,3 +95,32 @@ fn the_keys_of_a_revoked_leaver_are_sent_to_rescue() {
         assert!(refused.exit == ERROR && refused.stderr.contains("meetsync rescue"), "{}", refused.stderr);
     }
 }
+
+#[test]
+fn accepting_shows_every_term_and_member_and_takes_no_raise_unasked() {
+    let root = Device::founder();
+    let daemon = root.serve();
+    let leaver = root.sponsor(&[], &["--role", "admin", "--scope", "north"]);
+    let (admin, stranger) = (leaver.sponsor(&[], &["--role", "admin", "--scope", TEAM]), root.member());
+    leaver.ok(&["allowance", "raise", &admin.key(), "4000000", "--even-if-stale"]);
+    leaver.ok(&["roster", "sign", "north/store", &stranger.key(), "--even-if-stale"]);
+    admin.ok(&[
+        "handover",
+        "consent",
+        &text(&root.ok(&["invite"])["invitation"]),
+        "--yes",
+        "--even-if-stale",
+    ]);
+    for device in [&leaver, &admin, &leaver] {
+        device.meet(&daemon);
+    }
+
+    let (accept, before) = (["handover", "accept", &leaver.key()], root.ok(&["audit"]));
+    let (_, shown) = answering(&root, &accept, "n\n");
+    for words in ["4000000 MB", "more than once", "north/store, version 1", &stranger.key()[..8]] {
+        assert!(shown.contains(words), "{shown}");
+    }
+    assert_eq!(root.error(&[&accept[..], &["--yes"]].concat()), "usage");
+    assert_eq!(root.ok(&["audit"]), before);
+    assert_eq!(answering(&root, &accept, "y\n").0, YES);
+}

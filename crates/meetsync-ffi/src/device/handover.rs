@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use meetsync::fact::{Guardians, Key};
+use meetsync::fact::{Basis, Guardians, Key};
 use meetsync::{Standing, Takeover};
 use meetsync_admin::DeviceExt;
 
@@ -14,7 +14,8 @@ use crate::error::Result;
 /// How far a handover has come, as far as this device has heard.
 #[derive(uniffi::Record)]
 pub struct HandoverStatus {
-    /// Revoking the leaver would cost nothing but its own subkeys. False too if it is not trusted here.
+    /// Revoking the leaver would cost nothing but its own subkeys. False too if it is not trusted here, or if this
+    /// device is stale.
     pub complete: bool,
     /// The keys directly below the leaver that have yet to consent, or to be taken over.
     pub to_take_over: Vec<Key>,
@@ -40,14 +41,15 @@ impl Device {
         Ok(())
     }
 
-    /// What `take_over` would sign for all the keys that have consented. Show it to a person.
+    /// What `take_over` would sign for all the keys that have consented. Show a person all of it.
     pub fn plan_takeover(&self, leaver: Key) -> Result<Takeover> {
         Ok(self.inner()?.plan_takeover(&leaver)?)
     }
 
-    /// Enrolls those of `keys` that are directly below `leaver` and have consented, and signs its current rosters.
-    pub fn take_over(&self, leaver: Key, keys: Vec<Key>) -> Result<Takeover> {
-        Ok(self.inner()?.take_over(&leaver, &keys)?)
+    /// Signs the plan that has this `basis`, for these of its keys. If the plan has changed since it was shown, this
+    /// signs nothing and throws `Changed`.
+    pub fn take_over(&self, leaver: Key, keys: Vec<Key>, basis: Basis) -> Result<Takeover> {
+        Ok(self.inner()?.take_over(&leaver, &keys, basis)?)
     }
 
     /// Revoke the leaver only once this is complete. It works when stale, and reads all that lies below the leaver.

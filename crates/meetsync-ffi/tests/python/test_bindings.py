@@ -168,7 +168,7 @@ class Signing(NetworkTest):
         status = successor.handover_status(leaver.key())
         self.assertEqual((status.complete, status.to_take_over), (False, [phone.key()]))
         plan = successor.plan_takeover(leaver.key())
-        self.assertEqual(successor.take_over(leaver.key(), plan.keys).keys, [phone.key()])
+        self.assertEqual(successor.take_over(leaver.key(), plan.keys, plan.basis).keys, [phone.key()])
         self.assertEqual(len(successor.explain(app.key(), None).chains), 1)
         self.eventually(lambda: self.meet(phone, successor) and len(successor.explain(app.key(), None).chains) == 2)
         self.assertTrue(successor.handover_status(leaver.key()).complete)

@@ -48,7 +48,9 @@ pub fn add(input: &[u8]) {
     }
 
     let everyone = GENESIS.members.iter().map(Member::key).collect_vec();
-    if let Ok(takeover) = device.take_over(&GENESIS.member(LEAVER).key(), &everyone) {
+    let leaver = GENESIS.member(LEAVER).key();
+    let basis = device.plan_takeover(&leaver).unwrap_or_default().basis;
+    if let Ok(takeover) = device.take_over(&leaver, &everyone, basis) {
         assert!(
             takeover.keys.iter().all(|key| *key == GENESIS.member(HANDED_OVER).key()),
             "it has not consented"

@@ -52,7 +52,8 @@ impl Device {
     /// this key. A privileged request.
     ///
     /// `ask_owner` is called last, if all else is in order. It must tell a person that the sponsor, those above it
-    /// and `guardians` will be able to revoke this key for good, and return that person's answer.
+    /// and `guardians` will be able to revoke this key for good, and return that person's answer. All is then
+    /// checked again.
     pub fn consent(
         &self,
         invitation: &Invitation,
@@ -63,16 +64,21 @@ impl Device {
         if invitation.charter().as_ref() != Ok(self.charter()) {
             return Err(ConsentRefusal::BadInvitation.into());
         }
-        if when_stale == WhenStale::Refuse {
+        let check = || {
+            if when_stale == WhenStale::SignAnyway {
+                return self.second_sponsor(&self.trust()?, &invitation.sponsor).map(drop);
+            }
             let context = self.answer_context()?;
-            context.require(&self.second_sponsor(&context.trust, &invitation.sponsor)?, None)?;
-        } else {
-            self.second_sponsor(&self.trust()?, &invitation.sponsor)?;
-        }
+            context.require(&self.second_sponsor(&context.trust, &invitation.sponsor)?, None)
+        };
+        check()?;
         if !ask_owner() {
             return Err(ConsentRefusal::NotAgreed.into());
         }
-        Ok(Consent::sign(&*self.0.identity.signer, self.network(), invitation.sponsor, guardians)?)
+        // The owner and the key store can each take any time, and meetings go on meanwhile.
+        check()?;
+        let consent = Consent::sign(&*self.0.identity.signer, self.network(), invitation.sponsor, guardians)?;
+        check().map(|()| consent)
     }
 
     /// The enrollment by which `sponsor` is a trusted admin, if this key may consent to it.

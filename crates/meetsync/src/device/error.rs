@@ -74,7 +74,12 @@ pub enum CallerError {
         "the roster of {0} has changed meanwhile, so this one was not signed; look at it, and edit it again"
     )]
     RosterChanged(Scope),
-    /// A handover would copy thousands of facts that its plan does not list.
+    /// The plan of a handover is no longer the one that was shown.
+    #[error(
+        "the keys, terms or rosters to take over have changed since the plan was shown; look at the new plan, and accept that"
+    )]
+    TakeoverChanged,
+    /// A handover would copy more facts than a person can check.
     #[error(
         "the leaver has signed thousands of notices, repeated enrollments or contested rosters, as a stolen key would; revoke it, and rescue its keys"
     )]

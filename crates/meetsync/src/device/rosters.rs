@@ -25,6 +25,7 @@ impl Device {
         members: Vec<Key>,
         when_stale: WhenStale,
     ) -> Result<Fact, Error> {
+        self.check_process()?;
         let _turn = self.0.signing_roster.lock();
         self.try_roster(&team, Some(basis), version, &members, when_stale)
     }
@@ -38,6 +39,7 @@ impl Device {
         members: Vec<Key>,
         when_stale: WhenStale,
     ) -> Result<Fact, Error> {
+        self.check_process()?;
         let _turn = self.0.signing_roster.lock();
         let attempt = || self.try_roster(&team, None, version, &members, when_stale);
         for _ in 1..MAX_TRIES {

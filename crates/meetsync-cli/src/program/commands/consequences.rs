@@ -30,7 +30,11 @@ pub fn of(context: &Context, key: Key) -> Result<(Preview, String)> {
             lines.push(
                 "After a handover, `meetsync handover status KEY` reads all that lies below it.".into(),
             );
-        } else if preview.surviving > 0 && preview.falling == Falling::default() && preview.teams == 0 {
+        } else if preview.surviving > 0
+            && preview.falling == Falling::default()
+            && (preview.demoted, preview.teams) == (0, 0)
+            && preview.stale.is_none()
+        {
             lines.push(
                 "So revoking it costs nothing here. Its key can still revoke the keys that were below it."
                     .into(),
@@ -100,6 +104,12 @@ pub fn effects(names: &KeyNames, preview: &Preview) -> Vec<String> {
             count(preview.surviving, "key")
         ));
     }
+    if preview.demoted > 0 {
+        lines.push(format!(
+            "  With a LOWER ROLE or a narrower scope: {at_least}{}.",
+            count(preview.demoted, "key")
+        ));
+    }
     lines.extend(preview.rosters.iter().take(MAX_SHOWN).flat_map(|change| roster_change(names, change)));
     match preview.teams.checked_sub(MAX_SHOWN as u64) {
         Some(more @ 1..) => lines.push(format!("Rosters change in {at_least}{}.", count(more, "more team"))),
@@ -109,6 +119,8 @@ pub fn effects(names: &KeyNames, preview: &Preview) -> Vec<String> {
     if !preview.exact {
         lines.push(format!("There are {} under it, too many to read now.", count(preview.facts, "fact")));
     }
+    lines
+        .extend(preview.stale.iter().map(|why| format!("MORE MAY FALL, since this device is stale: {why}.")));
     lines
 }
 

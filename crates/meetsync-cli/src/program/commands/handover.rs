@@ -1,13 +1,13 @@
 //! When an admin leaves on good terms: its keys consent to a successor, who takes them over.
 
 use itertools::Itertools;
-use meetsync::fact::{Key, Role};
+use meetsync::fact::{Key, Roster};
 use meetsync::ticket::{Invitation, Ticket};
-use meetsync::{Standing, Takeover};
+use meetsync::{HandedEnrollment, Standing, Takeover};
 use meetsync_admin::HandoverProgress;
 use meetsync_admin::bundle::{self, Bundle};
 use meetsync_cli::ClientError;
-use meetsync_cli::api::{ErrorCode, KeySummary, SuccessorConsentRequest};
+use meetsync_cli::api::{ErrorCode, SuccessorConsentRequest};
 use serde_json::json;
 
 use super::describe::{self, MAX_SHOWN, count};
@@ -103,21 +103,24 @@ fn accept(context: &Context, args: &HandoverAccept) -> Result<Exit> {
     let (mut client, names) = (context.client()?, context.names());
     require_trusted(&names.label(&leaver), client.explain(leaver, None)?.standing)?;
     let mut plan = client.plan_takeover(leaver).map_err(say_who_may)?;
-    plan.keys.retain(|key| !except.contains(key));
-    let listing = listing(&names, &plan, &client.summaries(&plan.keys)?);
+    plan.leave_out(&except);
+    let listing = listing(&names, &plan);
     if args.dry_run {
         context.output.result(&plan, &format!("This would sign:{listing}"))?;
         return Ok(Exit::Yes);
     }
-    if !args.yes && plan != Takeover::default() {
+    if args.yes {
+        refuse_unseen_raise(&names, &plan)?;
+        context.output.advise(&format!("Signing:{listing}"));
+    } else if !plan.is_empty() {
         context.output.confirm(&format!(
-            "Take over from {}:{listing}\nThat vouches for these keys and all below them. Leave out any that you do \
+            "Take over from {}:{listing}\nAll of that outlasts the leaver, and vouches for these keys and all below them. Leave out any that you do \
              not know, with --except.\nThis device will be able to revoke them. {}\nGo on?",
             names.label(&leaver),
             what_the_leaver_keeps()
         ))?;
     }
-    let done = client.take_over(leaver, plan.keys)?;
+    let done = client.take_over(leaver, plan.keys, plan.basis)?;
     let [keys, rosters] =
         [(done.keys.len(), "key"), (done.teams.len(), "roster")].map(|(n, noun)| count(n as u64, noun));
     context.output.result(&done, &format!("Took over {keys} and {rosters}."))?;
@@ -138,18 +141,57 @@ fn say_who_may(mut error: ClientError) -> ClientError {
     error
 }
 
-fn listing(names: &KeyNames, plan: &Takeover, keys: &[KeySummary]) -> String {
+/// The keys that the leaver has enrolled on terms that differ in more than the label.
+fn with_several_terms(plan: &Takeover) -> Vec<Key> {
+    let terms = plan.enrollments.iter().map(|one| (one.key, one.role, &one.scope, one.allowance_mb));
+    terms.unique().map(|(key, ..)| key).duplicates().collect()
+}
+
+/// Only a person can tell whether the leaver gave a key more, or its thief did.
+fn refuse_unseen_raise(names: &KeyNames, plan: &Takeover) -> Result<()> {
+    match &with_several_terms(plan)[..] {
+        [] => Ok(()),
+        keys => Err(Failure::Usage(format!(
+            "the leaver's key has given more than one role, scope or allowance to {}, as its thief might. Run this \
+             without --yes to look at them, or leave them out with --except",
+            describe::some(names, keys, MAX_SHOWN)
+        ))),
+    }
+}
+
+/// All that would be signed, with nothing cut short.
+fn listing(names: &KeyNames, plan: &Takeover) -> String {
     names.look_up(&plan.keys);
-    let key = |one: &KeySummary| {
-        let position = one.role.unwrap_or(Role::Device).in_words_of(&one.scope.clone().unwrap_or_default());
-        format!("\n  {position}: {}", names.label(&one.key))
+    let all = |keys: &[Key]| {
+        if keys.is_empty() { "nobody".into() } else { describe::some(names, keys, usize::MAX) }
     };
-    let lines = keys
-        .iter()
-        .map(key)
-        .chain(plan.teams.iter().map(|team| format!("\n  the roster of {team}")))
-        .join("");
-    if lines.is_empty() { "\n  nothing".into() } else { lines }
+    let mut lines = Vec::new();
+    for HandedEnrollment { key, role, scope, guardians, label, allowance_mb } in &plan.enrollments {
+        let mut line = format!("{}: {}", role.in_words_of(scope), names.label(key));
+        line.extend(label.as_ref().map(|label| format!(", labelled {label}")));
+        line.extend((*allowance_mb > 0).then(|| format!(", with an allowance of {allowance_mb} MB")));
+        if guardians.quorum > 0 {
+            line += &format!(", revocable by {} of {}", guardians.quorum, all(&guardians.keys));
+        }
+        lines.push(line);
+    }
+    for Roster { team, version, members } in &plan.rosters {
+        lines.push(format!("the roster of {team}, version {version}: {}", all(members)));
+    }
+    if !plan.notices.is_empty() {
+        lines.push(format!("notices of the revoked keys {}", all(&plan.notices)));
+    }
+    for key in with_several_terms(plan) {
+        lines.push(format!(
+            "LOOK: {} is listed more than once, and would get the most of each",
+            names.label(&key)
+        ));
+    }
+    if lines.is_empty() {
+        "\n  nothing".into()
+    } else {
+        lines.iter().map(|line| format!("\n  {line}")).join("")
+    }
 }
 
 fn status(context: &Context, leaver: &KeyName) -> Result<Exit> {
@@ -160,6 +202,9 @@ fn status(context: &Context, leaver: &KeyName) -> Result<Exit> {
     };
     let HandoverProgress { preview, to_take_over, to_sign_again, own_subkeys } = &progress;
     require_trusted(&names.label(&leaver), preview.standing)?;
+    if let Some(why) = preview.stale.clone().filter(|_| progress.looks_complete()) {
+        return Err(meetsync::Error::Stale(why).into());
+    }
     let is_done = progress.is_complete();
 
     let mut lines = vec![format!("If {} were revoked now:", names.label(&leaver))];

@@ -1,8 +1,10 @@
 //! Joining and revoking.
 
-use meetsync::fact::{Basis, Consent, Cosignature, FactId, Guardians, Key, Role, Scope, Signature};
+use meetsync::fact::{
+    Basis, Consent, Cosignature, FactId, Guardians, Key, Label, Role, Roster, Scope, Signature,
+};
 use meetsync::ticket::Cosigned;
-use meetsync::{ConsentRefusal, InForce, RevocationPlan, RosterToEdit, Takeover};
+use meetsync::{ConsentRefusal, HandedEnrollment, InForce, RevocationPlan, RosterToEdit, Takeover};
 
 #[uniffi::remote(Enum)]
 enum Role {
@@ -47,6 +49,29 @@ struct RosterToEdit {
 pub struct Takeover {
     pub keys: Vec<Key>,
     pub teams: Vec<Scope>,
+    /// A key that has several gets the most that any of them gives.
+    pub enrollments: Vec<HandedEnrollment>,
+    pub rosters: Vec<Roster>,
+    /// The revoked keys of which it signs notices.
+    pub notices: Vec<Key>,
+    pub basis: Basis,
+}
+
+#[uniffi::remote(Record)]
+struct HandedEnrollment {
+    key: Key,
+    role: Role,
+    scope: Scope,
+    guardians: Guardians,
+    label: Option<Label>,
+    allowance_mb: u32,
+}
+
+#[uniffi::remote(Record)]
+struct Roster {
+    team: Scope,
+    version: u64,
+    members: Vec<Key>,
 }
 
 /// Why a device's key does not consent to a second sponsor.

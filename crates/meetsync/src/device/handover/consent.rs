@@ -39,3 +39,15 @@ pub fn find(trust: &Trust, signer: &Subtree, successor: Key) -> Result<Option<Co
     }
     Ok(None)
 }
+
+/// Whether [`find`] would find a new consent under that chain, and finds no other. Otherwise a key store whose
+/// signatures are random could be made to publish one again and again.
+pub fn is_missing(trust: &Trust, signer: &Subtree, successor: Key) -> Result<bool> {
+    let items = trust.view().items(&notices_and_unknown(signer), MAX_READ)?;
+    for item in &items {
+        if parse(&trust.view().read(item.at)?.fact).is_some_and(|(named, _)| named == successor) {
+            return Ok(false);
+        }
+    }
+    Ok(items.len() < MAX_READ)
+}

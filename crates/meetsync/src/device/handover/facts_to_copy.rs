@@ -10,8 +10,8 @@ use crate::store::address::notices_and_unknown;
 use crate::trust::{Grant, Trust};
 use crate::{CallerError, Error};
 
-/// A successor is shown each key and team once. This many further facts may come with them: notices, more enrollments
-/// of a key, more rosters of a team. A stolen leaver could otherwise have its flood copied, and so outlast it.
+/// Besides one fact for each key and team, a plan may have this many: notices, more enrollments of a key, more rosters
+/// of a team. Nobody would read more, and a stolen leaver could have its flood copied, and so outlast it.
 const MAX_UNLISTED: usize = 4096;
 /// This many members of a roster take as much space as a usual fact.
 const MEMBERS_PER_FACT: usize = 8;

@@ -6,19 +6,20 @@
 
 mod consent;
 mod facts_to_copy;
+mod plan;
 
 use std::collections::HashSet;
 
 use itertools::Itertools;
-use serde::{Deserialize, Serialize};
 
 use super::answers::AnswerContext;
 use super::{CallerError, ConsentRefusal, Device, Error, WhenStale};
 use crate::fact::limits::MAX_CHAIN;
-use crate::fact::{Author, Body, Enrollment, Fact, Key, Role, Scope};
+use crate::fact::{Author, Basis, Body, Consent, Enrollment, Fact, Key, Role, Scope};
 use crate::ticket::Invitation;
 use crate::trust::{Grant, Trust};
 use facts_to_copy::{Draft, FactsToCopy};
+pub use plan::{HandedEnrollment, Takeover};
 
 /// A device signs its facts again under at most this many chains, counting those that are cut off. Two stolen
 /// admins can make up any number of chains, and each would have it sign everything once more. Chains as an
@@ -27,17 +28,6 @@ const MAX_CHAINS_FOLLOWED: usize = 16;
 /// A stolen sponsor can enroll a key any number of times.
 const MAX_GRANTS_READ: usize = 256;
 const FACTS_PER_COMMIT: usize = 1024;
-
-/// What a successor signs to take keys over.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
-#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
-pub struct Takeover {
-    /// The keys that it enrolls, on the leaver's terms. Those that it has taken over before are left out.
-    pub keys: Vec<Key>,
-    /// The teams whose current rosters it signs as the leaver did.
-    pub teams: Vec<Scope>,
-}
 
 impl Device {
     /// Consents to the admin who signed `invitation` as the successor of this key's sponsor `leaver`, under the rules
@@ -53,38 +43,57 @@ impl Device {
         when_stale: WhenStale,
         ask_owner: impl FnOnce() -> bool,
     ) -> Result<Fact, Error> {
-        let (trust, successor) = (self.trust()?, invitation.sponsor);
-        let mut grants = trust.live_grants(&self.key())?.into_iter();
-        let own =
-            grants.find(|grant| grant.chain.last() == Some(leaver)).ok_or(ConsentRefusal::NotEnrolled)?;
-        let can_take_over = |theirs: &Grant| {
-            !theirs.subtree().contains(leaver) && may_enroll(theirs, &own.key, own.role, &own.scope)
-        };
-        if !trust.live_grants(&successor)?.iter().any(can_take_over) {
-            return Err(ConsentRefusal::UnfitSuccessor.into());
-        }
-        let consent = self.consent(invitation, own.guardians, when_stale, ask_owner)?;
+        let successor = invitation.sponsor;
+        let own = grant_to_hand_over(&self.trust()?, &self.key(), leaver, &successor)?;
+        let consent = self.consent(invitation, own.guardians.clone(), when_stale, ask_owner)?;
         // With no date, so that consenting twice makes one fact.
         let fact =
             self.sign_draft(Draft { via: own.id, date: 0, body: consent::body(successor, &consent) })?;
-        self.keep_all(std::slice::from_ref(&fact)).map(|()| fact)
+        // The leaver or the successor may have been revoked while the owner was asked.
+        self.keep_if(std::slice::from_ref(&fact), |trust| {
+            if !trust.is_live(&own.subtree())? {
+                return Err(ConsentRefusal::NotEnrolled.into());
+            }
+            grant_to_hand_over(trust, &own.key, leaver, &successor).map(drop)
+        })?;
+        Ok(fact)
     }
 
     /// What [`Device::take_over`] would sign for all the keys that have consented. It is refused when stale.
     pub fn plan_takeover(&self, leaver: &Key) -> Result<Takeover, Error> {
-        Ok(self.draft_takeover(leaver, |_| true)?.0)
+        Ok(Takeover::of(&self.draft_takeover(leaver)?))
     }
 
-    /// Enrolls those of `keys` that are trusted, are directly below `leaver` and have consented to this device, on
-    /// the terms that they have. It also signs the leaver's current rosters. It is refused when stale, and unless
-    /// the leaver is trusted. Called again, it signs only what is missing.
+    /// Signs the plan that has this `basis`, without the enrollments of keys that are not among `keys`. If the plan
+    /// has changed since it was shown, this signs nothing and gives [`CallerError::TakeoverChanged`]. It is refused
+    /// when stale, and unless the leaver is trusted. If it is cut short, the next plan lists what is missing.
     ///
     /// This vouches for all that lies below those keys, and the leaver can still revoke them for ever. If people
     /// do not trust the leaver, revoke it and rescue its keys instead.
-    pub fn take_over(&self, leaver: &Key, keys: &[Key]) -> Result<Takeover, Error> {
-        let keys: HashSet<_> = keys.iter().collect();
-        let (takeover, drafts) = self.draft_takeover(leaver, |key| keys.contains(key))?;
-        self.sign_drafts(drafts).map(|()| takeover)
+    pub fn take_over(&self, leaver: &Key, keys: &[Key], basis: Basis) -> Result<Takeover, Error> {
+        let as_planned = || {
+            let drafts = self.draft_takeover(leaver)?;
+            let is_same = Takeover::of(&drafts).basis == basis;
+            if is_same { Ok(drafts) } else { Err(Error::Caller(CallerError::TakeoverChanged)) }
+        };
+        let (keys, mut drafts): (HashSet<_>, _) = (keys.iter().collect(), as_planned()?);
+        drafts.retain(|draft| !matches!(&draft.body, Body::Enrollment(one) if !keys.contains(&one.key)));
+        let takeover = Takeover::of(&drafts);
+        let facts: Vec<_> = drafts.into_iter().map(|draft| self.sign_draft(draft)).try_collect()?;
+        // A key store can take any time, and meetings go on meanwhile.
+        as_planned()?;
+        for facts in facts.chunks(FACTS_PER_COMMIT) {
+            self.keep_if(facts, |trust| {
+                let enrolled = facts.iter().filter_map(Fact::as_enrollment).map(|one| one.key);
+                for key in [*leaver, self.key()].into_iter().chain(enrolled) {
+                    if !trust.looks_trusted(&key)? {
+                        return Err(CallerError::TakeoverChanged.into());
+                    }
+                }
+                Ok(())
+            })?;
+        }
+        Ok(takeover)
     }
 
     /// Signs this device's live enrollments and current rosters under each chain that a handover has given it, and
@@ -101,6 +110,7 @@ impl Device {
         let to_copy = FactsToCopy::own(trust, &own, &live_chains(trust, &own)?.concat())?;
         let mut signed = 0;
         for grants in handed_chains(trust, &own)? {
+            self.renew_consent(trust, &grants)?;
             let mut drafts = Vec::new();
             for (body, date) in to_copy.bodies() {
                 if let Some(grant) = grants.iter().find(|grant| permits(grant, &body))
@@ -116,11 +126,24 @@ impl Device {
         Ok(signed)
     }
 
-    fn draft_takeover(
-        &self,
-        leaver: &Key,
-        is_chosen: impl Fn(&Key) -> bool,
-    ) -> Result<(Takeover, Vec<Draft>), Error> {
+    /// Publishes the consent to a successor under the chain that it led to. The first one is cut off with the leaver,
+    /// and is then lost in a compaction or a wipe.
+    fn renew_consent(&self, trust: &Trust, grants: &[Grant]) -> Result<(), Error> {
+        if let Some(&successor) = grants[0].chain.last()
+            && consent::is_missing(trust, &grants[0].subtree(), successor)?
+            && let Some(consent) = published_consent(trust, &self.key(), successor)?
+            && let Some(grant) = grants.iter().find(|grant| grant.guardians == consent.guardians)
+        {
+            self.sign_drafts(vec![Draft {
+                via: grant.id,
+                date: 0,
+                body: consent::body(successor, &consent),
+            }])?;
+        }
+        Ok(())
+    }
+
+    fn draft_takeover(&self, leaver: &Key) -> Result<Vec<Draft>, Error> {
         let context = self.answer_context()?;
         let (trust, own) = (&context.trust, self.key());
         let mut grants = live_chains(trust, &own)?.concat();
@@ -135,14 +158,18 @@ impl Device {
         );
         let mut drafts = Vec::new();
         for (mut body, date) in theirs.bodies() {
+            match &body {
+                // A subkey acts as its sponsor, so a copy would let it into every team that lists this device.
+                Body::Enrollment(enrollment) if enrollment.role == Role::Subkey => continue,
+                Body::Roster(roster) if roster.version > self.highest_to_follow() => continue,
+                _ => {}
+            }
             if let Body::Enrollment(enrollment) = &mut body {
                 let key = enrollment.key;
                 let consents =
                     leavers_grants.iter().map(|grant| consent::find(trust, &grant.subtree().child(key), own));
                 match consents.flatten_ok().next().transpose()? {
-                    Some(new) if is_chosen(&key) && new.guardians == enrollment.guardians => {
-                        enrollment.consent = new.signature
-                    }
+                    Some(new) if new.guardians == enrollment.guardians => enrollment.consent = new.signature,
                     _ => continue,
                 }
             }
@@ -153,7 +180,7 @@ impl Device {
                 drafts.push(Draft { via: grant.id, date, body });
             }
         }
-        Ok((Takeover::of(&drafts), drafts))
+        Ok(drafts)
     }
 
     fn sign_drafts(&self, drafts: Vec<Draft>) -> Result<(), Error> {
@@ -168,20 +195,19 @@ impl Device {
     }
 }
 
-impl Takeover {
-    fn of(drafts: &[Draft]) -> Self {
-        let mut takeover = Self::default();
-        for draft in drafts {
-            match &draft.body {
-                Body::Enrollment(enrollment) => takeover.keys.push(enrollment.key),
-                Body::Roster(roster) => takeover.teams.push(roster.team.clone()),
-                _ => {}
-            }
-        }
-        takeover.keys.dedup();
-        takeover.teams.dedup();
-        takeover
+/// The enrollment of `key` by `leaver`, if `successor` could take that over.
+fn grant_to_hand_over(trust: &Trust, key: &Key, leaver: &Key, successor: &Key) -> Result<Grant, Error> {
+    let mut grants = trust.live_grants(key)?.into_iter();
+    let own = grants.find(|grant| grant.chain.last() == Some(leaver)).ok_or(ConsentRefusal::NotEnrolled)?;
+    let can_take_over =
+        |theirs: &Grant| !theirs.subtree().contains(leaver) && may_enroll(theirs, key, own.role, &own.scope);
+    if !trust.live_grants(successor)?.iter().any(can_take_over) {
+        return Err(ConsentRefusal::UnfitSuccessor.into());
     }
+    if trust.is_revoked(successor)? {
+        return Err(ConsentRefusal::UntrustedSponsor.into());
+    }
+    Ok(own)
 }
 
 /// The chains that a handover has given `key`: under a successor to which it has consented, or under a
@@ -189,16 +215,23 @@ impl Takeover {
 /// to move the keys below.
 fn handed_chains(trust: &Trust, key: &Key) -> Result<Vec<Vec<Grant>>, Error> {
     let (chains, mut handed) = (live_chains(trust, key)?, Vec::new());
-    for (one, other) in chains.iter().cartesian_product(&chains).filter(|(one, other)| one != other) {
+    for one in chains.iter().filter(|_| chains.len() > 1) {
         let Some(sponsor) = one[0].chain.last() else { continue };
-        if !handed.contains(one)
-            && (other[0].chain.last() == Some(sponsor)
-                || consent::find(trust, &other[0].subtree(), *sponsor)?.is_some())
+        if chains.iter().any(|other| other != one && other[0].chain.last() == Some(sponsor))
+            || published_consent(trust, key, *sponsor)?.is_some()
         {
             handed.push(one.clone());
         }
     }
     Ok(handed)
+}
+
+/// The consent of `key` to `successor`, under any of its chains. One that is cut off counts too: of two leavers in
+/// a row, the second may be revoked first.
+fn published_consent(trust: &Trust, key: &Key, successor: Key) -> Result<Option<Consent>, Error> {
+    let grants: Vec<Grant> = trust.all_grants(key)?.take(MAX_GRANTS_READ).try_collect()?;
+    let chains = grants.iter().map(Grant::subtree).unique().take(MAX_CHAINS_FOLLOWED);
+    Ok(chains.map(|chain| consent::find(trust, &chain, successor)).flatten_ok().next().transpose()?)
 }
 
 /// The live grants of a key that is not revoked, by chain. Two enrollments under the same keys are one chain.

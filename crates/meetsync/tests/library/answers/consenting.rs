@@ -23,7 +23,6 @@ fn hear_of_theft(net: &Network, device: &Device, thief: &Member, history: &[meet
 }
 
 #[test]
-#[should_panic(expected = "it consented to a key whose revocation it holds")] // Known issue: bug 39.
 fn no_consent_goes_to_a_sponsor_whose_revocation_came_while_the_owner_was_asked() {
     let net = Network::new();
     let (tablet, thief) = (fresh(&net, &net.teams[0][4], &[]), &net.teams[1][0]);
@@ -41,7 +40,6 @@ fn no_consent_goes_to_a_sponsor_whose_revocation_came_while_the_owner_was_asked(
 }
 
 #[test]
-#[should_panic(expected = "it published a consent to a key whose revocation it holds")] // Known issue: bug 39.
 fn no_consent_goes_to_a_successor_whose_revocation_came_while_the_owner_was_asked() {
     let net = Network::new();
     let (leaver, thief) = (&net.coordinators[0], net.admin(&net.root, "r0"));
@@ -54,7 +52,6 @@ fn no_consent_goes_to_a_successor_whose_revocation_came_while_the_owner_was_aske
 }
 
 #[test]
-#[should_panic(expected = "it signed a week after its last meeting")] // Known issue: bug 39.
 fn no_consent_is_signed_once_the_period_has_lapsed_while_the_owner_was_asked() {
     let net = Network::new();
     let (tablet, sponsor) = (fresh(&net, &net.teams[0][4], &[]), &net.teams[1][0]);

@@ -19,7 +19,6 @@ fn consent_fact(key: &Member, successor: &Member) -> Fact {
 /// The leaver coordinates `r0`. Its successor is on the roster of `hq`, where the leaver has no rights at all.
 /// The thief of the leaver's key adds one tablet of its own, and enrolls that a second time, as a subkey.
 #[test]
-#[should_panic(expected = "let into hq, before and after the leaver's revocation")] // Known issue: bug 33.
 fn a_stolen_leaver_gets_no_key_into_a_team_outside_its_scope() {
     for is_subkey_too in [false, true] {
         let net = Network::new();
@@ -35,7 +34,7 @@ fn a_stolen_leaver_gets_no_key_into_a_team_outside_its_scope() {
         assert_eq!((&plan.keys[..], &plan.teams[..]), (&[puppet.key()][..], &[][..]));
         let shown = taking_over.inspect().unwrap().placement(&puppet.key()).unwrap().unwrap();
         assert_eq!((shown.role, shown.scope), (Role::Device, scope("r0")));
-        taking_over.take_over(&leaver.key(), &plan.keys).unwrap();
+        taking_over.take_over(&leaver.key(), &plan.keys, plan.basis).unwrap();
         meet(&taking_over, &door);
         let before = door.is_allowed(&puppet.key(), &hq).unwrap();
         give(&door, &[net.revoke(&net.root, leaver)]);
@@ -53,7 +52,6 @@ fn is_admin(device: &Device, member: &Member) -> bool {
 
 /// A standby admin has signed nothing yet. It is also a plain device under a second sponsor.
 #[test]
-#[should_panic(expected = "it said that revoking costs nothing")] // Known issue: bug 44.
 fn a_handover_is_not_complete_while_revoking_the_leaver_would_end_an_admins_role() {
     let net = Network::new();
     let leaver = net.admin(&net.root, "west");

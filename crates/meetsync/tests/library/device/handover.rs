@@ -1,12 +1,14 @@
 //! An admin leaves, and its keys go to a successor. The thieves here try to make devices sign by themselves.
 
-use meetsync::fact::{Body, Consent, Fact, Guardians, Key, Role};
+use meetsync::fact::{Body, Consent, Fact, Guardians, Key, Role, Roster};
 use meetsync::ticket::Invitation;
-use meetsync::{CallerError, ConsentRefusal, Error, Standing, WhenStale};
+use meetsync::{CallerError, ConsentRefusal, Error, Standing, Takeover, WhenStale};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::link::meet;
-use meetsync_testkit::{Member, key, roots, scope, secret};
+use meetsync_testkit::network::{give, held};
+use meetsync_testkit::{Member, Network, key, roots, scope, secret};
 
+use super::rosters::SlowKey;
 use crate::support::Phone;
 
 const TEAM: &str = "n/t";
@@ -54,10 +56,15 @@ impl Region {
         let (successor, admin) = (self.phone(&self.successor), self.phone(&self.admin));
         self.consent(&admin).unwrap();
         meet(&admin, &successor);
-        successor.take_over(&self.leaver.key(), &[admin.key()]).unwrap();
+        take_over(&successor, &self.leaver.key(), &[admin.key()]).unwrap();
         meet(&admin, &successor);
         (successor, admin)
     }
+}
+
+/// Accepts the plan as it is now. If that is refused, so must the takeover be.
+fn take_over(successor: &Phone, leaver: &Key, keys: &[Key]) -> Result<Takeover, Error> {
+    successor.take_over(leaver, keys, successor.plan_takeover(leaver).unwrap_or_default().basis)
 }
 
 fn invitation_of(sponsor: &Member) -> Invitation {
@@ -108,7 +115,7 @@ fn nobody_is_locked_out_at_any_step_and_revoking_the_leaver_then_costs_nothing()
     step(root, successor);
     let plan = successor.plan_takeover(&leaver).unwrap();
     assert_eq!((&plan.keys[..], &plan.teams[..]), (&[admin.key()][..], &[scope("n/office")][..]));
-    assert_eq!(successor.take_over(&leaver, &plan.keys).unwrap(), plan);
+    assert_eq!(successor.take_over(&leaver, &plan.keys, plan.basis).unwrap(), plan);
     assert_eq!(successor.plan_takeover(&leaver).unwrap(), Default::default());
     assert_eq!(waits_for(), (vec![], vec![admin.key()]));
     step(admin, successor);
@@ -163,7 +170,7 @@ fn no_revoked_key_comes_along_and_its_revocation_does() {
     let below = second.enroll("stolen with it", Role::Device, "n/u");
     region.facts.push(region.leaver.notice(&region.leaver.revoke(&below)));
     let (successor, admin) = region.taken_over();
-    assert_eq!(successor.take_over(&region.leaver.key(), &[second.key()]).unwrap(), Default::default());
+    assert_eq!(take_over(&successor, &region.leaver.key(), &[second.key()]).unwrap(), Default::default());
     admin.follow_handovers().unwrap();
     meet(&admin, &successor);
     for revoked in [second.key(), region.stolen.key()] {
@@ -203,7 +210,7 @@ fn the_keys_of_a_revoked_leaver_are_not_handed_over() {
     let revocation = [region.root.revoke(&region.leaver)];
     let (successor, admin) = (successor.holding(&revocation), admin.holding(&revocation));
     assert!(matches!(
-        successor.take_over(&region.leaver.key(), &[admin.key()]),
+        take_over(&successor, &region.leaver.key(), &[admin.key()]),
         Err(Error::Caller(CallerError::NotEntitled))
     ));
     assert!(matches!(
@@ -242,7 +249,7 @@ fn a_stolen_key_cannot_shed_its_guardians_and_nobody_is_taken_unasked() {
     let successor =
         region.phone(&region.successor).holding(&[region.admin.sign(Body::Unknown { kind: 5, bytes })]);
     meet(&successor, &region.phone(&region.root));
-    assert_eq!(successor.take_over(&key("leaver"), &[key("admin")]).unwrap().keys, []);
+    assert_eq!(take_over(&successor, &key("leaver"), &[key("admin")]).unwrap().keys, []);
 }
 
 #[test]
@@ -354,10 +361,114 @@ fn a_stolen_leaver_cannot_hide_a_flood_behind_the_plan() {
         meet(&successor, &region.phone(&region.root));
 
         let before = successor.status().unwrap().facts;
-        let outcome = successor.take_over(&key("leaver"), &[admin.key()]);
+        let outcome = take_over(&successor, &key("leaver"), &[admin.key()]);
         assert_eq!(successor.status().unwrap().facts - before, 0, "{outcome:?}");
         for outcome in [outcome, successor.plan_takeover(&key("leaver"))] {
             assert!(matches!(outcome, Err(Error::Caller(CallerError::TooMuchToTakeOver))));
         }
     }
+}
+
+#[test]
+fn the_plan_lists_every_fact_that_is_signed() {
+    let mut region = Region::new();
+    let raised = region.leaver.amend_on(7, &region.admin, |terms| terms.allowance_mb = 900);
+    let notice = region.leaver.notice(&region.leaver.revoke(&region.stolen));
+    let endless = region.leaver.roster("n/endless", u64::MAX - 1, &[&region.admin]);
+    region.facts.extend([raised.enrollment(), notice, endless]);
+    let (successor, admin) = (region.phone(&region.successor), region.phone(&region.admin));
+    region.consent(&admin).unwrap();
+    meet(&admin, &successor);
+    let (plan, before) = (successor.plan_takeover(&key("leaver")).unwrap(), held(&successor).len());
+    let allowances = plan.enrollments.iter().map(|one| one.allowance_mb);
+    assert_eq!((allowances.max(), &plan.notices[..]), (Some(900), &[key("stolen")][..]));
+    assert_eq!(plan.rosters, [Roster::new(scope("n/office"), 7, [key("admin")])]);
+    assert_eq!(successor.take_over(&key("leaver"), &plan.keys, plan.basis).unwrap(), plan);
+    assert_eq!(
+        held(&successor).len() - before,
+        plan.enrollments.len() + plan.rosters.len() + plan.notices.len()
+    );
+}
+
+#[test]
+fn nothing_is_taken_over_if_the_plan_changes_after_it_is_shown_or_while_the_key_signs() {
+    let net = Network::new();
+    let (leaver, ward, heir) = (&net.coordinators[0], &net.teams[0][0], net.admin(&net.root, "r0"));
+    let device = net.device(ward, &heir.chain);
+    let consent =
+        device.consent_to_successor(&leaver.key(), &invitation_of(&heir), WhenStale::SignAnyway, || true);
+    let history = [heir.enrollment(), consent.unwrap(), leaver.roster("r0/office", 1, &[ward])];
+    let changes = [
+        leaver.amend_on(7, ward, |terms| terms.scope = scope("r0")).enrollment(),
+        leaver.roster("r0/office", 1, &[leaver]),
+        leaver.roster("r0/office", 2, &[leaver]),
+        leaver.roster("r0/new", 1, &[leaver]),
+        net.revoke(&net.root, ward),
+        net.revoke(&net.root, leaver),
+    ];
+    for (change, is_while_signing) in changes.iter().flat_map(|one| [(one, false), (one, true)]) {
+        let (key, successor) = SlowKey::device(&net, &heir, &history);
+        let (plan, before) = (successor.plan_takeover(&leaver.key()).unwrap(), held(&successor).len());
+        assert_eq!(plan.keys, [ward.key()]);
+        let change = vec![change.clone()];
+        if is_while_signing {
+            key.receives(&successor, change)
+        } else {
+            give(&successor, &change)
+        }
+        let outcome = successor.take_over(&leaver.key(), &plan.keys, plan.basis);
+        assert!(matches!(
+            outcome,
+            Err(Error::Caller(CallerError::TakeoverChanged | CallerError::NotEntitled))
+        ));
+        assert_eq!(held(&successor).len(), before + 1);
+    }
+}
+
+#[test]
+fn no_consent_is_published_once_the_leaver_is_revoked_while_the_owner_is_asked() {
+    let mut region = Region::new();
+    // So that it stays trusted.
+    region.facts.push(region.root.enroll("admin", Role::Device, TEAM).enrollment());
+    let (admin, invitation) = (region.phone(&region.admin), invitation_of(&region.successor));
+    let refused = admin.consent_to_successor(&key("leaver"), &invitation, WhenStale::SignAnyway, || {
+        admin.add(&[region.root.revoke(&region.leaver)]);
+        true
+    });
+    assert!(matches!(refused, Err(Error::Caller(CallerError::NoConsent(ConsentRefusal::NotEnrolled)))));
+}
+
+#[test]
+fn a_device_goes_on_following_when_the_second_of_two_leavers_is_revoked_first() {
+    for compacts in [false, true] {
+        let mut region = Region::new();
+        let third = region.root.enroll("third", Role::Admin, "n");
+        region.facts.push(third.enrollment());
+        let ((second, admin), last) = (region.taken_over(), region.phone(&third));
+        admin
+            .consent_to_successor(&second.key(), &invitation_of(&third), WhenStale::Refuse, || true)
+            .unwrap();
+        meet_and_follow(&admin, &last);
+        assert_eq!(take_over(&last, &second.key(), &[admin.key()]).unwrap().keys, [admin.key()]);
+        meet_and_follow(&admin, &last);
+
+        admin.add(&[region.root.revoke(&region.successor)]);
+        if compacts {
+            admin.compact(&mut |_, _| {}).unwrap();
+        }
+        meet(&admin, &last);
+        admin.sign_roster(scope(TEAM), None, vec![admin.key()], WhenStale::Refuse).unwrap();
+        admin.follow_handovers().unwrap();
+        admin.add(&[region.root.revoke(&region.leaver)]);
+        assert_eq!(admin.roster(&scope(TEAM)).unwrap().unwrap().members, [admin.key()]);
+    }
+}
+
+#[test]
+fn a_device_that_has_met_nobody_does_not_call_a_handover_complete() {
+    let region = Region::new();
+    let root = Phone::caught_up(&region.root).holding(&region.leaver.chain);
+    let progress = root.handover_progress(&key("leaver")).unwrap();
+    assert!(progress.looks_complete() && !progress.is_complete());
+    assert!(root.preview(&key("leaver")).unwrap().stale.is_some());
 }

@@ -53,7 +53,7 @@ impl Handover {
     /// The successor accepts `plan`, and the leaver is revoked. Returns what the plan showed, as JSON.
     fn accept(&self, plan: Option<Takeover>) -> String {
         if let Some(plan) = &plan {
-            self.successor.take_over(&self.leaver().key(), &plan.keys).ok();
+            self.successor.take_over(&self.leaver().key(), &plan.keys, plan.basis).ok();
         }
         give(&self.successor, &[self.net.revoke(&self.net.root, self.leaver())]);
         complete(&device(&self.net, &self.net.teams[22][4], &[]), &self.successor);
@@ -83,7 +83,6 @@ fn control_an_honest_handover_keeps_the_terms() {
 }
 
 #[test]
-#[should_panic(expected = "the plan: ")] // Known issue: bug 32.
 fn a_teams_admin_does_not_become_one_of_the_whole_region_unseen() {
     let handover = Handover::new();
     let wider = handover.leaver().amend_on(7, handover.admin(), |terms| terms.scope = scope("r0"));
@@ -93,7 +92,6 @@ fn a_teams_admin_does_not_become_one_of_the_whole_region_unseen() {
 }
 
 #[test]
-#[should_panic(expected = "the plan: ")] // Known issue: bug 32.
 fn a_tablet_does_not_become_an_admin_unseen() {
     let handover = Handover::new();
     let promoted = handover.leaver().amend_on(7, &handover.tablet, |terms| terms.role = Role::Admin);
@@ -103,7 +101,6 @@ fn a_tablet_does_not_become_an_admin_unseen() {
 }
 
 #[test]
-#[should_panic(expected = "the plan: ")] // Known issue: bug 32.
 fn an_allowance_is_not_raised_unseen() {
     const MB: u32 = 4_000_000;
     let handover = Handover::new();
@@ -119,7 +116,6 @@ fn an_allowance_is_not_raised_unseen() {
 }
 
 #[test]
-#[should_panic(expected = "the plan: ")] // Known issue: bug 32.
 fn a_planted_roster_lets_nobody_in_whom_the_plan_did_not_name() {
     let handover = Handover::new();
     let accomplice = &handover.net.teams[1][4];
@@ -133,7 +129,6 @@ fn a_planted_roster_lets_nobody_in_whom_the_plan_did_not_name() {
 
 /// The plan named no team at all. The daemon goes on meeting while a person reads it.
 #[test]
-#[should_panic(expected = "the plan: ")] // Known issue: bug 32.
 fn a_roster_that_arrives_after_the_plan_was_shown_is_not_signed() {
     let handover = Handover::new();
     let (plan, accomplice) = (handover.plan(), &handover.net.teams[1][4]);

@@ -63,16 +63,16 @@ pub async fn plan_takeover(State(node): Shared, Query(KeyQuery { key }): Query<K
     answer(node, move |node| Ok(node.device.plan_takeover(&key)?)).await
 }
 
-/// Enrolls keys of the leaver's that have consented, and signs its current rosters. Refused when stale.
+/// Signs the plan that has this basis, for these of its keys, or else nothing. Refused when stale.
 #[utoipa::path(
     post, path = "/v1/handover/takeover", request_body = TakeoverRequest,
     responses((status = OK, body = Takeover))
 )]
 pub async fn take_over(
     State(node): Shared,
-    Json(TakeoverRequest { leaver, keys }): Json<TakeoverRequest>,
+    Json(TakeoverRequest { leaver, keys, basis }): Json<TakeoverRequest>,
 ) -> Reply {
-    answer(node, move |node| Ok(node.device.take_over(&leaver, &keys)?)).await
+    answer(node, move |node| Ok(node.device.take_over(&leaver, &keys, basis)?)).await
 }
 
 /// What revoking the leaver `key` would still cost, and who has yet to act.

@@ -121,11 +121,14 @@ const cutOffAlready = () =>
     "If its device was rescued since, it has a new key, which stays trusted. To stop the device, revoke that one.",
   );
 
-function warnings({ key, standing, facts, exact }, status, self) {
+function warnings({ key, standing, facts, exact, stale, demoted }, status, self) {
   return [
     standing === "cut_off" && cutOffAlready(),
     fallsWith(key, self) && banner("bad", "This device would fall too", "An admin can rescue it afterwards."),
-    status.stale && banner("warn", "This device is stale", "It can still revoke, but more may fall than it knows of."),
+    demoted > 0 &&
+      banner("warn", `${count(demoted, "key")} would lose rights`, "Another sponsor gives a lesser role or scope."),
+    (status.stale || stale) &&
+      banner("warn", "This device is stale", "It can still revoke, but more may fall than it knows of."),
     !exact && banner("warn", "More may fall than is shown", `Its ${count(facts, "fact")} are too many to read.`),
   ];
 }

@@ -1,0 +1,88 @@
+//! What a successor is shown. The leaver's key may be stolen, so nothing is signed that is not listed here.
+
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use super::facts_to_copy::Draft;
+use crate::fact::{Basis, Body, Enrollment, Guardians, Key, Label, Role, Roster, Scope};
+
+/// All that a successor signs to take keys over. It outlasts the leaver's revocation, so show it to a person.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
+pub struct Takeover {
+    /// The keys that it enrolls. Those that it has taken over before are left out.
+    pub keys: Vec<Key>,
+    /// The teams whose current rosters it signs as the leaver did.
+    pub teams: Vec<Scope>,
+    /// Each enrollment, by key. A key that has several gets the most that any of them gives.
+    pub enrollments: Vec<HandedEnrollment>,
+    /// Each roster, by team.
+    pub rosters: Vec<Roster>,
+    /// The revoked keys of which it signs notices, so that their revocations go on spreading.
+    pub notices: Vec<Key>,
+    /// Names all of that, for [`Device::take_over`](crate::Device::take_over).
+    pub basis: Basis,
+}
+
+/// The terms on which the leaver enrolled a key, and on which the successor does.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
+pub struct HandedEnrollment {
+    /// The key that is enrolled.
+    pub key: Key,
+    /// What it may do.
+    pub role: Role,
+    /// Where it may do that.
+    pub scope: Scope,
+    /// Who may revoke it besides the keys above it.
+    pub guardians: Guardians,
+    /// What people call it.
+    pub label: Option<Label>,
+    /// In millions of bytes. Zero leaves it at the default.
+    pub allowance_mb: u32,
+}
+
+impl Takeover {
+    pub(super) fn of(drafts: &[Draft]) -> Self {
+        let (mut enrollments, mut rosters, mut notices) = (Vec::new(), Vec::new(), Vec::new());
+        for draft in drafts {
+            match draft.body.clone() {
+                Body::Enrollment(Enrollment {
+                    key,
+                    role,
+                    scope,
+                    guardians,
+                    label,
+                    allowance_mb,
+                    consent: _,
+                }) => enrollments.push(HandedEnrollment { key, role, scope, guardians, label, allowance_mb }),
+                Body::Roster(roster) => rosters.push(roster),
+                Body::Notice(notice) => notices.extend(notice.revocation.revoked_key()),
+                _ => {}
+            }
+        }
+        let keys = enrollments.iter().map(|one| one.key).dedup().collect();
+        let teams = rosters.iter().map(|one| one.team.clone()).dedup().collect();
+        let basis = Basis::of(&(&enrollments, &rosters, &notices));
+        Self { keys, teams, enrollments, rosters, notices, basis }
+    }
+
+    /// Leaves keys out of what is shown. The basis stays that of the whole plan.
+    pub fn leave_out(&mut self, keys: &[Key]) {
+        self.keys.retain(|key| !keys.contains(key));
+        self.enrollments.retain(|one| !keys.contains(&one.key));
+    }
+
+    /// Whether there is nothing to sign.
+    pub fn is_empty(&self) -> bool {
+        self.enrollments.is_empty() && self.rosters.is_empty() && self.notices.is_empty()
+    }
+}
+
+impl Default for Takeover {
+    fn default() -> Self {
+        Self::of(&[])
+    }
+}
