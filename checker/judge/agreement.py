@@ -35,7 +35,7 @@ def questions_on_teams(run):
 
 def tells_teams_apart(pair):
     refused, answered = pair
-    is_partly_stale = refused.staleness and refused.staleness["reason"] == "not_agreed" and answered.start - refused.end < 0.05
+    is_partly_stale = refused.staleness and refused.staleness["reason"] in ("not_agreed", "no_room") and answered.start - refused.end < 0.05
     return bool(is_partly_stale and answered.body and answered.body.get("witness") and answered.args["team"] != refused.args["team"])
 
 

@@ -8,6 +8,8 @@ from .rules import within
 
 STALE, CATCH_UP, AVAILABLE = "stale devices refuse", "an empty disk catches up first", "only stale devices refuse"
 CONFIRM, FRESH_KEY = "one witness does not vouch for its own branch", "a fresh key needs no confirming"
+# No meeting need end these refusals. `reasons.py` judges whether each is true.
+JUDGED_BY_REASON = "revocation_declined", "no_room", "fact_awaited"
 
 
 def privileged(call):
@@ -90,9 +92,8 @@ def check_refusals(history, findings, run, is_as_provisioned):
                 has_lost_witness = not after.trusted(history.keys[witness.device])
                 may_be_unconfirmed = reason == "unconfirmed" and call.start < confirmed_at and may_concern_first_branch(history, call)
                 may_be_unsettled = (reason == "not_agreed" or names_fallen_witness(history, call, after)) and may_rest_on_unsettled(history, meeting, call, before, after)
-                # `reasons.py` judges whether a revocation can have been declined.
-                is_due = not is_plain_no and (has_lost_witness or may_be_unconfirmed or may_be_unsettled or reason == "revocation_declined")
-                # It also judges whether the device can be shut out.
+                is_due = not is_plain_no and (has_lost_witness or may_be_unconfirmed or may_be_unsettled or reason in JUDGED_BY_REASON)
+                # `reasons.py` judges whether the device can be shut out.
                 findings.require(is_due or reason == "excluded", AVAILABLE, call, f"refused as {call.staleness} after {meeting}")
 
 

@@ -2,7 +2,8 @@
 import math
 from bisect import bisect_left
 
-from .freshness import acts_fresh
+from .freshness import JUDGED_BY_REASON, acts_fresh
+from .rules import within
 
 REASON, STATUS = "a refusal gives its true reason", "the status agrees with the questions"
 QUESTIONS = "trusted", "allowed", "roster"
@@ -54,8 +55,26 @@ def may_be_true(history, call, said, before, after):
         case "revocation_declined":
             concerns_it = call.op != "trusted" or any(staleness["key"] in lineage for lineage in history.catalog.lineages(call.args["key"]))
             return run.tight_since <= call.end and concerns_it
+        case "no_room" | "fact_awaited":
+            return may_lack_room(history, call, before, after)
         case reason:
             return reason == "not_agreed"
+
+
+def may_lack_room(history, call, before, after):
+    """Only an answer about a team, or the denial of an unknown key, needs room: on the disk, and below a live admin who may sign for that team."""
+    key, team, staleness = call.args.get("key"), call.args.get("team"), call.staleness
+    is_unknown = key is not None and before.standing(key) == "unknown"
+    top = staleness.get("subtree") or staleness.get("signer")
+    if call.op == "trusted" and not is_unknown or top and before.finished(top):
+        return False
+    if staleness["reason"] == "fact_awaited":
+        above = {top}.union(*history.catalog.lineages(top))
+        return any(run.tight_since <= call.end for run in history.runs if run.device == call.run.device) or bool(above & set(history.items.fillable_keys))
+    if top is None:
+        return call.run.tight_since <= call.end
+    bodies = [history.catalog.body(id) for id in history.catalog.enrollments.get(top, ())]
+    return top in history.items.fillable_keys and any(body["role"] == "admin" and (is_unknown or team is None or within(team, body["scope"])) for body in bodies)
 
 
 def check_all_clear(history, findings, status, refusals):
@@ -70,5 +89,5 @@ def check_all_clear(history, findings, status, refusals):
             may_have_expired = any(status.start - history.skew <= each.end + period and each.start + period <= call.end + history.skew for each in meetings)
             may_have_fallen = call.staleness["reason"] == "witness_untrusted" and after.cut_off | after.ended != before.cut_off | before.ended
             may_have_filled = call.staleness["reason"] == "not_agreed" and after.held & items.fillable & ~before.cut_off
-            is_due = may_have_expired or may_have_fallen or may_have_filled or call.staleness["reason"] in ("revocation_declined", "excluded")
+            is_due = may_have_expired or may_have_fallen or may_have_filled or call.staleness["reason"] in (*JUDGED_BY_REASON, "excluded")
             findings.require(is_due, STATUS, call, f"refused as {call.staleness} just after {status}")

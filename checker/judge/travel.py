@@ -122,8 +122,11 @@ def check_allowances(history, findings, timeline, taken, allowances=1):
             allowance = allowances * max(history.boots[0]["team_allowance"], TEAMS_SHARE * store)
             for key in (key for key in items.fillable_keys if taken[item] & items.below[key]):
                 added = sum(map(catalog.size, history.numbering.members(from_peers & items.below[key])))
+                # While the key stands, one further allowance of what is cut off below it does not count.
+                cut_off = items.of(item, item.listings[-1]).cut_off
+                forgiven = min(allowance, sum(map(catalog.size, history.numbering.members(from_peers & items.below[key] & cut_off))))
                 findings.count("subtrees that peers filled to over half of the allowance", allowances == 1 and added > allowance / 2)
-                findings.require(added <= allowance, ALLOWANCE, item, f"took {added} bytes below {key}, of {allowance:.0f} allowed")
+                findings.require(added - forgiven * item.trust(len(item.arrivals)).trusted(key) <= allowance, ALLOWANCE, item, f"took {added} bytes below {key}, of {allowance:.0f} allowed")
 
 
 def check_sent(history, findings, run, earlier, later, facts):

@@ -19,11 +19,11 @@ pub(super) struct Given {
 }
 
 impl Question {
-    fn key(&self) -> Option<Key> {
+    pub(super) fn key(&self) -> Option<Key> {
         if let Self::Trusted(key) | Self::Allowed(key, _) = self { Some(*key) } else { None }
     }
 
-    fn team(&self) -> Option<&Scope> {
+    pub(super) fn team(&self) -> Option<&Scope> {
         if let Self::Allowed(_, team) | Self::Roster(team) = self { Some(team) } else { None }
     }
 }

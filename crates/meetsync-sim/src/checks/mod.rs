@@ -45,6 +45,8 @@ pub enum Check {
     RevocationKeptOut,
     /// The revocation of a trusted key is declined only by a full disk, and then no yes rests on that key.
     RevocationDeclined,
+    /// No answer rests on a subtree or a disk that has no room for a roster, and only such a one is refused for that.
+    Room,
     /// Whoever is sent an enrollment of a key that it knows to be revoked, or is asked about one, says so.
     RevocationUntold,
     /// The standing of keys, and who may act for a team, are as the rules say.

@@ -58,7 +58,7 @@ impl Ledger {
 
     fn commit_all(&self, groups: CheckedGroups, pause: impl Fn()) -> Result<Vec<Delivery>> {
         let CheckedGroups { groups: mut checked, searched, prefetch } = groups;
-        let mut deliveries = Vec::with_capacity(checked.len());
+        let (mut deliveries, mut dropped) = (Vec::with_capacity(checked.len()), Vec::new());
         while let rest @ [_, ..] = &mut checked[deliveries.len()..] {
             if !deliveries.is_empty() {
                 pause();
@@ -67,7 +67,8 @@ impl Ledger {
                 // The room that is left may still hold the revocations.
                 Err(StoreError::Full) if rest.iter().any(|group| !group.tree.is_empty()) => {
                     for group in rest.iter_mut().filter(|group| !group.tree.is_empty()) {
-                        (group.tree, group.refusal) = (Vec::new(), Some(Refusal::DiskFull));
+                        dropped.append(&mut group.tree);
+                        group.refusal = Some(Refusal::DiskFull);
                     }
                 }
                 Err(StoreError::Full) => {
@@ -91,6 +92,15 @@ impl Ledger {
             FactSource::Peer,
             declined.flat_map(|(group, _)| &group.revocations).map(|fact| &**fact),
         )?;
+        let anywhere = Subtree::default();
+        let left = checked.iter().zip(&deliveries).flat_map(|(group, delivery)| {
+            let without_room = match &delivery.obstacle {
+                Some(Obstacle::OverAllowance(subtree)) => Some(subtree),
+                _ => is_declined(delivery).then_some(&anywhere),
+            };
+            group.tree.iter().filter_map(move |fact| Some((&**fact, without_room?)))
+        });
+        self.await_facts(left.chain(dropped.iter().map(|fact| (&**fact, &anywhere))))?;
         Ok(deliveries)
     }
 

@@ -4,7 +4,7 @@
 use itertools::Itertools;
 
 use super::Ledger;
-use super::allowance::Overflow;
+use super::allowance::{AllowanceUse, Overflow};
 use crate::store::{Generation, Result, Subtree, View, Watched, busiest_subtree};
 
 /// A thief can fill any number of subtrees of its own, so only the widest are kept.
@@ -40,13 +40,9 @@ impl Ledger {
         Ok(full)
     }
 
-    /// Whether it is live, and its allowance has not grown by enough to be worth another try.
-    pub(crate) fn is_still_full(
-        &self,
-        view: &View,
-        Overflow { subtree, used, cost }: &Overflow,
-    ) -> Result<bool> {
-        let allowance = self.options.allowances.level_of(view, *used, view.entitlement(subtree)?).allowance;
+    /// Whether it is live, and it has not gained enough room to be worth another try.
+    pub(crate) fn is_still_full(&self, view: &View, Overflow { subtree, cost }: &Overflow) -> Result<bool> {
+        let AllowanceUse { used, allowance } = self.options.allowances.level(view, subtree)?;
         Ok(used + cost > allowance - allowance / SLACK_PART && view.first_revoked(subtree)?.is_none())
     }
 
@@ -87,7 +83,11 @@ impl Ledger {
         let (view, since) = (self.store().view()?, self.options.clock.date());
         let mut all = before.clone();
         for subtree in new {
-            all.push(Watched { cost: earlier.cost_of_subtree(&subtree)?, subtree, since });
+            all.push(Watched {
+                cost: self.options.allowances.level(earlier, &subtree)?.used,
+                subtree,
+                since,
+            });
         }
         let mut kept = Vec::new();
         for one in all.into_iter().sorted_by_key(|one| (one.subtree.len(), one.since, one.subtree.clone())) {

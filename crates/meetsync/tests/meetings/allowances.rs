@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use meetsync::fact::{Fact, Role};
+use meetsync::fact::{Body, Fact, Role};
 use meetsync::platform::MemoryDisk;
 use meetsync::{Allowances, Device, Error, Event, Outcome, Settings, Staleness, WhenStale};
 use meetsync_testkit::link::both_ways;
@@ -83,20 +83,30 @@ fn a_device_with_a_full_subtree_meets_a_peer_that_does_not_know_it() {
 }
 
 #[test]
-fn what_a_thief_revokes_of_its_own_still_counts() {
-    let net = Network::new();
-    let thief = &net.teams[0][0];
-    let (holder, victim) = (net.device(thief, &[]), net.device_with(&net.teams[21][4], &[], small()));
-    let mut junk = Vec::new();
-    for _ in 0..6 {
-        let puppet = net.enroll(thief, Role::Admin);
-        let filling = [vec![puppet.enrollment()], rosters(&net, &puppet, 500)].concat();
-        give(&holder, &filling);
-        net.meet(&holder, &victim, 30.0);
-        give(&holder, &[net.revoke(thief, &puppet)]);
-        junk.extend(filling);
+fn what_a_thief_revokes_of_its_own_still_counts_beyond_one_further_allowance_for_an_admin() {
+    for (place, role, bound) in
+        [(0, Role::Admin, 2 * SMALL.team_bytes), (2, Role::Subkey, SMALL.device_bytes)]
+    {
+        let net = Network::new();
+        let thief = &net.teams[0][place];
+        let (holder, victim) = (net.device(thief, &[]), net.device_with(&net.teams[21][4], &[], small()));
+        let mut junk = Vec::new();
+        for _ in 0..12 {
+            let puppet = net.enroll(thief, role);
+            let unknown = |_| net.sign(&puppet, Body::Unknown { kind: 200, bytes: vec![0; 100] });
+            let signed = if role == Role::Admin {
+                rosters(&net, &puppet, 500)
+            } else {
+                (0..100).map(unknown).collect()
+            };
+            let filling = [vec![puppet.enrollment()], signed].concat();
+            give(&holder, &filling);
+            net.meet(&holder, &victim, 30.0);
+            give(&holder, &[net.revoke(thief, &puppet)]);
+            junk.extend(filling);
+        }
+        assert!((bound * 3 / 4..=bound).contains(&bytes_held(&victim, &junk)));
     }
-    assert!((SMALL.team_bytes / 2..=SMALL.team_bytes).contains(&bytes_held(&victim, &junk)));
 }
 
 #[test]

@@ -30,6 +30,14 @@ enum Staleness {
     RevocationDeclined {
         key: Key,
     },
+    /// The subtree of this admin, or without one the disk, has no room for a fact that could change the answer.
+    NoRoom {
+        subtree: Option<Key>,
+    },
+    /// The device had no room for a roster or an admin's enrollment that `signer` signed, and still lacks it.
+    FactAwaited {
+        signer: Key,
+    },
 }
 
 /// A look at a device. It works when the device is stale.

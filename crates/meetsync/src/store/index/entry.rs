@@ -27,7 +27,7 @@ pub fn number(bytes: &[u8]) -> u64 {
 pub struct Posting {
     pub id: FactId,
     pub state: ItemState,
-    /// What it counts against allowances.
+    /// What it counts against allowances. A tombstone repeats the cost of the entry that it cancels.
     pub cost: u16,
     pub at: Position,
 }

@@ -1,7 +1,7 @@
 use super::{Sum, Totals};
 use crate::fact::FactId;
 use crate::store::files;
-use crate::store::index::entry::Posting;
+use crate::store::index::entry::{ItemState, Posting};
 
 /// A cheap sum that gives the size of a set, and the counters from which the size of its difference from
 /// another is estimated.
@@ -14,11 +14,13 @@ pub struct Counts {
     /// The number of index entries and their cost, including those that are not live items.
     pub(in crate::store) entries: u64,
     pub(in crate::store) cost: u64,
+    /// The part of `cost` that came cut off, or has a tombstone.
+    pub(in crate::store) cut_off_cost: u64,
 }
 
 impl Default for Counts {
     fn default() -> Self {
-        Self { count: 0, ones: [0; Self::COUNTERS], entries: 0, cost: 0 }
+        Self { count: 0, ones: [0; Self::COUNTERS], entries: 0, cost: 0, cut_off_cost: 0 }
     }
 }
 
@@ -39,6 +41,7 @@ impl Counts {
         self.count = op(self.count, other.count);
         self.entries = op(self.entries, other.entries);
         self.cost = op(self.cost, other.cost);
+        self.cut_off_cost = op(self.cut_off_cost, other.cut_off_cost);
         for (ones, other) in self.ones.iter_mut().zip(other.ones) {
             *ones = op((*ones).into(), other.into()) as u8;
         }
@@ -59,7 +62,12 @@ impl Sum for Counts {
 
     fn count_entry(&mut self, posting: &Posting) {
         self.entries = self.entries.wrapping_add(1);
-        self.cost = self.cost.wrapping_add(posting.cost.into());
+        if posting.state != ItemState::Tombstone {
+            self.cost = self.cost.wrapping_add(posting.cost.into());
+        }
+        if posting.state != ItemState::Live {
+            self.cut_off_cost = self.cut_off_cost.wrapping_add(posting.cost.into());
+        }
     }
 
     /// A count below zero has wrapped around.
@@ -76,7 +84,7 @@ impl Sum for Counts {
     }
 
     fn to_bytes(&self) -> Vec<u8> {
-        [self.count, self.entries, self.cost]
+        [self.count, self.entries, self.cost, self.cut_off_cost]
             .into_iter()
             .flat_map(u64::to_le_bytes)
             .chain(self.ones)
@@ -85,9 +93,10 @@ impl Sum for Counts {
 
     fn from_bytes(bytes: &[u8]) -> Option<Self> {
         let (words, ones) = bytes.split_last_chunk()?;
-        let (&[count, entries, cost], []) = words.as_chunks() else { return None };
-        let [count, entries, cost] = [count, entries, cost].map(u64::from_le_bytes);
-        Some(Self { count, ones: *ones, entries, cost })
+        let (&[count, entries, cost, cut_off_cost], []) = words.as_chunks() else { return None };
+        let [count, entries, cost, cut_off_cost] =
+            [count, entries, cost, cut_off_cost].map(u64::from_le_bytes);
+        Some(Self { count, ones: *ones, entries, cost, cut_off_cost })
     }
 
     fn of(totals: &Totals) -> &Self {

@@ -33,7 +33,6 @@ fn control_with_room_two_rosters_of_one_version_are_a_conflict() {
 
 /// The two friends have never seen the other roster, nor met across the groups.
 #[test]
-#[should_panic(expected = "left: (Some(7), Some(true))")] // Known issue: bug 16.
 fn two_rosters_of_one_version_in_a_full_subtree_split_no_verdict_even_after_restarts() {
     let net = Network::new();
     let (team, listed) = (&net.teams[0][0].scope, net.teams[0][1].key());
@@ -53,7 +52,6 @@ fn two_rosters_of_one_version_in_a_full_subtree_split_no_verdict_even_after_rest
 }
 
 #[test]
-#[should_panic(expected = "left: [Some(7), Some(7)]")] // Known issue: bug 16.
 fn a_device_that_declined_version_8_never_answers_from_7_and_answers_again_after_a_raise() {
     for restarts in [false, true] {
         let net = Network::new();
@@ -78,7 +76,6 @@ fn a_device_that_declined_version_8_never_answers_from_7_and_answers_again_after
 }
 
 #[test]
-#[should_panic(expected = "left: Some(7)")] // Known issue: bug 16.
 fn a_declined_enrollment_of_another_admin_keeps_the_team_unanswered_until_it_has_come() {
     let net = Network::new();
     let admin = &net.teams[0][0];
@@ -100,7 +97,6 @@ fn a_declined_enrollment_of_another_admin_keeps_the_team_unanswered_until_it_has
 }
 
 #[test]
-#[should_panic(expected = "left: [Some(7), Some(7)]")] // Known issue: bug 16.
 fn a_roster_below_a_full_coordinator_is_not_answered_from_the_one_before() {
     let net = Network::new();
     let (coordinator, admin) = (&net.coordinators[0], &net.teams[0][0]);
@@ -117,7 +113,6 @@ fn a_roster_below_a_full_coordinator_is_not_answered_from_the_one_before() {
 }
 
 #[test]
-#[should_panic(expected = "left: (Some(7), Some(true))")] // Known issue: bug 16.
 fn a_roster_that_a_full_disk_declined_is_not_answered_from_the_one_before() {
     let net = Network::new();
     let admin = &net.teams[0][0];
@@ -156,7 +151,6 @@ fn a_stolen_tablet_stops_no_answer_outside_its_own_subtree_and_stays_within_its_
 }
 
 #[test]
-#[should_panic(expected = "left: Some(7)")] // Known issue: bug 16.
 fn a_declined_roster_whose_only_copy_is_lost_is_given_up_a_period_after_the_raise() {
     let net = Network::new();
     let admin = &net.teams[0][0];
@@ -219,7 +213,6 @@ fn a_roster_that_was_held_back_is_awaited_after_a_raise() {
 
 /// With more admins than are listed singly, of whom only the last is full.
 #[test]
-#[should_panic(expected = "left: [Some(0), Some(0)]")] // Known issue: bug 16.
 fn a_crowd_of_admins_hides_no_full_subtree() {
     let net = Network::new();
     let (coordinator, team) = (&net.coordinators[0], &net.teams[0][0].scope);

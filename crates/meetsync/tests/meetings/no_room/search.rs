@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use itertools::Itertools;
-use meetsync::Staleness;
+use meetsync::AllowanceWarning;
 use meetsync::fact::{Fact, Role};
 use meetsync_testkit::network::{bytes_held, give};
 use meetsync_testkit::{Member, Network};
@@ -135,10 +135,12 @@ fn run(seed: u64) -> (BTreeSet<String>, usize) {
                 if mine.is_some() && theirs.is_some() {
                     compared += 1;
                     let denier = &nodes[*if mine.as_deref() == Some("false") { one } else { other }];
-                    let full = Some(Staleness::NotAgreed { subtree: Some(tablet.key()) });
+                    let is_full = |it: &AllowanceWarning| {
+                        it.key == tablet.key() && it.used_bytes + 34_000 > it.allowance_bytes
+                    };
                     if mine != theirs {
-                        let is_open =
-                            kind.ends_with("subkey") && denier.status().unwrap().partly_stale == full;
+                        let is_open = kind.ends_with("subkey")
+                            && denier.status().unwrap().allowances.iter().any(is_full);
                         faults.insert(if is_open { OPEN.into() } else { format!("split: {kind}") });
                     }
                 }
@@ -175,7 +177,6 @@ fn run(seed: u64) -> (BTreeSet<String>, usize) {
 }
 
 #[test]
-#[should_panic(expected = "faults.keys().all(|what| *what == OPEN)")] // Known issue: bug 16.
 fn two_devices_that_have_met_and_learnt_nothing_since_never_answer_differently() {
     let seeds = std::env::var("MEETSYNC_SPLIT_SEEDS").map_or(16, |seeds| seeds.parse().unwrap());
     let runs: Vec<_> = (0..seeds).into_par_iter().map(run).collect();

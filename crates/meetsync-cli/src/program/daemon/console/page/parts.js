@@ -59,7 +59,7 @@ export const wholeKey = (key) =>
 
 const WITNESS = "a trusted device that is confirmed";
 
-export function whyStale({ reason, seconds, subtree, branch, witness, key }) {
+export function whyStale({ reason, seconds, subtree, branch, witness, key, signer }) {
   switch (reason) {
     case "not_caught_up":
       return `It has not caught up yet. Let it finish a meeting with ${WITNESS}, or provision it from a snapshot.`;
@@ -76,6 +76,19 @@ export function whyStale({ reason, seconds, subtree, branch, witness, key }) {
         "Its disk was too full to store a revocation, which may be that of ",
         keyLink(key),
         ". Free some space, and bring it near a device that has the revocation.",
+      ];
+    case "no_room":
+      if (!subtree) return "Its disk is too full to take a fact that could change this answer. Free some space.";
+      return [
+        "The subtree of ",
+        keyLink(subtree),
+        " has no room for a fact that could change this answer. Have its sponsor raise its allowance, or revoke the stolen key that filled it. If that key is revoked already, compact this device.",
+      ];
+    case "fact_awaited":
+      return [
+        "It had no room for a roster or an admin’s enrollment that ",
+        keyLink(signer),
+        " signed, and still lacks it. Bring it near a device that has it.",
       ];
     case "unconfirmed":
       return ["It has caught up only from the branch of ", keyLink(branch), `. ${HOW_TO_CONFIRM}`];

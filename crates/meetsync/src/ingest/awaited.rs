@@ -1,0 +1,161 @@
+//! Remembers the rosters and the enrollments of admins that were declined for want of room. Once room is made,
+//! the store no longer shows that they are missing, so their teams stay unanswered until they have come.
+//!
+//! A fact's only copy may be lost, so it is given up when there has been room for it for one period. The list
+//! only shortens the time in which a device is behind without knowing it: losing it splits no verdict for good.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use itertools::Itertools;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::Ledger;
+use crate::fact::{Body, Fact, FactId, Role, Scope};
+use crate::store::{Result, Store, Subtree, View, busiest_subtree};
+use crate::trust::validity;
+
+const FILE: &str = "awaited";
+const MAX_AWAITED: usize = 64;
+/// The time that has been waited is saved about so often in a period.
+const SAVES_PER_PERIOD: u32 = 64;
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Awaited {
+    id: FactId,
+    pub chain: Subtree,
+    scope: Scope,
+    /// `None` for an admin's enrollment.
+    version: Option<u64>,
+    /// How long there has been room for it, at least.
+    waited: Option<Duration>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct List {
+    facts: Vec<Awaited>,
+    /// The uptime up to which the waiting is counted. The date would not do: it may jump, or start anew at each boot.
+    as_of: Duration,
+}
+
+pub(super) struct AwaitedFacts {
+    list: Mutex<Arc<List>>,
+    /// The uptime at the start, until the list has been reviewed. Held while the list is changed and saved.
+    started: Mutex<Option<Duration>>,
+}
+
+impl AwaitedFacts {
+    pub fn read(store: &Store, now: Duration) -> Self {
+        Self {
+            list: Mutex::new(Arc::new(store.read_note(FILE).unwrap_or_default())),
+            started: Some(now).into(),
+        }
+    }
+}
+
+impl Awaited {
+    /// Whether it could change which roster of `team` is in force, if that is now version `lowest`.
+    pub fn matters_to(&self, team: &Scope, lowest: u64) -> bool {
+        self.version.map_or(self.scope.holds(team), |version| self.scope == *team && version >= lowest)
+    }
+
+    fn is_missing(&self, view: &View) -> Result<bool> {
+        Ok(view.get(&self.id)?.is_none() && view.first_revoked(&self.chain)?.is_none())
+    }
+}
+
+impl Ledger {
+    /// The first awaited fact that passes `test`, and is live and not held.
+    pub(crate) fn awaited(&self, view: &View, test: impl Fn(&Awaited) -> bool) -> Result<Option<Awaited>> {
+        let list = self.awaited.list.lock().clone();
+        for fact in &list.facts {
+            if test(fact) && fact.is_missing(view)? {
+                return Ok(Some(fact.clone()));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Notes those of the verified `facts` that are valid, live and not held. Each comes with the subtree that had no
+    /// room, and must lie in it: a peer can put any fact into a group.
+    pub(super) fn await_facts<'f>(&self, facts: impl Iterator<Item = (&'f Fact, &'f Subtree)>) -> Result<()> {
+        let mut new = Vec::new();
+        for (fact, without_room) in facts {
+            let (scope, version) = match fact.body() {
+                Body::Roster(roster) => (roster.team.clone(), Some(roster.version)),
+                Body::Enrollment(terms) if terms.role == Role::Admin => (terms.scope.clone(), None),
+                _ => continue,
+            };
+            let view = self.store().view()?;
+            if view.missing(fact)?.is_none() && validity::check(&view, &self.charter, fact)?.is_ok() {
+                let fact =
+                    Awaited { id: fact.id(), chain: view.chain_of(fact)?, scope, version, waited: None };
+                new.extend((without_room.holds(&fact.chain) && fact.is_missing(&view)?).then_some(fact));
+            }
+        }
+        if new.is_empty() {
+            return Ok(());
+        }
+        let (_turn, before) = (self.awaited.started.lock(), self.awaited.list.lock().clone());
+        let mut list = List::clone(&before);
+        new.into_iter().for_each(|fact| list.add(fact));
+        if list.facts != before.facts {
+            self.save_awaited(list);
+        }
+        Ok(())
+    }
+
+    /// Forgets the facts that have come, are cut off, or have had room for `period`.
+    pub(crate) fn review_awaited(&self, view: &View, period: Duration) -> Result<()> {
+        let (mut started, before) = (self.awaited.started.lock(), self.awaited.list.lock().clone());
+        if before.facts.is_empty() {
+            return Ok(());
+        }
+        // A new boot may lie between, so this is the least that can have passed.
+        let now = self.options.clock.uptime();
+        let since_start = started.map_or(Duration::ZERO, |started| now.saturating_sub(started));
+        let passed = now.checked_sub(before.as_of).unwrap_or(now).max(since_start);
+        let (full, is_disk_full) = (self.without_room(view)?, self.store().is_low_on_space());
+        let mut list = List { facts: Vec::new(), as_of: now };
+        for fact in &before.facts {
+            let has_room = !is_disk_full && !full.iter().any(|subtree| subtree.holds(&fact.chain));
+            let waited =
+                has_room.then(|| fact.waited.map_or(Duration::ZERO, |so_far| so_far.saturating_add(passed)));
+            if waited.is_none_or(|waited| waited < period) && fact.is_missing(view)? {
+                list.facts.push(Awaited { waited, ..fact.clone() });
+            }
+        }
+        let with_room = |list: &List| list.facts.iter().map(|fact| fact.waited.is_some()).collect_vec();
+        let is_due = started.take().is_some() || passed >= period / SAVES_PER_PERIOD;
+        if with_room(&list) != with_room(&before) || (is_due && list.facts != before.facts) {
+            self.save_awaited(list);
+        }
+        Ok(())
+    }
+
+    /// If the file cannot be written, the list lasts until the next start.
+    fn save_awaited(&self, list: List) {
+        let list = Arc::new(list);
+        *self.awaited.list.lock() = list.clone();
+        if let Err(error) = self.store().write_note(FILE, &*list) {
+            tracing::warn!(%error, "could not save the list of declined rosters");
+        }
+    }
+}
+
+impl List {
+    fn add(&mut self, fact: Awaited) {
+        let all = &mut self.facts;
+        if all.iter().all(|old| old.id != fact.id) {
+            all.push(fact);
+        }
+        if all.len() > MAX_AWAITED {
+            let busiest = busiest_subtree(all.iter().map(|fact| &fact.chain));
+            let inside = all.iter().positions(|fact| busiest.holds(&fact.chain));
+            // The newest of the lowest, so that a flood does not have the list written again and again.
+            let least = inside.rev().min_by_key(|at| all[*at].version).expect("the busiest has an entry");
+            all.remove(least);
+        }
+    }
+}

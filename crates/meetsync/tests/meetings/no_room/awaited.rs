@@ -1,0 +1,134 @@
+//! The list of declined rosters and admins.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use meetsync::fact::{Fact, Scope};
+use meetsync::platform::Clock;
+use meetsync::{Device, Outcome, Platform, Settings};
+use meetsync_testkit::link::meet;
+use meetsync_testkit::network::{give, settings};
+use meetsync_testkit::{FaultyDisk, Member, Network, VirtualClock};
+
+use super::stage::{DEVICE_BYTES, Node, junk, roster, unless_refused};
+
+/// A stolen tablet fills its own subtree, and then sends one group: a fact that does not fit, and `hostage`.
+fn shows(net: &Network, thief: &Member, victim: &Node, hostage: &[Fact]) {
+    victim.hear(&junk(net, thief, 2 * DEVICE_BYTES));
+    let group = [&junk(net, thief, 30_000)[..], hostage].concat();
+    victim.ledger().deliver(&[group], || ()).unwrap();
+}
+
+/// How many teams of the other regions it refuses about, when the thief is revoked and it has restarted and met a peer.
+fn teams_silenced_by_a_revoked_tablet(hostage: impl Fn(&Network) -> Vec<Fact>) -> usize {
+    let net = Network::new();
+    let thief = &net.teams[0][5];
+    let [mut victim, friend] = [16, 17].map(|team| Node::new(&net, team, &[]));
+    shows(&net, thief, &victim, &hostage(&net));
+    give(&victim, &[net.revoke(&net.teams[0][0], thief)]);
+    victim.restart();
+    assert_eq!(victim.meet(&friend), Outcome::Complete);
+    let elsewhere =
+        net.teams.iter().map(|team| &team[0].scope).filter(|team| !team.as_str().starts_with("r0"));
+    elsewhere.filter(|team| victim.version(team).is_none()).count()
+}
+
+#[test]
+fn control_a_tablets_own_junk_silences_no_other_region() {
+    assert_eq!(teams_silenced_by_a_revoked_tablet(|_| Vec::new()), 0);
+}
+
+/// The enrollment is honest and new, and the victim has room for it.
+#[test]
+fn a_tablet_cannot_silence_another_region_by_putting_an_enrollment_behind_its_junk() {
+    assert_eq!(teams_silenced_by_a_revoked_tablet(|net| vec![net.admin(&net.root, "r1").enrollment()]), 0);
+}
+
+/// Its uptime runs, and its date is whatever it is set to.
+struct Settable(VirtualClock, AtomicU32);
+
+impl Clock for Settable {
+    fn uptime(&self) -> Duration {
+        self.0.uptime()
+    }
+
+    fn date(&self) -> u32 {
+        self.1.load(Ordering::Relaxed)
+    }
+}
+
+/// A device whose disk was full for one meeting, and whose friend never had what it declined then.
+struct OnceFull<'a> {
+    net: &'a Network,
+    platform: Platform,
+    clock: Arc<Settable>,
+    friend: Device,
+}
+
+impl<'a> OnceFull<'a> {
+    const RESERVE: u64 = 8 << 20;
+
+    fn new(net: &'a Network, history: &[Fact], declined: &[Fact]) -> Self {
+        let (disk, clock) = (Arc::<FaultyDisk>::default(), Arc::new(Settable(net.clock.clone(), 0.into())));
+        drop(net.device_on(disk.clone(), &net.teams[16][4], history));
+        let platform = Platform { disk: disk.clone(), clock: clock.clone(), ..net.platform() };
+        let scene = Self { net, platform, clock, friend: net.device(&net.teams[17][4], history) };
+        let device = scene.start();
+        disk.leave_free(Self::RESERVE - 1);
+        meet(&device, &net.device(&net.teams[23][4], declined));
+        disk.make_room();
+        scene
+    }
+
+    fn start(&self) -> Device {
+        let settings = Settings { disk_reserve_bytes: Self::RESERVE, ..settings() };
+        Device::open(self.platform.clone(), self.net.teams[16][4].identity(), settings).unwrap()
+    }
+
+    fn version_after_meeting(&self, device: &Device, date: u32, team: &Scope) -> Option<u64> {
+        self.clock.1.store(date, Ordering::Relaxed);
+        assert_eq!(meet(device, &self.friend)[0].outcome, Outcome::Complete);
+        unless_refused(device.roster(team)).map(|roster| roster.map_or(0, |roster| roster.version))
+    }
+}
+
+/// It is switched on for twelve hours a day. The enrollment's only copy is lost, and the team signs new rosters.
+fn days_of_refusal(date_at_boot: impl Fn(u32) -> u32) -> usize {
+    const SHIFT: u32 = 12 * 3600;
+    let net = Network::new();
+    let admin = &net.teams[1][0];
+    let scene = OnceFull::new(&net, &[], &[net.admin(&net.root, "r1").enrollment()]);
+    let refuses_on = |day: &u32| {
+        give(&scene.friend, &[roster(admin, u64::from(*day) + 1, &[], 0)]);
+        let device = scene.start();
+        let versions = [0, SHIFT].map(|since_boot| {
+            let version = scene.version_after_meeting(&device, date_at_boot(*day) + since_boot, &admin.scope);
+            net.clock.advance(Duration::from_secs(SHIFT.into()));
+            version
+        });
+        versions == [None; 2]
+    };
+    (0..30).filter(refuses_on).count()
+}
+
+#[test]
+fn control_with_a_true_date_a_lost_enrollment_is_given_up_after_a_day() {
+    assert_eq!(days_of_refusal(|day| day * 86_400), 1);
+}
+
+#[test]
+fn a_device_whose_date_starts_again_at_each_boot_gives_up_a_lost_enrollment_too() {
+    let days = days_of_refusal(|_| 0);
+    assert!(days <= 3, "it refused on {days} of 30 days");
+}
+
+#[test]
+fn setting_the_date_does_not_bring_back_the_roster_before_a_declined_one() {
+    let net = Network::new();
+    let admin = &net.teams[1][0];
+    let scene = OnceFull::new(&net, &[roster(admin, 7, &[], 0)], &[roster(admin, 8, &[], 0)]);
+    let device = scene.start();
+    let versions = [0, 1_800_000_000].map(|date| scene.version_after_meeting(&device, date, &admin.scope));
+    assert_eq!(versions, [None; 2]);
+}

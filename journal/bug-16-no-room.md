@@ -1,0 +1,49 @@
+# Bug 16: a flood and two rosters of version 7 split the verdicts
+
+## How it showed
+
+A thief filled its team's allowance, and gave two groups different rosters of version 7. Each group declined the other's, renewed its agreements with its own friends, and answered from its own roster with no conflict flagged.
+With no thief, a device that had declined version 8 answered from 7.
+
+## Cause
+
+Declining a fact ended only the agreements of that moment. A friend that held the same facts renewed them, and a restart forgot that anything had been declined.
+
+## Fix
+
+1. **No answer rests on a place without room** (`ingest/room.rs`). An admin's subtree has no room if the largest fact would not fit with 1/64 to spare. Its teams are then refused, and so is the denial of an unknown key (`no_room`). A disk that is down to its reserve counts so for every team.
+   This is worked out from the store, so no restart loses it and no witness can undo it. The search for such subtrees is exact, and halves the range of keys instead of visiting each admin (`store/large_subtrees.rs`).
+   A yes for a key's chain needs no room, because no declined fact can undo it.
+2. **A declined roster or admin's enrollment is awaited** (`ingest/awaited.rs`, `fact_awaited`), until it comes, is cut off or outdated, or has had room for one period of uptime. Only a fact inside the subtree that had no room is awaited.
+3. **Revoking a thief ends the silence.** Cut-off facts count against an admin only beyond one further allowance. The index keeps their cost as one more running total.
+
+## Test
+
+`meetings/no_room/`: the scenes and the random search that showed the bug, and `lasting.rs`, `sponsors.rs` and `awaited.rs`. The simulator's check `Room` demands each refusal and allows no other, with four planted bugs: `answers-without-room`, `denies-without-room`, `answers-on-a-full-disk` and `cut-off-never-forgiven`.
+
+## What it cost
+
+- Refusals begin about 1 MB before a team's 64 MB are used, also on devices that declined nothing. A device with a full disk answers only whether a known key is trusted.
+- **A stolen admin can put twice its allowance on a disk**, by revoking its own puppets. That cannot be told from an honest admin who revokes a thief. A stolen device's bound is as it was.
+- The index has a new layout (format 14). The first question about a team after a commit searches the large subtrees, and each asks the disk for its free space. Neither was timed.
+- The warning still comes at three quarters. So one live stolen team can bring a region that had 188 to 192 of its 256 MB to a refusal with no earlier warning. Revoking it ends that.
+
+### What is left
+
+Each has a test in `scenes.rs` that is expected to fail.
+
+- **A no for want of an enrollment.** A tablet is full on one device only, which denies the tablet's new subkey while another trusts it. This is forced. The device takes a bounded number of bytes below that tablet, so it cannot know which unknown keys are enrolled there. It must deny such a key, or refuse to deny any, and then one stolen tablet stops an answer about every key. The same goes for a cut-off key that is enrolled again in a full team. The device that lacks the fact says no, never yes.
+- **A roster that a peer held back is not awaited after a raise.** The device has only the peer's word that there is one, and a liar could say the same. It is behind like any other until it meets a holder.
+
+Not forced, and not done: an admin's allowance of under 150 KB can decline a roster before the refusal begins (point 2 then still applies), and the list of awaited facts lasts only until a restart if the disk cannot write it.
+
+## Tests that were replaced
+
+| test | why | now |
+| --- | --- | --- |
+| `meetings/allowances.rs`, `what_a_thief_revokes_of_its_own_still_counts` | It pinned that a revoked thief's junk keeps its team full | Twice the allowance for an admin, over twice the rounds and with a higher lower bound; and a new case, once the allowance for a device |
+| `thieves/full_disk.rs`, `no_yes_rests_on_a_key_whose_revocation_did_not_fit` | It expected an answer from a roster on a full disk | It expects the yes for the key, and `no_room` for the roster |
+| `no_room/search.rs` | It knew the forced case by a reason in the status, which a full tablet no longer causes | By the tablet's warning, with under one largest fact left |
+| the simulator's `Allowance` | Its accounts follow point 3 | To the byte, but with small caps on the backlog anything between forgiven and not |
+| the simulator's healing | A declined fact's only copy may be lost | It lets one period pass, once, and only if a status says `fact_awaited` |
+| `checker/judge`: `freshness.py`, `reasons.py`, `travel.py` | They did not know the two reasons, or point 3 | `may_lack_room` judges each such refusal |
