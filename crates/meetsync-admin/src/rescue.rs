@@ -4,9 +4,12 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use meetsync::fact::{Basis, Key, Scope};
-use meetsync::store::Subtree;
+use meetsync::store::{Listing, Record, Subtree};
 use meetsync::trust::Trust;
-use meetsync::{Device, Error, Standing};
+use meetsync::{Device, Error};
+
+/// A thief can sign any number. Past this many, the key counts as dropped, so that the admin decides.
+const MAX_ROSTERS_READ: usize = 16_384;
 
 /// A roster for an admin to look at, and sign if it is right.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,23 +20,30 @@ pub struct SuccessorRoster {
     pub team: Scope,
     /// The roster that this was made from: sign it with [`Device::edit_roster`].
     pub basis: Basis,
-    /// The roster in force, with the new key in place of the old, and without revoked and cut-off keys.
+    /// The roster in force, with the new key in place of the old, and without revoked keys.
     pub members: Vec<Key>,
-    /// Whether the old key was in the roster in force, or in the last one signed by a key above it.
+    /// Whether the old key was in the roster in force, or in the last one signed by a key above it, and has not been dropped.
     pub was_listed: bool,
+    /// Whether a roster left the old key out after another had listed it. Only an admin can say that it belongs.
+    #[serde(default)]
+    pub was_dropped: bool,
     /// Trusted keys that only such a last roster lists. A thief may have signed it, so they are not carried over.
     pub not_carried_over: Vec<Key>,
 }
 
 pub fn successor_roster(device: &Device, team: Scope, old: Key, new: Key) -> Result<SuccessorRoster, Error> {
     let trust = device.trust()?;
-    let in_force = trust.apparent_roster(&team)?.map(|roster| roster.members).unwrap_or_default();
+    let roster = trust.apparent_roster(&team)?;
+    let listed_by = roster.as_ref().filter(|roster| roster.lists(&old)).map(|roster| roster.version);
+    let in_force = roster.map(|roster| roster.members).unwrap_or_default();
     let fallen = fallen_members(&trust, &team, &old)?;
-    let was_listed = in_force.contains(&old) || fallen.contains(&old);
+    let was_dropped = was_dropped(&trust, &team, &old, listed_by, device.key())?;
+    let was_listed = (listed_by.is_some() || fallen.contains(&old)) && !was_dropped;
     let mut members = vec![new];
     for key in in_force.into_iter().filter(|key| ![old, new].contains(key)) {
-        // An unknown key's enrollment may just not have come yet.
-        members.extend(matches!(trust.standing(&key)?, Standing::Trusted | Standing::Unknown).then_some(key));
+        // An unknown key's enrollment may just not have come yet, nor a cut-off key's copy from a handover. Until it
+        // has, being listed lets neither in.
+        members.extend((!trust.is_revoked(&key)?).then_some(key));
     }
     members.sort();
     let mut not_carried_over = Vec::new();
@@ -41,7 +51,58 @@ pub fn successor_roster(device: &Device, team: Scope, old: Key, new: Key) -> Res
         not_carried_over.extend(trust.looks_trusted(&key)?.then_some(key));
     }
     let basis = trust.roster_to_edit(&team)?.basis;
-    Ok(SuccessorRoster { team, basis, members, was_listed, not_carried_over })
+    Ok(SuccessorRoster { team, basis, members, was_listed, was_dropped, not_carried_over })
+}
+
+/// Whether a roster, live or fallen, lacks `key` although one of that version or a lower one lists it. If the roster
+/// in force lists it, in the version `listed_by`, no lower version counts.
+fn was_dropped(
+    trust: &Trust,
+    team: &Scope,
+    key: &Key,
+    listed_by: Option<u64>,
+    own: Key,
+) -> Result<bool, Error> {
+    if listed_by.is_some() && trust.looks_trusted(key)? {
+        return Ok(false);
+    }
+    let (view, fall) = (trust.view(), fall_of(trust, key)?);
+    let (mut first_listed, mut last_left_out, mut is_listed_live, mut last_since_fall) =
+        (None, None, false, None);
+    let (mut rosters, mut read) = (view.rosters(team)?, 0);
+    while let Some(chain) = rosters.next_chain()? {
+        let is_live = trust.is_live(&chain)?;
+        while let Some(Listing { version, at, .. }) = rosters.next_listing()? {
+            if Some(version) < listed_by {
+                break;
+            }
+            read += 1;
+            if read > MAX_ROSTERS_READ {
+                return Ok(true);
+            }
+            let fact = view.read(at)?.fact;
+            // After a wipe the order of arrival misleads, and with a wrong clock the date does, so both must agree.
+            let is_after = |fall: &Record| at > fall.at && fact.date() >= fall.fact.date();
+            if fact.as_roster().is_some_and(|roster| roster.members.contains(key)) {
+                first_listed = Some(version.min(first_listed.unwrap_or(version)));
+                is_listed_live |= is_live;
+            } else if fact.author() == own && fall.as_ref().is_some_and(is_after) {
+                last_since_fall = last_since_fall.max(Some(version));
+            } else {
+                last_left_out = last_left_out.max(Some(version));
+            }
+        }
+    }
+    // What this device has signed since the fall, such as the rescue of a teammate, did not build on a fallen roster.
+    let last_left_out = last_left_out.max(last_since_fall.filter(|_| is_listed_live));
+    Ok(first_listed.is_some() && first_listed <= last_left_out)
+}
+
+/// The revocation that cut `key` off, if a key above it is revoked.
+fn fall_of(trust: &Trust, key: &Key) -> Result<Option<Record>, Error> {
+    let Some(grant) = trust.best_grant(key)? else { return Ok(None) };
+    let Some(revoked) = trust.first_revoked(&grant.chain)? else { return Ok(None) };
+    Ok(trust.view().revoking(&grant.chain[revoked])?)
 }
 
 /// The members of the last roster by each key on the cut-off part of `key`'s chain.

@@ -3,14 +3,16 @@
 use std::collections::HashMap;
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
+use std::time::Duration;
 use std::{fmt, fs};
 
+use meetsync::Device;
 use meetsync::fact::{Key, SecretKey, Signer};
 use parking_lot::Mutex;
 use zeroize::Zeroizing;
 
-use super::{AtPath, DeviceFolder, FolderError, Result, SECRET_KEY};
-use crate::keys::{KeyFile, passphrase};
+use super::{AtPath, DeviceFolder, FolderError, Result, SECRET_KEY, STAGED};
+use crate::keys::{AgentKey, KeyFile, passphrase};
 
 const RETIRED: &str = "retired-";
 
@@ -45,8 +47,8 @@ impl DeviceFolder {
         self.key_file(&name)?.map(|file| self.unlock(&name, &file)).transpose()
     }
 
-    /// Gives the device a new key, under the old one's passphrase if it has one. The old one is put aside, since it
-    /// may still be someone's guardian.
+    /// Gives the device a new key, under the old one's passphrase if it has one. The old one is put aside, since the
+    /// new one may never be enrolled. The caller holds a lock, on [the keys](Self::lock_keys) or on a new folder.
     pub fn replace_secret(&self, new: &SecretKey) -> Result<()> {
         let old = self.own_key_file()?;
         let file = match old.open(&self.path.join(SECRET_KEY))? {
@@ -57,9 +59,54 @@ impl DeviceFolder {
         self.replace(SECRET_KEY, file.to_text().as_bytes())
     }
 
+    /// [Ends](Device::retire) the keys that were put aside, and erases them. Call it once the credentials are those
+    /// of the new key. Each step is durable before the next, so after a kill it is enough to call it again.
+    pub fn end_retired_keys(&self, device: &Device) -> Result<()> {
+        let key_in = |name: &str| name.strip_prefix(RETIRED)?.strip_suffix(".key")?.parse::<Key>().ok();
+        let names = self.file_names()?;
+        if !names.iter().any(|name| key_in(name).is_some()) {
+            return Ok(());
+        }
+        // A command that is changing the key again may need the old ones. The next key then ends them all.
+        let _lock = match self.lock_keys(Duration::ZERO) {
+            Err(FolderError::InUse(_)) => return Ok(()),
+            lock => lock?,
+        };
+        if self.key()? != device.key() {
+            return Ok(());
+        }
+        for name in &names {
+            let is_over = match key_in(name) {
+                Some(key) => device.retire(&key, self.signer_without_asking(name).as_deref())?,
+                // A `join` that was killed may have left a copy of a key.
+                None => name.starts_with(STAGED) && matches!(self.key_file(name), Ok(Some(_))),
+            };
+            if is_over {
+                fs::remove_file(self.path.join(name)).at(&self.path)?;
+            }
+        }
+        self.sync_names()
+    }
+
+    /// A daemon has nobody to ask for a passphrase.
+    fn signer_without_asking(&self, name: &str) -> Option<Arc<dyn Signer>> {
+        let file = self.key_file(name).ok()??;
+        match file.open_with(passphrase::from_file().and_then(|given| given.ok()).as_ref()) {
+            Some(secret) => Some(Arc::new(secret)),
+            None => Some(Arc::new(AgentKey::find(file.key()).ok()?)),
+        }
+    }
+
+    /// Whether the key is kept only in ssh-agent, so that none can replace it.
+    pub fn is_key_in_agent(&self) -> Result<bool> {
+        Ok(matches!(self.own_key_file()?, KeyFile::Public(_)))
+    }
+
     /// Asks for a new passphrase, and encrypts the key with it. Retired keys that had the same passphrase, or
     /// none, get it too.
     pub fn change_passphrase(&self) -> Result<()> {
+        // A rescue in the meantime would lose its new key.
+        let _lock = self.lock_keys(Duration::ZERO)?;
         let (path, own) = (self.path.join(SECRET_KEY), self.own_key_file()?);
         let (secret, old) = own.open(&path)?;
         let new = passphrase::new_for(&path, old.is_some())?;
@@ -73,10 +120,6 @@ impl DeviceFolder {
             {
                 write(name, &retired)?;
             }
-        }
-        // A rescue in the meantime would lose its new key.
-        if self.key()? != own.key() {
-            return Err(FolderError::InUse(self.path.clone()));
         }
         write(SECRET_KEY, &secret)
     }

@@ -33,7 +33,7 @@ pub fn new_for(path: &Path, replaces_one: bool) -> Result<Passphrase, KeyError> 
     passphrase.filter(|passphrase| !passphrase.is_empty()).ok_or(KeyError::BadNewPassphrase)
 }
 
-fn from_file() -> Option<Result<Passphrase, KeyError>> {
+pub(crate) fn from_file() -> Option<Result<Passphrase, KeyError>> {
     let file = File::open(std::env::var_os(FILE)?);
     Some(file.and_then(|file| first_line(BufReader::new(file))).map_err(KeyError::Unreadable))
 }

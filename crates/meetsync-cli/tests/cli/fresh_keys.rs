@@ -1,7 +1,7 @@
 //! Whoever gets a key's consent can revoke it, so no invitation gets one from an old key unasked.
 
-use meetsync::fact::{Guardians, Key};
-use meetsync::ticket::{Invitation, Ticket};
+use meetsync::fact::{Guardians, Key, RescueProof};
+use meetsync::ticket::{Invitation, Request, Ticket};
 
 use crate::harness::*;
 
@@ -76,4 +76,101 @@ fn a_forged_or_untrusted_invitation_gets_nothing_from_an_old_key() {
     let join = ["join", &invitation_of(&tablet), "--yes", "--keep-key", "--even-if-stale"];
     assert_eq!(phone.error(&join), "not_entitled");
     assert_eq!(phone.key(), old);
+}
+
+fn retired_keys(device: &Device) -> usize {
+    let names = std::fs::read_dir(&device.dir).unwrap().map(|entry| entry.unwrap().file_name());
+    names.filter(|name| name.to_string_lossy().starts_with("retired-")).count()
+}
+
+#[test]
+fn an_admin_who_moves_keeps_her_team_and_can_hand_it_over_to_her_new_key() {
+    let root = Device::founder();
+    let alma = root.sponsor(&[], &["--role", "admin", "--scope", "team"]);
+    let ben = alma.sponsor(&[], &["--team", "team", "--new-team"]);
+    let (old, hub) = (alma.key(), root.serve());
+    alma.meet(&hub);
+    let request = text(&alma.ok(&["join", &invitation_of(&root), "--yes"])["request"]);
+    assert_eq!(retired_keys(&alma), 1);
+    root.ok(&["enroll", &request, "--role", "admin", "--even-if-stale", "--yes"]);
+    let _running = [&alma, &ben].map(Device::serve);
+    let all_meet = || [&alma, &ben, &alma].map(|device| device.meet(&hub));
+    all_meet();
+    assert_eq!(retired_keys(&alma), 0);
+    root.ok(&["check", &ben.key(), "--team", "team"]);
+
+    ben.ok(&["handover", "consent", &invitation_of(&alma), "--yes"]);
+    all_meet();
+    alma.ok(&["handover", "accept", &old, "--yes"]);
+    all_meet();
+    root.ok(&["revoke", &old, "--yes"]);
+    root.ok(&["check", &ben.key(), "--team", "team"]);
+    alma.ok(&["revoke", &ben.key(), "--yes"]);
+}
+
+#[test]
+fn a_root_is_not_given_another_key() {
+    let root = Device::founder();
+    let (key, invitation) = (root.key(), invitation_of(&root.sponsor(&[], &["--role", "admin"])));
+    for command in ["join", "rescue"] {
+        assert_eq!(root.error(&[command, &invitation, "--yes"]), "usage");
+    }
+    assert_eq!(root.key(), key);
+}
+
+#[test]
+fn a_rescued_admin_does_not_get_a_scope_that_a_thief_gave_her() {
+    let root = Device::founder();
+    let stolen = root.sponsor(&[], &["--role", "admin"]);
+    let alma = Device::new();
+    let first = text(&alma.ok(&["join", &invitation_of(&stolen)])["request"]);
+    for scope in ["north", "north/team-1"] {
+        let terms = ["--role", "admin", "--scope", scope, "--even-if-known", "--even-if-stale", "--yes"];
+        alma.ok(&["accept", &text(&stolen.ok(&[&["enroll", &first], &terms[..]].concat())["welcome"])]);
+    }
+    stolen.meet(&root.serve());
+    root.ok(&["revoke", &stolen.key(), "--yes"]);
+    let request = text(&alma.ok(&["rescue", &invitation_of(&root), "--yes"])["request"]);
+    let enroll = ["enroll", &request, "--role", "admin", "--even-if-stale", "--yes"];
+    assert_eq!(root.error(&enroll), "usage");
+    root.ok(&[&enroll[..], &["--scope", "north/team-1"]].concat());
+}
+
+#[test]
+fn a_key_that_is_enrolled_inherits_nothing_even_from_an_admin_who_says_yes_to_all() {
+    let root = Device::founder();
+    let thief = root.sponsor(&["--name", "tablet"], &["--scope", "team", "--team", "team", "--new-team"]);
+    let dropped = Device::new();
+    let first = text(&dropped.ok(&["join", &invitation_of(&root)])["request"]);
+    root.ok(&["enroll", &first, "--scope", "team", "--even-if-stale", "--yes"]);
+
+    let mut forged = Request::parse(&first).unwrap();
+    let stolen = thief.folder().secret().unwrap();
+    forged.rescue = Some(RescueProof::sign(&stolen, forged.network, forged.consent.key).unwrap());
+    let enrolled = root.ok(&["enroll", &forged.to_text(), "--even-if-stale", "--yes"]);
+    assert!(enrolled["roster"].is_null());
+    assert_eq!(root.ok(&["name", "tablet"])["names"]["tablet"], thief.key());
+}
+
+#[test]
+fn revoking_a_device_that_never_heard_of_its_new_key_names_the_old_one() {
+    let root = Device::founder();
+    let tablet = root.member();
+    let old = tablet.key();
+    let request = text(&tablet.ok(&["join", &invitation_of(&root), "--yes"])["request"]);
+    root.ok(&["enroll", &request, "--even-if-stale", "--yes"]);
+    assert_eq!(root.ok(&["revoke", &tablet.key(), "--yes"])["earlier_keys"][0], old);
+}
+
+// Known issue: bug 28. Only the device ends its old key, so a theft before it hears of the new one leaves that open.
+#[test]
+#[should_panic(expected = "the old key is still trusted")]
+fn revoking_a_device_that_never_heard_of_its_new_key_ends_the_old_one() {
+    let root = Device::founder();
+    let tablet = root.member();
+    let old = tablet.key();
+    let request = text(&tablet.ok(&["join", &invitation_of(&root), "--yes"])["request"]);
+    root.ok(&["enroll", &request, "--even-if-stale", "--yes"]);
+    root.ok(&["revoke", &tablet.key(), "--yes"]);
+    assert!(root.expect(STALE, &["explain", &old])["standing"] != "trusted", "the old key is still trusted");
 }

@@ -22,14 +22,30 @@ struct OldKey {
     key: Key,
     standing: Standing,
     enrolled: Option<ChainLink>,
+    /// Those of all its enrollments. A thief above it can have added wider ones.
+    scopes: Vec<Scope>,
+}
+
+impl OldKey {
+    /// The team in which the new key may have this one's place. A device that is given another scope has left it, and
+    /// a revoked one that is given a wider scope may have a new owner.
+    fn team(&self, new_scope: Option<&Scope>) -> Option<&Scope> {
+        let team = &self.enrolled.as_ref()?.scope;
+        let stays = |new: &Scope| new == team || (new.holds(team) && self.standing != Standing::Revoked);
+        new_scope.is_none_or(stays).then_some(team)
+    }
 }
 
 pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
     let LabelledRequest { request, label } = input::request(&args.request)?;
     let old = check(context, &request, args)?;
     check_team(context, args, &request, old.as_ref())?;
-    let (key, mut names) = (request.consent.key, context.folder.names()?);
-    let name = choose_name(context, &names, args, &request, old.as_ref())?;
+    let (key, names) = (request.consent.key, context.folder.names()?);
+    // Every member holds the consent of a key that is enrolled, and a thief can call any such key its successor. So
+    // only a new key inherits a nickname, or a place in a team.
+    let is_new = context.client()?.explain(key, None)?.standing == Standing::Unknown;
+    let giver = old.as_ref().filter(|_| is_new);
+    let name = choose_name(context, &names, args, &request, giver)?;
 
     // The old enrollment may be a thief's work, so it never makes anyone an admin.
     let was = old.as_ref().and_then(|old| old.enrolled.as_ref());
@@ -39,35 +55,53 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
         |scope: &&Scope| own.iter().filter_map(|c| c.links.last()).any(|own| own.scope.holds(scope));
     let scope = args.scope.as_ref().or(was.map(|was| &was.scope).filter(is_within_own)).cloned();
     if let Some(old) = &old {
+        if role == Role::Admin && args.scope.is_none() {
+            check_scope_is_no_wider(old, scope.as_ref(), &own)?;
+        }
         context.output.advise(&rescue_notice(&context.names(), old, role));
     }
+    let joins = team_to_join(context, args, key, old.as_ref())?;
+    let question =
+        |request: &EnrollRequest| question(&context.names(), request, name.as_ref(), joins.as_deref());
     let label = args.label.clone().or(label).or_else(|| was?.label.clone());
     let even_if_stale = args.even_if_stale;
     let request =
         EnrollRequest { consent: request.consent, role, scope, label, allowance_mb: 0, even_if_stale };
     let enrolled = if let Some(enrolled) = already_enrolled(context, &request)? {
         context.output.advise(&format!("Already signed: {}", describe::body(&enrolled.enrollment.body)));
+        if !args.yes && (joins.is_some() || name.as_ref() != names.of(&key)) {
+            context.output.confirm(&question(&request))?;
+        }
         enrolled
     } else {
         check_is_new(context, args, &key)?;
         if !args.yes {
-            context.output.confirm(&question(&context.names(), &request, name.as_ref()))?;
+            context.output.confirm(&question(&request))?;
+        }
+        if let Some(old) = giver {
+            context.folder.write_earlier_key(&key, &old.key)?;
         }
         let enrolled =
             context.client()?.enroll(&request).map_err(|error| describe::offer_override(context, error))?;
         context.output.advise(&format!("Signed: {}", describe::body(&enrolled.enrollment.body)));
         enrolled
     };
+    if let Some(name) = name.as_ref().filter(|name| Some(*name) != names.of(&key)) {
+        give_name(context, &names, name, key)?;
+    }
+    let names = context.folder.names()?;
+    if let Some(kept) = old.as_ref().filter(|_| !is_new).and_then(|old| names.of(&old.key)) {
+        context.output.advise(&format!(
+            "`{kept}` still means the old key, since this one was enrolled before. `meetsync name` can change that."
+        ));
+    }
     if let Body::Enrollment(enrollment) = &enrolled.enrollment.body
         && role == Role::Admin
     {
         context.output.advise(&allowances::forecast(enrollment, &spelling(&names, &key)));
     }
-    if let Some(name) = name {
-        names.give(name, key);
-        context.folder.write_names(&names)?;
-    }
     let (successor, roster) = match (&old, &args.team) {
+        (Some(_), None) if !is_new => (None, None),
         (Some(old), _) => rosters::again_if_changed(|was_shown| {
             *was_shown = !args.yes && args.team.is_none();
             offer_successor(context, args, old, key)
@@ -128,7 +162,53 @@ fn check(context: &Context, request: &Request, args: &Enroll) -> Result<Option<O
         )));
     }
     let enrolled = explanation.chains.first().and_then(|chain| chain.links.last()).cloned();
-    Ok(Some(OldKey { key: old, standing: explanation.standing, enrolled }))
+    let scopes = explanation.chains.iter().filter_map(|chain| Some(chain.links.last()?.scope.clone()));
+    Ok(Some(OldKey { key: old, standing: explanation.standing, enrolled, scopes: scopes.collect() }))
+}
+
+/// An admin's default scope, `inherited` or else the sponsor's `own`, must lie within every one that the old key had.
+fn check_scope_is_no_wider(old: &OldKey, inherited: Option<&Scope>, own: &[Chain]) -> Result<()> {
+    let is_no_wider = |new: &Scope| old.scopes.iter().all(|had| had.holds(new));
+    let mut own = own.iter().filter(|chain| chain.live).filter_map(|chain| chain.links.last());
+    let why = match inherited {
+        _ if old.scopes.is_empty() => "the old key's scope is not known here",
+        Some(scope) if !is_no_wider(scope) => "the old key was enrolled in several scopes",
+        None if !own.all(|own| is_no_wider(&own.scope)) => "the old key's scope lies outside this device's",
+        _ => return Ok(()),
+    };
+    Err(Failure::Usage(format!("{why}; say with --scope what the new key is to be an admin of")))
+}
+
+/// The place that `--team` would give the key, in words, unless it has that already.
+fn team_to_join(context: &Context, args: &Enroll, new: Key, old: Option<&OldKey>) -> Result<Option<String>> {
+    let Some(team) = &args.team else { return Ok(None) };
+    let members = rosters::members(rosters::in_force(context, team)?);
+    if members.contains(&new) && old.is_none_or(|old| !members.contains(&old.key)) {
+        return Ok(None);
+    }
+    let query = old.map(|old| SuccessorQuery { team: team.clone(), old: old.key, new });
+    Ok(Some(match query {
+        Some(query) if context.client()?.successor_roster(&query)?.was_dropped => {
+            format!("{team}, though a later roster LEFT ITS OLD KEY OUT")
+        }
+        _ => team.to_string(),
+    }))
+}
+
+/// Another command may have changed the nicknames since they were read as `shown`, and that change stays.
+fn give_name(context: &Context, shown: &Names, name: &Nickname, key: Key) -> Result<()> {
+    let is_given = context.folder.change_names(|names| {
+        if (names.0.get(name), names.of(&key)) == (shown.0.get(name), shown.of(&key)) {
+            names.give(name.clone(), key);
+        }
+        names.of(&key) == Some(name)
+    })?;
+    if !is_given {
+        tracing::warn!(
+            "{key:.16} is NOT called `{name}`, since that nickname or its own was changed meanwhile"
+        );
+    }
+    Ok(())
 }
 
 /// Refuses a key that is already known. It may have been revoked where this device has not heard of it, and a
@@ -160,8 +240,9 @@ fn check_team(context: &Context, args: &Enroll, request: &Request, old: Option<&
     }
     // All of a team's rosters may have fallen with the admin above the key that is rescued.
     let query = old.map(|old| SuccessorQuery { team: team.clone(), old: old.key, new: request.consent.key });
+    let is_known = |roster: SuccessorRoster| roster.was_listed || roster.was_dropped;
     match query {
-        Some(query) if context.client()?.successor_roster(&query)?.was_listed => Ok(()),
+        Some(query) if is_known(context.client()?.successor_roster(&query)?) => Ok(()),
         _ => Err(rosters::no_such_team(team)),
     }
 }
@@ -246,12 +327,22 @@ fn rescue_notice(names: &KeyNames, old: &OldKey, role: Role) -> String {
         }
     }
     if old.standing == Standing::Trusted {
-        text += "\nIf a key above it was stolen, revoke that. If not, revoke the old key afterwards.";
+        text += "\nIf a key above it was stolen, revoke that. The device ends its old key when it hears of this one.";
+        text += if old.enrolled.as_ref().is_some_and(|was| was.role == Role::Admin) {
+            "\nThat only erases the secret: revoking an admin's old key cuts off all below it, so hand them over first."
+        } else {
+            "\nIf it cannot meet this one now, have the old key revoked."
+        };
     }
     text + "\nA thief can make up devices and ask for their rescue. Do this only for someone you know, in person."
 }
 
-fn question(names: &KeyNames, request: &EnrollRequest, name: Option<&Nickname>) -> String {
+fn question(
+    names: &KeyNames,
+    request: &EnrollRequest,
+    name: Option<&Nickname>,
+    team: Option<&str>,
+) -> String {
     let EnrollRequest { consent, role, scope, label, .. } = request;
     let mut called = name.map(|name| format!("\n  called {name}")).unwrap_or_default();
     called.extend(label.iter().map(|label| format!("\n  labelled {}", describe::label(label))));
@@ -260,8 +351,9 @@ fn question(names: &KeyNames, request: &EnrollRequest, name: Option<&Nickname>) 
         |scope| role.in_words_of(scope),
     );
     let guardians = describe::guardians(names, &consent.guardians);
+    let team = team.map(|team| format!("\n  on the roster of {team}")).unwrap_or_default();
     format!(
-        "Enroll {}{called}\n  as {position}{guardians}\nIs that the key on the other device's screen?",
+        "Enroll {}{called}\n  as {position}{guardians}{team}\nIs that the key on the other device's screen?",
         consent.key
     )
 }
@@ -274,10 +366,14 @@ fn offer_successor(
     new: Key,
 ) -> Result<(Option<SuccessorRoster>, Option<FactView>)> {
     let (output, names, mut client) = (context.output, context.names(), context.client()?);
-    let team = args.team.clone().or_else(|| Some(old.enrolled.as_ref()?.scope.clone()));
+    let team = args.team.as_ref().or_else(|| old.team(args.scope.as_ref())).cloned();
     let successor = team.map(|team| client.successor_roster(&SuccessorQuery { team, old: old.key, new }));
-    let Some(successor) = successor.transpose()?.filter(|roster| roster.was_listed || args.team.is_some())
-    else {
+    let successor = successor.transpose()?;
+    if let Some(SuccessorRoster { team, was_dropped: true, .. }) = &successor {
+        output
+            .advise(&format!("A later roster of {team} left the old key out, so it may have been dropped."));
+    }
+    let Some(successor) = successor.filter(|roster| roster.was_listed || args.team.is_some()) else {
         output.advise(&format!(
             "To put it in a team, run `meetsync roster add TEAM {}`.",
             spelling(&names.nicknames, &new)

@@ -28,6 +28,9 @@ pub fn found(context: &Context, roots: &[KeyName], quorum: Option<u8>, carry: &C
     let charter = Charter::new(others.iter().copied().chain([key]), quorum, &members_secret)
         .sign(&*signer, SystemClock.date())?;
     let credentials = Credentials { charter, chain: Vec::new(), members_secret: Some(members_secret) };
+    if let Some(aside) = folder.clear_unfounded_store()? {
+        output.advise(&format!("A store that was here without credentials is now in {}.", aside.display()));
+    }
     // The store first: credentials without it would make a founder who waits for ever to catch up.
     let platform = Platform::system(&folder.store()).at(&folder.store())?;
     Device::found(
@@ -35,8 +38,8 @@ pub fn found(context: &Context, roots: &[KeyName], quorum: Option<u8>, carry: &C
         credentials.clone().identity(signer),
         folder.config_despite_mistakes().settings(),
     )?;
-    folder.unmark_fresh()?;
     folder.write_credentials(&credentials)?;
+    folder.unmark_fresh()?;
 
     let network = credentials.charter.id();
     let welcome = Welcome::new(&credentials, &others).to_text();

@@ -88,17 +88,18 @@ pub fn name(context: &Context, Name { nickname, key, forget }: Name) -> Result<E
     match (&nickname, key) {
         (Some(nickname), Some(key)) => {
             let key = if Path::new(&key.0).is_file() { key_in_file(&key.0)? } else { context.key(&key)? };
-            refuse_if_taken(&names, nickname, key)?;
-            names.give(nickname.clone(), key);
             // Guardians and other roots are named before this device is in any network.
             own_key::made_if_missing(&context.folder)?;
-            context.folder.write_names(&names)?;
+            context.folder.change_names(|names| {
+                refuse_if_taken(names, nickname, key).map(|()| names.give(nickname.clone(), key))
+            })??;
+            names.give(nickname.clone(), key);
         }
         (Some(nickname), None) => {
             context.key(&KeyName(nickname.to_string()))?;
             if forget {
                 names.0.remove(nickname);
-                context.folder.write_names(&names)?;
+                context.folder.change_names(|names| names.0.remove(nickname))?;
             }
         }
         (None, _) => {}

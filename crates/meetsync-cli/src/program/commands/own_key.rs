@@ -4,7 +4,7 @@ use std::path::Path;
 
 use meetsync::fact::{Key, SecretKey};
 use meetsync::platform::{Entropy, SystemEntropy};
-use meetsync_cli::folder::{AtPath, SECRET_KEY};
+use meetsync_cli::folder::{AtPath, CONFIG, SECRET_KEY};
 use meetsync_cli::keys::{self, AgentKey, KeyFile, passphrase};
 use meetsync_cli::{Config, DeviceFolder, FolderError};
 use serde_json::json;
@@ -37,6 +37,9 @@ pub fn key(Context { folder, output, .. }: &Context, args: &KeyArgs) -> Result<E
 pub fn made_if_missing(folder: &DeviceFolder) -> Result<Key> {
     if let Err(FolderError::NoKey(_)) = folder.key() {
         create(folder, &KeyFile::Plain(new_secret()?))?.mark_fresh()?;
+    } else if !folder.path().join(CONFIG).exists() && matches!(folder.credentials(), Ok(None)) {
+        // The run that made the key was killed.
+        folder.key().and_then(|_| folder.write_config(&first_config()))?;
     }
     Ok(folder.key()?)
 }
@@ -62,5 +65,9 @@ fn use_agent(folder: &DeviceFolder, public: &Path, is_fresh: bool) -> Result<()>
 }
 
 fn create(folder: &DeviceFolder, key: &KeyFile) -> Result<DeviceFolder> {
-    Ok(DeviceFolder::create_with_key(folder.path(), key, &Config { find_peers: true, ..Config::default() })?)
+    Ok(DeviceFolder::create_with_key(folder.path(), key, &first_config())?)
+}
+
+fn first_config() -> Config {
+    Config { find_peers: true, ..Config::default() }
 }

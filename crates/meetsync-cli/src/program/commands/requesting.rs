@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use meetsync::Standing;
-use meetsync::fact::{Consent, Fact, Guardians, Key, NetworkId, RescueProof, Signer};
+use meetsync::fact::{Consent, Fact, Guardians, Key, NetworkId, RescueProof, Role, Signer};
 use meetsync::ticket::{Invitation, Request, Ticket};
 use meetsync_cli::api::{ConsentRequest, ErrorCode};
 use meetsync_cli::{Client, ClientError, Credentials};
@@ -22,8 +22,16 @@ use crate::input::{self, LabelledRequest};
 pub fn join(context: &Context, args: &Join) -> Result<Exit> {
     let (folder, invitation) = (&context.folder, input::ticket::<Invitation>(&args.invitation)?);
     let charter = invitation.charter()?;
+    // If there is no key yet, only one of two commands at once gets to make it.
+    let _lock = folder.key().is_ok().then(|| folder.lock_keys(FOLDER_WAIT)).transpose()?;
     let request = match folder.credentials()? {
-        Some(held) if folder.store().exists() || !held.chain.is_empty() => {
+        // A root has no chain, and may have been wiped.
+        Some(held)
+            if folder.store().exists()
+                || !held.chain.is_empty()
+                || held.members_secret.is_some()
+                || is_root(&held, &folder.key()?) =>
+        {
             change_key(context, args, &invitation)?
         }
         // Until a device has a store, a wrong invitation has done no harm.
@@ -35,6 +43,7 @@ pub fn join(context: &Context, args: &Join) -> Result<Exit> {
 /// As [`join`], but only for a device that has been enrolled.
 pub fn rescue(context: &Context, args: &Join) -> Result<Exit> {
     let invitation = input::ticket::<Invitation>(&args.invitation)?;
+    let _lock = context.folder.lock_keys(FOLDER_WAIT)?;
     if context.client()?.status()?.device.standing == Standing::Unknown && replaced_signer(context)?.is_none()
     {
         return Err(Failure::usage(
@@ -71,8 +80,8 @@ pub fn second_sponsor(context: &Context, args: &Join, even_if_stale: bool) -> Re
 fn first_request(context: &Context, args: &Join, invitation: &Invitation, charter: Fact) -> Result<Request> {
     let (folder, guardians) = (&context.folder, choose_guardians(context, args, invitation)?);
     own_key::made_if_missing(folder)?;
-    let current = folder.signer()?;
     let _lock = folder.lock()?;
+    let current = folder.signer()?;
     let request = |secret: &dyn Signer| request(secret, charter.id(), invitation, guardians.clone(), args);
     // `meetsync key` may have made it, so that others could name it as a guardian.
     let is_unused = folder.is_fresh() && folder.credentials()?.is_none();
@@ -102,6 +111,16 @@ fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result
             context.names().label(&invitation.sponsor)
         )));
     }
+    // A key in ssh-agent is refused below, for a reason of its own.
+    if status.standing == Standing::Trusted
+        && is_root(&context.folder.joined()?, &context.folder.key()?)
+        && !context.folder.is_key_in_agent()?
+    {
+        return Err(Failure::usage(
+            "this device is a root, and its key would stay one whatever became of the new key; give --dir a new \
+             folder to join in. If this root has been revoked, import that revocation first",
+        ));
+    }
     let guardians = choose_guardians(context, args, invitation)?;
     let request = |secret: &dyn Signer| request(secret, status.network, invitation, guardians.clone(), args);
 
@@ -114,8 +133,9 @@ fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result
         if is_enrolled && !args.yes {
             context.output.confirm(&format!(
                 "As far as this device knows, its key is {}. It will use a new one, which is good for nothing \
-                 until it is enrolled. Go on?",
-                if status.standing == Standing::Trusted { "still trusted" } else { describe::standing(status.standing) }
+                 until it is enrolled.\n{} Go on?",
+                if status.standing == Standing::Trusted { "still trusted" } else { describe::standing(status.standing) },
+                what_becomes_of(context, status.key)?
             ))?;
         }
         let new = own_key::new_secret()?;
@@ -130,6 +150,20 @@ fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result
         restart_daemon(context, key)?;
     }
     Ok(made)
+}
+
+fn what_becomes_of(context: &Context, old: Key) -> Result<&'static str> {
+    let chains = context.client()?.explain(old, None)?.chains;
+    Ok(if chains.iter().filter_map(|chain| chain.links.last()).any(|link| link.role == Role::Admin) {
+        "The old key's secret is then erased. Those whom it enrolled stay as they are, and the new key cannot revoke \
+         them until `meetsync handover` has moved them to it."
+    } else {
+        "The old key is then revoked and erased, and its subkeys end with it."
+    })
+}
+
+fn is_root(credentials: &Credentials, key: &Key) -> bool {
+    credentials.charter.as_charter().is_some_and(|charter| charter.roots.contains(key))
 }
 
 /// Whether the key has given this very consent before. A request that was lost can then be shown again.

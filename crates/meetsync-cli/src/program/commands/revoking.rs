@@ -56,8 +56,18 @@ fn now(context: &Context, request: &RevokeRequest, args: &Revoke) -> Result<Exit
         context.output.confirm(&format!("Revoke {}? It cannot be undone.", names.label(&key)))?;
     }
     let revocation = client.revoke(request)?;
-    let text = format!("Revoked {}\nThe revocation is the fact {}", names.full_label(&key), revocation.id);
-    context.output.result(&json!({ "revoked": true, "revocation": revocation }), &text)?;
+    let mut text =
+        format!("Revoked {}\nThe revocation is the fact {}", names.full_label(&key), revocation.id);
+    let earlier = trusted_earlier_keys(context, key);
+    for key in &earlier {
+        text += &format!(
+            "\nIts device had an EARLIER KEY, which is STILL TRUSTED: {}\nUnless the device heard of its new key, it \
+             still has that secret. See `meetsync revoke {key:.16} --preview`, and have that key revoked too.",
+            names.full_label(key)
+        );
+    }
+    let value = json!({ "revoked": true, "revocation": revocation, "earlier_keys": earlier });
+    context.output.result(&value, &text)?;
     context.output.advise(
         "It is in force here. Other devices learn of it as they meet: meet as many as you can.\n\
          For those out of range, `meetsync export --urgent` makes a text or a QR code.",
@@ -68,6 +78,15 @@ fn now(context: &Context, request: &RevokeRequest, args: &Revoke) -> Result<Exit
         context.output.qr(&Bundle { bytes }.to_text(), &args.carry)?;
     }
     Ok(Exit::Yes)
+}
+
+/// They are not revoked unasked, since this device may not know of a team that hangs from one. The revocation is
+/// signed by now, so a failure here must not be reported as its failure.
+fn trusted_earlier_keys(context: &Context, key: Key) -> Vec<Key> {
+    let standing = |key: Key| Some(context.client().ok()?.explain(key, None).ok()?.standing);
+    let mut earlier = context.folder.earlier_keys(key).unwrap_or_default();
+    earlier.retain(|key| standing(*key).is_none_or(|standing| standing == Standing::Trusted));
+    earlier
 }
 
 fn for_later(context: &Context, request: &RevokeRequest, Revoke { yes, carry, .. }: &Revoke) -> Result<Exit> {

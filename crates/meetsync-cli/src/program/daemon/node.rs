@@ -100,8 +100,8 @@ impl Node {
         }
     }
 
-    /// Makes sure that a wipe would leave the members' secret, and a live chain if the store has one. Call it
-    /// after facts arrive, and when [`Node::has_unkept_secret`].
+    /// Makes sure that a wipe would leave the members' secret, and a live chain if the store has one, and
+    /// that the folder then holds no earlier key. Call it after facts arrive, and when [`Node::has_unkept_secret`].
     pub fn keep_credentials(&self) {
         if let Err(error) = self.try_keep_credentials() {
             tracing::warn!(%error, "could not bring the credentials up to date");
@@ -115,13 +115,19 @@ impl Node {
     pub fn try_keep_credentials(&self) -> Result<(), FolderError> {
         let mut written = self.credentials.lock();
         let key = self.device.key();
-        let current = match self.device.inspect()?.standing(&key)? {
+        let standing = self.device.inspect()?.standing(&key)?;
+        let current = match standing {
             Standing::Trusted => self.device.credentials(&key)?,
             _ => Credentials { members_secret: self.device.members_secret().cloned(), ..written.clone() },
         };
         if current != *written {
             self.folder.write_credentials(&current)?;
             *written = current;
+        }
+        if standing == Standing::Trusted
+            && let Err(error) = self.folder.end_retired_keys(&self.device)
+        {
+            tracing::warn!(%error, "could not end this device's earlier keys, and will try again");
         }
         Ok(())
     }

@@ -8,5 +8,6 @@ mod handover;
 mod joining;
 mod opening;
 mod rescue;
+mod retiring;
 mod rosters;
 mod signing;

@@ -17,11 +17,46 @@ fn the_successor_roster_takes_nobody_from_a_roster_that_a_thief_may_have_signed(
     let phone = Phone::of(&standby).holding(&[&people[..], &rosters, &[root.revoke(&stolen)]].concat());
 
     let successor = phone.successor_roster(scope("n"), ana.key(), key("fresh")).unwrap();
-    let mut members = vec![standby.key(), key("fresh")];
+    // Ben is cut off, but the root's own roster lists him, and a handover's copy may be on its way.
+    let mut members = vec![standby.key(), ben.key(), key("fresh")];
     members.sort();
     assert_eq!((successor.members, successor.was_listed), (members, true));
     assert_eq!(successor.not_carried_over, [accomplice.key()]);
     assert!(!phone.successor_roster(scope("n/other"), ana.key(), key("fresh")).unwrap().was_listed);
+}
+
+#[test]
+fn a_member_whom_any_later_roster_dropped_has_no_place() {
+    let [root, ..] = roots();
+    let [stolen, standby] = ["stolen", "standby"].map(|name| root.enroll(name, Role::Admin, "n"));
+    let (deputy, ben) = (stolen.enroll("deputy", Role::Admin, "n"), stolen.enroll("ben", Role::Device, "n"));
+    let people = [&stolen, &deputy, &ben].map(|member| member.enrollment());
+    for rosters in [
+        vec![stolen.roster("n", 1, &[&ben]), root.roster("n", 2, &[])],
+        // By an admin who has fallen too, and is not above him.
+        vec![stolen.roster("n", 1, &[&ben]), deputy.roster("n", 2, &[])],
+        // That brings an older roster back into force.
+        vec![root.roster("n", 1, &[&ben]), deputy.roster("n", 2, &[])],
+        // The thief puts him back.
+        vec![stolen.roster("n", 1, &[&ben]), standby.roster("n", 2, &[]), stolen.roster("n", 9, &[&ben])],
+    ] {
+        let phone = Phone::of(&standby).holding(&[&people[..], &rosters, &[root.revoke(&stolen)]].concat());
+        let successor = phone.successor_roster(scope("n"), ben.key(), key("fresh")).unwrap();
+        assert_eq!((successor.was_listed, successor.was_dropped), (false, true), "{rosters:?}");
+    }
+}
+
+#[test]
+fn the_rescue_of_a_teammate_drops_nobody_but_a_removal_does() {
+    let [root, ..] = roots();
+    let [stolen, standby] = ["stolen", "standby"].map(|name| root.enroll(name, Role::Admin, "n"));
+    let [ana, ben] = ["ana", "ben"].map(|name| stolen.enroll(name, Role::Device, "n"));
+    let people = [&stolen, &ana, &ben].map(|member| member.enrollment());
+    let before = [root.roster("n", 1, &[&ben]), stolen.roster("n", 2, &[&ana, &ben]), root.revoke(&stolen)];
+    let phone = Phone::of(&standby).holding(&people).holding(&before);
+    let phone = phone.holding(&[standby.roster("n", 2, &[&ben]), standby.roster("n", 3, &[])]);
+    let has_place = |old| phone.successor_roster(scope("n"), old, key("fresh")).unwrap().was_listed;
+    assert_eq!([ana.key(), ben.key()].map(has_place), [true, false]);
 }
 
 #[test]

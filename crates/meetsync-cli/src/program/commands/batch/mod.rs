@@ -4,6 +4,7 @@ mod plan;
 mod sheet;
 
 use std::fs;
+use std::io::Write;
 use std::path::Path;
 
 use itertools::Itertools;
@@ -119,7 +120,11 @@ fn write_welcomes(context: &Context, plan: &Plan, folder: &Path) -> Result<()> {
         progress.set(done as u64, (plan.new.len() + plan.done.len()) as u64);
         // The name is that of a file in the folder of requests, so it leads nowhere else.
         let path = folder.join(format!("{}.welcome", entry.row.request));
-        fs::write(&path, client.welcome(entry.consent.key)? + "\n").at(&path)?;
+        let welcome = client.welcome(entry.consent.key)? + "\n";
+        // Others have written to this stick, so a link of that name is replaced, and never followed. If it cannot be
+        // removed, making the file fails.
+        let _ = fs::remove_file(&path);
+        fs::File::create_new(&path).and_then(|mut file| file.write_all(welcome.as_bytes())).at(&path)?;
     }
     drop(progress);
     let welcomes = count(plan.new.len() + plan.done.len(), "welcome");

@@ -26,6 +26,7 @@ const READS: &[&str] = &[
     "revocation-preview",
     "search",
     "status",
+    "successor-roster",
     "team",
 ];
 const POSTS: &[&str] = &["/v1/revocations", "/v1/rosters", "/v1/summaries"];

@@ -35,6 +35,10 @@ pub async fn scan(State(node): State<Arc<Node>>, LimitedBody(bytes): LimitedBody
         let unreadable = |failure| ErrorCode::NotFound.because(failure);
         let text = input::text_in(&bytes[..], Path::new("the picture")).map_err(unreadable)?;
         let mut contents = contents(&node.device, &text).map_err(refusal)?;
+        if let Ok(old) = Key::deserialize(&contents["old"]) {
+            // `enroll` moves this nickname to the new key, so the page must say so.
+            contents["old_name"] = json!(node.folder.names().unwrap_or_default().of(&old));
+        }
         (contents["kind"], contents["ticket"]) = (ticket::kind(&text).into(), text.as_str().into());
         Ok(contents)
     })

@@ -22,7 +22,7 @@ export const addDevice = () =>
 
 const field = (text, input) => el("label.field", text, input);
 
-export const askToEnroll = ({ key, guardians, name, label: asked, old, ticket }) =>
+export const askToEnroll = ({ key, guardians, name, label: asked, old, old_name: oldName, ticket }) =>
   step(old ? "Rescue it?" : "Add it to the team?", async () => {
     const [own, [known, was]] = await Promise.all([ownPlace(), summaries(old ? [key, old] : [key])]);
     if (!isAdmin(own)) throw new Error("only a trusted admin can add a device");
@@ -37,7 +37,9 @@ export const askToEnroll = ({ key, guardians, name, label: asked, old, ticket })
       placeholder: "Such as: Ana's tablet",
       dir: "auto",
     });
-    const scope = was?.role && holds(own.scope, was.scope) ? was.scope : own.scope;
+    const isInherited = was?.role && holds(own.scope, was.scope);
+    const scope = isInherited ? was.scope : own.scope;
+    const place = isInherited && (await get("successor-roster", { team: scope, old, new: key }));
     const team = el("input", { value: scope, autocapitalize: "none", spellcheck: false });
     // The old enrollment may be a thief's work, so it never makes anyone an admin.
     const role = el(
@@ -45,6 +47,10 @@ export const askToEnroll = ({ key, guardians, name, label: asked, old, ticket })
       el("option", { value: "device" }, "Member"),
       el("option", { value: "admin" }, "Admin: can add and revoke"),
     );
+    // This device's own scope is only a guess, and may be far more than the old key was an admin of.
+    role.onchange = () => {
+      if (old && !isInherited && role.value === "admin" && team.value === scope) team.value = "";
+    };
     const newTeam = Object.assign(checkbox("Start a new team of this name"), { hidden: true });
 
     async function work({ even_if_stale }) {
@@ -67,6 +73,11 @@ export const askToEnroll = ({ key, guardians, name, label: asked, old, ticket })
       was && formerKey(was),
       el("div.subject", el("strong", "Its new key"), wholeKey(key)),
       field("Name, which everyone will see", label),
+      oldName
+        ? el("p", `On this device, the nickname “${oldName}” will move from its old key to this one.`)
+        : name && el("p", `On this device, it gets the nickname “${name}”, unless another key has that.`),
+      place?.was_dropped &&
+        banner("warn", `It may have been dropped from ${scope}`, "A later roster left its old key out."),
       field("Team", team),
       newTeam,
       field("Role", role),
@@ -79,6 +90,7 @@ export const askToEnroll = ({ key, guardians, name, label: asked, old, ticket })
           "The other device shows this same key.",
           was && "I know its owner, who is here with me.",
           was?.standing === "revoked" && "The device is back in safe hands.",
+          place?.was_dropped && "It belongs in the team above.",
         ],
         verb: old ? "Rescue it" : "Add it",
         work,
@@ -115,7 +127,7 @@ const showEnrolled = (key, team, was, { successor }) =>
       "It learns that when the two devices meet, so keep them on the same Wi-Fi or hotspot.",
     ),
     was?.standing === "trusted" &&
-      el("p", "Its old key is still trusted. Revoke that, unless an admin above it is about to be revoked."),
+      el("p", "Its old key is still trusted. The device ends that key once the two have met."),
     successor?.not_carried_over.length > 0 && [
       el("p", "The roster that fell also listed these. If they belong, edit the roster:"),
       keyList(successor.not_carried_over),

@@ -53,6 +53,7 @@ export const askToBeRescued = ({ sponsor, guardians, ticket }) =>
         banner("warn", "This device still seems to be trusted", "Go on only if your admin tells you to."),
       status.standing === "trusted" && standing === "trusted" && (await offerHandover(status.key, sponsor, ticket)),
       el("p", "In a rescue, this device takes a new key and keeps its facts. It can do nothing until the admin has added that key."),
+      el("p", "Then its old key is erased for good, and unless that was an admin's, revoked with its subkeys."),
       guardians.keys.length > 0 && [
         el("h3", `Any ${guardians.quorum} of these will be able to revoke it`),
         keyList(guardians.keys),

@@ -1,0 +1,75 @@
+//! A device ends the key that it had before, and cuts no team off.
+
+use meetsync::Standing;
+use meetsync::fact::{Guardians, Role};
+use meetsync_testkit::{Member, roots, scope};
+
+use crate::support::Phone;
+
+fn retire(phone: &Phone, old: &Member) -> bool {
+    phone.retire(&old.key(), Some(&old.secret)).unwrap()
+}
+
+#[test]
+fn a_devices_old_key_revokes_itself_with_a_notice_that_the_new_key_signs() {
+    let [root, ..] = roots();
+    let [old, new] = ["old", "new"].map(|name| root.enroll(name, Role::Device, "n"));
+    let phone = Phone::caught_up(&new).holding(&[old.enrollment()]);
+    assert!(retire(&phone, &old));
+    assert_eq!([old.key(), new.key()].map(|key| phone.standing(key)), [Standing::Revoked, Standing::Trusted]);
+
+    // The charter, two enrollments, the revocation and its notice, however often it is asked.
+    assert!(retire(&phone, &old));
+    assert_eq!(phone.status().unwrap().facts, 5);
+}
+
+#[test]
+fn nothing_ends_until_the_new_key_is_trusted() {
+    let [root, ..] = roots();
+    let (old, stolen) = (root.enroll("old", Role::Device, "n"), root.enroll("stolen", Role::Admin, "n"));
+    let waiting = Member::without_chain("new", &root.charter);
+    for new in [waiting, stolen.enroll("new", Role::Device, "n"), old.clone()] {
+        let phone = Phone::caught_up(&new).holding(&[old.enrollment(), root.revoke(&stolen)]);
+        assert!(!retire(&phone, &old));
+        assert_eq!(phone.standing(old.key()), Standing::Trusted);
+    }
+}
+
+#[test]
+fn a_key_that_is_or_may_have_been_an_admins_is_only_erased() {
+    let [root, ..] = roots();
+    let (new, leaver) = (root.enroll("new", Role::Admin, "n"), root.enroll("leaver", Role::Admin, "n"));
+    let old = root.enroll("old", Role::Device, "n");
+    let promoted = leaver.enroll_on(0, old.secret.clone(), Role::Admin, scope("n"), Guardians::default());
+    let as_admin = [old.enrollment(), leaver.enrollment(), promoted.enrollment()];
+    for phone in [
+        Phone::caught_up(&new).holding(&as_admin),
+        // A handover's copies may yet bring it back, with its team.
+        Phone::caught_up(&new).holding(&as_admin).holding(&[root.revoke(&leaver)]),
+        // Wiped, and not yet told of the promotion.
+        Phone::of(&new).holding(&[old.enrollment()]),
+        Phone::caught_up(&new),
+    ] {
+        assert!(retire(&phone, &old));
+        assert_ne!(phone.standing(old.key()), Standing::Revoked);
+    }
+}
+
+#[test]
+fn a_key_above_the_new_one_is_not_revoked() {
+    let [root, ..] = roots();
+    let old = root.enroll("old", Role::Device, "n");
+    let new = old.enroll("new", Role::Subkey, "n");
+    let phone = Phone::caught_up(&new);
+    assert!(retire(&phone, &old));
+    assert_eq!(phone.standing(new.key()), Standing::Trusted);
+}
+
+#[test]
+fn a_roots_secret_is_kept_until_it_is_revoked() {
+    let [root, other, _] = roots();
+    let phone = Phone::caught_up(&root.enroll("new", Role::Admin, "n"));
+    assert!(!retire(&phone, &other));
+    assert_eq!(phone.standing(other.key()), Standing::Trusted);
+    assert!(retire(&phone.holding(&[other.revoke(&other)]), &other));
+}

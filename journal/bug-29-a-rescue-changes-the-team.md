@@ -1,0 +1,29 @@
+# Bug 29: a rescue put a dropped member back, and dropped others
+
+## How it showed
+
+A member was dropped, his admin was revoked, and his rescue gave him his place again. A leaver's tablet brought its next owner into the leaver's team. And a rescue's roster left out members whom a handover was about to bring back.
+
+## Cause
+
+A key had a place if the last roster of any fallen key above it listed it, whatever came later. The team was the old key's scope, whatever the new one was given. Cut-off keys were taken off the roster.
+
+## Fix
+
+`successor_roster` reads all the team's rosters, live or fallen. A key counts as dropped if one lacks it, and another of that version or a lower one lists it. Then only `--team` gives it a place, and the question says so. The console asks for one more tick.
+Comparing only the highest versions is not enough: a thief can sign a higher one, and the first rescue of a team would drop all the others. What the device itself has signed since the fall drops only those whom a live roster had listed.
+
+A device that is given another scope keeps no place. Cut-off keys stay on the roster, where they grant nothing.
+
+## Test
+
+`test_hurried_use.RescueOfADroppedMember`, `Handovers.test_a_rescue_does_not_drop_members_whose_copies_are_on_their_way`, and `library/device/rescue.rs`.
+
+### Tests that were replaced
+
+`the_successor_roster_takes_nobody_from_a_roster_that_a_thief_may_have_signed` expected a cut-off member of the roster in force to be taken off it, which is this bug. It now expects him to stay. It still compares the whole list, and still keeps the thief's accomplice out.
+
+## What it cost
+
+A member who was dropped and added again may need `--team`, and so may one whose teammates another admin has rescued. Cut-off keys that are never rescued stay listed until someone removes them. The API's answer has the new field `was_dropped`.
+Members whom only a fallen roster lists are still not carried over, since a thief may have signed it.

@@ -1,0 +1,21 @@
+# Bug 41: a link among the welcomes destroyed the admin's key
+
+## How it showed
+
+A stick held `t1.welcome`, a link to the admin's `secret.key`. `enroll-all --welcomes` wrote the welcome over that key.
+
+## Cause
+
+The file was opened by its name, which follows a link.
+
+## Fix
+
+The name is removed, and a new file is made. That fails if anything has taken the name meanwhile.
+
+## Test
+
+`test_a_link_among_the_welcomes_does_not_destroy_the_secret_key`, in `test_enrolling.py`.
+
+## What it cost
+
+Nothing that was noticed.
