@@ -17,6 +17,7 @@ MAX_PACKET_BYTES = 512
 END = b"\xff"
 LINGER_SECONDS = 1
 CONNECT_SECONDS = 10
+SEND_SECONDS = 30
 FLAGS = bytes([AdvertisingData.LE_GENERAL_DISCOVERABLE_MODE_FLAG | AdvertisingData.BR_EDR_NOT_SUPPORTED_FLAG])
 
 
@@ -77,8 +78,9 @@ class Radio:
             try:
                 try:
                     connection = await self.device.connect(hci.Address(address), timeout=CONNECT_SECONDS)
-                    stream = await connection.cancel_on_disconnection(self._open(connection, psm))
-                except (BaseBumbleError, asyncio.CancelledError, IndexError) as error:
+                    opening = connection.cancel_on_disconnection(self._open(connection, psm))
+                    stream = await asyncio.wait_for(opening, CONNECT_SECONDS)
+                except (BaseBumbleError, asyncio.CancelledError, IndexError, TimeoutError) as error:
                     # Bumble cancels what was waiting on a connection that goes.
                     if asyncio.current_task().cancelling():
                         raise
@@ -191,7 +193,9 @@ class Stream:
 
     async def unless_closed(self, event):
         waits = [asyncio.create_task(one.wait()) for one in (event, self.closed)]
-        await asyncio.wait(waits, return_when=asyncio.FIRST_COMPLETED)
+        done, _ = await asyncio.wait(waits, timeout=SEND_SECONDS, return_when=asyncio.FIRST_COMPLETED)
+        if not done:
+            self.on_close()
         for wait in waits:
             wait.cancel()
         if self.closed.is_set():

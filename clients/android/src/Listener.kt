@@ -20,6 +20,7 @@ internal class Listener(context: Context, manager: BluetoothManager, private val
     private val server = manager.openGattServer(context, this) ?: throw IOException("Bluetooth is off")
     // Some phones have no channels.
     private val channels = untilClosed { manager.adapter.listenUsingInsecureL2capChannel() }
+    @Volatile private var isClosed = false
     val psm: Int? = channels?.psm
 
     init {
@@ -29,10 +30,16 @@ internal class Listener(context: Context, manager: BluetoothManager, private val
             addCharacteristic(BluetoothGattCharacteristic(TO_LISTENER, PROPERTY_WRITE_NO_RESPONSE, PERMISSION_WRITE))
             addCharacteristic(toDialer)
         })
-        if (channels != null) thread { untilClosed { while (true) onCaller(L2capLink(channels.accept())) } }
+        if (channels != null) thread { takeCalls(channels) }
+    }
+
+    /** One caller who fails must not end it. Nothing tells that from a socket that has gone, so it pauses. */
+    private fun takeCalls(channels: BluetoothServerSocket) {
+        while (!isClosed) untilClosed { onCaller(L2capLink(channels.accept())) } ?: Thread.sleep(1000)
     }
 
     override fun close() {
+        isClosed = true
         channels?.close()
         callers.values.forEach { it.link.close() }
         server.close()

@@ -10,7 +10,7 @@ use meetsync_cli::folder::AtPath;
 use serde::{Deserialize, Serialize};
 
 use crate::failure::Result;
-use crate::qr;
+use crate::{picture, qr};
 
 /// Room for a photo.
 const MAX_BYTES: u64 = 32 << 20;
@@ -59,7 +59,8 @@ pub fn hex_bytes(argument: &str) -> Result<Option<Vec<u8>>> {
 pub fn text_in(source: impl Read, path: &Path) -> Result<String> {
     let mut bytes = Vec::new();
     source.take(MAX_BYTES).read_to_end(&mut bytes).at(path)?;
-    let text = if qr::is_image(&bytes) { qr::read(&bytes)?.into() } else { String::from_utf8_lossy(&bytes) };
+    let text =
+        if qr::is_image(&bytes) { picture::read(&bytes)?.into() } else { String::from_utf8_lossy(&bytes) };
     // A long line may have been wrapped on its way.
     Ok(text.split_whitespace().collect())
 }

@@ -8,6 +8,7 @@ mod daemon;
 mod failure;
 mod input;
 mod output;
+mod picture;
 mod qr;
 mod table;
 
@@ -22,6 +23,9 @@ use failure::{Exit, Failure};
 use output::Output;
 
 fn main() -> ExitCode {
+    if std::env::args_os().nth(1).is_some_and(|first| first == picture::DECODER) {
+        return picture::decode_standard_input();
+    }
     let args = match Args::try_parse() {
         Ok(args) => args,
         Err(error) if error.use_stderr() && std::env::args_os().any(|argument| argument == "--json") => {

@@ -46,7 +46,8 @@ impl Output {
         if self.json {
             let _ = self.result(&failure.to_json(), "");
         }
-        self.advise(&format!("meetsync: {failure}"));
+        // It may quote a file's name, which can hold orders for the terminal.
+        self.advise(&format!("meetsync: {failure}").replace(|c: char| c.is_control() && c != '\n', "?"));
         failure.exit()
     }
 

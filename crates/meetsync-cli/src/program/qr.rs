@@ -51,7 +51,7 @@ pub fn is_image(bytes: &[u8]) -> bool {
     matches!(image::guess_format(bytes), Ok(ImageFormat::Png | ImageFormat::Jpeg))
 }
 
-/// The text of the one QR code in a PNG or JPEG image.
+/// The text of the one QR code in a PNG or JPEG image. For a stranger's image, use [`crate::picture::read`].
 pub fn read(bytes: &[u8]) -> Result<String> {
     let unreadable = |error| Failure::Usage(format!("the image cannot be read ({error}); copy it again"));
     let image = image::load_from_memory(bytes).map_err(unreadable)?.into_luma8();

@@ -109,3 +109,24 @@ fn a_client_outlives_a_restart_of_the_daemon() {
     let _daemon = root.serve();
     client.status().unwrap();
 }
+
+#[test]
+fn an_argument_is_refused_where_the_endpoint_takes_none() {
+    let root = Device::founder();
+    let _daemon = root.serve();
+    let roster = r#"{"team": "t", "members": [], "even_if_stale": true}"#;
+    for (target, body) in [
+        ("POST /v1/compaction", r#"{"dry_run": true}"#),
+        ("POST /v1/compaction?dry_run=true", ""),
+        ("POST /v1/audit", "dry_run"),
+        ("POST /v1/rosters?version=9", roster),
+        ("GET /v1/status?x=1", ""),
+        (&format!("GET /v1/trusted?key={}", root.key()), r#"{"team": "t"}"#),
+    ] {
+        let (status, response) = http(&root, target, body);
+        assert_eq!((status, &response["error"]["code"]), (400, &"bad_request".into()), "{target}");
+    }
+    for body in ["", "{}", "null"] {
+        assert_eq!(http(&root, "POST /v1/compaction?", body).0, 200);
+    }
+}

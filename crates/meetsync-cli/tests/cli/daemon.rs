@@ -103,3 +103,13 @@ fn many_meetings_at_once_all_complete() {
     let audit = root.ok(&["audit"]);
     assert!(phones.iter().all(|phone| phone.ok(&["audit"]) == audit));
 }
+
+#[test]
+fn a_terminal_that_closes_does_not_end_it() {
+    let root = Device::founder();
+    let daemon = root.serve();
+    let pid = rustix::process::Pid::from_raw(daemon.pid() as i32).unwrap();
+    rustix::process::kill_process(pid, Signal::HUP).unwrap();
+    root.client().status().unwrap();
+    assert!(daemon.signal(Signal::TERM).success());
+}

@@ -130,3 +130,40 @@ fn tls_admits_the_team_until_a_revocation_arrives_and_nobody_when_stale() {
     ben.meet(&hub);
     assert_eq!(refusal::<Denial>(&connect(&of_ben, &server)[1]), &Denial::Revoked);
 }
+
+/// rustls asks when the key is shown, and calls nothing of ours when the last message comes.
+#[test]
+#[should_panic = "the handshake was completed"] // Known issue: bug 66.
+fn a_handshake_that_is_held_across_a_revocation_is_not_completed() {
+    #[allow(deprecated, reason = "it lacks post-quantum key exchange, which this does not test")]
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let signer = |seed| Arc::new(SecretKey::from_seed([seed; 32]));
+    let is_revoked = Arc::new(std::sync::OnceLock::new());
+    let seen = is_revoked.clone();
+    let verifier = Verifier::new(move |_| seen.get().map_or(Ok(()), |()| Err(Denial::Revoked.into())));
+    let mut server =
+        ServerConnection::new(verifier.server_config(signer(1), provider.clone()).unwrap().into()).unwrap();
+    let mut config = Verifier::new(|_| Ok(())).client_config(signer(2), provider).unwrap();
+    config.max_fragment_size = Some(32);
+    let mut thief = ClientConnection::new(config.into(), "depot".try_into().unwrap()).unwrap();
+
+    fn said<T>(end: &mut rustls::ConnectionCommon<T>) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        while end.write_tls(&mut bytes).unwrap() > 0 {}
+        bytes
+    }
+    fn hear<T>(end: &mut rustls::ConnectionCommon<T>, mut bytes: &[u8]) -> Result<(), rustls::Error> {
+        while !bytes.is_empty() {
+            end.read_tls(&mut bytes).unwrap();
+            end.process_new_packets()?;
+        }
+        Ok(())
+    }
+    hear(&mut server, &said(&mut thief)).unwrap();
+    hear(&mut thief, &said(&mut server)).unwrap();
+    let last_flight = said(&mut thief);
+    let (sent, held) = last_flight.split_at(last_flight.len() - 1);
+    hear(&mut server, sent).unwrap();
+    is_revoked.set(()).unwrap();
+    assert!(hear(&mut server, held).is_err(), "the handshake was completed");
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
-use super::Node;
+use super::{Node, threads};
 
 /// A peer can cause any number of changes, so this takes a twentieth of one core at most.
 const REST_PER_WORK: u32 = 20;
@@ -15,10 +15,12 @@ pub async fn run(node: Arc<Node>) {
     let mut changes = node.changes();
     while changes.changed().await.is_ok() {
         let (device, started) = (node.device.clone(), Instant::now());
-        match tokio::task::spawn_blocking(move || device.follow_handovers()).await {
-            Ok(Ok(0)) | Err(_) => {}
-            Ok(Ok(facts)) => tracing::info!(facts, "signed again under the chain that a handover has given"),
-            Ok(Err(error)) => tracing::debug!(%error, "could not follow a handover, and will try again"),
+        match threads::run(move || device.follow_handovers()).await {
+            Some(Ok(0)) | None => {}
+            Some(Ok(facts)) => {
+                tracing::info!(facts, "signed again under the chain that a handover has given")
+            }
+            Some(Err(error)) => tracing::debug!(%error, "could not follow a handover, and will try again"),
         }
         node.worked.notify_one();
         sleep(LEAST_REST.max(started.elapsed() * REST_PER_WORK)).await;

@@ -10,7 +10,7 @@ use meetsync_admin::DeviceExt;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::Node;
+use super::{Node, threads};
 
 /// Enough that a long merge holds up neither flushes nor the small merges.
 const MAX_THREADS: usize = 3;
@@ -28,22 +28,25 @@ pub async fn run(node: Arc<Node>) {
         if workers.len() < MAX_THREADS && (is_retry || node.device.needs_maintenance()) {
             let node = node.clone();
             node.maintainers.fetch_add(1, SeqCst);
-            workers.spawn_blocking(move || work(&node));
+            workers.spawn(threads::run(move || work(&node)));
         }
         tokio::select! {
-            _ = changes.changed() => {}
-            () = sleep(LOOK_EVERY) => {}
-            () = sleep_until(retry_at.unwrap_or_else(Instant::now)), if retry_at.is_some() => {}
-            Some(ended) = workers.join_next() => {
-                node.maintainers.fetch_sub(1, SeqCst);
-                node.worked.notify_one();
-                let result: Result<(), Box<dyn Error>> = ended.map_err(Box::from).and_then(|work| Ok(work?));
-                if let Err(error) = result {
-                    tracing::warn!(%error, "maintenance failed, and will be tried again");
-                    retry_at = Some(Instant::now() + RETRY_AFTER);
+                    _ = changes.changed() => {}
+                    () = sleep(LOOK_EVERY) => {}
+                    () = sleep_until(retry_at.unwrap_or_else(Instant::now)), if retry_at.is_some() => {}
+                    Some(ended) = workers.join_next() => {
+                        node.maintainers.fetch_sub(1, SeqCst);
+                        node.worked.notify_one();
+                        let result: Result<(), Box<dyn Error>> = match ended {
+        Ok(Some(work)) => work.map_err(Box::from),
+        Ok(None) | Err(_) => Err("it panicked".into()),
+        };
+                        if let Err(error) = result {
+                            tracing::warn!(%error, "maintenance failed, and will be tried again");
+                            retry_at = Some(Instant::now() + RETRY_AFTER);
+                        }
+                    }
                 }
-            }
-        }
     }
 }
 

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::Node;
+use super::{Node, threads};
 
 /// Long enough that a burst of work is trimmed once, and seldom while it lasts.
 const IDLE_DELAY: Duration = Duration::from_secs(2);
@@ -27,7 +27,7 @@ pub async fn release_when_idle(node: Arc<Node>) {
         // What was kept while many meetings came and went lies scattered over pages that are otherwise free.
         if private_bytes().is_some_and(|bytes| bytes > MAX_IDLE_BYTES) {
             let device = node.device.clone();
-            if let Ok(Err(error)) = tokio::task::spawn_blocking(move || device.release_memory()).await {
+            if let Some(Err(error)) = threads::run(move || device.release_memory()).await {
                 tracing::warn!(%error, "could not release memory");
             }
             allocator::release();

@@ -17,6 +17,7 @@ mod metrics;
 mod node;
 mod peers;
 mod routes;
+mod threads;
 
 use std::io;
 use std::net::SocketAddr;
@@ -26,12 +27,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use meetsync_cli::DeviceFolder;
 use meetsync_cli::api::Ready;
 use meetsync_cli::folder::AtPath;
+use meetsync_cli::{DeviceFolder, FolderError};
 use tokio::net::{TcpListener, UnixListener};
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::{JoinError, JoinSet};
 
 use crate::failure::{Failure, Result};
 pub use console::local_addresses;
@@ -40,6 +42,10 @@ use node::Node;
 
 /// How long requests under way get to finish at exit. The store survives being stopped at any point.
 const GRACE: Duration = Duration::from_secs(2);
+/// Set in the environment of a daemon that takes the place of its own process.
+const RESTARTED: &str = "MEETSYNC_RESTARTED";
+/// Short enough to find the gap between two commands of a script.
+const LOCK_POLL: Duration = Duration::from_millis(2);
 
 /// Runs the device until SIGTERM or SIGINT.
 pub fn serve(
@@ -49,7 +55,7 @@ pub fn serve(
     on_ready: impl FnOnce(Ready),
 ) -> Result<()> {
     memory::limit_retention();
-    let mut node = Node::open(folder, folder.config()?)?;
+    let mut node = open_node(folder)?;
     let runtime = runtime()?;
     let result = runtime.block_on(async {
         let stop = stop_signal().map_err(Failure::System)?;
@@ -68,8 +74,9 @@ pub fn serve(
 
         let (network, key) = (node.device.network(), node.device.key());
         on_ready(Ready { listen, socket: socket.clone(), network, key, pid: std::process::id() });
-        run(node.clone(), peers, bluetooth, clients, stop).await;
+        let ran = run(node.clone(), peers, bluetooth, clients, stop).await;
         std::fs::remove_file(&socket).at(&socket)?;
+        ran.map_err(|panic| Failure::System(io::Error::other(panic)))?;
         if node.restarts.load(Ordering::SeqCst) {
             Err(Failure::System(start_again(&node, listen)))
         } else {
@@ -80,32 +87,62 @@ pub fn serve(
     result
 }
 
+/// While a daemon restarts its folder is free, and a command may take it. That one is waited for, but no other daemon.
+fn open_node(folder: &DeviceFolder) -> Result<Node> {
+    let is_restart = std::env::var_os(RESTARTED).is_some();
+    loop {
+        match Node::open(folder, folder.config()?) {
+            Err(FolderError::InUse(_)) if is_restart && folder.connect().is_err() => {
+                std::thread::sleep(LOCK_POLL)
+            }
+            opened => return Ok(opened?),
+        }
+    }
+}
+
+/// It fails if one of the daemon's tasks panics. Nothing would do that task's work again, whereas a daemon that has
+/// exited is started again by its service.
 async fn run(
     node: Arc<Node>,
     peers: TcpListener,
     bluetooth: bool,
     clients: UnixListener,
     stop: impl Future<Output = ()>,
-) {
-    kiss::start(node.clone());
-    tokio::spawn(maintenance::run(node.clone()));
-    tokio::spawn(following::run(node.clone()));
-    tokio::spawn(memory::release_when_idle(node.clone()));
-    let accepting = tokio::spawn(meetings::accept(node.clone(), peers));
-    let dialing = tokio::spawn(peers::run(node.clone(), bluetooth));
+) -> Result<(), JoinError> {
+    let (mut tasks, mut last_to_end) = (JoinSet::new(), JoinSet::new());
+    tasks.spawn(kiss::run(node.clone()));
+    tasks.spawn(maintenance::run(node.clone()));
+    tasks.spawn(following::run(node.clone()));
+    tasks.spawn(memory::release_when_idle(node.clone()));
+    let accepting = tasks.spawn(meetings::accept(node.clone(), peers));
+    last_to_end.spawn(peers::run(node.clone(), bluetooth));
     let api = axum::serve(clients, routes::router(node.clone())).with_graceful_shutdown(node.stopped());
-    let api = tokio::spawn(api.into_future());
+    last_to_end.spawn(async { drop(api.await) });
 
-    tokio::select! {
-        () = stop => {}
-        () = node.stopped() => {}
-    }
+    let ran = tokio::select! {
+        () = stop => Ok(()),
+        () = node.stopped() => Ok(()),
+        panic = first_panic(&mut tasks) => Err(panic),
+        panic = first_panic(&mut last_to_end) => Err(panic),
+    };
     tracing::info!("stopping");
     accepting.abort();
     node.stop();
-    if tokio::time::timeout(GRACE, async { tokio::join!(api, dialing) }).await.is_err() {
+    if tokio::time::timeout(GRACE, async { while last_to_end.join_next().await.is_some() {} }).await.is_err()
+    {
         tracing::warn!("some requests were left unanswered");
     }
+    ran
+}
+
+/// A task that has nothing to do returns.
+async fn first_panic(tasks: &mut JoinSet<()>) -> JoinError {
+    while let Some(ended) = tasks.join_next().await {
+        if let Err(panic) = ended {
+            return panic;
+        }
+    }
+    std::future::pending().await
 }
 
 /// Becomes a new daemon with the same process id and address, so that whoever started this one keeps it.
@@ -114,7 +151,7 @@ fn start_again(node: &Node, listen: SocketAddr) -> io::Error {
     let mut arguments = std::env::args_os();
     let mut command = Command::new(arguments.next().unwrap_or_default());
     node.console.hand_over(&mut command);
-    command.args(arguments).arg(format!("--listen={listen}")).exec()
+    command.env(RESTARTED, "1").args(arguments).arg(format!("--listen={listen}")).exec()
 }
 
 fn runtime() -> Result<Runtime> {
@@ -124,6 +161,8 @@ fn runtime() -> Result<Runtime> {
 /// The handlers are in place when this returns, so a signal sent right after the ready line is not missed.
 fn stop_signal() -> io::Result<impl Future<Output = ()>> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    // A terminal that closes must not end the device. The handler stays, with nobody listening to it.
+    drop(signal(SignalKind::hangup())?);
     Ok(async move {
         tokio::select! {
             _ = terminate.recv() => {}

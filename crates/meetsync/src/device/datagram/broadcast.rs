@@ -48,14 +48,17 @@ struct Timer {
 impl Device {
     /// Starts to broadcast on a radio whose datagrams have at most `max_bytes`. Longer ones are left out.
     pub fn broadcast(&self, max_bytes: usize) -> Result<Broadcast, Error> {
-        Ok(Broadcast {
+        let mut broadcast = Broadcast {
             device: self.clone(),
             max_bytes,
             turn: 0,
             timers: HashMap::new(),
             served: HashMap::new(),
             random: ChaCha20Rng::from_seed(self.seed()?),
-        })
+        };
+        // If the store cannot be read now, all that it holds will count as news.
+        let _ = broadcast.take_over_old_news();
+        Ok(broadcast)
     }
 }
 
@@ -68,7 +71,7 @@ impl Broadcast {
         }
         let view = self.device.trust()?.view().clone();
         let recent = view.recently_revoked()?;
-        self.follow(&view, &recent)?;
+        self.follow(&view, &recent, false)?;
         self.turn += 1;
         while let Some(key) = self.next_due(&recent)
             && let Some(timer) = self.timers.get_mut(&key)
@@ -102,8 +105,14 @@ impl Broadcast {
         Ok(heard)
     }
 
+    /// Now, and not at the first turn: a modem may come much later, and what is revoked until then is news.
+    fn take_over_old_news(&mut self) -> Result<(), Error> {
+        let view = self.device.trust()?.view().clone();
+        self.follow(&view, &view.recently_revoked()?, true)
+    }
+
     /// Starts a timer for each key that is new in `recent`, or has a new substitute, and drops those that have left.
-    fn follow(&mut self, view: &View, recent: &[Key]) -> Result<(), Error> {
+    fn follow(&mut self, view: &View, recent: &[Key], is_old: bool) -> Result<(), Error> {
         for (place, key) in (0..).zip(recent) {
             let substitute = self.device.0.substitutes.get(key);
             if self.timers.get(key).is_some_and(|timer| timer.substitute == substitute) {
@@ -111,7 +120,7 @@ impl Broadcast {
             }
             // Nothing records which were sent before a restart, so the older ones start with longer
             // intervals.
-            let doublings = if self.turn == 0 { DOUBLINGS.min(place) } else { 0 };
+            let doublings = if is_old { DOUBLINGS.min(place) } else { 0 };
             let due = self.turn + wait(doublings, &mut self.random);
             let first_subtree = view.first_subtree(key)?.unwrap_or_else(|| Subtree::from_iter([*key]));
             self.timers.insert(

@@ -165,7 +165,7 @@ fn account(plan: &Plan, verb: &str, new_teams: &[String]) -> String {
     {
         let rows =
             rows.iter().map(|LeftOut { row, request, .. }| format!("{request} (row {row})")).collect_vec();
-        lines.push(format!("  {}: {why}", some(&rows)));
+        lines.push(format!("  {}: {}", some(&rows), why.replace(char::is_control, "?")));
     }
     lines.join("\n")
 }

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use axum::Router;
 use axum::http::{HeaderMap, Method, Request};
@@ -15,6 +15,7 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
+use meetsync::platform::{Clock, SystemClock};
 use meetsync_cli::api::ErrorCode;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -59,7 +60,8 @@ pub struct EndpointState {
     pub gate: Gate,
     /// Only for a phone.
     pub certificate: Option<Certificate>,
-    pub closing: SystemTime,
+    /// By [`Clock::uptime`], which nobody can set back.
+    pub closing: Duration,
 }
 
 pub struct Endpoint {
@@ -186,8 +188,8 @@ impl Endpoint {
     }
 }
 
-async fn wait_until(time: SystemTime) {
-    while let Ok(left) = time.duration_since(SystemTime::now()) {
+async fn wait_until(time: Duration) {
+    while let Some(left) = time.checked_sub(SystemClock.uptime()) {
         tokio::time::sleep(left.min(CLOSING_CHECK)).await;
     }
 }

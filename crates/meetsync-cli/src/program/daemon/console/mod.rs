@@ -14,7 +14,7 @@ mod tickets;
 use std::io;
 use std::net::{Ipv4Addr, TcpListener};
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::Duration;
 
 use meetsync_cli::api::{ApiError, ConsoleLink, ErrorCode};
 use parking_lot::Mutex;
@@ -40,7 +40,7 @@ impl Console {
         &self,
         node: Arc<Node>,
         phone: Option<Ipv4Addr>,
-        closing: SystemTime,
+        closing: Duration,
     ) -> Result<ConsoleLink, ApiError> {
         let address = phone.unwrap_or(Ipv4Addr::LOCALHOST);
         if address.is_unspecified() {

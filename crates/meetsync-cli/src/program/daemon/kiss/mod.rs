@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use meetsync::{Broadcast, Heard};
 use meetsync_cli::kiss::{self, Decoder};
 
-use super::Node;
+use super::{Node, threads};
 use port::Port;
 
 const FIRST_RETRY: Duration = Duration::from_millis(250);
@@ -21,22 +21,23 @@ const LONGEST_RETRY: Duration = Duration::from_secs(30);
 const SHORTEST_TURN: Duration = Duration::from_millis(10);
 const LONGEST_TURN: Duration = Duration::from_secs(24 * 3600);
 
-/// Does nothing unless a port is set. The thread ends with the process, which the store survives at any point.
-pub fn start(node: Arc<Node>) {
+/// Returns at once unless a port is set. The thread ends with the process, which the store survives at any point.
+pub async fn run(node: Arc<Node>) {
     if node.config.kiss_port.is_empty() {
         return;
     }
-    let keep_open = move || match node.device.broadcast(node.config.kiss_max_bytes) {
-        Ok(broadcast) => keep_open(&node, broadcast),
-        Err(error) => tracing::error!(%error, "could not start the radio"),
-    };
-    if let Err(error) = std::thread::Builder::new().name("kiss".into()).spawn(keep_open) {
-        tracing::error!(%error, "could not start the radio");
+    loop {
+        let node = node.clone();
+        let start =
+            move || node.device.broadcast(node.config.kiss_max_bytes).map(|one| keep_open(&node, one));
+        let error = threads::run(start).await.and_then(Result::err);
+        tracing::error!(?error, "the radio has stopped, and will be started again");
+        tokio::time::sleep(LONGEST_RETRY).await;
     }
 }
 
 /// A modem may be plugged in late, or restarted. No turn passes meanwhile, so the news of that time is sent afterwards.
-fn keep_open(node: &Node, mut broadcast: Broadcast) -> ! {
+fn keep_open(node: &Node, mut broadcast: Broadcast) -> Infallible {
     let (name, mut pause) = (&node.config.kiss_port, FIRST_RETRY);
     loop {
         let tried = Instant::now();

@@ -9,12 +9,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use meetsync::transport::{Next, Schedule};
-use meetsync_cli::api::{self, MeetRequest};
+use meetsync_cli::api::{self, ErrorCode, MeetRequest};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
-use super::{Node, meetings};
+use super::{Node, meetings, threads};
 use bluetooth::Bluetooth;
 
 pub struct PeerFinder {
@@ -54,8 +54,8 @@ pub async fn run(node: Arc<Node>, uses_bluetooth: bool) {
         node.peers.reschedule(|schedule| schedule.listed(address.clone()));
     }
     let finding = async {
-        if finds && let Err(error) = discovery::run(&node, listen).await {
-            tracing::warn!(%error, "cannot find peers on the local network; list them as `peers` in config.toml");
+        if finds {
+            discovery::run(&node, listen).await;
         }
     };
     let meeting = async {
@@ -87,10 +87,17 @@ async fn dial_when_due(node: &Arc<Node>, bluetooth: &Arc<Bluetooth>) {
 }
 
 async fn dial(node: Arc<Node>, bluetooth: Arc<Bluetooth>, address: String, psm: Option<u8>) {
-    let report = match bluetooth.dial(&node, &address, psm).await {
-        Some(report) => report,
-        None => meetings::dial(node.clone(), MeetRequest { address: address.clone(), limit_ms: None }).await,
+    let meeting = {
+        let (node, address) = (node.clone(), address.clone());
+        async move {
+            match bluetooth.dial(&node, &address, psm).await {
+                Some(report) => report,
+                None => meetings::dial(node, MeetRequest { address, limit_ms: None }).await,
+            }
+        }
     };
+    // The try must end even if it panics, as looking up a host's name does with no thread to spare.
+    let report = tokio::spawn(meeting).await.unwrap_or_else(|panic| Err(ErrorCode::Failed.because(panic)));
     let report = report.inspect_err(|error| tracing::debug!(address, %error, "could not meet a peer")).ok();
     node.peers.reschedule(|schedule| schedule.ended(&address, report.as_ref()));
 }
@@ -100,7 +107,7 @@ async fn watch_for_news(node: &Arc<Node>) {
     loop {
         let device = node.device.clone();
         // A damaged store has no news, and announces its repair.
-        if let Ok(Ok(holdings)) = tokio::task::spawn_blocking(move || device.holdings()).await {
+        if let Some(Ok(holdings)) = threads::run(move || device.holdings()).await {
             node.peers.reschedule(|schedule| schedule.update(holdings));
         }
         if changes.changed().await.is_err() {

@@ -1,11 +1,12 @@
 //! The routes that the console is built on, and the request that opens it.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use axum::extract::State;
 use itertools::Itertools;
 use meetsync::RosterToEdit;
 use meetsync::fact::{Enrollment, Scope};
+use meetsync::platform::{Clock, SystemClock};
 use meetsync_admin::DeviceExt;
 use meetsync_cli::api::{
     ApiError, ConsoleLink, ConsoleRequest, ErrorCode, Found, Nicknames, SearchQuery, TeamCoverage, TeamQuery,
@@ -80,6 +81,6 @@ pub async fn console(State(node): Shared, Json(request): Json<ConsoleRequest>) -
         node.console.close();
         return respond(&ConsoleLink { url: None, fingerprint: None });
     }
-    let closing = SystemTime::now() + Duration::from_secs(request.for_seconds.into());
+    let closing = SystemClock.uptime() + Duration::from_secs(request.for_seconds.into());
     respond(&node.console.open(node.clone(), request.phone, closing)?)
 }

@@ -2,6 +2,7 @@
 
 mod access;
 mod admin;
+mod arguments;
 mod browsing;
 mod datagrams;
 mod facts;
@@ -33,7 +34,9 @@ use plumbing::{Json, Reply, answer, respond};
 type Shared = State<Arc<Node>>;
 
 pub fn router(node: Arc<Node>) -> Router {
-    Router::from(endpoints())
+    let (router, description) = endpoints().split_for_parts();
+    router
+        .route_layer(middleware::from_fn_with_state(arguments::of(description), arguments::check))
         .route_layer(middleware::from_fn_with_state(node.clone(), labelling::add_labels))
         .route_layer(middleware::from_fn_with_state(node.clone(), metrics::time_request))
         .fallback(no_such_endpoint)

@@ -5,6 +5,7 @@ mod credit;
 mod dialing;
 mod listening;
 mod presence;
+mod restarts;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use tokio::sync::watch;
 
 use crate::daemon::Node;
 use listening::Listener;
+use restarts::RunningBlueZ;
 
 const SERVICE: Uuid = Uuid::from_u128(0x1e193350_0fab_421b_9012_aecdd70b9241);
 const PSM: Uuid = Uuid::from_u128(0x1e193351_0fab_421b_9012_aecdd70b9241);
@@ -91,6 +93,7 @@ impl Bluetooth {
     async fn serve(&self, node: &Arc<Node>) -> Result<Infallible> {
         let session = Session::new().await.map_err(Error::NoAdapter)?;
         let adapter = session.default_adapter().await.map_err(Error::NoAdapter)?;
+        let bluez = RunningBlueZ::find().await?;
         adapter.set_powered(true).await?;
         let listener = Listener::start(&adapter).await?;
         *self.adapter.lock() = Some(adapter.clone());
@@ -100,6 +103,7 @@ impl Bluetooth {
         let beacons = self.beacon.subscribe();
         node.peers.reschedule(|schedule| schedule.advertise(listener.psm));
         tokio::select! {
+            failed = bluez.ends() => failed,
             failed = listener.take_calls(node) => failed,
             failed = presence::advertise(&adapter, beacons) => failed,
             failed = presence::scan(node, &adapter) => failed,

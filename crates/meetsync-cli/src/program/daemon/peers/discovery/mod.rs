@@ -1,0 +1,199 @@
+//! Finding peers with multicast DNS.
+//!
+//! An announcement holds an address, a port and a random name, which also stands in for the host's. Each
+//! address that the device gets has a name of its own, so no name follows it from one network to the next.
+//! IPv6 is left out, since its addresses can be made from the hardware's.
+//!
+//! Anyone can send anything here, so there is no cache of records, as a general responder has. Devices repeat
+//! their announcements instead, and whatever a flood has pushed out is back soon after it.
+
+mod air;
+mod packets;
+
+use std::collections::{HashMap, HashSet};
+use std::convert::Infallible;
+use std::io;
+use std::net::{SocketAddr, SocketAddrV4};
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::daemon::Node;
+use air::{Air, Network};
+
+const LOOK_FOR_NETWORKS_EVERY: Duration = Duration::from_secs(5);
+/// A peer can come into range with no change to any network, as on a mesh.
+const REPEAT_EVERY: Duration = Duration::from_secs(15);
+/// However many ask, as RFC 6762 says.
+const LEAST_PAUSE: Duration = Duration::from_secs(1);
+const SECONDS_TO_LIVE: u16 = 120;
+/// Several times as many as the schedule keeps.
+const MAX_NEIGHBOURS: usize = 1024;
+const MAX_PACKET_BYTES: usize = 9000;
+
+/// Runs until the node stops, and then says goodbye.
+pub async fn run(node: &Node, listen: SocketAddr) {
+    let mut presence = Presence { listen, air: None, announcers: Vec::new(), neighbours: HashMap::new() };
+    let keep_trying = async {
+        let mut said = String::new();
+        loop {
+            let Err(error) = presence.keep_up(node).await;
+            presence.air = None;
+            node.peers.is_finding.store(false, Relaxed);
+            if std::mem::replace(&mut said, error.to_string()) != said {
+                tracing::warn!(%error, "cannot find peers on the local network, and will try again; or list them as `peers` in config.toml");
+            }
+            sleep(LOOK_FOR_NETWORKS_EVERY).await;
+        }
+    };
+    tokio::select! {
+        () = keep_trying => {}
+        () = node.stopped() => {}
+    }
+    node.peers.is_finding.store(false, Relaxed);
+    if let Some(air) = &presence.air {
+        presence.announcers.iter().for_each(|announcer| announcer.announce(air, 0));
+    }
+}
+
+struct Presence {
+    listen: SocketAddr,
+    air: Option<Air>,
+    announcers: Vec<Announcer>,
+    /// The name that each address was last announced with, and when that lapses.
+    neighbours: HashMap<String, (String, Instant)>,
+}
+
+impl Presence {
+    async fn keep_up(&mut self, node: &Node) -> io::Result<Infallible> {
+        let mut packet = vec![0; MAX_PACKET_BYTES];
+        let mut next_look = Instant::now();
+        loop {
+            let now = Instant::now();
+            if next_look <= now {
+                self.follow_networks(now)?;
+                self.forget_the_silent(node, now);
+                node.peers.is_finding.store(true, Relaxed);
+                next_look = now + LOOK_FOR_NETWORKS_EVERY;
+            }
+            let air = self.air.as_ref().ok_or(io::ErrorKind::NotConnected)?;
+            let due =
+                self.announcers.iter_mut().map(|one| one.send_due(air, now)).fold(next_look, Instant::min);
+            tokio::select! {
+                () = sleep_until(due) => {}
+                received = air.receive(&mut packet) => {
+                    if let (length, SocketAddr::V4(from)) = received? {
+                        self.hear(node, from, &packet[..length]);
+                    }
+                    // This thread also answers the API and takes calls, which a flood must not hold up.
+                    tokio::task::yield_now().await;
+                }
+            }
+        }
+    }
+
+    /// Brings the announcements in line with the addresses that the device has now.
+    fn follow_networks(&mut self, now: Instant) -> io::Result<()> {
+        let networks = Network::all(self.listen.ip())?;
+        if self.announcers.extract_if(.., |one| !networks.contains(&one.network)).count() > 0 {
+            // A socket can join only so many networks, and those that have gone would count.
+            self.air = None;
+        }
+        let air = self.air.take().map_or_else(Air::open, Ok)?;
+        for network in networks {
+            air.join(&network);
+            if self.announcers.iter().all(|one| one.network != network) {
+                self.announcers.push(Announcer::new(network, self.listen.port(), now)?);
+            }
+        }
+        self.air = Some(air);
+        Ok(())
+    }
+
+    fn hear(&mut self, node: &Node, from: SocketAddrV4, packet: &[u8]) {
+        let Some(heard) = packets::read(packet) else { return };
+        let now = Instant::now();
+        for announcer in self.announcers.iter_mut().filter(|one| one.network.holds(*from.ip())) {
+            if heard.asks_all || heard.asks_for.contains(&announcer.name) {
+                announcer.next_announcement = announcer.next_announcement.min(announcer.quiet_until);
+            }
+            // All hear the answers, so one question does for a whole network.
+            if heard.asks_all && announcer.pause == REPEAT_EVERY {
+                announcer.next_query = now + REPEAT_EVERY;
+            }
+        }
+        for name in heard.gone {
+            node.peers.reschedule(|schedule| schedule.lost(&name));
+        }
+        for (name, address) in heard.present {
+            let is_near = self.announcers.iter().any(|one| one.network.holds(*address.ip()));
+            if is_near && self.announcers.iter().all(|one| one.address != address) {
+                self.found(node, address.to_string(), name, now);
+            }
+        }
+    }
+
+    fn found(&mut self, node: &Node, address: String, name: String, now: Instant) {
+        if self.neighbours.len() >= MAX_NEIGHBOURS {
+            let kept: HashSet<_> = node.peers.describe().peers.into_iter().map(|peer| peer.address).collect();
+            self.neighbours.retain(|address, _| kept.contains(address));
+        }
+        let lapses = now + Duration::from_secs(SECONDS_TO_LIVE.into());
+        if self.neighbours.insert(address.clone(), (name.clone(), lapses)).is_none() {
+            tracing::debug!(address, "found a peer");
+        }
+        node.peers.reschedule(|schedule| schedule.found(address, name));
+    }
+
+    fn forget_the_silent(&mut self, node: &Node, now: Instant) {
+        for (_, (name, _)) in self.neighbours.extract_if(|_, (_, lapses)| *lapses <= now) {
+            node.peers.reschedule(|schedule| schedule.lost(&name));
+        }
+    }
+}
+
+/// What this device says on one network, and when.
+struct Announcer {
+    network: Network,
+    address: SocketAddrV4,
+    name: String,
+    next_announcement: Instant,
+    quiet_until: Instant,
+    next_query: Instant,
+    /// After the next query. It is short at first, in case packets are lost.
+    pause: Duration,
+}
+
+impl Announcer {
+    /// It does not probe for a clash of 64 random bits, which would cost most of a second of a short contact.
+    fn new(network: Network, port: u16, now: Instant) -> io::Result<Self> {
+        let (address, name) = (SocketAddrV4::new(network.ip, port), format!("{:016x}", getrandom::u64()?));
+        Ok(Self {
+            network,
+            address,
+            name,
+            next_announcement: now,
+            quiet_until: now,
+            next_query: now,
+            pause: LEAST_PAUSE,
+        })
+    }
+
+    /// Returns when the next packet is due.
+    fn send_due(&mut self, air: &Air, now: Instant) -> Instant {
+        if self.next_announcement <= now {
+            self.announce(air, SECONDS_TO_LIVE);
+            (self.quiet_until, self.next_announcement) = (now + LEAST_PAUSE, now + self.pause);
+        }
+        if self.next_query <= now {
+            air.send(&self.network, &packets::query());
+            (self.next_query, self.pause) = (now + self.pause, REPEAT_EVERY.min(2 * self.pause));
+        }
+        self.next_announcement.min(self.next_query)
+    }
+
+    fn announce(&self, air: &Air, seconds_to_live: u16) {
+        air.send(&self.network, &packets::announcement(&self.name, self.address, seconds_to_live));
+    }
+}

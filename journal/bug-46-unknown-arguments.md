@@ -1,0 +1,16 @@
+# Bug 46: unknown arguments were ignored
+
+## How it showed
+`POST /v1/compaction {"dry_run": true}` compacted, and `POST /v1/rosters?version=9` signed another version.
+
+## Cause
+A handler refuses unknown fields in what it reads. Nothing looked at the query or the body of an endpoint that reads none.
+
+## Fix
+One layer refuses both, by the API's own description of each endpoint, so a new endpoint needs nothing. `{}` and `null` still count as no body.
+
+## Test
+`api::an_argument_is_refused_where_the_endpoint_takes_none`, and D38 of `checker/spot_check.py`.
+
+## What it cost
+A client that sent such arguments now gets `bad_request`.

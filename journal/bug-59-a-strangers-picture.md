@@ -1,0 +1,16 @@
+# Bug 59: a stranger's small picture crashed a command, or held it
+
+## How it showed
+A PNG of 225 corner marks made `enroll-all` panic. One of 3,600 held `verify` for minutes.
+
+## Cause
+The decoder of QR codes tries every three marks, and asserts things that a picture decides.
+
+## Fix
+A picture is decoded in a process of its own (`picture.rs`), with 20 s and 1 GiB. If that gives no answer, the picture is unreadable like any other. A thread would not do: in the daemon, which reads the console's pictures, it would go on for hours.
+
+## Test
+`test_images.py`.
+
+## What it cost
+One process for each picture. Each hostile one still takes up to 20 s, and a slow device may need a large photo cropped.

@@ -1,0 +1,16 @@
+# Bug 60: a command during a restart ended the daemon, and so did SIGHUP
+
+## How it showed
+With `status` running in a loop, the daemon exited with `in_use` at one of a rescue's restarts. After SIGHUP its service did not start it again.
+
+## Cause
+The folder is free for a moment during a restart, and a command that finds no daemon takes it. SIGHUP had its default effect, which systemd counts as a clean end.
+
+## Fix
+A daemon that restarts waits for the folder, unless another daemon answers there. SIGHUP is ignored, and the service has `Restart=always`.
+
+## Test
+`test_daemon_stays_up.Restarts`, and `daemon::a_terminal_that_closes_does_not_end_it`.
+
+## What it cost
+A `serve` that was started in a terminal now outlives that terminal.

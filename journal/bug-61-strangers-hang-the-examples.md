@@ -1,0 +1,16 @@
+# Bug 61: a stranger hung the example transports
+
+## How it showed
+The documents' `meet_over_tcp` never returned while a stranger kept talking. The Bluetooth app dialed nobody else after a stranger who answered no request for a channel, or gave no credit. Android's listener ended at one failed `accept` (read, not seen).
+
+## Cause
+The meeting has a deadline, but the code around it had none.
+
+## Fix
+`meet_over_tcp` closes the link 2 s after the meeting. The Bluetooth app gives opening a channel 10 s, and sending 30 s. Android's listener goes on until it is closed.
+
+## Test
+`test_natural_use.TheGuide`, and `clients/bluetooth/tests/test_strangers.py`. The change for Android has no test, and was not compiled.
+
+## What it cost
+Nothing.

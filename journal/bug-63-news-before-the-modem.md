@@ -1,0 +1,16 @@
+# Bug 63: revocations from before a modem was plugged in waited for hundreds of turns
+
+## How it showed
+Of 20 tablets that a running daemon had revoked before its modem came, some were not sent once in 200 turns.
+
+## Cause
+What the store held at a broadcast's first turn counted as old news, and began with long pauses. That turn comes only with the modem.
+
+## Fix
+Old news is what the store holds when the broadcast is made, at the daemon's start.
+
+## Test
+`test_modem.py`: `test_news_from_before_the_modem_came_is_sent_at_once`.
+
+## What it cost
+Nothing. What was revoked before the daemon started is still old news, since nothing records what has been sent.
