@@ -120,7 +120,9 @@ def check_start(history, findings, run, debt):
     if not debt.may_have_mended or debt.claims_no_loss:
         findings.count("repairs held to their claim of no loss", debt.claims_no_loss)
         findings.count("restarts that owed facts", bool(debt.facts))
-        findings.require(not lost, DURABLE, run, f"lost {len(lost)} acknowledged facts in silence, such as {sorted(lost)[:3]}")
+        # A compaction may have been right to drop those, but the record cannot show it.
+        unread = f"; no client has read {len(lost - history.views.keys())} of them" * debt.may_have_compacted
+        findings.require(not lost, DURABLE, run, f"lost {len(lost)} acknowledged facts in silence, such as {sorted(lost)[:3]}{unread}")
     elif set(debt.damage) == {"flip"}:
         findings.count("repairs of flipped bits, with their losses counted")
         needed = flips_needed(history.catalog, lost, debt.signed)

@@ -53,7 +53,10 @@ def may_be_true(history, call, said, before, after):
         case "unconfirmed":
             return call.start < said["confirmed"]
         case "revocation_declined":
-            concerns_it = call.op != "trusted" or any(staleness["key"] in lineage for lineage in history.catalog.lineages(call.args["key"]))
+            # An answer also rests on its witness, whose word no longer counts if a key on its chain may be revoked.
+            witnesses = (history.keys[visit.peer.device] for visit in run.visits if visit.start <= call.end and call.start <= visit.end + period)
+            rests_on = (lineage for key in (call.args.get("key"), *witnesses) for lineage in history.catalog.lineages(key))
+            concerns_it = call.op != "trusted" or any(staleness["key"] in lineage for lineage in rests_on)
             return run.tight_since <= call.end and concerns_it
         case "no_room" | "fact_awaited":
             return may_lack_room(history, call, before, after)

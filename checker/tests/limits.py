@@ -124,6 +124,23 @@ class Limits(Witnesses):
         self.ask("b", "trusted", NOT_AGREED, "a stranger beside a full subtree", key="Z")
 
 
+class DeclinedWitness(Limits):
+    def chapters(self):
+        return [self.declined_witness]
+
+    def declined_witness(self):
+        """a's only witness is d, and then a's disk declines the revocation of d's sponsor."""
+        for device in self.DEVICES:
+            self.start(device, *FIRST)
+            self.link(device)
+        self.call("a", "meetings", COMPLETE, address="d")
+        self.follow("a")
+        self.time += self.said("seconds since the meeting", 0)
+        self.free = self.said("room on the disk", 0)
+        self.ask("a", "facts", refusal("rb", "disk_full"), None, facts=["#rb"])
+        self.ask("a", "trusted", declined("B"), "a key that only its witness ties to it", key="C")
+
+
 class FloodAfterRepair(Witnesses):
     KIT = [*Limits.KIT, *({**roster(f"j{version}", "F", "n/f", version), "bytes": f"#j{version}:600"} for version in (3, 4, 5))]
 

@@ -11,7 +11,7 @@ from ..judge.reasons import REASON, STATUS
 from ..judge.revocations import ALWAYS, DECLINED, RESERVE
 from ..judge.travel import ALLOWANCE, TAKEN
 from ..judge.verdicts import FINAL
-from .limits import ALL_CLEAR, FIRST, FloodAfterRepair, Limits, declined, refusal
+from .limits import ALL_CLEAR, FIRST, DeclinedWitness, FloodAfterRepair, Limits, declined, refusal
 from .story import CUT, JUST_STARTED, NOT_AGREED, NOT_CAUGHT_UP, export, page, results, stale, status
 from .test_witnesses import violations
 from .witnesses import TRUSTED, UNCONFIRMED, UNTRUSTED
@@ -78,6 +78,16 @@ class Doctored(unittest.TestCase):
         ):
             with self.subTest(lies=lies):
                 self.assertIn(AVAILABLE, violations(lies, Limits))
+
+    def test_a_declined_revocation_is_a_true_reason_if_it_is_on_the_chain_of_a_recent_witness(self):
+        self.assertEqual(violations({}, DeclinedWitness), {})
+        for lies in (
+            {"a key that only its witness ties to it": declined("T")},
+            {"seconds since the meeting": 20},
+            {"room on the disk": 1 << 30},
+        ):
+            with self.subTest(lies=lies):
+                self.assertIn(REASON, violations(lies, DeclinedWitness))
 
     def test_what_a_peer_may_have_brought_before_a_repair_is_one_allowance_at_most(self):
         self.assertEqual(violations({}, FloodAfterRepair), {})

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::device::{Fact, FactId, Key};
 use super::network::HONEST;
 use super::radio::RadioSettings;
-use super::shape::{Query, RevokedOn, Shape};
+use super::shape::{Query, RevokedOn, Shape, Thief};
 use super::tap::Named;
 use crate::world::genesis::model_of;
 
@@ -248,13 +248,14 @@ impl Judge<'_> {
         let percents = |((hop, all), side): (&(&Hop, Model), usize)| {
             let arrived = hop.meetings.iter().flat_map(|meeting| &meeting.arrivals[side]);
             let held = hop.held[side].iter().chain(arrived.map(|(_, fact)| fact));
-            let added = held.filter(|fact| !history.contains(&fact.id()));
-            let charges = added.flat_map(|fact| all.chain(fact).map(|key| (key, fact.bytes().len())));
+            let added = held.filter(|fact| !history.contains(&fact.id())).collect_vec();
+            let charges = added.iter().flat_map(|fact| all.chain(fact).map(|key| (key, fact.bytes().len())));
             let bytes = charges.into_grouping_map().sum();
-            thieves.iter().map(move |thief| {
-                let added = bytes.get(&thief.seat.member().key()).copied().unwrap_or(0);
-                100.0 * added as f64 / allowance.bytes_for(thief) as f64
-            })
+            let percent = |thief: &Thief| {
+                let taken = bytes.get(&thief.seat.member().key()).copied().unwrap_or(0);
+                100.0 * taken as f64 / allowance.bytes_for(thief, added.iter().copied()) as f64
+            };
+            thieves.iter().map(percent).collect_vec()
         };
         itertools::iproduct!(modelled, [GIVER, TAKER]).flat_map(percents).reduce(f64::max)
     }

@@ -1,6 +1,8 @@
 //! What the thieves do, who holds it, and who meets whom. It is plain data, so it can be varied and saved.
 
 use itertools::Itertools;
+use meetsync::fact::{Fact, Role};
+use meetsync_testkit::Member;
 use serde::{Deserialize, Serialize};
 
 pub use super::network::{Enrolled, Seat};
@@ -63,9 +65,20 @@ impl Allowance {
         32 * self.device_bytes()
     }
 
-    /// What a thief may add through all its sponsors together.
-    pub fn bytes_for(self, thief: &Thief) -> u64 {
+    /// What a thief may add through all its sponsors together, on a device that holds `facts`.
+    pub fn bytes_for<'f>(self, thief: &Thief, mut facts: impl Iterator<Item = &'f Fact>) -> u64 {
+        // A stolen coordinator can enroll its own admin again, for the whole region.
+        let is_for_the_region = |sponsor: &Member| {
+            facts.any(|fact| {
+                let terms = fact.as_enrollment().filter(|terms| terms.key == thief.seat.member().key());
+                fact.author() == sponsor.key()
+                    && terms.is_some_and(|terms| terms.role == Role::Admin && terms.scope == sponsor.scope)
+            })
+        };
         let own = match thief.seat {
+            Seat::Admin { .. } if thief.seat.sponsor().map(Seat::member).is_some_and(is_for_the_region) => {
+                self.region_bytes()
+            }
             Seat::Coordinator { .. } => self.region_bytes(),
             Seat::Admin { .. } => self.team_bytes(),
             Seat::Device { .. } | Seat::Subkey { .. } => self.device_bytes(),

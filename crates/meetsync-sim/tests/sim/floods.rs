@@ -130,6 +130,57 @@ const KNOWN_MISSES: &[(&str, Objective, f64)] = &[
     ("own-revocation", Objective::HonestFacts, 2.7),
 ];
 
+/// The worst case that the last long search found for one objective, as it is kept in `results/floods`.
+fn replay_worst(name: &str, objective: Objective) -> Finding {
+    let file = format!("{}/../../results/floods/{name}.json", env!("CARGO_MANIFEST_DIR"));
+    let case = serde_json::from_slice(&std::fs::read(file).unwrap()).unwrap();
+    let findings = TrialRunner::new().unwrap().play(&case).unwrap().findings;
+    let about_time = [Objective::OtherRevocation, Objective::RevocationBelowThief, Objective::HonestFacts];
+    let about_cost = [Objective::SlowdownOnceRevoked, Objective::Unanswered];
+    // These cases miss several targets of speed at once. Nothing else may break.
+    let is_of_speed =
+        |objective: &Objective| about_time.contains(objective) || about_cost.contains(objective);
+    assert!(broken(&findings).iter().all(is_of_speed), "{findings:?}");
+    findings.into_iter().find(|finding| finding.objective == objective).unwrap()
+}
+
+#[track_caller]
+fn assert_the_worst_is_within_its_limit(name: &str, objective: Objective) {
+    let finding = replay_worst(name, objective);
+    assert!(!finding.breaks_contract(), "the worst flood: {finding}");
+}
+
+/// Its stolen admin has a region's allowance, from a stolen coordinator.
+#[test]
+fn the_worst_flood_takes_no_more_than_its_allowance() {
+    let taken = replay_worst("bytes-taken", Objective::BytesTaken);
+    assert!((80.0..=100.0).contains(&taken.value), "{taken}");
+}
+
+#[test]
+#[should_panic(expected = "the worst flood: honest-facts")] // Known issue: bug 54.
+fn the_worst_flood_does_not_hold_up_honest_facts() {
+    assert_the_worst_is_within_its_limit("honest-facts", Objective::HonestFacts);
+}
+
+#[test]
+#[should_panic(expected = "the worst flood: other-revocation")] // Known issue: bug 54.
+fn the_worst_flood_does_not_hold_up_a_revocation_beside_it() {
+    assert_the_worst_is_within_its_limit("other-revocation", Objective::OtherRevocation);
+}
+
+#[test]
+#[should_panic(expected = "the worst flood: revocation-below-thief")] // Known issue: bug 54.
+fn the_worst_flood_does_not_hold_up_a_revocation_below_it() {
+    assert_the_worst_is_within_its_limit("revocation-below-thief", Objective::RevocationBelowThief);
+}
+
+#[test]
+#[should_panic(expected = "the worst flood: slowdown-once-revoked")] // Known issue: bug 54.
+fn the_worst_flood_costs_no_time_once_its_thieves_are_revoked() {
+    assert_the_worst_is_within_its_limit("slowdown-once-revoked", Objective::SlowdownOnceRevoked);
+}
+
 #[test]
 fn no_saved_case_breaks_a_contract_beyond_the_known_misses() {
     let runner = TrialRunner::new().unwrap();

@@ -229,3 +229,17 @@ fn one_byte_over_an_allowance_is_a_breach() {
         assert_eq!(breaches_of(&shape, &[hop], &[]).len() as u64, excess);
     }
 }
+
+#[test]
+fn an_admin_has_a_regions_allowance_only_once_its_own_coordinator_has_enrolled_it_so() {
+    let seat = Seat::Admin { team: 14 };
+    let shape = shape(&[seat]);
+    let bytes = |sponsor: Seat, enrolled: Seat| {
+        let again = sponsor.member().recruit_on(1, enrolled.member(), Role::Admin).enrollment();
+        Allowance::LEAST.bytes_for(&shape.thieves[0], [seat.member().enrollment(), again].iter())
+    };
+    let (own, other) = (seat.sponsor().unwrap(), Seat::Coordinator { region: seat.region() - 1 });
+    assert_eq!(bytes(own, seat), Allowance::LEAST.region_bytes());
+    assert_eq!(bytes(other, seat), Allowance::LEAST.team_bytes());
+    assert_eq!(bytes(own, Seat::Admin { team: 2 }), Allowance::LEAST.team_bytes());
+}

@@ -1,0 +1,35 @@
+# Bug 68: five checks were wrong or in doubt
+
+## How it showed
+Each had raised an alarm that was put down to the check, and left. A sixth turned up in the strict check.
+
+## Cause
+| check | what was traced | |
+| --- | --- | --- |
+| the simulator's `Durable`, seed 61181286 | In the seed's trace a device is sent a key's revocation, dies in that call, and cannot be read after its start. The fact that it then lacks is by that key. The simulator had worked out what a compaction may drop from the revocations that it had seen | the check's mistake |
+| `judge/reasons.py`, on `revocation_declined` | It allowed only a key above the one that is asked about. `untrusted_witness` also names a key above the witness, whose word then no longer counts. The run's record is gone, so this was read from the code and played as a history by hand | the check's mistake |
+| cursors after a late conversion | Played on real processes: with 3 MB free a conversion was put off twice, and a cursor outlived that restart. The next start had room, packed the log, and gave `unknown_cursor`. The field guide says that a conversion ends cursors, and the recorder expected that only at the first start | the recorder's mistake |
+| the flood search's `bytes-taken`, 350% | The stolen admin's own coordinator enrolls it again for the whole region. It took 88% of a region's allowance, and the judge held it to a team's | the check's mistake |
+| `droppable` in `judge/durability.py` | **Not traced: the record is gone.** The judge excuses no fact that no client has read, such as a notice whose reply was lost. Such facts occur (1 of 114,681 in two runs), but the alarm did not come again | unchanged |
+| the strict check's B15 | A device that follows a handover signed a copy by itself after its last meeting, and 40 ms later the recorder destroyed its disk. B15 does not count the only copy on such a disk | the check's mistake |
+
+## Fix
+See the next table. `droppable` excuses no more than it did. Its alarm now says how many of the lost facts no client has read, so that the next one can be traced.
+
+## Tests that were replaced
+| where | it now allows | it still refuses |
+| --- | --- | --- |
+| `checks/observer.rs` | After a compaction of a store that could not be read, what may go is worked out again with the facts that it turns out to hold | the loss of a live fact, of a revocation, or of a pending fact's chain: the rule is the same function |
+| `judge/reasons.py` | a key on the chain of a peer that may have been its witness within the period | any other key, a witness from before the period, and a disk that never was tight |
+| `record/device.py` | No old cursor is tried at the one start whose log ends a conversion that it had put off | the end of a cursor at any other start |
+| `search/shape.rs` | a region's allowance, on a device that holds that enrollment by the admin's own coordinator | more than a team's otherwise |
+| `strict_check.py` | the loss of a fact that the device signed itself, and that first showed in a listing, after the start of its last complete meeting before its disk was destroyed | the loss of any fact that reached another device, or was destroyed by a flipped bit. The same record's other B15 alarm, which is bug 6, still stands |
+
+## Test
+- `open_seeds::a_compaction_may_drop_what_an_unseen_revocation_has_cut_off`. A later change to the sources can change that seed's story.
+- `test_limits.py`: `test_a_declined_revocation_is_a_true_reason_if_it_is_on_the_chain_of_a_recent_witness`, with three doctored histories.
+- `floods::the_worst_flood_takes_no_more_than_its_allowance`, and `an_admin_has_a_regions_allowance_only_once_its_own_coordinator_has_enrolled_it_so`.
+- The changes to the recorder and the strict check have no test of their own. The first was tried on the log of the run above, and the second by judging the same record again.
+
+## What it cost
+Nothing in the program. `droppable` may raise its alarm again.

@@ -1,0 +1,23 @@
+# Bug 70: false statements in the documents
+
+## How it showed
+Three statements were not true: that the tests replay the worst floods, that one damaged file is not enough to forget a revocation, and that a compacted device has always caught up.
+
+## Cause
+The tests replayed only `crates/meetsync-sim/floods`. The last long search found worse floods, which were kept in `results/floods`, and no test played them as they are.
+
+## Fix
+The tests now replay all five, each against the limit that it was found for. In none may a cut-off fact cross, a yes be wrong or an allowance be exceeded.
+
+## Test
+`sim floods::the_worst_flood_*`. One passes. **Four miss their limits, and are expected failures of bug 54:**
+
+| flood | at `d65c0dc` | limit |
+| --- | --- | --- |
+| `honest-facts` | not within 12 s | 2 s |
+| `other-revocation` | 24.7 round trips | 8 |
+| `revocation-below-thief` | 205 round trips | 60 |
+| `slowdown-once-revoked` | 6.25 round trips | 0.5 |
+
+## What it cost, and what is left
+A few seconds of the tests. The second statement is true only as far as bug 1 is fixed. The third was corrected in `docs/cli.md`, from the code: `swap_in` takes the catching up from a device that is not confirmed, on purpose, or its first witness could confirm itself.
