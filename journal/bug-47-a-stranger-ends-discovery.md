@@ -11,6 +11,8 @@ Starting that responder again whenever it overflows was the first idea. But it r
 
 The daemon now speaks the little multicast DNS that it needs (`daemon/peers/discovery/`). It keeps no records: a packet that has a service's port and address is handed to the schedule, and forgotten. Each device announces itself every 15 s, and one question in that time does for a whole network. After any error it starts again in 5 s.
 
+As first written, that would have had a hall of more than 256 devices push each other out of the schedule, and be dialed, every 15 s. So a repeated announcement takes no place from a peer that has been met (`Schedule::found_again`, with two tests). The daemon tells a repetition among at most 1,024 devices.
+
 ## Test
 `test_discovery.py`: the burst, and the peer that comes into range. A stranger who keeps sending is a control, at a Wi-Fi's pace. With no pause at all, run once by hand, `d65c0dc` met nobody in a minute, and the new code did within 5 s. Also by hand, a daemon of `d65c0dc` and a new one found each other in either order, and each took the other's goodbye.
 

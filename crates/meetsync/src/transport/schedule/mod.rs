@@ -155,6 +155,18 @@ impl Schedule {
         self.add(address, AddressSource::Found(name));
     }
 
+    /// As [`Schedule::found`], for an announcement that was heard before. It takes no place from a peer that has been
+    /// met, or a crowd of more peers than are kept would push each other out, and be dialed, at every repetition.
+    pub fn found_again(&mut self, address: String, name: String) {
+        let met = self
+            .entries
+            .values()
+            .filter(|entry| entry.source != AddressSource::Listed && entry.key.is_some());
+        if self.entries.contains_key(&address) || met.count() < MAX_FOUND {
+            self.found(address, name);
+        }
+    }
+
     /// An announcement was withdrawn. A peer that has been met there is tried once more, to see if that is so.
     pub fn lost(&mut self, name: &str) {
         let (source, now) = (AddressSource::Found(name.into()), self.clock.uptime());

@@ -145,6 +145,36 @@ fn false_announcements_neither_displace_nor_delay_a_proven_peer() {
 }
 
 #[test]
+fn a_crowd_that_repeats_its_announcements_is_not_dialed_for_that() {
+    let (mut schedule, _) = empty();
+    let mut hear_all = |hear: fn(&mut Schedule, String, String)| {
+        let mut dialed = 0;
+        for number in 0..2 * MAX_FOUND {
+            hear(&mut schedule, number.to_string(), number.to_string());
+            for address in start_all(&mut schedule) {
+                end(&mut schedule, &address, Attempt::NothingNew, Key(FactId::of(address.as_bytes()).0));
+                dialed += 1;
+            }
+        }
+        dialed
+    };
+    assert_eq!(hear_all(Schedule::found), 2 * MAX_FOUND);
+    assert_eq!(hear_all(Schedule::found_again), 0);
+}
+
+#[test]
+fn a_peer_that_false_announcements_pushed_out_is_back_with_its_next_one() {
+    let (mut schedule, clock) = empty();
+    let has_peer = |schedule: &Schedule| schedule.peers().iter().any(|peer| peer.address == "peer");
+    schedule.found("peer".into(), "peer".into());
+    clock.pass(SECOND);
+    (0..2 * MAX_FOUND).for_each(|number| schedule.found(number.to_string(), number.to_string()));
+    assert!(!has_peer(&schedule));
+    schedule.found_again("peer".into(), "peer".into());
+    assert!(has_peer(&schedule));
+}
+
+#[test]
 fn neither_one_key_at_many_addresses_nor_peers_that_have_left_delay_one_that_is_here() {
     let (mut schedule, clock) = with_one_peer();
     pauses(&mut schedule, &clock, &[Attempt::NothingNew]);

@@ -140,10 +140,13 @@ impl Presence {
             self.neighbours.retain(|address, _| kept.contains(address));
         }
         let lapses = now + Duration::from_secs(SECONDS_TO_LIVE.into());
-        if self.neighbours.insert(address.clone(), (name.clone(), lapses)).is_none() {
+        if self.neighbours.insert(address.clone(), (name.clone(), lapses)).is_some_and(|(was, _)| was == name)
+        {
+            node.peers.reschedule(|schedule| schedule.found_again(address, name));
+        } else {
             tracing::debug!(address, "found a peer");
+            node.peers.reschedule(|schedule| schedule.found(address, name));
         }
-        node.peers.reschedule(|schedule| schedule.found(address, name));
     }
 
     fn forget_the_silent(&mut self, node: &Node, now: Instant) {
