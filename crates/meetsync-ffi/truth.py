@@ -14,7 +14,8 @@ def _is_no_answer(self):
     raise TypeError(f"{type(self).__name__} is given when stale too, so it is no yes or no; ask is_trusted or is_allowed")
 
 
-Explanation.__bool__ = Status.__bool__ = _is_no_answer
+Explanation.__bool__ = _is_no_answer
+Status.__bool__ = _is_no_answer
 
 
 # Nor may an object stand for a person's yes: an owner might return "no", or a coroutine that nobody has run.

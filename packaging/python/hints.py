@@ -55,6 +55,8 @@ class Stub:
         for method in of_type(ast.FunctionDef, node.body):
             if method.name == "__init__" or not method.name.startswith("_"):
                 body.append(describe_function(method))
+        if f"{name}.__bool__" in self.assignments:
+            body.append("def __bool__(self) -> bool: ...")
         body += [self.describe_class(inner, variant, [name]) for inner, variant in variants.items()]
         return f"class {name}({', '.join(bases)}):\n" + indent("\n".join(body), "    ")
 
