@@ -21,7 +21,7 @@ Two ways were turned down. The sponsor could revoke the old key, but it may not 
 
 ## Test
 
-`test_hurried_use.RetiredKeys`, `library/device/retiring.rs`, `cli/fresh_keys.rs`, and `test_moving.py`, which kills the device at each sync of a move.
+`test_hurried_use.RetiredKeys`, `library/device/retiring.rs`, `cli/fresh_keys.rs`, `test_an_app_that_moves_ends_its_old_key` in the bindings, and `test_moving.py`, which kills the device at each sync of a move.
 
 ## What it cost
 
@@ -30,5 +30,5 @@ One revocation and one notice for each move or rescue of a device, whose subkeys
 What is left:
 
 - A device that is stolen between `join` and hearing of its enrollment still holds its old key. `revoke` names that key, but someone must revoke it. The test `revoking_a_device_that_never_heard_of_its_new_key_ends_the_old_one` is expected to fail.
-- A key that is only erased stays trusted. A backup may hold it, and an admin elsewhere who revokes it by its nickname is not told of the new key.
+- A key that is only erased stays trusted. A backup may hold it. No fact links it to the new key, so whoever revokes it elsewhere by its nickname is only told that an admin may have a new key.
 - A store that is put back to before its key was made an admin, and that moves before it hears of that again, would revoke the key. This was not reproduced.

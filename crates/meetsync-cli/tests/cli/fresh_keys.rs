@@ -97,6 +97,7 @@ fn an_admin_who_moves_keeps_her_team_and_can_hand_it_over_to_her_new_key() {
     let all_meet = || [&alma, &ben, &alma].map(|device| device.meet(&hub));
     all_meet();
     assert_eq!(retired_keys(&alma), 0);
+    assert!(root.plain(&["revoke", &old, "--preview"]).stdout.contains("NEW KEY"));
     root.ok(&["check", &ben.key(), "--team", "team"]);
 
     ben.ok(&["handover", "consent", &invitation_of(&alma), "--yes"]);

@@ -107,6 +107,17 @@ class FoundedByTheProgram(NetworkTest):
         with self.assertRaises(MeetsyncError.Denied):
             phone.check_access(self.hq.key(), "north")
 
+    def test_an_app_that_moves_ends_its_old_key(self):
+        (phone, old, _), new, invitation = self.app("phone"), new_signer(), Invitation.read(self.invitation)
+        phone.shut_down()
+        self.hq("enroll", new.request(invitation, old=old), "--even-if-stale", "--yes")
+        phone = self.keep(Device.open_invited(self.folder("phone"), new, invitation))
+        self.assertFalse(phone.retire(old))
+        self.hq.meet(phone)
+        self.assertTrue(phone.retire(old))
+        self.hq.meet(phone)
+        self.assertEqual(self.hq("explain", old.key(), status=1)["standing"], "revoked")
+
     def test_an_app_is_rescued_and_keeps_its_folder(self):
         (phone, old, _), new = self.app("phone"), new_signer()
         self.hq("revoke", "phone", "--yes")

@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 use meetsync::Standing;
-use meetsync::fact::Key;
+use meetsync::fact::{Key, Role};
 use meetsync_admin::{Falling, Preview, RosterChange};
 
 use super::describe::{self, MAX_SHOWN, count};
@@ -40,6 +40,15 @@ pub fn of(context: &Context, key: Key) -> Result<(Preview, String)> {
                     .into(),
             );
             lines.push(LET_IT_SPREAD.into());
+        }
+        // Any other key revokes itself when its device moves.
+        let mut enrollments = explanation.chains.iter().filter(|chain| chain.links.len() > 1);
+        if enrollments.any(|chain| chain.links.last().is_some_and(|own| own.role == Role::Admin)) {
+            lines.push(
+                "An admin who has moved or joined again has a NEW KEY, which this does not revoke: see \
+                 `meetsync list devices`."
+                    .into(),
+            );
         }
         let own = client.status()?.device.key;
         if falls_with(context, own, key)? {
