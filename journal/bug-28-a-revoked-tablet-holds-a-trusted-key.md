@@ -23,6 +23,11 @@ Two ways were turned down. The sponsor could revoke the old key, but it may not 
 
 `test_hurried_use.RetiredKeys`, `library/device/retiring.rs`, `cli/fresh_keys.rs`, `test_an_app_that_moves_ends_its_old_key` in the bindings, and `test_moving.py`, which kills the device at each sync of a move.
 
+### Tests that were replaced
+
+The judge of `stories.py` faulted every trusted key that was put aside, even if no later key of the device had been enrolled. That key is then the only one that works and the one that admins would revoke, so the device must keep it. The judge now faults it as soon as the fleet knows any later key, trusted or not. The five such faults in a first run were all of the former kind.
+The stories also accept `untrusted_asker`, the refusal that bug 37 brought, among the expected errors. Their steps are as they were.
+
 ## What it cost
 
 One revocation and one notice for each move or rescue of a device, whose subkeys end with it. An old key can no longer be put back by hand, to act as a guardian or a sponsor. This also happens, at the first start, to keys that an earlier release put aside.
