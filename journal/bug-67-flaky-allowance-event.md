@@ -18,3 +18,15 @@ That one: an assertion moved up, and none was changed or dropped. It now also sh
 
 ## What it cost
 Nothing.
+
+## Other tests that depended on luck
+These reproductions were changed in how they stage their bug, and not in what they assert.
+
+| test | before | now |
+| --- | --- | --- |
+| `stalls::bursts`, over TCP (bug 50) | A pause of 10 ms made one side the slower. With 12 copies on two cores, 6 did not show the bug | One thread steps both sides. All 12 show it. It has a control |
+| `ShortOfThreads` (49) | One of two runs did not show it | The shortage allows one thread, and outlasts the meeting by 2 s. 16 of 16 showed it |
+| `answers::versions`, two calls (27) | a bare race | A slow clock holds it open. 50 of 50 rounds showed it |
+| the enrollments at once (27, 42), `Restarts` (60) | one round, 20 restarts | ten rounds, 100 restarts |
+| the quick restart of BlueZ (64) | as quick as Python starts | The new one is waiting already, and it is tried five times |
+| `answers::confirming` (22) | a bare race, which 74 of 300 devices lost | unchanged: no disk or clock is called within that race |

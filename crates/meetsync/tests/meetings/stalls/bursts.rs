@@ -3,21 +3,18 @@
 
 use std::collections::HashMap;
 use std::net::{TcpListener, TcpStream};
-use std::time::Duration;
 
 use itertools::Itertools;
 use meetsync::fact::{Fact, Guardians, Role, SecretKey, Signer};
 use meetsync::store::address::mark_id;
 use meetsync::store::sums::{Sketch, Sum};
-use meetsync::transport::Driver;
+use meetsync::transport::{Driver, DriverStep};
 use meetsync::{Device, Fault, Report, Side};
 use meetsync_testkit::link::meet;
 use meetsync_testkit::network::{count_held, give};
 use meetsync_testkit::{Member, Network};
 
 const MEETINGS: usize = 10;
-/// After each step of its driver, so that it is the slower of the two.
-const DIALERS_PAUSE: Duration = Duration::from_millis(10);
 
 fn revoked_device(net: &Network, sponsor: &Member, key: SecretKey) -> [Fact; 2] {
     let device = net.enroll_key(sponsor, key, Role::Device, sponsor.scope.clone(), Guardians::default());
@@ -67,19 +64,25 @@ fn comb(net: &Network, thief: &Member, is_jammed: bool) -> [Vec<Fact>; 3] {
     [both, one, other]
 }
 
+/// After each step of the dialer the listener says all that it can, so it is the faster of the two on any machine.
 fn meet_over_tcp(dialer: &Device, listener: &Device) -> [Report; 2] {
     let port = TcpListener::bind("127.0.0.1:0").unwrap();
     let dialed = TcpStream::connect(port.local_addr().unwrap()).unwrap();
     let ends = [(dialer, Side::Dialer, dialed), (listener, Side::Listener, port.accept().unwrap().0)];
-    std::thread::scope(|scope| {
-        let start = |(device, side, socket): (&Device, Side, TcpStream)| {
-            socket.set_nodelay(true).and_then(|()| socket.set_nonblocking(true)).unwrap();
-            let driver = Driver::new(device.meet(side).unwrap(), None);
-            let pause = if side == Side::Dialer { DIALERS_PAUSE } else { Duration::ZERO };
-            scope.spawn(move || driver.run(socket, |_| std::thread::sleep(pause)))
-        };
-        ends.map(start).map(|thread| thread.join().unwrap())
-    })
+    let [mut slow, mut fast] = ends.map(|(device, side, socket)| {
+        socket.set_nodelay(true).and_then(|()| socket.set_nonblocking(true)).unwrap();
+        (Driver::new(device.meet(side).unwrap(), None), Some(socket))
+    });
+    let step = |(driver, socket): &mut (Driver, Option<TcpStream>)| {
+        let next = socket.as_mut().map(|socket| driver.step(socket));
+        socket.take_if(|_| matches!(next, Some(DriverStep::Over(_))));
+        matches!(next, Some(DriverStep::Again))
+    };
+    while slow.1.is_some() || fast.1.is_some() {
+        step(&mut slow);
+        while step(&mut fast) {}
+    }
+    [slow, fast].map(|(driver, _)| driver.into_session().finish())
 }
 
 #[track_caller]
@@ -106,6 +109,11 @@ fn assert_the_news_crosses(is_jammed: bool, meet: impl Fn(&Device, &Device) -> [
 #[test]
 fn beside_the_same_subtree_with_ordinary_ids_the_news_crosses() {
     assert_the_news_crosses(false, meet);
+}
+
+#[test]
+fn and_so_it_does_over_tcp() {
+    assert_the_news_crosses(false, meet_over_tcp);
 }
 
 #[test]
