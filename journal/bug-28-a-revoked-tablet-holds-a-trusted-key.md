@@ -34,6 +34,6 @@ One revocation and one notice for each move or rescue of a device, whose subkeys
 
 What is left:
 
-- A device that is stolen between `join` and hearing of its enrollment still holds its old key. `revoke` names that key, but someone must revoke it. The test `revoking_a_device_that_never_heard_of_its_new_key_ends_the_old_one` is expected to fail.
+- A device that is stolen between `join` and hearing of its enrollment still holds its old key. `revoke` names that key, but someone must revoke it. The test `revoking_a_device_that_never_heard_of_its_new_key_ends_the_old_one` is expected to fail. Not yet tried: sealing the old key's revocation to the sponsor, in the request. That would close this for all but admins.
 - A key that is only erased stays trusted. A backup may hold it. No fact links it to the new key, so whoever revokes it elsewhere by its nickname is only told that an admin may have a new key.
 - A store that is put back to before its key was made an admin, and that moves before it hears of that again, would revoke the key. This was not reproduced.

@@ -10,7 +10,7 @@ The only question came before the enrollment's signature, so it was skipped with
 
 ## Fix
 
-Only a key that is new here inherits a nickname or a place, even with `--yes`. For an enrolled key, `enroll` asks if it would give a nickname or change a roster, and the question names the team. The console says which nickname it will give or move.
+Only a key that is new here inherits a nickname or a place, even with `--yes`. For an enrolled key, `enroll` asks if it would give a nickname or change a roster, and the question names the team. After the answer it looks again, and signs nothing if the old key has been revoked or the device dropped meanwhile. The console says which nickname it will give or move.
 
 ## Test
 

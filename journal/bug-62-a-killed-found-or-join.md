@@ -10,7 +10,7 @@ Neither command expected what its own earlier run had left.
 
 ## Fix
 
-Staged files do not make a folder count as used. A key with no settings and no credentials gets the usual settings. `found` deletes a store without credentials if the key is still marked as fresh, and otherwise moves it aside, since it may hold facts. The mark now goes only after the credentials are written.
+Staged files do not make a folder count as used. A key with no settings and no credentials gets the usual settings. `found` moves a store without credentials aside, since it may hold facts. The mark of a fresh key now goes only after the credentials are written.
 
 ## Test
 
@@ -18,4 +18,4 @@ Staged files do not make a folder count as used. A key with no settings and no c
 
 ## What it cost
 
-Nothing that was noticed. This does not touch an interrupted `import`, `provision` or `export`.
+A store that was moved aside stays until someone deletes it. This does not touch an interrupted `import`, `provision` or `export`.

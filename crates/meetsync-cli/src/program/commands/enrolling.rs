@@ -61,22 +61,37 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
         context.output.advise(&rescue_notice(&context.names(), old, role));
     }
     let joins = team_to_join(context, args, key, old.as_ref())?;
-    let question =
-        |request: &EnrollRequest| question(&context.names(), request, name.as_ref(), joins.as_deref());
     let label = args.label.clone().or(label).or_else(|| was?.label.clone());
     let even_if_stale = args.even_if_stale;
-    let request =
-        EnrollRequest { consent: request.consent, role, scope, label, allowance_mb: 0, even_if_stale };
+    // A revocation or a removal may come while the admin compares the keys.
+    let confirm = |terms: &EnrollRequest| {
+        context.output.confirm(&question(&context.names(), terms, name.as_ref(), joins.as_deref()))?;
+        check(context, &request, args)?;
+        match team_to_join(context, args, key, old.as_ref())? {
+            Some(now) if joins.as_ref() != Some(&now) => Err(Failure::usage(
+                "the team's roster has left this device out meanwhile, so nothing was signed; run this again",
+            )),
+            _ => Ok(()),
+        }
+    };
+    let request = EnrollRequest {
+        consent: request.consent.clone(),
+        role,
+        scope,
+        label,
+        allowance_mb: 0,
+        even_if_stale,
+    };
     let enrolled = if let Some(enrolled) = already_enrolled(context, &request)? {
         context.output.advise(&format!("Already signed: {}", describe::body(&enrolled.enrollment.body)));
         if !args.yes && (joins.is_some() || name.as_ref() != names.of(&key)) {
-            context.output.confirm(&question(&request))?;
+            confirm(&request)?;
         }
         enrolled
     } else {
         check_is_new(context, args, &key)?;
         if !args.yes {
-            context.output.confirm(&question(&request))?;
+            confirm(&request)?;
         }
         if let Some(old) = giver {
             context.folder.write_earlier_key(&key, &old.key)?;
@@ -154,7 +169,10 @@ pub fn raise_allowance(
 fn check(context: &Context, request: &Request, args: &Enroll) -> Result<Option<OldKey>> {
     let Some(old) = request.check(context.folder.network()?, context.folder.key()?)? else { return Ok(None) };
     let explanation = context.client()?.explain(old, None)?;
-    if explanation.standing == Standing::Revoked && !args.even_if_revoked {
+    // Once the rescue is done the old key revokes itself, and showing the request again enrolls nobody.
+    let is_done = !args.even_if_known
+        && context.client()?.explain(request.consent.key, None)?.standing == Standing::Trusted;
+    if explanation.standing == Standing::Revoked && !args.even_if_revoked && !is_done {
         return Err(Failure::Usage(format!(
             "the request comes from whoever has the revoked key {}, and that may be its thief. If the device is \
              back in safe hands, and in front of you, add --even-if-revoked",
