@@ -161,7 +161,11 @@ class Trust:
         return in_force, set().union(*versions.get(in_force, ())), conflicts
 
     def next_version(self, team):
-        return 1 + max((self.catalog.body(id)["version"] for id in self.live(self.catalog.rosters.get(team, ()))), default=0)
+        """It follows the highest live version, and any cut-off ones up to 256 above that."""
+        rosters = self.catalog.rosters.get(team, ())
+        live = max((self.catalog.body(id)["version"] for id in self.live(rosters)), default=0)
+        held = (self.catalog.body(id)["version"] for id in rosters if self.holds(id))
+        return 1 + max((version for version in held if version <= live + 256), default=0)
 
     def allowed(self, key, team):
         if not self.trusted(key):

@@ -30,7 +30,6 @@ fn control_two_versions_7_are_flagged() {
 
 /// Nobody has looked at the conflict: the key that made it has also signed the version that hides it.
 #[test]
-#[should_panic(expected = "left: []")] // Known issue: bug 25.
 fn a_key_that_signed_two_versions_7_does_not_clear_the_flag_by_signing_version_8() {
     let facts = |thief: &Member, _: &Member| {
         [conflict(thief, "east/t1", 7), vec![roster(thief, "east/t1", 8, true)]].concat()

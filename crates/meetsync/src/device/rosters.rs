@@ -7,6 +7,8 @@ use crate::trust::{RosterToEdit, Trust};
 
 /// How often a roster that names no basis is signed anew, because a meeting has taken its version.
 const MAX_TRIES: usize = 8;
+/// A cut-off roster that is further above the live ones than this is a thief's, and its version is not skipped.
+const MAX_SKIPPED: u64 = 256;
 
 impl Device {
     /// What an edit of a team's roster starts from. It works when stale, so never decide by it who may act.
@@ -16,7 +18,7 @@ impl Device {
 
     /// Signs the roster that replaces the one from which `basis` was read, by [`Device::roster_to_edit`]. If that has
     /// changed since, by another call or by a meeting, this stores nothing and gives [`CallerError::RosterChanged`].
-    /// Without a version, it follows the highest live one.
+    /// Without a version, it follows the highest live one, and any cut-off ones just above that.
     pub fn edit_roster(
         &self,
         team: Scope,
@@ -89,6 +91,10 @@ impl Device {
         if highest > self.highest_to_follow() && !is_own()? {
             return Err(CallerError::NoNextVersion.into());
         }
+        // An admin who has not heard of a revocation counts on from the cut-off rosters. Her next one must meet this
+        // one as a conflict, and not pass over it.
+        let highest =
+            trust.highest_version_held(team, highest.saturating_add(MAX_SKIPPED))?.unwrap_or(0).max(highest);
         Ok(highest.checked_add(1).ok_or(CallerError::NoNextVersion)?)
     }
 

@@ -10,6 +10,8 @@ use crate::store::Result;
 const MAX_VERSIONS: usize = 8;
 /// A stolen sponsor can enroll a key any number of times.
 const MAX_GRANTS: usize = 256;
+/// Only a thief gives a team more signers than this, and they stay in the store once it is revoked.
+const MAX_SIGNERS: usize = 4096;
 
 /// A team's roster at one moment, for [`Device::edit_roster`](crate::Device::edit_roster).
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -38,6 +40,19 @@ impl Trust<'_> {
         }
         let basis = Basis::of(&(team, version, members, &in_conflict));
         Ok(RosterToEdit { in_force, is_in_conflict: !in_conflict.is_empty(), basis })
+    }
+
+    /// The highest version up to `most` of any roster that is held, even one that is cut off.
+    pub(crate) fn highest_version_held(&self, team: &Scope, most: u64) -> Result<Option<u64>> {
+        let (mut scan, mut highest) = (self.view.rosters(team)?, None);
+        for _ in 0..MAX_SIGNERS {
+            if scan.next_chain()?.is_none() {
+                break;
+            }
+            scan.skip_down_to(most)?;
+            highest = highest.max(scan.next_listing()?.map(|listing| listing.version));
+        }
+        Ok(highest)
     }
 
     /// Whether `key` has itself signed a live roster of that version, and none higher.

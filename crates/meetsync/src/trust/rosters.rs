@@ -39,6 +39,9 @@ pub struct Conflict {
     pub version: u64,
     /// One fact for each list of members, up to eight.
     pub documents: Vec<Document>,
+    /// Only among the unsettled conflicts: the members whom one list dropped, and a higher version has put back.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub brought_back: Vec<Key>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -135,6 +138,6 @@ impl Trust<'_> {
             Ok(Document { id: fact.id(), signer: fact.author() })
         };
         let documents = listings.iter().map(document).collect::<Result<_>>()?;
-        Ok(Conflict { team: team.clone(), version, documents })
+        Ok(Conflict { team: team.clone(), version, documents, brought_back: Vec::new() })
     }
 }

@@ -46,6 +46,11 @@ impl<'a> LiveSigners<'a> {
         Ok(Some(is_live))
     }
 
+    /// The current signer's chain.
+    pub fn chain(&self) -> &Subtree {
+        &self.known_live.0
+    }
+
     /// Every key on a roster's chain is enrolled as an admin, except for the root.
     fn is_revoked(&self, key: &Key, depth: usize) -> Result<bool> {
         match &self.revoked_admins {

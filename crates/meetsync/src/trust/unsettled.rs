@@ -1,4 +1,5 @@
-//! The conflicts that still need an admin. A conflict is settled while a higher version is in force.
+//! The conflicts that still need an admin. A conflict is settled while a higher version is in force, unless
+//! that has only [overridden](super::overridden) it.
 
 use super::negative_cache::Visit;
 use super::window::MAX_WINDOW;
@@ -32,11 +33,15 @@ impl Trust<'_> {
             let mut highest = Vec::new();
             self.add_conflicts(team, u64::MAX, 1, &mut highest)?;
             let Some(highest) = highest.pop() else { return Ok(Visit::NoConflict) };
+            let top = from.filter(|from| from.team == *team).map_or(u64::MAX, |from| from.version);
             if self.highest_version(team)? > Some(highest.version) {
-                settled_teams += 1;
+                match self.overridden_conflict(highest)? {
+                    Some(conflict) if conflict.version <= top => conflicts.push(conflict),
+                    _ => settled_teams += 1,
+                }
+                next = conflicts.get(limit).map(Conflict::cursor);
                 return Ok(Visit::MayBeInConflict);
             }
-            let top = from.filter(|from| from.team == *team).map_or(u64::MAX, |from| from.version);
             let window = self.window(self.view.rosters(team)?, top, limit + 1 - conflicts.len())?;
             // The first version that is not in conflict is in force, and settles all below it.
             for (version, listings) in window.iter().rev().take_while(|(_, listings)| listings.len() > 1) {

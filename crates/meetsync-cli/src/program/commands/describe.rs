@@ -119,6 +119,15 @@ pub fn conflicts(
             text +=
                 &format!("  signed by {} in the fact {}\n", names.full_label(&document.signer), document.id);
         }
+        if !conflict.brought_back.is_empty() {
+            text += &format!(
+                "  One of them dropped {}, and a later version has UNDONE that.\n  `meetsync roster remove {team} KEY` \
+                 settles it. If the key does belong, add it again afterwards.\n",
+                some(names, &conflict.brought_back, usize::MAX)
+            );
+        } else if !is_settled(conflict) && !conflict.documents.iter().map(|one| one.signer).all_unique() {
+            text += "  One key signed two of them, as a thief would. If it is not stolen, have an admin who is not below it sign the next roster.\n";
+        }
     }
     if let Some(cursor) = &page.more_conflicts {
         let team = team.map(|team| format!(" {team}")).unwrap_or_default();

@@ -5,7 +5,7 @@ use meetsync::fact::{Key, Scope};
 use meetsync::{InForce, Standing};
 use meetsync_admin::Conflict;
 use meetsync_cli::ClientError;
-use meetsync_cli::api::{ConflictsQuery, ErrorCode, FactView, RosterRequest, TeamView};
+use meetsync_cli::api::{Conflicts, ConflictsQuery, ErrorCode, FactView, RosterRequest, TeamView};
 use serde::Serialize;
 
 use super::settling::Dispute;
@@ -29,9 +29,7 @@ pub fn show(context: &Context, team: &Scope, even_if_stale: bool) -> Result<Exit
         answer => answer?,
     };
     let listing = listing(context, answer.roster.as_ref(), &client.team(team)?);
-    let in_force = answer.roster.as_ref().map(|roster| roster.version);
-    let is_settled = |conflict: &Conflict| Some(conflict.version) < in_force;
-    let conflicts = describe::conflicts(&context.names(), &answer.conflicts, Some(team), false, is_settled);
+    let conflicts = describe_conflicts(context, &answer.conflicts, Some(team), false)?;
     context.output.result(&answer, &(listing + &conflicts))?;
     context.output.advise(&describe::agreed(&context.names(), answer.agreed));
     Ok(Exit::of(answer.roster.is_some()))
@@ -176,12 +174,27 @@ pub fn signed(context: &Context, request: &RosterRequest) -> Result<FactView> {
 
 pub fn conflicts(context: &Context, query: &ConflictsQuery) -> Result<Exit> {
     let page = context.client()?.conflicts(query)?;
-    let mut versions = HashMap::new();
-    for team in page.conflicts.iter().map(|conflict| &conflict.team).dedup() {
-        versions.insert(team, in_force(context, team)?.map(|roster| roster.version));
-    }
-    let is_settled = |conflict: &Conflict| Some(conflict.version) < versions[&conflict.team];
-    let text = describe::conflicts(&context.names(), &page, query.team.as_ref(), query.unsettled, is_settled);
+    let text = describe_conflicts(context, &page, query.team.as_ref(), query.unsettled)?;
     context.output.result(&page, if text.is_empty() { "No conflicts." } else { &text })?;
     Ok(Exit::Yes)
+}
+
+/// A conflict below the version in force is settled, unless `status` would still show it.
+fn describe_conflicts(
+    context: &Context,
+    page: &Conflicts,
+    team: Option<&Scope>,
+    only_unsettled: bool,
+) -> Result<String> {
+    let mut teams = HashMap::new();
+    for team in page.conflicts.iter().map(|conflict| &conflict.team).dedup() {
+        let query = ConflictsQuery { team: Some(team.clone()), unsettled: true, from: None, limit: Some(1) };
+        let open = context.client()?.conflicts(&query)?.conflicts.pop().map(|conflict| conflict.version);
+        teams.insert(team, (in_force(context, team)?.map(|roster| roster.version), open));
+    }
+    let is_settled = |conflict: &Conflict| {
+        let (in_force, open) = teams[&conflict.team];
+        Some(conflict.version) < in_force && Some(conflict.version) != open
+    };
+    Ok(describe::conflicts(&context.names(), page, team, only_unsettled, is_settled))
 }

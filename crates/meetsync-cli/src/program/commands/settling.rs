@@ -42,8 +42,12 @@ impl Dispute {
             limit: Some(MAX_VERSIONS),
         };
         let page = client.conflicts(&query)?;
-        let mut lists = Vec::new();
-        for conflict in page.conflicts.iter().rev() {
+        if page.conflicts.is_empty() {
+            return Ok(None);
+        }
+        let (in_force, mut lists) = (client.team(team)?.roster, Vec::new());
+        let version = in_force.as_ref().map(|roster| roster.version);
+        for conflict in page.conflicts.iter().rev().filter(|conflict| Some(conflict.version) > version) {
             for document in &conflict.documents {
                 if let Some(Body::Roster(roster)) = client.fact(document.id)?.map(|fact| fact.body) {
                     let members = roster.members.into_iter().collect();
@@ -58,7 +62,7 @@ impl Dispute {
         if lists.is_empty() {
             return Ok(None);
         }
-        let (in_force, is_partial) = (client.team(team)?.roster, page.more_conflicts.is_some());
+        let is_partial = page.more_conflicts.is_some();
         Ok(Some(Self { team: team.clone(), in_force, lists, is_partial }))
     }
 

@@ -33,6 +33,8 @@ struct Conflict {
     version: u64,
     /// One fact for each list of members, up to eight.
     documents: Vec<Document>,
+    /// Only among the unsettled conflicts: the members whom one list dropped, and a higher version has put back.
+    brought_back: Vec<Key>,
 }
 
 #[uniffi::remote(Record)]

@@ -90,6 +90,9 @@ impl Expected {
                     break;
                 }
             }
+            // A team with no conflict above its roster may show one that the roster has only overridden.
+            let mut flagged: BTreeSet<_> = self.unsettled.iter().map(|(team, _)| team.clone()).collect();
+            all.retain(|one| !(self.conflicts.contains(one) && flagged.insert(one.0.clone())));
             assert!(all == self.unsettled, "{} unsettled, not {}", all.len(), self.unsettled.len());
         }
         Ok(())

@@ -5,6 +5,7 @@ mod conflicts;
 mod judge;
 mod laws;
 mod model;
+mod overridden;
 mod preview;
 mod properties;
 mod script;

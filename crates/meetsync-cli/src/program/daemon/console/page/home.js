@@ -56,7 +56,7 @@ function conflict(team, own) {
   const note = banner(
     "warn",
     "Two admins changed a roster at once",
-    "Neither change counts yet for ",
+    "A change may not count for ",
     teamLink(team),
     ".",
   );

@@ -11,6 +11,20 @@ const unsettled = ({ roster, conflicts }) =>
 
 export const isInConflict = (view) => unsettled(view).length > 0;
 
+// A conflict that a later version has passed over, and that still needs an admin.
+export const overridden = ({ version, brought_back }) =>
+  brought_back
+    ? el(
+        "div",
+        banner("warn", "A removal was undone", "Take these off again. If one does belong, add it back afterwards."),
+        keyList(brought_back),
+      )
+    : banner(
+        "warn",
+        `One key signed two lists as version ${version}`,
+        "A thief would do that. If it is not stolen, have another admin sign the next roster.",
+      );
+
 export const editRoster = (team) =>
   step(`Who is in ${team}?`, async () => {
     const view = await get("team", { team });
@@ -18,6 +32,7 @@ export const editRoster = (team) =>
     const documents = unsettled(view).flatMap(({ documents }) => documents);
     const lists = await Promise.all(documents.map(async ({ id }) => (await get(`facts/${id}`)).body.members));
     const enrolled = (await devicesOf(team)).filter(({ standing }) => standing === "trusted").map(({ key }) => key);
+    const [open] = (await get("conflicts", { team, unsettled: true, limit: 1 })).conflicts;
     const boxes = new Map();
     const line = ({ key, standing }) => {
       // Whoever one of the admins left out stays out, unless this one decides otherwise.
@@ -39,6 +54,7 @@ export const editRoster = (team) =>
         [...boxes].filter(([, box]) => box.checked).map(([key]) => key),
       );
     return [
+      open && !lists.length && overridden(open),
       lists.length > 0
         ? banner("warn", "Two admins changed it at once", "Those on every list are ticked. Decide about the others.")
         : el("p", "Tick everyone who may act for this team."),

@@ -22,14 +22,15 @@ import {
   teamLink,
   whyStale,
 } from "./parts.js";
-import { editRoster } from "./roster.js";
+import { editRoster, overridden } from "./roster.js";
 import { devicesOf, isAdmin, maySign, ownPlace } from "./search.js";
 
 export async function teamView(team, status) {
   const [view, own] = await Promise.all([get("team", { team }), ownPlace(status)]);
+  const { conflicts: open } = await get("conflicts", { team, unsettled: true, limit: 1 });
   const [signer, disputes] = await Promise.all([
     view.roster && get("explain", { key: view.roster.signer }),
-    Promise.all(view.conflicts.map((conflict) => dispute(conflict, view.roster))),
+    Promise.all(view.conflicts.map((conflict) => dispute(conflict, view.roster, open[0]))),
   ]);
   return [
     el("h1", `Team ${team}`),
@@ -109,7 +110,7 @@ export async function allTeams(_, { stale, partly_stale }) {
   ];
 }
 
-async function dispute({ version, documents }, roster) {
+async function dispute({ version, documents }, roster, open) {
   const lists = await Promise.all(documents.map(async ({ id }) => (await get(`facts/${id}`)).body.members));
   const sets = lists.map((list) => new Set(list));
   const listRow = ({ signer }, index) => {
@@ -120,7 +121,9 @@ async function dispute({ version, documents }, roster) {
     return row([keyLink(signer), ` lists ${count(lists[index].length, "member")}`], detail);
   };
   const details = rows(documents.map(listRow));
-  if (roster && BigInt(roster.version) > BigInt(version))
+  const isOverridden = roster && BigInt(roster.version) > BigInt(version);
+  if (isOverridden && open?.version === version) return el("section.card", overridden(open), details);
+  if (isOverridden)
     return card(`Version ${version} was in conflict`, el("p.quiet", "A later version has settled it."), details);
   const advice = "None of these lists is in force. An admin settles it by signing a later version.";
   return el("section.card", banner("warn", `Version ${version} is in conflict`, advice), details);
