@@ -15,7 +15,7 @@ from .packing import pack
 from .reader import Reader
 from .transfer import Transfer
 
-MAX_LAST_WORDS = 32
+MAX_LAST_WORDS = 224
 MAX_CHAINS = 8
 MAX_EARLY_MESSAGES = 20
 ANNOUNCED_BYTES = 366

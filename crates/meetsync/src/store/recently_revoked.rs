@@ -82,6 +82,22 @@ impl View {
             .filter_map(|first_subtree| first_subtree.last().copied())
             .collect())
     }
+
+    /// The same keys, with the subtrees taking turns at every level of the tree, each with its newest first.
+    pub fn recently_revoked_in_turns(&self) -> Vec<Key> {
+        let in_turns = in_turns(self.recently_revoked.0.iter().collect(), 0);
+        in_turns.into_iter().filter_map(|first_subtree| first_subtree.last().copied()).collect()
+    }
+}
+
+fn in_turns(entries: Vec<&Subtree>, level: usize) -> Vec<&Subtree> {
+    if entries.len() < 2 || level > MAX_CHAIN {
+        return entries;
+    }
+    let mut shares = entries.iter().copied().into_group_map_by(|entry| share_at(entry, level));
+    let by_newest = entries.iter().filter_map(|entry| shares.remove(&share_at(entry, level)));
+    let turns = by_newest.flat_map(|share| in_turns(share, level + 1).into_iter().enumerate());
+    turns.sorted_by_key(|(turn, _)| *turn).map(|(_, entry)| entry).collect()
 }
 
 /// The entries that compete for the same places at one level of the tree.

@@ -30,9 +30,43 @@ fn control_a_cut_off_carrier_hands_over_eight_revocations() {
 }
 
 #[test]
-#[should_panic(expected = "right: 8")] // Known issue: bug 20.
 fn its_admins_junk_does_not_take_their_places() {
     assert_eq!(handed_over(40), 8);
+}
+
+#[test]
+fn nor_does_more_junk_than_any_list_holds() {
+    assert_eq!(handed_over(600), 8);
+}
+
+/// How many of so many revocations in another team a cut-off tablet hands over.
+fn handed_over_of(count: usize, role: Role) -> usize {
+    let net = Network::new();
+    let admin = &net.teams[10][0];
+    let stolen: Vec<Member> = (0..count).map(|_| net.enroll(admin, role)).collect();
+    let enrollments: Vec<Fact> = stolen.iter().map(Member::enrollment).collect();
+    let revocations = stolen.iter().map(|key| net.revoke(admin, key)).collect();
+    let carrier = device(&net, &net.teams[0][4], &[enrollments.clone(), revocations].concat());
+    let peer = device(&net, &net.teams[21][4], &[enrollments, vec![net.depose(0)]].concat());
+    assert_eq!(dock(&carrier, &peer)[1].outcome, Outcome::Refused);
+    stolen.iter().filter(|key| is_revoked(&peer, key)).count()
+}
+
+#[test]
+fn a_cut_off_carrier_hands_over_two_hundred_revocations() {
+    assert_eq!(handed_over_of(200, Role::Device), 200);
+}
+
+#[test]
+#[should_panic(expected = "right: 300")] // Known issue: bug 20.
+fn a_cut_off_carrier_hands_over_any_number_of_revocations() {
+    assert_eq!(handed_over_of(300, Role::Device), 300);
+}
+
+#[test]
+#[should_panic(expected = "right: 1")] // Known issue: bug 20.
+fn a_cut_off_carrier_hands_over_the_revocation_of_anothers_subkey() {
+    assert_eq!(handed_over_of(1, Role::Subkey), 1);
 }
 
 #[test]
