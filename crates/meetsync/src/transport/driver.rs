@@ -155,8 +155,9 @@ impl Driver {
             }
         };
         let mut report = self.session.finish();
-        if report.outcome == Outcome::Cut {
-            report.reason.get_or_insert_with(|| why_ended.into());
+        // A meeting that has a reason of its own was not cut by the link.
+        if report.outcome == Outcome::Cut && report.reason.is_none() {
+            report.reason = Some(why_ended.into());
             report.fault.get_or_insert(Fault::Link);
         }
         report

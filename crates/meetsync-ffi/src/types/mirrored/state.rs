@@ -136,7 +136,7 @@ enum Fault {
     Peer,
     /// The link went down, or nothing moved on it for too long.
     Link,
-    /// This device's disk failed, or its store was damaged or rewritten meanwhile.
+    /// This device's disk failed, its store was damaged or rewritten meanwhile, or either side's disk is full.
     Disk,
     /// This device reached a limit of its own, such as the memory for meetings.
     Limit,

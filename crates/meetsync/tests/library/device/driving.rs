@@ -61,6 +61,20 @@ fn a_cut_meeting_says_why() {
     assert_eq!(listener.finish().fault, Some(Fault::Peer));
 }
 
+#[test]
+fn a_full_disk_is_not_blamed_on_the_link() {
+    let (net, disk) =
+        (meetsync_testkit::Network::new(), std::sync::Arc::<meetsync_testkit::FaultyDisk>::default());
+    let full = net.device_on(disk.clone(), &net.teams[0][3], &[]);
+    let (ahead, [near, far]) = (net.device(&net.teams[1][3], &net.filler(20)), sockets());
+    disk.fill_up();
+    let (dialer, listener) = (driver(&ahead, Side::Dialer), driver(&full, Side::Listener));
+    let dialer = thread::spawn(move || dialer.run(near, |_| {}));
+    for report in [listener.run(far, |_| {}), dialer.join().unwrap()] {
+        assert_eq!((report.outcome, report.fault), (Outcome::Cut, Some(Fault::Disk)), "{:?}", report.reason);
+    }
+}
+
 #[tokio::test]
 async fn a_meeting_runs_over_a_narrow_stream_of_tokios() {
     let ((ahead, behind), (near, far)) = (pair(), tokio::io::duplex(20));
