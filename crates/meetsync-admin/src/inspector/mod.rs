@@ -1,5 +1,6 @@
 //! Looking at what a device holds, for screens and lists.
 
+mod flagged;
 mod search;
 
 use meetsync::fact::{Fact, FactId, Key, Role, Scope};

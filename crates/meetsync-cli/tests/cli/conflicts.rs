@@ -116,10 +116,12 @@ fn behind_settled_teams(settled: usize) -> Device {
 }
 
 #[test]
-fn status_passes_only_so_many_settled_teams_and_says_where_to_go_on() {
+fn a_page_passes_only_so_many_settled_teams_but_the_status_looks_beyond_them() {
     let root = behind_settled_teams(4100);
     let first = root.ok(&["status"]);
-    assert_eq!(first["conflicts"], json!([]));
+    assert_eq!(versions(&first), [14]);
+    let page = root.ok(&["roster", "conflicts", "--unsettled"]);
+    assert_eq!((&page["conflicts"], &page["more_conflicts"]), (&json!([]), &first["more_conflicts"]));
     let rest = root.ok(&["roster", "conflicts", "--unsettled", "--from", &text(&first["more_conflicts"])]);
     assert_eq!(versions(&rest), Vec::from_iter((3..=14).rev()));
 }

@@ -39,7 +39,6 @@ fn a_key_that_signed_two_versions_7_does_not_clear_the_flag_by_signing_version_8
 
 /// The made-up teams lie within the thief's scope, and take about 2 MB of its allowance of 64.
 #[test]
-#[should_panic(expected = "flagged: [")] // Known issue: bug 25.
 fn a_thiefs_settled_conflicts_do_not_hide_another_regions_open_one() {
     let facts = |thief: &Member, honest: &Member| {
         let settled = |number| {
@@ -47,6 +46,16 @@ fn a_thiefs_settled_conflicts_do_not_hide_another_regions_open_one() {
             [conflict(thief, &team, 1), vec![roster(thief, &team, 2, true)]].concat()
         };
         (0..4100).flat_map(settled).chain(conflict(honest, "west/t2", 7)).collect()
+    };
+    let teams = flagged(facts);
+    assert!(teams.contains(&"west/t2".to_owned()), "flagged: {teams:?}");
+}
+
+#[test]
+fn nor_do_its_open_ones_hide_it() {
+    let facts = |thief: &Member, honest: &Member| {
+        let open = |number| conflict(thief, &format!("east/t1/{number}"), 1);
+        (0..200).flat_map(open).chain(conflict(honest, "west/t2", 7)).collect()
     };
     let teams = flagged(facts);
     assert!(teams.contains(&"west/t2".to_owned()), "flagged: {teams:?}");

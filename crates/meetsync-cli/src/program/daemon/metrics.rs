@@ -120,7 +120,7 @@ fn gauges(node: &Node) -> Result<Vec<GaugeValue>, ApiError> {
 
 fn store_gauges(node: &Node) -> Result<Vec<GaugeValue>, meetsync::Error> {
     let status = node.device.status()?;
-    let conflicts = node.device.inspect()?.unsettled_conflicts(None, None, api::MAX_CONFLICTS)?.conflicts;
+    let conflicts = node.device.inspect()?.flagged_conflicts(api::MAX_CONFLICTS)?.conflicts;
     let near = status.allowances.len();
     Ok(vec![
         ("stale", "1 while all privileged requests are refused", status.stale.is_some().into()),

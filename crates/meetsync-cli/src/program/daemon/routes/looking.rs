@@ -53,11 +53,13 @@ pub async fn roster(State(node): Shared, Query(TeamQuery { team }): Query<TeamQu
 #[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Status)))]
 pub async fn status(State(node): Shared) -> Reply {
     answer(node, |node| {
+        let ConflictPage { conflicts, next } =
+            node.device.inspect()?.flagged_conflicts(CONFLICTS_IN_STATUS)?;
         Ok(Status {
             device: node.device.status()?,
             listen: node.listen,
             maintaining: maintenance::is_under_way(node),
-            conflicts: unsettled_page(&node.device, None, None, CONFLICTS_IN_STATUS)?,
+            conflicts: Conflicts { conflicts, more_conflicts: next.map(cursor_text) },
         })
     })
     .await
