@@ -28,7 +28,8 @@ impl Inspector<'_> {
             if !scope.holds(&at.team) {
                 continue;
             }
-            let next = match at.team.and_above().nth(scope.segments() + 1).filter(|part| *part != at.team) {
+            let part = at.team.and_above().nth(scope.segments() + 1).filter(|part| *part != at.team);
+            let next = match part {
                 Some(part) => {
                     let next = first_after(&format!("{part}/~"));
                     scopes.push_back((part, at));
