@@ -18,7 +18,8 @@ An earlier release reads the first 32 and skips the rest. 224 stays below the 25
 `limits::last_words` demanded that the 33rd valid revocation be dropped. It now demands that of the 225th, and `forged_last_words` that nothing is read after 32 forged ones.
 
 ## What it cost
-A refused device sends up to 224 revocations at each call where it sent 32: about 47 KB of usual ones instead of 7, since it cannot tell which the peer has.
+A refused device sends up to 224 revocations at each call where it sent 32. A call by a carrier of 230 sent 55 KB, since it cannot tell which the peer has.
+The program of `d65c0dc` took 31 of those from it, and ended the meeting as refused, with no fault.
 
 **Left:** a cut-off carrier's revocations beyond those 224, and those of other devices' subkeys, stay behind until it is rescued or they are exported. Both have tests that are expected to fail.
 Mending them needs a comparison of marks with a peer that is not admitted, which was not tried.
