@@ -81,7 +81,7 @@ def check_outsider(history, findings, run):
         got = {id for call in listings for id in call.acknowledged()}
         extra = got - catalog.with_names([*enrollments, *deciding, *catalog.enrollments[called]])
         findings.require(not extra, OUTSIDERS, meeting, f"got {len(extra)} facts, such as {sorted(extra)[:3]}")
-        # A disk that was too full for its own chain has no trusted key to take a revocation of.
-        has_no_room = meeting.free < TIGHT_DISK_BYTES and not got & set(enrollments) or meeting.free < FULL_DISK_BYTES
+        # In earlier releases, a tight disk kept out the device's own chain, and with it the revocation.
+        has_no_room = meeting.free < FULL_DISK_BYTES or run.is_old and meeting.free < TIGHT_DISK_BYTES and not got & set(enrollments)
         if is_member and meeting.body["outcome"] == "refused" and listings and not has_no_room:
             findings.require(got & deciding, TOLD, meeting, "did not get the revocation that decides it")

@@ -57,7 +57,9 @@ def may_be_true(history, call, said, before, after):
             witnesses = (history.keys[visit.peer.device] for visit in run.visits if visit.start <= call.end and call.start <= visit.end + period)
             rests_on = (lineage for key in (call.args.get("key"), *witnesses) for lineage in history.catalog.lineages(key))
             concerns_it = call.op != "trusted" or any(staleness["key"] in lineage for lineage in rests_on)
-            return run.tight_since <= call.end and concerns_it
+            # What a run declines waits for the next, which can begin before the disk has room.
+            earlier = [each for each in history.runs_of[run.device] if each.start < run.start][-1:]
+            return any(each.tight_since <= call.end for each in (run, *earlier)) and concerns_it
         case "no_room" | "fact_awaited":
             return may_lack_room(history, call, before, after)
         case reason:

@@ -1,13 +1,15 @@
 """A revocation is always taken, and one of an admin or a device comes with a notice. If a full disk declines one, the yes ends anyway."""
-from .history import FULL_DISK_BYTES, TIGHT_DISK_BYTES
+import math
+
+from .history import FULL_DISK_BYTES, TIGHT_DISK_BYTES, Run
+from .second_copy import SPARE_REVOCATIONS
 
 ALWAYS, RESERVE = "a revocation is always taken", "room is kept for revocations"
 DECLINED, NOTICE = "no yes after a revocation was declined", "a revocation comes with a notice"
 
 
 def check(history, findings):
-    for run in history.runs:
-        declined = {}  # key: since when
+    for run, declined in with_declined(history):
         for call in run.all_calls:
             for key, result in offered(history, call):
                 findings.count("revocations signed or handed in")
@@ -22,6 +24,21 @@ def check(history, findings):
         check_no_yes(history, findings, run, declined)
         for call in run.answers("revocations"):
             check_notice(history, findings, call)
+
+
+def with_declined(history):
+    """Each run, with the keys whose revocations its device has declined, and since when. Those outlast a restart, while
+    the spare room beside the second copy is unharmed and cannot have overflowed."""
+    for timeline in history.timelines.values():
+        declined, has_spare = {}, True
+        for item in timeline:
+            if isinstance(item, Run):
+                declined = {} if item.is_old else declined
+                yield item, declined
+                has_spare = not item.is_old and (has_spare or item.tight_since == math.inf)
+                declined = declined if has_spare and len(history.catalog.revocations) <= SPARE_REVOCATIONS else {}
+            elif item.get("kind") in ("new disk", "restore", "second copy") and not item.get("store_only"):
+                declined, has_spare = {}, False
 
 
 def offered(history, call):

@@ -1,41 +1,54 @@
-"""An admin or device that was revoked while it was enrolled stays so, whatever happens inside the store's folder.
+"""A key that was revoked stays so, whatever happens inside the store's folder.
 
 What is in the second copy stays there. If the copy is damaged, the next start makes it again from the store, with no audit.
-The one stated limit is a disk so full that the copy cannot be written.
+A full disk cannot do that, but its spare room still takes the revocations that are new.
 """
 import math
 
 from .history import DAMAGE, FULL_DISK_BYTES, SIGNING, Run
 
 TWICE = "revocations are kept twice"
+SPARE_REVOCATIONS = 256
 
 
 def check(history, findings):
     for timeline in history.timelines.values():
-        copied, stored, is_at_risk = set(), set(), False
+        copied, stored, is_at_risk, spare_room = set(), set(), False, 0
         for item in timeline:
             if not isinstance(item, Run):
                 if item.get("kind") in ("wipe", "restore", "new disk", *DAMAGE):
                     findings.count("revoked keys that a full disk kept out of the second copy", len(stored - copied))
                     stored, is_at_risk = set(), True
                 if item.get("kind") in ("new disk", "restore", "second copy") and not item.get("store_only"):
-                    copied = set()
+                    copied, spare_room = set(), 0
                 continue
             until = writable_until(item)
+            spare_room = 0 if item.is_old else SPARE_REVOCATIONS if until else spare_room
             if item.listings and not item.on_damage:
                 first = item.trust(item.listings[0].length)
                 findings.count("revoked keys owed after a wipe or damage", len(copied) * is_at_risk)
                 back = {key for key in copied if not first.revoked(key)}
                 findings.require(not back, TWICE, item, f"no longer knows {len(back)} keys to be revoked, such as {sorted(back)[:3]}")
                 copied, is_at_risk = copied - back, False
-                copied |= revoked_members(item, item.acknowledged_before(until).length) | stored if until else set()
-                stored = revoked_members(item, len(item.arrivals))
-            elif until:
+                held = owed(item, len(item.arrivals))
+                copied |= owed(item, item.acknowledged_before(until).length) | stored & held if until else set()
+                if until != math.inf:
+                    new = held - owed(item, item.acknowledged_before(until).length if until else item.listings[0].length)
+                    # A run that died may have taken any number that it never listed.
+                    spare_room -= len(new) if item.stop else math.inf
+                    copied |= new & owed(item, item.acknowledged_before(math.inf).length) if spare_room >= 0 else set()
+                stored = held
+            elif until and not item.is_old:
                 copied |= stored
+            if until != math.inf and (item.on_damage or not item.listings):
+                spare_room = 0
 
 
-def revoked_members(run, length):
+def owed(run, length):
+    """Earlier releases copied only the revocations of admins and devices that were enrolled."""
     catalog, trust = run.catalog, run.trust(length)
+    if not run.is_old:
+        return {key for key in catalog.revocations if trust.revoked(key)}
     live = trust.live(id for key in catalog.revocations if trust.revoked(key) for id in catalog.enrollments.get(key, ()))
     return {body["key"] for body in map(catalog.body, live) if body["role"] != "subkey"}
 

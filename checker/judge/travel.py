@@ -1,4 +1,5 @@
 """Only accepted facts travel: a peer sends nothing else, and a device takes nothing else, nor more than an allowance."""
+import math
 from itertools import pairwise
 
 from .history import DAMAGE, Run
@@ -40,7 +41,7 @@ def runs_with_own_facts(history, timeline):
     """Each run, with the facts that it may have got without a peer: those signed or handed in, and those waiting on its disk.
     Last come those of the waiting ones that are only presumed to be there, since a peer may have brought them unseen."""
     mask = history.numbering.mask
-    pending = ever_pending = held = ever_held = unlisted = presumed = ever_certain = 0
+    pending = ever_pending = held = ever_held = unlisted = presumed = ever_certain = declined = 0
     was_damaged = False
     for run in timeline:
         if not isinstance(run, Run):
@@ -55,11 +56,12 @@ def runs_with_own_facts(history, timeline):
             presumed |= stranded(history, unlisted, run.listings[0].mask) & ~pending
             pending |= presumed
             was_damaged = run.on_damage
-        own = signed_in(history, run)
+        own = signed_in(history, run) | declined
         for call in (call for call in run.all_calls if call.op == "facts"):
             own |= (offered := mask(history.id_of[fact] for fact in call.args["facts"] if fact in history.id_of))
             pending |= mask(each["id"] for each in call.body["results"] if each["result"] == "pending") if call.body else offered
         yield run, own, pending, presumed
+        declined = own & ~history.items.tree if run.tight_since < math.inf else 0  # revocations wait for a later run
         held |= mask(id for call in run.all_calls for id in call.acknowledged()) if run.on_damage else run.acks[-1].mask
         unlisted = (0 if run.listings and not run.on_damage else unlisted) | taken_unseen(history, run)
         ever_held |= held
@@ -104,7 +106,13 @@ def check_taken(history, findings, run, earlier, later, from_peers):
             findings.count("revocations taken from peers")
             others = [each for each in catalog.revocations[key] if before.holds(each) and catalog.revocation_in(each) != id]
             findings.require(not others, TAKEN, run, f"took {id} from a peer, though it had another revocation of that key: {others}")
-            findings.require(items.enrollments[key] & enrolled, TAKEN, run, f"took {id} from a peer, though its key had no live enrollment")
+            # One that a full disk passed over with its key's enrollment, or declined, is stored once there is room.
+            may_have_waited = items.enrollments[key] and any(each.tight_since <= later.time for each in this_and_previous(history, run))
+            findings.require(items.enrollments[key] & enrolled or may_have_waited, TAKEN, run, f"took {id} from a peer, though its key had no live enrollment")
+
+
+def this_and_previous(history, run):
+    return [each for each in history.runs_of[run.device] if each.start <= run.start][-2:]
 
 
 def check_allowances(history, findings, timeline, taken, allowances=1):

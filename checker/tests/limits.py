@@ -97,7 +97,7 @@ class Limits(Witnesses):
             self.ask("b", "trusted", NOT_AGREED, None, key="A")
         self.start("d", *FIRST, "ek2", "nk", "rt")
         self.call("d", "meetings", COMPLETE, address="a")
-        self.ask("d", "trusted", TRUSTED, None, key="B")
+        self.ask("d", "trusted", declined("B"), "the declined key after a restart", key="B")
 
     def full_subtree(self):
         self.time += 20

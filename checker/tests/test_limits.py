@@ -43,6 +43,7 @@ LIES = (
     (FRESH_KEY, "a recruit asks about its witness", NOT_CAUGHT_UP),
     (RESERVE, "room on the disk", 2 << 20),
     (DECLINED, "the declined key", TRUSTED),
+    (DECLINED, "the declined key after a restart", TRUSTED),
     (DECLINED, "a key below it", TRUSTED),
     (DECLINED, "a key that a peer's revocation named", TRUSTED),
     (REASON, "a key beside it", declined("B")),

@@ -114,7 +114,8 @@ class Doctored(unittest.TestCase):
 
     def test_a_refused_peer_may_go_without_the_revocation_only_if_it_had_no_room(self):
         tight = {"room on the spare key's disk": 4 << 20}
-        self.assertEqual(violations({**tight, "a spare key gets": page()}), {})
+        self.assertEqual(violations({"room on the spare key's disk": 0, "a spare key gets": page()}), {})
+        self.assertIn(TOLD, violations({**tight, "a spare key gets": page()}))
         self.assertIn(TOLD, violations({"a spare key gets": page()}))
         self.assertIn(TOLD, violations({**tight, "a spare key gets": page("ea", "et", "es")}))
 
@@ -136,6 +137,7 @@ class Doctored(unittest.TestCase):
             (REPAIR, "during a compaction", error("damaged")),
             (TWICE, "facts on an old store", page(*FIRST, "junk")),
             (TWICE, "facts after two wipes", page()),
+            (TWICE, "facts after two wipes", page("rt")),
             (TWICE, "facts from a mended second copy", page()),
             (CONFIRM, "status from an unsigned snapshot", status()),
         ):

@@ -221,26 +221,26 @@ class Keeping(Witnesses):
 
     def old_store(self):
         self.note("fault", device="r", kind="restore", copy="old", store_only=True)
-        self.start("r", *FIRST, "junk", "rt", label="on an old store")
+        self.start("r", *FIRST, "junk", "ru", "rt", label="on an old store")
 
     def second_copy(self):
         """What is in the second copy stays there. No audit follows its damage, and a start is all that it gets before the wipe."""
         for label in "after one wipe", "after two wipes":
             self.note("fault", device="r", kind="wipe")
             self.note("emptied", device="r")
-            self.start("r", "rt", label=label, caught_up=False)
-        self.start("r", *FIRST, "rt", caught_up=False)
+            self.start("r", "ru", "rt", label=label, caught_up=False)
+        self.start("r", *FIRST, "ru", "rt", caught_up=False)
         self.note("fault", device="r", kind="second copy")
         for self.free in self.said("room at each start", [1 << 30]):
-            self.start("r", *FIRST, "rt", caught_up=False)
+            self.start("r", *FIRST, "ru", "rt", caught_up=False)
         self.free = 1 << 30
         if self.said("room comes back", False):
             self.call("r", "revocations", revocation("rr", "R", "A"), key="A")
             self.follow("r", "rr")
-            self.status("r", 8, caught_up=False)
+            self.status("r", 9, caught_up=False)
         self.note("fault", device="r", kind="wipe")
         self.note("emptied", device="r")
-        self.start("r", "rt", label="from a mended second copy", caught_up=False)
+        self.start("r", "ru", "rt", label="from a mended second copy", caught_up=False)
 
     def snapshot(self):
         self.note("emptied", device="b")

@@ -144,7 +144,8 @@ fn maintain(device: &meetsync::Device, bell: &Bell, mut follower: Option<Followe
         if !is_retry && !device.needs_maintenance() {
             let follow_at = follower.as_mut().and_then(|follower| follower.follow(device, rings));
             let wake_at = retry_at.into_iter().chain(follow_at).min();
-            let limit = wake_at.map_or(LOOK_EVERY, |at| at.saturating_duration_since(Instant::now()));
+            let look_in = if device.is_waiting_for_disk() { RETRY_AFTER } else { LOOK_EVERY };
+            let limit = wake_at.map_or(look_in, |at| at.saturating_duration_since(Instant::now()));
             bell.wait(rings, Some(limit));
         } else if let Err(error) = device.maintain() {
             tracing::warn!(%error, "maintenance failed, and will be tried again");

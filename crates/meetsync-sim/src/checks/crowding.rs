@@ -25,9 +25,7 @@ pub fn with_crowds(entries: Vec<Vec<Key>>, cap: usize) -> Vec<Vec<Key>> {
 impl Observer {
     /// Whether it may rightly not vouch for everything, although it is confirmed.
     pub fn may_not_vouch(&self) -> bool {
-        self.maybe_unmarked().next().is_some()
-            || self.maybe_declined.len() > self.caps.declined_revocations
-            || self.trusts_declined()
+        self.maybe_unmarked().next().is_some() || !self.knows_declined_singly() || self.trusts_declined()
     }
 
     pub(super) fn trusts_declined(&self) -> bool {
@@ -56,6 +54,7 @@ impl Observer {
     }
 
     pub fn knows_declined_singly(&self) -> bool {
-        self.maybe_declined.len() <= self.caps.declined_revocations
+        !self.may_have_mark
+            && self.maybe_declined.len() + self.kept_announcements <= self.caps.declined_revocations
     }
 }

@@ -88,7 +88,7 @@ impl Observer {
         // Cutting a subtree out of an agreement can leave more spans than are kept.
         let is_ragged = self.caps.kept_spans < Caps::default().kept_spans;
         full.iter().any(|subtree| is_ragged || self.may_need(question, subtree))
-            || self.maybe_declined.len() > self.caps.declined_revocations
+            || !self.knows_declined_singly()
             || self.maybe_declined.iter().any(|key| self.may_rest_on(question, *key))
             || (!self.maybe_declined.is_empty()
                 && question.team().is_some_and(|team| self.has_many_admins(team)))

@@ -1,23 +1,18 @@
 //! Which revocations must outlive the store.
 
-use std::collections::BTreeSet;
-
-use meetsync::fact::Key;
-use meetsync_testkit::Model;
-
 use super::{Checked, Observer, ensure};
 
 impl Observer {
-    /// The last call has returned, so the roots, admins and devices that it showed to be revoked are in the copy too.
+    /// The last call has returned, so the keys that it showed to be revoked are in the copy too.
     pub fn expect_second_copy(&mut self) {
         if !std::rc::Rc::ptr_eq(&self.model, &self.before) {
-            self.kept_twice.extend(&revoked_members(&self.model) - &revoked_members(&self.before));
+            self.kept_twice.extend(&self.model.revoked - &self.before.revoked);
         }
     }
 
     /// Maintenance has checked the copy, and has nothing left to do.
     pub fn expect_whole_second_copy(&mut self) {
-        self.kept_twice.extend(revoked_members(&self.model));
+        self.kept_twice.extend(&self.model.revoked);
     }
 
     /// The copy is damaged, so until it is mended the store alone has them.
@@ -30,8 +25,4 @@ impl Observer {
         ensure!(RevocationKept, forgotten.is_none(), "it has forgotten the revocation of {forgotten:?}");
         Ok(())
     }
-}
-
-fn revoked_members(model: &Model) -> BTreeSet<Key> {
-    model.revoked.iter().copied().filter(|key| model.member_chains(*key).next().is_some()).collect()
 }

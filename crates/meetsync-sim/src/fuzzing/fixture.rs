@@ -61,7 +61,9 @@ impl Fixture {
         let news = (0..12).flat_map(|_| generator.anything()).collect();
         let bulk = [&POOLS[0].facts[..100], &POOLS[3].facts[..600]].concat();
         registry.register(&bulk);
-        Self { store: disk.image(), snapshot: snapshot.image(), held, news, bulk, registry }
+        // An empty spare is only zeros, and is made again at each start.
+        let store = disk.image().into_iter().filter(|(name, _)| !name.starts_with("spare-")).collect();
+        Self { store, snapshot: snapshot.image(), held, news, bulk, registry }
     }
 
     pub fn assert_genuine(&self, device: &Device) {

@@ -59,6 +59,9 @@ impl Link {
         let errors = node.disk.errors();
         let (result, report) = end.budget.charge(|| call(&mut end.session));
         let before = std::mem::replace(&mut end.report, report.unwrap_or_default());
+        if before.fault.is_none() && end.report.fault == Some(meetsync::Fault::Disk) {
+            node.may_keep_announcement(&end.traffic.announced);
+        }
         let Some(result) = node.call(|_| result)? else {
             end.session = None;
             return Ok(None);

@@ -22,6 +22,9 @@ impl Recording {
         let node = &mut nodes[self.node];
         node.event("replayed meeting", "");
         node.offer(self.announced.iter().copied());
+        if node.fault_count().is_none() {
+            node.may_keep_announcement(&self.announced);
+        }
         let played = node.call(|device| {
             let mut session = device.meet(self.side).ok()?;
             let mut was_admitted = false;

@@ -56,6 +56,8 @@ impl Node {
             (self.has_damaged_copy, self.copy_is_due) =
                 (true, self.env.time.now() + Duration::from_secs(3601));
             self.observer.doubt_second_copy();
+            // Both disks are damaged then.
+            self.observer.may_be_lost.extend(self.outside_store.drain(..));
         }
     }
 

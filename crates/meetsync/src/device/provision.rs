@@ -51,7 +51,8 @@ pub fn provision(
     }
     let as_given = ledger.store().view()?;
     // A thief leaves its own revocation out of its snapshot, but the second copy may hold it.
-    ledger.maintain_second_copy()?;
+    while ledger.maintain_second_copy()? {}
+    ledger.maintain_spare();
     let trust = ledger.trust()?;
     if let Some(attestation) = attestation
         && attestation.holds_for(&as_given, &trust)?

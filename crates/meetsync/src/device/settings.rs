@@ -23,8 +23,8 @@ pub struct Settings {
     pub max_pending_facts: usize,
     /// With less free space than this, only revocations are taken.
     pub disk_reserve_bytes: u64,
-    /// The size of the second copy of the revocations. The default holds about 60,000 admins and devices, and
-    /// beyond that the room is shared fairly down the tree.
+    /// A limit on the second copy of the revocations. By default there is none, since the allowances bound it. Beyond
+    /// a limit the room is shared fairly down the tree, and what is left out has only the store to keep it.
     pub max_second_copy_bytes: u64,
     /// How many threads may check one batch of facts, and how many meetings may work at once.
     pub verify_threads: usize,
@@ -44,7 +44,7 @@ impl Default for Settings {
             allowances: Allowances::default(),
             max_pending_facts: 10_000,
             disk_reserve_bytes: 16 << 20,
-            max_second_copy_bytes: 16 << 20,
+            max_second_copy_bytes: u64::MAX,
             verify_threads: std::thread::available_parallelism().map_or(1, usize::from),
             flush_after_facts: 1024,
             caps: Caps::default(),

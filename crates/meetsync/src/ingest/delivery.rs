@@ -46,19 +46,25 @@ impl Ledger {
     }
 
     /// As [`Self::deliver`], but it starts verifying while later groups are still being unpacked. If the
-    /// iterator fails, nothing is stored.
+    /// iterator fails, the revocations so far are kept in the spare, and nothing is stored.
     pub fn deliver_streaming<E: From<StoreError>>(
         &self,
         groups: impl Iterator<Item = Result<Vec<Fact>, E>>,
         pause: impl Fn(),
     ) -> Result<Vec<Delivery>, E> {
-        let checked = groups.process_results(|groups| self.check_groups(groups))??;
+        let mut revocations = Vec::new();
+        let groups = groups.inspect(|group| {
+            revocations.extend(group.iter().flatten().filter_map(Fact::revocation).cloned());
+        });
+        let checked = groups.process_results(|groups| self.check_groups(groups));
+        let checked =
+            checked.and_then(|checked| Ok(checked?)).inspect_err(|_| self.note_unchecked(&revocations))?;
         if checked.groups.is_empty() { Ok(Vec::new()) } else { Ok(self.commit_all(checked, pause)?) }
     }
 
     fn commit_all(&self, groups: CheckedGroups, pause: impl Fn()) -> Result<Vec<Delivery>> {
         let CheckedGroups { groups: mut checked, searched, prefetch } = groups;
-        let (mut deliveries, mut dropped) = (Vec::with_capacity(checked.len()), Vec::new());
+        let mut deliveries = Vec::with_capacity(checked.len());
         while let rest @ [_, ..] = &mut checked[deliveries.len()..] {
             if !deliveries.is_empty() {
                 pause();
@@ -67,41 +73,41 @@ impl Ledger {
                 // The room that is left may still hold the revocations.
                 Err(StoreError::Full) if rest.iter().any(|group| !group.tree.is_empty()) => {
                     for group in rest.iter_mut().filter(|group| !group.tree.is_empty()) {
-                        dropped.append(&mut group.tree);
-                        group.refusal = Some(Refusal::DiskFull);
+                        (group.set_aside, group.refusal) =
+                            (std::mem::take(&mut group.tree), Some(Refusal::DiskFull));
                     }
                 }
                 Err(StoreError::Full) => {
                     deliveries.extend(rest.iter().map(|_| Delivery::refused(Refusal::DiskFull)))
                 }
                 Err(error) => {
-                    // This may fail on the same disk, and then the first error is the more useful one.
-                    drop(self.note_declined(
-                        FactSource::Peer,
-                        rest.iter().flat_map(|group| &group.revocations).map(|fact| &**fact),
-                    ));
+                    self.note_revocations_of(&checked, &deliveries);
                     return Err(error);
                 }
                 Ok(done) => deliveries.extend(done),
             }
         }
-        let is_declined =
-            |delivery: &Delivery| delivery.obstacle == Some(Obstacle::Refused(Refusal::DiskFull));
-        let declined = checked.iter().zip(&deliveries).filter(|(_, delivery)| is_declined(delivery));
-        self.note_declined(
-            FactSource::Peer,
-            declined.flat_map(|(group, _)| &group.revocations).map(|fact| &**fact),
-        )?;
+        self.note_revocations_of(&checked, &deliveries);
         let anywhere = Subtree::default();
         let left = checked.iter().zip(&deliveries).flat_map(|(group, delivery)| {
             let without_room = match &delivery.obstacle {
                 Some(Obstacle::OverAllowance(subtree)) => Some(subtree),
-                _ => is_declined(delivery).then_some(&anywhere),
+                _ => delivery.is_declined().then_some(&anywhere),
             };
             group.tree.iter().filter_map(move |fact| Some((&**fact, without_room?)))
         });
-        self.await_facts(left.chain(dropped.iter().map(|fact| (&**fact, &anywhere))))?;
+        let dropped = checked.iter().flat_map(|group| &group.set_aside);
+        self.await_facts(left.chain(dropped.map(|fact| (&**fact, &anywhere))))?;
         Ok(deliveries)
+    }
+
+    /// Keeps the revocations of the groups that the disk declined, and of those that have no delivery.
+    fn note_revocations_of(&self, groups: &[Checked], deliveries: &[Delivery]) {
+        let declined =
+            groups.iter().enumerate().filter(|(at, _)| deliveries.get(*at).is_none_or(Delivery::is_declined));
+        self.note_passed_over(declined.clone().map(|(_, group)| group));
+        let revocations = declined.flat_map(|(_, group)| &group.revocations);
+        self.note_declined(FactSource::Peer, revocations.map(|fact| &**fact));
     }
 
     /// Commits the first groups, and all of them unless another commit is waiting.
@@ -126,6 +132,10 @@ impl Ledger {
 }
 
 impl Delivery {
+    fn is_declined(&self) -> bool {
+        self.obstacle == Some(Obstacle::Refused(Refusal::DiskFull))
+    }
+
     fn refused(refusal: Refusal) -> Self {
         Self { obstacle: Some(Obstacle::Refused(refusal)), ..Self::default() }
     }

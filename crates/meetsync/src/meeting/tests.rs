@@ -4,7 +4,7 @@ use super::*;
 use crate::store::address;
 
 fn meeting(fixture: &Fixture, side: Side) -> Meeting {
-    Meeting::new(&fixture.ledger, &fixture.link_key, &members_secret(), side, [3; 32], fixture.now).unwrap()
+    Meeting::new(&fixture.ledger, &fixture.link_key, &members_secret(), side, [3; 32], fixture.now, None)
 }
 
 #[test]
@@ -30,11 +30,7 @@ fn a_meeting_is_not_complete_if_the_store_fails_just_after_the_last_agreement() 
             .push_back(Message::Agreed { span: WireSpan::of(&address::everything()), vouches: true });
         meeting.run_step(&host, |meeting| {
             meeting.handle_next(&host)?;
-            if fails {
-                Err(store::StoreError::from(std::io::Error::other("a read failed")).into())
-            } else {
-                Ok(())
-            }
+            if fails { Err(StoreError::from(std::io::Error::other("a read failed")).into()) } else { Ok(()) }
         });
         assert_eq!(meeting.report.outcome, outcome);
         assert_eq!(meeting.report.fault, fails.then_some(Fault::Disk));

@@ -16,8 +16,14 @@ use super::{Store, StoreId};
 use crate::fact::{Fact, NetworkId};
 use crate::platform::{Disk, File};
 
-/// Bounds what is read of a file that has grown by accident.
-const MAX_READ_BYTES: u64 = 64 << 20;
+/// Bounds what is read of a batch whose length is damaged.
+const MAX_BATCH_BYTES: u64 = 64 << 20;
+/// How much of the file is in memory at once, when all of it is read or written.
+const CHUNK_BYTES: usize = 1 << 20;
+const MAX_ENTRY_BYTES: usize = 2 * size_of::<u16>() + u16::MAX as usize + CHECKSUM_BYTES;
+/// Mixed into the store's id in each checkpoint. Earlier releases copied only the revocations of roots, admins and
+/// devices, so their checkpoints must match no store, and the copy is then filled again.
+const HAS_EVERY_KEY: u64 = u64::from_le_bytes(*b"all keys");
 /// A checkpoint, the length of its batch's facts, and a checksum of both and of those facts.
 const TRAILER_BYTES: usize = 6 * size_of::<u64>() + CHECKSUM_BYTES;
 
@@ -108,17 +114,24 @@ impl CopyFile {
         Ok(end == 0 && file.size()? == self.size)
     }
 
-    /// Every fact that is intact. Their signatures are not checked here.
-    pub fn salvage(&self) -> Result<Vec<Fact>> {
-        let Some(file) = unless_damaged(files::open(&*self.disk, &self.name))? else { return Ok(Vec::new()) };
-        let bytes = files::read(&*file, 0, file.size()?.min(MAX_READ_BYTES) as usize)?;
-        let (mut facts, mut rest) = (Vec::new(), &bytes[..]);
-        while !rest.is_empty() {
-            let entry = parse_entry(rest);
-            rest = &rest[entry.as_ref().map_or(1, entry_bytes)..];
-            facts.extend(entry);
-        }
-        Ok(facts)
+    /// Every fact that is intact, a chunk of the file at a time. Their signatures are not checked here.
+    pub fn salvage(&self) -> Result<impl Iterator<Item = Result<Vec<Fact>>> + use<>> {
+        let mut file = unless_damaged(files::open(&*self.disk, &self.name))?;
+        let (size, mut start) = (file.as_ref().map_or(Ok(0), |file| file.size())?, 0);
+        Ok(std::iter::from_fn(move || {
+            let len = (size.saturating_sub(start)).min((CHUNK_BYTES + MAX_ENTRY_BYTES) as u64) as usize;
+            let read = files::read(&**file.as_ref().filter(|_| len > 0)?, start, len);
+            Some(read.inspect_err(|_| file = None).map(|bytes| {
+                let (mut facts, mut at) = (Vec::new(), 0);
+                while at < len.min(CHUNK_BYTES) {
+                    let entry = bytes.get(at..).and_then(parse_entry);
+                    at += entry.as_ref().map_or(1, entry_bytes);
+                    facts.extend(entry);
+                }
+                start += at as u64;
+                facts
+            }))
+        }))
     }
 
     /// Durable when it returns. It fails if the file is not as it was left.
@@ -134,12 +147,17 @@ impl CopyFile {
         Ok(())
     }
 
-    /// Adds facts without reading the store. The file then ends in a checkpoint that matches no store, so the
-    /// next start reads all of it.
-    pub fn add_without_checkpoint(&mut self, facts: Vec<Fact>) -> Result<()> {
+    /// Adds facts without reading the store, and whatever state the file is in. It then ends in a checkpoint that
+    /// matches no store, so the next start reads all of it.
+    pub fn add_without_checkpoint(&mut self, facts: &[Fact]) -> Result<()> {
         let lineage = Lineage { store: 0, rebuilt_at: 0 };
         let never = Checkpoint { lineage, log_checksum: 0, end: Position::MAX, unread_before: Position::MAX };
-        self.replace(&[self.salvage()?, facts].concat(), &never)
+        self.size = match unless_damaged(files::open(&*self.disk, &self.name))? {
+            Some(file) => file.size()?,
+            None => self.disk.create(&self.name).map(|_| 0)?,
+        };
+        self.append(facts, &never)?;
+        Ok(self.disk.sync_names()?)
     }
 
     /// Fails quickly if the disk has no room for [`Self::replace`].
@@ -155,14 +173,47 @@ impl CopyFile {
     }
 
     /// A crash leaves the old file or the new.
-    pub fn replace(&mut self, facts: &[Fact], checkpoint: &Checkpoint) -> Result<()> {
-        let mut bytes = batch(0, facts, checkpoint);
-        // End with an empty batch, so that a start does not have to read the large one.
-        bytes.extend(batch(bytes.len() as u64, &[], checkpoint));
-        files::replace(&*self.disk, &self.name, &bytes)?;
-        self.size = bytes.len() as u64;
+    pub fn replace(
+        &mut self,
+        facts: impl Iterator<Item = Result<Fact>>,
+        checkpoint: &Checkpoint,
+    ) -> Result<()> {
+        let temporary = files::temporary_name(&self.name);
+        let written = write_batches(&*self.disk.create(&temporary)?, facts, checkpoint);
+        // Half a file would take the room that is kept for revocations.
+        let size = written.inspect_err(|_| _ = self.disk.remove(&temporary))?;
+        self.disk.rename(&temporary, &self.name)?;
+        self.disk.sync_names()?;
+        self.size = size;
         Ok(())
     }
+}
+
+/// Fills a new file durably, and returns its size.
+fn write_batches(
+    file: &dyn File,
+    mut facts: impl Iterator<Item = Result<Fact>>,
+    checkpoint: &Checkpoint,
+) -> Result<u64> {
+    let (mut size, mut is_last) = (0, false);
+    while !is_last {
+        let (mut some, mut bytes) = (Vec::new(), 0);
+        while bytes < CHUNK_BYTES
+            && let Some(fact) = facts.next().transpose()?
+        {
+            bytes += entry_bytes(&fact);
+            some.push(fact);
+        }
+        let mut bytes_out = batch(size, &some, checkpoint);
+        is_last = bytes < CHUNK_BYTES;
+        if is_last {
+            // End with an empty batch, so that a start does not have to read a large one.
+            bytes_out.extend(batch(size + bytes_out.len() as u64, &[], checkpoint));
+        }
+        file.write_at(&bytes_out, size)?;
+        size += bytes_out.len() as u64;
+    }
+    Ok(file.sync().map(|()| size)?)
 }
 
 /// The start and the checkpoint of the batch that ends at `end`, if it is intact.
@@ -173,11 +224,11 @@ fn batch_before(file: &dyn File, end: u64) -> Result<Option<(u64, Checkpoint)>> 
     let [store, rebuilt_at, log_checksum, end, unread_before, facts_bytes] = words[..] else {
         return Ok(None);
     };
-    let Some(start) = at.checked_sub(facts_bytes).filter(|_| facts_bytes <= MAX_READ_BYTES) else {
+    let Some(start) = at.checked_sub(facts_bytes).filter(|_| facts_bytes <= MAX_BATCH_BYTES) else {
         return Ok(None);
     };
     let batch = files::read(file, start, facts_bytes as usize + TRAILER_BYTES)?;
-    let lineage = Lineage { store, rebuilt_at };
+    let lineage = Lineage { store: store ^ HAS_EVERY_KEY, rebuilt_at };
     Ok(files::strip_checksum(at, &batch)
         .map(|_| (start, Checkpoint { lineage, log_checksum, end, unread_before })))
 }
@@ -205,7 +256,7 @@ fn batch(offset: u64, facts: &[Fact], checkpoint: &Checkpoint) -> Vec<u8> {
     let Checkpoint { lineage: Lineage { store, rebuilt_at }, log_checksum, end, unread_before } = *checkpoint;
     let facts_bytes = bytes.len() as u64;
     bytes.extend(
-        [store, rebuilt_at, log_checksum, end, unread_before, facts_bytes]
+        [store ^ HAS_EVERY_KEY, rebuilt_at, log_checksum, end, unread_before, facts_bytes]
             .into_iter()
             .flat_map(u64::to_le_bytes),
     );

@@ -118,13 +118,18 @@ fn a_device_that_nobody_will_meet_is_not_told_to_meet_somebody() {
 fn nor_is_one_that_was_wiped_on_a_disk_with_no_room_for_its_own_chain() {
     let (net, disk) = (Network::new(), Arc::new(FaultyDisk::default()));
     let settings = Settings::default();
-    disk.leave_free(settings.disk_reserve_bytes / 2);
+    drop(net.restart(disk.clone(), &net.root, settings.clone()));
+    disk.fill_up();
     let device = net.restart(disk.clone(), &net.teams[2][3], settings);
     assert_eq!(refusals(&net, &device), [Staleness::NotCaughtUp]);
 
     disk.make_room();
-    give(&device, &[net.depose(2)]);
+    device.add_facts(&[net.depose(2)]).unwrap();
     assert_eq!(device.status().unwrap().standing, Standing::Unknown);
+    assert_eq!(refusals(&net, &device), [Staleness::Excluded]);
+
+    while device.maintain().unwrap() {}
+    assert_eq!(device.status().unwrap().standing, Standing::CutOff);
     assert_eq!(refusals(&net, &device), [Staleness::Excluded]);
 }
 

@@ -7,8 +7,8 @@ use meetsync::fact::{Fact, Role};
 use meetsync::platform::MemoryDisk;
 use meetsync::{Device, Error, Outcome, Provenance, Side, Staleness};
 use meetsync_admin::DeviceExt;
-use meetsync_testkit::link::both_ways;
-use meetsync_testkit::network::{give, is_revoked};
+use meetsync_testkit::link::{both_ways, meet};
+use meetsync_testkit::network::{give, is_revoked, maintain};
 use meetsync_testkit::{FaultyDisk, Member, Network};
 
 use crate::admission::all_agreed;
@@ -154,7 +154,8 @@ fn a_compaction_does_not_make_a_device_forget_a_crowd_of_declined_revocations() 
     let thief = &net.teams[0][0];
     let top = net.enroll(thief, Role::Admin);
     let crowd: Vec<Member> = (0..300).map(|_| net.enroll(&top, Role::Device)).collect();
-    let stolen = net.enroll_again(thief, &crowd[0], Role::Device);
+    // The spare has no place for the last of them.
+    let stolen = net.enroll_again(thief, &crowd[299], Role::Device);
     let enrollments = [&top].into_iter().chain(&crowd).chain([&stolen]).map(Member::enrollment);
     let history: Vec<Fact> = enrollments.chain([net.revoke(thief, &top)]).collect();
     let (victim, disk, bystander) = up_to_date(&net, &history);
@@ -277,9 +278,11 @@ fn the_operators_declined_revocation_is_remembered_although_its_key_is_enrolled_
     let (victim, disk, bystander) = up_to_date(&net, &[]);
     decline_and_make_room(&victim, &disk, &[net.revoke(admin, &stolen)]);
     give(&bystander, &[stolen.enrollment()]);
-    dock(&bystander, &victim);
+    meet(&bystander, &victim);
     assert_refuses(&victim, &stolen);
     assert!(says_yes(&victim, admin));
+    maintain(&victim);
+    assert!(is_revoked(&victim, &stolen));
 }
 
 #[test]

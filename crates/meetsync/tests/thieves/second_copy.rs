@@ -23,8 +23,14 @@ fn wiped(net: &Network, copy: &Arc<FaultyDisk>) -> Device {
     device
 }
 
+/// Without the spare, which never changes its size.
 fn size(copy: &FaultyDisk) -> u64 {
-    copy.list().unwrap().iter().map(|name| copy.open(name).unwrap().size().unwrap()).sum()
+    copy.list()
+        .unwrap()
+        .iter()
+        .filter(|name| !name.starts_with("spare-"))
+        .map(|name| copy.open(name).unwrap().size().unwrap())
+        .sum()
 }
 
 fn revoked_puppet(net: &Network, thief: &Member) -> [Fact; 2] {

@@ -32,7 +32,7 @@ pub async fn run(node: Arc<Node>) {
         }
         tokio::select! {
                     _ = changes.changed() => {}
-                    () = sleep(LOOK_EVERY) => {}
+                    () = sleep(if node.device.is_waiting_for_disk() { RETRY_AFTER } else { LOOK_EVERY }) => {}
                     () = sleep_until(retry_at.unwrap_or_else(Instant::now)), if retry_at.is_some() => {}
                     Some(ended) = workers.join_next() => {
                         node.maintainers.fetch_sub(1, SeqCst);

@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{CallerError, Device, DiskError, Error};
 use crate::fact::{Fact, Key};
-use crate::ingest::{Obstacle, Refusal};
-use crate::store::View;
+use crate::ingest::{Obstacle, Packing, Refusal};
+use crate::store::{self, View};
 
 pub use broadcast::Broadcast;
 use packing::{PackedRevocation, UnpackOutcome};
@@ -60,6 +60,15 @@ impl Substitutes {
     }
 }
 
+/// The revocation in a datagram that was kept, and whether there is no more to be had from it.
+pub(super) fn unpack_kept(view: &View, bytes: &[u8]) -> store::Result<(Vec<Fact>, bool)> {
+    Ok(match packing::unpack(view, bytes)? {
+        UnpackOutcome::Revocation(_, revocation, _) => (vec![revocation], true),
+        UnpackOutcome::UnknownEnrollment => (Vec::new(), false),
+        UnpackOutcome::Malformed => (Vec::new(), true),
+    })
+}
+
 impl Device {
     /// The revocation of `key` as a datagram: 106 bytes, or 171 with a cosigner. Every call gives other bytes.
     /// It is `None` if that needs more than `max_bytes`, or if the device lacks the members' secret.
@@ -80,6 +89,15 @@ impl Device {
         let Some(bytes) = self.members_secret().and_then(|secret| sealing::open(secret, datagram)) else {
             return Ok(Heard::Unreadable);
         };
+        self.hear_opened(bytes.clone()).inspect_err(|error| {
+            // A full disk has had the revocation itself kept.
+            if matches!(error, Error::Disk(DiskError::Damaged(_) | DiskError::Io(_))) {
+                self.0.ledger.note_packed(Packing::Datagram, &bytes);
+            }
+        })
+    }
+
+    fn hear_opened(&self, bytes: Vec<u8>) -> Result<Heard, Error> {
         let trust = self.trust()?;
         let (key, revocation, packed) = match packing::unpack(trust.view(), &bytes)? {
             UnpackOutcome::Revocation(key, revocation, packed) => (key, revocation, packed),

@@ -53,7 +53,7 @@ keyspaces! {
     Pending, pending(WholeId, LongIdPrefix, WholeKey);
     /// The keys that are both revoked and enrolled as admins. The record is whichever of the two came later.
     RevokedAdmins, revoked_admins(WholeKey);
-    /// The facts by which a key came to be both revoked and a root, admin or device, by position.
+    /// The facts by which a key came to be revoked, or both revoked and a root, admin or device, by position.
     RevokedMembers, revoked_members(Descending);
     /// Live enrollments that arrived after their keys' revocations.
     LateEnrollments, late_enrollments();

@@ -89,7 +89,7 @@ fn freeze_a_store_of_this_format() {
         let folder = path_of(&format!("{name}-{STORE_FORMAT}"));
         _ = std::fs::remove_dir_all(&folder);
         std::fs::create_dir(&folder).unwrap();
-        for (name, bytes) in tamper::contents(disk).into_iter().filter(|(name, _)| name != "reserve") {
+        for (name, bytes) in tamper::contents(disk).into_iter().filter(|(name, _)| !is_zeros(name)) {
             std::fs::write(folder.join(name), bytes).unwrap();
         }
     }
@@ -101,6 +101,11 @@ pub fn image_in(folder: &str) -> Image {
 
 pub fn frozen(format: u32) -> Image {
     image_in(&format!("store-{format}"))
+}
+
+/// Whether the file only holds room back, and so is left out of the fixtures.
+fn is_zeros(name: &str) -> bool {
+    name == "reserve" || name.starts_with("spare-")
 }
 
 pub fn frozen_copy(format: u32) -> Arc<dyn Disk> {
@@ -145,10 +150,9 @@ fn the_second_copy_of_every_format_restores_a_wiped_store() {
     }
     let copy = frozen_copy(STORE_FORMAT);
     Phone::with_copy(tamper::disk_with(frozen(STORE_FORMAT)), copy.clone(), &roots()[0], settings()).tidy();
-    assert!(
-        tamper::contents(&*copy) == tamper::contents(&*frozen_copy(STORE_FORMAT)),
-        "it was taken for damaged"
-    );
+    let mut after = tamper::contents(&*copy);
+    after.retain(|name, _| !is_zeros(name));
+    assert!(after == tamper::contents(&*frozen_copy(STORE_FORMAT)), "it was taken for damaged");
 }
 
 /// The newest fixture, with another format in its manifest, and other bytes after the header.

@@ -165,7 +165,7 @@ fn a_revocation_is_in_force_before_it_is_copied_and_copied_before_it_is_acknowle
 }
 
 #[test]
-fn a_key_that_was_revoked_as_a_subkey_is_copied_once_it_turns_out_to_be_a_device() {
+fn a_key_that_was_revoked_as_a_subkey_is_copied_before_and_after_it_turns_out_to_be_a_device() {
     let (copy, [root, other, _]) = (empty(), roots());
     let [subkey, device] =
         [(&root, Role::Subkey), (&other, Role::Device)].map(|(by, role)| by.enroll("both", role, "n"));
@@ -173,7 +173,7 @@ fn a_key_that_was_revoked_as_a_subkey_is_copied_once_it_turns_out_to_be_a_device
     let wiped =
         || Phone::with_copy(empty(), tamper::copy_of(&*copy), &root, settings()).standing(device.key());
     let phone = phone.holding(&[subkey.enrollment(), root.revoke(&subkey)]);
-    assert_eq!(wiped(), Standing::Unknown);
+    assert_eq!(wiped(), Standing::Revoked);
     phone.holding(&device.chain);
     assert_eq!(wiped(), Standing::Revoked);
 }
@@ -204,7 +204,9 @@ fn a_device_that_cannot_read_the_copy_neither_answers_nor_meets() {
     let copy = FaultyDisk::holding(fixture.copy.clone());
     copy.time_out(0, usize::MAX);
     let phone = fixture.open(tamper::disk_with(fixture.store_before.clone()), Arc::new(copy.clone()));
-    assert!(matches!(phone.meet(meetsync::Side::Listener), Err(Error::Disk(DiskError::Io(_)))));
+    let [of_thief, own] = meet(&fixture.thief(), &phone);
+    assert_eq!((own.outcome, own.fault, own.peer), (Outcome::Cut, Some(meetsync::Fault::Disk), None));
+    assert_eq!((of_thief.facts_received, of_thief.witnessed), (0, false));
     assert!(matches!(phone.is_trusted(&fixture.stolen.key()), Err(Error::Disk(DiskError::Io(_)))));
     while phone.maintain().is_ok_and(|worked| worked) {}
     assert!(phone.trust().is_err() && !phone.needs_maintenance());
@@ -234,8 +236,17 @@ fn revoked_devices(sponsor: &Member, count: usize) -> (Vec<Member>, Vec<Fact>) {
     (devices, facts)
 }
 
+/// The files of the copy itself. The spare lies beside them, and never changes its size.
+fn files_of(disk: &dyn Disk) -> impl Iterator<Item = (String, Vec<u8>)> + use<> {
+    tamper::contents(disk).into_iter().filter(|(name, _)| !name.starts_with("spare-"))
+}
+
+fn file_of(disk: &dyn Disk) -> (String, Vec<u8>) {
+    files_of(disk).exactly_one().ok().unwrap()
+}
+
 fn size(disk: &dyn Disk) -> u64 {
-    tamper::contents(disk).values().map(|bytes| bytes.len() as u64).sum()
+    files_of(disk).map(|(_, bytes)| bytes.len() as u64).sum()
 }
 
 #[test]
@@ -346,7 +357,7 @@ fn a_flipped_bit_anywhere_in_the_copy_is_mended_after_a_restart_or_within_an_hou
     let phone = Phone::with_copy(Phone::caught_up(&root).disk, copy.clone(), &root, settings());
     let phone = facts.chunks(2).fold(phone, Phone::holding);
     phone.tidy();
-    let (name, sound) = tamper::contents(&*copy).into_iter().exactly_one().unwrap();
+    let (name, sound) = file_of(&*copy);
     let mut harmful = 0;
     for (offset, restarts) in (0..sound.len()).cartesian_product([true, false]) {
         let copy = tamper::copy_of(&*copy);
@@ -399,7 +410,7 @@ fn a_crash_while_the_copy_is_mended_is_made_up_for_after_the_next_start() {
     let (most, last) = facts.split_at(facts.len() - 2);
     let phone = open(empty(), copy.clone()).holding(most).holding(last);
     phone.tidy();
-    let (name, bytes) = tamper::contents(&*copy).into_iter().exactly_one().unwrap();
+    let (name, bytes) = file_of(&*copy);
     // A start does not read the oldest, and the mending comes to it last.
     let oldest = bytes.windows(facts[1].bytes().len()).position(|window| window == facts[1].bytes()).unwrap();
     tamper::flip_bit(&*copy, &name, oldest);

@@ -22,7 +22,6 @@ fn restarted_after_declining(net: &Network, sponsor: &Member, stolen: &Member) -
 }
 
 #[test]
-#[should_panic(expected = "it trusts a revoked key")] // Known issue: bug 2.
 fn the_thief_does_not_vouch_for_itself_after_the_restart() {
     let net = Network::new();
     let stolen = &net.teams[1][4];
@@ -32,7 +31,6 @@ fn the_thief_does_not_vouch_for_itself_after_the_restart() {
 }
 
 #[test]
-#[should_panic(expected = "it trusts a revoked key")] // Known issue: bug 2.
 fn nor_does_an_honest_witness_that_has_not_heard() {
     let net = Network::new();
     let stolen = &net.teams[2][4];

@@ -71,7 +71,6 @@ fn control_without_a_restart_the_key_stays_out() {
 
 /// The device goes on running with a sound disk, and does its maintenance, before it is restarted.
 #[test]
-#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 2.
 fn a_revocation_that_met_a_passing_write_error_outlasts_a_restart() {
     let scene = Scene::new();
     let victim = scene.declining(failing);
@@ -81,7 +80,6 @@ fn a_revocation_that_met_a_passing_write_error_outlasts_a_restart() {
 
 /// These are the steps that the refusal itself advises: free some space, and if it stays, restart.
 #[test]
-#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 2.
 fn a_revocation_that_did_not_fit_outlasts_a_restart_once_there_is_room() {
     let scene = Scene::new();
     let victim = scene.declining(FaultyDisk::fill_up);
@@ -90,7 +88,6 @@ fn a_revocation_that_did_not_fit_outlasts_a_restart_once_there_is_room() {
 }
 
 #[test]
-#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 2.
 fn a_revocation_that_did_not_fit_outlasts_a_restart_if_the_second_copy_had_room() {
     let scene = Scene::new();
     let victim = scene.declining(FaultyDisk::fill_up);
@@ -99,7 +96,6 @@ fn a_revocation_that_did_not_fit_outlasts_a_restart_if_the_second_copy_had_room(
 
 /// A device that cannot store a revocation can at least refuse.
 #[test]
-#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 2.
 fn a_device_whose_disks_both_stay_full_gives_no_yes_for_it_after_a_restart() {
     let scene = Scene::new();
     let victim = scene.declining(|store| {
@@ -110,7 +106,6 @@ fn a_device_whose_disks_both_stay_full_gives_no_yes_for_it_after_a_restart() {
 }
 
 #[test]
-#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 2.
 fn a_restart_does_not_make_it_a_witness_for_that_key() {
     let scene = Scene::new();
     let victim = scene.declining(FaultyDisk::fill_up);
@@ -124,7 +119,6 @@ fn a_restart_does_not_make_it_a_witness_for_that_key() {
 
 /// No restart is needed here. The disk is only down to its reserve, which is meant for revocations.
 #[test]
-#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 3.
 fn a_key_whose_enrollment_and_revocation_a_tight_disk_both_passed_over_is_not_trusted_later() {
     let scene = Scene::new();
     let (net, victim) = (&scene.net, scene.disks.set_up(&scene.net, scene.owner(), &[]));
@@ -141,7 +135,6 @@ fn a_key_whose_enrollment_and_revocation_a_tight_disk_both_passed_over_is_not_tr
 
 /// The thief's own revocation was the first to be declined, and its 300 junk ones push that out of the list.
 #[test]
-#[should_panic(expected = "left: (Complete, true)")] // Known issue: bug 3.
 fn a_crowd_of_declined_revocations_does_not_get_the_thief_a_meeting() {
     let scene = Scene::new();
     let (net, thief) = (&scene.net, &scene.net.teams[1][0]);
@@ -162,7 +155,6 @@ fn a_crowd_of_declined_revocations_does_not_get_the_thief_a_meeting() {
 
 /// The list of declined revocations is itself filled in by reading the store.
 #[test]
-#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 2.
 fn a_revocation_that_met_failing_reads_is_remembered() {
     let scene = Scene::new();
     let (net, victim) = (&scene.net, scene.disks.set_up(&scene.net, scene.owner(), &scene.net.filler(2000)));

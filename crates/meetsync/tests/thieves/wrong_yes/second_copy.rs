@@ -59,26 +59,22 @@ fn control_a_devices_revocation_outlasts_each_fault() {
 }
 
 #[test]
-#[should_panic(expected = "!is_trusted_again(Role::Subkey, Fault::BitInRevocation)")] // Known issue: bug 1.
 fn a_subkeys_revocation_outlasts_a_flipped_bit_in_it() {
     assert!(!is_trusted_again(Role::Subkey, Fault::BitInRevocation));
 }
 
 #[test]
-#[should_panic(expected = "!is_trusted_again(Role::Subkey, Fault::Wipe)")] // Known issue: bug 1.
 fn a_subkeys_revocation_outlasts_a_wipe() {
     assert!(!is_trusted_again(Role::Subkey, Fault::Wipe));
 }
 
 #[test]
-#[should_panic(expected = "!is_trusted_again(Role::Subkey, Fault::OldStore)")] // Known issue: bug 1.
 fn a_subkeys_revocation_outlasts_an_old_copy_of_the_store() {
     assert!(!is_trusted_again(Role::Subkey, Fault::OldStore));
 }
 
 /// A revocation that this device did not sign is stored packed, against the subkey's enrollment.
 #[test]
-#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 1.
 fn a_subkeys_revocation_outlasts_a_flipped_bit_in_its_enrollment() {
     let (net, disks) = (Network::new(), Disks::default());
     let (owner, phone) = (&net.teams[0][0], &net.teams[0][4]);
@@ -93,7 +89,6 @@ fn a_subkeys_revocation_outlasts_a_flipped_bit_in_its_enrollment() {
 
 /// It came as a QR code, ahead of the device's enrollment.
 #[test]
-#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 1.
 fn the_revocation_of_a_device_that_is_not_known_yet_outlasts_a_wipe() {
     let (net, disks) = (Network::new(), Disks::default());
     let (owner, stolen) = (&net.teams[0][0], net.enroll(&net.teams[1][0], Role::Device));
@@ -107,7 +102,6 @@ fn the_revocation_of_a_device_that_is_not_known_yet_outlasts_a_wipe() {
 
 /// The program keeps both copies on one file system, and only the store holds room back.
 #[test]
-#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 1.
 fn a_devices_revocation_that_was_acknowledged_on_a_full_disk_outlasts_a_flipped_bit() {
     let (net, disks) = (Network::new(), Disks::default());
     let (owner, stolen) = (&net.teams[0][0], &net.teams[1][4]);

@@ -82,7 +82,6 @@ fn control_a_device_that_was_wiped_on_a_roomy_disk_takes_the_revocation_that_shu
 }
 
 #[test]
-#[should_panic(expected = "assertion failed: is_revoked(")] // Known issue: bug 10.
 fn a_device_that_was_wiped_on_a_full_disk_takes_its_own_revocation() {
     let net = Network::new();
     let [admin, _, _, own, ..] = &net.teams[2][..] else { unreachable!() };
@@ -91,7 +90,6 @@ fn a_device_that_was_wiped_on_a_full_disk_takes_its_own_revocation() {
 
 /// The promise says that it answers nothing until it restarts.
 #[test]
-#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 10.
 fn nor_does_it_go_on_to_say_yes_for_its_stolen_admin_whose_revocation_it_was_sent() {
     let (net, disks) = (Network::new(), Disks::default());
     let thief = &net.teams[2][0];

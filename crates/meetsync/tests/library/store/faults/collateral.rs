@@ -38,7 +38,6 @@ fn a_flipped_bit_in_a_sponsors_enrollment_costs_no_revocation() {
 }
 
 #[test]
-#[should_panic(expected = "left: (99, 1)")] // Known issue: bug 4.
 fn nor_does_one_in_a_subkeys_enrollment() {
     let damage = |tablet: &Tablet, _: &Member, subkeys: &[Member]| {
         tablet.flip(find(&tablet.log(), &subkeys[0].key().0), 1)
@@ -47,7 +46,6 @@ fn nor_does_one_in_a_subkeys_enrollment() {
 }
 
 #[test]
-#[should_panic(expected = "left: (0, 100)")] // Known issue: bug 4.
 fn nor_does_the_loss_of_the_sector_with_the_sponsors_enrollment() {
     let damage = |tablet: &Tablet, sponsor: &Member, _: &[Member]| {
         let start = find(&tablet.log(), sponsor.enrollment().bytes()) / SECTOR * SECTOR;

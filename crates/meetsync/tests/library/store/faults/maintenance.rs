@@ -102,7 +102,6 @@ fn a_lost_second_copy_is_written_again() {
 }
 
 #[test]
-#[should_panic(expected = "second_copy_is_written_again(true)")] // Known issue: bug 12.
 fn also_while_a_merge_keeps_failing_on_a_bad_sector() {
     assert!(second_copy_is_written_again(true));
 }

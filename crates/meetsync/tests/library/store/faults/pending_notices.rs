@@ -50,7 +50,6 @@ fn it_does_so_after_a_compaction_too() {
 
 /// The revocation was in force, and none of its bytes is damaged.
 #[test]
-#[should_panic(expected = "!says_yes(&tablet.device, &subkey)")] // Known issue: bug 9.
 fn a_flipped_bit_in_the_enrollment_of_a_notices_author_undoes_no_revocation() {
     let net = Network::new();
     let subkey = net.enroll(&net.teams[0][4], Role::Subkey);

@@ -81,7 +81,6 @@ fn a_flipped_bit_in_ordinary_junk_costs_no_other_fact() {
 }
 
 #[test]
-#[should_panic(expected = "left: (0, 50)")] // Known issue: bug 8.
 fn nor_does_one_in_a_fact_with_a_planted_record() {
     assert_eq!(after_one_flipped_bit(true), (50, 0));
 }

@@ -1,0 +1,49 @@
+//! Gives a store back what it may lack after a start, a repair or a disk that took nothing.
+
+use super::{Device, datagram};
+use crate::fact::Fact;
+use crate::ingest::Packing;
+use crate::meeting;
+use crate::store::{self, View};
+
+impl Device {
+    /// Whether revocations, or the device's own chain, are waiting for the disk to take them. Nothing announces that
+    /// it can, so meanwhile ask [`Device::needs_maintenance`] every ten seconds or so.
+    pub fn is_waiting_for_disk(&self) -> bool {
+        self.0.ledger.is_spare_in_use() || self.0.ledger.lacks_own_chain()
+    }
+
+    /// Restores what a new or repaired store may lack: the revocations in the second copy and the spare, pending
+    /// facts that are due, and this device's own chain.
+    pub(super) fn restore_missing(&self) {
+        if let Err(error) = self.0.ledger.maintain_second_copy() {
+            tracing::error!(%error, "could not check the store against the second copy of the revocations");
+        }
+        if !self.store().is_caught_up()
+            && let Err(error) = self.0.ledger.release_overdue()
+        {
+            tracing::warn!(%error, "could not release the pending facts that are due");
+        }
+        self.0.ledger.store_own_chain(&self.0.identity.chain);
+        self.retry_unstored();
+    }
+
+    /// Tries again to store what the disk did not take, and returns whether that got anywhere.
+    pub(super) fn retry_unstored(&self) -> bool {
+        let ledger = &self.0.ledger;
+        let has_stored_chain = ledger.retry_own_chain();
+        // A failure here refuses every question, and so is reported there.
+        if let Ok(trust) = self.trust() {
+            ledger.unpack_spare(trust.view(), &unpack).ok();
+        }
+        ledger.maintain_spare() || has_stored_chain
+    }
+}
+
+/// The revocations in what was heard while the store could not be read, and whether that is all of them.
+pub(super) fn unpack(view: &View, packing: Packing, bytes: &[u8]) -> store::Result<(Vec<Fact>, bool)> {
+    match packing {
+        Packing::Announcement => meeting::unpack_announced(view, bytes),
+        Packing::Datagram => datagram::unpack_kept(view, bytes),
+    }
+}

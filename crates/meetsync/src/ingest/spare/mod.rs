@@ -1,0 +1,341 @@
+//! The spare: where a revocation waits until it is in both the store and the second copy.
+//!
+//! Its room is allocated ahead, beside the second copy, and writing it needs nothing from the store. So it takes
+//! revocations while the store is full, failing or damaged. Meanwhile their keys count as `declined`, after a
+//! restart too, and maintenance keeps trying to store them.
+//!
+//! If one cannot be kept, a mark names its subtree. The next start gives no yes there while the disk is full, and
+//! then has the device catch up again, as after any loss.
+
+mod entries;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use itertools::Itertools;
+use parking_lot::Mutex;
+
+use super::Ledger;
+use super::checking::Checked;
+use super::commit_builder::{CommitBuilder, FactSource};
+use crate::fact::{Fact, Verified};
+use crate::store::{Result, SpareFile, StoreError, Subtree, View};
+use crate::trust::validity;
+pub(crate) use entries::Packing;
+pub(super) use entries::Why;
+use entries::{Content, Entries, Entry};
+
+/// Nothing announces that a disk has room again, so maintenance is due again this long after a try.
+const RETRY_AFTER: Duration = Duration::from_secs(10);
+const NEVER: u64 = u64::MAX;
+
+pub(super) struct Spare {
+    /// Never held while the store is read or written.
+    entries: Mutex<Entries>,
+    /// The file has not been read, or a packed entry has not been held against the store.
+    has_unexamined: AtomicBool,
+    /// An acknowledged revocation has yet to reach the store.
+    owes_acknowledged: AtomicBool,
+    /// The disk failed the last attempt to store what waits here.
+    has_failed: AtomicBool,
+    /// The uptime, in seconds, from which maintenance is due.
+    due_at: AtomicU64,
+    cap: usize,
+}
+
+/// The revocations in a packed entry, and whether that is all of them.
+pub(crate) type Unpack<'a> = &'a dyn Fn(&View, Packing, &[u8]) -> Result<(Vec<Fact>, bool)>;
+
+impl Spare {
+    pub fn new(file: SpareFile, cap: usize) -> Self {
+        Self {
+            entries: Entries::new(file).into(),
+            has_unexamined: true.into(),
+            owes_acknowledged: false.into(),
+            has_failed: false.into(),
+            due_at: 0.into(),
+            cap,
+        }
+    }
+}
+
+impl Ledger {
+    /// Keeps the valid revocations among `facts`, which the store has not taken. From a peer, those of keys that are
+    /// unknown here do not count. The signatures must have been verified.
+    pub(super) fn note_declined<'f>(&self, source: FactSource, facts: impl Iterator<Item = &'f Fact>) {
+        let (view, mut entries) = (self.store().view().ok(), Vec::new());
+        let why = if source == FactSource::Peer { Why::Unsorted } else { Why::Declined };
+        for revocation in facts.filter_map(Fact::revocation).filter(|fact| self.is_proved(fact)) {
+            match view.as_ref().and_then(|view| self.decline(view, why, revocation).ok()) {
+                Some(Some(subtree)) => entries.push(declined(revocation, subtree)),
+                Some(None) => {}
+                None => entries.push(Entry::new(Content::Revocation(why, revocation.clone()), None)),
+            }
+        }
+        self.keep(entries);
+    }
+
+    /// As [`Self::note_declined`], for a peer's facts whose signatures have not been checked.
+    pub(crate) fn note_unchecked(&self, facts: &[Fact]) {
+        let revocations = facts.iter().filter_map(Fact::revocation).cloned().collect_vec();
+        let verified = self.verify(&revocations).into_iter().flatten().collect_vec();
+        self.note_declined(FactSource::Peer, verified.iter().map(|fact| &**fact));
+    }
+
+    /// Keeps the revocations of a group that a full disk has declined, if the group has a valid live enrollment of
+    /// their keys. Otherwise a later meeting with room could bring the enrollment alone.
+    pub(super) fn note_passed_over<'g>(&self, groups: impl Iterator<Item = &'g Checked>) {
+        let Ok(trust) = self.trust() else { return };
+        let mut entries = Vec::new();
+        for group in groups {
+            for revocation in &group.revocations {
+                if let Ok(Some(subtree)) = group.live_subtree_of(&trust, revocation) {
+                    let content = Content::Revocation(Why::PassedOver, Fact::clone(revocation));
+                    entries.push(Entry::new(content, Some(subtree)));
+                }
+            }
+        }
+        self.keep(entries);
+    }
+
+    /// Keeps revocations that cannot be unpacked, since the store cannot be read.
+    pub(crate) fn note_packed(&self, packing: Packing, bytes: &[u8]) {
+        if (1..=crate::fact::limits::MAX_REVOCATION_BYTES).contains(&bytes.len()) {
+            self.keep(vec![Entry::new(Content::Packed(packing, bytes.to_vec()), None)]);
+        }
+    }
+
+    /// Keeps revocations that the store has taken, and the second copy has not.
+    pub(super) fn note_uncopied(&self, revocations: &[Fact]) {
+        let view = self.store().view().ok();
+        let entry = |fact: &Fact| {
+            let subtree = view.as_ref().and_then(|view| view.first_subtree(&fact.revoked_key()?).ok()?);
+            Entry::new(Content::Revocation(Why::Uncopied, fact.clone()), Some(subtree.unwrap_or_default()))
+        };
+        self.keep(revocations.iter().map(entry).collect());
+    }
+
+    /// Takes the operator's facts while the store is damaged, and returns whether they can be acknowledged: all are
+    /// valid revocations, and are durable outside the store's folder.
+    pub(super) fn accept_while_damaged(&self, facts: &[&Fact]) -> bool {
+        let fits = (1..=self.spare.cap).contains(&facts.len());
+        if self.second_copy.is_none() || !fits || !facts.iter().all(|fact| self.is_proved(fact)) {
+            return false;
+        }
+        let contents = facts.iter().map(|fact| Content::Revocation(Why::Acknowledged, (*fact).clone()));
+        self.keep(contents.clone().map(|content| Entry::new(content, None)).collect());
+        self.copy_ahead_of_store(&facts.iter().copied().cloned().collect_vec());
+        let entries = self.spare.entries.lock();
+        contents
+            .into_iter()
+            .all(|kept| entries.list.iter().any(|held| held.is_durable && held.content == kept))
+    }
+
+    fn is_proved(&self, fact: &Fact) -> bool {
+        self.charter.as_charter().is_some_and(|charter| validity::is_proved(charter, fact))
+    }
+
+    /// Stops every yes for the key of `revocation`, and returns its first subtree. `None` if the store has no use
+    /// for it.
+    fn decline(&self, view: &View, why: Why, revocation: &Fact) -> Result<Option<Subtree>> {
+        let key = revocation.revoked_key().expect("only revocations are declined");
+        if view.is_revoked(&key)? {
+            return Ok(None);
+        }
+        let subtree = view.first_subtree(&key)?.or((why >= Why::Declined).then(Subtree::default));
+        if let Some(subtree) = &subtree {
+            Arc::make_mut(&mut self.declined.lock()).insert(key, subtree.clone(), view)?;
+        }
+        Ok(subtree)
+    }
+
+    fn keep(&self, new: Vec<Entry>) {
+        if new.is_empty() {
+            return;
+        }
+        self.change_spare(|entries| {
+            let evicted = new.into_iter().filter_map(|entry| entries.insert(entry, self.spare.cap));
+            let evicted = evicted.filter_map(|entry| entry.content.key()).collect_vec();
+            Arc::make_mut(&mut self.declined.lock()).forget_spare(&evicted);
+        })
+        .unwrap_or_else(|error| tracing::error!(%error, "could not keep a revocation in the spare room"));
+        self.spare.due_at.store(0, Ordering::Relaxed);
+        self.store().notify();
+    }
+
+    /// Applies `change`, has the answers follow it, and then the file.
+    fn change_spare(&self, change: impl FnOnce(&mut Entries)) -> Result<()> {
+        let mut entries = self.spare.entries.lock();
+        let is_sound = |fact: &Fact| {
+            self.is_proved(fact) && self.verify(std::slice::from_ref(fact)).iter().all(|fact| fact.is_ok())
+        };
+        let loaded = if entries.is_loaded { Ok(()) } else { entries.load(is_sound) };
+        change(&mut entries);
+        let keys = entries.list.iter().filter_map(|entry| entry.content.key());
+        Arc::make_mut(&mut self.declined.lock()).follow_spare(keys.collect(), entries.inherited.as_ref());
+        let is_unread = |entry: &Entry| !entry.is_examined && matches!(entry.content, Content::Packed(..));
+        let has_unexamined = !entries.is_loaded || entries.list.iter().any(is_unread);
+        self.spare.has_unexamined.store(has_unexamined, Ordering::Release);
+        let is_owed = |entry: &Entry| !entry.is_examined && entry.content.why() == Why::Acknowledged;
+        self.spare.owes_acknowledged.store(entries.list.iter().any(is_owed), Ordering::Release);
+        loaded.and_then(|()| entries.save())
+    }
+
+    /// Fails unless the answers take account of all that is in the spare. It stores nothing.
+    pub(crate) fn check_spare(&self, view: &View, unpack: Unpack) -> Result<()> {
+        if self.spare.has_unexamined.load(Ordering::Acquire) {
+            self.unpack_spare(view, unpack)?;
+        }
+        let why = "the store has yet to take the revocations that came while it was damaged";
+        match self.spare.owes_acknowledged.load(Ordering::Acquire) {
+            false => Ok(()),
+            true if self.spare.has_failed.load(Ordering::Relaxed) => Err(std::io::Error::other(why).into()),
+            // That is the last step of the repair.
+            true => Err(StoreError::Damaged(why.into())),
+        }
+    }
+
+    /// Replaces the packed entries by their revocations. A store that has lost facts may lack the enrollments that
+    /// they name, so what is left of them is kept until it has caught up and is confirmed.
+    pub(crate) fn unpack_spare(&self, view: &View, unpack: Unpack) -> Result<()> {
+        for content in self.spare_contents()? {
+            let Content::Packed(packing, bytes) = &content else { continue };
+            let is_confirmed = self.store().is_confirmed();
+            let (facts, is_all) = unpack(view, *packing, bytes)?;
+            let mut news = Vec::new();
+            for fact in facts {
+                if fact.revoked_key().map(|key| view.is_revoked(&key)).transpose()? == Some(false) {
+                    news.push(fact);
+                }
+            }
+            self.note_unchecked(&news);
+            self.change_spare(|entries| {
+                entries.list.retain(|entry| entry.content != content || !(is_all || is_confirmed));
+                entries.list.iter_mut().for_each(|entry| entry.is_examined |= entry.content == content);
+            })
+            .ok();
+        }
+        Ok(())
+    }
+
+    fn spare_contents(&self) -> Result<Vec<Content>> {
+        if !self.spare.entries.lock().is_loaded
+            && let Err(error) = self.change_spare(|_| {})
+            && !self.spare.entries.lock().is_loaded
+        {
+            return Err(error);
+        }
+        Ok(self.spare.entries.lock().list.iter().map(|entry| entry.content.clone()).collect())
+    }
+
+    pub fn is_spare_in_use(&self) -> bool {
+        self.spare.due_at.load(Ordering::Relaxed) != NEVER
+    }
+
+    pub fn spare_needs_maintenance(&self) -> bool {
+        self.options.clock.uptime().as_secs() >= self.spare.due_at.load(Ordering::Relaxed)
+            && self.store().view().is_ok()
+    }
+
+    /// Tries to store what waits in the spare, frees the slots that are no longer needed, and returns whether it got
+    /// anywhere. A disk that still takes nothing is no error: it is tried again.
+    pub fn maintain_spare(&self) -> bool {
+        let retry_at = (self.options.clock.uptime() + RETRY_AFTER).as_secs();
+        self.spare.due_at.store(NEVER, Ordering::Relaxed);
+        if !self.spare.entries.lock().has_work() {
+            return false;
+        }
+        let stored = self.store_spare();
+        let has_failed = matches!(stored, Err(StoreError::Full | StoreError::Io(_)));
+        self.spare.has_failed.store(has_failed, Ordering::Relaxed);
+        let saved = self.change_spare(|_| {});
+        if self.spare.entries.lock().has_work() {
+            self.spare.due_at.fetch_min(retry_at, Ordering::Relaxed);
+        }
+        if let Err(error) = &stored {
+            tracing::debug!(%error, "could not yet store the revocations in the spare room");
+        }
+        if let Err(error) = saved {
+            tracing::error!(%error, "could not write the spare room for revocations");
+        }
+        stored.unwrap_or(false)
+    }
+
+    fn store_spare(&self) -> Result<bool> {
+        let (contents, view) = (self.spare_contents()?, self.store().view()?);
+        let (is_confirmed, mut due, mut sorted) = (self.store().is_confirmed(), Vec::new(), Vec::new());
+        for content in &contents {
+            let Content::Revocation(why, fact) = content else { continue };
+            let subtree = self.decline(&view, *why, fact)?;
+            if subtree.is_some() && *why == Why::Uncopied {
+                // It has probably lost more than that.
+                self.store().mark_lost_facts(&view)?;
+            }
+            let is_due = match why {
+                Why::Acknowledged => view.get(&fact.id())?.is_none(),
+                Why::PassedOver => !self.store().is_low_on_space() && !is_revoked(&view, content)?,
+                _ => false,
+            };
+            if is_due || subtree.is_some() {
+                let source = if *why >= Why::Uncopied { FactSource::Store } else { FactSource::Operator };
+                due.push((Verified::read_back(fact.clone()), source));
+            }
+            sorted.push((content, subtree));
+        }
+        for entry in &mut self.spare.entries.lock().list {
+            if let Some((_, Some(subtree))) = sorted.iter().find(|(content, _)| **content == entry.content) {
+                entry.subtree = Some(subtree.clone());
+            }
+        }
+        if !due.is_empty() {
+            let mut commit_builder = CommitBuilder::begin(self, due.iter().map(|(fact, _)| fact), None)?;
+            due.iter().try_for_each(|(fact, source)| commit_builder.admit(fact, *source).map(drop))?;
+            commit_builder.commit()?;
+        }
+
+        for entry in &mut self.spare.entries.lock().list {
+            entry.is_examined |= entry.content.key().is_some() && contents.contains(&entry.content);
+        }
+
+        // Taken before the view, so that a commit which drops one meanwhile is not overlooked.
+        let had_dropped_uncopied = self.spare.entries.lock().has_dropped_uncopied;
+        let (now, mut done) = (self.store().view()?, Vec::new());
+        let is_copied = self.is_copied(&now)?;
+        for (content, subtree) in sorted {
+            let is_revoked = is_revoked(&now, content)?;
+            let is_of_stranger =
+                !is_revoked && content.why() == Why::Unsorted && subtree.is_none() && is_confirmed;
+            if (is_revoked && is_copied) || is_of_stranger {
+                done.push(content);
+            }
+        }
+        // Catching up needs room, and until there is some only the marked subtrees are refused.
+        let inherited = self.spare.entries.lock().inherited.as_ref().map(|subtrees| subtrees.to_vec());
+        let starts_over = inherited.is_some() && !self.store().is_low_on_space();
+        if starts_over {
+            tracing::warn!("a revocation could not be kept, so this device has to catch up again");
+            self.store().mark_lost_facts(&now)?;
+        }
+        let mut entries = self.spare.entries.lock();
+        entries.list.retain(|entry| !done.contains(&&entry.content));
+        entries.has_dropped_uncopied &= !(had_dropped_uncopied && is_copied);
+        entries.inherited.take_if(|subtrees| starts_over && Some(subtrees.to_vec()) == inherited);
+        Ok(now.end() > view.end() || !done.is_empty() || starts_over)
+    }
+
+    /// Writes the file again, in case it was lost or damaged.
+    pub(super) fn renew_spare(&self) {
+        if let Err(error) = self.change_spare(Entries::renew) {
+            tracing::warn!(%error, "could not write the spare room for revocations again");
+        }
+    }
+}
+
+fn is_revoked(view: &View, content: &Content) -> Result<bool> {
+    content.key().map_or(Ok(false), |key| view.is_revoked(&key))
+}
+
+fn declined(revocation: &Fact, subtree: Subtree) -> Entry {
+    Entry::new(Content::Revocation(Why::Declined, revocation.clone()), Some(subtree))
+}

@@ -1,0 +1,104 @@
+//! The file format of the **spare**: room that is allocated ahead, for revocations that the store or the
+//! second copy cannot take. `ingest/spare/` decides what goes in it.
+//!
+//! The file has a table that says which slots are in use, and then the slots. Each holds a length, some bytes
+//! and a checksum. It is written in place, so a full disk does not stop it.
+
+use std::io::ErrorKind;
+use std::sync::Arc;
+
+use super::Store;
+use super::error::{Result, unless_damaged};
+use super::files::{self, CHECKSUM_BYTES};
+use crate::fact::NetworkId;
+use crate::platform::{Disk, File};
+
+pub const SPARE_SLOTS: usize = 257;
+/// Without a second disk the file lies in the store's folder, and has only so many slots.
+const SLOTS_IN_STORE: usize = 9;
+/// The largest revocation fits.
+const SLOT_BYTES: usize = 1280;
+/// A slot's entry in the table is all ones or all zeros, so that a flipped bit does not change its meaning.
+const FLAG_BYTES: usize = size_of::<u64>();
+const TABLE_BYTES: usize = SPARE_SLOTS * FLAG_BYTES;
+
+pub struct SpareFile {
+    disk: Arc<dyn Disk>,
+    name: String,
+    allocated_slots: usize,
+}
+
+impl Store {
+    pub fn spare_file(&self, second_disk: Option<Arc<dyn Disk>>, network: NetworkId) -> SpareFile {
+        SpareFile {
+            allocated_slots: if second_disk.is_some() { SPARE_SLOTS } else { SLOTS_IN_STORE },
+            disk: second_disk.unwrap_or_else(|| self.disk.clone()),
+            name: format!("spare-{:016x}", network.short()),
+        }
+    }
+}
+
+impl SpareFile {
+    /// How many slots may be written. The file never grows beyond them, which would use up the store's reserve.
+    pub fn slots(&self) -> usize {
+        self.allocated_slots
+    }
+
+    /// The slots that are in use, each with its bytes unless those are damaged.
+    pub fn read(&self) -> Result<Vec<(usize, Option<Vec<u8>>)>> {
+        let Some(file) = unless_damaged(files::open(&*self.disk, &self.name))? else { return Ok(Vec::new()) };
+        let mut slots = Vec::new();
+        for (slot, flag) in files::read(&*file, 0, TABLE_BYTES)?.as_chunks().0.iter().enumerate() {
+            if u64::from_le_bytes(*flag).count_ones() > u64::BITS / 2 {
+                slots.push((slot, parse(slot, &files::read(&*file, offset_of(slot), SLOT_BYTES)?)));
+            }
+        }
+        Ok(slots)
+    }
+
+    /// Takes the room that the file does not have yet, or as much of it as there is.
+    pub fn allocate(&self) -> Result<()> {
+        let file = self.open()?;
+        let (size, whole) = (file.size()?, offset_of(self.allocated_slots));
+        if size < whole {
+            file.write_at(&vec![0; (whole - size) as usize], size)?;
+            file.sync()?;
+            self.disk.sync_names()?;
+        }
+        Ok(())
+    }
+
+    /// Fills each slot, or frees it. That is durable when it returns.
+    pub fn write(&self, slots: &[(usize, Option<Vec<u8>>)]) -> Result<()> {
+        let file = self.open()?;
+        for (slot, bytes) in slots {
+            if let Some(bytes) = bytes {
+                let mut framed = [&(bytes.len() as u16).to_le_bytes()[..], bytes].concat();
+                files::append_checksum(*slot as u64, &mut framed, 0);
+                debug_assert!(framed.len() <= SLOT_BYTES);
+                file.write_at(&framed, offset_of(*slot))?;
+            }
+            let flag = if bytes.is_some() { u64::MAX } else { 0 };
+            file.write_at(&flag.to_le_bytes(), (slot * FLAG_BYTES) as u64)?;
+        }
+        file.sync()?;
+        Ok(self.disk.sync_names()?)
+    }
+
+    fn open(&self) -> Result<Arc<dyn File>> {
+        match self.disk.open(&self.name) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(self.disk.create(&self.name)?),
+            file => Ok(file?),
+        }
+    }
+}
+
+fn offset_of(slot: usize) -> u64 {
+    (TABLE_BYTES + slot * SLOT_BYTES) as u64
+}
+
+fn parse(slot: usize, framed: &[u8]) -> Option<Vec<u8>> {
+    let end = size_of::<u16>() + usize::from(u16::from_le_bytes(*framed.first_chunk()?));
+    let checked = files::strip_checksum(slot as u64, framed.get(..end + CHECKSUM_BYTES)?)?;
+    Some(checked[size_of::<u16>()..].to_vec())
+}

@@ -1,0 +1,38 @@
+# Bug 1: one fault brought a revoked key back
+
+## How it showed
+
+A device acknowledged a revocation. After one flipped bit, a wipe or an old copy of the store, and meetings with peers that had not heard, it said yes for that key again.
+That happened to every subkey, to a key that was not enrolled there yet, and to any key whose revocation was acknowledged on a full disk.
+
+## Cause
+
+The second copy took only the keys that were known as roots, admins or devices. It had a cap of 16 MiB, and no room of its own on a full disk.
+
+## Fix
+
+- The index lists every first revocation for the copy. Format 14 indexes older stores again.
+- The copy's checkpoints are marked, so one of an earlier release matches no store. Maintenance then fills the copy with what the store held before.
+- By default the copy has no cap. It is read, restored from and rewritten a megabyte at a time, and a rewrite no longer leaves each revocation in it twice.
+- A revocation that the copy cannot take goes to the spare ([bug 2](bug-02-declined-revocations-wait-in-the-spare.md)).
+- If the spare overflows too, or an app sets a cap and the copy comes near it, a device that may have lost a revocation has to catch up again.
+
+## Test
+
+`thieves/wrong_yes/second_copy.rs`, `one_flipped_bit_…` in `library/store/bad_disks.rs`, and `thousands_of_subkeys_…` and `an_old_store_beside_a_copy_…` in `thieves/spare.rs`.
+The simulator's `RevocationKept` and `checker/judge/second_copy.py` now ask for every revoked key, and the judge asks for new ones on a full disk too.
+
+### Tests that were replaced
+
+- `library/store/second_copy.rs::a_key_that_was_revoked_as_a_subkey_…` asserted that a wipe forgets the subkey. It asserts `Revoked` now.
+- The helpers in `library/store/second_copy.rs` and `thieves/second_copy.rs` took the copy for the only file on its disk. They leave out the spare, whose size is fixed. So do `library/frozen/stores.rs` and the fuzzer's fixture.
+- `library/store/damage.rs` does not ask that damage to the empty spare is reported, as for the reserve. The rest of that test applies to it.
+- The story `Keeping` in `checker/tests/witnesses.py` forgot the revocation `ru` in a wipe. It keeps it now, and forgetting it is a violation.
+- The fixtures of the unreleased format 14 were made again.
+
+## What it cost
+
+The copy takes about 215 bytes for each revocation, so 65 MB for 300,000, and a thief's revocations are on the disk twice. A commit with a subkey's revocation waits for one more `fsync`.
+A start after a wipe verifies and stores all of the copy before it answers.
+
+What is left: until maintenance has filled the copy after an upgrade, the store alone has the older subkeys' revocations. On a disk with no room for the copy, it alone has all but 256 of the new ones.

@@ -1,0 +1,26 @@
+# Bug 10: a device on a nearly full disk lacked its own chain
+
+## How it showed
+
+After a wipe or a repair with under 16 MiB free, a device did not know its own admin. It dropped that admin's revocation, which a peer sent with its refusal, and later said yes for the thief.
+
+## Cause
+
+The own chain was added like any of the operator's facts, so the reserve declined it, and only the next start tried again.
+
+## Fix
+
+`ingest/own_chain.rs` stores it from the reserve. If even that fails, maintenance tries again, and meanwhile a peer's revocation of a key on that chain counts as the operator's.
+
+## Test
+
+The last two tests of `thieves/wrong_yes/wiped.rs`, and `a_device_that_was_mended_on_a_nearly_full_disk_…` in `library/store/bad_disks.rs`.
+
+### Tests that were replaced
+
+- `meetings/refusals.rs::nor_is_one_that_was_wiped_…` pinned that half the reserve is too little for the chain. It leaves no room at all now, asserts the same, and then that maintenance stores the chain.
+- `checker/judge/meetings.py` excused a refused peer with a tight disk from storing its revocation. It does so only for earlier releases now, and its test expects the violation.
+
+## What it cost
+
+Up to eight enrollments of the reserve.

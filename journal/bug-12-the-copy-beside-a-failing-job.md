@@ -1,0 +1,21 @@
+# Bug 12: a failing merge kept the second copy from being mended
+
+## How it showed
+
+While a merge kept failing on a bad sector, a lost second copy was never written again, and a wipe then forgot a revocation. A snapshot's revocations had no second copy until maintenance.
+
+## Cause
+
+`Device::maintain` returned at the store's error, before it came to the copy. `provision` did only the copy's first job.
+
+## Fix
+
+It does the copy's jobs before it returns that error. `provision` does them all, if its platform has a second disk.
+
+## Test
+
+`also_while_a_merge_keeps_failing_on_a_bad_sector` in `library/store/faults/maintenance.rs`, and `a_snapshots_revocations_are_copied_…` in `thieves/spare.rs`.
+
+## What it cost
+
+`provision` takes as much longer as the copy takes to fill. What is left: a revocation in a call that died was not acknowledged. The next start copies it if the copy matches the store, and otherwise maintenance does.
