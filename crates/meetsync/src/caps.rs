@@ -27,6 +27,8 @@ pub struct Caps {
     pub known_full: usize,
     /// How many subtrees one meeting leaves out one by one.
     pub left_out: usize,
+    /// How many of one sponsor's keys the first probes ask about. Where a subtree is left out, a survey asks about the rest.
+    pub probes_per_sponsor: usize,
     /// How many facts one meeting sends out of turn, because they became accepted while it was under way.
     pub late_facts: usize,
     /// How many separate agreed spans a meeting keeps while it is under way.
@@ -49,6 +51,7 @@ impl Default for Caps {
             declined_revocations: 256,
             known_full: 16,
             left_out: 60,
+            probes_per_sponsor: 256,
             late_facts: 128,
             agreed_spans: 2048,
             kept_spans: 128,

@@ -21,6 +21,7 @@ pub struct Fixture {
     pub ledger: Ledger,
     pub link_key: LinkKey,
     pub share: CountingShare,
+    surveys: super::SurveyPlaces,
     pub now: Duration,
     pub progress: MeetingProgress,
     pub inbox: Inbox,
@@ -86,6 +87,7 @@ impl Fixture {
             link_key: LinkKey::new(&root, charter.id(), [2; 32]).unwrap(),
             charter,
             share: CountingShare::default(),
+            surveys: Default::default(),
             now: Duration::ZERO,
             progress: MeetingProgress::new(caps),
             inbox: Inbox::default(),
@@ -94,8 +96,16 @@ impl Fixture {
     }
 
     pub fn host(&self) -> Host<'_> {
-        let Self { ledger, link_key, share, now, .. } = self;
-        Host { ledger, link_key, share, idle_timeout: Duration::from_secs(30), now: *now, generation: None }
+        let Self { ledger, link_key, share, surveys, now, .. } = self;
+        Host {
+            ledger,
+            link_key,
+            share,
+            surveys,
+            idle_timeout: Duration::from_secs(30),
+            now: *now,
+            generation: None,
+        }
     }
 
     pub fn parameters(&self, side: Side) -> Parameters {
@@ -114,6 +124,7 @@ impl Fixture {
             inbox,
             outbox,
             is_idle: true,
+            is_probing: false,
             has_revocations_to_send: false,
         })
     }

@@ -20,6 +20,8 @@ pub struct Probes {
     /// The walks take turns.
     walks: VecDeque<Walk>,
     keys_seen: usize,
+    /// Whether a cap may have made the walks pass over a key.
+    pub has_skipped: bool,
 }
 
 /// Goes through a subtree breadth first.
@@ -32,7 +34,7 @@ struct Walk {
 impl Probes {
     pub fn new(salt: &[u8; 32]) -> Self {
         let seed = u64::from_le_bytes(std::array::from_fn(|i| salt[i]));
-        Self { seed, started: Vec::new(), walks: VecDeque::new(), keys_seen: 0 }
+        Self { seed, started: Vec::new(), walks: VecDeque::new(), keys_seen: 0, has_skipped: false }
     }
 
     /// Starts to probe `subtree`, and returns whether it is new.
@@ -57,6 +59,7 @@ impl Probes {
                 .expect("the busiest subtree has an entry");
             let dropped = self.started.remove(place);
             self.walks.retain(|walk| walk.subtree != dropped);
+            self.has_skipped = true;
         }
         self.started.contains(subtree)
     }
@@ -77,9 +80,13 @@ impl Probes {
             && let Some(mut walk) = self.walks.pop_front()
         {
             if walk.keys_seen > 0 && self.keys_seen >= PROBES_PER_MEETING {
+                self.has_skipped = true;
                 continue;
             }
-            self.keys_seen += walk.step(view, self.seed, &mut keys)?;
+            let seen = walk.step(view, self.seed, &mut keys)?;
+            self.keys_seen += seen;
+            self.has_skipped |=
+                seen >= view.caps().probes_per_sponsor || walk.keys_seen >= PROBES_PER_SUBTREE;
             if !walk.sponsors.is_empty() && walk.keys_seen < PROBES_PER_SUBTREE {
                 self.walks.push_back(walk);
             }
@@ -101,14 +108,14 @@ impl Walk {
             }
             return Ok(view.roots().len());
         };
-        let mut records: Vec<Record> =
-            view.enrollments_by(sponsors_key)?.take(PROBES_PER_SPONSOR).try_collect()?;
+        let most = view.caps().probes_per_sponsor;
+        let mut records: Vec<Record> = view.enrollments_by(sponsors_key)?.take(most).try_collect()?;
         // Also probe some of the newer keys, from a random start that favours the older, so that each is
         // probed in some meeting.
-        if let Some(last) = records.get(PROBES_PER_SPONSOR - 1).filter(|last| is_of_member(last)) {
+        if let Some(last) = records.get(most - 1).filter(|last| is_of_member(last)) {
             let reach = (view.end() - last.at) >> (seed % 16);
             let younger = view.members_enrolled_by(sponsors_key, last.at + 1 + (seed >> 4) % reach.max(1))?;
-            records.extend(younger.take(PROBES_PER_SPONSOR / 2).collect::<Result<Vec<_>>>()?);
+            records.extend(younger.take(most / 2).collect::<Result<Vec<_>>>()?);
         }
         let seen = records.len();
         for record in records {

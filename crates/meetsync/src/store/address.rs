@@ -125,6 +125,15 @@ pub(crate) fn notices_and_unknown(signer: &Subtree) -> Span {
     starting_with(Tier::Rest.class(signer, Class::Other))
 }
 
+/// The same span in another tier. Each tier of marks comes just before the tier of its enrollments.
+pub fn shifted(span: &Span, tiers: i8) -> Span {
+    let shift = |bound: &[u8]| {
+        let tier = bound.first().map(|tier| tier.wrapping_add_signed(tiers));
+        tier.into_iter().chain(bound.iter().skip(1).copied()).collect()
+    };
+    shift(&span.start)..shift(&span.end)
+}
+
 /// What two spans have in common, if anything.
 pub fn overlap(a: &Span, b: &Span) -> Option<Span> {
     let (start, end) = ((&a.start).max(&b.start), (&a.end).min(&b.end));
@@ -161,6 +170,12 @@ pub(super) fn enrolled_at(address: &[u8]) -> Option<(Role, &[u8])> {
         .into_iter()
         .find(|role| Class::from(*role) as u8 == *class)?;
     Some((role, key.get(..SLOT_BYTES)?)).filter(|_| !Tier::of(address).holds_marks())
+}
+
+/// The bound after all the items of the same tier, chain and class as this one.
+pub(super) fn end_of_class(address: &[u8]) -> Address {
+    let class_ends = 2 + chain_at(address).own_path().0.len();
+    successor(&address[..class_ends.min(address.len())])
 }
 
 /// The chain with which an address begins.

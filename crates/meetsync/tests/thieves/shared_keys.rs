@@ -1,5 +1,6 @@
 //! Keys that two floods have in common, to make the search for accepted revocations long.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use meetsync::fact::{Fact, Role};
@@ -45,11 +46,30 @@ fn assert_sharing_costs_nothing(history: fn(&Network) -> Vec<Fact>, outcome: Out
             let [dialer, listener] = order([&holder, &other]);
             let meet = || _ = net.meet(dialer, listener, 10.0).assert_both(outcome);
             meet();
-            give(&other, &net.filler_in(2..20, 20));
+            let honest = net.filler_in(2..20, 20);
+            give(&other, &honest);
             // The cache of records would hide more of a small flood's reads than of a large one's.
             holder.release_memory().unwrap();
             let before = disk.usage().log_bytes_read;
-            (disk.reads_during(meet), disk.usage().log_bytes_read - before)
+            if outcome == Outcome::Complete {
+                return (disk.reads_during(meet), disk.usage().log_bytes_read - before);
+            }
+            // A flood that is left out is surveyed once all else has crossed, which does go through its keys.
+            let at_crossing = Cell::new(None);
+            let all = holder.trust().unwrap().view().len() + honest.len() as u64;
+            let start = disk.usage().reads;
+            let reads = disk.reads_during(|| {
+                let note = || {
+                    if at_crossing.get().is_none() && holder.trust().unwrap().view().len() == all {
+                        at_crossing.set(Some(disk.usage()));
+                    }
+                    false
+                };
+                net.meet_until(dialer, listener, 10.0, note).assert_both(outcome);
+            });
+            assert!(reads < 4 * 2 * keys + 2 * KEYS, "{reads} reads for {} enrollments", 2 * keys);
+            let usage = at_crossing.get().expect("the honest facts cross");
+            (usage.reads - start, usage.log_bytes_read - before)
         };
         let cases = [(many, false), (many, true), (KEYS, true), (4 * KEYS, true)];
         let [(apart, _), (many_shared, _), (shared, log_bytes), (larger, more_log_bytes)] =
@@ -74,7 +94,7 @@ fn keys_shared_between_two_revoked_floods_are_not_gone_through_in_every_meeting(
 /// A slice of each live flood is offered before it is declined, and costs up to 2,900 reads more if its keys are
 /// shared. That grows far more slowly than the flood, so it takes a large one to tell it from work for every key.
 #[test]
-fn keys_shared_between_two_live_floods_are_not_gone_through_in_every_meeting() {
+fn keys_shared_between_two_live_floods_are_not_gone_through_ahead_of_honest_facts() {
     assert_sharing_costs_nothing(|_| Vec::new(), Outcome::Partial, 16 * KEYS);
 }
 

@@ -6,7 +6,7 @@ use crate::meeting::eager::{self, EagerReply};
 use crate::meeting::late::DueFacts;
 use crate::meeting::limits::{BYTES_PER_QUEUED_FACT, LOOKUPS_PER_TURN};
 use crate::meeting::message::{Announcement, Message, Omission, SpanId, Step};
-use crate::meeting::{Host, Result};
+use crate::meeting::{Host, Result, Side};
 use crate::store::{self, Item, View};
 
 impl Exchange {
@@ -56,15 +56,42 @@ impl Exchange {
             return Ok(false);
         }
         if !self.probes.is_done() && self.outbox.has_room_for_probe() {
-            let keys = self.probes.next(&host.view()?)?;
+            let mut keys = self.probes.next(&host.view()?)?;
+            self.survey.note_asked(&keys);
+            if self.probes.is_done() && self.probes.has_skipped && self.progress.has_left_out_any() {
+                self.survey.pass_over_agreed(&self.progress);
+                keys.extend(self.survey.all_at_once(&host.view()?)?);
+            }
             if !keys.is_empty() {
+                // The follower may have said already that it has nothing more to send.
+                if self.parameters.side == Side::Listener && self.reconciler.has_stopped_asking() {
+                    self.survey.await_answers();
+                }
                 self.outgoing.push(self.outbox.send_probe(host, keys));
             }
             return Ok(true);
         }
         let has_worked = self.outbox.next(host, &self.full, &mut self.outgoing)?;
         std::mem::take(&mut self.outbox.held_back).into_iter().for_each(|full| self.leave_out_full(full));
-        Ok(has_worked)
+        Ok(self.send_survey(host)? || has_worked)
+    }
+
+    /// Adds the survey's next probe, once the leader has asked about all else. Returns whether any work was done.
+    fn send_survey(&mut self, host: &Host) -> Result<bool> {
+        let is_due =
+            self.probes.is_done() && self.reconciler.has_stopped_asking() && self.outbox.has_room_for_probe();
+        if !is_due || self.survey.is_done() {
+            return Ok(false);
+        }
+        if !self.probes.has_skipped {
+            self.survey.skip();
+        }
+        self.survey.pass_over_agreed(&self.progress);
+        if let Some(keys) = self.survey.next(&host.view()?, host.surveys, self.inbox.packed_bytes)? {
+            self.surveyed_bytes += size_of_val(&keys[..]) as u64;
+            self.outgoing.push(self.outbox.send_probe(host, keys));
+        }
+        Ok(true)
     }
 
     /// Puts the late facts that are due ahead of the other outgoing messages. Call it after those have been

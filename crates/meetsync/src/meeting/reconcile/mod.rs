@@ -49,6 +49,8 @@ pub struct ExchangeContext<'a> {
     pub outbox: &'a Outbox,
     /// No fact or probe is left to send, or to be acknowledged.
     pub is_idle: bool,
+    /// This side has yet to send some of its first probes.
+    pub is_probing: bool,
     /// Whether eagerly pushed revocations are still waiting to be sent. It matters only until the first
     /// questions are answered.
     pub has_revocations_to_send: bool,
@@ -137,6 +139,14 @@ impl Reconciler {
     /// The follower waits for the leader to hang up, unless they had the same items from the start.
     pub fn may_hang_up(&self) -> bool {
         !matches!(self, Self::Follower(follower) if !follower.is_same)
+    }
+
+    /// Whether the leader has no more spans to ask about.
+    pub fn has_stopped_asking(&self) -> bool {
+        match self {
+            Self::Leader(leader) => leader.has_finished,
+            Self::Follower(follower) => follower.peer.has_finished,
+        }
     }
 
     pub fn peer(&self) -> PeerState {

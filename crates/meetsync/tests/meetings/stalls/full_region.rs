@@ -71,7 +71,6 @@ fn a_revocation_in_an_early_team_of_a_full_region_crosses() {
 }
 
 #[test]
-#[should_panic(expected = "not revoked after 30 meetings")] // Known issue: bug 15.
 fn a_revocation_in_a_late_team_of_a_full_region_crosses() {
     assert_the_revocation_crosses(85);
 }

@@ -85,7 +85,6 @@ fn control_one_of_the_oldest_256_keys_is_revoked_at_once() {
 }
 
 #[test]
-#[should_panic(expected = "(revoked, yes) after each meeting")] // Known issue: bug 15.
 fn no_yes_is_given_for_a_younger_key_after_meeting_a_carrier_of_its_revocation() {
     let net = Network::new();
     let seen = Scene::new(&net, 300).after_each_meeting();
@@ -93,7 +92,6 @@ fn no_yes_is_given_for_a_younger_key_after_meeting_a_carrier_of_its_revocation()
 }
 
 #[test]
-#[should_panic(expected = "(revoked, yes) after each meeting")] // Known issue: bug 15.
 fn the_revocation_of_a_younger_key_crosses_in_some_meeting() {
     let net = Network::new();
     let seen = Scene::new(&net, 300).after_each_meeting();
@@ -108,7 +106,6 @@ fn control_in_a_full_region_a_subkey_of_the_first_team_is_revoked_at_once() {
 
 /// No sponsor here has over 256 keys, but a meeting asks about only 2,048 in one subtree, and always the same.
 #[test]
-#[should_panic(expected = "(revoked, yes) after each meeting")] // Known issue: bug 15.
 fn a_subkeys_revocation_crosses_in_a_region_that_honest_work_has_filled() {
     let net = Network::new();
     let seen = Scene::in_a_full_region(&net, 39).after_each_meeting();

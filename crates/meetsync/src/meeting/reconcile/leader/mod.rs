@@ -40,7 +40,7 @@ pub struct Leader {
     lookahead: Lookahead,
     divided_alone: usize,
     sweeps: Sweeps,
-    has_finished: bool,
+    pub has_finished: bool,
     /// The follower had the same items to begin with, and answers no questions.
     is_same: bool,
     pub peer: PeerState,
@@ -192,7 +192,8 @@ impl Leader {
                 }
             }
             self.start_tasks(context)?;
-            if self.open.is_empty() {
+            // The follower finishes only once it has answered the probes that came before this.
+            if self.open.is_empty() && !context.is_probing {
                 self.has_finished = true;
                 self.say(Message::Finished);
             }

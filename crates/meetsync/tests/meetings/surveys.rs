@@ -1,0 +1,98 @@
+//! The survey of a full subtree covers every trusted key, and does not take the meeting from everybody else.
+
+use meetsync::fact::{Body, Fact, Role};
+use meetsync::{Allowances, Device, Outcome, Settings};
+use meetsync_testkit::link::both_ways;
+use meetsync_testkit::network::{count_held, give, is_revoked};
+use meetsync_testkit::{Member, Network};
+
+/// Two devices that stolen tablets have filled: with the same subkeys, and then with different junk.
+fn filled(net: &Network, tablets: usize, keys: usize) -> ([Device; 2], Vec<Member>) {
+    let tablets = || net.teams[..tablets].iter().map(|team| &team[4]);
+    let subkeys = |tablet| (0..keys).map(move |_| net.enroll(tablet, Role::Subkey));
+    let subkeys: Vec<Member> = tablets().flat_map(subkeys).collect();
+    let history: Vec<Fact> = subkeys.iter().map(Member::enrollment).collect();
+    let junk = |tablet| {
+        let count = (Allowances::default().device_bytes as usize - 464 * keys) / 30_200;
+        (0..count).map(move |_| net.sign(tablet, Body::Unknown { kind: 200, bytes: vec![0; 30_000] }))
+    };
+    let both = [20, 21].map(|team| {
+        let facts: Vec<Fact> = history.iter().cloned().chain(tablets().flat_map(junk)).collect();
+        net.device_with(&net.teams[team][4], &facts, Settings::default())
+    });
+    net.meet(&both[0], &both[1], 120.0);
+    (both, subkeys)
+}
+
+fn assert_honest_sync_goes_on(tablets: usize) {
+    let net = Network::new();
+    let ([one, other], _) = filled(&net, tablets, 16_000);
+    let mut failed = Vec::new();
+    for (round, count) in [0, 150, 150, 600, 600].into_iter().enumerate() {
+        net.clock.advance(std::time::Duration::from_secs(25 * 3600));
+        let news = [net.filler_in(8..20, count), net.filler_in(8..20, count)];
+        give(&one, &news[0]);
+        give(&other, &news[1]);
+        let has_crossed =
+            || count_held(&other, &news[0]) + count_held(&one, &news[1]) == news[0].len() + news[1].len();
+        net.meet(&one, &other, 3.0);
+        let answers = [&one, &other].map(|device| {
+            let teams = net.teams[8..20].iter();
+            teams.filter(|team| device.is_allowed(&team[1].key(), &team[0].scope).is_ok()).count()
+        });
+        if answers != [12; 2] || !has_crossed() {
+            failed.push(round);
+        }
+        net.meet(&one, &other, 120.0);
+    }
+    assert_eq!(failed, [0; 0]);
+}
+
+#[test]
+fn honest_sync_goes_on_beside_one_full_tablet() {
+    assert_honest_sync_goes_on(1);
+}
+
+#[test]
+fn and_beside_three_full_tablets() {
+    assert_honest_sync_goes_on(3);
+}
+
+/// On a link of 100 kbit/s, two docked devices must get to the end of their meeting.
+#[test]
+fn a_docked_meeting_is_not_given_up() {
+    let net = Network::new();
+    let ([one, other], _) = filled(&net, 3, 16_000);
+    let meeting = net.meet_at(std::time::Duration::from_micros(80), [&one, &other], 3600.0, || false);
+    meeting.assert_both(Outcome::Partial);
+    let reasons = meeting.reports.map(|report| report.reason.unwrap_or_default());
+    assert!(reasons.iter().all(|why| !why.contains("too long")), "after {} B: {reasons:?}", meeting.bytes);
+}
+
+#[test]
+fn meetings_that_are_too_short_are_cut_and_cover_every_key_between_them() {
+    both_ways(|order| {
+        let net = Network::new();
+        let ([carrier, taker], subkeys) = filled(&net, 1, 16_000);
+        let stolen: Vec<&Member> = subkeys.iter().skip(300).step_by(500).collect();
+        give(&carrier, &stolen.iter().map(|key| net.revoke(&net.teams[0][0], key)).collect::<Vec<_>>());
+        let [dialer, listener] = order([&carrier, &taker]);
+        for _ in 0..12 {
+            net.meet(dialer, listener, 1.2).assert_both(Outcome::Cut);
+        }
+        assert!(stolen.iter().all(|key| is_revoked(&taker, key)));
+    });
+}
+
+/// They are more than the carrier queues at once, and the last of them come after the last probe's acknowledgement.
+#[test]
+fn one_meeting_brings_the_revocations_of_all_the_keys() {
+    both_ways(|order| {
+        let net = Network::new();
+        let ([carrier, taker], subkeys) = filled(&net, 1, 16_000);
+        give(&carrier, &subkeys.iter().map(|key| net.revoke(&net.teams[0][4], key)).collect::<Vec<_>>());
+        let [dialer, listener] = order([&carrier, &taker]);
+        net.meet(dialer, listener, 300.0).assert_both(Outcome::Partial);
+        assert!(subkeys.iter().all(|key| is_revoked(&taker, key)));
+    });
+}
