@@ -24,6 +24,7 @@ See the next table. `droppable` excuses no more than it did. Its alarm now says 
 | `record/device.py` | No old cursor is tried at the one start whose log ends a conversion that it had put off | the end of a cursor at any other start |
 | `search/shape.rs` | a region's allowance, on a device that holds that enrollment by the admin's own coordinator | more than a team's otherwise |
 | `strict_check.py` | the loss of a fact that the device signed itself, and that first showed in a listing, after the start of its last complete meeting before its disk was destroyed | the loss of any fact that reached another device, or was destroyed by a flipped bit. The same record's other B15 alarm, which is bug 6, still stands |
+| `judge/freshness.py` | In a mixed fleet, a process of the earlier release may answer though it knows itself to be cut off. That release has bug 19, and the check is new with its fix | the same of every process of the new release |
 
 ## Test
 - `open_seeds::a_compaction_may_drop_what_an_unseen_revocation_has_cut_off`. A later change to the sources can change that seed's story.

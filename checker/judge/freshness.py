@@ -62,7 +62,7 @@ def check_answers(history, findings, run):
         if acts_fresh(call):
             findings.require(recent_visits(history, call), STALE, call, "answered with no meeting that could have made it fresh")
             findings.require(call.end >= run.readiness.caught_up, CATCH_UP, call, "answered before it had caught up")
-            if trusts := run.trusts_around(call):
+            if not run.is_old and (trusts := run.trusts_around(call)):  # the earlier release has bug 19
                 findings.require(not trusts[0].finished(history.keys[run.device]), STALE, call, "answered, though it knew itself to be revoked or cut off")
         elif call.error == "stale" and not recent_visits(history, call):
             findings.count("refusals that were certainly due" + (", by expiry" if any(visit.end < call.start for visit in run.visits) else ""))
