@@ -10,12 +10,14 @@ A device knew a chain as handed over only by a consent under another live chain.
 
 ## Fix
 
-The device's own consent counts under any of its chains, cut off or not. It also publishes it again under the successor's chain, so that a compaction does not lose it.
+The device publishes its consent under each of its live chains, and again under the successor's once that has come, so that a compaction does not lose it. Its own consent also counts under a chain that is cut off.
+
+The first attempt looked under cut-off chains with a query that skips cut-off facts, and so worked only if the successor's chain came before the revocation. Random stories (`stories.py`, seeds 3007 and 9001) showed that.
 
 ## Test
 
-`Handovers.test_two_leavers_are_revoked_in_the_other_order` in `processes/test_hurried_use.py`, and `a_device_goes_on_following…` in `library/device/handover.rs`, with and without a compaction.
+`Handovers.test_two_leavers_are_revoked_in_the_other_order` in `processes/test_hurried_use.py`, and `a_device_goes_on_following…` and `a_device_follows_although…` in `library/device/handover.rs`, with and without a compaction.
 
 ## What it cost
 
-One more small fact for each key that is handed over. What is left: a device that is compacted or wiped after Omar's revocation, and before it has once followed to Nora's chain, has lost the consent. `handover status` then goes on listing it, and `handover consent` on it mends that.
+A small fact for each chain of a key that is handed over. What is left: a device loses its consent if every chain that it knew then is cut off, and it is compacted or wiped before it has followed. If it has two other chains by then, it does not follow. `handover status` then goes on listing it, and `handover consent` on it mends that.

@@ -24,12 +24,12 @@ fn parse(fact: &Fact) -> Option<(Key, Signature)> {
     Some((Key(*successor), Signature(signature.try_into().ok()?)))
 }
 
-/// The good consent to `successor` that the last key of `signer` has published under that chain. It names the
-/// guardians of the enrollment under which it was published, so a handover cannot shed them.
+/// The good consent to `successor` that the last key of `signer` has published under that chain, even if that is
+/// cut off. It names the guardians of the enrollment under which it was published, so a handover cannot shed them.
 pub fn find(trust: &Trust, signer: &Subtree, successor: Key) -> Result<Option<Consent>> {
     let view = trust.view();
-    for item in view.items(&notices_and_unknown(signer), MAX_READ)? {
-        let fact = view.read(item.at)?.fact;
+    for at in view.positions_ever_in(&notices_and_unknown(signer), MAX_READ)? {
+        let fact = view.read(at)?.fact;
         let Some((_, signature)) = parse(&fact).filter(|(named, _)| *named == successor) else { continue };
         let Some(link) = view.link_above(&fact)? else { continue };
         let consent =

@@ -46,17 +46,24 @@ impl Device {
         let successor = invitation.sponsor;
         let own = grant_to_hand_over(&self.trust()?, &self.key(), leaver, &successor)?;
         let consent = self.consent(invitation, own.guardians.clone(), when_stale, ask_owner)?;
-        // With no date, so that consenting twice makes one fact.
-        let fact =
-            self.sign_draft(Draft { via: own.id, date: 0, body: consent::body(successor, &consent) })?;
+        // Under the key's other chains too, since this one may be cut off before the successor's has come.
+        let chains = live_chains(&self.trust()?, &own.key)?;
+        let others = chains.iter().filter_map(|grants| {
+            grants.iter().find(|grant| grant.chain != own.chain && grant.guardians == own.guardians)
+        });
+        // With no date, so that consenting twice makes the same facts.
+        let sign = |via: &Grant| {
+            self.sign_draft(Draft { via: via.id, date: 0, body: consent::body(successor, &consent) })
+        };
+        let mut facts: Vec<_> = [&own].into_iter().chain(others).map(sign).try_collect()?;
         // The leaver or the successor may have been revoked while the owner was asked.
-        self.keep_if(std::slice::from_ref(&fact), |trust| {
+        self.keep_if(&facts, |trust| {
             if !trust.is_live(&own.subtree())? {
                 return Err(ConsentRefusal::NotEnrolled.into());
             }
             grant_to_hand_over(trust, &own.key, leaver, &successor).map(drop)
         })?;
-        Ok(fact)
+        Ok(facts.swap_remove(0))
     }
 
     /// What [`Device::take_over`] would sign for all the keys that have consented. It is refused when stale.

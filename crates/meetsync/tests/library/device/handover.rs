@@ -472,3 +472,32 @@ fn a_device_that_has_met_nobody_does_not_call_a_handover_complete() {
     assert!(progress.looks_complete() && !progress.is_complete());
     assert!(root.preview(&key("leaver")).unwrap().stale.is_some());
 }
+
+/// She hears at one time that the second leaver is revoked, and that she was taken over from it.
+#[test]
+fn a_device_follows_although_its_consent_was_cut_off_before_its_new_chain_came() {
+    for (knows_first_chain, compacts) in [(true, true), (false, false)] {
+        let mut region = Region::new();
+        let (third, guardians) =
+            (region.root.enroll("third", Role::Admin, "n"), Guardians::new([key("tablet")], 1));
+        let [under_second, under_third] = [&region.successor, &third]
+            .map(|by| by.enroll_guarded("admin", Role::Admin, TEAM, guardians.clone()));
+        region.facts.extend([third.enrollment(), under_second.enrollment()]);
+        let admin = Phone::caught_up(&under_second).holding(&third.chain);
+        if knows_first_chain {
+            admin.add(&region.facts);
+        }
+        admin
+            .consent_to_successor(&key("successor"), &invitation_of(&third), WhenStale::SignAnyway, || true)
+            .unwrap();
+
+        admin.add(&[&region.facts[..], &[region.root.revoke(&region.successor)]].concat());
+        if compacts {
+            admin.compact(&mut |_, _| {}).unwrap();
+        }
+        while admin.maintain().unwrap() {}
+        admin.add(&[under_third.enrollment()]);
+        meet_and_follow(&admin, &region.phone(&region.root));
+        assert!(is_enrolled_below(&admin, key("tablet"), third.key()), "compacted: {compacts}");
+    }
+}
